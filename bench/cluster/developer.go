@@ -12,15 +12,17 @@ import (
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/blobstore"
 	"lakemoor.example/crashcut/internal/client"
+	"lakemoor.example/crashcut/internal/coalesce"
 	"lakemoor.example/crashcut/internal/credentials"
 )
 
 const uploadAttemptCount = 10
 
-// developer submits as "crashcut submit" does: one request per job, after its blobs.
+// developer submits as "crashcut submit" does: each job after its blobs, with concurrent jobs in one request.
 type developer struct {
 	client *client.Client
 	blobs  *blobstore.Client
+	queue  *coalesce.Queue[api.Submission, api.SubmitResult]
 	// uploadBuild uploads the developer's only build, once.
 	uploadBuild func() error
 }
@@ -31,6 +33,7 @@ func newDeveloper(ctx context.Context, authority *credentials.Authority, name st
 		return nil, err
 	}
 	d := &developer{client: client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator)), blobs: blobstore.NewClient(credential)}
+	d.queue = d.client.NewSubmissionQueue(ctx, "")
 	d.uploadBuild = sync.OnceValue(func() error { return d.uploadBlob(ctx, target.content) })
 	return d, nil
 }
@@ -56,16 +59,16 @@ func (d *developer) submitJob(ctx context.Context, planned plannedJob) (string, 
 		return "", fmt.Errorf("%s: %w", planned.submission.Name, err)
 	}
 	for {
-		results, err := d.client.Submit(ctx, "", []api.Submission{planned.submission})
+		result, err := d.queue.ProcessItem(ctx, planned.submission)
 		switch {
 		case err != nil:
 			return "", err
-		case results[0].Error == nil:
-			return results[0].JobID, nil
-		case results[0].Error.Code != api.Refused:
-			return "", results[0].Error
+		case result.Error == nil:
+			return result.JobID, nil
+		case result.Error.Code != api.Refused:
+			return "", result.Error
 		}
-		time.Sleep(results[0].Error.RetryAfter)
+		time.Sleep(result.Error.RetryAfter)
 	}
 }
 
@@ -76,11 +79,11 @@ type finishedJob struct {
 	startedAt, submittedAt, finishedAt time.Time
 }
 
-// runJobs submits the jobs, parallelism at a time, and waits for their reports.
-func (d *developer) runJobs(ctx context.Context, jobs []plannedJob, parallelism int) ([]finishedJob, error) {
+// runJobs submits the jobs and waits for their reports.
+func (d *developer) runJobs(ctx context.Context, jobs []plannedJob) ([]finishedJob, error) {
 	finished, jobIDs := make([]finishedJob, len(jobs)), make([]string, len(jobs))
 	group, submitting := errgroup.WithContext(ctx)
-	group.SetLimit(parallelism)
+	group.SetLimit(client.SubmissionWindow)
 	for index, planned := range jobs {
 		group.Go(func() (err error) {
 			startedAt := time.Now()

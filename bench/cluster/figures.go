@@ -175,7 +175,7 @@ func (b *benchmark) runSmallJobs(ctx, running context.Context, traces []traceFil
 			if err != nil {
 				return err
 			}
-			results, err := developers[owner].runJobs(ctx, []plannedJob{planned}, 1)
+			results, err := developers[owner].runJobs(ctx, []plannedJob{planned})
 			mutex.Lock()
 			defer mutex.Unlock()
 			finished = append(finished, results...)

@@ -14,7 +14,7 @@ import (
 // options are the flags of all benchmarks.
 type options struct {
 	configPath, authorityPath, targetPath, faultCommand, engine string
-	developerCount, buildCount, copyCount, parallelism          int
+	developerCount, buildCount, copyCount                       int
 	stateBudget, tallyBudget                                    int64
 	isTimelinePrinted                                           bool
 }
@@ -43,7 +43,6 @@ so no cache or earlier result helps it.`,
 	flags.StringVar(&shared.authorityPath, "authority", "", "authority.json `FILE`, which issues the developers' credentials")
 	flags.StringVar(&shared.targetPath, "target", "", "the stripefs build `FILE`")
 	flags.IntVar(&shared.developerCount, "developers", 40, "number of concurrent submitters, each with its own credential and connections")
-	flags.IntVar(&shared.parallelism, "parallelism", 32, "concurrent submissions of each developer, as in crashcut submit")
 	flags.IntVar(&shared.buildCount, "builds", 40, "number of distinct builds")
 	flags.IntVar(&shared.copyCount, "copies", 1, "submit each trace this many times, with different builds")
 	flags.StringVar(&shared.engine, "engine", "", "the jobs' engine (default: that of crashcut)")

@@ -32,8 +32,8 @@ type benchmark struct {
 }
 
 func openBenchmark(shared options, output io.Writer) (*benchmark, error) {
-	if min(shared.buildCount, shared.developerCount, shared.parallelism) < 1 {
-		return nil, errors.New("--builds, --developers and --parallelism must be positive")
+	if min(shared.buildCount, shared.developerCount) < 1 {
+		return nil, errors.New("--builds and --developers must be positive")
 	}
 	credential, err := credentials.ReadFile(shared.configPath)
 	if err != nil {
@@ -130,7 +130,7 @@ func (b *benchmark) runPlan(ctx context.Context, m *measurement, developers []*d
 		submitters, ctx := errgroup.WithContext(ctx)
 		for index, jobs := range plan {
 			submitters.Go(func() (err error) {
-				results[index], err = developers[index].runJobs(ctx, jobs, b.parallelism)
+				results[index], err = developers[index].runJobs(ctx, jobs)
 				return err
 			})
 		}

@@ -63,7 +63,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client
 	if httpResponse.StatusCode != http.StatusOK {
 		return response, readError(httpResponse)
 	}
-	if body, err = readBody(httpResponse.Body, httpResponse.ContentLength); err != nil {
+	if body, err = ReadBody(httpResponse.Body, httpResponse.ContentLength); err != nil {
 		return response, err
 	}
 	return response, Unmarshal(body, &response)
@@ -78,7 +78,7 @@ func (m Method[Request, Response]) NewHandler(serve func(context.Context, Reques
 			return
 		}
 		var request Request
-		body, err := readBody(http.MaxBytesReader(writer, httpRequest.Body, m.getRequestLimit()), httpRequest.ContentLength)
+		body, err := ReadBody(http.MaxBytesReader(writer, httpRequest.Body, m.getRequestLimit()), httpRequest.ContentLength)
 		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); err != nil && !isTooLarge {
 			WriteError(writer, httpRequest, err) // The connection failed, so the caller retries.
 			return
@@ -137,7 +137,8 @@ func writeMessage(writer http.ResponseWriter, status int, message any) {
 	_, _ = writer.Write(body) // A caller that has gone away retries.
 }
 
-func readBody(reader io.Reader, announcedLength int64) ([]byte, error) {
+// ReadBody reads a message. announcedLength only sizes the buffer.
+func ReadBody(reader io.Reader, announcedLength int64) ([]byte, error) {
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(announcedLength, 0), 1<<20)+bytes.MinRead))
 	_, err := buffer.ReadFrom(reader)
 	return buffer.Bytes(), err

@@ -11,8 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"lakemoor.example/crashcut/internal/coalesce"
 	"lakemoor.example/crashcut/internal/credentials"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/rendezvous"
@@ -32,11 +34,15 @@ type Client struct {
 	// getNodes returns the addresses of all storage nodes.
 	getNodes func(context.Context) ([]string, error)
 	uploads  singleflight.Group
+	listings singleflight.Group
+	// uploadSlots bounds the large uploads, each of which holds its compressed blob.
+	uploadSlots *semaphore.Weighted
 
 	mutex         sync.Mutex
 	nodes         []string
 	nodesListedAt time.Time
 	failedAt      map[string]time.Time
+	probeQueues   map[string]*coalesce.Queue[probe, bool]
 }
 
 // NewClient returns a client of the cluster that credential names.
@@ -44,7 +50,9 @@ func NewClient(credential *credentials.Credential) *Client {
 	client := &Client{
 		httpClient:   credential.NewHTTPClient(credentials.Coordinator),
 		coordinators: credential.Coordinators,
+		uploadSlots:  semaphore.NewWeighted(maximumConcurrentBlobs),
 		failedAt:     map[string]time.Time{},
+		probeQueues:  map[string]*coalesce.Queue[probe, bool]{},
 	}
 	client.getNodes = client.listNodes
 	return client
@@ -61,10 +69,20 @@ func (c *Client) listNodes(ctx context.Context) ([]string, error) {
 	if nodes != nil && isFresh {
 		return nodes, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	// Concurrent callers share one listing, which therefore outlives ctx.
+	select {
+	case <-ctx.Done():
+		return nil, errors.Join(ErrUnavailable, ctx.Err())
+	case listing := <-c.listings.DoChan("", func() (any, error) { return c.fetchNodes(nodes) }):
+		return listing.Val.([]string), listing.Err
+	}
+}
+
+// fetchNodes asks the coordinators and previousNodes, which include the replacements of dead coordinators.
+func (c *Client) fetchNodes(previousNodes []string) ([]string, error) {
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	// The nodes of the previous list include the replacements of dead coordinators.
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.coordinators, nodes))))
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.coordinators, previousNodes))))
 	replies := askAll(addresses, func(address string) (nodes []string, err error) {
 		err = c.getJSON(ctx, address, nodesPath, &nodes)
 		return nodes, err
@@ -153,43 +171,4 @@ func askAll[T any](addresses []string, ask func(address string) (T, error)) <-ch
 		}()
 	}
 	return replies
-}
-
-// retainCopy returns nil if the node has an intact copy, and restarts the copy's grace period.
-func (c *Client) retainCopy(ctx context.Context, address string, hash job.Hash) error {
-	return c.sendExchange(ctx, exchange{method: http.MethodPost, address: address, path: getBlobPath(hash) + retainSuffix, timeout: slowTimeout})
-}
-
-// probeCopies asks nodes to retain a blob and reports whether enough of them have it. If not, it also
-// returns the nodes that answered. It does not wait for a slow minority.
-func (c *Client) probeCopies(ctx context.Context, hash job.Hash, nodes []string) (isDurable bool, responsive []string) {
-	// The requests that remain at the return still restart the grace period of their copies.
-	replies := askAll(nodes, func(address string) (struct{}, error) {
-		return struct{}{}, c.retainCopy(context.WithoutCancel(ctx), address, hash)
-	})
-	requiredCount, copyCount := getRequiredCopyCount(nodes), 0
-	var minorityTimeout <-chan time.Time
-	for pendingCount := len(nodes); pendingCount > 0 && (copyCount+pendingCount >= requiredCount || len(responsive) == 0); pendingCount-- {
-		select {
-		case <-ctx.Done():
-			return false, responsive
-		case <-minorityTimeout:
-			return false, responsive
-		case reply := <-replies:
-			if reply.err == nil {
-				copyCount++
-			}
-			if reply.err == nil || errors.Is(reply.err, ErrNotFound) {
-				responsive = append(responsive, reply.address)
-			}
-		}
-		if copyCount >= requiredCount {
-			return true, nil
-		}
-		// A failure is a reply too: a retired node or a revoked credential must not prolong the wait.
-		if replyCount := len(nodes) - pendingCount + 1; replyCount >= requiredCount && minorityTimeout == nil {
-			minorityTimeout = time.After(responseTimeout)
-		}
-	}
-	return false, responsive
 }

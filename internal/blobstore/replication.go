@@ -32,7 +32,7 @@ func (s *Service) ensureBlobDurable(ctx context.Context, hash job.Hash) error {
 	if err != nil {
 		return err
 	}
-	if isDurable, _ := s.client.probeCopies(ctx, hash, getOwners(nodes)); isDurable {
+	if isDurable, _ := s.client.probeCopies(ctx, probe{Hash: hash}, getOwners(nodes)); isDurable {
 		return nil
 	}
 	if s.reportCorruption(s.store.retainCopy(hash)) != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -78,7 +79,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.mux.Handle("GET "+blobPattern, handleBlob(s.handleDownload))
 	s.mux.Handle("PUT "+blobPattern, handleBlob(s.handleUpload))
 	s.mux.Handle("PUT "+blobPattern+copySuffix, credentials.RequireRole(handleBlob(s.handleCopy), credentials.Coordinator))
-	s.mux.Handle("POST "+blobPattern+retainSuffix, handleBlob(s.handleRetain))
+	s.mux.HandleFunc("POST "+retainPath, s.handleProbes)
 	s.mux.Handle("POST "+blobPattern+verifySuffix, handleBlob(s.handleVerify))
 	return s, nil
 }
@@ -152,22 +153,23 @@ func (s *Service) handleCopy(_ http.ResponseWriter, request *http.Request, hash 
 	if request.ContentLength < 0 {
 		return errors.Join(ErrCorrupt, errors.New("the request has no Content-Length"))
 	}
-	reservedBytes := s.config.MinimumFreeBytes
-	if getPeerRole(request).IsNode() {
-		reservedBytes /= 2
-	}
-	if err := s.store.checkFreeSpace(reservedBytes + min(request.ContentLength, MaximumBlobBytes)); err != nil {
-		return err
-	}
-	if err := s.store.putCopy(hash, request.Body); err != nil {
-		return err
-	}
-	s.metrics.receivedBytes.Add(float64(request.ContentLength))
-	return nil
+	return s.storeCopy(getPeerRole(request), hash, request.Body, request.ContentLength)
 }
 
-func (s *Service) handleRetain(_ http.ResponseWriter, _ *http.Request, hash job.Hash) error {
-	return s.reportCorruption(s.store.retainCopy(hash))
+// storeCopy stores an encoded blob of size bytes, if a sender with that role may use the space.
+func (s *Service) storeCopy(sender credentials.Role, hash job.Hash, encoded io.Reader, size int64) error {
+	reservedBytes := s.config.MinimumFreeBytes
+	if sender.IsNode() {
+		reservedBytes /= 2
+	}
+	if err := s.store.checkFreeSpace(reservedBytes + min(size, MaximumBlobBytes)); err != nil {
+		return err
+	}
+	if err := s.store.putCopy(hash, encoded); err != nil {
+		return err
+	}
+	s.metrics.receivedBytes.Add(float64(size))
+	return nil
 }
 
 func (s *Service) handleVerify(_ http.ResponseWriter, _ *http.Request, hash job.Hash) error {

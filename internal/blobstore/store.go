@@ -1,16 +1,19 @@
 package blobstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
 
+	"lakemoor.example/crashcut/internal/coalesce"
 	"lakemoor.example/crashcut/internal/durable"
 	"lakemoor.example/crashcut/internal/job"
 )
@@ -26,6 +29,8 @@ const (
 // store holds the durable copies of one storage node.
 type store struct {
 	directory string
+	// directorySyncs makes the names of concurrently stored copies durable with one sync.
+	directorySyncs *coalesce.Queue[struct{}, struct{}]
 
 	mutex sync.Mutex
 	// copies has an entry only for files whose content and name are synced.
@@ -44,6 +49,9 @@ type copyState struct {
 func openStore(directory string) (*store, error) {
 	s := &store{directory: directory, copies: map[job.Hash]*copyState{}}
 	copyDirectory, temporaryDirectory := filepath.Join(directory, copyDirectoryName), filepath.Join(directory, temporaryDirectoryName)
+	s.directorySyncs = coalesce.NewQueue(math.MaxInt, func(waiters []struct{}) ([]struct{}, error) {
+		return waiters, durable.SyncDirectory(copyDirectory)
+	})
 	// The previous process may have ended between a rename and the sync of the directory.
 	if err := errors.Join(os.RemoveAll(temporaryDirectory), durable.MakeDirectory(temporaryDirectory),
 		durable.MakeDirectory(copyDirectory), durable.SyncDirectory(copyDirectory)); err != nil {
@@ -109,7 +117,7 @@ func (s *store) putCopy(hash job.Hash, encoded io.Reader) (err error) {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	if err := durable.SyncDirectory(filepath.Dir(s.getPath(hash))); err != nil {
+	if _, err := s.directorySyncs.ProcessItem(context.Background(), struct{}{}); err != nil {
 		return err
 	}
 	s.mutex.Lock()

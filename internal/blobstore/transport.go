@@ -19,7 +19,7 @@ const PathPrefix = "/v1/blobs/"
 const (
 	nodesPath    = PathPrefix + "nodes"
 	livePath     = PathPrefix + "live"
-	retainSuffix = "/retain"
+	retainPath   = PathPrefix + "retain"
 	verifySuffix = "/verify"
 	copySuffix   = "/copy"
 

@@ -66,10 +66,20 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash job.Hash, content *io
 	if err != nil {
 		return err
 	}
-	isDurable, responsive := c.probeCopies(ctx, hash, getOwners(nodes))
+	var inline bytes.Buffer
+	if content.Size() <= maximumInlineBytes {
+		if err := encodeBlob(&inline, io.NewSectionReader(content, 0, content.Size())); err != nil {
+			return err
+		}
+	}
+	isDurable, responsive := c.probeCopies(ctx, probe{Hash: hash, Encoded: inline.Bytes()}, getOwners(nodes))
 	if isDurable {
 		return nil
 	}
+	if err := c.uploadSlots.Acquire(ctx, 1); err != nil {
+		return errors.Join(ErrUnavailable, err)
+	}
+	defer c.uploadSlots.Release(1)
 	encoded, release, err := encodeForUpload(content)
 	if err != nil {
 		return err

@@ -8,8 +8,11 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/client"
+	"lakemoor.example/crashcut/internal/coalesce"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/report"
@@ -42,8 +45,9 @@ func newSubmitCommand() *cobra.Command {
 				sources, failures := inputs.listSources(command, arguments)
 				output.addErrors(failures...)
 				output.startProgress(len(sources), !isDetached)
-				s := submitter{cluster: cluster, output: output, batch: batch, preparer: newPreparer(inputs, options, directory, output)}
-				s.submitSources(command.Context(), sources, inputs.parallelism, isDetached)
+				s := submitter{cluster: cluster, output: output, batch: batch, preparer: newPreparer(inputs, options, directory, output),
+					queue: cluster.client.NewSubmissionQueue(command.Context(), batch)}
+				s.submitSources(sources, inputs.parallelism, isDetached)
 				if !isDetached {
 					return cluster.reportJobs(command.Context(), output, inputs.targetPath, true)
 				}
@@ -78,10 +82,11 @@ type submitter struct {
 	output   *reporter
 	preparer input.Preparer
 	batch    string
+	queue    *coalesce.Queue[api.Submission, api.SubmitResult]
 }
 
 // submitSources prints, if printsIDs, each job ID once the sources before it have their results.
-func (s submitter) submitSources(ctx context.Context, sources []input.Source, parallelism int, printsIDs bool) {
+func (s submitter) submitSources(sources []input.Source, parallelism int, printsIDs bool) {
 	// After one source has found the service unreachable, the others need not wait for their own timeouts.
 	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
 	defer abortUploads(nil)
@@ -99,8 +104,7 @@ func (s submitter) submitSources(ctx context.Context, sources []input.Source, pa
 			}
 		}
 	})
-	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
-		submitted, err := s.submitSource(ctx, uploadContext, source, upload)
+	reportResult := func(index int, source input.Source, submitted api.Job, err error) {
 		if api.HasCode(err, api.Unavailable) || api.HasCode(err, api.Forbidden) {
 			abortUploads(fmt.Errorf("not submitted: %w", api.ToError(err)))
 		}
@@ -110,20 +114,30 @@ func (s submitter) submitSources(ctx context.Context, sources []input.Source, pa
 			s.output.observeJob(index, submitted)
 		}
 		results[index] <- submitted.Report.JobID
+	}
+	var submissions errgroup.Group
+	submissions.SetLimit(client.SubmissionWindow)
+	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
+		prepared, err := s.preparer.Prepare(uploadContext, source)
+		if err == nil {
+			prepared.Spec.Trace, err = job.HashFile(prepared.TracePath)
+		}
+		if err != nil {
+			reportResult(index, source, api.Job{}, err)
+			return
+		}
+		submissions.Go(func() error {
+			submitted, err := s.submitJob(uploadContext, source.Name, prepared, upload)
+			reportResult(index, source, submitted, err)
+			return nil
+		})
 	})
+	_ = submissions.Wait() // No function returns an error.
 }
 
-// submitSource makes the submission itself under ctx, which --timeout and --fail-fast do not end, so
-// that they leave no job whose ID is unknown.
-func (s submitter) submitSource(ctx, uploadContext context.Context, source input.Source, upload func(job.Hash, string) error) (api.Job, error) {
-	prepared, err := s.preparer.Prepare(uploadContext, source)
-	if err != nil {
-		return api.Job{}, err
-	}
+// submitJob uploads the files of prepared under uploadContext, and submits it.
+func (s submitter) submitJob(uploadContext context.Context, name string, prepared input.Job, upload func(job.Hash, string) error) (api.Job, error) {
 	spec := prepared.Spec
-	if spec.Trace, err = job.HashFile(prepared.TracePath); err != nil {
-		return api.Job{}, err
-	}
 	for attempt := 1; ; attempt++ {
 		err := upload(spec.Trace, prepared.TracePath)
 		if err == nil && prepared.TargetPath != "" {
@@ -132,14 +146,15 @@ func (s submitter) submitSource(ctx, uploadContext context.Context, source input
 		if err != nil {
 			return api.Job{}, err
 		}
-		results, err := s.cluster.client.Submit(ctx, s.batch, []api.Submission{{Name: source.Name, Spec: spec, Cost: prepared.Cost}})
+		// --timeout and --fail-fast do not end this wait, so that they leave no job whose ID is unknown.
+		result, err := s.queue.ProcessItem(context.Background(), api.Submission{Name: name, Spec: spec, Cost: prepared.Cost})
 		switch {
 		case err != nil:
 			return api.Job{}, err
-		case results[0].Error == nil:
-			return api.Job{Report: report.Report{Name: source.Name, JobID: results[0].JobID, Status: report.Queued}, Spec: spec, Batch: s.batch}, nil
-		case results[0].Error.Code != api.MissingBlob || attempt > 1:
-			return api.Job{}, results[0].Error
+		case result.Error == nil:
+			return api.Job{Report: report.Report{Name: name, JobID: result.JobID, Status: report.Queued}, Spec: spec, Batch: s.batch}, nil
+		case result.Error.Code != api.MissingBlob || attempt > 1:
+			return api.Job{}, result.Error
 		}
 		// A storage node lost a blob between its upload and the submission.
 		upload = func(hash job.Hash, path string) error { return s.cluster.uploadFile(uploadContext, hash, path) }

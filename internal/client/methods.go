@@ -7,10 +7,16 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/coalesce"
 )
 
-// progressInterval is the least time between two polls of WaitForJobs.
-const progressInterval = 50 * time.Millisecond
+const (
+	// progressInterval is the least time between two polls of WaitForJobs.
+	progressInterval = 50 * time.Millisecond
+	// SubmissionWindow is the number of jobs that a submitter keeps in upload or submission, so that they
+	// share requests. It does not depend on the cores, because these jobs wait for the network.
+	SubmissionWindow = 128
+)
 
 // Submit creates jobs whose blobs have been uploaded, and returns one result per submission. batch may
 // be empty.
@@ -24,6 +30,13 @@ func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Sub
 		results = append(results, response.Results...)
 	}
 	return results, nil
+}
+
+// NewSubmissionQueue returns a queue that merges concurrent submissions into calls of Submit with ctx and batch.
+func (c *Client) NewSubmissionQueue(ctx context.Context, batch string) *coalesce.Queue[api.Submission, api.SubmitResult] {
+	return coalesce.NewQueue(api.MaximumSubmissionCount, func(submissions []api.Submission) ([]api.SubmitResult, error) {
+		return c.Submit(ctx, batch, submissions)
+	})
 }
 
 // GetJobs reads jobs, or waits for them to change.

@@ -22,7 +22,7 @@ const (
 	// would cost more: commits come a thousand times a second.
 	changePollInterval  = 20 * time.Millisecond
 	diskRetryDelay      = time.Minute
-	concurrentBlobCount = 32
+	concurrentBlobCount = 256
 )
 
 // submitJobs acknowledges a job only when its blobs are synced on a quorum, and its log entry after them.

@@ -23,7 +23,7 @@ var (
 	shared      = listInternal("version durable report job")
 	model       = listInternal("pattern trace causality persistence image")
 	exploration = listInternal("guard statespace branch lazydisk protocol explore finding explain checker explicit tally")
-	cluster     = listInternal("credentials api client node rendezvous blobstore sharedtable ledger scheduler replication " +
+	cluster     = listInternal("coalesce credentials api client node rendezvous blobstore sharedtable ledger scheduler replication " +
 		"sandbox execution coordinator worker storage supervisor")
 	commands = listInternal("analysis listing strace input local witness triage render web cli")
 
