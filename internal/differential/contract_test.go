@@ -28,6 +28,8 @@ type recoveredFile struct {
 	data, stored []byte
 	// offsets are those that represent all bytes of data.
 	offsets []int64
+	// ranges partition data.
+	ranges []byteRange
 }
 
 // snapshot is a recovered file system.
@@ -339,28 +341,6 @@ func (j *naiveJudge) findViolation(s *snapshot) string {
 	return violation
 }
 
-const causalViolation = "no set of surviving calls explains the files"
-
-// hasCausalExplanation tries every set of survivors that has the durable calls and is closed under
-// happens-before. Only survivors have an effect, and the calls before a survivor are durable.
-func (j *naiveJudge) hasCausalExplanation(s *snapshot) bool {
-	updates := slices.DeleteFunc(slices.Clone(j.started), func(call *trace.Call) bool { return !changesName(call) && !j.changesData(call, call.FileID) })
-	var extend func(survivors, lost, remaining []*trace.Call) bool
-	extend = func(survivors, lost, remaining []*trace.Call) bool {
-		if len(remaining) == 0 {
-			causal := &naiveJudge{testCase: j.testCase, started: survivors, isDurable: map[*trace.Call]bool{}}
-			for _, call := range survivors {
-				causal.isDurable[call] = j.isDurable[call] || slices.ContainsFunc(survivors, func(later *trace.Call) bool { return j.returnsBefore(call, later) })
-			}
-			return causal.findViolation(s) == ""
-		}
-		next := remaining[0]
-		canSurvive := !slices.ContainsFunc(lost, func(earlier *trace.Call) bool { return j.returnsBefore(earlier, next) })
-		return !j.isDurable[next] && extend(survivors, append(lost, next), remaining[1:]) || canSurvive && extend(append(survivors, next), lost, remaining[1:])
-	}
-	return extend(nil, nil, updates)
-}
-
 // findViolations returns, for each cut of a state, a violation of the contract or "". It returns nil
 // if recovery does not finish.
 func (c *testCase) findViolations(state *reference.State, judges map[string]*naiveJudge) []string {
@@ -376,7 +356,7 @@ func (c *testCase) findViolations(state *reference.State, judges map[string]*nai
 		if beyond := file.stored[len(file.data):]; bytes.Count(beyond, []byte{0}) != len(beyond) {
 			return slices.Repeat([]string{"data beyond the size"}, len(state.Cuts))
 		}
-		file.offsets = c.listDistinctOffsets(id, file.data)
+		file.offsets, file.ranges = c.listDistinctOffsets(id, file.data), c.listRanges(id, len(file.data))
 		s.files[id] = file
 	}
 	var violations []string

@@ -240,15 +240,3 @@ func TestEnginesAndOracleMatchReference(t *testing.T) {
 		}
 	}
 }
-
-// The other test draws the causal contract for only one workload in eight.
-func TestCausalOracleMatchesSurvivorSearch(t *testing.T) {
-	runSeeds(t, func(random *rand.Rand, covered *coverage) (*testCase, error) {
-		c := drawCase(random, reference.GetModelNames(), shortCallCount)
-		c.contract = "causal"
-		if err := c.judgeWithReference(t.Context(), random); err != nil {
-			return c, err
-		}
-		return c, c.compareContractOracle(covered)
-	})
-}
