@@ -1,6 +1,7 @@
 GO ?= go
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
-BUILD = CGO_ENABLED=0 $(GO) build -trimpath
+# Every worker downloads the target, and symbols and DWARF are half of its compressed size.
+BUILD = CGO_ENABLED=0 $(GO) build -trimpath -ldflags='-s -w'
 ARCHIVE = crashcut-$(VERSION)-linux-$(shell $(GO) env GOARCH)
 
 .PHONY: build test race lint demo dist clean
