@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// progressInterval is the least time between two polls of WaitForJobs.
-	progressInterval = 50 * time.Millisecond
+	// progressInterval is the least time between two polls of WaitForJobs. A poll costs the leader time for
+	// each job that it names, so a large one waits progressIntervalPerJob for each.
+	progressInterval        = 50 * time.Millisecond
+	progressIntervalPerJob  = 500 * time.Microsecond
+	maximumProgressInterval = 500 * time.Millisecond
 	// SubmissionWindow is the number of jobs that a submitter keeps in upload or submission, so that they
 	// share requests. It does not depend on the cores, because these jobs wait for the network.
 	SubmissionWindow = 128
@@ -50,7 +53,7 @@ func (c *Client) WaitForJobs(ctx context.Context, jobIDs []string, observe func(
 	query := api.JobQuery{Wait: 10 * time.Second}
 	query.JobIDs = slices.Clone(jobIDs)
 	for len(query.JobIDs) > 0 {
-		nextPoll := time.After(progressInterval)
+		polledAt := time.Now()
 		list, err := c.GetJobs(ctx, query)
 		if err != nil {
 			return err
@@ -63,7 +66,8 @@ func (c *Client) WaitForJobs(ctx context.Context, jobIDs []string, observe func(
 		query.ChangedAfter = list.Revision
 		query.JobIDs = slices.DeleteFunc(query.JobIDs, func(id string) bool { return isFinal[id] })
 		if len(query.JobIDs) > 0 {
-			<-nextPoll
+			interval := min(max(progressInterval, time.Duration(len(query.JobIDs))*progressIntervalPerJob), maximumProgressInterval)
+			time.Sleep(interval - time.Since(polledAt))
 		}
 	}
 	return nil
