@@ -89,10 +89,11 @@ func (s *share) selectBatch(sequenceNumber int64, w *worker) *share {
 	if best == nil {
 		return s
 	}
-	// A share whose target the worker has may be one lease ahead, which is usually the worker's own unit
-	// that is being committed. A share without a lease is never passed over.
+	// A share whose target the worker has may be ahead by one lease and a quarter, which is about the number of
+	// its finished units that are being committed. A share without a lease is never passed over.
 	if best.leaseCount > 0 && !best.hasTargetOn(w) {
-		if index := slices.IndexFunc(s.children, func(child *share) bool { return child.leaseCount <= best.leaseCount+1 && child.hasTargetOn(w) }); index >= 0 {
+		leaseLimit := best.leaseCount + 1 + best.leaseCount/4
+		if index := slices.IndexFunc(s.children, func(child *share) bool { return child.leaseCount <= leaseLimit && child.hasTargetOn(w) }); index >= 0 {
 			best = s.children[index]
 		}
 	}
