@@ -64,31 +64,28 @@ func measureDuplicates(ctx context.Context, b *benchmark, traces []traceFile) (v
 	return violations
 }
 
-// measureEfficiency grows the batch with the cluster, so that every size runs for about the same time.
-func measureEfficiency(ctx context.Context, b *benchmark, traces []traceFile, workerCounts []int, workersPerCopy int) (violations error) {
+// measureEfficiency runs the same batch, with new builds, on each number of workers.
+func measureEfficiency(ctx context.Context, b *benchmark, traces []traceFile, workerCounts []int) (violations error) {
 	workers, err := b.listWorkers(ctx)
 	if err != nil {
 		return err
 	}
-	if len(workerCounts) == 0 || slices.Min(workerCounts) < 1 || slices.Max(workerCounts) > len(workers) || workersPerCopy < 1 {
-		return fmt.Errorf("--workers is %v and --workers-per-copy is %d, expected numbers from 1 to %d", workerCounts, workersPerCopy, len(workers))
+	if len(workerCounts) == 0 || slices.Min(workerCounts) < 1 || slices.Max(workerCounts) > len(workers) {
+		return fmt.Errorf("--workers is %v, expected numbers from 1 to %d", workerCounts, len(workers))
 	}
 	checker := verdictChecker{}
 	var firstThroughput, firstBusyThroughput float64
 	for _, workerCount := range workerCounts {
-		copyCount := max(1, (workerCount+workersPerCopy/2)/workersPerCopy)
 		var m *measurement
 		err := b.setDraining(ctx, workers[workerCount:], true)
 		if err == nil {
-			m, err = b.runBatch(ctx, traces, copyCount, b.getJobOptions(), nil)
+			m, err = b.runBatch(ctx, traces, b.copyCount, b.getJobOptions(), nil)
 		}
 		if err = errors.Join(err, b.setDraining(context.WithoutCancel(ctx), workers[workerCount:], false)); err != nil {
 			return err
 		}
 		b.printMeasurement(m)
 		violations = errors.Join(violations, checker.checkJobs(b, m.jobs, true))
-		// The last hundredth of the jobs are long chains of units, which take the same time on a cluster of
-		// any size and so make the efficiency of the whole run look better than it is.
 		jobsPerSlot := float64(len(m.jobs)) / float64(m.slotCount)
 		throughput, busyThroughput := jobsPerSlot/m.wallSeconds, jobsPerSlot/m.getReportTime(99)
 		firstThroughput, firstBusyThroughput = cmp.Or(firstThroughput, throughput), cmp.Or(firstBusyThroughput, busyThroughput)

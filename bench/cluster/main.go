@@ -73,13 +73,11 @@ so no cache or earlier result helps it.`,
 	addCommand("duplicates DIR...", "Count the explicit engine's duplicate replays with the shared table on and off", measureDuplicates)
 
 	var workerCounts []int
-	var workersPerCopy int
-	efficiency := addCommand("efficiency DIR...", "Compare the throughput per worker at several cluster sizes",
+	efficiency := addCommand("efficiency DIR...", "Time the same batch on several numbers of workers",
 		func(ctx context.Context, b *benchmark, traces []traceFile) error {
-			return measureEfficiency(ctx, b, traces, workerCounts, workersPerCopy)
+			return measureEfficiency(ctx, b, traces, workerCounts)
 		})
 	efficiency.Flags().IntSliceVar(&workerCounts, "workers", []int{32, 500}, "cluster sizes; the other workers are drained")
-	efficiency.Flags().IntVar(&workersPerCopy, "workers-per-copy", 32, "the batch has one copy of the traces for this many workers")
 
 	var interval time.Duration
 	latency := addCommand("latency DIR...", "Time other developers' jobs of about 150 calls while the nights run",
