@@ -13,7 +13,7 @@ type valueCache struct {
 func (c *valueCache) startEpoch(termCount int) {
 	c.epoch++
 	if len(c.entries) < termCount {
-		c.entries = append(c.entries, make([]uint64, termCount-len(c.entries))...)
+		c.entries = make([]uint64, 2*termCount) // Those of earlier epochs are void.
 	}
 }
 

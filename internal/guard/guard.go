@@ -5,8 +5,6 @@
 package guard
 
 import (
-	"math"
-	"math/bits"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/persistence"
@@ -43,8 +41,11 @@ type term struct {
 	start, count int32            // Range in Table.operands.
 	size         int32            // Number of literals in the expanded tree, saturating.
 	// chains has a bit for the chain of each literal, modulo 32.
-	chains    uint32
-	hasEvents bool
+	chains uint32
+	// firstParent starts the list of the conjunctions whose last operand is this term, and
+	// nextSibling continues the list that this conjunction is in. 0 ends a list.
+	firstParent, nextSibling int32
+	hasEvents                bool
 	// isIntractable means that Simplify has given up on the term, or on one that it contains.
 	isIntractable bool
 }
@@ -54,8 +55,8 @@ type Table struct {
 	graph      *persistence.Graph
 	terms      []term
 	operands   []Guard
-	literals   map[persistence.Node]Guard
-	slots      []int32 // Open-addressing index of the conjunctions; 0 is empty.
+	literals   []Guard // By node; True if there is none yet.
+	overflow   overflowIndex
 	scratch    []Guard
 	diagrams   *diagramTable
 	restrictor *Solver
@@ -69,8 +70,7 @@ func NewTable(graph *persistence.Graph) *Table {
 	return &Table{
 		graph:    graph,
 		terms:    []term{{node: noNode}},
-		literals: map[persistence.Node]Guard{},
-		slots:    make([]int32, 64),
+		literals: make([]Guard, graph.GetNodeCount()),
 		unions:   map[[2]Guard]Guard{},
 	}
 }
@@ -80,11 +80,11 @@ func (t *Table) GetGraph() *persistence.Graph { return t.graph }
 
 // NewLiteral returns the formula "node is in".
 func (t *Table) NewLiteral(node persistence.Node) Guard {
-	literal, found := t.literals[node]
-	if !found {
+	literal := t.literals[node]
+	if literal == True {
 		literal = Guard(2 * len(t.terms))
 		chain, _ := t.graph.GetChain(node)
-		t.terms = append(t.terms, term{node: node, size: 1, chains: 1 << (chain % 32), hasEvents: !t.graph.IsPersist(node)})
+		t.terms = append(reserveCapacity(t.terms, 1), term{node: node, size: 1, chains: 1 << (chain % 32), hasEvents: !t.graph.IsPersist(node)})
 		t.literals[node] = literal
 	}
 	return literal
@@ -99,8 +99,7 @@ func (t *Table) GetLiteral(f Guard) (node persistence.Node, isIn, isLiteral bool
 // GetOperands decomposes a formula that is not a literal: f is the conjunction of operands, negated
 // if isNegated. The caller must not modify operands.
 func (t *Table) GetOperands(f Guard) (operands []Guard, isNegated bool) {
-	entry := &t.terms[f>>1]
-	return t.operands[entry.start : entry.start+entry.count : entry.start+entry.count], f.isNegated()
+	return t.getTermOperands(int32(f >> 1)), f.isNegated()
 }
 
 // Or returns the disjunction of operands. Union is slower and gives smaller formulas.
@@ -111,6 +110,9 @@ func (t *Table) And(operands ...Guard) Guard { return t.conjoinOperands(operands
 
 // conjoinOperands returns the conjunction of operands, each negated if sign is.
 func (t *Table) conjoinOperands(operands []Guard, sign Guard) Guard {
+	if len(operands) == 1 {
+		return operands[0].copySign(sign)
+	}
 	list := t.scratch[:0]
 	for _, operand := range operands {
 		operand = operand.copySign(sign)
@@ -190,51 +192,5 @@ func (t *Table) markChainImplications(list []Guard) {
 			list[other] = True
 		}
 		strongest[key] = index
-	}
-}
-
-func (t *Table) internConjunction(list []Guard) Guard {
-	switch len(list) {
-	case 0:
-		return True
-	case 1:
-		return list[0]
-	}
-	if 2*len(t.terms) > len(t.slots) {
-		t.slots = make([]int32, 4<<bits.Len(uint(len(t.terms)-1)))
-		for index, entry := range t.terms {
-			if entry.count > 0 {
-				*t.findSlot(t.operands[entry.start : entry.start+entry.count]) = int32(index)
-			}
-		}
-	}
-	slot := t.findSlot(list)
-	if *slot == 0 {
-		entry := term{node: noNode, start: int32(len(t.operands)), count: int32(len(list))}
-		for _, operand := range list {
-			entry.size = min(entry.size+t.terms[operand>>1].size, math.MaxInt32/2)
-			entry.chains |= t.terms[operand>>1].chains
-			entry.hasEvents = entry.hasEvents || t.terms[operand>>1].hasEvents
-			entry.isIntractable = entry.isIntractable || t.terms[operand>>1].isIntractable
-		}
-		*slot = int32(len(t.terms))
-		t.terms = append(t.terms, entry)
-		t.operands = append(t.operands, list...)
-	}
-	return Guard(2 * *slot)
-}
-
-// findSlot returns the slot that holds the conjunction of list, or the empty slot where it belongs.
-func (t *Table) findSlot(list []Guard) *int32 {
-	var hash uint64
-	for _, operand := range list {
-		hash = (hash ^ uint64(operand)) * 0x9e3779b97f4a7c15
-		hash ^= hash >> 29
-	}
-	for ; ; hash++ {
-		slot := &t.slots[hash&uint64(len(t.slots)-1)]
-		if entry := &t.terms[*slot]; *slot == 0 || slices.Equal(t.operands[entry.start:entry.start+entry.count], list) {
-			return slot
-		}
 	}
 }
