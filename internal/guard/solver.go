@@ -136,7 +136,8 @@ func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int)
 		return indexes
 	}
 	possible := slices.DeleteFunc(indexes[start:], func(index int32) bool {
-		return s.Solve(guards[index], stepBudget, nil) == Unsatisfiable
+		// An undecided literal is satisfiable unless disjunctions are waiting.
+		return (s.agenda != agenda{} || s.table.terms[guards[index]>>1].node == noNode) && s.Solve(guards[index], stepBudget, nil) == Unsatisfiable
 	})
 	return indexes[:start+len(possible)]
 }

@@ -18,6 +18,11 @@ type Class struct {
 	processCount int32
 	// bounds is indexed by chain. It holds events for the chain of a process, and otherwise nodes.
 	bounds []chainBounds
+	// clock is that of the latest included event, and holds further lower bounds of the processes.
+	// A later event usually implies it, so it rarely has to be merged into bounds. That event's node
+	// is the lower bound of the extra chain latestChain, which puts it on the trail.
+	clock       []int32
+	latestChain int32
 	// limitedProcesses lists the processes that have an upper bound, in the order of the trail.
 	limitedProcesses []int32
 	trail            []trailEntry
@@ -34,7 +39,7 @@ type trailEntry struct {
 // NewClass returns the class of all down-closed sets. It takes time linear in the number of chains,
 // so reuse a class with Undo.
 func (g *Graph) NewClass() *Class {
-	class := &Class{graph: g, processCount: int32(len(g.Trace.Processes)), bounds: make([]chainBounds, g.chainCount)}
+	class := &Class{graph: g, processCount: int32(len(g.Trace.Processes)), bounds: make([]chainBounds, g.chainCount+1), latestChain: int32(g.chainCount)}
 	for chain := range class.bounds {
 		class.bounds[chain] = chainBounds{none, never}
 	}
@@ -53,8 +58,12 @@ func (c *Class) GetValue(node Node) Value {
 	return Undecided
 }
 
+func (c *Class) hasEvent(process, event int32) bool {
+	return event <= c.bounds[process].low || c.clock != nil && event <= c.clock[process]
+}
+
 func (c *Class) isIn(node Node, record *nodeRecord) bool {
-	return record.forcingEvent <= c.bounds[record.process].low || record.chain >= c.processCount &&
+	return c.hasEvent(record.process, record.forcingEvent) || record.chain >= c.processCount &&
 		(int32(node) <= c.bounds[record.chain].low || int32(record.mainAbove) <= c.bounds[c.processCount+record.process].low)
 }
 
@@ -90,11 +99,8 @@ func (c *Class) Include(node Node) bool {
 		return value == In
 	}
 	record := &c.graph.nodes[node]
-	if record.event > c.bounds[record.process].low {
-		c.raiseLow(record.process, record.event)
-		for process, event := range c.graph.Order.GetClock(record.event) {
-			c.raiseLow(int32(process), event)
-		}
+	if !c.hasEvent(record.process, record.event) {
+		c.includeEvent(node, record)
 	}
 	if record.chain >= c.processCount {
 		c.raiseLow(record.chain, int32(node))
@@ -124,6 +130,20 @@ func (c *Class) Exclude(node Node) bool {
 	return true
 }
 
+func (c *Class) includeEvent(node Node, record *nodeRecord) {
+	clock, latest := c.graph.Order.GetClock(record.event), &c.bounds[c.latestChain]
+	if c.clock != nil {
+		if previous := &c.graph.nodes[latest.low]; previous.process != record.process && previous.event > clock[previous.process] {
+			for process, event := range c.clock {
+				c.raiseLow(int32(process), event)
+			}
+		}
+	}
+	c.raiseLow(record.process, record.event)
+	c.trail = append(c.trail, trailEntry{c.latestChain, *latest})
+	latest.low, c.clock = int32(node), clock
+}
+
 func (c *Class) raiseLow(chain, low int32) {
 	if bounds := &c.bounds[chain]; low > bounds.low {
 		c.trail = append(c.trail, trailEntry{chain, *bounds})
@@ -143,6 +163,7 @@ func (c *Class) GetMark() int { return len(c.trail) }
 
 // Undo reverts every Include and Exclude since GetMark returned mark.
 func (c *Class) Undo(mark int) {
+	latest := c.bounds[c.latestChain].low
 	for index := len(c.trail) - 1; index >= mark; index-- {
 		entry := c.trail[index]
 		if entry.chain < c.processCount && entry.previous.high == never && c.bounds[entry.chain].high != never {
@@ -151,4 +172,9 @@ func (c *Class) Undo(mark int) {
 		c.bounds[entry.chain] = entry.previous
 	}
 	c.trail = c.trail[:mark]
+	if restored := c.bounds[c.latestChain].low; restored == none {
+		c.clock = nil
+	} else if restored != latest {
+		c.clock = c.graph.Order.GetClock(c.graph.nodes[restored].event)
+	}
 }
