@@ -67,6 +67,9 @@ func NewEngine(table *guard.Table) *Engine {
 
 // Test reports whether condition holds on the current path, and branches if it may or may not.
 func (e *Engine) Test(condition guard.Guard) bool {
+	if condition == guard.True || condition == guard.False {
+		return condition == guard.True
+	}
 	variable := e.tests[condition]
 	if variable == nil {
 		variable = newBoolean(condition).MakeOpaque()

@@ -31,9 +31,6 @@ var (
 
 // newBoolean returns a variable that is true where condition holds.
 func newBoolean(condition guard.Guard) *Variable[bool] {
-	if condition == guard.True || condition == guard.False {
-		return NewConstant(condition == guard.True)
-	}
 	return &Variable[bool]{partition{guards: []guard.Guard{condition, condition.Not()}}, booleans}
 }
 
@@ -108,30 +105,51 @@ func (c *Cases[T]) internValue(value T) int32 {
 	return int32(len(c.values) - 1)
 }
 
+// Clear empties c and keeps its storage.
+func (c *Cases[T]) Clear() { c.values, c.parts, c.indexes = c.values[:0], c.parts[:0], nil }
+
 // Merge returns the distinct values in order of first appearance, with the union of each one's guards.
 func (c *Cases[T]) Merge(table *guard.Table) ([]T, []guard.Guard) {
-	guards := make([]guard.Guard, len(c.values))
+	return c.values, c.appendUnions(table, make([]guard.Guard, 0, len(c.values)))
+}
+
+func (c *Cases[T]) appendUnions(table *guard.Table, guards []guard.Guard) []guard.Guard {
 	if len(c.parts) == len(c.values) {
 		for _, p := range c.parts {
-			guards[p.valueIndex] = p.guard
+			guards = append(guards, p.guard)
 		}
-		return c.values, guards
+		return guards
 	}
 	unions := make([]guard.Accumulator, len(c.values))
 	for _, p := range c.parts {
 		unions[p.valueIndex].Add(table, int(p.sequence), p.guard)
 	}
 	for index := range unions {
-		guards[index] = unions[index].GetUnion(table)
+		guards = append(guards, unions[index].GetUnion(table))
 	}
-	return c.values, guards
+	return guards
 }
 
-// Build returns the variable. The guards that were added must partition all pairs.
+// Build returns the variable, which shares no storage with c. The guards that were added must partition all pairs.
 func (c *Cases[T]) Build(table *guard.Table) *Variable[T] {
+	if len(c.values) > 2 {
+		return c.BuildInto(table, new(Variable[T]))
+	}
+	storage := new(struct {
+		Variable[T]
+		guardArray [2]guard.Guard
+		valueArray [2]T
+	})
+	storage.guards, storage.values = storage.guardArray[:0], storage.valueArray[:0]
+	return c.BuildInto(table, &storage.Variable)
+}
+
+// BuildInto is like Build, but overwrites and returns v, which no engine may have read.
+func (c *Cases[T]) BuildInto(table *guard.Table, v *Variable[T]) *Variable[T] {
+	v.values = append(v.values[:0], c.values...)
 	switch len(c.values) {
 	case 1:
-		return NewConstant(c.values[0])
+		v.guards = append(v.guards[:0], guard.True)
 	case 2:
 		// One guard is the complement of the other, so the side with a single part saves the union.
 		var counts [2]int
@@ -143,11 +161,11 @@ func (c *Cases[T]) Build(table *guard.Table) *Variable[T] {
 		if counts[0] > 1 && counts[1] == 1 {
 			guards[0] = guards[1].Not()
 		} else if counts[0] > 1 {
-			_, merged := c.Merge(table)
-			guards[0] = merged[0]
+			c.appendUnions(table, guards[:0])
 		}
-		return &Variable[T]{partition{guards: []guard.Guard{guards[0], guards[0].Not()}}, c.values}
+		v.guards = append(v.guards[:0], guards[0], guards[0].Not())
+	default:
+		v.guards = c.appendUnions(table, v.guards[:0])
 	}
-	values, guards := c.Merge(table)
-	return &Variable[T]{partition{guards: guards}, values}
+	return v
 }

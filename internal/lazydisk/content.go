@@ -25,10 +25,29 @@ type content struct {
 	// of descents is the index of a size below its predecessor.
 	sizes    []assignment[int64]
 	descents []int
-	sectors  map[int64][]assignment[string]
+	// sectors is sorted by offset, and then by node.
+	sectors  []sectorWrite
 	zeroings []assignment[int64]
 
 	editLog
+}
+
+type sectorWrite struct {
+	offset int64
+	assignment[string]
+}
+
+// resolver derives the values of extents. It keeps the storage of intermediate results, of which a
+// trace has several per sector.
+type resolver struct {
+	engine          *branch.Engine
+	table           *guard.Table
+	lengthCases     branch.Cases[int64]
+	byteCases       branch.Cases[string]
+	lengths         branch.Variable[int64]
+	bytes           branch.Variable[string]
+	lengthChanges   []assignment[int64]
+	byteAssignments []assignment[string]
 }
 
 func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
@@ -39,20 +58,23 @@ func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
 		}
 		c.sizes = append(c.sizes, assignment[int64]{node, effect.Offset})
 	case persistence.SetSector:
-		if c.sectors == nil {
-			c.sectors = map[int64][]assignment[string]{}
-		}
-		c.sectors[effect.Offset] = append(c.sectors[effect.Offset], assignment[string]{node, viewString(effect.Data)})
+		c.sectors = append(c.sectors, sectorWrite{effect.Offset, assignment[string]{node, viewString(effect.Data)}})
 	default:
 		c.zeroings = append(c.zeroings, assignment[int64]{node, effect.Offset})
 	}
 }
 
-// resolveLength returns how many bytes of x the crashed image has.
-func (c *content) resolveLength(table *guard.Table, x extent) *branch.Variable[int64] {
+// sortSectors follows the last addEffect.
+func (c *content) sortSectors() {
+	slices.SortFunc(c.sectors, func(a, b sectorWrite) int {
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.node, b.node))
+	})
+}
+
+// resolveLength sets lengthCases to how many bytes of x the crashed image has, after layers.
+func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
 	initial := x.clipSize(int64(len(c.initial)))
-	var buffer [4]assignment[int64]
-	changes, current, start := buffer[:0], initial, 0
+	changes, current, start := r.lengthChanges[:0], initial, 0
 	// Between two descents the sizes are sorted, so a binary search skips equal lengths.
 	for index := 0; index <= len(c.descents); index++ {
 		end := len(c.sizes)
@@ -63,20 +85,29 @@ func (c *content) resolveLength(table *guard.Table, x extent) *branch.Variable[i
 			if length := x.clipSize(c.sizes[start].value); length != current {
 				changes, current = append(changes, assignment[int64]{c.sizes[start].node, length}), length
 			}
+			if current == x.end-x.start {
+				start = end
+			}
 			start += sort.Search(end-start, func(offset int) bool { return x.clipSize(c.sizes[start+offset].value) != current })
 		}
 	}
-	return resolveAssignments(table, initial, changes)
+	r.lengthChanges = changes
+	r.lengthCases.Clear()
+	addAssignments(r.table, &r.lengthCases, initial, changes)
+	for _, layer := range layers {
+		applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
+	}
 }
 
-// resolveStoredBytes returns the bytes that the crashed image stores for x, whatever its size. x is
-// inside one sector.
-func (c *content) resolveStoredBytes(table *guard.Table, x extent) *branch.Variable[string] {
+// resolveStoredBytes sets byteCases to the bytes that the crashed image stores for x, whatever its
+// size. x is inside one sector.
+func (r *resolver) resolveStoredBytes(c *content, x extent) {
 	sectorStart, length := x.start-x.start%c.sectorSize, x.end-x.start
-	var buffer [4]assignment[string]
-	assignments := buffer[:0]
-	for _, a := range c.sectors[sectorStart] {
-		assignments = append(assignments, assignment[string]{a.node, slicePadded(a.value, x.start-sectorStart, length)})
+	assignments := r.byteAssignments[:0]
+	index := sort.Search(len(c.sectors), func(index int) bool { return c.sectors[index].offset >= sectorStart })
+	for ; index < len(c.sectors) && c.sectors[index].offset == sectorStart; index++ {
+		write := &c.sectors[index]
+		assignments = append(assignments, assignment[string]{write.node, slicePadded(write.value, x.start-sectorStart, length)})
 	}
 	writeCount := len(assignments)
 	for _, a := range c.zeroings {
@@ -88,7 +119,9 @@ func (c *content) resolveStoredBytes(table *guard.Table, x extent) *branch.Varia
 	if len(assignments) > writeCount {
 		slices.SortStableFunc(assignments, func(a, b assignment[string]) int { return cmp.Compare(a.node, b.node) })
 	}
-	return resolveAssignments(table, slicePadded(c.initial, x.start, length), assignments)
+	r.byteAssignments = assignments
+	r.byteCases.Clear()
+	addAssignments(r.table, &r.byteCases, slicePadded(c.initial, x.start, length), assignments)
 }
 
 // zeros is as long as the largest sector.
@@ -106,57 +139,63 @@ func slicePadded(data string, offset, length int64) string {
 }
 
 // resolveBytes returns the result of reading x, which is inside one sector, before the current task.
-func (c *content) resolveBytes(table *guard.Table, x extent) *branch.Variable[string] {
+func (r *resolver) resolveBytes(c *content, x extent) *branch.Variable[string] {
 	// Trims only need the length, where they merge before they multiply with the stored bytes.
-	layers, lengths := c.layers, c.resolveLength(table, x)
-	for ; len(layers) > 0 && layers[0].isTrimOnly; layers = layers[1:] {
-		lengths = applyLayer(table, lengths, layers[0], x, editLength)
+	trimCount := 0
+	for trimCount < len(c.layers) && c.layers[trimCount].isTrimOnly {
+		trimCount++
 	}
-	stored := c.resolveStoredBytes(table, x)
-	var cases branch.Cases[string]
+	r.resolveLength(c, x, c.layers[:trimCount])
+	lengths := r.lengthCases.BuildInto(r.table, &r.lengths)
+	r.resolveStoredBytes(c, x)
+	stored, cases := r.byteCases.BuildInto(r.table, &r.bytes), &r.byteCases
+	cases.Clear()
 	for length, hasLength := range lengths.VisitCases {
 		if length == 0 {
 			cases.Add("", hasLength)
 			continue
 		}
 		for data, hasData := range stored.VisitCases {
-			cases.Add(data[:length], table.And(hasLength, hasData))
+			cases.Add(data[:length], r.table.And(hasLength, hasData))
 		}
 	}
-	result := cases.Build(table)
-	for _, layer := range layers {
-		result = applyLayer(table, result, layer, x, editBytes)
+	for _, layer := range c.layers[trimCount:] {
+		applyLayer(r.table, cases, &r.bytes, layer, x, editBytes)
 	}
-	return result
+	return cases.Build(r.table)
 }
 
 // wholeFile is the extent whose length is the size.
 var wholeFile = extent{0, 1 << 62}
 
-func (c *content) getSize(engine *branch.Engine) int64 {
+func (r *resolver) getSize(c *content) int64 {
 	if c.size == nil {
-		c.size = c.resolveLength(engine.Table, wholeFile)
-		for _, layer := range c.layers {
-			c.size = applyLayer(engine.Table, c.size, layer, wholeFile, editLength)
-		}
+		r.resolveLength(c, wholeFile, c.layers)
+		c.size = r.lengthCases.Build(r.table)
 	}
-	return editLength(c.size.Read(engine), c.local, wholeFile)
+	return editLength(c.size.Read(r.engine), c.local, wholeFile)
 }
 
-// readAt reads one sector at a time, so that each sector is a separate decision.
-func (c *content) readAt(engine *branch.Engine, buffer []byte, offset int64) int {
-	position, end := offset, offset+int64(len(buffer))
-	for position < end {
-		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
-		variable := c.extents[x]
-		if variable == nil {
+// getBytes returns the cached result of resolveBytes.
+func (r *resolver) getBytes(c *content, x extent) *branch.Variable[string] {
+	if c.latestBytes == nil || c.latestExtent != x {
+		if c.latestExtent, c.latestBytes = x, c.extents[x]; c.latestBytes == nil {
 			if c.extents == nil {
 				c.extents = map[extent]*branch.Variable[string]{}
 			}
-			variable = c.resolveBytes(engine.Table, x)
-			c.extents[x] = variable
+			c.latestBytes = r.resolveBytes(c, x)
+			c.extents[x] = c.latestBytes
 		}
-		position += int64(copy(buffer[position-offset:], editBytes(variable.Read(engine), c.local, x)))
+	}
+	return c.latestBytes
+}
+
+// readAt reads one sector at a time, so that each sector is a separate decision.
+func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
+	position, end := offset, offset+int64(len(buffer))
+	for position < end {
+		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
+		position += int64(copy(buffer[position-offset:], editBytes(r.getBytes(c, x).Read(r.engine), c.local, x)))
 		if position < x.end {
 			break
 		}

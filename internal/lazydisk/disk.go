@@ -11,7 +11,7 @@ import (
 
 // Disk is one server's lazy disk. It implements disk.Disk.
 type Disk struct {
-	engine     *branch.Engine
+	*resolver
 	root       *inode
 	sectorSize int64
 	// created gives the runs of one task the same inode for the same creation, so that their writes merge.
@@ -29,8 +29,9 @@ func NewDisks(engine *branch.Engine) []*Disk {
 	graph := engine.Table.GetGraph()
 	inodes := indexInodes(graph)
 	var disks []*Disk
+	shared := &resolver{engine: engine, table: engine.Table}
 	for index, server := range graph.Trace.Servers {
-		disks = append(disks, &Disk{engine, &inodes[graph.GetRoot(index)], int64(server.SectorSize), map[creation]*inode{}})
+		disks = append(disks, &Disk{shared, &inodes[graph.GetRoot(index)], int64(server.SectorSize), map[creation]*inode{}})
 	}
 	return disks
 }
@@ -44,13 +45,13 @@ type entry struct {
 
 func (d *Disk) readEntry(directory *inode, name string) *inode {
 	if field := directory.entries[name]; field != nil {
-		return field.getRegister(d.engine.Table).Get(d.engine)
+		return field.getRegister(d.table).Get(d.engine)
 	}
 	return nil
 }
 
 func (d *Disk) writeEntry(e entry, child *inode) {
-	e.parent.entries.getField(e.name).getRegister(d.engine.Table).Set(d.engine, child)
+	e.parent.entries.getField(e.name).getRegister(d.table).Set(d.engine, child)
 }
 
 // resolveParent follows path up to its last component, which it does not read.
@@ -123,7 +124,7 @@ func (d *Disk) GetSize(path string) (int64, error) {
 	if err != nil {
 		return 0, disk.WrapError("stat", path, err)
 	}
-	return e.inode.content.getSize(d.engine), nil
+	return d.getSize(&e.inode.content), nil
 }
 
 // List implements disk.Disk.
@@ -149,7 +150,7 @@ func (d *Disk) VisitNames(path string, visit func(name string, exists guard.Guar
 		return disk.WrapError("list", path, err)
 	}
 	for _, name := range e.inode.getCandidateNames() {
-		register, exists := e.inode.entries[name].getRegister(d.engine.Table), guard.True
+		register, exists := e.inode.entries[name].getRegister(d.table), guard.True
 		if child, isWritten := register.GetLocal(); !isWritten {
 			for child, condition := range register.Committed.VisitCases {
 				if child == nil {
@@ -170,7 +171,7 @@ func (d *Disk) ReadAt(path string, buffer []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, disk.WrapError("read", path, err)
 	}
-	return e.readAt(d.engine, buffer, offset), nil
+	return d.readAt(e, buffer, offset), nil
 }
 
 func (d *Disk) resolveContent(path string, offset int64) (*content, error) {
@@ -191,7 +192,7 @@ func (d *Disk) GetAttribute(path, name string) (string, error) {
 		return "", disk.WrapError("getxattr", path, err)
 	}
 	if field := e.inode.attributes[name]; field != nil {
-		if result := field.getRegister(d.engine.Table).Get(d.engine); result.isPresent {
+		if result := field.getRegister(d.table).Get(d.engine); result.isPresent {
 			return result.value, nil
 		}
 	}

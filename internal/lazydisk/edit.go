@@ -56,22 +56,24 @@ type editLayer struct {
 	isTrimOnly bool
 }
 
-// applyLayer returns the value of x after layer, given the value before and the effect of edits on it.
+// applyLayer replaces cases, the value of x before layer, by its value after layer, given the effect
+// of edits on it. It overwrites before.
 func applyLayer[T comparable](
-	table *guard.Table, before *branch.Variable[T], layer *editLayer, x extent, applyEdits func(T, []edit, extent) T,
-) *branch.Variable[T] {
+	table *guard.Table, cases *branch.Cases[T], before *branch.Variable[T], layer *editLayer, x extent, applyEdits func(T, []edit, extent) T,
+) {
 	groups, edited := layer.groups, layer.unions[len(layer.groups)]
 	if layer.isTrimOnly {
 		// Recovery can trim a file to thousands of sizes. All those before x act alike, and those after it not at all.
 		first := sort.Search(len(groups), func(index int) bool { return groups[index].edits[0].offset > x.start })
 		end := sort.Search(len(groups), func(index int) bool { return groups[index].edits[0].offset >= x.end })
 		if end == 0 {
-			return before
+			return
 		}
 		var buffer [4]editGroup
 		groups, edited = append(append(buffer[:0], editGroup{groups[0].edits, layer.unions[first]}), groups[first:end]...), layer.unions[end]
 	}
-	var cases branch.Cases[T]
+	cases.BuildInto(table, before)
+	cases.Clear()
 	for value, hasValue := range before.VisitCases {
 		cases.Add(value, table.And(hasValue, edited.Not()))
 		for _, group := range slices.Backward(groups) {
@@ -80,7 +82,6 @@ func applyLayer[T comparable](
 			}
 		}
 	}
-	return cases.Build(table)
 }
 
 // editLog is the branch.Location of a file's content.
@@ -89,6 +90,9 @@ type editLog struct {
 	// size and extents cache what the layers give.
 	size    *branch.Variable[int64]
 	extents map[extent]*branch.Variable[string]
+	// latestBytes is nil or the element of extents for latestExtent, which the next run usually reads again.
+	latestExtent extent
+	latestBytes  *branch.Variable[string]
 
 	// local is the current run's edits. pending holds the task's finished runs, keyed as in sequences.
 	local     []edit
@@ -138,5 +142,5 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 		group.condition = table.And(condition, group.condition)
 		layer.unions = append(layer.unions, table.And(condition, union))
 	}
-	l.layers, l.size, l.extents = append(l.layers, layer), nil, nil
+	l.layers, l.size, l.extents, l.latestBytes = append(l.layers, layer), nil, nil, nil
 }

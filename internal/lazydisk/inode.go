@@ -19,13 +19,9 @@ type assignment[T comparable] struct {
 	value T
 }
 
-// resolveAssignments returns the value of a location: that of the last assignment in the state.
-func resolveAssignments[T comparable](table *guard.Table, initial T, assignments []assignment[T]) *branch.Variable[T] {
-	if len(assignments) == 0 {
-		return branch.NewConstant(initial)
-	}
+// addAssignments adds the values of a location to cases: it has that of the last assignment in the state.
+func addAssignments[T comparable](table *guard.Table, cases *branch.Cases[T], initial T, assignments []assignment[T]) {
 	// The latest value comes first, so a task that runs out of budget has seen the states that lose least.
-	var cases branch.Cases[T]
 	noneLater := guard.True
 	for _, a := range slices.Backward(assignments) {
 		literal := table.NewLiteral(a.node)
@@ -33,7 +29,6 @@ func resolveAssignments[T comparable](table *guard.Table, initial T, assignments
 		noneLater = table.And(literal.Not(), noneLater)
 	}
 	cases.Add(initial, noneLater)
-	return cases.Build(table)
 }
 
 // field is a directory entry or an attribute. Its variable is built at the first access.
@@ -45,7 +40,9 @@ type field[T comparable] struct {
 
 func (f *field[T]) getRegister(table *guard.Table) *branch.Register[T] {
 	if f.register.Committed == nil {
-		f.register.Committed = resolveAssignments(table, f.initial, f.assignments)
+		var cases branch.Cases[T]
+		addAssignments(table, &cases, f.initial, f.assignments)
+		f.register.Committed = cases.Build(table)
 	}
 	return &f.register
 }
@@ -128,6 +125,9 @@ func indexInodes(graph *persistence.Graph) []inode {
 				target.content.addEffect(node, effect)
 			}
 		}
+	}
+	for index := range inodes {
+		inodes[index].content.sortSectors()
 	}
 	return inodes
 }

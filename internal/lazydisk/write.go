@@ -152,7 +152,7 @@ func (d *Disk) Trim(path string, size int64) error {
 func (d *Disk) SetAttribute(path, name, value string) error {
 	e, err := d.resolveInode(path, disk.Absent)
 	if err == nil {
-		e.inode.attributes.getField(name).getRegister(d.engine.Table).Set(d.engine, attribute{value, true})
+		e.inode.attributes.getField(name).getRegister(d.table).Set(d.engine, attribute{value, true})
 	}
 	return disk.WrapError("setxattr", path, err)
 }
