@@ -178,6 +178,12 @@ func (j judge) checkBytes(file *object, s *segment, offset int64, recovered []by
 			candidateSets = append(candidateSets, candidates)
 		}
 	}
+	if j.contract == causalContract {
+		// Bytes that equal a started update are that update's, and it is superseded.
+		if index := slices.IndexFunc(matches, func(match int) bool { return j.hasStarted(s.updates[match]) }); index >= 0 {
+			return j.describeBytes(file, s, matches[index:])
+		}
+	}
 	slices.SortStableFunc(candidateSets, func(a, b []int) int { return len(a) - len(b) })
 	for _, candidates := range candidateSets {
 		isLegal, err := isExplained(&s.register, candidates)

@@ -127,6 +127,32 @@ def run(io, rank):
     io.write(file, 4096, "110")
     io.write(file, 0, b"\x00" * 8192)
 `,
+	"later writes": `
+def setup(io):
+    io.write(io.create("/counter", stripe_count=1), 0, "10")
+    io.write(io.create("/data", stripe_count=1), 0, "old")
+
+def run(io, rank):
+    counter = io.open("/counter")
+    io.write(counter, 0, "11")
+    data = io.open("/data")
+    io.write(data, 0, "new")
+    io.fsync(data)
+    io.write(counter, 0, "20")
+`,
+	"later write in two sectors": `
+def setup(io):
+    io.write(io.create("/counter", stripe_count=1), 4094, "1000")
+    io.write(io.create("/data", stripe_count=1), 0, "old")
+
+def run(io, rank):
+    counter = io.open("/counter")
+    io.write(counter, 4094, "11")
+    data = io.open("/data")
+    io.write(data, 0, "new")
+    io.fsync(data)
+    io.write(counter, 4094, "2099")
+`,
 }
 
 func TestCausalOracleDoesNotMixWritesInASector(t *testing.T) {
