@@ -50,22 +50,52 @@ func (c *closures) getClosure(cache []persistence.Set, node persistence.Node, cl
 	return cache[node]
 }
 
-// permitsCut reports whether some cut that permits state contains all events of executed and none of notExecuted.
-func (c *closures) permitsCut(state persistence.Set, executed, notExecuted []int32) bool {
-	g := c.graph
-	for _, event := range executed {
-		if !c.getBelow(g.GetEventNode(event)).IsSubsetOf(state) {
-			return false
-		}
-	}
-	for _, event := range notExecuted {
-		node := g.GetEventNode(event)
-		if c.getAbove(node).HasIntersection(state) {
-			return false
-		}
-		if slices.ContainsFunc(executed, func(later int32) bool { return g.Precedes(node, g.GetEventNode(later)) }) {
+// stateFilter is a set of states, given by the words of a persistence.Set that it constrains. The last word
+// comes first, because most states lack the latest micro-operation that a filter requires.
+type stateFilter []wordFilter
+
+// wordFilter selects the states whose word at index has the given value in the bits of mask.
+type wordFilter struct {
+	index       int
+	mask, value uint64
+}
+
+func (f stateFilter) containsState(state persistence.Set) bool {
+	for _, word := range f {
+		if state[word.index]&word.mask != word.value {
 			return false
 		}
 	}
 	return true
+}
+
+// newStateFilter returns the states that some cut with all events of executed and none of notExecuted
+// permits, or nil if there is no such cut.
+func (c *closures) newStateFilter(executed, notExecuted []int32) *stateFilter {
+	g := c.graph
+	required, forbidden := g.NewSet(), g.NewSet()
+	for _, event := range executed {
+		for index, word := range c.getBelow(g.GetEventNode(event)) {
+			required[index] |= word
+		}
+	}
+	for _, event := range notExecuted {
+		node := g.GetEventNode(event)
+		if slices.ContainsFunc(executed, func(later int32) bool { return g.Precedes(node, g.GetEventNode(later)) }) {
+			return nil
+		}
+		for index, word := range c.getAbove(node) {
+			forbidden[index] |= word
+		}
+	}
+	if required.HasIntersection(forbidden) {
+		return nil
+	}
+	var filter stateFilter
+	for index, word := range slices.Backward(required) {
+		if mask := word | forbidden[index]; mask != 0 {
+			filter = append(filter, wordFilter{index, mask, word})
+		}
+	}
+	return &filter
 }

@@ -24,20 +24,18 @@ type Verdict struct {
 
 	// probe is the first one with Failure, and outcome is that of its image.
 	probe   persistence.Set
-	outcome protocol.Outcome
+	outcome *outcome
 }
 
 // Evaluator gives verdicts for the states of one trace, and judges each distinct image once.
 // It is not safe for concurrent use.
 type Evaluator struct {
 	*closures
-	judge   Judge
-	builder *image.Builder
-	limits  limits
-	// table is nil if outcomes are not shared. keyPrefix makes its keys specific to the job.
-	table        job.Table
-	keyPrefix    job.Hash
-	tableDecoder protocol.OutcomeDecoder
+	judge    Judge
+	builder  *image.Builder
+	limits   limits
+	outcomes outcomeSet
+	sharing
 
 	// indexes maps the key of each image that has been seen to its index in images.
 	indexes map[job.Hash]int32
@@ -53,13 +51,15 @@ type imageRecord struct {
 	key job.Hash
 	// probe is an example of the image until the outcome is known.
 	probe   persistence.Set
-	outcome protocol.Outcome
+	outcome *outcome
 }
 
 // NewEvaluator returns an evaluator that shares no outcomes. It takes ownership of judge.
 func NewEvaluator(g *persistence.Graph, judge Judge, options job.Options) *Evaluator {
+	c := newClosures(g)
 	return &Evaluator{
-		closures: newClosures(g),
+		closures: c,
+		outcomes: newOutcomeSet(c),
 		judge:    judge,
 		builder:  image.NewBuilder(g),
 		limits:   getLimits(g, options),
@@ -144,10 +144,8 @@ func (e *Evaluator) iterateVerdicts(states iter.Seq[persistence.Set], imageIndex
 			probes, verdict.Limit = e.judge.ListProbes(state)
 			for index, probe := range probes {
 				outcome := e.images[remaining[index]].outcome
-				for _, rejection := range outcome {
-					if e.permitsCut(state, rejection.Executed, rejection.NotExecuted) {
-						verdict.addRejection(rejection, probe, outcome)
-					}
+				if r := outcome.findRejection(state); r != nil {
+					verdict.addRejection(r, probe, outcome)
 				}
 			}
 			remaining = remaining[len(probes):]
@@ -161,9 +159,8 @@ func (e *Evaluator) iterateVerdicts(states iter.Seq[persistence.Set], imageIndex
 	}
 }
 
-// addRejection keeps the least failure and the least limit, because the order of an outcome may
-// depend on which process computed it.
-func (v *Verdict) addRejection(rejection protocol.Rejection, probe persistence.Set, outcome protocol.Outcome) {
+// addRejection keeps the least failure and the least limit.
+func (v *Verdict) addRejection(rejection *rejection, probe persistence.Set, outcome *outcome) {
 	switch {
 	case rejection.Failure == nil:
 		if v.Limit == nil || task.CompareLimits(*rejection.Limit, *v.Limit) < 0 {
@@ -178,9 +175,9 @@ func (v *Verdict) addRejection(rejection protocol.Rejection, probe persistence.S
 // does not depend on how the outcome divides the failing cuts into rejections.
 func (e *Evaluator) getFailingCrash(verdict Verdict) persistence.Set {
 	var least persistence.Set
-	for _, rejection := range verdict.outcome {
+	for _, rejection := range verdict.outcome.rejections {
 		if rejection.Failure == nil || finding.CompareFailures(*rejection.Failure, *verdict.Failure) != 0 ||
-			!e.permitsCut(verdict.probe, rejection.Executed, rejection.NotExecuted) {
+			!rejection.states.containsState(verdict.probe) {
 			continue
 		}
 		crash := slices.Clone(verdict.probe)
@@ -203,7 +200,7 @@ func (e *Evaluator) listFailures(ctx context.Context, crash persistence.Set) ([]
 	isExecuted := func(event int32) bool { return crash.Contains(e.graph.GetEventNode(event)) }
 	isNotExecuted := func(event int32) bool { return !isExecuted(event) }
 	var failures []task.Failure
-	for _, rejection := range e.images[index].outcome {
+	for _, rejection := range e.images[index].outcome.rejections {
 		if rejection.Failure != nil && !slices.ContainsFunc(rejection.Executed, isNotExecuted) && !slices.ContainsFunc(rejection.NotExecuted, isExecuted) {
 			failures = append(failures, *rejection.Failure)
 		}

@@ -195,15 +195,22 @@ func TestOutcomeEncoding(t *testing.T) {
 		{Executed: []int32{}, NotExecuted: []int32{2}, Limit: &task.LimitError{Reason: "reason"}},
 	}
 	data, decoder := protocol.EncodeOutcome(outcome), new(protocol.OutcomeDecoder)
-	if decoded, isValid := decodeOutcome(decoder, data, 301); !isValid || !reflect.DeepEqual(decoded, outcome) {
-		t.Fatalf("decoded %+v, expected %+v", decoded, outcome)
-	}
-	if _, isValid := decodeOutcome(decoder, data, 300); isValid {
-		t.Error("an event beyond the trace was accepted")
-	}
 	for length := range data {
-		if _, isValid := decodeOutcome(decoder, data[:length], 301); isValid {
+		if _, isValid := decoder.DecodeOutcome(data[:length]); isValid {
 			t.Errorf("a prefix of %d bytes was accepted", length)
+		}
+	}
+	for range 2 { // The second result is that of the decoder's cache.
+		if decoded, isValid := decoder.DecodeOutcome(data); !isValid || !reflect.DeepEqual(decoded, outcome) {
+			t.Fatalf("decoded %+v, expected %+v", decoded, outcome)
+		}
+	}
+	g := drawGraph(t, 1, 50, 100)
+	outcomes, eventCount := newOutcomeSet(newClosures(g)), int32(len(g.Trace.Events))
+	for _, event := range []int32{eventCount - 1, eventCount} {
+		outcome[0].Executed[1] = event
+		if isAccepted := outcomes.decodeOutcome(protocol.EncodeOutcome(outcome)) != nil; isAccepted != (event < eventCount) {
+			t.Errorf("event %d of %d: accepted = %t", event, eventCount, isAccepted)
 		}
 	}
 }

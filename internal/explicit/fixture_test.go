@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
@@ -88,27 +89,27 @@ func newLossyTable(keptShare float64) *lossyTable {
 	return &lossyTable{values: map[job.Hash][]byte{}, keptShare: keptShare, random: rand.New(rand.NewPCG(1, 2))}
 }
 
-func (t *lossyTable) LookUp(_ context.Context, keys []job.Hash) (values [][]byte) {
+func (t *lossyTable) Exchange(_ context.Context, request job.TableRequest) (values [][]byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, key := range keys {
-		values = append(values, t.values[key])
+	for index, key := range request.StoredKeys {
+		if t.random.Float64() < t.keptShare {
+			t.values[key] = request.StoredValues[index]
+		}
+	}
+	for _, key := range request.Keys {
+		if values = append(values, t.values[key]); t.values[key] == nil && t.random.Float64() < t.keptShare {
+			t.values[key] = request.DefaultValue
+		}
 	}
 	return values
 }
 
-func (t *lossyTable) Store(_ context.Context, keys []job.Hash, values [][]byte) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for index, key := range keys {
-		if t.random.Float64() < t.keptShare {
-			t.values[key] = values[index]
-		}
-	}
-}
-
 // smallLimits make a trace of a few hundred states use every kind of split.
-var smallLimits = limits{stateBudget: 1 << 20, sampleBudget: 1 << 20, stateCount: 40, imageCount: 12, localStateCount: 24, batchSize: 3}
+var smallLimits = limits{
+	stateBudget: 1 << 20, sampleBudget: 1 << 20, stateCount: 40, imageCount: 12, localStateCount: 24,
+	batchSize: 3, imageTime: time.Hour, pollCount: 1,
+}
 
 type testJob struct {
 	judge  randomJudge

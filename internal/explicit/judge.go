@@ -17,7 +17,7 @@ type Judge interface {
 	ListProbes(state persistence.Set) ([]persistence.Set, *task.LimitError)
 	// AppendInput appends to key whatever the outcome of probe depends on apart from its image.
 	AppendInput(key []byte, probe persistence.Set) []byte
-	// JudgeImages returns one outcome per probe.
+	// JudgeImages returns one outcome per probe, and never changes it. With no probes it only starts its processes.
 	JudgeImages(ctx context.Context, probes []persistence.Set) ([]protocol.Outcome, error)
 	// Replay writes the image of a down-closed set to the empty directory, recovers it there and
 	// judges it for that cut.

@@ -2,10 +2,10 @@ package explicit
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
@@ -15,119 +15,168 @@ import (
 // claimValue is in the shared table while some unit judges the image. It is not a valid outcome.
 var claimValue = []byte{0xff}
 
-// passCount bounds the look-ups of one image.
-const passCount = 4
+const (
+	// A unit judges the images that others have claimed once they are at most 1/duplicateDivisor of its own.
+	duplicateDivisor = 256
+	// A unit without any hit may wait for the table for 1/waitDivisor of the time of its replays.
+	waitDivisor = 16
+	// pollInterval separates two look-ups of images that other units have claimed.
+	pollInterval = 5 * time.Millisecond
+)
+
+// sharing is an evaluator's use of the shared table. It decides who replays an image, and so affects no result.
+type sharing struct {
+	// table is nil if outcomes are not shared. keyPrefix makes its keys specific to the job.
+	table     job.Table
+	keyPrefix job.Hash
+	// unstored holds the images that were judged since the last request.
+	unstored []*imageRecord
+	hitCount int64
+	// judgeTime is the time of all replays, and waitTime that of the optional waits for the table.
+	judgeTime, waitTime time.Duration
+}
 
 // judgeNewImages finds the outcome of every image that has none.
-//
-// An image that another unit has claimed is deferred to the next pass, and is judged in the last
-// if its outcome is still missing. A claim is only a hint: a unit that dies delays no other.
-func (e *Evaluator) judgeNewImages(ctx context.Context) error {
+func (e *Evaluator) judgeNewImages(ctx context.Context) (err error) {
 	var pending []*imageRecord
 	for index := e.judgedCount; index < len(e.images); index++ {
 		pending = append(pending, &e.images[index])
 	}
-	for passIndex := 0; len(pending) > 0; passIndex++ {
-		var err error
-		if pending, err = e.runPass(ctx, pending, passIndex == passCount-1); err != nil {
-			return err
-		}
+	switch {
+	case e.table == nil || len(pending) == 0:
+	case len(pending) > 1:
+		pending, err = e.judgeUnclaimedImages(ctx, pending)
+	case e.canWait(1): // The shrinker needs one image at a time, so no other work overlaps its look-up.
+		startTime := time.Now()
+		claimed, deferred := e.startExchange(ctx, pending)()
+		pending, e.waitTime = append(claimed, deferred...), e.waitTime+time.Since(startTime)
+	}
+	if err == nil {
+		err = e.judgeImages(ctx, pending)
+	}
+	if err != nil {
+		return err
+	}
+	if len(e.unstored) > 0 {
+		e.table.Exchange(ctx, e.takeRequest(nil))
 	}
 	e.judgedCount = len(e.images)
 	return nil
 }
 
-// runPass finds the outcomes of pending, and returns the images that it defers. It looks up and
-// claims the next batch while it judges one, because a busy shard can take as long as a batch.
-func (e *Evaluator) runPass(ctx context.Context, pending []*imageRecord, isLastPass bool) (deferred []*imageRecord, err error) {
-	// Concurrent units list their common images in the same order, and would claim them at the same
-	// time. The order of batches affects no result.
-	batches := slices.Collect(slices.Chunk(pending, e.limits.batchSize))
+// judgeUnclaimedImages claims and judges images batch by batch. One request per batch, which overlaps
+// its replays, stores the previous batch and claims the next. It returns the images that other units
+// have claimed and that are not worth waiting for: a claim is only a hint, and its unit may have died.
+func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageRecord) ([]*imageRecord, error) {
+	// Concurrent units list their common images in the same order, and would all need the same last ones.
+	batches := slices.Collect(slices.Chunk(queue, e.limits.batchSize))
 	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
-	lookUpContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	claimedBatches := make(chan []*imageRecord)
-	go func() {
-		defer close(claimedBatches)
-		for _, batch := range batches {
-			if lookUpContext.Err() != nil {
-				return
+	var claimed, deferred []*imageRecord
+	for pollCount := 0; ctx.Err() == nil; {
+		startTime, isIdle := time.Now(), len(batches) == 0 && len(claimed) == 0
+		if isIdle {
+			if len(deferred) <= len(queue)/duplicateDivisor || pollCount == e.limits.pollCount || pollCount > 0 && !e.canWait(len(deferred)) {
+				return deferred, nil
 			}
-			misses, claimedElsewhere := e.lookUpOutcomes(lookUpContext, batch)
-			if isLastPass {
-				misses = append(misses, claimedElsewhere...)
-			} else {
-				deferred = append(deferred, claimedElsewhere...)
+			if pollCount++; pollCount > 1 {
+				time.Sleep(pollInterval)
 			}
-			if e.table != nil && len(misses) > 0 {
-				e.table.Store(ctx, e.getTableKeys(misses), slices.Repeat([][]byte{claimValue}, len(misses)))
-			}
-			claimedBatches <- misses
 		}
-	}()
-	for batch := range claimedBatches {
-		if err == nil {
-			err = e.judgeBatch(ctx, batch)
+		var requested []*imageRecord
+		if len(batches) > 0 {
+			requested, batches = batches[0], batches[1:]
+		} else {
+			requested, deferred = deferred, nil
 		}
-		if err != nil {
-			cancel()
+		waitForReply := e.startExchange(ctx, requested)
+		err := e.judgeBatch(ctx, claimed) // The first batch is empty, and starts the judge.
+		var claimedElsewhere []*imageRecord
+		if claimed, claimedElsewhere = waitForReply(); err != nil {
+			return nil, err
+		}
+		if deferred = append(deferred, claimedElsewhere...); isIdle {
+			e.waitTime += time.Since(startTime)
 		}
 	}
-	return deferred, cmp.Or(err, ctx.Err())
+	return nil, ctx.Err()
 }
 
-func (e *Evaluator) getTableKeys(batch []*imageRecord) []job.Hash {
-	keys := make([]job.Hash, len(batch))
-	for index, record := range batch {
-		keys[index] = job.HashBytes(slices.Concat(e.keyPrefix[:], record.key[:]))
+// canWait reports whether the optional waits have taken less time than the table has saved, if it also
+// saves imageCount further replays.
+func (e *Evaluator) canWait(imageCount int) bool {
+	imageTime := (e.judgeTime + e.limits.imageTime) / time.Duration(e.replayCount+1)
+	return e.waitTime < e.judgeTime/waitDivisor+time.Duration(e.hitCount+int64(imageCount))*imageTime
+}
+
+// takeRequest returns a request that stores e.unstored, and looks up and claims requested.
+func (e *Evaluator) takeRequest(requested []*imageRecord) job.TableRequest {
+	request := job.TableRequest{StoredKeys: e.getTableKeys(e.unstored), Keys: e.getTableKeys(requested), DefaultValue: claimValue}
+	for _, record := range e.unstored {
+		request.StoredValues = append(request.StoredValues, record.outcome.encoding)
+	}
+	e.unstored = e.unstored[:0]
+	return request
+}
+
+func (e *Evaluator) getTableKeys(records []*imageRecord) []job.Hash {
+	keys := make([]job.Hash, len(records))
+	for index, record := range records {
+		for offset := range keys[index] { // Both are cryptographic hashes, of inputs that differ.
+			keys[index][offset] = e.keyPrefix[offset] ^ record.key[offset]
+		}
 	}
 	return keys
 }
 
-// lookUpOutcomes sets the outcomes that the shared table holds, and returns the other images.
-func (e *Evaluator) lookUpOutcomes(ctx context.Context, batch []*imageRecord) (misses, claimed []*imageRecord) {
-	if e.table == nil {
-		return batch, nil
-	}
-	for index, value := range e.table.LookUp(ctx, e.getTableKeys(batch)) {
-		switch outcome, isValid := decodeOutcome(&e.tableDecoder, value, len(e.graph.Trace.Events)); {
-		case isValid:
-			batch[index].outcome, batch[index].probe = outcome, nil
-		case bytes.Equal(value, claimValue):
-			claimed = append(claimed, batch[index])
-		default:
-			misses = append(misses, batch[index])
+// startExchange sends the result of takeRequest in the background. The function that it returns waits for
+// the reply, sets the outcomes in it, and returns the images that this unit and that others have claimed.
+func (e *Evaluator) startExchange(ctx context.Context, requested []*imageRecord) func() (claimed, claimedElsewhere []*imageRecord) {
+	request, reply := e.takeRequest(requested), make(chan [][]byte, 1)
+	go func() { reply <- e.table.Exchange(ctx, request) }()
+	return func() (claimed, claimedElsewhere []*imageRecord) {
+		for index, value := range <-reply {
+			record := requested[index]
+			switch record.outcome = e.outcomes.decodeOutcome(value); {
+			case record.outcome != nil:
+				record.probe = nil
+				e.hitCount++
+			case bytes.Equal(value, claimValue):
+				claimedElsewhere = append(claimedElsewhere, record)
+			default:
+				claimed = append(claimed, record)
+			}
 		}
+		return claimed, claimedElsewhere
 	}
-	return misses, claimed
 }
 
-// judgeBatch judges the images of batch and shares their outcomes.
-func (e *Evaluator) judgeBatch(ctx context.Context, batch []*imageRecord) error {
-	if len(batch) == 0 {
-		return nil
+func (e *Evaluator) judgeImages(ctx context.Context, records []*imageRecord) error {
+	for batch := range slices.Chunk(records, e.limits.batchSize) {
+		if err := e.judgeBatch(ctx, batch); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (e *Evaluator) judgeBatch(ctx context.Context, batch []*imageRecord) error {
 	probes := make([]persistence.Set, len(batch))
 	for index, record := range batch {
 		probes[index] = record.probe
 	}
+	startTime := time.Now()
 	outcomes, err := e.judge.JudgeImages(ctx, probes)
-	if err != nil {
+	if err != nil || len(batch) == 0 {
 		return err
 	}
-	e.replayCount += int64(len(batch))
+	e.judgeTime, e.replayCount = e.judgeTime+time.Since(startTime), e.replayCount+int64(len(batch))
 	for index, record := range batch {
-		if !isValidOutcome(outcomes[index], len(e.graph.Trace.Events)) {
+		if record.outcome, record.probe = e.outcomes.internOutcome(outcomes[index]), nil; record.outcome == nil {
 			return &protocol.TargetError{Message: "the target returned an outcome that does not match the trace"}
 		}
-		record.outcome, record.probe = outcomes[index], nil
 	}
 	if e.table != nil {
-		values := make([][]byte, len(batch))
-		for index, outcome := range outcomes {
-			values[index] = protocol.EncodeOutcome(outcome)
-		}
-		e.table.Store(ctx, e.getTableKeys(batch), values)
+		e.unstored = append(e.unstored, batch...)
 	}
 	return nil
 }

@@ -100,8 +100,18 @@ type Environment interface {
 
 // Table is a cache that all workers share. It may lose any entry at any time.
 type Table interface {
-	// LookUp returns one value per key, nil where there is none.
-	LookUp(ctx context.Context, keys []Hash) [][]byte
-	// Store sets values[i] for keys[i].
-	Store(ctx context.Context, keys []Hash, values [][]byte)
+	// Exchange returns one value per element of request.Keys, nil where there is none. It waits for
+	// other workers only to get those values. The caller must not modify any value afterwards.
+	Exchange(ctx context.Context, request TableRequest) [][]byte
+}
+
+// TableRequest combines stores and look-ups, so that a batch of work costs one round trip.
+type TableRequest struct {
+	// StoredValues[i] is set for StoredKeys[i], before any look-up.
+	StoredKeys   []Hash
+	StoredValues [][]byte
+	// Keys are looked up. A key without a value atomically receives DefaultValue, unless that is empty,
+	// so that one of several concurrent requests gets nil and the others get DefaultValue.
+	Keys         []Hash
+	DefaultValue []byte
 }

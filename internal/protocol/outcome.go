@@ -11,8 +11,8 @@ import (
 // EncodeOutcome, and so does Greeting.
 const OutcomeFormat = "crashcut-outcome 2"
 
-// limitFieldCount distinguishes an encoded limit from an encoded failure.
-const limitFieldCount = 2
+// The number of text fields distinguishes an encoded limit from an encoded failure.
+const limitFieldCount, failureFieldCount = 2, 6
 
 // EncodeOutcome returns the form of outcome in a target's reply and in the shared table, which is
 // never empty: the number of rejections, and then each with its length in bytes.
@@ -26,37 +26,50 @@ func EncodeOutcome(outcome Outcome) []byte {
 	return data
 }
 
-func appendRejection(data []byte, rejection Rejection) []byte {
-	for _, events := range [][]int32{rejection.Executed, rejection.NotExecuted} {
+// AppendEvents appends the encoding of the cuts of rejection.
+func AppendEvents(data []byte, rejection Rejection) []byte {
+	for _, events := range [...][]int32{rejection.Executed, rejection.NotExecuted} {
 		data = binary.AppendUvarint(data, uint64(len(events)))
 		for _, event := range events {
 			data = binary.AppendUvarint(data, uint64(event))
 		}
 	}
-	fields := listTextFields(rejection)
-	data = binary.AppendUvarint(data, uint64(len(fields)))
+	return data
+}
+
+func appendRejection(data []byte, rejection Rejection) []byte {
+	var storage [failureFieldCount]*string
+	fields := appendTextFields(storage[:0], rejection)
+	data = binary.AppendUvarint(AppendEvents(data, rejection), uint64(len(fields)))
 	for _, field := range fields {
 		data = append(binary.AppendUvarint(data, uint64(len(*field))), *field...)
 	}
 	return data
 }
 
-func listTextFields(rejection Rejection) []*string {
+func appendTextFields(fields []*string, rejection Rejection) []*string {
 	if f := rejection.Failure; f != nil {
-		return []*string{(*string)(&f.Layer), &f.Damage, &f.File, &f.Message, &f.Expected, &f.Recovered}
+		return append(fields, (*string)(&f.Layer), &f.Damage, &f.File, &f.Message, &f.Expected, &f.Recovered)
 	}
-	return []*string{&rejection.Limit.Reason, &rejection.Limit.Source}
+	return append(fields, &rejection.Limit.Reason, &rejection.Limit.Source)
 }
 
-// OutcomeDecoder decodes the results of EncodeOutcome. Equal rejections share their memory, so
-// callers must not modify them. Its zero value is ready for use by one goroutine at a time.
+// OutcomeDecoder decodes the results of EncodeOutcome. Equal outcomes and equal rejections share their
+// memory, so callers must not modify them. Its zero value is ready for use by one goroutine at a time.
 type OutcomeDecoder struct {
-	// rejections is keyed by the encoding.
+	// outcomes and rejections are keyed by the encoding.
+	outcomes   map[string]Outcome
 	rejections map[string]Rejection
 }
 
 // DecodeOutcome returns false unless data is the encoding of an outcome.
 func (d *OutcomeDecoder) DecodeOutcome(data []byte) (Outcome, bool) {
+	if known, exists := d.outcomes[string(data)]; exists {
+		return known, true
+	}
+	if d.outcomes == nil {
+		d.outcomes, d.rejections = map[string]Outcome{}, map[string]Rejection{}
+	}
 	r := fieldReader{data: data}
 	outcome := make(Outcome, r.readNumber(len(data)))
 	for index := range outcome {
@@ -66,14 +79,15 @@ func (d *OutcomeDecoder) DecodeOutcome(data []byte) (Outcome, bool) {
 			if rejection, isValid = decodeRejection(encoded); !isValid {
 				return nil, false
 			}
-			if d.rejections == nil {
-				d.rejections = map[string]Rejection{}
-			}
 			d.rejections[string(encoded)] = rejection
 		}
 		outcome[index] = rejection
 	}
-	return outcome, r.isComplete()
+	if !r.isComplete() {
+		return nil, false
+	}
+	d.outcomes[string(data)] = outcome
+	return outcome, true
 }
 
 func decodeRejection(data []byte) (rejection Rejection, isValid bool) {
@@ -84,7 +98,7 @@ func decodeRejection(data []byte) (rejection Rejection, isValid bool) {
 	} else {
 		rejection.Failure = new(task.Failure)
 	}
-	for _, field := range listTextFields(rejection) {
+	for _, field := range appendTextFields(nil, rejection) {
 		*field = string(r.readBytes())
 	}
 	return rejection, r.isComplete()

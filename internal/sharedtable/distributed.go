@@ -1,7 +1,6 @@
 package sharedtable
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -28,19 +27,18 @@ const (
 	suspicionPeriod     = 2 * time.Second
 	maximumOverdueCount = 2
 	maximumStoreCount   = 64
-	maximumBatchBytes   = 16 << 20
+	maximumRequestBytes = 32 << 20
 )
 
-// batch holds keys, and for a store their values.
+// batch is the wire form of a job.TableRequest.
 type batch struct {
-	Keys   []job.Hash `json:"keys"`
-	Values valueList  `json:"values,omitempty"`
+	StoredKeys   keyList   `json:"stored_keys"`
+	StoredValues valueList `json:"stored_values"`
+	Keys         keyList   `json:"keys"`
+	DefaultValue []byte    `json:"default_value"`
 }
 
-var (
-	lookUpMethod = api.Method[batch, valueList]{Name: "table/look-up"}
-	storeMethod  = api.Method[batch, api.Empty]{Name: "table/store"}
-)
+var exchangeMethod = api.Method[batch, valueList]{Name: "table/exchange"}
 
 // PathPrefix is the prefix of the URL paths that Node.NewHandler serves.
 const PathPrefix = "/v1/table/"
@@ -97,17 +95,17 @@ func (n *Node) SetMembers(addresses []string) {
 // NewHandler returns the handler for PathPrefix that serves this node's shard.
 func (n *Node) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+lookUpMethod.GetPath(), lookUpMethod.NewHandler(func(ctx context.Context, request batch) (valueList, error) {
-		return n.memory.LookUp(ctx, request.Keys), nil
-	}))
-	mux.Handle("POST "+storeMethod.GetPath(), storeMethod.NewHandler(func(ctx context.Context, request batch) (api.Empty, error) {
-		if len(request.Keys) != len(request.Values) {
-			return api.Empty{}, api.NewError(api.Invalid, "the request has %d keys and %d values", len(request.Keys), len(request.Values))
+	mux.Handle("POST "+exchangeMethod.GetPath(), exchangeMethod.NewHandler(func(ctx context.Context, request batch) (valueList, error) {
+		if len(request.StoredKeys) != len(request.StoredValues) {
+			return nil, api.NewError(api.Invalid, "the request stores %d keys and %d values", len(request.StoredKeys), len(request.StoredValues))
 		}
-		n.memory.Store(ctx, request.Keys, request.Values)
-		return api.Empty{}, nil
+		return n.serveBatch(ctx, request), nil
 	}))
 	return mux
+}
+
+func (n *Node) serveBatch(ctx context.Context, b batch) valueList {
+	return n.memory.Exchange(ctx, job.TableRequest{StoredKeys: b.StoredKeys, StoredValues: b.StoredValues, Keys: b.Keys, DefaultValue: b.DefaultValue})
 }
 
 // OpenPartition returns the table of all units that use the same name, sharded over the current members.
@@ -135,17 +133,21 @@ func (n *Node) updateHealth(address string, update func(*shardHealth)) (isUsable
 
 func (n *Node) isUsable(address string) bool { return n.updateHealth(address, func(*shardHealth) {}) }
 
-// callShard makes one request, whether or not its caller still waits, and records the outcome.
-func callShard[Response any](n *Node, method api.Method[batch, Response], address string, request batch) (Response, error) {
+// callShard makes one request, whether or not its caller still waits, and records the outcome. It returns nil after a failure.
+func (n *Node) callShard(address string, request batch) valueList {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
-	response, err := method.Call(ctx, n.httpClient, address, request)
+	values, err := exchangeMethod.Call(ctx, n.httpClient, address, request)
 	n.updateHealth(address, func(health *shardHealth) {
 		if health.overdueCount = 0; err != nil {
 			health.failedAt = time.Now()
 		}
 	})
-	return response, err
+	if err != nil {
+		n.drops.Add(float64(len(request.StoredKeys)))
+		return nil
+	}
+	return values
 }
 
 type partition struct {
@@ -158,54 +160,70 @@ type partition struct {
 // that one job's submitted code cannot influence the entries of another.
 type shardBatch struct {
 	batch
+	// indexes holds the position of each of Keys in the whole request.
 	indexes []int
 }
 
-func (p *partition) splitKeys(keys []job.Hash) map[string]*shardBatch {
+func (p *partition) splitRequest(request job.TableRequest) map[string]*shardBatch {
 	shards := p.getShards()
 	batches := make(map[string]*shardBatch, len(shards))
-	for index, key := range keys {
+	selectBatch := func(key job.Hash) (*shardBatch, job.Hash) {
 		for offset := range key {
 			key[offset] ^= p.name[offset]
 		}
 		owner := rendezvous.SelectNode(key, shards)
 		if batches[owner] == nil {
-			batches[owner] = &shardBatch{}
+			batches[owner] = &shardBatch{batch: batch{DefaultValue: request.DefaultValue}}
 		}
-		batches[owner].Keys, batches[owner].indexes = append(batches[owner].Keys, key), append(batches[owner].indexes, index)
+		return batches[owner], key
+	}
+	byteCount := 0
+	for index, value := range request.StoredValues {
+		if byteCount += len(value); byteCount > maximumRequestBytes {
+			p.node.drops.Inc()
+			continue
+		}
+		b, key := selectBatch(request.StoredKeys[index])
+		b.StoredKeys, b.StoredValues = append(b.StoredKeys, key), append(b.StoredValues, value)
+	}
+	for index, key := range request.Keys {
+		b, key := selectBatch(key)
+		b.Keys, b.indexes = append(b.Keys, key), append(b.indexes, index)
 	}
 	return batches
 }
 
-func (p *partition) LookUp(ctx context.Context, keys []job.Hash) [][]byte {
+// Exchange implements job.Table with at most one request per shard.
+func (p *partition) Exchange(ctx context.Context, request job.TableRequest) [][]byte {
 	type reply struct {
 		address string
 		values  [][]byte
 	}
-	pending := p.splitKeys(keys)
+	pending := p.splitRequest(request)
 	replies := make(chan reply, len(pending))
-	for address, request := range pending {
+	for address, part := range pending {
 		switch {
 		case address == p.node.address:
-			replies <- reply{address, p.node.memory.LookUp(ctx, request.Keys)}
+			replies <- reply{address, p.node.serveBatch(ctx, part.batch)}
 		case !p.node.isUsable(address):
+			p.node.drops.Add(float64(len(part.StoredKeys)))
+			replies <- reply{address: address}
+		case len(part.Keys) == 0:
+			p.node.startStore(address, part.batch)
 			replies <- reply{address: address}
 		default:
-			go func() {
-				values, _ := callShard(p.node, lookUpMethod, address, request.batch) // A failure has no values.
-				replies <- reply{address, values}
-			}()
+			go func() { replies <- reply{address, p.node.callShard(address, part.batch)} }()
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
-	values := make([][]byte, len(keys))
+	values := make([][]byte, len(request.Keys))
 	for len(pending) > 0 {
 		select {
 		case <-ctx.Done():
-			for address, request := range pending {
+			for address, part := range pending {
 				p.node.updateHealth(address, func(health *shardHealth) { health.overdueCount++ })
-				p.node.unanswered.Add(float64(len(request.Keys)))
+				p.node.unanswered.Add(float64(len(part.Keys)))
 			}
 			return values
 		case reply := <-replies:
@@ -232,39 +250,15 @@ func (n *Node) mergeValues(values [][]byte, indexes []int, shardValues [][]byte)
 	n.misses.Add(float64(len(indexes) - hitCount))
 }
 
-// Store returns without waiting for other workers.
-func (p *partition) Store(ctx context.Context, keys []job.Hash, values [][]byte) {
-	for address, request := range p.splitKeys(keys) {
-		byteCount := 0
-		for _, index := range request.indexes {
-			var value []byte
-			if byteCount += len(values[index]); byteCount <= maximumBatchBytes {
-				value = bytes.Clone(values[index])
-			}
-			request.Values = append(request.Values, value)
-		}
-		if address == p.node.address {
-			p.node.memory.Store(ctx, request.Keys, request.Values)
-		} else if !p.node.startStore(address, request.batch) {
-			p.node.drops.Add(float64(len(request.Keys)))
-		}
-	}
-}
-
-func (n *Node) startStore(address string, request batch) bool {
-	if !n.isUsable(address) {
-		return false
-	}
+// startStore sends a request without look-ups in the background.
+func (n *Node) startStore(address string, request batch) {
 	select {
 	case n.storeSlots <- struct{}{}:
+		go func() {
+			n.callShard(address, request)
+			<-n.storeSlots
+		}()
 	default:
-		return false
+		n.drops.Add(float64(len(request.StoredKeys)))
 	}
-	go func() {
-		if _, err := callShard(n, storeMethod, address, request); err != nil {
-			n.drops.Add(float64(len(request.Keys)))
-		}
-		<-n.storeSlots
-	}()
-	return true
 }

@@ -27,12 +27,26 @@ type Memory struct {
 // stripe approximates LRU with two generations: when the recent one is full, the old one is dropped.
 type stripe struct {
 	mutex       sync.Mutex
-	recent, old map[job.Hash][]byte
-	// recentValues interns the values of recent by their hash: many images have the same outcome.
-	recentValues map[uint64][]byte
-	recentBytes  int64
+	recent, old generation
 	// insertedCount counts the stores of an absent key, and evictedCount the entries that were dropped.
 	insertedCount, evictedCount int64
+}
+
+// generation interns its values, because many images have the same outcome. Its maps hold no pointers, so
+// that the garbage collector skips them.
+type generation struct {
+	// indexes and indexesByHash map a key and the hash of a value to an index in values.
+	indexes       map[job.Hash]int32
+	indexesByHash map[uint64]int32
+	values        [][]byte
+	byteCount     int64
+}
+
+func (g *generation) getValue(key job.Hash) []byte {
+	if index, exists := g.indexes[key]; exists {
+		return g.values[index]
+	}
+	return nil
 }
 
 // NewMemory returns an empty table that uses about maximumBytes at most.
@@ -46,14 +60,21 @@ func (m *Memory) lockStripe(key job.Hash) *stripe {
 	return stripe
 }
 
-// LookUp implements job.Table.
-func (m *Memory) LookUp(_ context.Context, keys []job.Hash) [][]byte {
-	values := make([][]byte, len(keys))
-	for index, key := range keys {
+// Exchange implements job.Table. It copies the values, and ignores empty ones.
+func (m *Memory) Exchange(_ context.Context, request job.TableRequest) [][]byte {
+	for index, key := range request.StoredKeys {
 		stripe := m.lockStripe(key)
-		if values[index] = stripe.recent[key]; values[index] == nil {
-			if values[index] = stripe.old[key]; values[index] != nil {
+		stripe.insertEntry(key, request.StoredValues[index], m.generationBytes)
+		stripe.mutex.Unlock()
+	}
+	values := make([][]byte, len(request.Keys))
+	for index, key := range request.Keys {
+		stripe := m.lockStripe(key)
+		if values[index] = stripe.recent.getValue(key); values[index] == nil {
+			if values[index] = stripe.old.getValue(key); values[index] != nil {
 				stripe.insertEntry(key, values[index], m.generationBytes)
+			} else {
+				stripe.insertEntry(key, request.DefaultValue, m.generationBytes)
 			}
 		}
 		stripe.mutex.Unlock()
@@ -61,34 +82,32 @@ func (m *Memory) LookUp(_ context.Context, keys []job.Hash) [][]byte {
 	return values
 }
 
-// Store implements job.Table. It copies the values, and ignores empty ones.
-func (m *Memory) Store(_ context.Context, keys []job.Hash, values [][]byte) {
-	for index, key := range keys {
-		if size := int64(len(values[index])); size > 0 && size+entryOverheadBytes <= m.generationBytes {
-			stripe := m.lockStripe(key)
-			if stripe.recent[key] == nil && stripe.old[key] == nil {
-				stripe.insertedCount++
-			}
-			stripe.insertEntry(key, values[index], m.generationBytes)
-			stripe.mutex.Unlock()
-		}
-	}
-}
-
-// insertEntry does not retain value.
+// insertEntry does not retain value, and ignores one that is empty or too large.
 func (s *stripe) insertEntry(key job.Hash, value []byte, generationBytes int64) {
-	delete(s.old, key)
-	if s.recent == nil || s.recentBytes+int64(len(value))+2*entryOverheadBytes > generationBytes {
-		s.evictedCount += int64(len(s.old))
-		s.old, s.recent, s.recentValues, s.recentBytes = s.recent, map[job.Hash][]byte{}, map[uint64][]byte{}, 0
+	requiredBytes := int64(len(value)) + 2*entryOverheadBytes
+	if len(value) == 0 || requiredBytes > generationBytes {
+		return
+	}
+	recent := &s.recent
+	if recent.indexes == nil || recent.byteCount+requiredBytes > generationBytes {
+		s.evictedCount += int64(len(s.old.indexes))
+		s.old, s.recent = s.recent, generation{indexes: map[job.Hash]int32{}, indexesByHash: map[uint64]int32{}}
 	}
 	valueHash := xxh3.Hash(value)
-	if !bytes.Equal(s.recentValues[valueHash], value) {
-		s.recentValues[valueHash] = bytes.Clone(value)
-		s.recentBytes += int64(len(value)) + entryOverheadBytes
+	index, exists := recent.indexesByHash[valueHash]
+	if !exists || !bytes.Equal(recent.values[index], value) {
+		index = int32(len(recent.values))
+		recent.indexesByHash[valueHash], recent.values = index, append(recent.values, bytes.Clone(value))
+		recent.byteCount += int64(len(value)) + entryOverheadBytes
 	}
-	s.recent[key] = s.recentValues[valueHash]
-	s.recentBytes += entryOverheadBytes
+	recentCount, oldCount := len(recent.indexes), len(s.old.indexes)
+	recent.indexes[key] = index
+	if len(recent.indexes) > recentCount {
+		recent.byteCount += entryOverheadBytes
+		if delete(s.old.indexes, key); len(s.old.indexes) == oldCount {
+			s.insertedCount++
+		}
+	}
 }
 
 // getCounts returns the number of keys that were stored while absent, and the number evicted.

@@ -1,0 +1,129 @@
+package explicit
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/protocol"
+)
+
+// The tests in this file run on the fake clock of package synctest.
+
+const replayTime = 100 * time.Microsecond
+
+// slowJudge takes replayTime per image.
+type slowJudge struct{ randomJudge }
+
+func (j *slowJudge) JudgeImages(ctx context.Context, probes []persistence.Set) ([]protocol.Outcome, error) {
+	time.Sleep(time.Duration(len(probes)) * replayTime)
+	return j.randomJudge.JudgeImages(ctx, probes)
+}
+
+// slowTable delays each request with look-ups by roundTripTime.
+type slowTable struct {
+	job.Table
+	roundTripTime time.Duration
+}
+
+func (t slowTable) Exchange(ctx context.Context, request job.TableRequest) [][]byte {
+	if len(request.Keys) > 0 {
+		time.Sleep(t.roundTripTime)
+	}
+	return t.Table.Exchange(ctx, request)
+}
+
+func newSharingEvaluator(g *persistence.Graph, table job.Table) *Evaluator {
+	e := NewEvaluator(g, &slowJudge{randomJudge{graph: g, builder: image.NewBuilder(g)}}, job.Options{})
+	e.limits.batchSize, e.limits.imageTime = 50, replayTime
+	e.shareOutcomes(job.Spec{}, table)
+	return e
+}
+
+// drawDistinctStates returns a graph and one state for each of count of its images.
+func drawDistinctStates(t *testing.T, count int) (*persistence.Graph, []persistence.Set) {
+	t.Helper()
+	for seed := uint64(0); ; seed++ {
+		g := drawGraph(t, seed, 2000, 20000)
+		builder, isSeen := image.NewBuilder(g), map[job.Hash]bool{}
+		var states []persistence.Set
+		for state := range g.EnumerateStates() {
+			if hash := builder.Hash(state); !isSeen[hash] {
+				if isSeen[hash], states = true, append(states, slices.Clone(state)); len(states) == count {
+					return g, states
+				}
+			}
+		}
+	}
+}
+
+func judgeAllStates(t *testing.T, e *Evaluator, states []persistence.Set) {
+	t.Helper()
+	if _, err := e.JudgeStates(t.Context(), states); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestConcurrentUnitsReplayCommonImagesOnce(t *testing.T) {
+	g, states := drawDistinctStates(t, 250)
+	synctest.Test(t, func(t *testing.T) {
+		table := slowTable{newLossyTable(1), time.Millisecond}
+		var group sync.WaitGroup
+		evaluators := []*Evaluator{newSharingEvaluator(g, table), newSharingEvaluator(g, table)}
+		for _, e := range evaluators {
+			group.Go(func() { judgeAllStates(t, e, states) })
+		}
+		group.Wait()
+		if replayCount := evaluators[0].replayCount + evaluators[1].replayCount; replayCount != int64(len(states)) {
+			t.Errorf("%d replays, expected %d", replayCount, len(states))
+		}
+	})
+}
+
+func TestLookUpsOverlapReplays(t *testing.T) {
+	g, states := drawDistinctStates(t, 250)
+	synctest.Test(t, func(t *testing.T) {
+		const roundTripTime = 40 * replayTime
+		startTime := time.Now()
+		judgeAllStates(t, newSharingEvaluator(g, slowTable{newLossyTable(1), roundTripTime}), states)
+		if actual, expected := time.Since(startTime), roundTripTime+250*replayTime; actual != expected {
+			t.Errorf("the unit took %s, expected %s", actual, expected)
+		}
+	})
+}
+
+func TestSingleImagesStopWaitingForASlowTable(t *testing.T) {
+	g, states := drawDistinctStates(t, 100)
+	synctest.Test(t, func(t *testing.T) {
+		table, startTime := newLossyTable(1), time.Now()
+		e := newSharingEvaluator(g, slowTable{table, time.Second})
+		for state := range slices.Chunk(states, 1) {
+			judgeAllStates(t, e, state)
+		}
+		if actual, expected := time.Since(startTime), time.Second+100*replayTime; actual != expected || len(table.values) != len(states) {
+			t.Errorf("the unit took %s and stored %d outcomes, expected %s and %d", actual, len(table.values), expected, len(states))
+		}
+	})
+}
+
+func TestClaimsOfADeadUnitCostAtMostTheirReplayTime(t *testing.T) {
+	g, states := drawDistinctStates(t, 250)
+	synctest.Test(t, func(t *testing.T) {
+		table := newLossyTable(1)
+		judgeAllStates(t, newSharingEvaluator(g, table), states)
+		for key := range table.values {
+			table.values[key] = claimValue
+		}
+		e, startTime := newSharingEvaluator(g, table), time.Now()
+		judgeAllStates(t, e, states)
+		if actual, limit := time.Since(startTime), 2*250*replayTime+pollInterval; actual > limit || e.replayCount != 250 {
+			t.Errorf("the unit took %s for %d replays, expected at most %s for 250", actual, e.replayCount, limit)
+		}
+	})
+}
