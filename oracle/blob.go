@@ -74,6 +74,5 @@ func (s *blobStore) getBlob(hash string) *blob {
 func (s *blobStore) getPattern(label string, length int) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	data := s.patterns.Generate(label, length)
-	return unsafe.String(unsafe.SliceData(data), length)
+	return viewString(s.patterns.Generate(label, length))
 }

@@ -66,8 +66,9 @@ func (j judge) checkSectorRun(file *object, handle stripefs.Entry, s *segment, s
 		return nil // Round 0 has reported what the commit contract forbids.
 	}
 	decided.key += "/"
+	reader := h.newSectorReader(handle)
 	isLegal, err := j.context.HoldsForAll(encodeKey('c', decided.key+handle.String(), start), sectorCount, func(context task.Context, index int) (bool, error) {
-		err := judge{history: h, context: context, decided: decided}.checkFileSector(file, handle, start+int64(index)*h.sectorSize)
+		err := judge{history: h, context: context, decided: decided}.checkFileSector(reader, start+int64(index)*h.sectorSize)
 		if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
 			return failure.Damage != damageDataLost, nil
 		}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/internal/trace"
@@ -90,7 +89,7 @@ func (d *checkpointDirectory) addCall(call *trace.Call) {
 		step.ranks = append(step.ranks, savedData{})
 	}
 	// The data of a trace is immutable, so the blob can share its memory.
-	step.ranks[rank] = savedData{call, sync.OnceValue(func() *blob { return newBlob(unsafe.String(unsafe.SliceData(call.Data), len(call.Data))) })}
+	step.ranks[rank] = savedData{call, sync.OnceValue(func() *blob { return newBlob(viewString(call.Data)) })}
 	if call.Begin == trace.None {
 		step.started.isAlwaysMet, step.returned.isAlwaysMet = true, true
 		return
@@ -141,9 +140,9 @@ func (j judge) checkStep(directory *checkpointDirectory, step *savedStep, restor
 	if len(restored.Sizes) != len(step.ranks) {
 		return newFailure(damageCheckpointCorrupt, directory.path, fmt.Sprintf("%d ranks in step %d", len(step.ranks), step.number), fmt.Sprint(len(restored.Sizes), " ranks"))
 	}
-	sectorSize := j.sectorSize
+	h := j.history
 	j.context.ForEach(len(step.ranks), func(context task.Context, rank int) error {
-		v, extent, saved := view{context, sectorSize}, restored.GetExtent(directory.path, rank), step.ranks[rank]
+		v, extent, saved := view{context, h}, restored.GetExtent(directory.path, rank), step.ranks[rank]
 		mismatch, err := compareRestoredData(v, directory.path, rank, extent, saved)
 		if mismatch == "" || err != nil {
 			return wrapError(err, damageRestoreFailed, extent.Path)

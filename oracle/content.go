@@ -108,13 +108,17 @@ func (h *history) findDataSuperseders(c *content, updates []*update, isRelevant 
 	return h.uniteConditions(conditions...)
 }
 
+// findSegment returns the index of the segment that contains offset, which is below writtenEnd.
+func (c *content) findSegment(offset int64) int {
+	return sort.Search(len(c.segments), func(index int) bool { return c.segments[index].end > offset })
+}
+
 // checkSector judges the bytes that file holds in one sector below its writtenEnd.
 func (j judge) checkSector(file *object, offset int64, recovered []byte) error {
 	segments := file.content.segments
 	end := offset + int64(len(recovered))
-	first := sort.Search(len(segments), func(i int) bool { return segments[i].end > offset })
 	isTailTested := j.isCollecting
-	for index := first; index < len(segments) && segments[index].start < end; index++ {
+	for index := file.content.findSegment(offset); index < len(segments) && segments[index].start < end; index++ {
 		current := &segments[index]
 		start := max(offset, current.start)
 		if !isTailTested && current.end < end && bytes.Equal(recovered[start-offset:], zeroPage[:end-start]) {

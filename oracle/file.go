@@ -1,25 +1,11 @@
 package oracle
 
 import (
-	"bytes"
-	"sync"
+	"strings"
 
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
 )
-
-var pagePool = sync.Pool{New: func() any { return new([pageSize]byte) }}
-
-// readSparse calls use with length bytes of a file, at most a page, without reading its size. The
-// bytes are valid only during that call.
-func readSparse(context task.Context, handle stripefs.Entry, offset, length int64, use func([]byte) error) error {
-	page := pagePool.Get().(*[pageSize]byte)
-	defer pagePool.Put(page)
-	if err := stripefs.NewLocalClient(context).ReadSparse(handle, page[:length], offset); err != nil {
-		return err
-	}
-	return use(page[:length])
-}
 
 // isSizeAtLeast tests the size of a file without branching on its value.
 func isSizeAtLeast(context task.Context, handle stripefs.Entry, threshold int64) (bool, error) {
@@ -46,16 +32,15 @@ func findStoredEnd(context task.Context, handle stripefs.Entry, stripe int, offs
 // isInside tells whether the byte before end lies below that offset; name identifies it.
 func (h *history) isZeroBeyond(context task.Context, handle stripefs.Entry, storedEnd int64, name string, isInside func(context task.Context, end int64) (bool, error)) (bool, error) {
 	key := encodeKey('z', name+"/"+handle.String(), storedEnd)
-	return context.HoldsForAll(key, int(storedEnd/h.sectorSize), func(context task.Context, index int) (isLegal bool, err error) {
+	reader := h.newSectorReader(handle)
+	return context.HoldsForAll(key, int(storedEnd/h.sectorSize), func(context task.Context, index int) (bool, error) {
 		offset := int64(index) * h.sectorSize
-		err = readSparse(context, handle, offset, h.sectorSize, func(recovered []byte) (err error) {
-			length := len(bytes.TrimRight(recovered, "\x00"))
-			if isLegal = length == 0; !isLegal {
-				isLegal, err = isInside(context, offset+int64(length))
-			}
-			return err
-		})
-		return isLegal, err
+		recovered, err := context.EvaluateElement(reader.getSector(offset))
+		length := len(strings.TrimRight(recovered, "\x00"))
+		if length == 0 || err != nil {
+			return err == nil, err
+		}
+		return isInside(context, offset+int64(length))
 	})
 }
 
@@ -86,15 +71,19 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 		j.checkCausalData(file, handle)
 		return
 	}
-	h := j.history
+	h, reader := j.history, j.newSectorReader(handle)
 	j.context.ForEach(int(file.content.writtenEnd/h.sectorSize), func(context task.Context, index int) error {
-		err := judge{history: h, context: context}.checkFileSector(file, handle, int64(index)*h.sectorSize)
+		err := judge{history: h, context: context}.checkFileSector(reader, int64(index)*h.sectorSize)
 		return wrapError(err, damageUnreadable, file.path)
 	})
 }
 
-func (j judge) checkFileSector(file *object, handle stripefs.Entry, offset int64) error {
-	return readSparse(j.context, handle, offset, j.sectorSize, func(recovered []byte) error { return j.checkSector(file, offset, recovered) })
+func (j judge) checkFileSector(reader *sectorReader, offset int64) error {
+	recovered, err := j.context.EvaluateElement(reader.getSector(offset))
+	if err != nil {
+		return err
+	}
+	return j.checkSector(reader.file, offset, viewBytes(recovered))
 }
 
 // checkResidue requires zeros, below storedEnd, beyond all writes and beyond the size. Other bytes

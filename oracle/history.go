@@ -16,6 +16,8 @@ type history struct {
 	contract contract
 	// sectorSize is the smallest unit in which a server can tear a write.
 	sectorSize int64
+	// mixedSectors holds the contents of recent sectors that no single update explains.
+	mixedSectors stringCache
 
 	root    *object
 	objects map[uint64]*object

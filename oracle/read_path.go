@@ -79,7 +79,7 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 		return err
 	}
 	expected := string(file.content.getFinalBytes(min(size, readProbeLength)))
-	if isFinal, err := (view{j.context, j.sectorSize}).holdsSectors(encodeKey('f', handle.String()), handle, 0, expected); !isFinal || err != nil {
+	if isFinal, err := h.newSectorReader(handle).holdsData(j.context, encodeKey('f', handle.String()), 0, expected); !isFinal || err != nil {
 		return err
 	}
 	length := int64(len(expected))
@@ -162,7 +162,7 @@ func (j judge) checkListing(directory *object) error {
 	if !isAtProbe || err != nil {
 		return err
 	}
-	if entry, err := (view{j.context, j.sectorSize}).resolvePath(probe.path); uint64(entry.ID) != directory.id || err != nil {
+	if entry, err := (view{j.context, h}).resolvePath(probe.path); uint64(entry.ID) != directory.id || err != nil {
 		return err
 	}
 	expected := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !directory.children[name].isOccupiedBefore(probe.callIndex) })

@@ -40,9 +40,9 @@ const (
 
 // script is the immutable part of a workload's check, and memoized values that task keys name.
 type script struct {
-	sectorSize int64
-	check      *starlark.Function
-	io         starlark.Value
+	history *history
+	check   *starlark.Function
+	io      starlark.Value
 	// marks maps a label to the condition that a mark with it has run.
 	marks map[string]condition
 	blobs *blobStore
@@ -78,7 +78,7 @@ func (h *history) buildScriptPhases() ([]task.Phase, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the trace's script: %w", err)
 	}
-	s := &script{sectorSize: h.sectorSize, check: loaded.GetFunction("check"), io: newIOModule(), marks: h.indexMarks(), blobs: newBlobStore(h.trace.Patterns)}
+	s := &script{history: h, check: loaded.GetFunction("check"), io: newIOModule(), marks: h.indexMarks(), blobs: newBlobStore(h.trace.Patterns)}
 	if s.check == nil {
 		return nil, nil
 	}
@@ -107,7 +107,7 @@ func (h *history) indexMarks() map[string]condition {
 
 func (s *script) runTask(context task.Context, encodedKey string) error {
 	key := decodeKey(encodedKey)
-	run := &scriptRun{script: s, view: view{context, s.sectorSize}, depth: key.numbers[0]}
+	run := &scriptRun{script: s, view: view{context, s.history}, depth: key.numbers[0]}
 	switch key.kind {
 	case expectTask:
 		return run.checkExpectation(key)

@@ -16,13 +16,13 @@ import (
 // view reads the recovered file system by path, for restart code. Each read is a cached query that
 // returns no more than its caller can see, so that the caller branches as little as possible.
 type view struct {
-	context    task.Context
-	sectorSize int64
+	context task.Context
+	history *history
 }
 
 // evaluateQuery runs function as a query, on a view of the query's own context.
 func (v view) evaluateQuery(key string, function func(view) (string, error)) (string, error) {
-	return v.context.Evaluate(key, func(context task.Context) (string, error) { return function(view{context, v.sectorSize}) })
+	return v.context.Evaluate(key, func(context task.Context) (string, error) { return function(view{context, v.history}) })
 }
 
 // resolvePath returns the zero Entry if the path or one of its parents does not exist.
@@ -119,17 +119,11 @@ func (v view) readFile(name string, offset, length int64) (string, error) {
 	}
 	var data strings.Builder
 	data.Grow(int(end - offset))
-	handleText := handle.String()
-	for index := range v.countSectors(offset, end) {
-		start, pieceLength := v.getSectorPiece(offset, end, index)
+	reader := v.history.newSectorReader(handle)
+	for index := range v.history.countSectors(offset, end) {
 		// A sector reads as zeros for several reasons, which the query merges into one result.
-		piece, err := v.evaluateQuery(encodeKey('r', handleText, start, pieceLength), func(inner view) (piece string, err error) {
-			err = readSparse(inner.context, handle, start, pieceLength, func(recovered []byte) error {
-				piece = string(recovered)
-				return nil
-			})
-			return piece, err
-		})
+		element, _, _ := reader.getPiece(offset, end, index)
+		piece, err := v.context.EvaluateElement(element)
 		if err != nil {
 			return "", err
 		}
@@ -149,17 +143,6 @@ func (v view) findReadEnd(handle stripefs.Entry, offset, length int64) (int64, e
 		return offset, err
 	}
 	return stripefs.NewLocalClient(v.context).GetSize(handle)
-}
-
-func (v view) countSectors(start, end int64) int {
-	return int(roundUp(end, v.sectorSize)/v.sectorSize - start/v.sectorSize)
-}
-
-// getSectorPiece returns the part of the range from start to end that lies in its index-th sector.
-func (v view) getSectorPiece(start, end int64, index int) (offset, length int64) {
-	sectorStart := (start/v.sectorSize + int64(index)) * v.sectorSize
-	offset = max(start, sectorStart)
-	return offset, min(end, sectorStart+v.sectorSize) - offset
 }
 
 // The results of compareData other than a match.
@@ -192,24 +175,11 @@ func (v view) compareData(name string, offset int64, expected *blob) (mismatch s
 	if isLongEnough, err := isSizeAtLeast(v.context, handle, end); !isLongEnough || err != nil {
 		return mismatchShort, err
 	}
-	isEqual, err := v.holdsSectors(encodeKey('h', expected.hash+handle.String(), offset), handle, offset, expected.data)
+	isEqual, err := v.history.newSectorReader(handle).holdsData(v.context, encodeKey('h', expected.hash+handle.String(), offset), offset, expected.data)
 	if isEqual {
 		return "", err
 	}
 	return mismatchContent, err
-}
-
-// holdsSectors reports whether a file stores expected at offset, whatever its size. key identifies the arguments.
-func (v view) holdsSectors(key string, handle stripefs.Entry, offset int64, expected string) (bool, error) {
-	geometry, end := view{sectorSize: v.sectorSize}, offset+int64(len(expected))
-	return v.context.HoldsForAll(key, v.countSectors(offset, end), func(context task.Context, index int) (isEqual bool, err error) {
-		start, length := geometry.getSectorPiece(offset, end, index)
-		err = readSparse(context, handle, start, length, func(recovered []byte) error {
-			isEqual = string(recovered) == expected[start-offset:][:length]
-			return nil
-		})
-		return isEqual, err
-	})
 }
 
 // newMismatchFailure returns the failure for a result of compareData. On concrete disks, Recovered says

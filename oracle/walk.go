@@ -154,7 +154,7 @@ func (j judge) runTask(key decodedKey) error {
 	case longReadTask:
 		err = j.checkLongReads(file, handle)
 	case sectorTask:
-		err = j.checkFileSector(file, handle, key.numbers[1])
+		err = j.checkFileSector(j.newSectorReader(handle), key.numbers[1])
 	}
 	return wrapError(err, damageUnreadable, file.path)
 }

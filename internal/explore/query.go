@@ -40,14 +40,19 @@ type thresholds struct {
 
 // queryCache holds the results of queries, which are valid for all pairs until the next write.
 type queryCache struct {
-	texts      map[string]*branch.Variable[outcome[string]]
-	numbers    map[string]*thresholds
-	predicates map[string]*branch.Variable[outcome[bool]]
-	errors     map[string]error
+	texts       map[string]*branch.Variable[outcome[string]]
+	numbers     map[string]*thresholds
+	predicates  map[string]*branch.Variable[outcome[bool]]
+	elements    task.ElementCache[*branch.Variable[outcome[string]]]
+	comparisons map[string]*comparison
+	errors      map[string]error
+	// idleCases is the storage of the last exploration of an element.
+	idleCases branch.Cases[outcome[string]]
 }
 
 func (c *queryCache) clearResults() {
 	c.texts, c.numbers, c.predicates = emptyMap(c.texts), emptyMap(c.numbers), emptyMap(c.predicates)
+	c.elements, c.comparisons = task.ElementCache[*branch.Variable[outcome[string]]]{}, emptyMap(c.comparisons)
 }
 
 // reusedMapLength is the largest length of a map whose storage is kept. Clearing takes time linear in the storage.
@@ -96,11 +101,10 @@ func getQueryResult[R any](x *explorer, cache *map[string]*R, key string, comput
 // because it has no key or would depend on the caller's own writes.
 func (x *explorer) mustInline(key string) bool { return key == "" || x.engine.HasWrites() }
 
-// exploreQuery returns all outcomes of function.
-func exploreQuery[T comparable](x *explorer, function func(task.Context) (T, error)) *branch.Cases[outcome[T]] {
-	var cases branch.Cases[outcome[T]]
+// exploreQuery adds all outcomes of function to cases, and returns cases.
+func exploreQuery[T comparable](x *explorer, cases *branch.Cases[outcome[T]], checksRepeat bool, function func(task.Context) (T, error)) *branch.Cases[outcome[T]] {
 	var value T
-	initial := scope{source: x.scope.source, isQuery: true, checksRepeat: true, onSuccess: func(runIndex int) {
+	initial := scope{source: x.scope.source, isQuery: true, checksRepeat: checksRepeat, onSuccess: func(runIndex int) {
 		cases.AddAt(runIndex, outcome[T]{value: value}, x.engine.GetPathGuard())
 	}}
 	x.exploreFunction(initial, func() (err error) {
@@ -109,16 +113,21 @@ func exploreQuery[T comparable](x *explorer, function func(task.Context) (T, err
 	}, func(runIndex int, path branch.Path, err error) {
 		cases.AddAt(runIndex, outcome[T]{err: x.queries.internError(err)}, x.table.And(path...))
 	})
-	return &cases
+	return cases
 }
 
 func (x *explorer) Evaluate(key string, function func(task.Context) (string, error)) (string, error) {
 	if x.mustInline(key) {
 		return function(x)
 	}
-	result := getQueryResult(x, &x.queries.texts, key, func() *branch.Variable[outcome[string]] {
-		return exploreQuery(x, function).Build(x.table).MakeOpaque()
-	}).Read(x.engine)
+	return x.readText(getQueryResult(x, &x.queries.texts, key, func() *branch.Variable[outcome[string]] {
+		return exploreQuery(x, new(branch.Cases[outcome[string]]), true, function).Build(x.table).MakeOpaque()
+	}))
+}
+
+// readText branches on the result of a query, and charges its pages.
+func (x *explorer) readText(variable *branch.Variable[outcome[string]]) (string, error) {
+	result := variable.Read(x.engine)
 	pageCount := int64(len(result.value) / pageSize)
 	x.scope.work, x.cost = x.scope.work+pageCount, x.cost+pageCount
 	return result.unpackResult()
@@ -130,7 +139,7 @@ func (x *explorer) IsAtLeast(key string, function func(task.Context) (int64, err
 		return err == nil && value >= threshold, err
 	}
 	result := getQueryResult(x, &x.queries.numbers, key, func() *thresholds {
-		return x.indexThresholds(exploreQuery(x, function).Merge(x.table))
+		return x.indexThresholds(exploreQuery(x, new(branch.Cases[outcome[int64]]), true, function).Merge(x.table))
 	})
 	if _, err := result.failure.Read(x.engine).unpackResult(); err != nil {
 		return false, err

@@ -32,6 +32,11 @@ type queryResult struct {
 	err    error
 }
 
+type elementResult struct {
+	text    string
+	isKnown bool
+}
+
 // IsConcrete reports whether context is that of RunProgram, where reads cost no branches. A task may
 // use it to add detail to Failure.Recovered, and for nothing else.
 func IsConcrete(context Context) bool {
@@ -69,6 +74,7 @@ func (r *runner) beginWrite() {
 		panic("a query function wrote to a disk or a scratch table")
 	}
 	clear(r.results)
+	r.elements = ElementCache[elementResult]{}
 }
 
 func (r *runner) Insert(table, key string) {
@@ -103,14 +109,19 @@ func (r *runner) HasExecutedAny(events ...int32) bool {
 
 func (r *runner) SetSource(source string) { r.source = source }
 
+func (r *runner) beginQuery() (wasInQuery bool) {
+	wasInQuery, r.isInQuery = r.isInQuery, true
+	return wasInQuery
+}
+
+func (r *runner) endQuery(wasInQuery bool) { r.isInQuery = wasInQuery }
+
 // runQuery calls function in read-only mode, unless its result is cached. An empty key is not cached.
 func (r *runner) runQuery(key queryKey, function func() queryResult) queryResult {
 	if result, isCached := r.results[key]; isCached {
 		return result
 	}
-	wasInQuery := r.isInQuery
-	r.isInQuery = true
-	defer func() { r.isInQuery = wasInQuery }()
+	defer r.endQuery(r.beginQuery())
 	result := function()
 	if key.key != "" {
 		if r.results == nil {
@@ -150,6 +161,20 @@ func (r *runner) HoldsForAll(key string, count int, predicate func(Context, int)
 		return queryResult{holds: holdsForAll}
 	})
 	return result.holds, result.err
+}
+
+func (r *runner) EvaluateElement(element Element) (string, error) {
+	if known := r.elements.GetSlot(element); known.isKnown {
+		return known.text, nil
+	}
+	defer r.endQuery(r.beginQuery())
+	text, err := element.Read(r, element.Index)
+	*r.elements.GetSlot(element) = elementResult{text, err == nil}
+	return text, err
+}
+
+func (r *runner) AreAllEqual(key string, count int, getPair func(int) (Element, string)) (bool, error) {
+	return r.HoldsForAll(key, count, ComparePair(getPair))
 }
 
 func (r *runner) ForEach(count int, check func(Context, int) error) {

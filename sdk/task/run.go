@@ -79,8 +79,9 @@ type runner struct {
 	spawned []map[string]struct{}
 	sets    map[scratchKey]struct{}
 	maxima  map[scratchKey]int64
-	// results caches queries until the next write to a disk or a scratch table.
-	results map[queryKey]queryResult
+	// results and elements cache queries until the next write to a disk or a scratch table.
+	results  map[queryKey]queryResult
+	elements ElementCache[elementResult]
 
 	phaseIndex int
 	// earlierLimitCount is the length of limits before the current phase.

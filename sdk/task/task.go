@@ -97,9 +97,23 @@ type Queries interface {
 	// HoldsForAll reports whether predicate is true for every index below count. An error of any
 	// index takes precedence over a false result, and the lowest such index is returned.
 	HoldsForAll(key string, count int, predicate func(Context, int) (bool, error)) (bool, error)
+	// EvaluateElement returns the result of element. The caller branches once per distinct result.
+	EvaluateElement(element Element) (string, error)
+	// AreAllEqual is HoldsForAll for the predicate that an element's result is the expected one. All
+	// comparisons share one exploration of each element, so a short one needs no key.
+	AreAllEqual(key string, count int, getPair func(index int) (element Element, expected string)) (bool, error)
 	// ForEach runs check for every index below count as an independent task of the caller's layer,
 	// in the states that reach this call. Errors are reported as a task's are, not to the caller.
 	ForEach(count int, check func(Context, int) error)
+}
+
+// Element is one of a family of query functions, such as those that read the sectors of a file. Its
+// result is cached under Key and Index.
+type Element struct {
+	Key   string
+	Index int64
+	// Read receives Index. It must not call HasExecutedAny.
+	Read func(context Context, index int64) (string, error)
 }
 
 // Failure is a broken contract.
