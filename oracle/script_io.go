@@ -87,12 +87,10 @@ func (r *scriptRun) callPattern(arguments workload.Arguments) (starlark.Value, e
 	return starlark.Bytes(r.blobs.getPattern(label, length)), nil
 }
 
-func (r *scriptRun) unpackExpectation(arguments workload.Arguments) (offset int64, expected *blob, err error) {
+func (r *scriptRun) unpackExpectation(arguments workload.Arguments) (offset int64, expected string, err error) {
 	var data workload.Data
-	if err := r.beginRead(arguments, "offset", &offset, "data", &data); err != nil {
-		return 0, nil, err
-	}
-	return offset, r.blobs.addBlob(string(data)), nil
+	err = r.beginRead(arguments, "offset", &offset, "data", &data)
+	return offset, string(data), err
 }
 
 func (r *scriptRun) callHolds(arguments workload.Arguments) (starlark.Value, error) {
@@ -100,7 +98,12 @@ func (r *scriptRun) callHolds(arguments workload.Arguments) (starlark.Value, err
 	if err != nil {
 		return nil, err
 	}
-	holds, err := r.view.holdsData(r.lastPath, offset, expected)
+	var holds bool
+	if r.view.isShortRange(offset, int64(len(expected))) {
+		holds, err = r.view.holdsShortData(r.lastPath, offset, expected)
+	} else {
+		holds, err = r.view.holdsData(r.lastPath, offset, r.blobs.addBlob(expected))
+	}
 	return starlark.Bool(holds), err
 }
 
@@ -111,7 +114,7 @@ func (r *scriptRun) callExpect(arguments workload.Arguments) (starlark.Value, er
 	if err != nil {
 		return nil, err
 	}
-	r.view.context.Spawn(scriptPhase, encodeKey(expectTask, expected.hash+r.getSource()+"\x00"+r.lastPath, offset))
+	r.view.context.Spawn(scriptPhase, encodeKey(expectTask, r.blobs.addBlob(expected).hash+r.getSource()+"\x00"+r.lastPath, offset))
 	return starlark.None, nil
 }
 

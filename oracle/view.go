@@ -224,3 +224,26 @@ func (v view) holdsData(name string, offset int64, expected *blob) (bool, error)
 	})
 	return result == "true", err
 }
+
+// isShortRange reports whether a range is not empty, and is a proper part of one sector of some file.
+func (v view) isShortRange(offset, length int64) bool {
+	return length > 0 && length < v.history.sectorSize && offset >= 0 && offset <= stripefs.MaximumFileSize && v.history.countSectors(offset, offset+length) == 1
+}
+
+// holdsShortData is holdsData for a short range. All comparisons with that range share one query,
+// so a check may compute the expected bytes, such as a checksum, anew in each of its runs.
+func (v view) holdsShortData(name string, offset int64, expected string) (bool, error) {
+	h, length := v.history, int64(len(expected))
+	element := task.Element{Key: encodeKey('s', name, offset, length), Read: func(context task.Context, _ int64) (string, error) {
+		handle, err := view{context, h}.resolvePath(name)
+		if err != nil || handle.Kind != disk.File {
+			return "", err
+		}
+		if isLongEnough, err := isSizeAtLeast(context, handle, offset+length); !isLongEnough || err != nil {
+			return "", err
+		}
+		return context.EvaluateElement(h.newSectorReader(handle).getPartialSector(offset, length))
+	}}
+	holds, err := v.context.AreAllEqual("", 1, func(int) (task.Element, string) { return element, expected })
+	return holds, disk.WrapError("holds", name, err)
+}
