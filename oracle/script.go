@@ -55,9 +55,10 @@ type script struct {
 // scriptRun is one run of one function of a script.
 type scriptRun struct {
 	*script
-	view   view
-	thread *starlark.Thread
-	depth  int64
+	view    view
+	thread  *starlark.Thread
+	buffers *readBuffers
+	depth   int64
 	// lastPath is the path of the latest read, which is the file that a failure names.
 	lastPath string
 }
@@ -107,7 +108,8 @@ func (h *history) indexMarks() map[string]condition {
 
 func (s *script) runTask(context task.Context, encodedKey string) error {
 	key := decodeKey(encodedKey)
-	run := &scriptRun{script: s, view: view{context, s.history}, depth: key.numbers[0]}
+	run := &scriptRun{script: s, view: view{context, s.history}, buffers: readBufferPool.Get().(*readBuffers), depth: key.numbers[0]}
+	defer run.buffers.releaseBuffers()
 	switch key.kind {
 	case expectTask:
 		return run.checkExpectation(key)

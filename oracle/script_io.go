@@ -39,7 +39,9 @@ func newIOModule() starlark.Value {
 // source of any budget that the task exceeds from here on.
 func (r *scriptRun) beginRead(arguments workload.Arguments, pairs ...any) error {
 	r.view.context.SetSource(r.getSource())
-	return arguments.Unpack(append([]any{"path", &r.lastPath}, pairs...)...)
+	err := arguments.Unpack(append([]any{"path", &r.lastPath}, pairs...)...)
+	r.buffers.retainString(r.lastPath)
+	return err
 }
 
 func (r *scriptRun) callExists(arguments workload.Arguments) (starlark.Value, error) {
@@ -75,7 +77,7 @@ func (r *scriptRun) callReadFile(arguments workload.Arguments) (starlark.Value, 
 	if err := r.beginRead(arguments, "offset?", &offset, "length?", &length); err != nil {
 		return nil, err
 	}
-	data, err := r.view.readFile(r.lastPath, offset, length)
+	data, err := r.view.readFile(r.lastPath, offset, length, r.buffers)
 	return starlark.Bytes(data), disk.WrapError("read_file", r.lastPath, err)
 }
 
@@ -93,6 +95,8 @@ func (r *scriptRun) unpackExpectation(arguments workload.Arguments) (offset int6
 	return offset, string(data), err
 }
 
+func (r *scriptRun) addBlob(data string) *blob { return r.blobs.addBlob(r.buffers.retainString(data)) }
+
 func (r *scriptRun) callHolds(arguments workload.Arguments) (starlark.Value, error) {
 	offset, expected, err := r.unpackExpectation(arguments)
 	if err != nil {
@@ -102,7 +106,7 @@ func (r *scriptRun) callHolds(arguments workload.Arguments) (starlark.Value, err
 	if r.view.isShortRange(offset, int64(len(expected))) {
 		holds, err = r.view.holdsShortData(r.lastPath, offset, expected)
 	} else {
-		holds, err = r.view.holdsData(r.lastPath, offset, r.blobs.addBlob(expected))
+		holds, err = r.view.holdsData(r.lastPath, offset, r.addBlob(expected))
 	}
 	return starlark.Bool(holds), err
 }
@@ -114,7 +118,7 @@ func (r *scriptRun) callExpect(arguments workload.Arguments) (starlark.Value, er
 	if err != nil {
 		return nil, err
 	}
-	r.view.context.Spawn(scriptPhase, encodeKey(expectTask, r.blobs.addBlob(expected).hash+r.getSource()+"\x00"+r.lastPath, offset))
+	r.view.context.Spawn(scriptPhase, encodeKey(expectTask, r.addBlob(expected).hash+r.getSource()+"\x00"+r.lastPath, offset))
 	return starlark.None, nil
 }
 

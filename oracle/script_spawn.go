@@ -65,6 +65,7 @@ func (r *scriptRun) callForEach(arguments workload.Arguments) (starlark.Value, e
 	if err := r.checkCallback(function); err != nil {
 		return nil, err
 	}
+	r.buffers.retainAll() // Items outlive the run.
 	for item := range starlark.Elements(items) {
 		if err := checkPlainData(item, nestingLimit); err != nil {
 			return nil, fmt.Errorf("for_each: %w", err)

@@ -1,6 +1,7 @@
 package oracle_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -55,6 +56,29 @@ func TestCheckReadsRecoveredFiles(t *testing.T) {
 			`require([io.holds("/old", 4000, data[4000:9000]), io.holds("/old", 0, "")], [True, True])`,
 			`require([io.holds("/old", 1, data[:9]), io.holds("/old", 0, data), io.holds("/old", 10000, b"\x00"), io.holds("/none", 0, ""), io.holds("/d", 0, "")], [False] * 5)`)},
 		{name: "unknown label", script: newCheck(`require(io.reached("never"), False)`)},
+	})
+}
+
+// A run takes over the read buffers of the previous one, except those that a key, an item or a failure refers to.
+func TestReadResultsOutliveTheirRun(t *testing.T) {
+	script := `def setup(io):
+    for name in ["a", "b"]:
+        io.write(io.create("/" + name), 0, "/" + name * 9999)
+def run(io, rank):
+    io.mark("started")
+def check(io):
+    io.for_each(["a", "b"], check_file)
+def check_file(io, name):
+    data = io.read_file("/" + name)
+    %s
+def check_item(io, item):
+    if item[1] != bytes("/" + item[0] * 9999): fail("the item has changed")
+`
+	runScenarios(t, []scenario{
+		{name: "expect", script: fmt.Sprintf(script, `io.expect("/" + name, 1, data[1:])`)},
+		{name: "item", script: fmt.Sprintf(script, `io.for_each([(name, data)], check_item)`)},
+		{name: "two reads", script: fmt.Sprintf(script, `if (io.read_file("/a") == data) != (name == "a"): fail("the reads share a buffer")`)},
+		{name: "path", script: fmt.Sprintf(script, `if name == "a": io.size(str(data)[:3])`), expected: checkFailed, message: "/aa"},
 	})
 }
 

@@ -101,8 +101,9 @@ func (v view) listDirectory(name string) ([]string, error) {
 	return stripefs.NewLocalClient(v.context).List(directory.ID)
 }
 
-// readFile returns up to length bytes from offset, or all of them if length is negative.
-func (v view) readFile(name string, offset, length int64) (string, error) {
+// readFile returns up to length bytes from offset, or all of them if length is negative. The result
+// lives in buffers, unless that is nil.
+func (v view) readFile(name string, offset, length int64, buffers *readBuffers) (string, error) {
 	if offset < 0 {
 		return "", syscall.EINVAL
 	}
@@ -117,19 +118,18 @@ func (v view) readFile(name string, offset, length int64) (string, error) {
 	if end-offset > stripefs.MaximumReadSize {
 		return "", syscall.EFBIG
 	}
-	var data strings.Builder
-	data.Grow(int(end - offset))
-	reader := v.history.newSectorReader(handle)
-	for index := range v.history.countSectors(offset, end) {
+	reader, pieceCount := v.history.newSectorReader(handle), v.history.countSectors(offset, end)
+	buffer := buffers.takeBuffer(end-offset, min(end, roundUp(offset+1, v.history.sectorSize))-offset, pieceCount)
+	for index := range pieceCount {
 		// A sector reads as zeros for several reasons, which the query merges into one result.
-		element, _, _ := reader.getPiece(offset, end, index)
+		element, start, _ := reader.getPiece(offset, end, index)
 		piece, err := v.context.EvaluateElement(element)
 		if err != nil {
 			return "", err
 		}
-		data.WriteString(piece)
+		buffer.setPiece(index, start-offset, piece)
 	}
-	return data.String(), nil
+	return viewString(buffer.data), nil
 }
 
 // findReadEnd returns where a read ends. It depends on the exact size only if the read is short.
@@ -189,7 +189,7 @@ func (v view) newMismatchFailure(damage, name string, offset int64, expected *bl
 	if !task.IsConcrete(v.context) {
 		return failure
 	}
-	recovered, err := v.readFile(name, offset, int64(len(expected.data)))
+	recovered, err := v.readFile(name, offset, int64(len(expected.data)), nil)
 	if err != nil {
 		return failure
 	}
