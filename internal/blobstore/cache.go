@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -52,6 +50,8 @@ type cacheEntry struct {
 	// loaded is closed when the files exist or err is set. A failed entry leaves Cache.entries.
 	loaded chan struct{}
 	err    error
+	// encoded has the blob as it was received, unless it is smaller than minimumSharedBytes.
+	encoded *relay
 	// info describes the content file as it was written. It is nil until then.
 	info       fs.FileInfo
 	byteCount  int64
@@ -69,6 +69,9 @@ func NewCache(config CacheConfig) (*Cache, error) {
 		metrics: newCacheMetrics(config.Registerer), entries: map[job.Hash]*cacheEntry{}}, nil
 }
 
+// KeepConnected is Client.KeepConnected.
+func (c *Cache) KeepConnected(ctx context.Context) { c.client.KeepConnected(ctx) }
+
 // Close closes the idle connections.
 func (c *Cache) Close() {
 	c.client.Close()
@@ -83,7 +86,7 @@ func (c *Cache) getPath(hash job.Hash) string {
 func (c *Cache) Acquire(ctx context.Context, hash job.Hash) (path string, release func(), err error) {
 	for {
 		// Other callers and other workers may wait for the download, so it outlives ctx.
-		entry, err := c.acquireEntry(ctx, hash, func() error { return c.downloadBlob(context.WithoutCancel(ctx), hash) })
+		entry, err := c.acquireEntry(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
 		if err != nil {
 			return "", nil, err
 		}
@@ -100,7 +103,7 @@ func (c *Cache) Put(ctx context.Context, data []byte) (job.Hash, error) {
 	if err != nil {
 		return job.Hash{}, err
 	}
-	entry, err := c.acquireEntry(ctx, hash, func() error {
+	entry, err := c.acquireEntry(ctx, hash, func(*relay) error {
 		return WriteExecutable(c.getPath(hash), func(content io.Writer) error {
 			_, err := io.Copy(content, bytes.NewReader(data))
 			return err
@@ -124,13 +127,13 @@ func (c *Cache) ListBlobs() map[job.Hash]bool {
 }
 
 // acquireEntry waits for the entry of hash, which it creates with load if there is none.
-func (c *Cache) acquireEntry(ctx context.Context, hash job.Hash, load func() error) (*cacheEntry, error) {
+func (c *Cache) acquireEntry(ctx context.Context, hash job.Hash, load func(*relay) error) (*cacheEntry, error) {
 	c.mutex.Lock()
 	entry := c.entries[hash]
 	if entry == nil {
-		entry = &cacheEntry{loaded: make(chan struct{})}
+		entry = &cacheEntry{loaded: make(chan struct{}), encoded: newRelay(c.getPath(hash) + encodedSuffix)}
 		c.entries[hash] = entry
-		go func() { c.finishLoading(hash, entry, load()) }()
+		go func() { c.finishLoading(hash, entry, load(entry.encoded)) }()
 	}
 	entry.userCount++
 	c.mutex.Unlock()
@@ -159,10 +162,8 @@ func (c *Cache) finishLoading(hash job.Hash, entry *cacheEntry, err error) {
 		c.removeLocked(hash)
 		return
 	}
-	entry.byteCount, entry.usedAt, entry.verifiedAt = entry.info.Size(), time.Now(), time.Now()
-	if encoded, err := os.Stat(c.getPath(hash) + encodedSuffix); err == nil {
-		entry.byteCount += encoded.Size()
-	}
+	encodedByteCount, _ := entry.encoded.getProgress()
+	entry.byteCount, entry.usedAt, entry.verifiedAt = entry.info.Size()+encodedByteCount, time.Now(), time.Now()
 	c.byteCount += entry.byteCount
 	c.evictLocked()
 }
@@ -227,81 +228,4 @@ func (c *Cache) removeLocked(hash job.Hash) {
 	delete(c.entries, hash)
 	// Either file may be absent, and one that remains is replaced by the next download.
 	_, _ = os.Remove(c.getPath(hash)), os.Remove(c.getPath(hash)+encodedSuffix)
-}
-
-// downloadBlob fetches a blob from the workers that the tracker names, or else from a storage node.
-func (c *Cache) downloadBlob(ctx context.Context, hash job.Hash) error {
-	var sources []string
-	receiveFromStorage := func(header http.Header, body io.Reader) error {
-		if sources = strings.Fields(header.Get(sourcesHeader)); len(sources) > 0 {
-			return nil
-		}
-		return c.writeFiles(hash, body, c.metrics.storageBytes)
-	}
-	if err := c.client.downloadOrRedirect(ctx, hash, c.config.PeerAddress, receiveFromStorage); err != nil || len(sources) == 0 {
-		return err
-	}
-	for _, source := range sources {
-		request := exchange{method: http.MethodGet, address: source, path: getBlobPath(hash), timeout: responseTimeout,
-			receive: func(_ http.Header, body io.Reader) error { return c.writeFiles(hash, body, c.metrics.peerBytes) }}
-		if request.runExchange(ctx, c.peerClient) == nil {
-			return nil
-		}
-		c.metrics.peerFailures.Inc()
-	}
-	return c.client.downloadOrRedirect(ctx, hash, "", receiveFromStorage)
-}
-
-// writeFiles stores a blob twice: decoded for units, and as it was received for other workers.
-func (c *Cache) writeFiles(hash job.Hash, encoded io.Reader, receivedBytes prometheus.Counter) (err error) {
-	defer func() {
-		if isDiskFull(err) { // The next attempt then has space.
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.shrinkLocked(0)
-		}
-	}()
-	file, err := os.CreateTemp(c.config.Directory, ".incoming-")
-	if err != nil {
-		return err
-	}
-	written := &boundedWriter{writer: file}
-	err = WriteExecutable(c.getPath(hash), func(content io.Writer) error {
-		return decodeBlob(content, io.TeeReader(encoded, written), hash)
-	})
-	receivedBytes.Add(float64(written.byteCount))
-	if err = errors.Join(err, file.Close()); err != nil || written.byteCount < minimumSharedBytes {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), c.getPath(hash)+encodedSuffix)
-}
-
-// NewHandler returns the handler for PathPrefix that serves other workers.
-func (c *Cache) NewHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET "+PathPrefix+"{hash}", handleBlob(c.handleDownload))
-	return mux
-}
-
-// handleDownload waits for a download in progress. It sends the response header first, so that the
-// requester can tell that wait from a dead worker. After the header, an empty body means failure.
-func (c *Cache) handleDownload(writer http.ResponseWriter, request *http.Request, hash job.Hash) error {
-	c.mutex.Lock()
-	entry := c.entries[hash]
-	c.mutex.Unlock()
-	if entry == nil {
-		return fmt.Errorf("%w: %s", ErrNotFound, hash)
-	}
-	if err := http.NewResponseController(writer).Flush(); err != nil {
-		return err
-	}
-	select {
-	case <-request.Context().Done():
-	case <-entry.loaded:
-		if file, size, err := openWithSize(c.getPath(hash) + encodedSuffix); err == nil {
-			defer file.Close()
-			c.metrics.sentBytes.Add(float64(sendEncoded(writer, file, size)))
-		}
-	}
-	return nil
 }

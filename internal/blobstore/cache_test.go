@@ -2,6 +2,8 @@ package blobstore
 
 import (
 	"fmt"
+	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"sync"
@@ -62,6 +64,46 @@ func TestWorkersPassABlobToEachOther(t *testing.T) {
 	}
 }
 
+// The source of the first worker sends half of the blob, and fails once the second worker has received
+// some of it from the first.
+func TestPartialBlobIsRelayedAndSurvivesTheFailureOfItsSource(t *testing.T) {
+	cluster, content := startCluster(t, 1), generateContent(4, 8*minimumSharedBytes)
+	hash := testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), content))(t)
+	encoded := testutil.RequireValue(os.ReadFile(cluster.nodes[0].store.getPath(hash)))(t)
+	_, failing := cluster.startCache(1 << 30)
+	first, firstServer := cluster.startCache(1 << 30)
+	second, _ := cluster.startCache(1 << 30)
+	isRequested, mayFail := make(chan struct{}), make(chan struct{})
+	failing.setHandler(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = writer.Write(encoded[:len(encoded)/2])
+		close(isRequested)
+		<-mayFail
+	}))
+	setOnlySource := func(address string) {
+		tracker := &cluster.nodes[0].tracker
+		tracker.mutex.Lock()
+		defer tracker.mutex.Unlock()
+		tracker.sources[hash] = []source{{address: address, requestedAt: time.Now()}}
+	}
+	var group sync.WaitGroup
+	setOnlySource(failing.address)
+	group.Go(func() { acquireVerified(t, first, hash)() })
+	<-isRequested
+	setOnlySource(firstServer.address)
+	group.Go(func() { acquireVerified(t, second, hash)() })
+	for info, err := fs.FileInfo(nil), fs.ErrNotExist; err != nil || info.Size() == 0; time.Sleep(time.Millisecond) {
+		info, err = os.Stat(second.getPath(hash) + encodedSuffix)
+	}
+	if _, err := os.Stat(first.getPath(hash)); err == nil {
+		t.Error("the second worker received nothing until the first had the whole blob")
+	}
+	close(mayFail)
+	group.Wait()
+	if count := readCounter(second.metrics.peerFailures); count != 0 || readCounter(first.metrics.peerFailures) != 1 {
+		t.Errorf("the second worker had %d peer failures, expected only one of the first", count)
+	}
+}
+
 func TestFaultyPeerIsBypassed(t *testing.T) {
 	for name, breakPeer := range map[string]func(*Cache, *testServer, job.Hash){
 		"killed":  func(_ *Cache, server *testServer, _ job.Hash) { server.killServer() },
@@ -104,7 +146,7 @@ func TestCacheEvictsOnlyUnusedBlobs(t *testing.T) {
 func TestFullDiskEmptiesTheCache(t *testing.T) {
 	cache, _ := startCluster(t, 1).startCache(1 << 30)
 	hash := testutil.RequireValue(cache.Put(t.Context(), []byte("unused")))(t)
-	if err := cache.writeFiles(job.Hash{1}, iotest.ErrReader(syscall.ENOSPC), cache.metrics.storageBytes); !isDiskFull(err) || cache.ListBlobs()[hash] {
+	if err := cache.writeFiles(job.Hash{1}, nil, iotest.ErrReader(syscall.ENOSPC), cache.metrics.storageBytes); !isDiskFull(err) || cache.ListBlobs()[hash] {
 		t.Errorf("error is %v, and the cache has %v", err, cache.ListBlobs())
 	}
 }

@@ -61,7 +61,7 @@ func NewClient(credential *credentials.Credential) *Client {
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// listNodes returns the list of storage nodes from whichever coordinator answers first.
+// listNodes returns a list of the storage nodes that is at most nodeListLifetime old.
 func (c *Client) listNodes(ctx context.Context) ([]string, error) {
 	c.mutex.Lock()
 	nodes, isFresh := c.nodes, time.Since(c.nodesListedAt) < nodeListLifetime
@@ -69,20 +69,40 @@ func (c *Client) listNodes(ctx context.Context) ([]string, error) {
 	if nodes != nil && isFresh {
 		return nodes, nil
 	}
-	// Concurrent callers share one listing, which therefore outlives ctx.
+	return c.refreshNodes(ctx)
+}
+
+// refreshNodes shares one listing between concurrent callers, so the listing outlives ctx.
+func (c *Client) refreshNodes(ctx context.Context) ([]string, error) {
 	select {
 	case <-ctx.Done():
 		return nil, errors.Join(ErrUnavailable, ctx.Err())
-	case listing := <-c.listings.DoChan("", func() (any, error) { return c.fetchNodes(nodes) }):
+	case listing := <-c.listings.DoChan("", func() (any, error) { return c.fetchNodes() }):
 		return listing.Val.([]string), listing.Err
 	}
 }
 
-// fetchNodes asks the coordinators and previousNodes, which include the replacements of dead coordinators.
-func (c *Client) fetchNodes(previousNodes []string) ([]string, error) {
+// KeepConnected refreshes the list of storage nodes before it expires, until ctx ends. That also keeps the
+// connections to the coordinators open, so that no transfer waits for a listing or a handshake.
+func (c *Client) KeepConnected(ctx context.Context) {
+	for {
+		_, _ = c.refreshNodes(ctx) // A transfer that needs the list reports the failure.
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(nodeListLifetime / 2):
+		}
+	}
+}
+
+// fetchNodes returns the list of storage nodes from whichever coordinator answers first.
+func (c *Client) fetchNodes() ([]string, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.coordinators, previousNodes))))
+	// The nodes of the previous list include the replacements of dead coordinators.
+	c.mutex.Lock()
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.coordinators, c.nodes))))
+	c.mutex.Unlock()
 	replies := askAll(addresses, func(address string) (nodes []string, err error) {
 		err = c.getJSON(ctx, address, nodesPath, &nodes)
 		return nodes, err

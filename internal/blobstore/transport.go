@@ -23,6 +23,8 @@ const (
 	verifySuffix = "/verify"
 	copySuffix   = "/copy"
 
+	encodedContentType = "application/zstd"
+
 	// peerHeader holds the address at which the requesting worker will serve the blob.
 	peerHeader = "Crashcut-Peer"
 	// sourcesHeader, with the status 300, lists workers that serve the blob.
@@ -147,7 +149,7 @@ func writeError(writer http.ResponseWriter, err error) {
 // failure as a truncated body.
 func sendEncoded(writer http.ResponseWriter, encoded io.Reader, size int64) int64 {
 	writer.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-	writer.Header().Set("Content-Type", "application/zstd")
+	writer.Header().Set("Content-Type", encodedContentType)
 	count, _ := io.CopyBuffer(writer, struct{ io.Reader }{encoded}, make([]byte, min(size+1, 256<<10)))
 	return count
 }

@@ -140,6 +140,7 @@ func (w *worker) serveUnits(ctx context.Context, handler http.Handler) error {
 		return err
 	})
 	background.Go(func() error { w.sendHeartbeats(lifetime); return nil })
+	background.Go(func() error { w.cache.KeepConnected(lifetime); return nil })
 	background.Go(func() error { w.followPeers(lifetime); return nil })
 
 	leasing, stopLeasing := context.WithCancel(ctx)
