@@ -43,6 +43,14 @@ func (c Cache) Generate(label string, length int) []byte {
 
 // Fill overwrites data with the stream, starting at the word of counter.
 func Fill(data []byte, counter uint64) {
+	// Four independent words per iteration, with the first multiplication replaced by an addition.
+	for product, step := counter*multiplier0, uint64(multiplier0); len(data) >= 4*WordSize; data = data[4*WordSize:] {
+		binary.LittleEndian.PutUint64(data, mixProduct(product))
+		binary.LittleEndian.PutUint64(data[WordSize:], mixProduct(product+step))
+		binary.LittleEndian.PutUint64(data[2*WordSize:], mixProduct(product+2*step))
+		binary.LittleEndian.PutUint64(data[3*WordSize:], mixProduct(product+3*step))
+		product, counter = product+4*step, counter+4
+	}
 	for ; len(data) >= WordSize; data = data[WordSize:] {
 		binary.LittleEndian.PutUint64(data, computeWord(counter))
 		counter++
@@ -52,8 +60,9 @@ func Fill(data []byte, counter uint64) {
 	}
 }
 
-func computeWord(counter uint64) uint64 {
-	word := counter * multiplier0
+func computeWord(counter uint64) uint64 { return mixProduct(counter * multiplier0) }
+
+func mixProduct(word uint64) uint64 {
 	word = (word ^ word>>30) * multiplier1
 	word = (word ^ word>>27) * multiplier2
 	return word ^ word>>31
