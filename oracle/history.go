@@ -76,8 +76,8 @@ type object struct {
 	children map[string]*location
 
 	content content
-	// isReadProbe selects the file for checkLongReads.
-	isReadProbe bool
+	// getProbeBytes is nil unless the file is selected for checkLongReads, and returns the start of its final content.
+	getProbeBytes func() string
 	// listing is zero unless checkListing reads the directory.
 	listing listingProbe
 }

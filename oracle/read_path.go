@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"sort"
+	"sync"
 
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -27,6 +28,8 @@ const (
 	shortReadLength = 200
 )
 
+var probeBufferPool = sync.Pool{New: func() any { return new([readProbeLength]byte) }}
+
 // selectReadProbes marks the largest files that can be durable in their final state.
 func (h *history) selectReadProbes() {
 	files := slices.DeleteFunc(slices.Clone(h.objectList), func(file *object) bool {
@@ -40,7 +43,7 @@ func (h *history) selectReadProbes() {
 	slices.SortStableFunc(files, func(a, b *object) int { return cmp.Compare(sizes[b], sizes[a]) })
 	files = slices.CompactFunc(files, func(a, b *object) bool { return sizes[a] == sizes[b] })
 	for _, file := range files[:min(len(files), readProbeFileCount)] {
-		file.isReadProbe = true
+		file.getProbeBytes = sync.OnceValue(func() string { return viewString(file.content.getFinalBytes(min(sizes[file], readProbeLength))) })
 	}
 }
 
@@ -78,18 +81,20 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 	if recoveredSize, err := client.GetSize(handle); recoveredSize != size || err != nil {
 		return err
 	}
-	expected := string(file.content.getFinalBytes(min(size, readProbeLength)))
+	expected := file.getProbeBytes()
 	if isFinal, err := h.newSectorReader(handle).holdsData(j.context, encodeKey('f', handle.String()), 0, expected); !isFinal || err != nil {
 		return err
 	}
-	length := int64(len(expected))
+	length, buffer := int64(len(expected)), probeBufferPool.Get().(*[readProbeLength]byte)
+	defer probeBufferPool.Put(buffer)
 	for _, extent := range [][2]int64{{0, length}, {handle.Layout.StripeSize - shortReadLength/2, shortReadLength}} {
 		start, end := min(extent[0], length), min(extent[0]+extent[1], length)
-		data, err := client.ReadAll(handle, start, end-start)
+		clear(buffer[:end-start])
+		count, err := client.Read(handle, buffer[:end-start], start)
 		if err != nil {
 			return err
 		}
-		if string(data) != expected[start:end] {
+		if string(buffer[:count]) != expected[start:end] {
 			return newFailure(damageWrongRead, file.path, fmt.Sprintf("the stored bytes from a read of %d at offset %d", end-start, start), "different bytes")
 		}
 	}

@@ -91,7 +91,7 @@ func (h *history) runWalkTask(context task.Context, encodedKey string) error {
 		return h.spawnEntries(context, target, depth+1)
 	}
 	h.spawnJudgment(context, encodeKey(sizeTask, recovered.String(), int64(target.index)))
-	if target.isReadProbe {
+	if target.getProbeBytes != nil {
 		context.Spawn(contractPhase, encodeKey(longReadTask, recovered.String(), int64(target.index)))
 	}
 	if target.content.writtenEnd > 0 {
