@@ -8,7 +8,6 @@ import (
 	"net/rpc"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -36,7 +35,7 @@ type ProgramBuilder func(t *Trace, contract string) (task.Program, error)
 // Serve answers crashcut's requests on standard input and output until the input ends. What the
 // program prints to standard output goes to standard error.
 func Serve(buildProgram ProgramBuilder) error {
-	defer runtime.KeepAlive(prepareRuntime())
+	prepareRuntime()
 	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("duplicate standard output: %w", err)
@@ -66,6 +65,7 @@ type service struct {
 }
 
 func (s *service) Open(request protocol.OpenRequest, _ *bool) error {
+	defer startPacing()
 	t, err := trace.ReadFile(request.TracePath)
 	if err != nil {
 		return errors.New(protocol.RetryPrefix + err.Error()) // The service has validated the trace.
