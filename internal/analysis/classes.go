@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"os"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/explain"
@@ -144,11 +143,7 @@ func (u *classUnit) executeJoin(outputs []job.Hash) (job.Result, error) {
 	var precount tally.Precount
 	coverage := new(big.Rat)
 	for _, hash := range outputs {
-		path, err := u.environment.GetBlobPath(u.ctx, hash)
-		if err != nil {
-			return job.Result{}, err
-		}
-		encoded, err := os.ReadFile(path)
+		encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
 		if err != nil {
 			return job.Result{}, err
 		}
