@@ -21,22 +21,21 @@ const (
 func SelectSamples(table *guard.Table, paths []guard.Guard, shard, shardCount int) []persistence.Set {
 	graph, solver := table.GetGraph(), table.NewSolver()
 	random := rand.New(rand.NewPCG(uint64(graph.GetNodeCount()), uint64(shard)))
-	var cubes []guard.Cube
-	for stratum := shard; stratum < spreadSampleCount; stratum += shardCount {
-		cubes = append(cubes, drawCrash(graph, random, stratum))
-	}
-	limit := len(cubes) + (pathSampleCount+shardCount-1)/shardCount
-	for _, index := range random.Perm(len(paths)) {
-		var cube guard.Cube
-		if len(cubes) < limit && solver.Solve(paths[index], solverStepBudget/100, &cube) == guard.Satisfiable {
-			cubes = append(cubes, cube)
-		}
-	}
 	var samples []persistence.Set
-	for _, cube := range cubes {
+	addSample := func(cube guard.Cube) {
 		crash := buildCrash(graph, cube)
 		if !slices.ContainsFunc(samples, func(other persistence.Set) bool { return slices.Equal(other, crash) }) {
 			samples = append(samples, crash)
+		}
+	}
+	for stratum := shard; stratum < spreadSampleCount; stratum += shardCount {
+		addSample(drawCrash(graph, random, stratum))
+	}
+	limit := len(samples) + (pathSampleCount+shardCount-1)/shardCount
+	for _, index := range random.Perm(len(paths)) {
+		var cube guard.Cube
+		if len(samples) < limit && solver.Solve(paths[index], solverStepBudget/100, &cube) == guard.Satisfiable {
+			addSample(cube)
 		}
 	}
 	return samples
