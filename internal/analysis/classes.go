@@ -26,10 +26,15 @@ const (
 	// The unit that counts the total beside the shards has totalTag and payloadVersion.
 	shardTag, joinTag, totalTag, payloadVersion = 's', 'j', 'n', 1
 
-	// nodesPerShard takes about a second to explore and audit. Each shard loads the whole trace, so
-	// more than initialShardLimit gain little; see journal/night-speed.md.
-	nodesPerShard     = 30_000
-	initialShardLimit = 8
+	// unshardedNodeLimit takes about a second to explore and audit. Each shard loads the whole trace and
+	// reads some sectors that others read too, so two shards gain little, and so do more than
+	// initialShardLimit; see journal/night-speed.md.
+	unshardedNodeLimit = 100_000
+	nodesPerShard      = 50_000
+	initialShardLimit  = 8
+	// nodesPerBudget is the part of a trace that gets a shard, and so the full run budget, of its own
+	// once a task has exhausted that budget.
+	nodesPerBudget = 30_000
 	// maximumShardCount limits the shards that a target may ask for because its check is expensive.
 	maximumShardCount = 64
 )
@@ -101,10 +106,14 @@ func (u *classUnit) executePayload(unit job.Unit) (job.Result, error) {
 	}
 }
 
+func (u *classUnit) countShards(nodeCount int) int {
+	return min(u.graph.GetNodeCount()/nodeCount+1, initialShardLimit)
+}
+
 func (u *classUnit) executeRoot() (job.Result, error) {
 	whole := shard{Index: 0, Count: 1}
-	partCount := min(u.graph.GetNodeCount()/nodesPerShard+1, initialShardLimit)
-	if partCount == 1 {
+	partCount := u.countShards(nodesPerShard)
+	if u.graph.GetNodeCount() < unshardedNodeLimit {
 		explored, err := u.exploreShard(whole)
 		if err != nil {
 			return job.Result{}, err
@@ -196,6 +205,9 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	u.summary.Statistics.RunCount += exploration.RunCount
 	if exploration.Split > 1 && exploration.Split <= request.MaximumSplit {
 		return shardResult{Exploration: *exploration}, nil
+	}
+	if count := u.countShards(nodesPerBudget); count > s.Count && slices.ContainsFunc(exploration.Leaves, explore.IsOverBudget) {
+		return shardResult{Exploration: protocol.Exploration{Split: (count + s.Count - 1) / s.Count}}, nil
 	}
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, *exploration)

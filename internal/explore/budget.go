@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/protocol"
 )
 
 const (
@@ -19,6 +20,14 @@ const (
 	// maximumRunCalls is the number of disk calls after which a run is taken not to terminate.
 	maximumRunCalls = 1 << 18
 )
+
+// runBudgetReason is the task.LimitError.Reason of the paths that a budget gives up.
+const runBudgetReason = "one task has too many distinct results (run budget)"
+
+// IsOverBudget reports whether leaf holds paths that the run budget has given up.
+func IsOverBudget(leaf protocol.Leaf) bool {
+	return leaf.Limit != nil && leaf.Limit.Reason == runBudgetReason
+}
 
 // budget limits each exploration of a function. A source line that exhausts it gets a quarter as
 // much the next time, so that one checksum in thousands of tasks does not cost thousands of budgets.

@@ -11,7 +11,6 @@ func (x *explorer) mustInlineElements() bool { return x.lazyDisks == nil || x.en
 
 // getElement returns the cached outcomes of element, or explores it without the caller's assumptions.
 func (x *explorer) getElement(element task.Element) *branch.Variable[outcome[string]] {
-	x.cost++
 	variable := *x.queries.elements.GetSlot(element)
 	if variable != nil {
 		return variable
@@ -31,6 +30,7 @@ func (x *explorer) EvaluateElement(element task.Element) (string, error) {
 	if x.mustInlineElements() {
 		return element.Read(x, element.Index)
 	}
+	x.cost++
 	x.recordKey(element.Key)
 	x.engine.RecordCall(uint64(element.Index))
 	return x.readText(x.getElement(element))

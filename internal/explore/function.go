@@ -48,7 +48,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 		x.finishRun(run)
 		x.scope.runIndex++
 		if remaining := x.chargeRun(); remaining != guard.False {
-			onError(x.scope.runIndex, branch.Path{remaining}, x.newLimit("one task has too many distinct results (run budget)", x.scope.widest.source))
+			onError(x.scope.runIndex, branch.Path{remaining}, x.newLimit(runBudgetReason, x.scope.widest.source))
 		}
 	})
 	x.scope = outer
