@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/execution"
+	"lakemoor.example/crashcut/internal/heap"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/local"
@@ -75,6 +76,9 @@ func (m *machine) exploreSources(output *reporter, preparer input.Preparer, sour
 	execute := m.runner.Execute
 	if m.cache != nil {
 		execute = m.cache.Wrap(execute)
+	}
+	if len(sources) > 1 {
+		heap.AdviseHugePages() // Each small page would cost an interrupt on every core.
 	}
 	pool := local.StartPool(output.runContext, parallelism, execute)
 	defer pool.Wait()

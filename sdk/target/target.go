@@ -8,6 +8,8 @@ import (
 	"net/rpc"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -15,6 +17,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/heap"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
@@ -26,6 +29,9 @@ import (
 // Subcommand is the first argument with which crashcut starts a target, which then calls Serve.
 const Subcommand = protocol.Subcommand
 
+// loadingGCPercent is GOGC while the trace loads, which makes little garbage.
+const loadingGCPercent = 400
+
 // Trace is a recorded execution.
 type Trace = trace.Trace
 
@@ -35,7 +41,9 @@ type ProgramBuilder func(t *Trace, contract string) (task.Program, error)
 // Serve answers crashcut's requests on standard input and output until the input ends. What the
 // program prints to standard output goes to standard error.
 func Serve(buildProgram ProgramBuilder) error {
-	prepareRuntime()
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(loadingGCPercent)
+	heap.AdviseHugePages()
 	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("duplicate standard output: %w", err)
@@ -65,7 +73,7 @@ type service struct {
 }
 
 func (s *service) Open(request protocol.OpenRequest, _ *bool) error {
-	defer startPacing()
+	defer heap.StartPacing()
 	t, err := trace.ReadFile(request.TracePath)
 	if err != nil {
 		return errors.New(protocol.RetryPrefix + err.Error()) // The service has validated the trace.
