@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -222,7 +224,9 @@ func TestInvalidProgramAborts(t *testing.T) {
 	}
 }
 
+// BenchmarkStart holds as much memory as a worker does after a large job.
 func BenchmarkStart(b *testing.B) {
+	defer runtime.KeepAlive(bytes.Repeat([]byte{1}, 256<<20))
 	scratchDirectory := b.TempDir()
 	b.Run("sandbox", func(b *testing.B) {
 		for b.Loop() {
