@@ -37,9 +37,16 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if err := json.Unmarshal([]byte(encodedPolicy), &rules); err != nil {
 		return 0, err
 	}
-	// When the machine runs out of memory, the kernel kills submitted code before the worker.
-	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil {
-		return 0, err
+	for _, setting := range [][2]string{
+		{"uid_map", fmt.Sprintf("%d %d 1", unprivilegedID, rules.UserID)},
+		{"setgroups", "deny"},
+		{"gid_map", fmt.Sprintf("%d %d 1", unprivilegedID, rules.GroupID)},
+		// When the machine runs out of memory, the kernel kills submitted code before the worker.
+		{"oom_score_adj", "1000"},
+	} {
+		if err := os.WriteFile("/proc/self/"+setting[0], []byte(setting[1]), 0); err != nil {
+			return 0, err
+		}
 	}
 	if err := enableLoopback(); err != nil {
 		return 0, fmt.Errorf("enable the loopback interface: %w", err)

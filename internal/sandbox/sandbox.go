@@ -46,6 +46,8 @@ type Limits struct {
 type policy struct {
 	Limits
 	ScratchDirectory string
+	// UserID and GroupID are those of the worker, which the init process cannot see until it has mapped them.
+	UserID, GroupID int
 }
 
 // NewCommand prepares the program at path to run in a sandbox. It can read itself, readablePaths and
@@ -57,7 +59,7 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 		return command
 	}
 	limits.ReadablePaths = append(append([]string{command.Path}, readablePaths...), limits.ReadablePaths...)
-	encodedPolicy, err := json.Marshal(policy{Limits: limits, ScratchDirectory: scratchDirectory})
+	encodedPolicy, err := json.Marshal(policy{Limits: limits, ScratchDirectory: scratchDirectory, UserID: os.Geteuid(), GroupID: os.Getegid()})
 	command.Args = append([]string{initProgramName, string(encodedPolicy), command.Path}, arguments...)
 	command.Path, command.Err = "/proc/self/exe", err
 	command.Env = []string{
@@ -66,9 +68,10 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 		"GOMAXPROCS=1", "GOMEMLIMIT=" + strconv.FormatInt(limits.MemoryBytes/4*3, 10),
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS,
-		UidMappings: []syscall.SysProcIDMap{{ContainerID: unprivilegedID, HostID: os.Geteuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{ContainerID: unprivilegedID, HostID: os.Getegid(), Size: 1}},
+		// With a new user namespace Go copies the worker's page tables, because a parent that vfork suspends
+		// could not write UidMappings. The init process writes its own, so vfork is safe.
+		Cloneflags: unix.CLONE_VFORK | unix.CLONE_VM |
+			unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS,
 		AmbientCaps: []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN},
 		Pdeathsig:   syscall.SIGKILL,
 		Setsid:      true,

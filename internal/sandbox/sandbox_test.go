@@ -118,6 +118,14 @@ func TestFileAccess(t *testing.T) {
 	}
 }
 
+func TestOnlyTheUnprivilegedIDIsMapped(t *testing.T) {
+	output, _ := runCommand(t, t.TempDir(), nil, "/bin/cat", "/proc/self/uid_map", "/proc/self/gid_map", "/proc/self/setgroups")
+	expected := fmt.Sprintf("%d %d 1 %[1]d %[3]d 1 deny", unprivilegedID, os.Geteuid(), os.Getegid())
+	if actual := strings.Join(strings.Fields(output), " "); actual != expected {
+		t.Errorf("the mappings are %q, expected %q", actual, expected)
+	}
+}
+
 func TestScratchDirectorySupportsAttributes(t *testing.T) {
 	scratchDirectory := t.TempDir()
 	path := writeFile(t, filepath.Join(scratchDirectory, "file"), "")
