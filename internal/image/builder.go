@@ -22,13 +22,14 @@ type Builder struct {
 	inodes      []*inode
 	staleInodes []persistence.Inode
 	hasher      hasher
+	localStates localStates
 }
 
 // NewBuilder returns a builder. It takes time linear in the size of g.
 func NewBuilder(g *persistence.Graph) *Builder {
 	b := &Builder{
 		graph: g, histories: buildHistories(g), state: g.NewSet(), persistNodes: g.NewPersistSet(),
-		inodes: make([]*inode, g.GetInodeCount()), hasher: newHasher(g),
+		inodes: make([]*inode, g.GetInodeCount()), hasher: newHasher(g), localStates: newLocalStates(g),
 	}
 	for id := 1; id < len(b.inodes); id++ {
 		b.staleInodes = append(b.staleInodes, persistence.Inode(id))
@@ -58,14 +59,30 @@ func (b *Builder) setState(state persistence.Set) {
 // Hash returns a digest that is equal for two states exactly if their images are: the same names,
 // types, contents, sizes, attributes and hard links on each server. Only persist nodes matter.
 func (b *Builder) Hash(state persistence.Set) job.Hash {
-	b.setState(state)
-	return b.hasher.hashImage(b.inodes, nil)
+	l := &b.localStates
+	if l.setState(state, b.persistNodes); slices.ContainsFunc(l.digests, job.Hash.IsZero) {
+		b.setState(state)
+		for server, digest := range l.digests {
+			if digest.IsZero() {
+				l.setDigest(server, b.hasher.getServerDigest(b.inodes, server))
+			}
+		}
+	}
+	return b.hasher.combineDigests(l.digests)
 }
 
 // HashChangedImage is Hash for the current content of image, which Build made from state.
 func (b *Builder) HashChangedImage(state persistence.Set, image *Image) job.Hash {
 	b.setState(state)
-	return b.hasher.hashImage(b.inodes, image.disks)
+	digests := make([]job.Hash, 0, 16)
+	for server := range image.disks {
+		if d := &image.disks[server]; len(d.private) > 0 {
+			digests = append(digests, b.hasher.hashServer(d))
+		} else {
+			digests = append(digests, b.hasher.getServerDigest(b.inodes, server))
+		}
+	}
+	return b.hasher.combineDigests(digests)
 }
 
 // Build returns the image of a state. Only persist nodes matter. Bytes that persisted beyond the size

@@ -29,18 +29,19 @@ func (h *hasher) invalidateInode(id persistence.Inode, server int32) {
 	h.inodeDigests[id], h.serverDigests[server] = job.Hash{}, job.Hash{}
 }
 
-// hashImage hashes the builder's inodes. changed, unless it is nil, holds a disk per server whose
-// private inodes override them.
-func (h *hasher) hashImage(inodes []*inode, changed []memoryDisk) job.Hash {
+// getServerDigest returns the digest of one server's part of the builder's inodes.
+func (h *hasher) getServerDigest(inodes []*inode, server int) job.Hash {
+	if h.serverDigests[server].IsZero() {
+		h.serverDigests[server] = h.hashServer(&memoryDisk{root: h.graph.GetRoot(server), shared: inodes})
+	}
+	return h.serverDigests[server]
+}
+
+// combineDigests returns the digest of an image with the given digest per server.
+func (h *hasher) combineDigests(digests []job.Hash) job.Hash {
 	h.imageBuffer = h.imageBuffer[:0]
-	for server, digest := range h.serverDigests {
-		if changed != nil && len(changed[server].private) > 0 {
-			digest = h.hashServer(&changed[server])
-		} else if digest.IsZero() {
-			digest = h.hashServer(&memoryDisk{root: h.graph.GetRoot(server), shared: inodes})
-			h.serverDigests[server] = digest
-		}
-		h.imageBuffer = append(h.imageBuffer, digest[:]...)
+	for index := range digests {
+		h.imageBuffer = append(h.imageBuffer, digests[index][:]...)
 	}
 	return job.HashBytes(h.imageBuffer)
 }
