@@ -25,37 +25,52 @@ type checkerJudge struct {
 	environment job.Environment
 	builder     *image.Builder
 	marks       []persistence.Node
-	walker      *walker
+	class       *persistence.Class
 	runner      *checker.Runner
 }
 
 func newCheckerJudge(g *persistence.Graph, environment job.Environment) *checkerJudge {
 	return &checkerJudge{
 		closures: newClosures(g), environment: environment,
-		builder: image.NewBuilder(g), marks: checker.ListMarks(g), walker: newWalker(g),
+		builder: image.NewBuilder(g), marks: checker.ListMarks(g), class: g.NewClass(),
 	}
 }
 
 func (j *checkerJudge) ListProbes(state persistence.Set) ([]persistence.Set, *task.LimitError) {
-	w := j.walker
-	defer w.class.Undo(0)
+	defer j.class.Undo(0)
 	for _, mark := range j.marks {
 		if j.getAbove(mark).HasIntersection(state) {
-			w.class.Include(mark)
+			j.class.Include(mark)
 		} else if !j.getBelow(mark).IsSubsetOf(state) {
-			w.class.Exclude(mark)
+			j.class.Exclude(mark)
 		}
 	}
-	copy(w.state, state)
-	var probes []persistence.Set
-	w.visitStates(j.marks, func() bool {
-		probes = append(probes, slices.Clone(w.state))
-		return len(probes) <= maxOutputCount
-	})
+	probes := j.appendProbes(nil, slices.Clone(state), j.marks)
 	if len(probes) > maxOutputCount {
 		return probes[:maxOutputCount], &outputLimit
 	}
 	return probes, nil
+}
+
+// appendProbes appends probe with each assignment of marks that j.class allows, until there are more than maxOutputCount.
+func (j *checkerJudge) appendProbes(probes []persistence.Set, probe persistence.Set, marks []persistence.Node) []persistence.Set {
+	for index, mark := range marks {
+		if len(probes) > maxOutputCount {
+			return probes
+		}
+		probe.Remove(mark)
+		if j.class.GetValue(mark) == persistence.Undecided {
+			checkpoint := j.class.GetMark()
+			j.class.Exclude(mark)
+			probes = j.appendProbes(probes, probe, marks[index+1:])
+			j.class.Undo(checkpoint)
+			j.class.Include(mark)
+		}
+		if j.class.GetValue(mark) == persistence.In {
+			probe.Add(mark)
+		}
+	}
+	return append(probes, slices.Clone(probe))
 }
 
 func (j *checkerJudge) AppendInput(key []byte, probe persistence.Set) []byte {

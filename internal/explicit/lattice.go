@@ -71,53 +71,50 @@ func (l *lattice) getPayload() payload {
 	return payload{Decisions: l.decisions, Ranges: l.getRanges()}
 }
 
-// startWalk returns a walker that has applied l.decisions, which are never contradictory.
-func (l *lattice) startWalk() *walker {
-	w := newWalker(l.graph)
-	w.applyDecisions(l.decisions...)
-	return w
-}
-
-// listUndecidedNodes returns the selected micro-operations that w's class leaves open, and adds
-// those that it includes to w.state.
-func (l *lattice) listUndecidedNodes(w *walker, isSelected func(persistence.Node) bool) []persistence.Node {
-	var undecided []persistence.Node
-	for _, node := range l.persistNodes {
-		if !isSelected(node) {
-			continue
-		}
-		switch w.class.GetValue(node) {
-		case persistence.In:
-			w.state.Add(node)
-		case persistence.Undecided:
-			undecided = append(undecided, node)
+// getAssignment returns the result of l.decisions, which are never contradictory, on the micro-operations
+// of server, or on all if server is negative.
+func (l *lattice) getAssignment(server int32) assignment {
+	a := l.newAssignment()
+	l.applyDecisions(a, l.decisions)
+	if server >= 0 {
+		for _, node := range l.persistNodes {
+			if l.graph.GetProcess(node) != server {
+				a.in.Remove(node)
+				a.undecided.Remove(node)
+			}
 		}
 	}
-	return undecided
+	return a
 }
-
-func selectAnyNode(persistence.Node) bool { return true }
 
 func (l *lattice) iterateStates() iter.Seq[persistence.Set] {
 	return func(yield func(persistence.Set) bool) {
-		w := l.startWalk()
-		nodes := l.listUndecidedNodes(w, selectAnyNode)
-		visit := func() bool { return yield(w.state) }
-		var join func(constraints []serverStates) bool
-		join = func(constraints []serverStates) bool {
-			if len(constraints) == 0 {
-				return w.visitStates(nodes, visit)
+		// levels[i] agrees with one local state of each of the first i constraints.
+		levels := []assignment{l.getAssignment(-1)}
+		for range l.constraints {
+			levels = append(levels, l.newAssignment())
+		}
+		w, last := walker{closures: l.closures}, levels[len(l.constraints)]
+		visit := func() bool { return yield(last.in) }
+		var join func(depth int) bool
+		join = func(depth int) bool {
+			if depth == len(l.constraints) {
+				return w.visitStates(last, visit)
 			}
-			for _, local := range constraints[0].states {
-				mark := w.class.GetMark()
-				if w.applyDecisions(local.decisions...) && !join(constraints[1:]) {
+			current, next := levels[depth], levels[depth+1]
+			for _, local := range l.constraints[depth].states {
+				if !current.permitsDecisions(local.decisions) {
+					continue
+				}
+				copy(next.in, current.in)
+				copy(next.undecided, current.undecided)
+				if l.applyDecisions(next, local.decisions); !join(depth + 1) {
 					return false
 				}
-				w.class.Undo(mark)
 			}
 			return true
 		}
-		join(l.constraints)
+		join(0)
 	}
 }
 
@@ -127,13 +124,12 @@ func (l *lattice) listLocalStates(server int32) []localState {
 	if states, isCached := l.localStates[server]; isCached {
 		return states
 	}
-	w := l.startWalk()
-	nodes := l.listUndecidedNodes(w, func(node persistence.Node) bool { return l.graph.GetProcess(node) == server })
+	w, a := walker{closures: l.closures}, l.getAssignment(server)
 	var states []localState
 	remainingCount := l.limits.localStateCount
-	if w.visitStates(nodes, func() bool { remainingCount--; return remainingCount >= 0 }) {
-		w.visitStates(nodes, func() bool {
-			hash := l.builder.Hash(w.state)
+	if w.visitStates(a, func() bool { remainingCount--; return remainingCount >= 0 }) {
+		w.visitStates(a, func() bool {
+			hash := l.builder.Hash(a.in)
 			states = append(states, localState{binary.LittleEndian.Uint64(hash[:]), slices.Clone(w.path)})
 			return true
 		})
@@ -201,9 +197,11 @@ func findImageBoundary(states []localState) int {
 // It prefers names and sizes to sectors: they decide which sectors an image shows, so the two
 // halves share fewer images.
 func (l *lattice) choosePivot(servers []int32) persistence.Node {
-	candidates := l.listUndecidedNodes(l.startWalk(), func(node persistence.Node) bool {
-		return len(servers) == 0 || l.graph.GetProcess(node) == servers[0]
-	})
+	server := int32(-1)
+	if len(servers) > 0 {
+		server = servers[0]
+	}
+	candidates := slices.Collect(l.getAssignment(server).undecided.GetNodes())
 	metadataNodes := slices.DeleteFunc(slices.Clone(candidates), func(node persistence.Node) bool {
 		return !slices.ContainsFunc(l.graph.GetEffects(node), func(e persistence.Effect) bool { return e.Kind != persistence.SetSector })
 	})

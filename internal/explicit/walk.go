@@ -2,6 +2,7 @@ package explicit
 
 import (
 	"iter"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/persistence"
 )
@@ -12,52 +13,72 @@ type decision struct {
 	IsIn bool             `json:"in,omitempty"`
 }
 
-// walker enumerates states depth first.
-type walker struct {
-	class *persistence.Class
-	// state holds the visited nodes that are in.
-	state persistence.Set
-	// path holds the branches that lead to state.
-	path []decision
+// assignment is a partial state that is closed under the order of micro-operations. Those in neither set are out.
+type assignment struct{ in, undecided persistence.Set }
+
+func (c *closures) newAssignment() assignment {
+	return assignment{in: c.graph.NewSet(), undecided: slices.Clone(c.persistSet)}
 }
 
-func newWalker(g *persistence.Graph) *walker { return &walker{class: g.NewClass(), state: g.NewSet()} }
-
-// applyDecisions returns false if decisions contradict the class, which the caller must then undo.
-func (w *walker) applyDecisions(decisions ...decision) bool {
-	for _, d := range decisions {
-		if d.IsIn && !w.class.Include(d.Node) || !d.IsIn && !w.class.Exclude(d.Node) {
+// permitsDecisions reports whether a state agrees with a and with decisions, which must agree with each other.
+func (a assignment) permitsDecisions(decisions []decision) bool {
+	// The last decisions of two local states are the likeliest to conflict.
+	for _, d := range slices.Backward(decisions) {
+		if !a.undecided.Contains(d.Node) && a.in.Contains(d.Node) != d.IsIn {
 			return false
 		}
 	}
 	return true
 }
 
-// visitStates calls visit once for each assignment of nodes that the class allows. It returns
-// false as soon as visit does.
-func (w *walker) visitStates(nodes []persistence.Node, visit func() bool) bool {
-	for index, node := range nodes {
-		switch w.class.GetValue(node) {
-		case persistence.In:
-			w.state.Add(node)
-		case persistence.Out:
-			w.state.Remove(node)
+// applyDecisions requires a.permitsDecisions(decisions).
+func (c *closures) applyDecisions(a assignment, decisions []decision) {
+	for _, d := range slices.Backward(decisions) { // A later decision implies many earlier ones.
+		switch {
+		case !a.undecided.Contains(d.Node):
+		case d.IsIn:
+			for index, word := range c.getBelow(d.Node) {
+				a.in[index] |= word
+				a.undecided[index] &^= word
+			}
 		default:
-			return w.visitBranch(nodes[index:], false, visit) && w.visitBranch(nodes[index:], true, visit)
+			a.undecided.Subtract(c.getAbove(d.Node))
 		}
 	}
-	return visit()
 }
 
-// visitBranch is visitStates with the undecided nodes[0] set to isIn.
-func (w *walker) visitBranch(nodes []persistence.Node, isIn bool, visit func() bool) bool {
-	mark := w.class.GetMark()
-	branch := decision{Node: nodes[0], IsIn: isIn}
-	w.applyDecisions(branch)
-	w.path = append(w.path, branch)
-	proceed := w.visitStates(nodes, visit)
-	w.path = w.path[:len(w.path)-1]
-	w.class.Undo(mark)
+// walker enumerates states depth first, in time linear in the words of a set per state.
+type walker struct {
+	*closures
+	// path holds the branches that lead to the visited state.
+	path []decision
+	// idleSets is the storage of the levels that are not in use.
+	idleSets []persistence.Set
+}
+
+// visitStates calls visit once for each completion of a, which is then in a.in. The first undecided node
+// is out before it is in. It returns false as soon as visit does, and otherwise restores a.
+func (w *walker) visitStates(a assignment, visit func() bool) bool {
+	if len(w.idleSets) == 0 {
+		w.idleSets = append(w.idleSets, w.graph.NewSet())
+	}
+	later, pathLength := w.idleSets[len(w.idleSets)-1], len(w.path)
+	w.idleSets = w.idleSets[:len(w.idleSets)-1]
+	// Nodes are in topological order, so the first undecided one implies no other by being in.
+	for node := range a.undecided.GetNodes() {
+		for index, word := range w.getAbove(node) {
+			later[index] = a.undecided[index] &^ (word | a.in[index])
+		}
+		w.path = append(w.path, decision{Node: node})
+		if !w.visitStates(assignment{a.in, later}, visit) {
+			return false
+		}
+		w.path[len(w.path)-1].IsIn = true
+		a.in.Add(node)
+	}
+	proceed := visit()
+	a.in.Subtract(a.undecided)
+	w.path, w.idleSets = w.path[:pathLength], append(w.idleSets, later)
 	return proceed
 }
 
