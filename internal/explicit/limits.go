@@ -11,8 +11,10 @@ import (
 const (
 	// minimumStateBudget is the default budget of the largest traces.
 	minimumStateBudget = 256
+	// unitTime is the estimated time of a unit with the most images.
+	unitTime = 2 * time.Second
 	// batchesPerUnit makes a batch take tens of milliseconds, which hides a request to the shared table.
-	batchesPerUnit = 8
+	batchesPerUnit = 16
 )
 
 // limits are the logical sizes of work units. They depend on the trace and the options alone, so
@@ -28,14 +30,14 @@ type limits struct {
 	localStateCount int64
 	// batchSize is the number of images per request to the shared table and to the judge.
 	batchSize int
-	// imageTime estimates the time of a replay until one has been measured, and pollCount bounds the
-	// look-ups of an idle unit for images that others have claimed. Neither affects a result.
+	// imageTime is the estimated time of a replay.
 	imageTime time.Duration
+	// pollCount bounds the look-ups of an idle unit for images that others have claimed.
 	pollCount int
 }
 
-// getLimits scales the limits of a small trace, which keep a unit near one second, down by an
-// estimate of the cost of one state and of one image.
+// getLimits scales the budgets of a small trace down by the size of g, and keeps a unit under about two
+// seconds by an estimate of the cost of one state and of one image.
 func getLimits(g *persistence.Graph, options job.Options) limits {
 	t := g.Trace
 	var byteCount int64
@@ -46,23 +48,46 @@ func getLimits(g *persistence.Graph, options job.Options) limits {
 		byteCount += int64(len(event.Data))
 	}
 	nodeCount := int64(g.GetNodeCount())
-	// A target's unit of cost is about 0.1 ms; journal/explicit-engine.md has the measurements.
-	base := limits{stateBudget: 2_000_000, imageCount: 8192, localStateCount: 8192}
-	imageCost := 1 + (nodeCount+int64(len(t.Setup)))/400 + byteCount/800_000
-	if len(t.Checker) > 0 { // A checker is a process per image, which takes 2 ms or more.
-		base = limits{stateBudget: 100_000, imageCount: 160, localStateCount: 2048}
-		imageCost = 1 + (nodeCount+int64(len(t.Setup)))/2000 + byteCount/4_000_000
+	base := limits{stateBudget: 2_000_000, localStateCount: 8192}
+	budgetDivisor := 1 + (nodeCount+int64(len(t.Setup)))/400 + byteCount/800_000
+	imageTime := estimateImageTime(g)
+	if len(t.Checker) > 0 { // A checker is a process per image.
+		base = limits{stateBudget: 100_000, localStateCount: 2048}
+		budgetDivisor = 1 + (nodeCount+int64(len(t.Setup)))/2000 + byteCount/4_000_000
+		imageTime = time.Duration(budgetDivisor) * unitTime / 160
 	}
-	stateCost := 1 + nodeCount/2000
-	imageCount := max(base.imageCount/imageCost, 8)
+	stateCost, imageCount := 1+nodeCount/2000, max(int64(unitTime/imageTime), 8)
 	return limits{
-		stateBudget:     cmp.Or(options.StateBudget, max(base.stateBudget/imageCost, minimumStateBudget)),
-		sampleBudget:    cmp.Or(options.StateBudget, max(base.stateBudget/10/imageCost, minimumStateBudget)),
+		stateBudget:     cmp.Or(options.StateBudget, max(base.stateBudget/budgetDivisor, minimumStateBudget)),
+		sampleBudget:    cmp.Or(options.StateBudget, max(base.stateBudget/10/budgetDivisor, minimumStateBudget)),
 		stateCount:      max(131072/stateCost, 16),
 		imageCount:      imageCount,
 		localStateCount: max(base.localStateCount/stateCost, 16),
 		batchSize:       int(max(imageCount/batchesPerUnit, 4)),
-		imageTime:       time.Second / time.Duration(imageCount),
+		imageTime:       imageTime,
 		pollCount:       100,
 	}
+}
+
+// estimateImageTime returns the time in which a target judges an image of g. It grows with the sectors that
+// an image can hold, however often they are overwritten; journal/explicit-engine.md has the measurements.
+func estimateImageTime(g *persistence.Graph) time.Duration {
+	type sectorKey struct {
+		inode  persistence.Inode
+		offset int64
+	}
+	writtenSectors := map[sectorKey]struct{}{}
+	for node := range persistence.Node(g.GetNodeCount()) {
+		for _, effect := range g.GetEffects(node) {
+			if effect.Kind == persistence.SetSector {
+				writtenSectors[sectorKey{effect.Inode, effect.Offset}] = struct{}{}
+			}
+		}
+	}
+	objectCount := len(writtenSectors)
+	for id := 1; id < g.GetInodeCount(); id++ {
+		inode := g.GetInitialInode(persistence.Inode(id))
+		objectCount += 1 + len(inode.Data)/int(g.Trace.Servers[inode.Server].SectorSize)
+	}
+	return time.Duration(objectCount)*4*time.Microsecond + time.Duration(g.GetNodeCount())*30*time.Nanosecond + 50*time.Microsecond
 }
