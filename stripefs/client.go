@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // A client waits for a lock with exponential backoff, for about ten minutes in all.
@@ -24,7 +25,10 @@ const maximumPathLength = 4096
 // Client is one user of a cluster. It caches nothing and is not safe for concurrent use. Methods
 // that take a path return an *fs.PathError or *os.LinkError; all errors from servers wrap a syscall.Errno.
 type Client struct {
-	transport transport
+	// A client uses network unless that is nil. An interface for the two would move every Client to the
+	// heap, and the oracle makes one per read.
+	network wire.Network
+	local   localServers
 	// single is the storage of call, so that a request allocates nothing.
 	single [1]exchange
 }
@@ -43,8 +47,9 @@ type Change struct {
 
 // callServer runs one request. The response is valid until the next call.
 func (c *Client) callServer(server int, in request) (*response, error) {
-	c.single[0] = exchange{server: server, request: in}
-	return &c.single[0].response, c.callAll(c.single[:])
+	e := &c.single[0]
+	e.server, e.request, e.response = server, in, response{}
+	return &e.response, c.callAll(c.single[:])
 }
 
 // callMetadata runs one request on the server that owns in.ID.
@@ -52,9 +57,11 @@ func (c *Client) callMetadata(in request) (*response, error) {
 	return c.callServer(in.ID.GetServer(), in)
 }
 
-// callAll runs requests concurrently and returns the first error.
+// callAll runs requests, which are for distinct servers, concurrently and returns the first error.
 func (c *Client) callAll(exchanges []exchange) error {
-	if err := c.transport.runExchanges(exchanges); err != nil {
+	if c.network == nil {
+		c.local.runExchanges(exchanges)
+	} else if err := runRemoteExchanges(c.network, exchanges); err != nil {
 		return err
 	}
 	for index := range exchanges {
@@ -72,7 +79,9 @@ func (c *Client) retryWhileLocked(attempt func() error) error {
 		if err := attempt(); !errors.Is(err, syscall.EAGAIN) {
 			return err
 		}
-		c.transport.waitForDuration(backoff)
+		if c.network != nil { // Nothing can change while a local client waits.
+			c.network.Sleep(backoff)
+		}
 		backoff = min(2*backoff, maximumBackoff)
 	}
 	return syscall.ETIMEDOUT

@@ -3,6 +3,8 @@ package stripefs
 import (
 	"errors"
 	"math"
+	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -78,13 +80,13 @@ func (c *Client) ReadSparse(file Entry, buffer []byte, offset int64) error {
 
 // readChunk returns a stripe's first len(buffer) stored bytes from fileOffset on, in buffer if possible.
 func (c *Client) readChunk(file Entry, stripe int, buffer []byte, fileOffset int64) ([]byte, error) {
-	c.single[0] = exchange{
-		server:   file.ID.getStripeServer(stripe),
-		request:  request{Operation: opReadChunk, ID: file.ID, Offset: file.Layout.getChunkOffset(stripe, fileOffset), Length: int64(len(buffer))},
-		response: response{Data: buffer[:0]},
-	}
+	e := &c.single[0]
+	*e = exchange{}
+	e.server, e.response.Data = file.ID.getStripeServer(stripe), buffer[:0]
+	in := &e.request
+	in.Operation, in.ID, in.Offset, in.Length = opReadChunk, file.ID, file.Layout.getChunkOffset(stripe, fileOffset), int64(len(buffer))
 	err := c.callAll(c.single[:])
-	return c.single[0].response.Data, err
+	return e.response.Data, err
 }
 
 // HasStripeDataFrom reports whether one stripe of a file stores a byte at or after offset. After
@@ -97,6 +99,7 @@ func (c *Client) HasStripeDataFrom(file Entry, stripe int, offset int64) (bool, 
 // newRangeExchanges returns a request for each stripe that has bytes in a range of the file, with
 // the Offset and Length of those bytes in its chunk. indexes maps a stripe to its exchange.
 func newRangeExchanges(op operation, file Entry, offset, length int64) (exchanges []exchange, indexes [StorageServerCount]int) {
+	exchanges = make([]exchange, 0, min(int64(file.Layout.StripeCount), length/StripeAlignment+2))
 	for stripe := range file.Layout.StripeCount {
 		start, end := file.Layout.getChunkOffset(stripe, offset), file.Layout.getChunkOffset(stripe, offset+length)
 		if start < end {
@@ -108,8 +111,18 @@ func newRangeExchanges(op operation, file Entry, offset, length int64) (exchange
 	return exchanges, indexes
 }
 
+// stripeBuffers holds the *[]byte into which readStripes receives the stripes before it interleaves them.
+var stripeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (c *Client) readStripes(file Entry, buffer []byte, offset int64) error {
 	exchanges, indexes := newRangeExchanges(opReadChunk, file, offset, int64(len(buffer)))
+	storage := stripeBuffers.Get().(*[]byte)
+	defer stripeBuffers.Put(storage)
+	*storage = slices.Grow(*storage, len(buffer))
+	for index, free := 0, (*storage)[:len(buffer)]; index < len(exchanges); index++ {
+		length := exchanges[index].request.Length
+		exchanges[index].response.Data, free = free[:0:length], free[length:]
+	}
 	if err := c.callAll(exchanges); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package stripefs
 
 import (
 	"fmt"
+	"math/bits"
 	"strconv"
 	"strings"
 	"syscall"
@@ -30,9 +31,14 @@ func newID(epoch, sequenceNumber uint64, allocator, owner int) ID {
 func (id ID) GetServer() int { return int(id % MetadataServerCount) }
 
 // String returns the ID in hexadecimal, as in the names of local files.
-func (id ID) String() string {
-	var digits [16]byte // Unlike FormatUint, this allocates nothing for an operand of a concatenation.
-	return string(strconv.AppendUint(digits[:0], uint64(id), 16))
+func (id ID) String() string { return string(id.appendText(make([]byte, 0, 16))) }
+
+// appendText is strconv.AppendUint in base 16 without its generality. Every request builds a path from an ID.
+func (id ID) appendText(text []byte) []byte {
+	for shift := (bits.Len64(uint64(id)|1) - 1) &^ 3; shift >= 0; shift -= 4 {
+		text = append(text, "0123456789abcdef"[id>>shift&15])
+	}
+	return text
 }
 
 // ParseID is the inverse of ID.String.
@@ -61,7 +67,9 @@ func (e Entry) String() string {
 	case disk.Directory:
 		return "d:" + e.ID.String()
 	case disk.File:
-		return "f:" + e.ID.String() + ":" + strconv.Itoa(e.Layout.StripeCount) + ":" + strconv.FormatInt(e.Layout.StripeSize, 10)
+		text := e.ID.appendText(append(make([]byte, 0, 48), "f:"...))
+		text = strconv.AppendInt(append(text, ':'), int64(e.Layout.StripeCount), 10)
+		return string(strconv.AppendInt(append(text, ':'), e.Layout.StripeSize, 10))
 	default:
 		return ""
 	}

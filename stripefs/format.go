@@ -35,13 +35,18 @@ const (
 	syncedLengthAttribute = "user.synced_length"
 )
 
-func getDirectoryPath(id ID) string { return directoriesPath + "/" + id.String() }
-func getInodePath(id ID) string     { return inodesPath + "/" + id.String() }
-func getIntentPath(id ID) string    { return intentsPath + "/" + id.String() }
-func getChunkPath(id ID) string     { return chunksPath + "/" + id.String() }
+func getDirectoryPath(id ID) string { return getObjectPath(directoriesPath+"/", id) }
+func getInodePath(id ID) string     { return getObjectPath(inodesPath+"/", id) }
+func getIntentPath(id ID) string    { return getObjectPath(intentsPath+"/", id) }
+func getChunkPath(id ID) string     { return getObjectPath(chunksPath+"/", id) }
+
+func getObjectPath(prefix string, id ID) string {
+	return string(id.appendText(append(make([]byte, 0, 32), prefix...)))
+}
 
 func getEntryPath(directory ID, name string) string {
-	return directoriesPath + "/" + directory.String() + "/" + name
+	path := directory.appendText(append(make([]byte, 0, 64), directoriesPath+"/"...))
+	return string(append(append(path, '/'), name...))
 }
 
 func isNotFound(err error) bool { return errors.Is(err, syscall.ENOENT) }

@@ -1,10 +1,6 @@
 package stripefs
 
-import (
-	"time"
-
-	"lakemoor.example/crashcut/sdk/disk"
-)
+import "lakemoor.example/crashcut/sdk/disk"
 
 // Disks gives access to the disk of each server. A task.Context is one.
 type Disks interface {
@@ -14,42 +10,36 @@ type Disks interface {
 // NewLocalClient returns a client whose requests run synchronously on fresh server objects over
 // disks. It makes no disk call, and creates a server at its first request. The servers assume no guarantees.
 func NewLocalClient(disks Disks) *Client {
-	both := &struct {
-		client    Client
-		transport localTransport
-	}{}
-	both.transport.disks = disks
-	both.client.transport = &both.transport
-	return &both.client
+	client := new(Client)
+	client.local.disks = disks
+	return client
 }
 
-type localTransport struct {
+// localServers holds the servers of a local client. One without a disk has not been created yet.
+type localServers struct {
 	disks    Disks
-	metadata [MetadataServerCount]*metadataServer
-	storage  [StorageServerCount]*storageServer
+	metadata [MetadataServerCount]metadataServer
+	storage  [StorageServerCount]storageServer
 }
 
-func (t *localTransport) runExchanges(exchanges []exchange) error {
+func (l *localServers) runExchanges(exchanges []exchange) {
 	for index := range exchanges {
 		e := &exchanges[index]
-		e.response.setError(t.getHandler(e.server).handleRequest(&e.request, &e.response))
+		e.response.setError(l.handleRequest(e.server, &e.request, &e.response))
 	}
-	return nil
 }
 
-func (t *localTransport) getHandler(server int) requestHandler {
+func (l *localServers) handleRequest(server int, in *request, out *response) error {
 	if server < MetadataServerCount {
-		if t.metadata[server] == nil {
-			t.metadata[server] = &metadataServer{index: server, disk: t.disks.GetDisk(server)}
+		s := &l.metadata[server]
+		if s.disk == nil {
+			s.index, s.disk = server, l.disks.GetDisk(server)
 		}
-		return t.metadata[server]
+		return s.handleRequest(in, out)
 	}
-	storage := &t.storage[server-MetadataServerCount]
-	if *storage == nil {
-		*storage = &storageServer{disk: t.disks.GetDisk(server)}
+	s := &l.storage[server-MetadataServerCount]
+	if s.disk == nil {
+		s.disk = l.disks.GetDisk(server)
 	}
-	return *storage
+	return s.handleRequest(in, out)
 }
-
-// waitForDuration returns at once: with a single client nothing can change meanwhile.
-func (t *localTransport) waitForDuration(time.Duration) {}

@@ -3,7 +3,6 @@ package stripefs
 import (
 	"errors"
 	"syscall"
-	"time"
 )
 
 type operation uint8
@@ -103,13 +102,6 @@ type exchange struct {
 	server   int
 	request  request
 	response response
-}
-
-// transport carries a client's requests.
-type transport interface {
-	// runExchanges sends all requests, which are for distinct servers, and waits for all responses.
-	runExchanges(exchanges []exchange) error
-	waitForDuration(duration time.Duration)
 }
 
 // maximumTransferSize limits the data of one request or response.

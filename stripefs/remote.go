@@ -3,7 +3,6 @@ package stripefs
 import (
 	"fmt"
 	"syscall"
-	"time"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -44,30 +43,29 @@ func StartServer(server int, local disk.Disk, model string) (wire.Handler, error
 
 // NewClient returns a client that reaches the servers through network.
 func NewClient(network wire.Network) *Client {
-	return &Client{transport: remoteTransport{network}}
+	return &Client{network: network}
 }
 
-type remoteTransport struct{ network wire.Network }
-
-func (t remoteTransport) runExchanges(exchanges []exchange) error {
+// runRemoteExchanges encodes and decodes copies, so that exchanges can stay on the caller's stack.
+func runRemoteExchanges(network wire.Network, exchanges []exchange) error {
 	requests := make([]wire.Request, len(exchanges))
 	for index := range exchanges {
-		message, err := wire.Encode(&exchanges[index].request)
+		message, err := wire.Encode(new(exchanges[index].request))
 		if err != nil {
 			return err
 		}
 		requests[index] = wire.Request{Server: exchanges[index].server, Message: message}
 	}
-	responses, err := t.network.Exchange(requests)
+	responses, err := network.Exchange(requests)
 	if err != nil {
 		return err
 	}
 	for index, message := range responses {
-		if err := wire.Decode(message, &exchanges[index].response); err != nil {
+		out := exchanges[index].response
+		if err := wire.Decode(message, &out); err != nil {
 			return fmt.Errorf("response of %s: %w", GetServerName(exchanges[index].server), err)
 		}
+		exchanges[index].response = out
 	}
 	return nil
 }
-
-func (t remoteTransport) waitForDuration(duration time.Duration) { t.network.Sleep(duration) }
