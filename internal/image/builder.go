@@ -76,7 +76,7 @@ func (b *Builder) HashChangedImage(state persistence.Set, image *Image) job.Hash
 	b.setState(state)
 	digests := make([]job.Hash, 0, 16)
 	for server := range image.disks {
-		if d := &image.disks[server]; len(d.private) > 0 {
+		if d := &image.disks[server]; d.isChanged {
 			digests = append(digests, b.hasher.hashServer(d))
 		} else {
 			digests = append(digests, b.hasher.getServerDigest(b.inodes, server))
@@ -92,7 +92,7 @@ func (b *Builder) Build(state persistence.Set) *Image {
 	servers, inodes := b.graph.Trace.Servers, slices.Clone(b.inodes)
 	image := &Image{disks: make([]memoryDisk, len(servers))}
 	for index, server := range servers {
-		image.disks[index] = memoryDisk{name: server.Name, sectorSize: int64(server.SectorSize), root: b.graph.GetRoot(index), shared: inodes}
+		image.disks[index] = memoryDisk{name: server.Name, sectorSize: int64(server.SectorSize), root: b.graph.GetRoot(index), inodes: inodes}
 	}
 	return image
 }

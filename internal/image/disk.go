@@ -15,30 +15,25 @@ type memoryDisk struct {
 	name       string
 	sectorSize int64
 	root       persistence.Inode
-	// shared is read-only. private overrides it, and holds new inodes under negative numbers.
-	shared  []*inode
-	private map[persistence.Inode]*inode
+	// inodes belongs to the image, whose disks use disjoint elements. created holds new inodes, under negative numbers.
+	inodes, created []*inode
+	isChanged       bool
 }
 
 func (d *memoryDisk) getInode(id persistence.Inode) *inode {
-	if n := d.private[id]; n != nil {
-		return n
+	if id < 0 {
+		return d.created[^id]
 	}
-	return d.shared[id]
-}
-
-func (d *memoryDisk) setInode(id persistence.Inode, n *inode) {
-	if d.private == nil {
-		d.private = map[persistence.Inode]*inode{}
-	}
-	d.private[id] = n
+	return d.inodes[id]
 }
 
 func (d *memoryDisk) getWritableInode(id persistence.Inode) *inode {
-	if d.private[id] == nil {
-		d.setInode(id, d.shared[id].cloneInode())
+	n := d.getInode(id)
+	if d.isChanged = true; !n.isPrivate {
+		n = n.cloneInode()
+		n.isPrivate, d.inodes[id] = true, n
 	}
-	return d.private[id]
+	return n
 }
 
 // entry is a resolved path. child is 0 if the name does not exist, and directory is 0 for the root.

@@ -51,8 +51,8 @@ func (d *memoryDisk) createInode(path string, kind disk.Kind) error {
 	if target.child != 0 {
 		return syscall.EEXIST
 	}
-	id := persistence.Inode(-1 - len(d.private))
-	d.setInode(id, &inode{kind: kind})
+	id := ^persistence.Inode(len(d.created))
+	d.created = append(d.created, &inode{kind: kind, isPrivate: true})
 	d.setEntry(target, id)
 	return nil
 }

@@ -32,7 +32,7 @@ func (h *hasher) invalidateInode(id persistence.Inode, server int32) {
 // getServerDigest returns the digest of one server's part of the builder's inodes.
 func (h *hasher) getServerDigest(inodes []*inode, server int) job.Hash {
 	if h.serverDigests[server].IsZero() {
-		h.serverDigests[server] = h.hashServer(&memoryDisk{root: h.graph.GetRoot(server), shared: inodes})
+		h.serverDigests[server] = h.hashServer(&memoryDisk{root: h.graph.GetRoot(server), inodes: inodes})
 	}
 	return h.serverDigests[server]
 }
@@ -65,11 +65,11 @@ func (h *hasher) hashServer(d *memoryDisk) job.Hash {
 	h.queue, *h.getVisitNumber(d.root) = append(h.queue[:0], d.root), 1
 	for index := 0; index < len(h.queue); index++ {
 		id := h.queue[index]
-		n := d.private[id]
+		n := d.getInode(id)
 		var digest job.Hash
-		if n != nil {
+		if n.isPrivate {
 			digest = h.hashInode(n)
-		} else if n, digest = d.shared[id], h.inodeDigests[id]; digest.IsZero() {
+		} else if digest = h.inodeDigests[id]; digest.IsZero() {
 			digest = h.hashInode(n)
 			h.inodeDigests[id] = digest
 		}

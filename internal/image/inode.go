@@ -31,7 +31,18 @@ func (m sortedMap[Key, Value]) findKey(key Key) (index int, isEqual bool) {
 	return index, index < len(m) && m[index].key == key
 }
 
+// linearSearchLimit is the length up to which tests for equality find a name faster than a binary search.
+const linearSearchLimit = 12
+
 func (m sortedMap[Key, Value]) getValue(key Key) (value Value) {
+	if len(m) <= linearSearchLimit {
+		for index := range m {
+			if m[index].key == key {
+				return m[index].value
+			}
+		}
+		return value
+	}
 	if index, isEqual := m.findKey(key); isEqual {
 		return m[index].value
 	}
@@ -73,7 +84,9 @@ func newSector(data []byte) *sector {
 
 // inode is a file, a directory or a symbolic link, whose content is its target.
 type inode struct {
-	kind       disk.Kind
+	kind disk.Kind
+	// isPrivate marks an inode that belongs to one image, and so is mutable.
+	isPrivate  bool
 	size       int64
 	entries    sortedMap[string, persistence.Inode]
 	attributes sortedMap[string, *string]
