@@ -28,6 +28,8 @@ type decision struct {
 	// condition is the choice's guard given the earlier decisions: True if there was no other
 	// alternative, and False if the path has turned out to be empty.
 	condition guard.Guard
+	// deferred is the part of the choice that the solver has not assumed yet. Only a later decision needs it.
+	deferred guard.Guard
 }
 
 // search is a stack of decisions under common assumptions.
@@ -197,33 +199,43 @@ func (e *Engine) chooseAlternative(p *partition) int32 {
 
 func (e *Engine) pushDecision(p *partition) {
 	first := len(e.alternatives)
-	if count := len(e.decisions); count == 0 || e.decisions[count-1].condition != guard.False {
+	if count := len(e.decisions); count == 0 || e.assumeDeferred(&e.decisions[count-1]) {
 		e.alternatives = e.solver.AppendPossible(e.alternatives, p.guards, pruningStepBudget)
 	}
-	d := decision{p, e.digest, e.solver.GetMark(), first, first, len(e.alternatives), guard.False}
+	d := decision{p, e.digest, e.solver.GetMark(), first, first, len(e.alternatives), guard.False, guard.True}
 	if d.end == first {
 		// The path is empty. The run continues to its end with arbitrary values and no branching.
 		e.alternatives = append(e.alternatives, 0)
 		d.end++
 	} else {
-		e.assumeChoice(&d)
+		e.recordChoice(&d)
 	}
 	e.decisions = append(e.decisions, d)
 }
 
-func (e *Engine) assumeChoice(d *decision) {
-	chosen := d.partition.guards[e.alternatives[d.current]]
+func (e *Engine) recordChoice(d *decision) {
+	d.deferred, d.condition = d.partition.guards[e.alternatives[d.current]], guard.True
+	if d.end == d.first+1 {
+		return
+	}
 	if !d.partition.isOpaque {
-		chosen = e.solver.Restrict(chosen)
+		d.deferred = e.solver.Restrict(d.deferred)
 	}
-	switch {
-	case !e.solver.Assume(chosen):
-		d.condition = guard.False
-	case d.end == d.first+1:
-		d.condition = guard.True
-	default:
-		d.condition = chosen
+	d.condition = d.deferred
+}
+
+// assumeDeferred completes the last decision, and reports whether its path may have members.
+func (e *Engine) assumeDeferred(d *decision) bool {
+	if d.deferred != guard.True {
+		if d.end == d.first+1 && !d.partition.isOpaque {
+			d.deferred = e.solver.Restrict(d.deferred)
+		}
+		if !e.solver.Assume(d.deferred) {
+			d.condition = guard.False
+		}
+		d.deferred = guard.True
 	}
+	return d.condition != guard.False
 }
 
 // advancePath moves to the next path, and returns false if there is none.
@@ -233,7 +245,7 @@ func (e *Engine) advancePath() bool {
 		if d.current+1 < d.end {
 			e.solver.Undo(d.mark)
 			d.current++
-			e.assumeChoice(d)
+			e.recordChoice(d)
 			return true
 		}
 		e.popDecision()

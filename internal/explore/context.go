@@ -112,10 +112,24 @@ func (x *explorer) HasExecutedAny(events ...int32) bool {
 	if x.isInRecovery() {
 		panic("a recovery task called HasExecutedAny")
 	}
-	var buffer [8]guard.Guard
-	literals := buffer[:0]
-	for _, event := range events {
-		literals = append(literals, x.table.NewLiteral(x.table.GetGraph().GetEventNode(event)))
+	getLiteral := func(event int32) guard.Guard { return x.table.NewLiteral(x.table.GetGraph().GetEventNode(event)) }
+	if len(events) == 1 {
+		return x.engine.Test(getLiteral(events[0]))
 	}
-	return x.engine.Test(x.table.Or(literals...))
+	// Consecutive sectors ask about the same syncs.
+	if latest := &x.latestEvents; len(events) == 0 || !slices.Equal(events, latest.events) {
+		var buffer [8]guard.Guard
+		literals := buffer[:0]
+		for _, event := range events {
+			literals = append(literals, getLiteral(event))
+		}
+		latest.events, latest.anyExecuted = append(latest.events[:0], events...), x.table.Or(literals...)
+	}
+	return x.engine.Test(x.latestEvents.anyExecuted)
+}
+
+// eventList is a list of events with the guard that the cut has one of them.
+type eventList struct {
+	events      []int32
+	anyExecuted guard.Guard
 }

@@ -61,8 +61,9 @@ type explorer struct {
 	sets       map[scratchKey]*branch.Register[bool]
 	maxima     map[scratchKey]*branch.Maximum
 	// usedTables holds the names of the scratch tables that were used since takeUsedTables.
-	usedTables []string
-	queries    queryCache
+	usedTables   []string
+	queries      queryCache
+	latestEvents eventList
 
 	phaseIndex int
 	// taskHash identifies the current task. isExclusive means that no other shard does its current work.
@@ -127,7 +128,7 @@ func (x *explorer) restartProgram(disks []disk.Disk) {
 	*x = explorer{
 		engine: x.engine, table: x.table, budget: x.budget, phases: x.phases, recoveryCount: x.recoveryCount,
 		disks: x.disks, recovered: guard.True, sets: x.sets, maxima: x.maxima, spawned: x.spawned, idleTasks: x.idleTasks,
-		taskSpawns: x.taskSpawns, taskLeaves: x.taskLeaves, queries: x.queries, result: Result{Leaves: x.result.Leaves[:0]},
+		taskSpawns: x.taskSpawns, taskLeaves: x.taskLeaves, queries: x.queries, latestEvents: x.latestEvents, result: Result{Leaves: x.result.Leaves[:0]},
 	}
 	clear(x.budget.shifts)
 	clear(x.sets)

@@ -132,14 +132,15 @@ func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int)
 		default:
 		}
 	}
-	if len(indexes) == start+1 {
-		return indexes
+	possible := indexes[:start]
+	for position, index := range indexes[start:] {
+		// The last guard holds if no other can, and an undecided literal can unless disjunctions are waiting.
+		isOnly := len(possible) == start && start+position == len(indexes)-1
+		if isOnly || s.agenda == (agenda{}) && s.table.terms[guards[index]>>1].node != noNode || s.Solve(guards[index], stepBudget, nil) != Unsatisfiable {
+			possible = append(possible, index)
+		}
 	}
-	possible := slices.DeleteFunc(indexes[start:], func(index int32) bool {
-		// An undecided literal is satisfiable unless disjunctions are waiting.
-		return (s.agenda != agenda{} || s.table.terms[guards[index]>>1].node == noNode) && s.Solve(guards[index], stepBudget, nil) == Unsatisfiable
-	})
-	return indexes[:start+len(possible)]
+	return possible
 }
 
 // restrictSizeLimit is the size above which Restrict leaves a formula unchanged.
