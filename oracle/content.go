@@ -161,8 +161,15 @@ func (j judge) isZeroedByOneTruncate(c *content, first *segment, start, end int6
 // checkBytes judges bytes of one segment. The contract holds per byte, but one update usually
 // explains them all.
 func (j judge) checkBytes(file *object, s *segment, offset int64, recovered []byte) error {
+	isMatch := func(u *update) bool { return bytes.Equal(u.getBytes(offset, len(recovered)), recovered) }
+	// The first match is usually live, and comparing with each later update would miss the processor's cache.
+	if first := slices.IndexFunc(s.updates, isMatch); first >= 0 && !j.isCollecting {
+		if isLive, err := j.isLive(&s.register, first); isLive || err != nil {
+			return err
+		}
+	}
 	var storage [8]int
-	matches := s.appendCandidates(storage[:0], func(u *update) bool { return bytes.Equal(u.getBytes(offset, len(recovered)), recovered) })
+	matches := s.appendCandidates(storage[:0], isMatch)
 	isExplained := j.isExplained
 	if j.round > 0 && !s.hasDistinctiveByte(len(matches), offset, recovered) {
 		// Round 0 may have stopped at a match that is superseded now, while the single bytes have other explanations.

@@ -17,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/internal/explain"
 	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/heap"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
@@ -39,7 +40,8 @@ func main() {
 	printsEach := flag.Bool("each", false, "print a line per trace")
 	flag.Parse()
 	runtime.GOMAXPROCS(1)
-	defer runtime.KeepAlive(make([]byte, 32<<20))
+	heap.AdviseHugePages()
+	heap.StartPacing()
 	if *profilePath != "" {
 		file, err := os.Create(*profilePath)
 		exitOnError(err)
