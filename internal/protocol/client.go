@@ -50,6 +50,8 @@ type Client struct {
 func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contract string) (*Client, error) {
 	client := &Client{command: launcher.NewCommand(ctx, targetPath, Subcommand)}
 	client.command.Stderr = &client.stderr
+	// A target uses one core. Go would first start, and then stop, a processor for each of the others.
+	client.command.Env = append(client.command.Environ(), "GOMAXPROCS=1")
 	client.command.WaitDelay = exitTimeout
 	input, err := client.command.StdinPipe()
 	if err != nil {

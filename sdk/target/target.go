@@ -59,7 +59,12 @@ func Serve(buildProgram ProgramBuilder) error {
 	if err := server.RegisterName(protocol.ServiceName, &service{buildProgram: buildProgram}); err != nil {
 		return err
 	}
-	server.ServeConn(protocol.Stream{Reader: os.Stdin, WriteCloser: output})
+	// A blocking read would hold the only processor until the runtime's monitor thread takes it away.
+	if err := unix.SetNonblock(unix.Stdin, true); err != nil {
+		return fmt.Errorf("make standard input non-blocking: %w", err)
+	}
+	input := os.NewFile(uintptr(unix.Stdin), "protocol input")
+	server.ServeConn(protocol.Stream{Reader: input, WriteCloser: output})
 	return nil
 }
 
