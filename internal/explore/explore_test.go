@@ -107,7 +107,25 @@ func (r *randomRun) queryRandomly() {
 		}
 		return nested.random.Int64N(4), nil
 	}
-	switch r.random.IntN(5) {
+	getElement := func(index int) task.Element {
+		return task.Element{Key: key, Index: int64(index) * 700, Read: func(context task.Context, index int64) (string, error) {
+			value, err := read(context, int(index))
+			return fmt.Sprint(value / 3), err
+		}}
+	}
+	switch r.random.IntN(7) {
+	case 5:
+		value, err := r.context.EvaluateElement(getElement(r.random.IntN(3)))
+		if err != nil {
+			value = err.Error()
+		}
+		r.absorbResult(value, err)
+	case 6:
+		expected := []string{"000", "010", "1", "2"}[r.random.IntN(4)]
+		areEqual, err := r.context.AreAllEqual([]string{"", key + expected}[r.random.IntN(2)], len(expected), func(index int) (task.Element, string) {
+			return getElement(index), expected[index : index+1]
+		})
+		r.absorbResult(fmt.Sprint(areEqual, err), err)
 	case 0:
 		value, err := r.context.Evaluate(key, func(context task.Context) (string, error) {
 			value, err := read(context, 0)

@@ -111,6 +111,31 @@ func TestBrokenRulesFailTheTask(t *testing.T) {
 	}
 }
 
+func TestElementsAreCachedUntilAWrite(t *testing.T) {
+	var results []any
+	run := func(context Context, _ string) error {
+		readCount := 0
+		getPair := func(index int) (Element, string) {
+			return Element{Key: "key", Index: int64(index) << 40, Read: func(context Context, _ int64) (string, error) {
+				readCount++
+				return fmt.Sprint(context.Contains("table", "key")), nil
+			}}, "true"
+		}
+		for range 2 {
+			for range 2 {
+				areEqual, _ := context.AreAllEqual("", 3, getPair)
+				results = append(results, areEqual, readCount)
+			}
+			context.Insert("table", "key")
+		}
+		return nil
+	}
+	failures, _ := runOnEmptyDisk(Program{Oracle: []Phase{newPhase("phase", run, "")}})
+	if actual := fmt.Sprint(results); actual != "[false 3 false 3 true 6 true 6]" || failures != nil {
+		t.Errorf("got %s and %v", actual, failures)
+	}
+}
+
 func TestQueriesSeeEarlierWrites(t *testing.T) {
 	var results []any
 	run := func(context Context, _ string) error {
