@@ -10,7 +10,7 @@ import (
 const largeWorkload = `
 ranks = 8
 unsynced = [2, 7]
-size = 512 * 2500
+size = 512 * 6500
 
 def run(io, rank):
     file = io.create("/tmp.%d" % rank)
@@ -52,5 +52,21 @@ func TestShardsTogetherFindEveryBrokenFileLocallyAndOnACluster(t *testing.T) {
 	submitted := w.parseReports(w.runCommand(1, "submit", "traces", "--json").stdout, 2)
 	if actual, expected := w.encodeResults(submitted...), w.encodeResults(local...); actual != expected {
 		t.Errorf("the cluster's results differ from the local ones:\n%.500s\n%.500s", actual, expected)
+	}
+}
+
+func TestMediumTraceGetsShardsOnlyIfItExhaustsTheRunBudget(t *testing.T) {
+	w := newWorkspace(t)
+	medium := strings.NewReplacer("6500", "2500", "[2, 7]", "[]").Replace(largeWorkload)
+	w.writeFile("compare.star", medium)
+	w.writeFile("checksum.star", medium+`    elif io.exists("/tmp.%d" % rank):
+        io.crc32(io.read_file("/tmp.%d" % rank, 0, 512 * 20))
+`)
+	output := w.runCommand(3, "check", "compare.star", "checksum.star", "--sector-size", "512", "--run-budget", "10000", "--json").stdout
+	for _, actual := range w.parseReports(output, 2) {
+		isChecksum := actual.Name == "checksum"
+		if (actual.Statistics.UnitCount >= 4) != isChecksum || actual.States.Unexplorable.IsZero() == isChecksum {
+			t.Errorf("%s: %d units and %v unexplorable states", actual.Name, actual.Statistics.UnitCount, actual.States.Unexplorable)
+		}
 	}
 }
