@@ -2,6 +2,7 @@ package explicit
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/persistence"
@@ -47,38 +48,50 @@ func (c *closures) applyDecisions(a assignment, decisions []decision) {
 	}
 }
 
-// walker enumerates states depth first, in time linear in the words of a set per state.
+// walker enumerates states depth first.
 type walker struct {
 	*closures
 	// path holds the branches that lead to the visited state.
 	path []decision
-	// idleSets is the storage of the levels that are not in use.
-	idleSets []persistence.Set
+	// words is a stack with the undecided nodes of each level.
+	words []uint64
 }
 
 // visitStates calls visit once for each completion of a, which is then in a.in. The first undecided node
 // is out before it is in. It returns false as soon as visit does, and otherwise restores a.
 func (w *walker) visitStates(a assignment, visit func() bool) bool {
-	if len(w.idleSets) == 0 {
-		w.idleSets = append(w.idleSets, w.graph.NewSet())
+	return w.visitWindow(a.in, a.undecided, 0, visit)
+}
+
+// visitWindow is visitStates with undecided nodes only in the words from the index offset on, which window
+// holds. Those narrow quickly, so a state costs a few operations however large the graph is.
+func (w *walker) visitWindow(in persistence.Set, window []uint64, offset int, visit func() bool) bool {
+	for len(window) > 0 && window[len(window)-1] == 0 {
+		window = window[:len(window)-1]
 	}
-	later, pathLength := w.idleSets[len(w.idleSets)-1], len(w.path)
-	w.idleSets = w.idleSets[:len(w.idleSets)-1]
-	// Nodes are in topological order, so the first undecided one implies no other by being in.
-	for node := range a.undecided.GetNodes() {
-		for index, word := range w.getAbove(node) {
-			later[index] = a.undecided[index] &^ (word | a.in[index])
+	pathLength, wordCount := len(w.path), len(w.words)
+	w.words = slices.Grow(w.words, len(window))[:wordCount+len(window)]
+	later := w.words[wordCount:]
+	for first, word := range window {
+		// Nodes are in topological order, so the first undecided one implies no other by being in.
+		for ; word != 0; word &= word - 1 {
+			node := persistence.Node((offset+first)*64 + bits.TrailingZeros64(word))
+			above := w.getAbove(node)[offset:]
+			later[first] = word &^ above[first]
+			for index := first + 1; index < len(window); index++ {
+				later[index] = window[index] &^ above[index]
+			}
+			w.path = append(w.path, decision{Node: node})
+			if !w.visitWindow(in, later[first:], offset+first, visit) {
+				return false
+			}
+			w.path[len(w.path)-1].IsIn = true
+			in.Add(node)
 		}
-		w.path = append(w.path, decision{Node: node})
-		if !w.visitStates(assignment{a.in, later}, visit) {
-			return false
-		}
-		w.path[len(w.path)-1].IsIn = true
-		a.in.Add(node)
 	}
 	proceed := visit()
-	a.in.Subtract(a.undecided)
-	w.path, w.idleSets = w.path[:pathLength], append(w.idleSets, later)
+	in[offset:].Subtract(window)
+	w.path, w.words = w.path[:pathLength], w.words[:wordCount]
 	return proceed
 }
 
