@@ -146,14 +146,20 @@ func (c *Client) getJSON(ctx context.Context, address, path string, value any) e
 // sendExchange runs an exchange with a storage node and records whether the node answered.
 func (c *Client) sendExchange(ctx context.Context, request exchange) error {
 	err := request.runExchange(ctx, c.httpClient)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if _, isResponse := errors.AsType[*remoteError](err); err == nil || isResponse {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		delete(c.failedAt, request.address)
 	} else if ctx.Err() == nil {
-		c.failedAt[request.address] = time.Now()
+		c.suspectNode(request.address)
 	}
 	return err
+}
+
+func (c *Client) suspectNode(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failedAt[address] = time.Now()
 }
 
 // rankNodes returns all storage nodes in the rendezvous order of hash, with the suspected ones last.

@@ -47,6 +47,8 @@ func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err
 	if err != nil {
 		return nil, err
 	}
+	// Later calls prefer other nodes until this one answers.
+	defer time.AfterFunc(responseTimeout, func() { c.suspectNode(address) }).Stop()
 	err = c.sendExchange(context.Background(), exchange{method: http.MethodPost, address: address, path: retainPath, timeout: slowTimeout,
 		body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))),
 		receive: func(_ http.Header, response io.Reader) error {
@@ -57,16 +59,16 @@ func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err
 }
 
 // probeCopies sends request to nodes and reports whether enough of them have the blob. If not, it also
-// returns the nodes that answered. It does not wait for a slow minority.
+// returns the nodes that answered. After the first reply it waits at most responseTimeout.
 func (c *Client) probeCopies(ctx context.Context, request probe, nodes []string) (isDurable bool, responsive []string) {
 	replies := askAll(nodes, func(address string) (bool, error) { return c.getProbeQueue(address).ProcessItem(ctx, request) })
 	requiredCount, copyCount := getRequiredCopyCount(nodes), 0
-	var minorityTimeout <-chan time.Time
+	var silenceTimeout <-chan time.Time
 	for pendingCount := len(nodes); pendingCount > 0 && (copyCount+pendingCount >= requiredCount || len(responsive) == 0); pendingCount-- {
 		select {
 		case <-ctx.Done():
 			return false, responsive
-		case <-minorityTimeout:
+		case <-silenceTimeout:
 			return false, responsive
 		case reply := <-replies:
 			if reply.value {
@@ -80,8 +82,8 @@ func (c *Client) probeCopies(ctx context.Context, request probe, nodes []string)
 			return true, nil
 		}
 		// A failure is a reply too: a retired node or a revoked credential must not prolong the wait.
-		if replyCount := len(nodes) - pendingCount + 1; replyCount >= requiredCount && minorityTimeout == nil {
-			minorityTimeout = time.After(responseTimeout)
+		if silenceTimeout == nil {
+			silenceTimeout = time.After(responseTimeout)
 		}
 	}
 	return false, responsive

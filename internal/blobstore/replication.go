@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,7 +53,7 @@ func (s *Service) fetchCopy(ctx context.Context, hash job.Hash) error {
 }
 
 // replicateBlob sends the local copy to the blob's other owners, and to the next node in rendezvous order
-// for each owner that fails. It returns when the blob is durable; the remaining transfer continues.
+// for each owner that fails or is silent. It returns when the blob is durable; the remaining transfer continues.
 func (s *Service) replicateBlob(ctx context.Context, hash job.Hash) error {
 	nodes, err := s.client.rankNodes(ctx, hash)
 	if err != nil {
@@ -64,10 +65,11 @@ func (s *Service) replicateBlob(ctx context.Context, hash job.Hash) error {
 	}
 	candidates := slices.DeleteFunc(nodes, func(node string) bool { return node == s.config.Address })
 	results := make(chan error, len(candidates))
-	pendingCount := 0
+	pendingCount, pendingLimit := 0, targetCopyCount-1
+	silenceTimeout := responseTimeout + getTransferTime(s.store.getCopySize(hash))
 	var failures []error
 	for {
-		for ; pendingCount < targetCopyCount-1 && len(candidates) > 0 && missingCount > 0; pendingCount++ {
+		for ; pendingCount < pendingLimit && len(candidates) > 0 && missingCount > 0; pendingCount++ {
 			node := candidates[0]
 			candidates = candidates[1:]
 			go func() { results <- s.sendCopy(context.WithoutCancel(ctx), node, hash) }()
@@ -81,6 +83,8 @@ func (s *Service) replicateBlob(ctx context.Context, hash job.Hash) error {
 		select {
 		case <-ctx.Done():
 			return errors.Join(ErrUnavailable, ctx.Err())
+		case <-time.After(silenceTimeout):
+			pendingLimit++
 		case err := <-results:
 			pendingCount--
 			if err == nil {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,6 +85,34 @@ func TestPausedNodeIsBypassed(t *testing.T) {
 	cluster.getFirstOwner(job.HashBytes(content)).pauseServer()
 	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), content))(t)
 	requireContent(t, cluster.newClient(), content)
+}
+
+// The paused nodes never answer, so every success comes before the timeout of a request to them.
+func TestTwoPausedOwnersAreBypassed(t *testing.T) {
+	for _, size := range []int{1000, 2 * maximumInlineBytes} {
+		cluster, content := startCluster(t, 5), generateContent(5, size)
+		ranked := rendezvous.RankNodes(job.HashBytes(content), cluster.nodes[0].getNodes())
+		var timeoutCount atomic.Int32
+		var last *testNode
+		for _, node := range cluster.nodes {
+			if slices.Contains(ranked[:2], node.address) {
+				node.setHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+					if <-request.Context().Done(); request.URL.Path != nodesPath {
+						timeoutCount.Add(1)
+					}
+				}))
+			} else if node.address == ranked[4] {
+				last = node
+			}
+		}
+		hash := testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), content))(t)
+		if count := cluster.countCopies(hash); count < durableCopyCount || timeoutCount.Load() > 0 {
+			t.Errorf("a blob of %d bytes has %d copies after %d timeouts", size, count, timeoutCount.Load())
+		}
+		if err := last.EnsureDurable(t.Context(), hash); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestOneCopyIsNeverAcknowledged(t *testing.T) {

@@ -216,6 +216,16 @@ func (s *store) hasCopy(hash job.Hash) bool {
 	return s.copies[hash] != nil
 }
 
+// getCopySize returns 0 if there is no copy.
+func (s *store) getCopySize(hash job.Hash) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.copies[hash]; state != nil {
+		return state.size
+	}
+	return 0
+}
+
 func (s *store) getUsage() (copyCount int, byteCount int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

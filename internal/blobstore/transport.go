@@ -175,7 +175,7 @@ func summarizeErrors(hash job.Hash, failures []error) error {
 	return fmt.Errorf("%w: blob %.12s: %s", kind, hash, strings.Join(messages, "; "))
 }
 
-// getWriteTimeout allows for a receiver that syncs and forwards size bytes at 5 MB/s before it answers.
-func getWriteTimeout(size int64) time.Duration {
-	return stallTimeout + time.Duration(size/5)*time.Microsecond
-}
+// getTransferTime allows for a receiver that syncs and forwards size bytes at 5 MB/s before it answers.
+func getTransferTime(size int64) time.Duration { return time.Duration(size/5) * time.Microsecond }
+
+func getWriteTimeout(size int64) time.Duration { return stallTimeout + getTransferTime(size) }
