@@ -273,4 +273,4 @@ func (j judge) checkSize(file *object, size int64) error {
 	return newFailure(damageDataLost, file.path, "a size that covers all durable data", describeSize(size))
 }
 
-func describeSize(size int64) string { return fmt.Sprintf("a size of %d bytes", size) }
+func describeSize(size int64) string { return "a size of " + strconv.FormatInt(size, 10) + " bytes" }

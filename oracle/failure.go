@@ -56,6 +56,13 @@ func wrapError(err error, damage, file string) error {
 
 // describeUpdate names the call of an update for a message.
 func (h *history) describeUpdate(u *update) string {
+	if u.description.Load() == nil { // Every image fails for some cuts, so most descriptions are needed often.
+		u.description.Store(new(h.formatUpdate(u)))
+	}
+	return *u.description.Load()
+}
+
+func (h *history) formatUpdate(u *update) string {
 	if u.data != nil {
 		return fmt.Sprintf("the %d bytes written at offset %d (%s)", len(u.data), u.call.Offset, h.getSource(u.call))
 	}

@@ -3,6 +3,7 @@ package oracle
 import (
 	"fmt"
 	"path"
+	"sync/atomic"
 
 	"lakemoor.example/crashcut/internal/causality"
 	"lakemoor.example/crashcut/internal/trace"
@@ -49,6 +50,9 @@ type update struct {
 	// a removal has no destination.
 	object              *object
 	source, destination *location
+
+	// description memoizes describeUpdate.
+	description atomic.Pointer[string]
 }
 
 // isInitial reports whether the update is in every cut.

@@ -1,9 +1,6 @@
 package oracle
 
-import (
-	"strconv"
-	"strings"
-)
+import "strconv"
 
 // encodeKey returns a task or query key that starts with kind and ends with arbitrary text.
 func encodeKey(kind byte, text string, numbers ...int64) string {
@@ -21,18 +18,21 @@ type decodedKey struct {
 	text    string
 }
 
-// decodeKey is the inverse of encodeKey, and panics on any other string.
+// decodeKey is the inverse of encodeKey.
 func decodeKey(key string) decodedKey {
-	numbers, text, _ := strings.Cut(key[1:], "/")
-	decoded := decodedKey{kind: key[0], text: text}
-	for index := 0; numbers != ""; index++ {
-		var digits string
-		digits, numbers, _ = strings.Cut(numbers, ",")
-		number, err := strconv.ParseInt(digits, 10, 64)
-		if err != nil {
-			panic("oracle: invalid task key " + strconv.Quote(key))
+	decoded := decodedKey{kind: key[0]}
+	position := 1
+	for index := 0; key[position] != '/'; index, position = index+1, position+1 {
+		var magnitude int64
+		sign := int64(1)
+		if key[position] == '-' {
+			sign, position = -1, position+1
 		}
-		decoded.numbers[index] = number
+		for ; key[position] != ','; position++ {
+			magnitude = 10*magnitude + int64(key[position]-'0')
+		}
+		decoded.numbers[index] = sign * magnitude
 	}
+	decoded.text = key[position+1:]
 	return decoded
 }

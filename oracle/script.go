@@ -63,11 +63,31 @@ type scriptRun struct {
 	lastPath string
 }
 
-const runLocalName = "oracle.run"
+// interpreter is a Starlark thread with the run that uses it. A new thread costs as much as a short function.
+type interpreter struct {
+	thread starlark.Thread
+	run    *scriptRun
+	// limit is set once the run has exceeded stepLimit.
+	limit *task.LimitError
+}
+
+const interpreterLocalName = "oracle.interpreter"
+
+// interpreterPool holds interpreters that are not cancelled and have an empty call stack.
+var interpreterPool = sync.Pool{New: func() any {
+	i := new(interpreter)
+	i.thread.Print = func(*starlark.Thread, string) {}
+	i.thread.SetLocal(interpreterLocalName, i)
+	i.thread.SetMaxExecutionSteps(stepLimit)
+	i.thread.OnMaxSteps = func(thread *starlark.Thread) {
+		i.limit = i.run.newStepLimit()
+		thread.Cancel(i.limit.Reason)
+	}
+	return i
+}}
 
 func getRun(thread *starlark.Thread) *scriptRun {
-	run, _ := thread.Local(runLocalName).(*scriptRun)
-	return run
+	return thread.Local(interpreterLocalName).(*interpreter).run
 }
 
 // buildScriptPhases returns no phase unless the trace has a script with a check function.
@@ -124,20 +144,15 @@ func (s *script) runTask(context task.Context, encodedKey string) error {
 
 // callFunction calls function(io, arguments...), and converts its error to a failure or a limit.
 func (r *scriptRun) callFunction(function *starlark.Function, arguments ...starlark.Value) error {
-	var limit *task.LimitError
-	r.thread = &starlark.Thread{Print: func(*starlark.Thread, string) {}}
-	r.thread.SetLocal(runLocalName, r)
-	r.thread.SetMaxExecutionSteps(stepLimit)
-	r.thread.OnMaxSteps = func(thread *starlark.Thread) {
-		limit = r.newStepLimit()
-		thread.Cancel(limit.Reason)
+	i := interpreterPool.Get().(*interpreter)
+	i.run, i.thread.Steps, r.thread = r, 0, &i.thread
+	_, err := starlark.Call(r.thread, function, append(append(make(starlark.Tuple, 0, 1+len(arguments)), r.io), arguments...), nil)
+	if i.limit != nil {
+		return i.limit
 	}
-	_, err := starlark.Call(r.thread, function, append(starlark.Tuple{r.io}, arguments...), nil)
-	if err == nil {
+	i.run, r.thread = nil, nil
+	if interpreterPool.Put(i); err == nil {
 		return nil
-	}
-	if limit != nil {
-		return limit
 	}
 	if spent, isLimit := errors.AsType[*task.LimitError](err); isLimit {
 		return spent

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	starlarkjson "go.starlark.net/lib/json"
@@ -169,5 +170,17 @@ func LocateError(err error) error {
 		return err
 	}
 	site := GetSite(evalError.CallStack)
-	return fmt.Errorf("%s:%d: %w", site.File, site.Line, err)
+	return &locatedError{site, err}
 }
+
+// locatedError formats without package fmt, because a check can fail on several paths of every image.
+type locatedError struct {
+	site record.Site
+	err  error
+}
+
+func (e *locatedError) Error() string {
+	return e.site.File + ":" + strconv.Itoa(e.site.Line) + ": " + e.err.Error()
+}
+
+func (e *locatedError) Unwrap() error { return e.err }
