@@ -290,12 +290,16 @@ func (e *Engine) RewindPaths(depth int) guard.Guard {
 func (e *Engine) AbandonPaths(depth int) guard.Guard {
 	remaining := guard.False
 	for len(e.decisions) > e.base+depth {
-		d := &e.decisions[len(e.decisions)-1]
-		parts := []guard.Guard{e.Table.And(d.condition, remaining)}
-		for _, index := range e.alternatives[d.current+1 : d.end] {
-			parts = append(parts, d.partition.guards[index])
+		if d := &e.decisions[len(e.decisions)-1]; d.current == d.first {
+			// Only a part of the first alternative has run.
+			remaining = e.Table.Or(d.condition.Not(), remaining)
+		} else {
+			parts := []guard.Guard{e.Table.And(d.condition, remaining)}
+			for _, index := range e.alternatives[d.current+1 : d.end] {
+				parts = append(parts, d.partition.guards[index])
+			}
+			remaining = e.Table.Or(parts...)
 		}
-		remaining = e.Table.Simplify(e.Table.Or(parts...))
 		e.popDecision()
 	}
 	e.position = len(e.decisions)
