@@ -42,7 +42,7 @@ func (e *EventError) Unwrap() error { return e.Err }
 func MatchMessages(events []Event) ([]int32, error) {
 	const received = -2
 	sends := make([]int32, len(events))
-	byMessage := map[int32]int32{}
+	byMessage := make(map[int32]int32, len(events)/3)
 	for index := range events {
 		event := &events[index]
 		sends[index] = None
