@@ -2,16 +2,22 @@ package mutants
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"flag"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/blobstore"
 	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/internal/testutil"
+	"lakemoor.example/crashcut/mutants/overlay"
 )
 
 // The exit statuses of crashcut.
@@ -22,6 +28,8 @@ const (
 	exitError   = 5
 )
 
+var buildsSeparately = flag.Bool("separate-builds", false, "compile each mutant by itself, as 'mutants build' does")
+
 // binaryDirectory holds the unmodified crashcut and stripefs.
 var binaryDirectory string
 
@@ -31,18 +39,25 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+var combineMutants = sync.OnceValues(func() (*overlay.Combination, error) {
+	variants := map[string][]overlay.Edit{}
+	for _, mutant := range ListMutants() {
+		variants[mutant.Name] = mutant.Edits
+	}
+	return overlay.Combine(context.Background(), targetPackage, variants)
+})
+
 // buildMutant returns the path of the target of the named mutant.
 func buildMutant(t *testing.T, name string) string {
 	t.Helper()
 	targetPath := filepath.Join(t.TempDir(), name)
-	// These packages are compiled again for every mutant, which takes longer than its check.
-	var buildFlags []string
-	for _, directory := range []string{"stripefs", "checkpoint", "workload", "oracle", "cmd/stripefs"} {
-		buildFlags = append(buildFlags, "-gcflags=./"+directory+"=-N -l -dwarf=false")
-	}
-	mutant, err := FindMutant(name)
-	if err == nil {
-		err = mutant.BuildTarget(t.Context(), targetPath, buildFlags...)
+	mutant := testutil.RequireValue(FindMutant(name))(t)
+	var err error
+	if executable := testutil.RequireValue(combineMutants())(t).GetExecutable(name); executable == nil || *buildsSeparately {
+		t.Log("building the mutant by itself")
+		err = mutant.BuildTarget(t.Context(), targetPath)
+	} else {
+		err = blobstore.WriteExecutable(targetPath, func(file io.Writer) error { _, err := file.Write(executable); return err })
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -1,5 +1,5 @@
 // Package mutants describes bugs that are seeded into stripefs and the checkpoint library, and what
-// crashcut must report for each. A mutant is a separate build: production code has no bug switches.
+// crashcut must report for each. A mutant is an edited build: production code has no bug switches.
 package mutants
 
 import (
@@ -9,6 +9,8 @@ import (
 
 	"lakemoor.example/crashcut/mutants/overlay"
 )
+
+const targetPackage = "./cmd/stripefs"
 
 // Result is what a check of the general workloads in workloads/ must end in.
 type Result string
@@ -88,10 +90,10 @@ func FindMutant(name string) (Mutant, error) {
 	return all[index], nil
 }
 
-// BuildTarget compiles stripefs with the bug to outputPath, passing buildFlags to `go build`. The
-// working directory must be inside the repository.
-func (m Mutant) BuildTarget(ctx context.Context, outputPath string, buildFlags ...string) error {
-	if err := overlay.Build(ctx, "./cmd/stripefs", m.Edits, outputPath, buildFlags...); err != nil {
+// BuildTarget compiles stripefs with the bug to outputPath. The working directory must be inside the
+// repository.
+func (m Mutant) BuildTarget(ctx context.Context, outputPath string) error {
+	if err := overlay.Build(ctx, targetPackage, m.Edits, outputPath); err != nil {
 		return fmt.Errorf("mutant %s: %w", m.Name, err)
 	}
 	return nil

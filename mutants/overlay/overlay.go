@@ -112,6 +112,10 @@ func WriteFile(moduleRoot string, edits []Edit, directory string) (string, error
 	if err != nil {
 		return "", err
 	}
+	return writeSources(sources, directory)
+}
+
+func writeSources(sources map[string]string, directory string) (string, error) {
 	replacements := map[string]string{}
 	for path, source := range sources {
 		replacements[path] = filepath.Join(directory, strconv.Itoa(len(replacements))+"-"+filepath.Base(path))
@@ -128,13 +132,23 @@ func WriteFile(moduleRoot string, edits []Edit, directory string) (string, error
 }
 
 // Build compiles mainPackage, such as "./cmd/stripefs", of the module that contains the working
-// directory to outputPath, with the edits applied. buildFlags are passed to `go build`.
-func Build(ctx context.Context, mainPackage string, edits []Edit, outputPath string, buildFlags ...string) error {
+// directory to outputPath, with the edits applied.
+func Build(ctx context.Context, mainPackage string, edits []Edit, outputPath string) error {
 	moduleRoot, err := FindModuleRoot(ctx)
 	if err != nil {
 		return err
 	}
-	if outputPath, err = filepath.Abs(outputPath); err != nil {
+	sources, err := ApplyEdits(moduleRoot, edits)
+	if err != nil {
+		return err
+	}
+	return buildSources(ctx, moduleRoot, mainPackage, sources, outputPath)
+}
+
+// buildSources replaces or adds the files in sources, whose keys are absolute paths.
+func buildSources(ctx context.Context, moduleRoot, mainPackage string, sources map[string]string, outputPath string) error {
+	outputPath, err := filepath.Abs(outputPath)
+	if err != nil {
 		return err
 	}
 	directory, err := os.MkdirTemp("", "crashcut-overlay-")
@@ -142,13 +156,12 @@ func Build(ctx context.Context, mainPackage string, edits []Edit, outputPath str
 		return err
 	}
 	defer os.RemoveAll(directory)
-	overlayPath, err := WriteFile(moduleRoot, edits, directory)
+	overlayPath, err := writeSources(sources, directory)
 	if err != nil {
 		return err
 	}
 	// Debug information is most of the time of a link, and call sites do not need it.
-	arguments := append([]string{"build", "-overlay", overlayPath, "-buildvcs=false", "-ldflags=-s -w", "-o", outputPath}, buildFlags...)
-	command := exec.CommandContext(ctx, "go", append(arguments, mainPackage)...)
+	command := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-buildvcs=false", "-ldflags=-s -w", "-o", outputPath, mainPackage)
 	command.Dir = moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build %s: %w\n%s", mainPackage, err, output)
