@@ -1,6 +1,10 @@
 package branch
 
-import "lakemoor.example/crashcut/internal/guard"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/guard"
+)
 
 // Path is the conditions of a run's decisions, in order. Its guard is their conjunction.
 type Path []guard.Guard
@@ -9,9 +13,9 @@ type Path []guard.Guard
 // decision tree, so a loop that leaves at its first mismatch gives "not all match" instead of one
 // conjunction per position. Its zero value is empty.
 type PathUnions[K comparable] struct {
-	keys    []K
-	indexes map[K]int
+	keys Interner[K]
 	// branches holds, for each key, the tree nodes from the root to the end of its latest path.
+	// Its capacity, and that of its elements, holds the storage of earlier keys and nodes.
 	branches [][]treeNode
 }
 
@@ -92,15 +96,19 @@ func closeNodes(table *guard.Table, branch []treeNode, depth int) []treeNode {
 	return branch[:depth]
 }
 
+func appendNode(branch []treeNode, condition guard.Guard, runIndex int) []treeNode {
+	branch = slices.Grow(branch, 1)[:len(branch)+1]
+	node := &branch[len(branch)-1]
+	node.condition, node.runIndex, node.isCovered, node.children = condition, runIndex, false, node.children[:0]
+	return branch
+}
+
 // Add joins path, from the run with the given index, to the union of key.
 func (u *PathUnions[K]) Add(table *guard.Table, key K, runIndex int, path Path) {
-	index, found := u.indexes[key]
-	if !found {
-		if u.indexes == nil {
-			u.indexes = map[K]int{}
-		}
-		index = len(u.keys)
-		u.indexes[key], u.keys, u.branches = index, append(u.keys, key), append(u.branches, make([]treeNode, 1, 1+len(path)))
+	index := int(u.keys.InternValue(key))
+	if index == len(u.branches) {
+		u.branches = slices.Grow(u.branches, 1)[:index+1]
+		u.branches[index] = appendNode(u.branches[index][:0], guard.True, 0)
 	}
 	branch, shared := u.branches[index], 0
 	for shared < len(path) && shared+1 < len(branch) && branch[shared+1].condition == path[shared] {
@@ -108,7 +116,7 @@ func (u *PathUnions[K]) Add(table *guard.Table, key K, runIndex int, path Path) 
 	}
 	branch = closeNodes(table, branch, shared+1)
 	for _, condition := range path[shared:] {
-		branch = append(branch, treeNode{condition: condition, runIndex: runIndex})
+		branch = appendNode(branch, condition, runIndex)
 	}
 	branch[len(branch)-1].isCovered = true
 	u.branches[index] = branch
@@ -116,10 +124,9 @@ func (u *PathUnions[K]) Add(table *guard.Table, key K, runIndex int, path Path) 
 
 // Drain calls visit with each key, in order of first appearance, and its union. It leaves u empty.
 func (u *PathUnions[K]) Drain(table *guard.Table, visit func(key K, union guard.Guard)) {
-	for index, key := range u.keys {
+	for index, key := range u.keys.values {
 		visit(key, closeNodes(table, u.branches[index], 1)[0].joinChildren(table).toGuard(table))
-		delete(u.indexes, key)
 	}
-	clear(u.branches)
-	u.keys, u.branches = u.keys[:0], u.branches[:0]
+	u.keys.Clear()
+	u.branches = u.branches[:0]
 }

@@ -58,17 +58,30 @@ func (e *Engine) Commit(condition guard.Guard) bool {
 type bufferedWrite[T comparable] struct {
 	local    T
 	hasLocal bool
-	pending  Cases[T]
+	// hasOnly means that the task has a single path, which wrote only[0]. pending is then empty.
+	hasOnly   bool
+	only      [1]T
+	onlyGuard [1]guard.Guard
+	pending   Cases[T]
 }
 
 // EndRun implements Location.
 func (b *bufferedWrite[T]) EndRun(runIndex int, path guard.Guard) {
-	b.pending.AddAt(runIndex, b.local, path)
+	if path == guard.True && len(b.pending.parts) == 0 {
+		b.hasOnly, b.only[0] = true, b.local
+	} else if !b.hasOnly {
+		b.pending.AddAt(runIndex, b.local, path)
+	}
 	var zero T
 	b.local, b.hasLocal = zero, false
 }
 
+// takePending returns the task's values with their guards, which are valid until the next EndRun.
 func (b *bufferedWrite[T]) takePending(table *guard.Table, condition guard.Guard) ([]T, []guard.Guard) {
+	if b.hasOnly {
+		b.hasOnly, b.onlyGuard[0] = false, condition
+		return b.only[:], b.onlyGuard[:]
+	}
 	values, guards := b.pending.Merge(table)
 	b.pending = Cases[T]{}
 	for index := range guards {
@@ -109,6 +122,10 @@ func (r *Register[T]) Commit(table *guard.Table, condition guard.Guard) {
 	if len(values) == 0 {
 		return
 	}
+	if len(values) == 1 && guards[0] == guard.True {
+		r.Committed = NewConstant(values[0])
+		return
+	}
 	untouched := table.UnionAll(guards).Not()
 	var cases Cases[T]
 	for value, previous := range r.Committed.VisitCases {
@@ -147,6 +164,9 @@ func (m *Maximum) Raise(engine *Engine, value int64) {
 
 // Get returns the maximum on the current path.
 func (m *Maximum) Get(engine *Engine) int64 {
+	if len(m.raises) == 1 && m.raises[0].condition == guard.True {
+		return max(m.local, m.raises[0].value)
+	}
 	if m.variable == nil {
 		table := engine.Table
 		slices.SortStableFunc(m.raises, func(a, b raise) int { return cmp.Compare(b.value, a.value) })

@@ -1,10 +1,6 @@
 package branch
 
-import (
-	"slices"
-
-	"lakemoor.example/crashcut/internal/guard"
-)
+import "lakemoor.example/crashcut/internal/guard"
 
 // partition is a list of guards of which every (cut, state) pair satisfies exactly one.
 type partition struct {
@@ -58,14 +54,10 @@ func (v *Variable[T]) VisitCases(yield func(T, guard.Guard) bool) {
 	}
 }
 
-// linearSearchLimit is the number of distinct values above which a Cases builds a hash index.
-const linearSearchLimit = 8
-
 // Cases collects guarded values and merges the guards of equal ones. Its zero value is empty.
 type Cases[T comparable] struct {
-	values  []T
-	parts   []part
-	indexes map[T]int32
+	Interner[T]
+	parts []part
 }
 
 type part struct {
@@ -80,33 +72,15 @@ func (c *Cases[T]) Add(value T, condition guard.Guard) { c.AddAt(len(c.parts), v
 // AddAt is Add with the nondecreasing index that guard.Accumulator merges by.
 func (c *Cases[T]) AddAt(sequence int, value T, condition guard.Guard) {
 	if condition != guard.False {
-		c.parts = append(c.parts, part{c.internValue(value), int32(sequence), condition})
+		c.parts = append(c.parts, part{c.InternValue(value), int32(sequence), condition})
 	}
-}
-
-func (c *Cases[T]) internValue(value T) int32 {
-	if len(c.values) <= linearSearchLimit {
-		if index := slices.Index(c.values, value); index >= 0 {
-			return int32(index)
-		}
-	} else {
-		if c.indexes == nil {
-			c.indexes = map[T]int32{}
-			for index, known := range c.values {
-				c.indexes[known] = int32(index)
-			}
-		}
-		if index, found := c.indexes[value]; found {
-			return index
-		}
-		c.indexes[value] = int32(len(c.values))
-	}
-	c.values = append(c.values, value)
-	return int32(len(c.values) - 1)
 }
 
 // Clear empties c and keeps its storage.
-func (c *Cases[T]) Clear() { c.values, c.parts, c.indexes = c.values[:0], c.parts[:0], nil }
+func (c *Cases[T]) Clear() {
+	c.Interner.Clear()
+	c.parts = c.parts[:0]
+}
 
 // Merge returns the distinct values in order of first appearance, with the union of each one's guards.
 func (c *Cases[T]) Merge(table *guard.Table) ([]T, []guard.Guard) {

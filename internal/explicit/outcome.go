@@ -28,18 +28,13 @@ type outcomeSet struct {
 	*closures
 	decoder protocol.OutcomeDecoder
 	// byAddress is keyed by the memory of an outcome, which a protocol.OutcomeDecoder shares between equal ones.
-	byAddress map[sliceAddress]*outcome
+	byAddress map[protocol.OutcomeAddress]*outcome
 	// filters is keyed by the events of a rejection. A nil value means that no cut has them.
 	filters map[string]*stateFilter
 }
 
-type sliceAddress struct {
-	first  *protocol.Rejection
-	length int
-}
-
 func newOutcomeSet(c *closures) outcomeSet {
-	return outcomeSet{closures: c, byAddress: map[sliceAddress]*outcome{}, filters: map[string]*stateFilter{}}
+	return outcomeSet{closures: c, byAddress: map[protocol.OutcomeAddress]*outcome{}, filters: map[string]*stateFilter{}}
 }
 
 // decodeOutcome returns nil unless data is the encoding of a valid outcome.
@@ -52,10 +47,7 @@ func (s *outcomeSet) decodeOutcome(data []byte) *outcome {
 
 // internOutcome returns nil unless source obeys the protocol. source must never change.
 func (s *outcomeSet) internOutcome(source protocol.Outcome) *outcome {
-	var address sliceAddress
-	if len(source) > 0 {
-		address = sliceAddress{&source[0], len(source)}
-	}
+	address := source.GetAddress()
 	if known := s.byAddress[address]; known != nil {
 		return known
 	}

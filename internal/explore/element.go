@@ -15,14 +15,11 @@ func (x *explorer) getElement(element task.Element) *branch.Variable[outcome[str
 	if variable != nil {
 		return variable
 	}
-	cases := x.queries.idleCases // An element that this one evaluates must not use the same storage.
-	x.queries.idleCases = branch.Cases[outcome[string]]{}
-	cases.Clear()
 	x.engine.Isolate(func() {
 		read := func(context task.Context) (string, error) { return element.Read(context, element.Index) }
-		variable = exploreQuery(x, &cases, element.Index%repeatInterval == 0, read).Build(x.table).MakeOpaque()
+		variable = x.exploreText(element.Index%repeatInterval == 0, read)
 	})
-	x.queries.idleCases, *x.queries.elements.GetSlot(element) = cases, variable
+	*x.queries.elements.GetSlot(element) = variable
 	return variable
 }
 

@@ -71,9 +71,9 @@ type explorer struct {
 	isExclusive bool
 	// condition is the class of the current task, and recovered the pairs whose recovery has not exceeded a limit so far.
 	condition, recovered guard.Guard
-	// taskLeaves holds the current task's results, relative to its condition.
-	taskLeaves leafCollector
-	scope      scope
+	// taskLeaves holds the current task's results, relative to its condition. idleLeaves is the empty storage of a ForEach.
+	taskLeaves, idleLeaves leafCollector
+	scope                  scope
 	// programDigest hashes the calls of the last run of every function.
 	programDigest uint64
 	// cost counts runs, queries and the pages that queries return.
@@ -128,7 +128,8 @@ func (x *explorer) restartProgram(disks []disk.Disk) {
 	*x = explorer{
 		engine: x.engine, table: x.table, budget: x.budget, phases: x.phases, recoveryCount: x.recoveryCount,
 		disks: x.disks, recovered: guard.True, sets: x.sets, maxima: x.maxima, spawned: x.spawned, idleTasks: x.idleTasks,
-		taskSpawns: x.taskSpawns, taskLeaves: x.taskLeaves, queries: x.queries, latestEvents: x.latestEvents, result: Result{Leaves: x.result.Leaves[:0]},
+		taskSpawns: x.taskSpawns, taskLeaves: x.taskLeaves, idleLeaves: x.idleLeaves,
+		queries: x.queries, latestEvents: x.latestEvents, result: Result{Leaves: x.result.Leaves[:0]},
 	}
 	clear(x.budget.shifts)
 	clear(x.sets)

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -22,6 +23,9 @@ type ImageJudge struct {
 	imageCount int
 	// oracleRuns is keyed by the hash of the recovered image.
 	oracleRuns map[job.Hash]oracleRun
+	// outcomes is keyed by the guards and errors of the leaves, which thousands of images have in common.
+	outcomes  map[string]protocol.Outcome
+	keyBuffer []byte
 	// cuts caches the results of listCuts.
 	cuts map[guard.Guard][]protocol.Rejection
 }
@@ -38,14 +42,14 @@ func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
 	return &ImageJudge{
 		explorer: newExplorer(engine, program, make([]disk.Disk, len(graph.Trace.Servers)), 0),
 		builder:  image.NewBuilder(graph), engine: engine, oracleRuns: map[job.Hash]oracleRun{},
-		cuts: map[guard.Guard][]protocol.Rejection{},
+		outcomes: map[string]protocol.Outcome{}, cuts: map[guard.Guard][]protocol.Rejection{},
 	}
 }
 
 // JudgeImage recovers the image of state and returns the cuts for which it does not pass. Images
 // that recovery makes equal share one run of the oracle, and so one outcome. It judges some images
 // twice, and returns branch.ErrNondeterministic if the calls differ. A failure has only its layer,
-// damage and file. The caller must not modify the outcome.
+// damage and file. Equal outcomes usually share their memory, which the caller must not modify.
 func (j *ImageJudge) JudgeImage(state persistence.Set) (protocol.Outcome, error) {
 	isRepeated := j.imageCount%repeatInterval == 0
 	j.imageCount++
@@ -86,17 +90,26 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (protocol.Outcome, error)
 }
 
 func (j *ImageJudge) describeOutcome(x *explorer) protocol.Outcome {
-	outcome := slices.Grow(protocol.Outcome(nil), len(x.result.Leaves))
+	key := j.keyBuffer[:0]
 	for _, leaf := range x.result.Leaves {
 		if f := leaf.Failure; f != nil {
 			// A finding takes its texts from the replay of its witness, and they are most of an outcome's size.
 			*f = task.Failure{Layer: f.Layer, Damage: f.Damage, File: f.File}
 		}
+		key = protocol.AppendError(binary.AppendVarint(key, int64(leaf.Guard)), protocol.Rejection{Failure: leaf.Failure, Limit: leaf.Limit})
+	}
+	j.keyBuffer = key
+	outcome, exists := j.outcomes[string(key)]
+	if exists {
+		return outcome
+	}
+	for _, leaf := range x.result.Leaves {
 		for _, rejection := range j.listCuts(leaf.Guard) {
 			rejection.Failure, rejection.Limit = leaf.Failure, leaf.Limit
 			outcome = append(outcome, rejection)
 		}
 	}
+	j.outcomes[string(key)] = outcome
 	return outcome
 }
 

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 
@@ -11,8 +12,8 @@ import (
 
 // leafCollector merges the paths of one task, or of the indexes of one ForEach, by their errors.
 type leafCollector struct {
-	indexes map[leafKey]int
-	leaves  []Leaf
+	keys   branch.Interner[leafKey]
+	leaves []Leaf
 	// paths holds the current function's paths by leaf index, and unions those of earlier functions.
 	paths  branch.PathUnions[int]
 	unions [][]guard.Guard
@@ -32,13 +33,10 @@ func (c *leafCollector) addPath(table *guard.Table, runIndex int, path branch.Pa
 	} else if key.failure = (task.Failure{Layer: failure.Layer, Damage: failure.Damage, File: failure.File}); separatesMessages {
 		key.failure.Message = RemoveDigits(failure.Message)
 	}
-	index, found := c.indexes[key]
-	if !found {
-		if c.indexes == nil {
-			c.indexes = map[leafKey]int{}
-		}
-		index = len(c.leaves)
-		c.indexes[key], c.leaves, c.unions = index, append(c.leaves, leaf), append(c.unions, nil)
+	index := int(c.keys.InternValue(key))
+	if index == len(c.leaves) {
+		c.leaves, c.unions = append(c.leaves, leaf), slices.Grow(c.unions, 1)[:index+1]
+		c.unions[index] = c.unions[index][:0]
 	}
 	c.paths.Add(table, index, runIndex, path)
 }
@@ -64,7 +62,8 @@ func (c *leafCollector) takeLeaves(table *guard.Table) []Leaf {
 	for index := range leaves {
 		leaves[index].Guard = table.Or(c.unions[index]...)
 	}
-	c.indexes, c.leaves, c.unions = emptyMap(c.indexes), leaves[:0], c.unions[:0]
+	c.keys.Clear()
+	c.leaves, c.unions = leaves[:0], c.unions[:0]
 	return leaves
 }
 

@@ -46,7 +46,7 @@ type queryCache struct {
 	elements    task.ElementCache[*branch.Variable[outcome[string]]]
 	comparisons map[string]*comparison
 	errors      map[string]error
-	// idleCases is the storage of the last exploration of an element.
+	// idleCases is the storage of the last exploration of a text.
 	idleCases branch.Cases[outcome[string]]
 }
 
@@ -121,8 +121,18 @@ func (x *explorer) Evaluate(key string, function func(task.Context) (string, err
 		return function(x)
 	}
 	return x.readText(getQueryResult(x, &x.queries.texts, key, func() *branch.Variable[outcome[string]] {
-		return exploreQuery(x, new(branch.Cases[outcome[string]]), true, function).Build(x.table).MakeOpaque()
+		return x.exploreText(true, function)
 	}))
+}
+
+// exploreText returns the outcomes of function.
+func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (string, error)) *branch.Variable[outcome[string]] {
+	cases := x.queries.idleCases // A query that function evaluates must not use the same storage.
+	x.queries.idleCases = branch.Cases[outcome[string]]{}
+	cases.Clear()
+	variable := exploreQuery(x, &cases, checksRepeat, function).Build(x.table).MakeOpaque()
+	x.queries.idleCases = cases
+	return variable
 }
 
 // readText branches on the result of a query, and charges its pages.
@@ -240,7 +250,7 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	}
 	outerCondition, outerLeaves := x.condition, x.taskLeaves
 	prefix := x.engine.GetPathGuard()
-	x.condition, x.taskLeaves = x.table.And(x.condition, prefix), leafCollector{}
+	x.condition, x.taskLeaves, x.idleLeaves = x.table.And(x.condition, prefix), x.idleLeaves, leafCollector{}
 	var index int
 	function := func() error { return check(x, index) }
 	onError := func(runIndex int, path branch.Path, err error) {
@@ -259,5 +269,5 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
 		x.addLeaf(leaf)
 	}
-	x.condition, x.taskLeaves = outerCondition, outerLeaves
+	x.condition, x.taskLeaves, x.idleLeaves = outerCondition, outerLeaves, x.taskLeaves
 }

@@ -20,10 +20,24 @@ func EncodeOutcome(outcome Outcome) []byte {
 	data := binary.AppendUvarint(make([]byte, 0, 1+80*len(outcome)), uint64(len(outcome)))
 	buffer := make([]byte, 0, 256)
 	for _, rejection := range outcome {
-		buffer = appendRejection(buffer[:0], rejection)
+		buffer = AppendError(AppendEvents(buffer[:0], rejection), rejection)
 		data = append(binary.AppendUvarint(data, uint64(len(buffer))), buffer...)
 	}
 	return data
+}
+
+// OutcomeAddress identifies the memory of an outcome. Equal addresses of immutable outcomes mean equal content.
+type OutcomeAddress struct {
+	first  *Rejection
+	length int
+}
+
+// GetAddress returns the address of o, which keeps its memory alive.
+func (o Outcome) GetAddress() OutcomeAddress {
+	if len(o) == 0 {
+		return OutcomeAddress{}
+	}
+	return OutcomeAddress{&o[0], len(o)}
 }
 
 // AppendEvents appends the encoding of the cuts of rejection.
@@ -37,10 +51,11 @@ func AppendEvents(data []byte, rejection Rejection) []byte {
 	return data
 }
 
-func appendRejection(data []byte, rejection Rejection) []byte {
+// AppendError appends the encoding of the failure or limit of rejection.
+func AppendError(data []byte, rejection Rejection) []byte {
 	var storage [failureFieldCount]*string
 	fields := appendTextFields(storage[:0], rejection)
-	data = binary.AppendUvarint(AppendEvents(data, rejection), uint64(len(fields)))
+	data = binary.AppendUvarint(data, uint64(len(fields)))
 	for _, field := range fields {
 		data = append(binary.AppendUvarint(data, uint64(len(*field))), *field...)
 	}

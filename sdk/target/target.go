@@ -75,6 +75,7 @@ type service struct {
 	graph        *persistence.Graph
 	builder      *image.Builder
 	judge        *explore.ImageJudge
+	encodings    map[protocol.OutcomeAddress][]byte
 }
 
 func (s *service) Open(request protocol.OpenRequest, _ *bool) error {
@@ -102,14 +103,18 @@ func (s *service) Explore(request protocol.ExploreRequest, reply *protocol.Explo
 // JudgeImages replies with one result of protocol.EncodeOutcome per state.
 func (s *service) JudgeImages(states []persistence.Set, reply *[][]byte) error {
 	if s.judge == nil {
-		s.judge = explore.NewImageJudge(s.graph, s.program)
+		s.judge, s.encodings = explore.NewImageJudge(s.graph, s.program), map[protocol.OutcomeAddress][]byte{}
 	}
 	for _, state := range states {
 		outcome, err := s.judge.JudgeImage(state)
 		if err != nil {
 			return err
 		}
-		*reply = append(*reply, protocol.EncodeOutcome(outcome))
+		address := outcome.GetAddress()
+		if s.encodings[address] == nil {
+			s.encodings[address] = protocol.EncodeOutcome(outcome)
+		}
+		*reply = append(*reply, s.encodings[address])
 	}
 	return nil
 }
