@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -86,7 +87,7 @@ func planJob(source *traceFile, name string, target build, jobOptions job.Option
 }
 
 // planBatch deals copyCount copies of the traces to developerCount developers, each of whom has one
-// of the builds. The copies of a trace get different builds.
+// of the builds. The copies of a trace get different builds. As in "crashcut submit", the largest file is first.
 func planBatch(traces []traceFile, builds []build, developerCount, copyCount int, jobOptions job.Options) ([][]plannedJob, error) {
 	if copyCount < 1 || copyCount > len(builds) || developerCount%len(builds) != 0 {
 		return nil, fmt.Errorf("%d builds must divide %d developers, and be at least as many as the %d copies", len(builds), developerCount, copyCount)
@@ -101,6 +102,9 @@ func planBatch(traces []traceFile, builds []build, developerCount, copyCount int
 			}
 			jobs[developer] = append(jobs[developer], planned)
 		}
+	}
+	for _, planned := range jobs {
+		slices.SortStableFunc(planned, func(a, b plannedJob) int { return cmp.Compare(len(b.content), len(a.content)) })
 	}
 	return slices.DeleteFunc(jobs, func(planned []plannedJob) bool { return len(planned) == 0 }), nil
 }
