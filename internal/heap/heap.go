@@ -10,14 +10,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hugeSize is how much of the heap's address space may use huge pages.
-const hugeSize = 768 << 20
+const (
+	// hugeSize is how much of the heap's address space AdviseHugePages covers.
+	hugeSize = 768 << 20
+	// startupSize exceeds the memory that a process has used before it calls AdviseHugePages.
+	startupSize  = 16 << 20
+	hugePageSize = 2 << 20
+)
 
 // AdviseHugePages lets the next hugeSize bytes of the heap use huge pages, if the kernel has them.
 func AdviseHugePages() {
-	// The advice belongs to the addresses, so it outlives this allocation.
-	_ = unix.Madvise(make([]byte, hugeSize), unix.MADV_HUGEPAGE)
+	// The advice belongs to the addresses, so it outlives these allocations. The runtime clears all of
+	// an allocation that overlaps memory used before, so a small one takes that memory first.
+	first := AllocateBytes(startupSize)
+	AllocateBytes(hugeSize - startupSize)
+	runtime.KeepAlive(first)
 	runtime.GC()
+}
+
+// AllocateBytes returns length zero bytes, on huge pages if it is long enough and the kernel has them.
+func AllocateBytes(length int) []byte {
+	data := make([]byte, length)
+	if length >= 2*hugePageSize {
+		_ = unix.Madvise(data, unix.MADV_HUGEPAGE)
+	}
+	return data
 }
 
 // The garbage between two collections may grow by headroomStep with each one, up to headroomFloor,

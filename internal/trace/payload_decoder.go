@@ -3,6 +3,7 @@ package trace
 import (
 	"fmt"
 
+	"lakemoor.example/crashcut/internal/heap"
 	"lakemoor.example/crashcut/internal/pattern"
 )
 
@@ -70,7 +71,7 @@ func (d *payloadDecoder) generateExtents(r *reader, extents []extent) (cache pat
 func (d *payloadDecoder) allocateBytes(r *reader, length int) []byte {
 	length = r.checkLength("payload size", int64(length), d.remainingBytes)
 	d.remainingBytes -= length
-	return make([]byte, length)
+	return heap.AllocateBytes(length)
 }
 
 func (d *payloadDecoder) getZeros(r *reader, length int) []byte {
