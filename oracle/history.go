@@ -13,7 +13,7 @@ import (
 // not change after buildHistory returns, apart from memoized pure functions.
 type history struct {
 	trace    *trace.Trace
-	order    *causality.Order
+	order    trace.Order
 	contract contract
 	// sectorSize is the smallest unit in which a server can tear a write.
 	sectorSize int64
@@ -104,9 +104,12 @@ type location struct {
 
 // buildHistory returns an error if a call refers to an identity that no earlier call created.
 func buildHistory(t *trace.Trace, selected contract, rootID uint64) (*history, error) {
-	order, err := causality.Build(t)
-	if err != nil {
-		return nil, err
+	order := t.Order
+	if order == nil {
+		var err error
+		if order, err = causality.Build(t); err != nil {
+			return nil, err
+		}
 	}
 	h := &history{trace: t, order: order, contract: selected, sectorSize: pageSize, objects: map[uint64]*object{}}
 	for _, server := range t.Servers {

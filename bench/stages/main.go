@@ -93,6 +93,7 @@ func measureTrace(path string) (m measurement) {
 	endStage(err)
 	graph, err := persistence.Build(recorded)
 	endStage(err)
+	recorded.Order = graph.Order
 	program, err := oracle.BuildProgram(recorded, "")
 	endStage(err)
 	table := guard.NewTable(graph)

@@ -128,4 +128,12 @@ type Trace struct {
 
 	// Patterns holds the pattern bytes that Decode generated for the payloads. It is not stored.
 	Patterns pattern.Cache
+	// Order is nil, or the order of Events if the trace's reader has computed it. It is not stored.
+	Order Order
+}
+
+// Order is the happens-before relation of a trace.
+type Order interface {
+	// HappensBefore reports whether the event a is b or happens before it.
+	HappensBefore(a, b int32) bool
 }

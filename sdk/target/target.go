@@ -87,6 +87,7 @@ func (s *service) Open(request protocol.OpenRequest, _ *bool) error {
 	if s.graph, err = persistence.Build(t); err != nil {
 		return err
 	}
+	t.Order = s.graph.Order // The vector clocks of many ranks take hundreds of MiB.
 	s.program, err = s.buildProgram(t, request.Contract)
 	return err
 }
