@@ -40,28 +40,36 @@ func (e *EventError) Unwrap() error { return e.Err }
 
 // MatchMessages returns, for each event, the index of the Send that it receives, or None.
 func MatchMessages(events []Event) ([]int32, error) {
-	const received = -2
+	// A message's state is unsent, received, or one more than the index of its Send.
+	const unsent, received = 0, -1
 	sends := make([]int32, len(events))
-	byMessage := make(map[int32]int32, len(events)/3)
+	// The recorder and the parser number messages from 0, but the format permits any number.
+	denseStates, sparseStates := make([]int32, len(events)), map[int32]*int32{}
 	for index := range events {
 		event := &events[index]
 		sends[index] = None
 		if event.Op != Send && event.Op != Receive {
 			continue
 		}
-		send, isSent := byMessage[event.Message]
+		var state *int32
+		if uint(event.Message) < uint(len(denseStates)) {
+			state = &denseStates[event.Message]
+		} else if state = sparseStates[event.Message]; state == nil {
+			state = new(int32)
+			sparseStates[event.Message] = state
+		}
 		var problem string
 		switch {
-		case event.Op == Send && isSent:
+		case event.Op == Send && *state != unsent:
 			problem = "is sent twice"
 		case event.Op == Send:
-			byMessage[event.Message] = int32(index)
-		case !isSent:
+			*state = int32(index) + 1
+		case *state == unsent:
 			problem = "is received without an earlier send: it is unmatched or cyclic"
-		case send == received:
+		case *state == received:
 			problem = "is received twice"
 		default:
-			sends[index], byMessage[event.Message] = send, received
+			sends[index], *state = *state-1, received
 		}
 		if problem != "" {
 			return nil, &EventError{Index: index, Err: fmt.Errorf("message %d %s", event.Message, problem)}
