@@ -1,6 +1,7 @@
 // Command stages times each stage of the class engine on one core, in one process.
 //
 //	go run ./bench/stages [-cpuprofile FILE] [-each] TRACE...
+//	go run ./bench/stages -unit-costs TRACE
 package main
 
 import (
@@ -31,13 +32,16 @@ import (
 var stageNames = [...]string{"decode", "graph", "program", "explore", "explain", "audit", "total"}
 
 type measurement struct {
-	durations                       [len(stageNames)]time.Duration
-	nodeCount, runCount, auditBytes int64
+	durations           [len(stageNames)]time.Duration
+	nodeCount, runCount int64
+	// auditBytes is what the audit asks to read, and returnedBytes what the disks hold of that.
+	auditBytes, returnedBytes int64
 }
 
 func main() {
 	profilePath := flag.String("cpuprofile", "", "write a CPU profile to this `file`")
 	printsEach := flag.Bool("each", false, "print a line per trace")
+	printsUnitCosts := flag.Bool("unit-costs", false, "time the unit operations of the roofline on the trace of unit_costs.star")
 	flag.Parse()
 	runtime.GOMAXPROCS(1)
 	heap.AdviseHugePages()
@@ -48,6 +52,10 @@ func main() {
 		exitOnError(pprof.StartCPUProfile(file))
 		defer pprof.StopCPUProfile()
 	}
+	if *printsUnitCosts {
+		printUnitCosts(flag.Arg(0))
+		return
+	}
 	var sum measurement
 	for _, path := range flag.Args() {
 		m := measureTrace(path)
@@ -57,7 +65,8 @@ func main() {
 		for index, duration := range m.durations {
 			sum.durations[index] += duration
 		}
-		sum.nodeCount, sum.runCount, sum.auditBytes = sum.nodeCount+m.nodeCount, sum.runCount+m.runCount, sum.auditBytes+m.auditBytes
+		sum.nodeCount, sum.runCount = sum.nodeCount+m.nodeCount, sum.runCount+m.runCount
+		sum.auditBytes, sum.returnedBytes = sum.auditBytes+m.auditBytes, sum.returnedBytes+m.returnedBytes
 	}
 	fmt.Println(sum)
 }
@@ -67,7 +76,7 @@ func (m measurement) String() string {
 	for index, name := range stageNames {
 		text += fmt.Sprintf("%s %.2f s, ", name, m.durations[index].Seconds())
 	}
-	return text + fmt.Sprintf("%d nodes, %d runs, %d MiB audited", m.nodeCount, m.runCount, m.auditBytes>>20)
+	return text + fmt.Sprintf("%d nodes, %d runs, %d MiB audited, %d MiB of them stored", m.nodeCount, m.runCount, m.auditBytes>>20, m.returnedBytes>>20)
 }
 
 func exitOnError(err error) {
@@ -104,7 +113,10 @@ func measureTrace(path string) (m measurement) {
 	builder := image.NewBuilder(graph)
 	for _, sample := range samples {
 		disks := builder.Build(sample).GetDisks()
-		m.auditBytes += replayImage(program, disks, func(event int32) bool { return sample.Contains(graph.GetEventNode(event)) })
+		for index, inner := range disks {
+			disks[index] = measuredDisk{inner, &m}
+		}
+		task.RunProgram(program, disks, func(event int32) bool { return sample.Contains(graph.GetEventNode(event)) })
 	}
 	endStage(nil)
 	statespace.CountStates(graph)
@@ -113,11 +125,14 @@ func measureTrace(path string) (m measurement) {
 	return m
 }
 
-// replayImage runs program and returns the number of bytes that it asked to read.
-func replayImage(program task.Program, disks []disk.Disk, hasExecuted func(int32) bool) (byteCount int64) {
-	for index, inner := range disks {
-		disks[index] = &disk.Observed{Inner: inner, Observe: func(call disk.Call) { byteCount += int64(call.Length) }}
-	}
-	task.RunProgram(program, disks, hasExecuted)
-	return byteCount
+// measuredDisk adds its reads to a measurement.
+type measuredDisk struct {
+	disk.Disk
+	sums *measurement
+}
+
+func (d measuredDisk) ReadAt(path string, buffer []byte, offset int64) (int, error) {
+	length, err := d.Disk.ReadAt(path, buffer, offset)
+	d.sums.auditBytes, d.sums.returnedBytes = d.sums.auditBytes+int64(len(buffer)), d.sums.returnedBytes+int64(length)
+	return length, err
 }
