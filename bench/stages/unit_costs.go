@@ -38,7 +38,7 @@ func printUnitCosts(path string) {
 		everything.Add(node)
 	}
 	disks := diskList(image.NewBuilder(graph).Build(everything).GetDisks())
-	fmt.Printf("stored sector %v, absent sector %v\n", timeSectorReads(graph.Trace, disks, 0), timeSectorReads(graph.Trace, disks, 1<<40))
+	fmt.Printf("stored sector %v, absent sector %v\n", timeSectorReads(graph.Trace, disks, 0), timeSectorReads(graph.Trace, disks, 1<<32))
 }
 
 // timeSectorReads returns the time to read and compare one written sector through a new client and
