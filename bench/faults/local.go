@@ -29,6 +29,8 @@ const (
 type nightOptions struct {
 	night.Options
 	coreCount int
+	// releaseDirectory, unless empty, has the programs to use instead of those of this module.
+	releaseDirectory string
 }
 
 func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
@@ -36,6 +38,7 @@ func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the night, and of the order and the victims of the faults")
 	flags.IntVar(&o.Count, "count", 300, "number of workloads for the class engine")
 	flags.IntVar(&o.coreCount, "cores", min(runtime.GOMAXPROCS(0), 8), "number of cores to use, and of workers")
+	flags.StringVar(&o.releaseDirectory, "programs", "", "use the crashcut and stripefs in `DIR`, such as an earlier release's, instead of building them")
 }
 
 func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*load.Night, error) {
@@ -48,6 +51,15 @@ func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*loa
 	var explicitWorkloads []night.Workload
 	for chunk := range slices.Chunk(forms, explicitInterval) {
 		explicitWorkloads = append(explicitWorkloads, chunk[o.Seed%uint64(len(chunk))])
+	}
+	var err error
+	if programDirectory := filepath.Join(directory, "bin"); o.releaseDirectory == "" {
+		err = fault.BuildPrograms(ctx, programDirectory)
+	} else {
+		err = os.CopyFS(programDirectory, os.DirFS(o.releaseDirectory))
+	}
+	if err != nil {
+		return nil, err
 	}
 	return fault.PrepareNight(ctx, directory, slices.Concat(classWorkloads, hardWorkloads), explicitWorkloads, o.coreCount)
 }
@@ -71,6 +83,7 @@ func newLocalCommand() *cobra.Command {
 	var options nightOptions
 	var scenario fault.Scenario
 	var nightDirectory string
+	var upgrades bool
 	command := &cobra.Command{
 		Use:   "local",
 		Short: "Run a night on a cluster on this machine, inject every fault, and check the history",
@@ -78,6 +91,8 @@ func newLocalCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if min(scenario.DeveloperCount, options.coreCount-1) < 1 {
 				return errors.New("--developers must be at least 1, and --cores at least 2")
+			} else if scenario.CoordinatorCount != 3 && scenario.CoordinatorCount != 5 {
+				return fmt.Errorf("--coordinators is %d, expected 3 or 5", scenario.CoordinatorCount)
 			}
 			if scenario.Directory, err = os.MkdirTemp("", "crashcut-faults-"); err != nil {
 				return err
@@ -89,8 +104,15 @@ func newLocalCommand() *cobra.Command {
 			} else {
 				scenario.Night, err = load.ReadNight(nightDirectory)
 			}
+			if err == nil && upgrades {
+				scenario.NextProgram = filepath.Join(scenario.Directory, "next", "crashcut")
+				err = fault.BuildPrograms(command.Context(), filepath.Dir(scenario.NextProgram))
+			}
 			if err != nil {
 				return err
+			}
+			if len(scenario.FaultNames) == 0 {
+				scenario.FaultNames = scenario.ListFaults()
 			}
 			scenario.Seed, scenario.WorkerCount, scenario.ConcurrentJobCount = options.Seed, options.coreCount, len(scenario.Night.References)
 			h, err := fault.Run(command.Context(), scenario)
@@ -100,7 +122,11 @@ func newLocalCommand() *cobra.Command {
 	flags := command.Flags()
 	options.addFlags(flags)
 	flags.StringVar(&nightDirectory, "night", "", "use the `DIR` that 'faults prepare' wrote, instead of a new night")
-	flags.StringSliceVar(&scenario.FaultNames, "faults", fault.ListFaults(), "the faults to inject; a name may be repeated")
+	flags.StringSliceVar(&scenario.FaultNames, "faults", nil, "the faults to inject, by default all; a name may be repeated")
+	flags.IntVar(&scenario.CoordinatorCount, "coordinators", 3, "number of coordinators: 3 or 5")
+	flags.IntVar(&scenario.StorageNodeCount, "storage-nodes", 0, "number of storage nodes besides the coordinators")
+	flags.DurationVar(&scenario.Retention, "retention", 0, "let finished jobs expire after `DURATION`")
+	flags.BoolVar(&upgrades, "upgrade", false, "upgrade the nodes from the night's programs to this module's; the developers keep the night's")
 	flags.IntVar(&scenario.DeveloperCount, "developers", 40, "number of developers")
 	flags.DurationVar(&scenario.FullDiskPeriod, "full-disk-period", time.Minute, "how long the disks of all coordinators stay full")
 	return command

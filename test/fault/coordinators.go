@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
+	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/test/fault/cluster"
 	"lakemoor.example/crashcut/test/fault/load"
 )
@@ -44,9 +46,49 @@ func (i *injector) pauseFollower(ctx context.Context) error {
 	return cmp.Or(i.follower.Pause(), i.holdFault(ctx))
 }
 
-// isolate holds back all traffic of node.
-func isolate(node *cluster.Node) cluster.Filter {
-	return func(client, server *cluster.Node, _ bool) bool { return client == node || server == node }
+// killTwo loses the leader and a follower at once.
+func (i *injector) killTwo(ctx context.Context) error {
+	i.record.LeaderLostAt = time.Now()
+	cluster.Kill(i.leader, i.follower)
+	return i.holdFault(ctx)
+}
+
+func (i *injector) pauseTwo(ctx context.Context) error {
+	return cmp.Or(i.follower.Pause(), i.pauseLeader(ctx))
+}
+
+// partitionTwo leaves the leader with one follower. Developers and workers still reach all.
+func (i *injector) partitionTwo(ctx context.Context) error {
+	minority, majority := []*cluster.Node{i.leader, i.follower}, i.followers[1:]
+	i.record.LeaderLostAt = time.Now()
+	i.cluster.SetFilter(func(client, server *cluster.Node, _ bool) bool {
+		return slices.Contains(minority, client) && slices.Contains(majority, server) || slices.Contains(majority, client) && slices.Contains(minority, server)
+	})
+	return i.holdFault(ctx)
+}
+
+// restartBesideDead requires that a coordinator with an empty disk rejoins while another is dead. The
+// loss of a third then leaves a majority only with the one that has rejoined.
+func (i *injector) restartBesideDead(ctx context.Context) error {
+	if err := i.killLeader(ctx); err != nil {
+		return err
+	}
+	cluster.Kill(i.follower)
+	err := cmp.Or(os.RemoveAll(getLedgerPath(i.follower)), i.follower.Start(), i.cluster.WaitForNodes(ctx, func(nodes api.NodeList) error {
+		if !slices.ContainsFunc(nodes.Coordinators, func(c api.Coordinator) bool { return c.Address == i.follower.Address && c.State == "follower" }) {
+			return fmt.Errorf("%s has not rejoined; the members are %v", i.follower.Name, nodes.Coordinators)
+		}
+		return nil
+	}), i.holdFault(ctx))
+	cluster.Kill(i.followers[1])
+	return cmp.Or(err, i.requireProgress(ctx))
+}
+
+// isolate holds back all traffic of nodes.
+func isolate(nodes ...*cluster.Node) cluster.Filter {
+	return func(client, server *cluster.Node, _ bool) bool {
+		return slices.Contains(nodes, client) || slices.Contains(nodes, server)
+	}
 }
 
 func (i *injector) isolateLeader(ctx context.Context) error {
@@ -58,7 +100,7 @@ func (i *injector) isolateLeader(ctx context.Context) error {
 // partitionLeader holds back the leader's connections to the other coordinators, theirs to it, or both.
 // Developers and workers still reach all.
 func (i *injector) partitionLeader(ctx context.Context, blocksOutput, blocksInput bool) error {
-	leader, followers := i.leader, []*cluster.Node{i.follower, i.otherFollower}
+	leader, followers := i.leader, i.followers
 	i.record.LeaderLostAt = time.Now()
 	i.cluster.SetFilter(func(client, server *cluster.Node, _ bool) bool {
 		return blocksOutput && client == leader && slices.Contains(followers, server) || blocksInput && server == leader && slices.Contains(followers, client)
@@ -76,7 +118,7 @@ func (i *injector) blockLeaderInput(ctx context.Context) error {
 	return i.partitionLeader(ctx, false, true)
 }
 
-// cutOneLink separates the leader from one follower, while the other follower reaches both.
+// cutOneLink separates the leader from one follower, while the others reach both.
 func (i *injector) cutOneLink(ctx context.Context) error {
 	ends := []*cluster.Node{i.leader, i.follower}
 	i.cluster.SetFilter(func(client, server *cluster.Node, _ bool) bool {
@@ -98,7 +140,7 @@ func (i *injector) loseReplies(ctx context.Context) error {
 
 // restartAll kills every node at once.
 func (i *injector) restartAll(context.Context) error {
-	i.killNodes(slices.Concat(i.cluster.Coordinators, i.cluster.Workers)...)
+	i.killNodes(i.cluster.ListMembers()...)
 	return nil
 }
 

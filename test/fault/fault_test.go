@@ -48,7 +48,7 @@ var prepareNight = sync.OnceValues(func() (*load.Night, error) {
 		"library|cesm-pointer_first|netcdf-no_sync")
 	hard, hardError := fault.GenerateHardWorkloads(32)
 	explicit, explicitError := fault.SelectExplicitForms("(truncate_in_place|trusts_size)$")
-	if err := errors.Join(quickError, hardError, explicitError); err != nil {
+	if err := errors.Join(quickError, hardError, explicitError, fault.BuildPrograms(context.Background(), filepath.Join(nightDirectory, "bin"))); err != nil {
 		return nil, err
 	}
 	return fault.PrepareNight(context.Background(), nightDirectory, slices.Concat(quick, hard), explicit, 4)
@@ -61,7 +61,7 @@ func newScenario(t *testing.T, faultNames ...string) fault.Scenario {
 		t.Fatal(err)
 	}
 	return fault.Scenario{
-		Night: prepared, FaultNames: faultNames, Seed: *seed, WorkerCount: 3, DeveloperCount: 3, ConcurrentJobCount: 3,
+		Night: prepared, FaultNames: faultNames, Seed: *seed, CoordinatorCount: 3, WorkerCount: 3, DeveloperCount: 3, ConcurrentJobCount: 3,
 		FullDiskPeriod: 2 * time.Second, Directory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 }
@@ -107,7 +107,7 @@ var quickFaults = []string{"faulty-targets", "corrupt-blobs", "fill-worker-disk"
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	faultNames := slices.DeleteFunc(fault.ListFaults(), func(name string) bool { return slices.Contains(quickFaults, name) })
+	faultNames := slices.DeleteFunc(fault.Scenario{}.ListFaults(), func(name string) bool { return slices.Contains(quickFaults, name) })
 	if testing.Short() {
 		faultNames = []string{"pause-leader", "wipe-disk", "overload", "kill-workers"}
 	}
@@ -118,7 +118,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	figures := history.Measure(h)
 	for description, count := range map[string]int{
 		"explicit jobs of several units": figures.SplitJobCounts[analysis.ExplicitEngine],
-		"refusals":                       figures.RefusalCount, "partial states": figures.PartialStateCount, "failed reads": figures.FailedReadCount,
+		"refusals":                       figures.RefusalCount, "partial states": figures.PartialStateCount, "resumed jobs": figures.ResumedJobCount,
+		"failed reads":                    figures.FailedReadCount,
 		"reads with a revoked credential": figures.ForbiddenCount, "replays": len(h.Replays), "downloads": len(h.Downloads), "executions": len(h.Executions),
 	} {
 		if count == 0 {
@@ -138,11 +139,38 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Run("forged", func(t *testing.T) { testForgedHistories(t, h) })
 }
 
-// TestDefectivePrograms is one test, so that on two cores TestPromisesHoldUnderFaults starts at once.
-func TestDefectivePrograms(t *testing.T) {
+// TestQuickJobs is one test, so that on two cores TestPromisesHoldUnderFaults starts at once.
+func TestQuickJobs(t *testing.T) {
 	t.Parallel()
-	t.Run("targets", testFaultyTargets)
-	t.Run("coordinators", testBrokenBuilds)
+	// These scenarios mostly wait for timeouts, so they overlap whatever -parallel is.
+	var scenarios sync.WaitGroup
+	defer scenarios.Wait()
+	for name, test := range map[string]func(*testing.T){
+		"faulty targets": testFaultyTargets, "broken coordinators": testBrokenBuilds, "five coordinators": testFiveCoordinators, "retention": testRetention,
+	} {
+		scenarios.Go(func() { t.Run(name, test) })
+	}
+}
+
+func testFiveCoordinators(t *testing.T) {
+	scenario := newScenario(t, "kill-two", "wipe-storage-node")
+	if !testing.Short() {
+		scenario.FaultNames = append(scenario.FaultNames, "pause-two", "partition-two", "restart-beside-dead", "wipe-disk", "pause-storage-node", "fill-storage-node")
+	}
+	scenario.Night, scenario.CoordinatorCount, scenario.StorageNodeCount = scenario.Night.Select(quickWorkloads), 5, 2
+	requireNoViolations(t, runScenario(t, scenario))
+}
+
+func testRetention(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a blob must outlast its grace period")
+	}
+	scenario := newScenario(t, "pause-leader", "restore-old-disk", "flood")
+	scenario.Night, scenario.Retention = scenario.Night.Select(quickWorkloads), 5*time.Second
+	h := runScenario(t, scenario)
+	if requireNoViolations(t, h); history.Measure(h).ExpiredJobCount == 0 {
+		t.Error("no job has expired")
+	}
 }
 
 // testFaultyTargets has a cluster of its own, because its unit timeout suits only quick jobs.

@@ -13,10 +13,14 @@ type fault struct {
 	inject func(*injector, context.Context) error
 }
 
-// faultGroups is in order of execution. The faulty targets come first, so that one spins during all other faults.
-var faultGroups = [][]fault{
-	{{"faulty-targets", func(i *injector, ctx context.Context) error { return i.load.SubmitFaultyTargets(ctx) }}},
-	{
+// listFaultGroups returns the faults that apply to the scenario, in order of execution. The faulty targets
+// come first, so that one spins during all other faults.
+func (s Scenario) listFaultGroups() [][]fault {
+	if s.NextProgram != "" {
+		// The other faults need this program's client library, or several options in one submission.
+		return [][]fault{{{"upgrade", (*injector).upgrade}}, {{"refuse-batch", (*injector).refuseBatch}, {"restart-all", (*injector).restartAll}}}
+	}
+	faults := []fault{
 		{"kill-leader", (*injector).killLeader},
 		{"kill-follower", (*injector).killFollower},
 		{"pause-leader", (*injector).pauseLeader},
@@ -31,33 +35,46 @@ var faultGroups = [][]fault{
 		{"restore-old-disk", (*injector).restoreOldDisk},
 		{"fill-leader-disk", (*injector).fillLeaderDisk},
 		{"fill-all-disks", (*injector).fillAllDisks},
-		{"exhaust-log-space", (*injector).exhaustLogSpace},
 		{"restart-all", (*injector).restartAll},
 		{"replace-leader", (*injector).replaceLeader},
 		{"overload", (*injector).overload},
-		{"corrupt-blobs", (*injector).corruptBlobs},
 		{"kill-workers", (*injector).killWorkers},
 		{"pause-worker", (*injector).pauseWorker},
 		{"isolate-worker", (*injector).isolateWorker},
 		{"fill-worker-disk", (*injector).fillWorkerDisk},
-	},
+		{"flood", (*injector).flood},
+	}
+	if s.CoordinatorCount >= 5 {
+		faults = append(faults, fault{"kill-two", (*injector).killTwo}, fault{"pause-two", (*injector).pauseTwo},
+			fault{"partition-two", (*injector).partitionTwo}, fault{"restart-beside-dead", (*injector).restartBesideDead})
+	}
+	if s.Retention > 0 {
+		// The remaining faults rely on jobs and blobs that stay.
+		return [][]fault{faults}
+	}
+	faults = append(faults, fault{"exhaust-log-space", (*injector).exhaustLogSpace}, fault{"corrupt-blobs", (*injector).corruptBlobs}, fault{"refuse-batch", (*injector).refuseBatch})
+	if s.StorageNodeCount > 0 {
+		faults = append(faults, fault{"wipe-storage-node", (*injector).wipeStorageNode}, fault{"pause-storage-node", (*injector).pauseStorageNode},
+			fault{"fill-storage-node", (*injector).fillStorageNode})
+	}
+	return [][]fault{{{"faulty-targets", func(i *injector, ctx context.Context) error { return i.load.SubmitFaultyTargets(ctx) }}}, faults}
 }
 
-// ListFaults returns the names of all faults.
-func ListFaults() (names []string) {
-	for _, f := range slices.Concat(faultGroups...) {
+// ListFaults returns the names of all faults that apply to the scenario.
+func (s Scenario) ListFaults() (names []string) {
+	for _, f := range slices.Concat(s.listFaultGroups()...) {
 		names = append(names, f.name)
 	}
 	return names
 }
 
 // planSchedule shuffles the named faults within their groups. A name may be repeated.
-func planSchedule(names []string, random *rand.Rand) (schedule []fault, err error) {
-	for _, group := range faultGroups {
+func (s Scenario) planSchedule(random *rand.Rand) (schedule []fault, err error) {
+	for _, group := range s.listFaultGroups() {
 		var selected []fault
-		for _, name := range names {
-			if !slices.Contains(ListFaults(), name) {
-				return nil, fmt.Errorf("fault %q is not one of %v", name, ListFaults())
+		for _, name := range s.FaultNames {
+			if !slices.Contains(s.ListFaults(), name) {
+				return nil, fmt.Errorf("fault %q is not one of %v", name, s.ListFaults())
 			}
 			if index := slices.IndexFunc(group, func(f fault) bool { return f.name == name }); index >= 0 {
 				selected = append(selected, group[index])
@@ -65,6 +82,9 @@ func planSchedule(names []string, random *rand.Rand) (schedule []fault, err erro
 		}
 		random.Shuffle(len(selected), func(i, j int) { selected[i], selected[j] = selected[j], selected[i] })
 		schedule = append(schedule, selected...)
+	}
+	if s.Retention > 0 {
+		schedule = append(schedule, fault{"end-retention", (*injector).endRetention})
 	}
 	return schedule, nil
 }

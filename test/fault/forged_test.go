@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,6 +86,7 @@ var forgeries = []struct {
 	}},
 	{"other states", history.Determinism, func(f *forger) { f.Reports[0].States = append(f.Reports[0].States, ' ') }},
 	{"other findings", history.Determinism, func(f *forger) { f.getFailedJob().Report.Findings[0].Title += "." }},
+	{"other finding ID after an upgrade", history.Determinism, func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].ID = true, "other" }},
 	{"other status", history.Determinism, func(f *forger) { f.getFailedJob().Report.Status = report.Incomplete }},
 	{"finding without a witness", history.Witnesses, func(f *forger) { f.getFailedJob().Report.Findings[0].Crash = nil }},
 	{"witness passes", history.Witnesses, func(f *forger) { f.Replays[0].Error = "exit status 0" }},
@@ -115,6 +117,41 @@ var forgeries = []struct {
 	{"revoked developer reads", history.Authorization, func(f *forger) { f.getLastRead().Developer = f.Revocations[0].Developer }},
 	{"revoked developer submits", history.Authorization, func(f *forger) {
 		f.Revocations = append(f.Revocations, history.Revocation{Developer: f.getAcknowledgement().Developer})
+	}},
+	{"refused job exists before its repetition", history.ExplicitRefusal, func(f *forger) {
+		admission := f.getAcknowledgement()
+		refusal := *f.getRefusal()
+		refusal.Name, admission.Start = admission.Name, f.getLastRead().End.Add(time.Second)
+		f.Submissions = append(f.Submissions, refusal)
+	}},
+	{"job cancelled by itself", history.Resumption, func(f *forger) { f.Interruptions = nil }},
+	{"cancellation ignored", history.Resumption, func(f *forger) {
+		f.Interruptions = slices.DeleteFunc(f.Interruptions, func(i history.Interruption) bool { return i.IsResume })
+		f.appendState(func(j *api.Job) { j.Report.JobID, j.Report.Status = f.Interruptions[0].JobID, report.Running })
+	}},
+	{"resumption ignored", history.Resumption, func(f *forger) {
+		f.appendState(func(j *api.Job) { j.Report.JobID, j.Report.Status = f.Interruptions[0].JobID, report.Cancelled })
+	}},
+	{"resumption fails", history.Resumption, func(f *forger) { f.Interruptions[len(f.Interruptions)-1].Error = "exit status 5" }},
+	{"resumed job starts over", history.NoRepeatedWork, func(f *forger) {
+		cancelled := findElement(f.T, f.States, func(j api.Job) bool { return j.Report.Status == report.Cancelled && j.CommittedUnitCount > 0 })
+		cancelled.CommittedUnitCount += 1000
+	}},
+	{"job expires early", history.Durability, func(f *forger) { f.Retention, f.getLastRead().States = time.Hour, nil }},
+	{"expired job returns", history.Retention, func(f *forger) {
+		f.Retention = time.Hour
+		f.appendState(func(*api.Job) {})
+		listing := f.Reads[len(f.Reads)-1]
+		listing.Revision, listing.ChangedAfter, listing.States = listing.Revision-1, 0, nil
+		f.Reads = append(f.Reads, listing)
+	}},
+	{"probe waits behind the flood", history.Fairness, func(f *forger) {
+		probe := findElement(f.T, f.Submissions, func(s history.Submission) bool { return s.IsFairnessProbe && s.JobID != "" })
+		for index := range f.Executions {
+			if execution := &f.Executions[index]; strings.HasPrefix(execution.Unit, probe.JobID) {
+				execution.RequestedAt = execution.RequestedAt.Add(time.Hour)
+			}
+		}
 	}},
 	{"no recovery", history.Recovery, func(f *forger) { f.Faults[0].Error = "timeout" }},
 	{"node panics", history.Recovery, func(f *forger) { f.Exits = append(f.Exits, history.Exit{Cause: "panic"}) }},

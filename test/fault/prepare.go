@@ -7,11 +7,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/bench/night"
 	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/test/fault/load"
 )
+
+// smallSectorSuffix ends the names of the workloads that are recorded with sectors of 512 bytes.
+const smallSectorSuffix = "-sector512"
 
 // SelectForms returns the correct and broken forms of the patterns whose names match pattern.
 func SelectForms(parameters night.Parameters, pattern string) ([]night.Workload, error) {
@@ -32,10 +36,11 @@ func SelectExplicitForms(pattern string) ([]night.Workload, error) {
 // GenerateHardWorkloads returns broken workloads that the class engine splits, unlike most: one that it
 // explores in shards, and for each of rankCounts, from 32 on, one that it counts in several units.
 func GenerateHardWorkloads(rankCounts ...int) ([]night.Workload, error) {
-	workloads, err := SelectForms(night.Parameters{Label: "large", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 24_000_000, StripeCount: 2, StripeSize: 4 << 20}, "lightning-unlink_first$")
+	workloads, err := SelectForms(night.Parameters{Label: "large", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 7_000_000, StripeCount: 2, StripeSize: 4 << 20}, "lightning-unlink_first$")
 	if err != nil {
 		return nil, err
 	}
+	workloads[0].Name += smallSectorSuffix
 	for _, rankCount := range rankCounts {
 		forms, err := SelectForms(night.Parameters{Label: "hard", Ranks: rankCount, Steps: 5, Writes: 1, TransferSize: 40000, StripeCount: 4, StripeSize: 65536}, "auto_fox-no_sync$")
 		if err != nil {
@@ -46,24 +51,42 @@ func GenerateHardWorkloads(rankCounts ...int) ([]night.Workload, error) {
 	return workloads, nil
 }
 
-// PrepareNight builds the programs of the module that contains the working directory, records the
-// workloads of each engine, and checks them undisturbed on parallelism cores.
+// BuildPrograms builds the programs of the module that contains the working directory.
+func BuildPrograms(ctx context.Context, outputDirectory string) error {
+	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", outputDirectory+"/", "lakemoor.example/crashcut/cmd/...")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return nil
+}
+
+// PrepareNight records the workloads of each engine with the programs in directory/bin, and checks them
+// undisturbed on parallelism cores.
 func PrepareNight(ctx context.Context, directory string, classWorkloads, explicitWorkloads []night.Workload, parallelism int) (*load.Night, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", filepath.Join(directory, "bin")+"/", "lakemoor.example/crashcut/cmd/...")
-	if output, err := build.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("go build: %w\n%s", err, output)
-	}
 	prepared := load.Night{Directory: directory}
 	for engine, workloads := range map[string][]night.Workload{analysis.ClassEngine: classWorkloads, analysis.ExplicitEngine: explicitWorkloads} {
-		scriptDirectory := filepath.Join(directory, "scripts", engine)
-		if err := night.WriteDirectory(scriptDirectory, workloads); err != nil {
-			return nil, err
+		bySectorSize := map[int][]night.Workload{}
+		for _, workload := range workloads {
+			sectorSize := 4096
+			if strings.HasSuffix(workload.Name, smallSectorSuffix) {
+				sectorSize = 512
+			}
+			bySectorSize[sectorSize] = append(bySectorSize[sectorSize], workload)
 		}
-		if err := prepared.AddWorkloads(ctx, engine, scriptDirectory, parallelism); err != nil {
+		for sectorSize, group := range bySectorSize {
+			scriptDirectory := filepath.Join(directory, "scripts", fmt.Sprintf("%s-%d", engine, sectorSize))
+			if err := night.WriteDirectory(scriptDirectory, group); err != nil {
+				return nil, err
+			}
+			if err := prepared.RecordWorkloads(ctx, engine, scriptDirectory, sectorSize, parallelism); err != nil {
+				return nil, err
+			}
+		}
+		if err := prepared.CheckWorkloads(ctx, engine, parallelism); err != nil {
 			return nil, err
 		}
 	}

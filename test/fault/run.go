@@ -29,6 +29,8 @@ const (
 	snapshotThreshold = 16 << 10
 	// blobGracePeriod makes garbage collection run during the faults.
 	blobGracePeriod = 30 * time.Second
+	// longRetention outlasts any run.
+	longRetention = 24 * time.Hour
 )
 
 var errViolation = errors.New("the history has a violation")
@@ -38,7 +40,14 @@ type Scenario struct {
 	Night *load.Night
 	// Program replaces the night's crashcut on the nodes, unless it is empty.
 	Program string
-	// FaultNames is a list of results of ListFaults. Seed determines their order and their victims.
+	// NextProgram is the crashcut that the fault "upgrade" installs on the nodes. If it is set, the
+	// developers use only the night's crashcut to submit.
+	NextProgram string
+	// CoordinatorCount is 3 or 5.
+	CoordinatorCount, StorageNodeCount int
+	// Retention, unless 0, is the coordinators' --retention until the last fault has ended.
+	Retention time.Duration
+	// FaultNames is a list of results of Scenario.ListFaults. Seed determines their order and their victims.
 	FaultNames                                      []string
 	Seed                                            uint64
 	WorkerCount, DeveloperCount, ConcurrentJobCount int
@@ -61,9 +70,11 @@ type injector struct {
 	random   *rand.Rand
 	scenario Scenario
 
-	// The other fields belong to the current fault. leader, follower and otherFollower have these roles at its start.
-	record                          history.Fault
-	leader, follower, otherFollower *cluster.Node
+	// The other fields belong to the current fault. The coordinators have these roles at its start, and
+	// follower is the first of followers.
+	record           history.Fault
+	leader, follower *cluster.Node
+	followers        []*cluster.Node
 	// mayExit has the nodes whose exit the fault explains.
 	mayExit []*cluster.Node
 }
@@ -72,7 +83,7 @@ type injector struct {
 // finds too. An error means that the harness failed.
 func Run(ctx context.Context, scenario Scenario) (h history.History, err error) {
 	random := rand.New(rand.NewPCG(scenario.Seed, 0))
-	schedule, err := planSchedule(scenario.FaultNames, random)
+	schedule, err := scenario.planSchedule(random)
 	if err != nil {
 		return h, err
 	}
@@ -83,9 +94,10 @@ func Run(ctx context.Context, scenario Scenario) (h history.History, err error) 
 	// The limit admits the load's other jobs besides the night's.
 	activeJobLimit := scenario.ConcurrentJobCount + 8
 	nodes, err := cluster.Start(cluster.Config{
-		Program: cmp.Or(scenario.Program, scenario.Night.GetProgramPath("crashcut")), Directory: directory, WorkerCount: scenario.WorkerCount, WorkerFlags: scenario.WorkerFlags,
+		Program: cmp.Or(scenario.Program, scenario.Night.GetProgramPath("crashcut")), Directory: directory,
+		CoordinatorCount: scenario.CoordinatorCount, StorageNodeCount: scenario.StorageNodeCount, WorkerCount: scenario.WorkerCount, WorkerFlags: scenario.WorkerFlags,
 		CoordinatorFlags: []string{"--maximum-active-jobs", strconv.Itoa(activeJobLimit), "--snapshot-threshold", strconv.Itoa(snapshotThreshold),
-			"--blob-grace-period", blobGracePeriod.String()},
+			"--blob-grace-period", blobGracePeriod.String(), "--retention", cmp.Or(scenario.Retention, longRetention).String()},
 	})
 	defer func() { err = errors.Join(err, nodes.Close()) }()
 	if err != nil {
@@ -96,6 +108,7 @@ func Run(ctx context.Context, scenario Scenario) (h history.History, err error) 
 	developers, err := load.Start(ctx, load.Config{
 		Night: scenario.Night, Authority: nodes.Authority, Operator: nodes.Operator, DeveloperCount: scenario.DeveloperCount,
 		ConcurrentJobCount: scenario.ConcurrentJobCount, ActiveJobLimit: activeJobLimit, Seed: scenario.Seed, Directory: directory,
+		Retention: scenario.Retention, HasUpgrade: scenario.NextProgram != "",
 	})
 	if err != nil {
 		return h, err
@@ -130,7 +143,9 @@ func watchHistory(ctx context.Context, developers *load.Load, abort context.Canc
 }
 
 func (i *injector) runSchedule(ctx context.Context, schedule []fault) error {
-	if err := i.recoverCluster(ctx); err != nil {
+	startContext, cancel := context.WithTimeout(ctx, faultTimeout)
+	defer cancel()
+	if err := i.recoverCluster(startContext); err != nil {
 		return fmt.Errorf("start of the cluster: %w", err)
 	}
 	for _, next := range schedule {
@@ -174,15 +189,16 @@ func (i *injector) recordExits() {
 
 // recoverCluster ends the fault, and waits until the cluster can survive another one.
 func (i *injector) recoverCluster(ctx context.Context) (err error) {
-	if err := cmp.Or(i.cluster.Heal(), i.requireProgress(ctx), i.load.ReadAllJobs(ctx), i.waitForCopies(ctx, i.load.ListBlobs())); err != nil {
+	if err := cmp.Or(i.cluster.Heal(), i.requireProgress(ctx), i.load.ReadAllJobs(ctx), i.waitForCopies(ctx)); err != nil {
 		return err
 	}
 	if i.leader, err = i.cluster.WaitUntilHealthy(ctx); err != nil {
 		return err
 	}
-	followers := slices.DeleteFunc(slices.Clone(i.cluster.Coordinators), func(node *cluster.Node) bool { return node == i.leader })
-	index := i.random.IntN(len(followers))
-	i.follower, i.otherFollower = followers[index], followers[1-index]
+	i.followers = slices.DeleteFunc(slices.Clone(i.cluster.Coordinators), func(node *cluster.Node) bool { return node == i.leader })
+	index := i.random.IntN(len(i.followers))
+	i.followers = slices.Concat(i.followers[index:], i.followers[:index])
+	i.follower = i.followers[0]
 	return nil
 }
 

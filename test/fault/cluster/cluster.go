@@ -1,5 +1,5 @@
-// Package cluster runs coordinators and workers as processes on loopback, each with a disk and a network
-// link that a test can break.
+// Package cluster runs coordinators, storage nodes and workers as processes on loopback, each with a disk
+// and a network link that a test can break.
 package cluster
 
 import (
@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	coordinatorCount = 3
-	pollInterval     = 100 * time.Millisecond
-	callTimeout      = 3 * time.Second
+	pollInterval = 100 * time.Millisecond
+	callTimeout  = 3 * time.Second
 )
 
 // Config describes a cluster.
@@ -28,17 +27,17 @@ type Config struct {
 	// Program is the path of crashcut.
 	Program string
 	// Directory is absolute, and receives the logs and the credentials.
-	Directory                     string
-	WorkerCount                   int
-	CoordinatorFlags, WorkerFlags []string
+	Directory                                       string
+	CoordinatorCount, StorageNodeCount, WorkerCount int
+	CoordinatorFlags, WorkerFlags                   []string
 }
 
 // Cluster is a set of nodes. Its methods are for one goroutine.
 type Cluster struct {
 	// Coordinators has the current members.
-	Coordinators, Workers []*Node
-	Authority             *credentials.Authority
-	Operator              *credentials.Credential
+	Coordinators, StorageNodes, Workers []*Node
+	Authority                           *credentials.Authority
+	Operator                            *credentials.Credential
 
 	config  Config
 	network *network
@@ -59,16 +58,23 @@ type Exit struct {
 func Start(config Config) (*Cluster, error) {
 	c := &Cluster{config: config}
 	c.network = newNetwork(c.listNodes)
-	var addresses []string
-	for range coordinatorCount {
-		node, err := c.addNode(credentials.Coordinator, config.CoordinatorFlags)
+	var addresses, storageAddresses []string
+	for range config.CoordinatorCount {
+		node, err := c.addNode("coordinator", credentials.Coordinator, config.CoordinatorFlags)
 		if err != nil {
 			return c, err
 		}
 		c.Coordinators, addresses = append(c.Coordinators, node), append(addresses, node.Address)
 	}
+	for range config.StorageNodeCount {
+		node, err := c.addNode("storage", credentials.Coordinator, nil)
+		if err != nil {
+			return c, err
+		}
+		c.StorageNodes, storageAddresses = append(c.StorageNodes, node), append(storageAddresses, node.Address)
+	}
 	for range config.WorkerCount {
-		node, err := c.addNode(credentials.Worker, config.WorkerFlags)
+		node, err := c.addNode("worker", credentials.Worker, config.WorkerFlags)
 		if err != nil {
 			return c, err
 		}
@@ -79,6 +85,7 @@ func Start(config Config) (*Cluster, error) {
 	if c.Authority, err = credentials.NewAuthority(addresses); err != nil {
 		return c, err
 	}
+	c.Authority.StorageNodes = storageAddresses
 	if err := c.Authority.WriteDirectory(config.Directory); err != nil {
 		return c, err
 	}
@@ -89,8 +96,8 @@ func Start(config Config) (*Cluster, error) {
 	return c, c.Heal()
 }
 
-func (c *Cluster) addNode(role credentials.Role, flags []string) (node *Node, err error) {
-	name := fmt.Sprintf("%s-%d", role, len(c.nodes))
+func (c *Cluster) addNode(command string, role credentials.Role, flags []string) (node *Node, err error) {
+	name := fmt.Sprintf("%s-%d", command, len(c.nodes))
 	node = &Node{Name: name, LogPath: filepath.Join(c.config.Directory, name+".log"), observeExit: c.recordExit}
 	if node.listenAddress, node.portDescriptor, err = reservePort(); err != nil {
 		return nil, err
@@ -99,7 +106,7 @@ func (c *Cluster) addNode(role credentials.Role, flags []string) (node *Node, er
 		return nil, err
 	}
 	node.Address, err = c.network.addProxy(node)
-	node.arguments = append([]string{c.config.Program, string(role), "--credentials", filepath.Join(c.config.Directory, string(role)+".json"),
+	node.arguments = append([]string{c.config.Program, command, "--credentials", filepath.Join(c.config.Directory, string(role)+".json"),
 		"--data-directory", node.Disk.mountPoint, "--address", node.Address, "--listen", node.listenAddress}, flags...)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -144,10 +151,32 @@ func (c *Cluster) Close() (err error) {
 // SetFilter replaces the network's filter. nil holds nothing back.
 func (c *Cluster) SetFilter(filter Filter) { c.network.setFilter(filter) }
 
-// Heal ends all partitions, pauses and lack of space, and starts the dead members and workers.
+// ListBlobNodes returns the nodes that store blobs.
+func (c *Cluster) ListBlobNodes() []*Node { return slices.Concat(c.Coordinators, c.StorageNodes) }
+
+// ListMembers returns all nodes except the coordinators that have been replaced.
+func (c *Cluster) ListMembers() []*Node { return slices.Concat(c.ListBlobNodes(), c.Workers) }
+
+// SetProgram replaces crashcut on the given nodes, which must be dead, and on later replacements.
+func (c *Cluster) SetProgram(path string, nodes ...*Node) {
+	c.config.Program = path
+	for _, node := range nodes {
+		node.arguments[0] = path
+	}
+}
+
+// AddCoordinatorFlag overrides a flag of the coordinators, which must be dead.
+func (c *Cluster) AddCoordinatorFlag(flag string) {
+	c.config.CoordinatorFlags = append(c.config.CoordinatorFlags, flag)
+	for _, node := range c.Coordinators {
+		node.arguments = append(node.arguments, flag)
+	}
+}
+
+// Heal ends all partitions, pauses and lack of space, and starts the dead members.
 func (c *Cluster) Heal() (err error) {
 	c.SetFilter(nil)
-	for _, node := range slices.Concat(c.Coordinators, c.Workers) {
+	for _, node := range c.ListMembers() {
 		node.Resume()
 		err = errors.Join(err, node.Disk.Expand(), node.Start())
 	}
@@ -156,7 +185,7 @@ func (c *Cluster) Heal() (err error) {
 
 // ReplaceCoordinator starts a coordinator at a new address, with the documented command.
 func (c *Cluster) ReplaceCoordinator(dead *Node) error {
-	node, err := c.addNode(credentials.Coordinator, append([]string{"--replace", dead.Address}, c.config.CoordinatorFlags...))
+	node, err := c.addNode("coordinator", credentials.Coordinator, append([]string{"--replace", dead.Address}, c.config.CoordinatorFlags...))
 	if err != nil {
 		return err
 	}

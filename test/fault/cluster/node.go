@@ -17,8 +17,8 @@ const (
 	logTailSize  = 2000
 )
 
-// Node is a coordinator or a worker. Between Start and Kill it is restarted whenever it exits, as
-// systemd would do. Its methods are for one goroutine.
+// Node is a coordinator, a storage node or a worker. Between Start and Kill it is restarted whenever it
+// exits, as systemd would do. Its methods are for one goroutine.
 type Node struct {
 	Name string
 	// Address is that of the node's proxy.

@@ -27,11 +27,14 @@ const (
 	Isolation       Promise = "isolation"
 	Authorization   Promise = "authorization"
 	Recovery        Promise = "recovery"
+	Resumption      Promise = "resumption"
+	Retention       Promise = "retention"
+	Fairness        Promise = "fairness"
 )
 
 // Promises lists every Promise.
 var Promises = []Promise{Durability, NoRepeatedWork, ExactlyOnce, Determinism, Witnesses, NoRetraction, Monotonicity,
-	Linearizability, ExplicitRefusal, Idempotence, Isolation, Authorization, Recovery}
+	Linearizability, ExplicitRefusal, Idempotence, Isolation, Authorization, Recovery, Resumption, Retention, Fairness}
 
 // Violation is evidence that a promise was broken.
 type Violation struct {
@@ -52,12 +55,20 @@ type checker struct {
 	acknowledged map[string]Submission
 	// latest has the state of each job at the highest revision that was read, by ID.
 	latest map[string]api.Job
+	// refusals has a refusal of each submission that got one, by name.
+	refusals map[string]*api.Error
+	// interruptions has the elements of Interruptions, by job ID.
+	interruptions map[string][]Interruption
+	// lifetimes is empty unless History.Retention is set.
+	lifetimes map[string]*lifetime
 }
 
 // Check returns the first violations of each promise. It accepts the history of a run in progress.
 func Check(h History) []Violation {
-	c := &checker{History: h, counts: map[Promise]int{}, acknowledged: map[string]Submission{}, latest: map[string]api.Job{}}
+	c := &checker{History: h, counts: map[Promise]int{}, acknowledged: map[string]Submission{}, latest: map[string]api.Job{},
+		refusals: map[string]*api.Error{}, interruptions: h.groupInterruptions()}
 	c.checkSubmissions()
+	c.findLifetimes()
 	c.checkReads()
 	c.checkRealTimeOrder()
 	c.checkProgress()
@@ -66,6 +77,8 @@ func Check(h History) []Violation {
 	c.checkReplays()
 	c.checkExecutions()
 	c.checkRecovery()
+	c.checkInterruptions()
+	c.checkFairness()
 	return c.violations
 }
 
@@ -93,13 +106,12 @@ func (c *checker) checkSubmissions() {
 		}
 		jobIDsByName[name] = jobID
 	}
-	refusals := map[string]*api.Error{}
 	for _, submission := range c.Submissions {
 		switch failure, isRevoked := submission.Error, c.isRevoked(submission.Developer, submission.Interval); {
 		case isRevoked && (failure == nil || failure.Code != api.Forbidden):
 			c.addViolation(Authorization, "submission %s of a revoked developer was not forbidden: %v", submission.Name, failure)
 		case isRevoked:
-			refusals[submission.Name] = failure
+			c.refusals[submission.Name] = failure
 		case submission.JobID != "":
 			claimName(submission.Name, submission.JobID)
 			if known, isKnown := c.acknowledged[submission.JobID]; !isKnown || submission.End.Before(known.End) {
@@ -108,16 +120,31 @@ func (c *checker) checkSubmissions() {
 		case failure == nil || failure.Code != api.Refused || failure.Message == "" || failure.RetryAfter <= 0:
 			c.addViolation(ExplicitRefusal, "submission %s got neither a job nor a refusal with a reason and a retry time: %v", submission.Name, failure)
 		default:
-			refusals[submission.Name] = failure
+			c.refusals[submission.Name] = failure
 		}
 	}
 	for _, state := range c.States {
 		name := state.Report.Name
 		claimName(name, state.Report.JobID)
-		if _, isAcknowledged := c.acknowledged[state.Report.JobID]; !isAcknowledged && refusals[name] != nil {
-			c.addViolation(ExplicitRefusal, "job %s exists, but its submission was refused: %v", name, refusals[name])
+		if _, isAcknowledged := c.acknowledged[state.Report.JobID]; !isAcknowledged && c.refusals[name] != nil {
+			c.addViolation(ExplicitRefusal, "job %s exists, but its submission was refused: %v", name, c.refusals[name])
 		}
 	}
+}
+
+// selectStableFields returns the part of a list of findings that must equal the reference. Another release may
+// choose another witness for a finding, which checkReplays then requires to reproduce.
+func (c *checker) selectStableFields(findings json.RawMessage) json.RawMessage {
+	var stable []struct {
+		ID           string   `json:"id"`
+		Layer        string   `json:"layer"`
+		FailedStates string   `json:"failed_states"`
+		Files        []string `json:"files"`
+	}
+	if !c.HasUpgrade || json.Unmarshal(findings, &stable) != nil {
+		return findings
+	}
+	return encodeJSON(stable)
 }
 
 // checkReports compares the final results with those of the undisturbed run.
@@ -131,7 +158,7 @@ func (c *checker) checkReports() {
 				source, submission.Name, actual.Status, expected.Status, c.latest[actual.JobID].Report.Error)
 		case !bytes.Equal(actual.States, expected.States):
 			c.addViolation(Determinism, "%s of job %s has the states %.400s, expected %.400s", source, submission.Name, actual.States, expected.States)
-		case !bytes.Equal(actual.Findings, expected.Findings):
+		case !bytes.Equal(c.selectStableFields(actual.Findings), c.selectStableFields(expected.Findings)):
 			c.addViolation(Determinism, "%s of job %s has the findings %.2000s, expected %.2000s", source, submission.Name, actual.Findings, expected.Findings)
 		}
 	}
@@ -142,14 +169,16 @@ func (c *checker) checkReports() {
 	}
 	for jobID, submission := range c.acknowledged {
 		state := c.latest[jobID]
-		if state.Report.Status != "" && state.IsFinal() {
+		// checkInterruptions accepts the status cancelled only between a cancellation and its resumption.
+		isSuspended := state.Report.Status == report.Cancelled && len(c.interruptions[jobID]) > 0
+		if state.Report.Status != "" && state.IsFinal() && !isSuspended {
 			compare("a read", Result{JobID: jobID, Status: state.Report.Status, States: encodeJSON(state.Report.States), Findings: encodeJSON(state.Report.Findings)})
 		}
 		switch {
 		case submission.HasFaultyTarget && (state.Report.Status == report.Complete || !state.Report.States.Passed.IsZero()):
 			c.addViolation(Isolation, "job %s has a target that never answers, but is %s with %s passed states", submission.Name, state.Report.Status, state.Report.States.Passed)
-		case !c.IsFinished:
-		case state.Report.Status == "" || !state.IsFinal() || !isReported[jobID]:
+		case !c.IsFinished || c.hasExpired(jobID):
+		case state.Report.Status == "" || !state.IsFinal() || isSuspended || !isReported[jobID]:
 			c.addViolation(Durability, "acknowledged job %s has no final report; its last status is %q", submission.Name, state.Report.Status)
 		case submission.HasFaultyTarget && state.Report.Error == "":
 			c.addViolation(Isolation, "job %s is %s without a cause", submission.Name, state.Report.Status)
@@ -204,6 +233,9 @@ func (h *History) ListWitnesses() (witnesses []Replay) {
 func (c *checker) checkExecutions() {
 	commitTimes, committers := c.GetCommitTimes(), map[string]string{}
 	for _, execution := range c.Executions {
+		if c.mayExistTwice(getJobID(execution.Unit)) {
+			continue
+		}
 		if committedAt, isCommitted := commitTimes[execution.Unit]; isCommitted && execution.RequestedAt.After(committedAt) {
 			c.addViolation(NoRepeatedWork, "%s was granted unit %s for a request made %s after the unit's commit",
 				execution.Worker, execution.Unit, execution.RequestedAt.Sub(committedAt))

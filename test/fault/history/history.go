@@ -23,12 +23,17 @@ type History struct {
 	Version int `json:"version"`
 	// ActiveJobLimit is the coordinators' --maximum-active-jobs, or 0 if it is unknown.
 	ActiveJobLimit int `json:"active_job_limit"`
+	// Retention is the coordinators' --retention, or 0 if it outlasts the run.
+	Retention time.Duration `json:"retention,omitempty"`
 	// References maps the name of a workload to its result from an undisturbed "crashcut check".
 	References map[string]Result `json:"references"`
+	// HasUpgrade means that References is from an earlier release than some of the results.
+	HasUpgrade bool `json:"has_upgrade,omitempty"`
 	// IsFinished means that the run has waited for its jobs and has asked for their reports.
 	IsFinished bool `json:"is_finished"`
 
-	Submissions []Submission `json:"submissions"`
+	Submissions   []Submission   `json:"submissions"`
+	Interruptions []Interruption `json:"interruptions"`
 	// States has each distinct state of a job that a Read returned.
 	States []api.Job `json:"states"`
 	Reads  []Read    `json:"reads"`
@@ -70,9 +75,22 @@ type Submission struct {
 	// Workload is a key of History.References, unless HasFaultyTarget is set.
 	Workload        string `json:"workload"`
 	HasFaultyTarget bool   `json:"has_faulty_target,omitempty"`
+	// IsFairnessProbe means that the developer had no other unfinished job, and that no grant or leader
+	// was lost between the first grant after this submission and the job's own.
+	IsFairnessProbe bool `json:"is_fairness_probe,omitempty"`
 	// JobID is empty unless the service acknowledged the job.
 	JobID string     `json:"job_id,omitempty"`
 	Error *api.Error `json:"error,omitempty"`
+}
+
+// Interruption is a "crashcut cancel" of one job, or a "crashcut resume" with the retries after its refusals.
+// It is recorded before the command starts, and again with End once the command has returned.
+type Interruption struct {
+	Interval
+	JobID    string `json:"job_id"`
+	IsResume bool   `json:"is_resume,omitempty"`
+	// Error is empty if the service acknowledged the request.
+	Error string `json:"error,omitempty"`
 }
 
 // Read is one query of jobs.
@@ -151,8 +169,13 @@ type Exit struct {
 
 // HasFaultyTarget reports whether a job, or the job of a unit, was submitted with a faulty target.
 func (h *History) HasFaultyTarget(id string) bool {
-	jobID, _, _ := strings.Cut(id, "/")
+	jobID := getJobID(id)
 	return slices.ContainsFunc(h.Submissions, func(s Submission) bool { return s.HasFaultyTarget && s.JobID == jobID })
+}
+
+func getJobID(unit string) string {
+	jobID, _, _ := strings.Cut(unit, "/")
+	return jobID
 }
 
 // WriteFile stores the history as compressed JSON.

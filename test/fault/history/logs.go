@@ -77,8 +77,12 @@ func (h *History) AddFaultLog(path string) error {
 
 // GetCommitTimes returns, for each unit, the first time at which a worker knew it to be committed.
 func (h *History) GetCommitTimes() map[string]time.Time {
-	times := map[string]time.Time{}
+	times, interruptions := map[string]time.Time{}, h.groupInterruptions()
 	for _, execution := range h.Executions {
+		// The result for a cancelled job is discarded too, and its unit runs again after the resumption.
+		if execution.Outcome == duplicateOutcome && mayBeCancelled(interruptions[getJobID(execution.Unit)], execution.Interval) {
+			continue
+		}
 		if known, isKnown := times[execution.Unit]; execution.hasDelivered() && (!isKnown || execution.End.Before(known)) {
 			times[execution.Unit] = execution.End
 		}

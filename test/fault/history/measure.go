@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/report"
 )
 
 // replyDelay is the time after a leader's loss in which its last replies may still reach the workers' logs.
@@ -22,6 +23,9 @@ type Figures struct {
 	FailedReadCount, ForbiddenCount int
 	// PartialStateCount counts the visible states of unfinished jobs that had committed units.
 	PartialStateCount int
+	// ResumedJobCount counts the jobs that were seen cancelled with committed units, and ExpiredJobCount
+	// those that the last listing lacks.
+	ResumedJobCount, ExpiredJobCount int
 
 	// RepeatedUnitCount counts the executions that began after their unit was known to be committed, and
 	// LateResultCount the results that were delivered for a unit that another execution had committed.
@@ -46,14 +50,23 @@ func Measure(h History) Figures {
 		}
 	}
 	f.JobCount = len(jobIDs)
+	resumedJobIDs := map[string]bool{}
 	for _, state := range h.States {
-		if state.IsFinal() && state.CommittedUnitCount > 1 {
+		switch {
+		case state.Report.Status == report.Cancelled && state.CommittedUnitCount > 0:
+			resumedJobIDs[state.Report.JobID] = true
+		case state.IsFinal() && state.CommittedUnitCount > 1:
 			f.SplitJobCounts[state.Spec.Options.Engine]++
-		} else if !state.IsFinal() && state.CommittedUnitCount > 0 {
+		case !state.IsFinal() && state.CommittedUnitCount > 0:
 			f.PartialStateCount++
 		}
 	}
+	f.ResumedJobCount = len(resumedJobIDs)
+	var lastListing Read
 	for _, read := range h.Reads {
+		if read.Error == nil && len(read.Submissions) == 0 && read.Start.After(lastListing.Start) {
+			lastListing = read
+		}
 		switch {
 		case read.Error == nil:
 			f.AnswerCounts[read.Coordinator]++
@@ -62,6 +75,9 @@ func Measure(h History) Figures {
 		default:
 			f.FailedReadCount++
 		}
+	}
+	if h.Retention > 0 {
+		f.ExpiredJobCount = f.JobCount - len(lastListing.States)
 	}
 	f.measureExecutions(h)
 	for _, fault := range h.Faults {
@@ -137,7 +153,8 @@ func PrintSummary(output io.Writer, h History) {
 		answerCount += count
 	}
 	fmt.Fprintf(output, "faults: %d\n", len(h.Faults))
-	fmt.Fprintf(output, "jobs: %d acknowledged, %d refused; with several units: %v\n", f.JobCount, f.RefusalCount, f.SplitJobCounts)
+	fmt.Fprintf(output, "jobs: %d acknowledged, %d refused, %d resumed, %d expired; with several units: %v\n",
+		f.JobCount, f.RefusalCount, f.ResumedJobCount, f.ExpiredJobCount, f.SplitJobCounts)
 	fmt.Fprintf(output, "reads: %d answered, %d failed, %d forbidden; %d job states, %d of them partial\n",
 		answerCount, f.FailedReadCount, f.ForbiddenCount, len(h.States), f.PartialStateCount)
 	fmt.Fprintf(output, "reports: %d; witnesses replayed: %d; blobs downloaded: %d\n", len(h.Reports), len(h.Replays), len(h.Downloads))

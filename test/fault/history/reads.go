@@ -23,7 +23,7 @@ func (r Read) String() string {
 func (c *checker) checkReads() {
 	for _, read := range c.Reads {
 		if read.Error != nil {
-			if read.Error.Code == api.NotFound {
+			if read.Error.Code == api.NotFound && !slices.ContainsFunc(read.Submissions, func(index int32) bool { return c.mayExpire(c.Submissions[index].JobID, read.End) }) {
 				c.addViolation(Durability, "%s named acknowledged jobs, and got: %v", read, read.Error)
 			}
 			continue
@@ -36,13 +36,16 @@ func (c *checker) checkReads() {
 			if isReturned[c.States[index].Report.JobID] = true; !c.States[index].IsFinal() {
 				activeCount++
 			}
+			if name, admission := c.States[index].Report.Name, c.acknowledged[c.States[index].Report.JobID]; admission.Start.After(read.End) && c.refusals[name] != nil {
+				c.addViolation(ExplicitRefusal, "%s has the job %s, which had only been refused: %v", read, name, c.refusals[name])
+			}
 		}
 		if c.ActiveJobLimit > 0 && activeCount > c.ActiveJobLimit {
 			c.addViolation(ExplicitRefusal, "%s has %d unfinished jobs, limit is %d", read, activeCount, c.ActiveJobLimit)
 		}
 		requireJob := func(submission Submission) {
 			if read.ChangedAfter == 0 && submission.End.Before(read.Start) && !isReturned[submission.JobID] {
-				c.addViolation(Durability, "%s lacks the acknowledged job %s", read, submission.Name)
+				c.checkAbsence(submission, read)
 			}
 		}
 		for _, index := range read.Submissions {
@@ -89,12 +92,13 @@ func (c *checker) checkProgress() {
 	for _, read := range c.sortAnswers(func(a, b Read) int { return cmp.Compare(a.Revision, b.Revision) }) {
 		for _, index := range read.States {
 			state := &c.States[index]
-			if previous, isKnown := observations[state.Report.JobID]; isKnown && previous.state != index {
+			if previous, isKnown := observations[state.Report.JobID]; isKnown && previous.state != index && !c.mayExistTwice(state.Report.JobID) {
 				if previous.revision == read.Revision {
 					c.addViolation(Linearizability, "job %s has two states at the revision of %s", state.Report.Name, read)
 				}
 				c.checkTransition(c.States[previous.state], *state, read)
 			}
+			c.checkPresence(*state, read)
 			observations[state.Report.JobID] = observation{index, read.Revision}
 		}
 	}
@@ -103,13 +107,12 @@ func (c *checker) checkProgress() {
 	}
 }
 
-// checkTransition relies on the load resuming no job.
 func (c *checker) checkTransition(before, after api.Job, read Read) {
 	name, earlier, later := after.Report.Name, before.Report, after.Report
-	if before.IsFinal() {
+	if before.IsFinal() && (earlier.Status != report.Cancelled || !c.hasResumedBefore(later.JobID, read.End)) {
 		c.addViolation(Monotonicity, "job %s was %s, and has changed in %s", name, earlier.Status, read)
-	} else if earlier.Status == report.Running && later.Status == report.Queued {
-		c.addViolation(Monotonicity, "job %s was running, and is queued in %s", name, read)
+	} else if earlier.Status != report.Queued && later.Status == report.Queued {
+		c.addViolation(Monotonicity, "job %s was %s, and is queued in %s", name, earlier.Status, read)
 	}
 	if after.CommittedUnitCount < before.CommittedUnitCount {
 		c.addViolation(NoRepeatedWork, "job %s had %d committed units, and has %d in %s", name, before.CommittedUnitCount, after.CommittedUnitCount, read)

@@ -47,16 +47,17 @@ func (l *Load) Finish() error {
 
 // runReportCommand returns the output of "crashcut report". Its exit status only tells the verdicts.
 func (l *Load) runReportCommand(arguments ...string) commandOutput {
-	return l.config.Night.runCommand(l.ctx, append([]string{"report", "--json", "--config", l.operator.credentialPath, "--retry-timeout", retryTimeout.String()}, arguments...)...)
+	return l.runClusterCommand(l.ctx, l.operator, append([]string{"report", "--json"}, arguments...)...)
 }
 
 func (l *Load) collectReports() error {
 	h, _ := l.GetHistory()
 	jobIDs := map[string]bool{}
 	for _, submission := range h.Submissions {
-		jobIDs[submission.JobID] = true
+		if submission.JobID != "" && !l.IsExpired(submission.JobID) {
+			jobIDs[submission.JobID] = true
+		}
 	}
-	delete(jobIDs, "")
 	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(jobIDs)), reportsPerCommand) {
 		results, err := parseResults(l.runReportCommand(chunk...).stdout)
 		if err != nil {
@@ -67,11 +68,14 @@ func (l *Load) collectReports() error {
 	return nil
 }
 
-// ListBlobs returns the traces, targets and artifacts of the jobs that have been read.
+// ListBlobs returns the traces, targets and artifacts of the jobs that have been read and have not expired.
 func (l *Load) ListBlobs() []job.Hash {
 	h, _ := l.GetHistory()
 	hashes := map[job.Hash]bool{}
 	for _, state := range h.States {
+		if l.IsExpired(state.Report.JobID) {
+			continue
+		}
 		hashes[state.Spec.Trace], hashes[state.Spec.Target] = true, true
 		for _, text := range state.Report.Artifacts {
 			hash, err := job.ParseHash(text)
@@ -114,7 +118,7 @@ func (l *Load) replayWitnesses() error {
 	h, _ := l.GetHistory()
 	submissions, witnesses := map[string]history.Submission{}, map[string][]history.Replay{}
 	for _, submission := range h.Submissions {
-		if submission.JobID != "" {
+		if submission.JobID != "" && !l.IsExpired(submission.JobID) {
 			submissions[submission.Workload] = submission
 		}
 	}

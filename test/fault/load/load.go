@@ -41,7 +41,12 @@ type Config struct {
 	ConcurrentJobCount int
 	// ActiveJobLimit is the coordinators' --maximum-active-jobs, or 0 if it is unknown.
 	ActiveJobLimit int
-	Seed           uint64
+	// Retention is the coordinators' --retention, or 0 if it outlasts the run.
+	Retention time.Duration
+	// HasUpgrade means that the night's crashcut is an earlier release than this program. All developers then
+	// submit with it, instead of this program's client library.
+	HasUpgrade bool
+	Seed       uint64
 	// Directory receives builds, credentials and witnesses.
 	Directory string
 }
@@ -53,17 +58,22 @@ type Load struct {
 	// prefix begins the names of this run's developers and jobs.
 	prefix    string
 	workloads []workload
-	// smallest is the workload of the class engine that took the least time.
-	smallest   workload
-	operator   *developer
-	developers []*developer
-	target     []byte
+	// smallest is the first of classWorkloads, which are those of the class engine in order of their time.
+	smallest       workload
+	classWorkloads []workload
+	operator       *developer
+	// developers submit the cycle. The others each submit for one purpose.
+	developers                       []*developer
+	prober, commandUser, interrupter *developer
+	target                           []byte
 
 	ctx                   context.Context
 	cancel                context.CancelFunc
 	submitters, observers sync.WaitGroup
 	serial, cycleIndex    atomic.Int64
-	isFinishing           atomic.Bool
+	// lastCycleStart is the value of cycleIndex from which every workload must have a job.
+	lastCycleStart atomic.Int64
+	isFinishing    atomic.Bool
 
 	mutex sync.Mutex
 	// builds has the newest build last.
@@ -93,18 +103,16 @@ func Start(ctx context.Context, config Config) (l *Load, err error) {
 	prefix := fmt.Sprintf("%.8s-", rand.Text())
 	l = &Load{Recorder: newRecorder(prefix, config), config: config, prefix: prefix, workloads: slices.Clone(config.Night.workloads)}
 	mathrand.New(mathrand.NewPCG(config.Seed, 0)).Shuffle(len(l.workloads), func(i, j int) { l.workloads[i], l.workloads[j] = l.workloads[j], l.workloads[i] })
-	l.smallest = slices.MinFunc(slices.DeleteFunc(slices.Clone(l.workloads), func(w workload) bool { return w.options.Engine != analysis.ClassEngine }),
-		func(a, b workload) int {
-			return cmp.Compare(config.Night.References[a.name].Statistics.CPUSeconds, config.Night.References[b.name].Statistics.CPUSeconds)
-		})
+	l.classWorkloads = slices.DeleteFunc(slices.Clone(l.workloads), func(w workload) bool { return w.options.Engine != analysis.ClassEngine })
+	slices.SortFunc(l.classWorkloads, func(a, b workload) int { return cmp.Compare(a.statistics.CPUSeconds, b.statistics.CPUSeconds) })
+	l.smallest = l.classWorkloads[0]
 	if l.target, err = os.ReadFile(config.Night.GetProgramPath("stripefs")); err != nil {
 		return nil, err
 	}
 	if l.operator, err = l.connect(config.Operator, "operator"); err != nil {
 		return nil, err
 	}
-	// The last developer uses the command line, and the one before it submits only for the Load's methods.
-	for index := range config.DeveloperCount + 2 {
+	for index := range config.DeveloperCount + 3 {
 		d, err := l.createDeveloper(fmt.Sprintf("developer-%d", index))
 		if err != nil {
 			return nil, err
@@ -114,11 +122,14 @@ func Start(ctx context.Context, config Config) (l *Load, err error) {
 		}
 		l.developers = append(l.developers, d)
 	}
+	others := l.developers[config.DeveloperCount:]
+	l.developers, l.prober, l.commandUser, l.interrupter = l.developers[:config.DeveloperCount], others[0], others[1], others[2]
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	for index := range config.ConcurrentJobCount {
 		l.submitters.Go(func() { l.submitCycle(l.developers[index%config.DeveloperCount]) })
 	}
-	l.submitters.Go(func() { l.submitByCommand(l.developers[config.DeveloperCount+1]) })
+	l.submitters.Go(func() { l.submitByCommand(l.commandUser) })
+	l.submitters.Go(l.interruptJobs)
 	l.observers.Go(func() { l.observeCoordinators(l.operator) })
 	return l, nil
 }
@@ -165,13 +176,27 @@ func (l *Load) getBuild() (build, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.builds) == 0 || time.Since(l.builds[len(l.builds)-1].createdAt) > buildLifetime {
-		b, err := l.writeBuild(slices.Concat(l.target, []byte(rand.Text())))
-		if err != nil {
-			return b, err
+		if err := l.addBuild(); err != nil {
+			return build{}, err
 		}
-		l.builds = append(l.builds, b)
 	}
 	return l.builds[len(l.builds)-1], nil
+}
+
+// StartBuild makes the next submissions upload new blobs.
+func (l *Load) StartBuild() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.addBuild()
+}
+
+// addBuild requires l.mutex.
+func (l *Load) addBuild() error {
+	b, err := l.writeBuild(slices.Concat(l.target, []byte(rand.Text())))
+	if err == nil {
+		l.builds = append(l.builds, b)
+	}
+	return err
 }
 
 func (l *Load) writeBuild(content []byte) (build, error) {

@@ -42,6 +42,8 @@ type workload struct {
 	name, tracePath string
 	options         job.Options
 	cost            int64
+	// statistics is from the undisturbed check.
+	statistics report.Statistics
 }
 
 var optionsByEngine = map[string]job.Options{
@@ -100,20 +102,27 @@ func parseResults(output []byte) (results []history.Result, err error) {
 	return results, nil
 }
 
-// AddWorkloads records the scripts in scriptDirectory for engine, and checks them on this machine.
-func (n *Night) AddWorkloads(ctx context.Context, engine, scriptDirectory string, parallelism int) error {
-	traceDirectory, cores := filepath.Join(n.Directory, engine), "--parallelism="+strconv.Itoa(parallelism)
-	if output := n.runCommand(ctx, "record", scriptDirectory, "--output-directory", traceDirectory, cores); output.exitStatus != 0 {
+// RecordWorkloads records the scripts in scriptDirectory for engine.
+func (n *Night) RecordWorkloads(ctx context.Context, engine, scriptDirectory string, sectorSize, parallelism int) error {
+	output := n.runCommand(ctx, "record", scriptDirectory, "--output-directory", filepath.Join(n.Directory, engine),
+		"--sector-size", strconv.Itoa(sectorSize), "--parallelism", strconv.Itoa(parallelism))
+	if output.exitStatus != 0 {
 		return fmt.Errorf("crashcut record %s: %s", scriptDirectory, output)
 	}
-	output := n.runCommand(ctx, append([]string{"check", traceDirectory, "--json", cores}, formatOptions(optionsByEngine[engine])...)...)
+	return nil
+}
+
+// CheckWorkloads checks the traces of engine on this machine.
+func (n *Night) CheckWorkloads(ctx context.Context, engine string, parallelism int) error {
+	traceDirectory := filepath.Join(n.Directory, engine)
+	output := n.runCommand(ctx, append([]string{"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism)}, formatOptions(optionsByEngine[engine])...)...)
 	if !slices.Contains([]int{0, 1, 3}, output.exitStatus) {
 		return fmt.Errorf("crashcut check %s: %s", traceDirectory, output)
 	}
 	return os.WriteFile(traceDirectory+referenceExtension, output.stdout, 0o644)
 }
 
-// ReadNight reads a directory in which AddWorkloads has run for both engines.
+// ReadNight reads a directory in which CheckWorkloads has run for both engines.
 func ReadNight(directory string) (*Night, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
@@ -151,7 +160,7 @@ func (n *Night) readWorkloads(engine string) error {
 		if err != nil {
 			return err
 		}
-		w.cost = int64(header.EventCount)
+		w.cost, w.statistics = int64(header.EventCount), result.Statistics
 		n.References[w.name], n.workloads = result, append(n.workloads, w)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/test/fault/history"
 )
 
@@ -32,12 +33,14 @@ type Recorder struct {
 	// unfinished maps the ID of an acknowledged job that no read has seen final to its submission.
 	unfinished map[string]int32
 	isFinal    map[string]bool
+	// isExpired has the acknowledged jobs that the last listing lacked. It is empty without Config.Retention.
+	isExpired map[string]bool
 }
 
 func newRecorder(prefix string, config Config) *Recorder {
 	return &Recorder{
-		prefix: prefix, history: history.History{References: config.Night.References, ActiveJobLimit: config.ActiveJobLimit},
-		stateIndexes: map[job.Hash]int32{}, unfinished: map[string]int32{}, isFinal: map[string]bool{},
+		prefix: prefix, history: history.History{References: config.Night.References, ActiveJobLimit: config.ActiveJobLimit, Retention: config.Retention, HasUpgrade: config.HasUpgrade},
+		stateIndexes: map[job.Hash]int32{}, unfinished: map[string]int32{}, isFinal: map[string]bool{}, isExpired: map[string]bool{},
 	}
 }
 
@@ -62,9 +65,8 @@ func (r *Recorder) recordFailure(err error) {
 	r.failure = errors.Join(r.failure, err)
 }
 
-// recordSubmission ends the submission's interval, and returns its index.
+// recordSubmission returns the submission's index.
 func (r *Recorder) recordSubmission(submission history.Submission) int32 {
-	submission.End = time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	index := int32(len(r.history.Submissions))
@@ -78,10 +80,14 @@ func (r *Recorder) recordSubmission(submission history.Submission) int32 {
 	return index
 }
 
-// selectSubmissions returns the submissions of the unfinished jobs, and a sample of all.
+// selectSubmissions returns the submissions of the unfinished jobs, and a sample of all. If jobs expire,
+// it returns nil for all jobs, because a query that names an expired job fails.
 func (r *Recorder) selectSubmissions() []int32 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.history.Retention > 0 {
+		return nil
+	}
 	indexes := slices.AppendSeq(slices.Clone(r.acknowledged[max(0, len(r.acknowledged)-sampleCount):]), maps.Values(r.unfinished))
 	for range min(sampleCount, len(r.acknowledged)) {
 		indexes = append(indexes, r.acknowledged[rand.IntN(len(r.acknowledged))])
@@ -89,11 +95,33 @@ func (r *Recorder) selectSubmissions() []int32 {
 	return indexes
 }
 
-// IsFinal reports whether a read has returned the job with a final status.
+// IsFinal reports whether a read has returned the job with a final status other than cancelled.
 func (r *Recorder) IsFinal(jobID string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.isFinal[jobID]
+}
+
+// IsExpired reports whether the last listing lacked an acknowledged job, under Config.Retention.
+func (r *Recorder) IsExpired(jobID string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isExpired[jobID]
+}
+
+// updateExpiredJobs requires r.mutex. listing is a successful read of all jobs.
+func (r *Recorder) updateExpiredJobs(listing history.Read) {
+	isListed := map[string]bool{}
+	for _, index := range listing.States {
+		isListed[r.history.States[index].Report.JobID] = true
+	}
+	for _, index := range r.acknowledged {
+		if submission := r.history.Submissions[index]; submission.End.Before(listing.Start) {
+			if r.isExpired[submission.JobID] = !isListed[submission.JobID]; r.isExpired[submission.JobID] {
+				delete(r.unfinished, submission.JobID)
+			}
+		}
+	}
 }
 
 func (r *Recorder) getUnfinishedCount() int {
@@ -131,10 +159,13 @@ func (r *Recorder) readJobs(ctx context.Context, read history.Read, wait time.Du
 			r.history.States = append(r.history.States, state)
 		}
 		read.States = append(read.States, r.stateIndexes[hashes[index]])
-		if state.IsFinal() {
+		if state.IsFinal() && state.Report.Status != report.Cancelled {
 			r.isFinal[state.Report.JobID] = true
 			delete(r.unfinished, state.Report.JobID)
 		}
+	}
+	if r.history.Retention > 0 && err == nil && len(read.Submissions) == 0 {
+		r.updateExpiredJobs(read)
 	}
 	r.history.Reads = append(r.history.Reads, read)
 	return list, err

@@ -5,16 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/blobstore"
-	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/test/fault/history"
@@ -26,22 +24,20 @@ const (
 	overloadFactor = 10
 	// diskRetryDelay is the retry time that the command line gives a refused upload.
 	diskRetryDelay = 10 * time.Minute
-	// exitRefused is the exit status of a refusal.
-	exitRefused = 4
+	// floodJobCount is the number of jobs that SubmitFlood queues before the probe.
+	floodJobCount = 4
 )
 
 // faultyTargets never answer a request. They crash, leak memory or spin.
 var faultyTargets = map[string]string{"crash": "kill -SEGV $$", "leak": "exec tail /dev/zero", "spin": "while :; do :; done"}
 
-var retryTimePattern = regexp.MustCompile(`retry in (\w+)`)
-
 // plan is one or more jobs of a workload and a build.
 type plan struct {
-	workload        workload
-	build           build
-	trace           []byte
-	hasFaultyTarget bool
-	submissions     []api.Submission
+	workload                         workload
+	build                            build
+	trace                            []byte
+	hasFaultyTarget, isFairnessProbe bool
+	submissions                      []api.Submission
 }
 
 func (l *Load) planJobs(w workload, b build, jobCount int) (plan, error) {
@@ -88,6 +84,9 @@ func (d *developer) uploadBlobs(ctx context.Context, p plan) error {
 
 // submitPlan makes one request, and returns the indexes of the submissions that were acknowledged.
 func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledged []int32) {
+	if l.config.HasUpgrade {
+		return l.recordSubmissions(l.runSubmitCommand(ctx, d, d.batch, true, p))
+	}
 	start := time.Now()
 	var results []api.SubmitResult
 	var err error
@@ -103,44 +102,70 @@ func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledg
 	if err != nil && ctx.Err() != nil {
 		return nil // The run has been aborted.
 	}
-	for index, submission := range p.submissions {
-		record := history.Submission{Interval: history.Interval{Start: start}, Developer: d.name, Name: submission.Name, Workload: p.workload.name, HasFaultyTarget: p.hasFaultyTarget}
+	records := p.newRecords(d, history.Interval{Start: start, End: time.Now()})
+	for index := range records {
 		if err != nil {
-			record.Error = api.ToError(err)
+			records[index].Error = api.ToError(err)
 		} else if index < len(results) {
-			record.JobID, record.Error = results[index].JobID, results[index].Error
+			records[index].JobID, records[index].Error = results[index].JobID, results[index].Error
 		}
-		if recordIndex := l.recordSubmission(record); record.JobID != "" {
-			acknowledged = append(acknowledged, recordIndex)
+	}
+	return l.recordSubmissions(records)
+}
+
+// newRecords returns the plan's submissions without their outcomes.
+func (p plan) newRecords(d *developer, interval history.Interval) (records []history.Submission) {
+	for _, submission := range p.submissions {
+		records = append(records, history.Submission{Interval: interval, Developer: d.name, Name: submission.Name, Workload: p.workload.name,
+			HasFaultyTarget: p.hasFaultyTarget, IsFairnessProbe: p.isFairnessProbe})
+	}
+	return records
+}
+
+// recordSubmissions returns the indexes of the submissions that were acknowledged.
+func (l *Load) recordSubmissions(records []history.Submission) (acknowledged []int32) {
+	for _, record := range records {
+		if index := l.recordSubmission(record); record.JobID != "" {
+			acknowledged = append(acknowledged, index)
 		}
 	}
 	return acknowledged
 }
 
-// runJob submits the workload until it is admitted, and follows its job to the end.
-func (l *Load) runJob(ctx context.Context, d *developer, w workload) {
+// admitJob submits the workload until it is admitted, and returns the index of that submission.
+func (l *Load) admitJob(ctx context.Context, d *developer, w workload) (submission int32, isAdmitted bool) {
 	for {
 		if p, isValid := l.planCurrentJobs(w, 1); isValid {
 			if acknowledged := l.submitPlan(ctx, d, p); len(acknowledged) > 0 {
 				if d.batch != "" {
 					l.submitPlan(ctx, d, p) // A repetition must find the same job.
 				}
-				l.followJob(ctx, d, acknowledged[0])
-				return
+				return acknowledged[0], true
 			}
 		}
 		if !Sleep(ctx, retryDelay) {
-			return
+			return 0, false
 		}
 	}
 }
 
-func (l *Load) followJob(ctx context.Context, d *developer, submission int32) {
+// runJob submits the workload until it is admitted, and follows its job to the end.
+func (l *Load) runJob(ctx context.Context, d *developer, w workload) {
+	if submission, isAdmitted := l.admitJob(ctx, d, w); isAdmitted {
+		l.followJob(ctx, d, submission, math.MaxInt64)
+	}
+}
+
+// followJob waits until the job is final or has unitCount committed units. It returns the job only if it
+// is not final.
+func (l *Load) followJob(ctx context.Context, d *developer, submission int32, unitCount int64) *api.Job {
 	read := history.Read{Developer: d.name, Submissions: []int32{submission}}
 	for {
 		list, err := l.readJobs(ctx, read, pollWait, d.client.GetJobs)
 		if err != nil || len(list.Jobs) > 0 && list.Jobs[0].IsFinal() {
-			return
+			return nil
+		} else if len(list.Jobs) > 0 && list.Jobs[0].CommittedUnitCount >= unitCount {
+			return &list.Jobs[0]
 		}
 		read.ChangedAfter = list.Revision
 	}
@@ -150,51 +175,19 @@ func (l *Load) followJob(ctx context.Context, d *developer, submission int32) {
 func (l *Load) submitCycle(d *developer) {
 	for l.ctx.Err() == nil {
 		index := int(l.cycleIndex.Add(1) - 1)
-		if l.isFinishing.Load() && index >= len(l.workloads) {
+		if l.isFinishing.Load() && index >= int(l.lastCycleStart.Load())+len(l.workloads) {
 			return
 		}
 		l.runJob(l.ctx, d, l.workloads[index%len(l.workloads)])
 	}
 }
 
+// RepeatNight makes Finish wait for a new job of every workload.
+func (l *Load) RepeatNight() { l.lastCycleStart.Store(l.cycleIndex.Load()) }
+
 // RunSmallJob returns when a new job has been admitted and is final, or when ctx ends.
 func (l *Load) RunSmallJob(ctx context.Context) {
-	l.runJob(ctx, l.developers[l.config.DeveloperCount], l.smallest)
-}
-
-// submitByCommand runs one "crashcut submit" after another.
-func (l *Load) submitByCommand(d *developer) {
-	for isFirst := true; isFirst || Sleep(l.ctx, retryDelay) && !l.isFinishing.Load(); isFirst = false {
-		if p, isValid := l.planCurrentJobs(l.smallest, 1); isValid {
-			l.recordFailure(l.runSubmitCommand(d, p))
-		}
-	}
-}
-
-func (l *Load) runSubmitCommand(d *developer, p plan) error {
-	name := p.submissions[0].Name
-	path := filepath.Join(l.config.Directory, name+input.TraceExtension)
-	if err := os.WriteFile(path, p.trace, 0o600); err != nil {
-		return err
-	}
-	record := history.Submission{Interval: history.Interval{Start: time.Now()}, Developer: d.name, Name: name, Workload: p.workload.name}
-	output := l.config.Night.runCommand(l.ctx, append([]string{"submit", path, "--json", "--target", p.build.path, "--config", d.credentialPath,
-		"--retry-timeout", retryTimeout.String()}, formatOptions(p.submissions[0].Spec.Options)...)...)
-	results, err := parseResults(output.stdout)
-	switch match := retryTimePattern.FindSubmatch(output.stderr); {
-	case l.ctx.Err() != nil:
-		return nil
-	case output.exitStatus == exitRefused && match != nil:
-		retryAfter, _ := time.ParseDuration(string(match[1])) // The checker rejects a duration of 0.
-		record.Error = &api.Error{Code: api.Refused, Message: output.String(), RetryAfter: retryAfter}
-	case err == nil && len(results) == 1 && results[0].JobID != "":
-		record.JobID = results[0].JobID
-		l.Append(func(h *history.History) { h.Reports = append(h.Reports, results[0]) })
-	default:
-		record.Error = api.NewError(api.Unavailable, "%s", output)
-	}
-	l.recordSubmission(record)
-	return os.Remove(path)
+	l.runJob(ctx, l.prober, l.smallest)
 }
 
 // SubmitBurst submits ten times Config.ActiveJobLimit jobs at once, and does not retry the refused ones.
@@ -206,6 +199,23 @@ func (l *Load) SubmitBurst(ctx context.Context) {
 			requests.Go(func() { l.submitPlan(ctx, l.developers[index%l.config.DeveloperCount], p) })
 		}
 	}
+}
+
+// SubmitFlood queues jobs of the highest cost for one developer, and then the fairness probe of another.
+// No worker may be running. It returns a function that waits for the probe, or nil if a job was refused.
+func (l *Load) SubmitFlood(ctx context.Context) (waitForProbe func()) {
+	costly := l.smallest
+	costly.cost = math.MaxInt32
+	flood, isFloodValid := l.planCurrentJobs(costly, floodJobCount)
+	probe, isProbeValid := l.planCurrentJobs(l.smallest, 1)
+	if !isFloodValid || !isProbeValid || len(l.submitPlan(ctx, l.developers[0], flood)) < floodJobCount {
+		return nil
+	}
+	probe.isFairnessProbe = true
+	for _, submission := range l.submitPlan(ctx, l.prober, probe) {
+		waitForProbe = func() { l.followJob(ctx, l.prober, submission, math.MaxInt64) }
+	}
+	return waitForProbe
 }
 
 // SubmitFaultyTargets returns when a job with each of faultyTargets has been admitted.
