@@ -17,7 +17,6 @@ var clientMutants = []Mutant{
 				New: `in.Units = append(in.Units, unit); c.writtenStripes.addValue([2]int{int(file.ID), file.ID.getStripeServer(stripe)})`},
 			{File: clientDataFile, Function: "callStripes", Old: `return c.callAll(exchanges)`,
 				New: `return c.callAll(slices.DeleteFunc(exchanges, func(e exchange) bool { return op == opSyncChunk && !c.writtenStripes[[2]int{int(file.ID), e.server}] }))`},
-			{File: clientDataFile, Old: `"math"`, New: `"math"; "slices"`},
 		},
 		Expected: FilesystemFinding, Ordering: `durability (write/write|write/create|(truncate|create)/truncate) fsync`,
 	},
