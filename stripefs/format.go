@@ -49,7 +49,13 @@ func getEntryPath(directory ID, name string) string {
 	return string(append(append(path, '/'), name...))
 }
 
-func isNotFound(err error) bool { return errors.Is(err, syscall.ENOENT) }
+// getErrno returns the errno that err wraps, or 0. It is cheaper than errors.Is, and many reads end in one.
+func getErrno(err error) syscall.Errno {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno
+}
+
+func isNotFound(err error) bool { return getErrno(err) == syscall.ENOENT }
 
 func ignoreNotFound(err error) error {
 	if isNotFound(err) {
@@ -61,7 +67,7 @@ func ignoreNotFound(err error) error {
 // readAttribute returns "" if the file or its attribute does not exist.
 func readAttribute(local disk.Disk, path, name string) (string, error) {
 	value, err := local.GetAttribute(path, name)
-	if isNotFound(err) || errors.Is(err, syscall.ENODATA) {
+	if errno := getErrno(err); errno == syscall.ENOENT || errno == syscall.ENODATA {
 		return "", nil
 	}
 	return value, err
