@@ -42,6 +42,8 @@ type region interface {
 	// need not split a part of at most smallStateCount states.
 	splitRegion(partCount int, smallStateCount int64) []region
 	getPayload() payload
+	// isExclusive reports whether no other region of the job has any of its images.
+	isExclusive() bool
 }
 
 // payload is the stored form of a unit: a sample if it has Strata, and otherwise a lattice.
@@ -180,7 +182,11 @@ func (t *tally) exploreRegion(ctx context.Context, r region, p payload) ([]job.U
 			return splitIntoUnits(r, stateCount, hashedCount), nil
 		}
 	}
-	if err := t.judgeNewImages(ctx); err != nil {
+	batchSize := t.limits.batchSize
+	if r.isExclusive() { // No other unit waits for these images, so one request claims them and one stores them.
+		batchSize = len(t.images)
+	}
+	if err := t.judgeNewImages(ctx, batchSize); err != nil {
 		return nil, err
 	}
 	t.explanations = p.Explanations

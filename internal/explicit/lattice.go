@@ -67,6 +67,9 @@ func (l *lattice) getRanges() []hashRange {
 	return ranges
 }
 
+// isExclusive holds unless a split on a micro-operation has put equal images in different regions.
+func (l *lattice) isExclusive() bool { return len(l.decisions) == 0 }
+
 func (l *lattice) getPayload() payload {
 	return payload{Decisions: l.decisions, Ranges: l.getRanges()}
 }

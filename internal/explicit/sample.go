@@ -208,6 +208,8 @@ func (s *sample) getStateCount() int64 {
 	return stateCount
 }
 
+func (s *sample) isExclusive() bool { return false }
+
 func (s *sample) getPayload() payload { return payload{Strata: s.strata} }
 
 // removePilot moves one state of each of at most stateCount evenly spaced strata to a new sample.

@@ -36,8 +36,8 @@ type sharing struct {
 	judgeTime, waitTime time.Duration
 }
 
-// judgeNewImages finds the outcome of every image that has none.
-func (e *Evaluator) judgeNewImages(ctx context.Context) (err error) {
+// judgeNewImages finds the outcome of every image that has none. One request claims batchSize of them.
+func (e *Evaluator) judgeNewImages(ctx context.Context, batchSize int) (err error) {
 	var pending []*imageRecord
 	for index := e.judgedCount; index < len(e.images); index++ {
 		pending = append(pending, &e.images[index])
@@ -45,7 +45,7 @@ func (e *Evaluator) judgeNewImages(ctx context.Context) (err error) {
 	switch {
 	case e.table == nil || len(pending) == 0:
 	case len(pending) > 1:
-		pending, err = e.judgeUnclaimedImages(ctx, pending)
+		pending, err = e.judgeUnclaimedImages(ctx, pending, batchSize)
 	case e.canWait(1): // The shrinker needs one image at a time, so no other work overlaps its look-up.
 		startTime := time.Now()
 		claimed, deferred := e.startExchange(ctx, pending)()
@@ -67,9 +67,9 @@ func (e *Evaluator) judgeNewImages(ctx context.Context) (err error) {
 // judgeUnclaimedImages claims and judges images batch by batch. One request per batch, which overlaps
 // its replays, stores the previous batch and claims the next. It returns the images that other units
 // have claimed and that are not worth waiting for: a claim is only a hint, and its unit may have died.
-func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageRecord) ([]*imageRecord, error) {
+func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageRecord, batchSize int) ([]*imageRecord, error) {
 	// Concurrent units list their common images in the same order, and would all need the same last ones.
-	batches := slices.Collect(slices.Chunk(queue, e.limits.batchSize))
+	batches := slices.Collect(slices.Chunk(queue, batchSize))
 	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
 	var claimed, deferred []*imageRecord
 	for pollCount := 0; ctx.Err() == nil; {
