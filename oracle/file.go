@@ -35,7 +35,7 @@ func (h *history) isZeroBeyond(context task.Context, handle stripefs.Entry, stor
 	reader := h.newSectorReader(handle)
 	return context.HoldsForAll(key, int(storedEnd/h.sectorSize), func(context task.Context, index int) (bool, error) {
 		offset := int64(index) * h.sectorSize
-		recovered, err := context.EvaluateElement(reader.getSector(offset))
+		recovered, err := reader.readBytes(context, offset, h.sectorSize)
 		length := len(strings.TrimRight(recovered, "\x00"))
 		if length == 0 || err != nil {
 			return err == nil, err
@@ -73,13 +73,18 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 	}
 	h, reader := j.history, j.newSectorReader(handle)
 	j.context.ForEach(int(file.content.writtenEnd/h.sectorSize), func(context task.Context, index int) error {
-		err := judge{history: h, context: context}.checkFileSector(reader, int64(index)*h.sectorSize)
+		offset := int64(index) * h.sectorSize
+		recovered, err := context.EvaluateElement(reader.getSector(offset))
+		if err == nil {
+			err = judge{history: h, context: context}.checkSector(file, offset, viewBytes(recovered))
+		}
 		return wrapError(err, damageUnreadable, file.path)
 	})
 }
 
+// checkFileSector reads a sector itself, for the causal contract, whose writes would empty the cache of elements.
 func (j judge) checkFileSector(reader *sectorReader, offset int64) error {
-	recovered, err := j.context.EvaluateElement(reader.getSector(offset))
+	recovered, err := reader.readBytes(j.context, offset, j.sectorSize)
 	if err != nil {
 		return err
 	}

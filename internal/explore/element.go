@@ -24,10 +24,10 @@ func (x *explorer) getElement(element task.Element) *branch.Variable[outcome[str
 }
 
 func (x *explorer) EvaluateElement(element task.Element) (string, error) {
-	if x.mustInlineElements() {
+	if x.mustInlineElements() || x.scope.inlinesElements {
 		return element.Read(x, element.Index)
 	}
-	x.cost++
+	x.cost, x.scope.hasMergedElement = x.cost+1, true
 	x.recordKey(element.Key)
 	x.engine.RecordCall(uint64(element.Index))
 	return x.readText(x.getElement(element))

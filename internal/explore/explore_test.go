@@ -147,6 +147,11 @@ func (r *randomRun) queryRandomly() {
 		history := r.history
 		r.context.ForEach(2, func(context task.Context, index int) error {
 			value, err := read(context, index)
+			if value%2 == 1 {
+				if text, err := context.EvaluateElement(getElement(index)); text == "0" && err == nil {
+					return nil
+				}
+			}
 			return &task.Failure{Damage: fmt.Sprint(history, index, value, err)}
 		})
 	default:

@@ -19,6 +19,8 @@ type scope struct {
 	isQuery bool
 	// checksRepeat makes the first run execute twice, to expose hidden state.
 	checksRepeat bool
+	// inlinesElements makes EvaluateElement part of the function. hasMergedElement means that it was not.
+	inlinesElements, hasMergedElement bool
 	// onSuccess, if set, is called after each run that returns nil.
 	onSuccess func(runIndex int)
 

@@ -252,9 +252,15 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	prefix := x.engine.GetPathGuard()
 	x.condition, x.taskLeaves, x.idleLeaves = x.table.And(x.condition, prefix), x.idleLeaves, leafCollector{}
 	var index int
+	var hasFailed, mustRepeat bool
 	function := func() error { return check(x, index) }
+	// An element merges the reasons for a value, of which a failure needs each: they are its causes.
+	// An index that fails after reading one is explored again with inline elements, as are those after
+	// it while they fail.
 	onError := func(runIndex int, path branch.Path, err error) {
-		x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), false)
+		if hasFailed, mustRepeat = true, mustRepeat || x.scope.hasMergedElement; !mustRepeat {
+			x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), false)
+		}
 	}
 	wasExclusive, exploredCount := x.isExclusive, 0
 	for index = range count {
@@ -262,9 +268,13 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 			continue
 		}
 		x.isExclusive = true
-		x.exploreFunction(scope{source: x.scope.source, isQuery: true, checksRepeat: exploredCount%repeatInterval == 0}, function, onError)
+		for isDone := false; !isDone; isDone = !mustRepeat {
+			initial := scope{source: x.scope.source, isQuery: true, checksRepeat: exploredCount%repeatInterval == 0, inlinesElements: hasFailed}
+			hasFailed, mustRepeat = false, false
+			x.exploreFunction(initial, function, onError)
+			x.taskLeaves.endFunction(x.table)
+		}
 		x.isExclusive, exploredCount = wasExclusive, exploredCount+1
-		x.taskLeaves.endFunction(x.table)
 	}
 	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
 		x.addLeaf(leaf)
