@@ -60,10 +60,29 @@ reached no failing state of the file system or the library. `mutants/` has direc
 - If a broken build lets a directory cycle reach the root, stripefs's recovery walks it until the
   round limit. One 40-call workload took 72 s for that.
 
-## One disagreement under `causal`
+## Mixtures in a sector under `causal`
 
-1,500 further workloads from seed 500,000, at `3fa8397`, agreed on every state between both engines and the reference.
 The survivor search disagreed with the `causal` oracle on seed 500,548. There the write of "110" persisted and an
-earlier truncate did not, which is a violation, and the oracle says so. The search explains "110" byte by byte from the
-earlier "111" and "010", which no sector-atomic disk can produce. The search is the lenient side and was left as it is,
-so `-first-seed 500548 -workloads 1` fails until it reads whole ranges.
+earlier truncate did not. The search explained "110" byte by byte from the earlier "111" and "010". No disk produces
+that, because a sector persists as a whole, so the oracle was right. Accepting either verdict in such cases would have
+been a weaker test. The search now requires one surviving call for each range that equals a started write.
+
+The exact search raised the mirror question: stale bytes that *later* writes spell, such as a counter that still reads
+"10" after "11" and "20". A directed script showed that the oracle passed it: 1 failed state of 8, where other digits
+gave 2. The oracle is fixed, and all three scripts are in `TestCausalOracleDoesNotMixWritesInASector`. 3,000 fresh seeds
+before that fix did not draw the case, and 2,000 after it agree too.
+
+`commit` still judges single bytes, as its contract says. Ranges are cut at the ends of all writes, so a mixture across
+two ranges of one sector is still accepted under `causal`, although no disk produces it.
+
+## Scripts written from the public page alone
+
+119 odd but legal scripts, each with a predicted verdict or none, ran through both engines: names that are not UTF-8,
+sparse files of 4 GiB, `for_each` items that differ only in type, closures and loaded functions of one name, polling
+between ranks, nested checkpoint directories. 50 of them also ran under three other models and three other contracts.
+300 generated saves of up to 16 ranks, with sliced and repeated patterns, had one seeded mistake or none. They were also
+compared with commit `496d56e`. No verdict was wrong. The predictions that failed were the script author's:
+
+- A `rename` between directories is often durable on return, so omitting its `fsync_dir` passes.
+- Two ranks each create a file and sync the directory. One rank's sync could precede the other's creation, but none of 60
+  seeds recorded that schedule, because latencies differ by less than a round trip of calls. With one rank delayed, it fails.

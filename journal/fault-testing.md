@@ -20,6 +20,7 @@ promises, independently of the code's authors. docs/fault-testing.md has the met
 | `fill-all-disks` for 60 s | A healthy job ended `incomplete`. | Workers' own faults counted toward a unit's limit of 20 losses, and in an outage all workers fail at once. With 5 s of full disks it did not show. | Faults end a job only after 6 hours, and delay the unit. |
 | real machines | A leader stalled for 17 s, and a pause lasted 15.6 s. Later the leader was killed (status 137) at 4 GiB. No client saw a wrong answer. | Both stalls began a second after a lagging follower returned. Raft answers each heartbeat response of a probed follower with up to 1 MiB, and each read causes a heartbeat. | The same entries go to a follower once in 200 ms. |
 | reading, then a test | A late result could commit the name of a blob that had been collected, and its job could never finish. | A result's blobs are neither live nor repaired until its commit. | The leader makes them durable first, or rejects the result. |
+| `pause-two`, by its duration | With two of five coordinators silent, the fault took 53 s. No answer was wrong. | For a blob with both among its three owners, the timeout for the minority never started. | Silent owners are bypassed; the fault takes 6 s. |
 | durations of faults | Uploads waited 20 to 38 s for a silent storage node. | An error from another node did not start the timeout for the minority. | Any majority of replies starts it. |
 
 The stall did not reproduce by stopping a follower for 15 s: the leader's peak was 334 MiB before the fix and 332
@@ -49,6 +50,24 @@ go.etcd.io/raft v3.7.0 (doc.go, raft.go, rawnode.go, read_only.go, confchange), 
   after 30 s was a mistake: a second reader showed that a build which never requeues a silent worker's units then
   passes, and a full run delivered no late result at all. The wait is mandatory again. The same reader found the
   other three corrections as strict as before.
+- The first fairness rule counted every grant before the probe's. It failed twice on jobs that were submitted to the new
+  leader, or resumed there, while it held the older units for its documented 2 s. It now counts only jobs that were
+  queued before the probe and never interrupted.
+- The first upgrade check compared whole findings with the earlier release's. The explicit engine's units had become
+  larger, and it chose another witness, the same one as an undisturbed `check` of the new release. The check now compares
+  the fields that must be stable.
+- With one developer for all suspended jobs, fair sharing made the upgrade exceed its 5 minutes. Each workload has its own.
+
+## Resumption, retention and fairness
+| question | options | choice |
+| --- | --- | --- |
+| Fairness | Bound every job's wait (a grant that is lost with a worker is in no log, so the bound needs an excuse for each fault; not built), or arrange a queue | Queue the jobs while no worker runs. The order of the first grants is then exact, and no time is compared. |
+| Retention | Trust the reported finishing time, or bound it | The later of that time and the last read that saw the job unfinished. A job whose submission was retried for a whole retention period may exist twice, and is exempt from the checks of order. |
+| Pending units in an upgrade | Only those at the moment of the kill, or cancelled jobs too | Both: jobs cancelled after 1, 3, 9, ... commits keep units of each stage. |
+
+Four coordinators with a seeded defect were run once, and each was rejected: a scheduler that always prefers the first
+developer (`fairness`), expiry 2 s early (`durability`), a resumption that clears the counts (`monotonicity`), and two
+swapped results in a batch (`idempotence`). They are not in `go test`, where forged histories cover these rules.
 
 ## Other checks
 Under a 2 GiB data limit, the fuzzers found nothing in 53,170 binary traces (30 s), 617,309 JSON Lines traces and
