@@ -84,10 +84,10 @@ func estimateImageTime(g *persistence.Graph) time.Duration {
 			}
 		}
 	}
-	objectCount := len(writtenSectors)
+	sectorCount := len(writtenSectors)
 	for id := 1; id < g.GetInodeCount(); id++ {
 		inode := g.GetInitialInode(persistence.Inode(id))
-		objectCount += 1 + len(inode.Data)/int(g.Trace.Servers[inode.Server].SectorSize)
+		sectorCount += len(inode.Data)/int(g.Trace.Servers[inode.Server].SectorSize)
 	}
-	return time.Duration(objectCount)*4*time.Microsecond + time.Duration(g.GetNodeCount())*30*time.Nanosecond + 50*time.Microsecond
+	return time.Duration(50+3*sectorCount+g.GetInodeCount()+g.GetNodeCount()/32) * time.Microsecond
 }
