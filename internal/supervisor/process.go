@@ -68,7 +68,9 @@ func (p process) runChild(ctx context.Context) error {
 	command.Stdout, command.Stderr = log, log
 	// In its own process group, the child gets no SIGINT from the terminal, so that the order of
 	// the shutdown is the supervisor's.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// Linux shares the processors between sessions (autogroup), and each sandbox is one. In a common
+	// session, all nodes together would get the share of one unit.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = terminationTimeout
 	if err := command.Start(); err != nil {
