@@ -69,6 +69,13 @@ func (s bitset) countBits() (count int) {
 	return count
 }
 
+func (s bitset) listBits() (list []int32) {
+	for i, word := range s {
+		list = appendElements(list, i, word)
+	}
+	return list
+}
+
 // findFirst returns the least element, or -1 if the set is empty.
 func (s bitset) findFirst() int {
 	for i, word := range s {

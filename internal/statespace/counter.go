@@ -20,19 +20,23 @@ func (m *Meter) isExhausted() bool { return m.Limit > 0 && m.Work > m.Limit }
 // counter counts the states of posets by branching on a pivot, multiplying the counts of independent
 // components, and caching those.
 type counter struct {
-	meter      *Meter
-	strategy   strategy
-	turnWork   int64
-	turnEnd    int64 // The value of meter.Work at which the strategy changes.
-	cache      countCache
-	frames     []*frame // One per recursion depth.
-	wordArena  arena[uint64]
-	termArena  arena[term]
-	childArena arena[*term]
-	scoreArena arena[int32]
-	childStack []*term
-	pending    []int32 // The stack of the component search.
-	stamp      uint64  // Changes whenever a branch does, to invalidate the memos of rewritten terms.
+	limits
+	meter    *Meter
+	strategy strategy
+	// unfinishedWork holds the work on each subproblem at which a turn has ended.
+	unfinishedWork map[hashKey]int64
+	// deferComponent, if not nil, receives each outermost component that takes more than probeWork, which then counts as 1.
+	deferComponent func(s subproblem, key hashKey)
+	turnEnd        int64 // The value of meter.Work at which the strategy changes.
+	cache          countCache
+	frames         []*frame // One per recursion depth.
+	wordArena      arena[uint64]
+	termArena      arena[term]
+	childArena     arena[*term]
+	scoreArena     arena[int32]
+	childStack     []*term
+	pending        []int32 // The stack of the component search.
+	stamp          uint64  // Changes whenever a branch does, to invalidate the memos of rewritten terms.
 }
 
 type frame struct {
@@ -40,27 +44,24 @@ type frame struct {
 	sum big.Int
 }
 
-// A count first changes its strategy after firstTurnWork. One that continues starts with at most maxResumedTurnWork.
-const (
-	firstTurnWork      = 20_000_000
-	maxResumedTurnWork = 600_000_000
-)
-
 // countSubproblem returns the number of states of s, or nil if the meter is exhausted. The strategies take
 // turns of growing length. The cache keeps what each has finished, so a turn continues the last one.
 func (c *counter) countSubproblem(s subproblem) *big.Int {
-	defer func() { c.strategy = weighAllTerms }()
-	for ; !c.meter.isExhausted(); c.turnWork += c.turnWork / 4 {
-		c.turnEnd = c.meter.Work + c.turnWork>>c.strategy
-		if len(s.terms) == 0 {
+	defer func(first strategy) { c.strategy = first }(c.strategy)
+	for turnWork := c.firstTurnWork; ; {
+		if c.turnEnd = c.meter.Work + turnWork>>(2*c.strategy); len(s.terms) == 0 {
 			c.turnEnd = math.MaxInt64
 		}
 		if count := c.countBranch(s, nil, false, 0); count != nil {
 			return new(big.Int).Set(count)
 		}
-		c.strategy ^= weighOuterTerms
+		if c.meter.isExhausted() {
+			return nil
+		}
+		if c.strategy = (c.strategy + 1) % strategyCount; c.strategy == maximizeGain {
+			turnWork += turnWork/4 + 1
+		}
 	}
-	return nil
 }
 
 func (c *counter) getFrame(depth int) *frame {
@@ -237,12 +238,20 @@ func (c *counter) getComponentCount(b *branch, members bitset, s subproblem, dep
 	if count := c.cache.getCount(key); count != nil {
 		return count
 	}
-	start := c.meter.Work
+	start, canDefer := c.meter.Work, depth == 0 && c.deferComponent != nil
+	if canDefer {
+		c.turnEnd = start + c.probeWork
+	}
 	count := c.countComponent(s, size, depth+1)
 	if count != nil {
 		c.cache.putCount(key, count, uint32(min((c.meter.Work-start)/costUnit, maxCost)))
+		return count
 	}
-	return count
+	if c.unfinishedWork[key] += c.meter.Work - start; canDefer {
+		c.deferComponent(s, key)
+		return one
+	}
+	return nil
 }
 
 // countComponent counts a connected subproblem of size elements by branching.
@@ -253,12 +262,7 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 	if c.meter.isExhausted() || c.meter.Work > c.turnEnd {
 		return nil
 	}
-	c.meter.SubproblemCount++
-	c.meter.Work += 300
-	if s.poset.wordCount > 2 && compactionRatio*size <= len(s.poset.elements) {
-		s = compactSubproblem(s, c.meter)
-	}
-	pivot := c.selectPivot(s)
+	s, pivot := c.prepareBranches(s, size)
 	sum := c.getFrame(depth).sum.SetUint64(0)
 	for _, value := range [2]bool{true, false} {
 		count := c.countBranch(s, &pivot, value, depth)
@@ -268,6 +272,16 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 		sum.Add(sum, count)
 	}
 	return sum
+}
+
+// prepareBranches returns the pivot of a connected subproblem of size elements, and the form of s that it refers to.
+func (c *counter) prepareBranches(s subproblem, size int) (subproblem, literal) {
+	c.meter.SubproblemCount++
+	c.meter.Work += 300
+	if s.poset.wordCount > 2 && compactionRatio*size <= len(s.poset.elements) {
+		s = compactSubproblem(s, c.meter)
+	}
+	return s, c.selectPivot(s)
 }
 
 const (

@@ -45,7 +45,7 @@ func (x *Index) newProductNode(p *problem, assignments []assignment) *productNod
 	}
 	node := &productNode{count: factors.countFixed(), fixed: factors.fixed}
 	for _, component := range factors.components {
-		count := x.solver.countConnected(component, hashKey{})
+		count := x.solver.countConnected(component).getConstant()
 		node.count.Mul(node.count, count)
 		node.components = append(node.components, &sumNode{count: count, problem: component})
 	}

@@ -249,30 +249,19 @@ func TestMeterIsDeterministicAndStopsACount(t *testing.T) {
 	}
 }
 
-func TestContinuedCountMatchesAnUninterruptedOne(t *testing.T) {
+func TestRepeatedPathLiteralsBecomeOneCube(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
-		g, terms := generateBand(rand.New(rand.NewPCG(seed, 3)))
-		space := NewSpace(g, g, []guard.Guard{g.newOr(terms...)})
-		selection := Selection{TermCount: space.GetTermCount(1)}
-		var whole Meter
-		expected := space.Count(selection, &whole)
-		var actual *big.Int
-		var data []byte
-		sliceCount := 0
-		for ; actual == nil && sliceCount < 100; sliceCount++ {
-			checkpoint, err := DecodeCheckpoint(data)
-			if err != nil {
-				t.Fatal(err)
-			}
-			actual, data = space.Continue(selection, checkpoint, &Meter{Limit: whole.Work * 3 / 4}), checkpoint.Encode()
-		}
-		if actual == nil || actual.Cmp(expected) != 0 || sliceCount < 2 {
-			t.Errorf("seed %d: %d slices counted %v, expected %v in several", seed, sliceCount, actual, expected)
-		}
-		if _, err := DecodeCheckpoint(data[:len(data)-1]); err == nil {
-			t.Errorf("seed %d: a truncated checkpoint was accepted", seed)
-		}
+	const sectorCount = 200
+	g := newTestGraph()
+	header, isComplete := g.newLiteral(g.addNode(0)), guard.True
+	for _, sector := range g.addWrite(g.addNode(-1), sectorCount, nil) {
+		isIn := g.newLiteral(sector)
+		isComplete = g.newAnd(isIn, g.newAnd(isIn, isComplete.Not()).Not())
+	}
+	space := NewSpace(g, g, []guard.Guard{g.newAnd(header, isComplete.Not())})
+	expected := new(big.Int).Lsh(one, sectorCount)
+	if actual := space.Count(Selection{TermCount: space.GetTermCount(1)}, new(Meter)); space.base.moduleCount != 2 || actual.Cmp(expected.Add(expected, one)) != 0 {
+		t.Errorf("%d modules have %v states that passed, expected 2 and %v", space.base.moduleCount, actual, expected)
 	}
 }
 

@@ -2,16 +2,17 @@ package statespace
 
 import "math/bits"
 
-// strategy is a way to weigh terms in the choice of a pivot. Each is over 20 times faster than the other
+// strategy is a way to choose the pivots of a count with terms. Each is over 100 times faster than the other
 // on some traces, so a count alternates between them; see journal/counting.md.
 type strategy uint8
 
 const (
-	// weighAllTerms weighs the terms at every depth, each by the size of its root.
-	weighAllTerms strategy = iota
-	// weighOuterTerms weighs only the outermost terms that have literals, each by its own size. It gets
-	// shorter turns.
-	weighOuterTerms
+	// maximizeGain takes the literal whose branches decide the most.
+	maximizeGain strategy = iota
+	// followSeparators first decides the chains that connect the others, such as the names on a metadata server.
+	// It wins soon or never, so it gets shorter turns.
+	followSeparators
+	strategyCount
 )
 
 // balanceThreshold is the size of a branch's gain above which balance matters more than the sum of both gains.
@@ -21,6 +22,11 @@ const balanceThreshold = 60
 // decides on other servers, plus a bonus for the terms that it simplifies. Once no order crosses
 // servers, the components are single servers, and all elements count.
 func (c *counter) selectPivot(s subproblem) literal {
+	if c.strategy == followSeparators {
+		if pivot, ok := c.selectSeparatorPivot(s); ok {
+			return pivot
+		}
+	}
 	p := s.poset
 	wordMark, scoreMark := c.wordArena.top, c.scoreArena.top
 	defer func() { c.wordArena.top, c.scoreArena.top = wordMark, scoreMark }()
@@ -92,31 +98,26 @@ func (b *termBonuses) addTerms(roots []*term) {
 	}
 }
 
-// addTerm divides the size of a term among its literals. An element that falsifies one gets a share, and
-// an element that satisfies one gets a share of that share.
+// addTerm divides the size of a root among the literals of its outermost terms that have any. An element that
+// falsifies one gets a share, and an element that satisfies one gets a share of that share.
 func (b *termBonuses) addTerm(t *term, rootSize int) {
 	if t.stamp == b.stamp {
 		return
 	}
 	t.stamp = b.stamp
 	b.meter.Work += int64(20 + 2*b.poset.wordCount)
-	if t.literalCount > 0 {
-		size := rootSize
-		if b.strategy == weighOuterTerms {
-			size = t.support.countBits()
-		}
-		falsified := int32(size / t.literalCount)
-		satisfied := falsified / int32(t.literalCount)
-		b.addToClosure(b.up, t.full, b.poset.addDownClosure, falsified)
-		b.addToClosure(b.down, t.empty, b.poset.addUpClosure, falsified)
-		b.addToClosure(b.down, t.full, b.poset.addUpClosure, satisfied)
-		b.addToClosure(b.up, t.empty, b.poset.addDownClosure, satisfied)
-	}
-	if t.literalCount == 0 || b.strategy == weighAllTerms {
+	if t.literalCount == 0 {
 		for _, child := range t.children {
 			b.addTerm(child, rootSize)
 		}
+		return
 	}
+	falsified := int32(rootSize / t.literalCount)
+	satisfied := falsified / int32(t.literalCount)
+	b.addToClosure(b.up, t.full, b.poset.addDownClosure, falsified)
+	b.addToClosure(b.down, t.empty, b.poset.addUpClosure, falsified)
+	b.addToClosure(b.down, t.full, b.poset.addUpClosure, satisfied)
+	b.addToClosure(b.up, t.empty, b.poset.addDownClosure, satisfied)
 }
 
 func (b *termBonuses) addToClosure(bonuses []int32, set bitset, addClosure func(destination, set bitset), bonus int32) {

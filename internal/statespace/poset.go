@@ -1,5 +1,10 @@
 package statespace
 
+import (
+	"math/bits"
+	"slices"
+)
+
 // poset is the dense form of a counting problem: the transitive closure of the order as bit matrices.
 // An element can be nonempty only if all elements below it are full.
 type poset struct {
@@ -12,6 +17,9 @@ type poset struct {
 	// hasEmptyWeight and hasFullWeight hold the elements for which that weight is not 1.
 	binary, hasEmptyWeight, hasFullWeight bitset
 	servers                               []bitset // The elements of each server that has any.
+	// terms are those of the largest subproblem. separators is computed from them on first use.
+	terms      []*term
+	separators [][]int32
 }
 
 // newPoset returns a poset in which no two elements are ordered.
@@ -66,10 +74,19 @@ type subproblem struct {
 
 func newSubproblem(p *poset, terms []*term) subproblem {
 	all := p.newSet()
+	p.terms = slices.Clone(terms)
 	for index := range p.elements {
 		all.addBit(index)
 	}
 	return subproblem{poset: p, lower: all, upper: all, terms: terms}
+}
+
+// countElements returns the number of undecided elements.
+func (s *subproblem) countElements() (count int) {
+	for i, word := range s.lower {
+		count += bits.OnesCount64(word | s.upper[i])
+	}
+	return count
 }
 
 // getElement returns an element of s with its restriction applied.

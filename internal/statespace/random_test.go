@@ -189,7 +189,16 @@ func generateGuards(random *rand.Rand, g *testGraph, groups [][]persistence.Node
 		for range random.IntN(3 + len(groups)/6) {
 			center = random.IntN(len(groups))
 			condition := g.newAnd([]guard.Guard{pickLiteral(), pickLiteral(), pickLiteral()}[:1+random.IntN(3)]...)
-			switch random.IntN(5) {
+			switch random.IntN(6) {
+			case 5: // Nested formulas that each repeat literals of the enclosing one.
+				nested, repeated := pickFormula(1), pickLiteral()
+				for range 1 + random.IntN(6) {
+					if random.IntN(2) == 0 {
+						repeated = pickFormula(1)
+					}
+					nested = g.newAnd(repeated^guard.Guard(random.IntN(8)/7), pickFormula(random.IntN(2)), nested.Not())
+				}
+				terms = append(terms, g.newAnd(condition, nested))
 			case 4: // Many small formulas that share two nodes.
 				first, second := pickLiteral(), pickLiteral()
 				var formulas []guard.Guard

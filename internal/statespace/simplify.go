@@ -31,6 +31,7 @@ func (p *poset) simplifyTerm(t *term, meter *Meter) *term {
 		}
 		t.children = slices.DeleteFunc(t.children, func(child *term) bool { return child == falseTerm })
 		t.removeDoubleNegations(p)
+		p.minimizeLiterals(t)
 		t.hashLiterals(p)
 		meter.Work += int64(500 + 10*t.literalCount + (20+2*t.literalCount+8*len(t.children))*p.wordCount)
 		p.addDownClosure(isFull, t.full)

@@ -11,15 +11,27 @@ type limits struct {
 	maxDenseSize int
 	// maxSampleSize is the number of modules among which the pivot of a sparse problem is chosen.
 	maxSampleSize int
+	// firstTurnWork is the work after which a dense count first changes its strategy.
+	firstTurnWork int64
+	// probeWork is the work within which a split counts a component instead of deferring it.
+	probeWork int64
 }
 
-var defaultLimits = limits{maxDenseSize: 8192, maxSampleSize: 1024}
+var defaultLimits = limits{maxDenseSize: 8192, maxSampleSize: 1024, firstTurnWork: 20_000_000, probeWork: 50_000}
 
-// solver counts sparse problems.
+// solver counts sparse problems. Once its meter is exhausted, it defers each count as a leaf, and returns
+// polynomials in the variables of those.
 type solver struct {
-	limits
 	*counter
-	checkpoint *Checkpoint // nil if the count cannot be continued.
+	leaves    []*leaf
+	equations []Equation
+	// The names of new variables are namePrefix, a period and a number.
+	namePrefix string
+	nameCount  int
+}
+
+func newSolver(l limits, meter *Meter) *solver {
+	return &solver{counter: &counter{limits: l, meter: meter, unfinishedWork: map[hashKey]int64{}}}
 }
 
 // factorization is a set of states that is the product of independent factors.
@@ -48,57 +60,49 @@ func (s *solver) factorizeProblem(p *problem, assignments []assignment) *factori
 	return result
 }
 
-// countAssigned returns the number of states of p under the assignments, or nil if the meter is exhausted.
-// path identifies the call in the recursion.
-func (s *solver) countAssigned(p *problem, assignments []assignment, path hashKey) *big.Int {
+// countAssigned returns the number of states of p under the assignments.
+func (s *solver) countAssigned(p *problem, assignments []assignment) Monomial {
 	if index := slices.IndexFunc(assignments, p.forbidsFullBelow); index >= 0 {
-		return s.countDifference(p, assignments, index, path)
+		return s.countDifference(p, assignments, index)
 	}
 	factors := s.factorizeProblem(p, assignments)
 	if factors == nil {
-		return new(big.Int)
+		return newConstant(zero)
 	}
-	total := factors.countFixed()
-	for index, component := range factors.components {
-		count := s.memoizeCount(path.deriveKey(uint64(index)), func(path hashKey) *big.Int { return s.countConnected(component, path) })
-		if count == nil {
-			return nil
+	total := newConstant(factors.countFixed())
+	for _, component := range factors.components {
+		var count Monomial
+		if s.meter.isExhausted() {
+			count = s.addLeaf(leaf{sparse: component, isConnected: true})
+		} else {
+			count = s.countConnected(component)
 		}
-		total.Mul(total, count)
+		total.Coefficient.Mul(total.Coefficient, count.Coefficient)
+		total.Variables = append(total.Variables, count.Variables...)
 	}
 	return total
 }
 
-// countDifference counts under an assignment that not all modules below a vertex are full. A term for that
-// would connect all of them, so it subtracts the states in which they are.
-func (s *solver) countDifference(p *problem, assignments []assignment, index int, path hashKey) *big.Int {
-	relaxed := slices.Clone(assignments)
-	relaxed[index].value = empty
-	count := s.memoizeCount(path.deriveKey(0), func(path hashKey) *big.Int { return s.countAssigned(p, relaxed, path) })
-	if count == nil || count.Sign() == 0 {
-		return count
+// countOrDefer is countAssigned unless the meter is exhausted.
+func (s *solver) countOrDefer(p *problem, assignments []assignment) Monomial {
+	if s.meter.isExhausted() {
+		return s.addLeaf(leaf{sparse: p, assignments: assignments})
 	}
-	excess := s.countAssigned(p, append(relaxed, assignment{relaxed[index].vertex, full}), path.deriveKey(1))
-	if excess == nil {
-		return nil
-	}
-	return excess.Sub(count, excess)
+	return s.countAssigned(p, assignments)
 }
 
-// memoizeCount returns the count that the checkpoint holds for path, or computes and adds it. The result
-// may be modified.
-func (s *solver) memoizeCount(path hashKey, compute func(path hashKey) *big.Int) *big.Int {
-	if s.checkpoint == nil {
-		return compute(path)
+// countDifference counts under an assignment that not all modules below a vertex are full. A term for that
+// would connect all of them, so it subtracts the states in which they are.
+func (s *solver) countDifference(p *problem, assignments []assignment, index int) Monomial {
+	relaxed := slices.Clone(assignments)
+	relaxed[index].value = empty
+	count := s.countOrDefer(p, relaxed)
+	if count.isZero() {
+		return count
 	}
-	if s.checkpoint.components[path] == nil {
-		count := compute(path)
-		if count == nil {
-			return nil
-		}
-		s.checkpoint.components[path] = count
-	}
-	return new(big.Int).Set(s.checkpoint.components[path])
+	excess := s.countOrDefer(p, append(slices.Clip(relaxed), assignment{relaxed[index].vertex, full}))
+	excess.Coefficient = new(big.Int).Neg(excess.Coefficient)
+	return s.addMonomials([]Monomial{count, excess})
 }
 
 func (f *factorization) countFixed() *big.Int {
@@ -113,47 +117,38 @@ func (f *factorization) countFixed() *big.Int {
 	return total.getValue()
 }
 
-// countConnected returns the number of states of a component, or nil if the meter is exhausted.
-func (s *solver) countConnected(p *problem, path hashKey) *big.Int {
-	if s.meter.isExhausted() {
-		return nil
-	}
+// countConnected returns the number of states of a component.
+func (s *solver) countConnected(p *problem) Monomial {
 	if folded := p.foldColumns(s.meter); folded != nil {
-		return s.countAssigned(folded, nil, path)
+		return s.countOrDefer(folded, nil)
 	}
 	if p.moduleCount <= s.maxDenseSize {
-		return s.countDense(p, path)
+		return s.countDense(p)
 	}
 	s.meter.SubproblemCount++
-	sum, vertex := new(big.Int), s.selectVertex(p)
+	vertex := s.selectVertex(p)
+	var counts []Monomial
 	for _, value := range p.getValues(vertex) {
-		count := s.memoizeCount(path.deriveKey(uint64(value)), func(path hashKey) *big.Int {
-			return s.countAssigned(p, []assignment{{vertex, value}}, path)
-		})
-		if count == nil {
-			return nil
-		}
-		sum.Add(sum, count)
+		counts = append(counts, s.countOrDefer(p, []assignment{{vertex, value}}))
 	}
-	return sum
+	return s.addMonomials(counts)
 }
 
-func (s *solver) countDense(p *problem, path hashKey) *big.Int {
+func (s *solver) countDense(p *problem) Monomial {
 	closure := p.buildClosure(1, s.meter)
 	dense := newSubproblem(closure.poset, closure.poset.learnOrder(closure.buildTerms(s.meter), s.meter))
 	if slices.Contains(dense.terms, trueTerm) {
-		return new(big.Int)
+		return newConstant(zero)
 	}
 	s.cache.clearCounts() // Keys are unique only among the descendants of one poset.
-	s.turnWork = firstTurnWork
-	if s.checkpoint != nil && s.checkpoint.densePath == path {
-		s.checkpoint.restoreCache(&s.cache)
-		s.turnWork = min(max(firstTurnWork, s.checkpoint.turnWork), maxResumedTurnWork)
+	clear(s.unfinishedWork)
+	return s.countDenseLeaf(compactSubproblem(dense, s.meter))
+}
+
+func (s *solver) countDenseLeaf(dense subproblem) Monomial {
+	if count := s.countSubproblem(dense); count != nil {
+		return newConstant(count)
 	}
-	count := s.countSubproblem(compactSubproblem(dense, s.meter))
-	if count == nil && s.checkpoint != nil {
-		s.checkpoint.densePath, s.checkpoint.turnWork = path, s.turnWork
-		s.checkpoint.saveCache(&s.cache)
-	}
-	return count
+	// Propagation, which every subproblem in the cache has had, splits it into components.
+	return s.deferBranch(dense, nil, false, map[hashKey]string{})
 }

@@ -35,8 +35,16 @@ type Space struct {
 // form, "event is in" means that every persist node below the event is in, and "event is out" that every
 // persist node above it is out.
 func NewSpace(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
-	space := &Space{limits: defaultLimits, nodeCount: graph.GetNodeCount()}
-	table := newFormulaTable(graph, formulas)
+	return newSpace(newFormulaTable(graph, formulas, false), guards)
+}
+
+// NewVersion1Space is NewSpace with the terms and regions that the work units of version 1 refer to.
+func NewVersion1Space(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
+	return newSpace(newFormulaTable(graph, formulas, true), guards)
+}
+
+func newSpace(table *formulaTable, guards []guard.Guard) *Space {
+	space := &Space{limits: defaultLimits, nodeCount: table.graph.GetNodeCount()}
 	var terms []formula
 	for _, g := range guards {
 		terms = append(terms, table.listTerms(table.translateGuard(g))...)
@@ -74,6 +82,13 @@ func (r Region) getAssignments() []assignment {
 	return assignments
 }
 
+func newRegion(assignments []assignment) (region Region) {
+	for _, a := range assignments {
+		region = append(region, a.vertex<<2|int32(a.value))
+	}
+	return region
+}
+
 // ValidateRegion returns an error unless region can be one of s.
 func (s *Space) ValidateRegion(region Region) error {
 	for _, a := range region.getAssignments() {
@@ -104,24 +119,14 @@ func (s *Space) getProblem(selection Selection) *problem {
 	return &p
 }
 
-func (s *Space) newSolver(meter *Meter) *solver {
-	return &solver{limits: s.limits, counter: &counter{meter: meter}}
-}
+func (s *Space) newSolver(meter *Meter) *solver { return newSolver(s.limits, meter) }
 
 // Count returns the number of states of selection, or nil if that takes meter past its limit.
 func (s *Space) Count(selection Selection, meter *Meter) *big.Int {
-	return s.newSolver(meter).countAssigned(s.getProblem(selection), selection.Region.getAssignments(), hashKey{})
-}
-
-// Continue is Count that starts at checkpoint, which must be of the same selection. If it returns nil, it
-// has advanced checkpoint.
-func (s *Space) Continue(selection Selection, checkpoint *Checkpoint, meter *Meter) *big.Int {
-	if checkpoint.components == nil {
-		checkpoint.components = map[hashKey]*big.Int{}
+	if count := s.newSolver(meter).countAssigned(s.getProblem(selection), selection.Region.getAssignments()).getConstant(); count != nil {
+		return new(big.Int).Set(count)
 	}
-	solver := s.newSolver(meter)
-	solver.checkpoint = checkpoint
-	return solver.countAssigned(s.getProblem(selection), selection.Region.getAssignments(), hashKey{})
+	return nil
 }
 
 // Split partitions the region of selection into two or three in which the selection is easier to count. It
@@ -133,7 +138,7 @@ func (s *Space) Split(selection Selection, meter *Meter) (regions []Region) {
 	}
 	vertex := remainder.origins[s.newSolver(meter).selectVertex(remainder)]
 	for _, value := range s.base.getValues(vertex) {
-		regions = append(regions, append(slices.Clip(selection.Region), vertex<<2|int32(value)))
+		regions = append(regions, slices.Concat(selection.Region, newRegion([]assignment{{vertex, value}})))
 	}
 	return regions
 }

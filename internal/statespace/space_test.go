@@ -39,8 +39,12 @@ func forEachCase(t *testing.T, caseCount, stateLimit int, check func(t *testing.
 		}
 		c.space = NewSpace(graph, graph, c.guards)
 		if seed%3 == 0 {
-			c.space.limits = limits{maxDenseSize: random.IntN(groupCount), maxSampleSize: 1 + groupCount/2}
+			c.space.limits.maxDenseSize, c.space.limits.maxSampleSize = random.IntN(groupCount), 1+groupCount/2
 		}
+		if seed%5 < 2 {
+			c.space.limits.firstTurnWork = 1 + random.Int64N(3000)
+		}
+		c.space.limits.probeWork = random.Int64N(500) - 100
 		checkedCount++
 		if check(t, c); t.Failed() {
 			t.Fatalf("failed with seed %d", seed)

@@ -4,10 +4,7 @@ import (
 	"context"
 	"iter"
 	"math/big"
-	"runtime"
 	"sort"
-
-	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/job"
@@ -55,42 +52,31 @@ type Catalog struct {
 
 // NewCatalog repeats the tally of a job on all cores, so it finds the same states over the budget.
 func NewCatalog(ctx context.Context, graph *persistence.Graph, classes Classes, options job.Options) (*Catalog, error) {
-	t, err := newTallier(graph, classes)
+	return buildCatalog(ctx, graph, classes, getBudget(options), defaultPolicy)
+}
+
+func buildCatalog(ctx context.Context, graph *persistence.Graph, classes Classes, budget int64, p policy) (*Catalog, error) {
+	t, err := newTallier(graph, classes, statespace.NewSpace)
 	if err != nil {
 		return nil, err
 	}
-	return t.buildCatalog(ctx, t.getRootTask(options))
-}
-
-func (t *tallier) buildCatalog(ctx context.Context, root task) (*Catalog, error) {
-	catalog := &Catalog{tallier: t}
-	for tasks := []task{root}; len(tasks) > 0; {
-		outcomes := make([]outcome, len(tasks))
-		var group errgroup.Group
-		group.SetLimit(runtime.GOMAXPROCS(0))
-		for index, current := range tasks {
-			private := *t // Each has its own meter.
-			group.Go(func() (err error) {
-				if err = context.Cause(ctx); err == nil {
-					outcomes[index], err = private.runTask(current)
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return nil, err
-		}
-		tasks = nil
-		for _, o := range outcomes {
-			catalog.parts, tasks = append(catalog.parts, o.parts...), append(tasks, o.children...)
+	parts, err := t.runLocally(ctx, graph, classes.Precount, budget, p)
+	for index, unsized := range parts {
+		if unsized.Remainders == nil {
+			parts[index] = t.newRegionPart(unsized.Region, 0, map[int]*big.Int{0: t.countRegion(unsized.Region, 0)})
 		}
 	}
-	return catalog, nil
+	return &Catalog{t, parts}, err
+}
+
+// countRegion returns the number of states of region that satisfy none of the first termCount terms, with no budget.
+func (t *tallier) countRegion(region statespace.Region, termCount int) *big.Int {
+	return t.space.Count(statespace.Selection{Region: region, TermCount: termCount}, new(statespace.Meter))
 }
 
 // GetStates returns the number of states of each verdict.
 func (c *Catalog) GetStates() report.States {
-	states := c.tallier.summarizeParts(c.parts).States
+	states := c.tallier.summarizeParts(c.parts, new(big.Int)).States
 	states.Total = states.GetJudged()
 	return states
 }
@@ -100,7 +86,7 @@ func (c *Catalog) GetStates() report.States {
 func (c *Catalog) ListClasses(verdict Verdict, offset *big.Int) iter.Seq[Class] {
 	return func(yield func(Class) bool) {
 		l := &lister{tallier: c.tallier, offset: offset, next: new(big.Int), yield: yield}
-		for index, category := range c.tallier.categories {
+		for index, category := range c.tallier.Categories {
 			for _, p := range c.parts {
 				if category.GetVerdict() == verdict && !l.listCategory(&p, index) {
 					return
@@ -142,7 +128,7 @@ func (l *lister) listClass(class Class) bool {
 }
 
 func (l *lister) newClass(category int, count *big.Int, getState func(*big.Int) persistence.Set) Class {
-	return Class{Category: l.categories[category], Count: count, GetCrash: func(position *big.Int) persistence.Set {
+	return Class{Category: l.Categories[category], Count: count, GetCrash: func(position *big.Int) persistence.Set {
 		return findCut(l.table, l.guards[category], getState(position))
 	}}
 }
@@ -150,13 +136,13 @@ func (l *lister) newClass(category int, count *big.Int, getState func(*big.Int) 
 // listCategory lists a class for each term of the category: the states that satisfy it and no earlier
 // one. A binary search skips the terms with no state to list.
 func (l *lister) listCategory(p *part, category int) bool {
-	term := min(p.termCount, l.space.GetTermCount(category))
-	end := min(p.termCount, l.space.GetTermCount(category+1))
-	remainders := map[int]*big.Int{term: p.remainders[category], end: p.remainders[category+1]}
+	term := min(p.TermCount, l.getTermEnd(category))
+	end := min(p.TermCount, l.getTermEnd(category+1))
+	remainders := map[int]*big.Int{term: p.Remainders[category], end: p.Remainders[category+1]}
 	countBetween := func(first, end int) *big.Int {
 		for _, termCount := range [2]int{first, end} {
 			if remainders[termCount] == nil {
-				remainders[termCount] = l.countRegion(p.region, termCount, nil, noLimit)
+				remainders[termCount] = l.countRegion(p.Region, termCount)
 			}
 		}
 		return new(big.Int).Sub(remainders[first], remainders[end])
@@ -168,7 +154,7 @@ func (l *lister) listCategory(p *part, category int) bool {
 			return count.Sign() != 0 && count.Cmp(skippable) > 0
 		})
 		l.skipStates(countBetween(term, listed))
-		states := l.space.NewList(statespace.Selection{Region: p.region, TermCount: listed, SatisfiesNextTerm: true})
+		states := l.space.NewList(statespace.Selection{Region: p.Region, TermCount: listed, SatisfiesNextTerm: true})
 		if !l.listClass(l.newClass(category, countBetween(listed, listed+1), states.GetState)) {
 			return false
 		}
@@ -179,17 +165,18 @@ func (l *lister) listCategory(p *part, category int) bool {
 
 // listRemainder lists the states of p that satisfy no counted term.
 func (l *lister) listRemainder(p *part, verdict Verdict) bool {
-	states := l.space.NewList(statespace.Selection{Region: p.region, TermCount: p.termCount})
+	states := l.space.NewList(statespace.Selection{Region: p.Region, TermCount: p.TermCount})
 	remainder := Class{Count: p.getRemainder(), GetCrash: func(position *big.Int) persistence.Set {
 		return findCut(l.table, guard.True, states.GetState(position))
 	}}
-	if p.termCount < l.termCount {
-		for _, w := range l.listUncountedWitnesses(p) {
-			class := l.newClass(l.space.GetGuardIndex(w.term), big.NewInt(1), func(*big.Int) persistence.Set { return w.state })
+	if !l.isComplete(p) {
+		for _, index := range p.Witnesses {
+			state := l.witnesses[index]
+			class := l.newClass(l.getCategoryIndex(l.WitnessTerms[index]), big.NewInt(1), func(*big.Int) persistence.Set { return state })
 			if class.Category.GetVerdict() == verdict && !l.listClass(class) {
 				return false
 			}
-			states.Omit(w.state)
+			states.Omit(state)
 		}
 		remainder.Category = l.getBudgetCategory(p)
 		remainder.Count = new(big.Int).Sub(remainder.Count, states.GetOmittedCount())

@@ -22,7 +22,7 @@ import (
 type Classes struct {
 	Guards     guard.Exported `json:"guards"`
 	Categories []Category     `json:"categories"`
-	// Precount is stored with the classes, because it changes where the units of the tally split.
+	// Precount is stored with the classes, so that a listing need not count the total again.
 	Precount Precount `json:"precount,omitzero"`
 }
 

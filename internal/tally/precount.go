@@ -10,12 +10,13 @@ import (
 // minHardRankCount is the number of processes without a disk below which no total has taken a second.
 const minHardRankCount = 32
 
-// Precount is work on the total that was done while the classes were still unknown. Its zero value is none.
+// Precount is the first slice of work on the total, which does not depend on the classes. Its zero value is none.
 type Precount struct {
 	// Total is nil if the count did not finish.
 	Total *big.Int `json:"total,omitempty"`
-	// Checkpoint continues an unfinished count, but only that of a job with no categories.
-	Checkpoint []byte `json:"-"`
+	// Equations and Remainder continue an unfinished count.
+	Equations []statespace.Equation `json:"-"`
+	Remainder split                 `json:"-"`
 }
 
 // NeedsPrecount reports whether the total of graph may take long enough to be worth a unit of its own.
@@ -23,13 +24,36 @@ func NeedsPrecount(graph *persistence.Graph) bool {
 	return len(graph.Trace.Processes)-len(graph.Trace.Servers) >= minHardRankCount
 }
 
-// PrecountTotal spends one long unit on the total of graph. It also returns the number of subproblems.
+// PrecountTotal does the work on the total of graph that Start would otherwise do. It also returns the number of
+// subproblems.
 func PrecountTotal(graph *persistence.Graph) (Precount, int64) {
-	space := statespace.NewSpace(graph, nil, nil)
-	meter := statespace.Meter{Limit: newPolicy(space.LoadWork).sliceWork * 3 / 2}
-	var checkpoint statespace.Checkpoint
-	if total := space.Continue(statespace.Selection{}, &checkpoint, &meter); total != nil {
-		return Precount{Total: total}, meter.SubproblemCount
+	return precountTotal(graph, defaultPolicy)
+}
+
+func precountTotal(graph *persistence.Graph, p policy) (Precount, int64) {
+	batch := statespace.NewSpace(graph, nil, nil).NewBatch([]string{getVariable(0)}, []statespace.Selection{{}})
+	meter := statespace.Meter{Limit: p.sliceWork}
+	precount := Precount{Equations: batch.Count(&meter)}
+	precount.Remainder = splitBatch(batch, maxChildCount, p, &meter, &precount.Equations)
+	if total := statespace.SolveEquations(precount.Equations, getVariable(0))[0]; total != nil {
+		precount = Precount{Total: total}
 	}
-	return Precount{Checkpoint: checkpoint.Encode()}, meter.SubproblemCount
+	return precount, meter.SubproblemCount
+}
+
+// completePrecount returns precount, or computes it if it is the zero value.
+func (u *unitRun) completePrecount(graph *persistence.Graph, precount Precount) Precount {
+	if precount.Total == nil && precount.Equations == nil {
+		var subproblemCount int64
+		precount, subproblemCount = precountTotal(graph, u.policy)
+		u.meter.SubproblemCount += subproblemCount
+	}
+	return precount
+}
+
+func (p Precount) listEquations() []statespace.Equation {
+	if p.Total == nil {
+		return p.Equations
+	}
+	return []statespace.Equation{{Variable: getVariable(0), Monomials: []statespace.Monomial{{Coefficient: p.Total}}}}
 }

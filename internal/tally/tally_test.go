@@ -79,43 +79,66 @@ func (f *fixture) formatState(set persistence.Set) string {
 	return fmt.Sprint(slices.DeleteFunc(slices.Collect(set.GetNodes()), func(node persistence.Node) bool { return !f.graph.IsPersist(node) }))
 }
 
-func (f *fixture) newTallier(t *testing.T, p policy) *tallier {
+// runJob runs the units that follow root in a random order, and returns the job's summary and its payloads.
+func runJob(t *testing.T, seed uint64, root job.Result, execute func(job.Unit) (job.Result, error)) (summary report.Summary, payloads []payload) {
 	t.Helper()
-	tallier, err := newTallier(f.graph, f.classes)
-	requireNoError(t, err)
-	tallier.policy = p
-	return tallier
+	random := rand.New(rand.NewPCG(seed, 1))
+	var pending, added []job.Unit
+	var join *job.Unit
+	for result := root; ; {
+		if result.Error != "" {
+			t.Fatal(result.Error)
+		}
+		summary.Merge(result.Summary)
+		added, join = job.Advance(join, result, len(pending))
+		if pending = append(pending, added...); len(pending) == 0 {
+			return summary, payloads
+		}
+		index := random.IntN(len(pending))
+		unit := pending[index]
+		pending, payloads = slices.Delete(pending, index, index+1), append(payloads, payload{})
+		requireNoError(t, json.Unmarshal(unit.Payload[2:], &payloads[len(payloads)-1]))
+		var err error
+		result, err = execute(unit)
+		requireNoError(t, err)
+	}
 }
 
-// mergeTree adds up a result and those of all its descendants, and returns their number.
-func mergeTree(t *testing.T, summary *report.Summary, result job.Result, execute func(job.Unit) (job.Result, error)) (unitCount int) {
-	t.Helper()
-	if result.Error != "" {
-		t.Fatal(result.Error)
-	}
-	summary.Merge(result.Summary)
-	for _, unit := range result.Children {
-		child, err := execute(unit)
-		requireNoError(t, err)
-		unitCount += mergeTree(t, summary, child, execute)
-	}
-	return unitCount + 1
+// namedBlobs refuses the blobs that a unit does not name, which a cluster may have deleted.
+type namedBlobs struct {
+	*memoryBlobs
+	names []job.Hash
 }
 
-// runUnits tallies root through payloads and blobs, with a new tallier for each unit.
-func (f *fixture) runUnits(t *testing.T, p policy, root task) (summary report.Summary, unitCount int) {
+func (b namedBlobs) getBlob(hash job.Hash) ([]byte, error) {
+	if !slices.Contains(b.names, hash) {
+		return nil, fmt.Errorf("the unit does not name blob %s", hash)
+	}
+	return b.memoryBlobs.getBlob(hash)
+}
+
+// runUnits tallies the fixture through payloads and blobs, with a new tallier for each unit.
+func (f *fixture) runUnits(t *testing.T, seed uint64, p policy, budget int64) (report.Summary, []payload) {
 	t.Helper()
-	environment := newEnvironment(t)
-	result, err := f.newTallier(t, p).executeTask(t.Context(), environment, root, job.Hash{})
+	blobs := new(memoryBlobs)
+	root := &unitRun{blobs: blobs, policy: p}
+	result, err := root.finishRun(root.runRoot(f.graph, f.classes, budget))
 	requireNoError(t, err)
-	unitCount = mergeTree(t, &summary, result, func(unit job.Unit) (job.Result, error) {
-		current, err := decodePayload(unit.Payload)
-		requireNoError(t, err)
-		current.checkpoint, err = readBlob(t.Context(), environment, current.Checkpoint)
-		requireNoError(t, err)
-		return f.newTallier(t, p).executeTask(t.Context(), environment, current.task, job.Hash{})
+	summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) {
+		u := &unitRun{blobs: namedBlobs{blobs, unit.Blobs}, policy: p}
+		u.loadTallier = func(_ job.Hash, newSpace spaceConstructor) (*tallier, error) {
+			return newTallier(f.graph, f.classes, newSpace)
+		}
+		result, err := u.finishRun(u.runUnit(unit))
+		for _, hash := range result.ListBlobs() {
+			if len(result.Outputs) == 0 && !slices.Contains(unit.Blobs, hash) && (result.Join == nil || !slices.Contains(result.Join.Blobs, hash)) {
+				t.Errorf("a join unit passes on blob %s, which nothing has retained", hash)
+			}
+		}
+		return result, err
 	})
-	return summary, unitCount
+	summary.Artifacts = nil
+	return summary, payloads
 }
 
 // listAll checks each listed state against the guards, and returns the summary that the list adds up to.
@@ -185,21 +208,25 @@ func encodeSummary(t *testing.T, summary report.Summary) string {
 	return string(encoded)
 }
 
+var smallPolicy = policy{sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000}
+
 func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
-	var splitCount, partialCount atomic.Int64
+	var splitCount, retryCount, regionCount, partialCount atomic.Int64
 	t.Cleanup(func() {
-		if splitCount.Load() < 20 || partialCount.Load() < 20 {
-			t.Errorf("only %d tallies were split and %d were partial", splitCount.Load(), partialCount.Load())
+		if min(splitCount.Load(), retryCount.Load(), regionCount.Load(), partialCount.Load()) < 10 {
+			t.Errorf("only %d tallies were split, %d retried a task, %d listed several regions and %d were partial",
+				splitCount.Load(), retryCount.Load(), regionCount.Load(), partialCount.Load())
 		}
 	})
-	small := policy{sliceWork: 30_000, probeWork: 20_000, firstAllowance: 15_000}
+	budgets := []int64{1, noLimit / 4}
+	for budget := int64(20_000); budget < 300_000; budget += budget / 6 {
+		budgets = append(budgets, budget)
+	}
 	graphtest.RunOnVectors(t, 1500, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
-		f := newFixture(index, graph, 2, pairs)
-		for _, budget := range []int64{1, 60_000, 400_000, noLimit / 4} {
-			root := task{Allowance: small.firstAllowance}
-			root.setBudget(budget, small)
-			summary, unitCount := f.runUnits(t, small, root)
-			catalog, err := f.newTallier(t, small).buildCatalog(t.Context(), root)
+		f := newFixture(index, graph, 2+index%3, pairs)
+		for _, budget := range budgets {
+			summary, payloads := f.runUnits(t, uint64(index), smallPolicy, budget)
+			catalog, err := buildCatalog(t.Context(), graph, f.classes, budget, smallPolicy)
 			requireNoError(t, err)
 			if actual, expected := encodeSummary(t, summary), encodeSummary(t, f.listAll(t, catalog)); actual != expected {
 				t.Fatalf("budget %d: the units report\n%s\nbut the lists add up to\n%s", budget, actual, expected)
@@ -214,40 +241,106 @@ func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
 					t.Error("states are over an unlimited budget")
 				}
 			}
-			if unitCount > 1 && len(catalog.parts) > 1 {
-				splitCount.Add(1)
+			for counter, hasOccurred := range map[*atomic.Int64]bool{
+				&splitCount:  len(payloads) > 3,
+				&retryCount:  slices.ContainsFunc(payloads, func(p payload) bool { return p.Count != nil && p.Count.WasTried }),
+				&regionCount: len(catalog.parts) > 1,
+			} {
+				if hasOccurred {
+					counter.Add(1)
+				}
 			}
 		}
 	})
 }
 
-func TestExecuteContinuesStartDeterministically(t *testing.T) {
-	t.Parallel()
+func readLargeVector(t *testing.T) (graph *persistence.Graph, traceData []byte) {
+	t.Helper()
 	recorded, err := trace.ReadFile("../../testdata/vectors/large200.jsonl")
 	requireNoError(t, err)
 	tracePath := filepath.Join(t.TempDir(), "large.trace")
 	requireNoError(t, trace.WriteFile(tracePath, recorded))
-	graph, err := persistence.ReadGraphWithoutData(tracePath)
+	graph, err = persistence.ReadGraphWithoutData(tracePath)
 	requireNoError(t, err)
-	traceData, err := os.ReadFile(tracePath)
+	traceData, err = os.ReadFile(tracePath)
 	requireNoError(t, err)
+	return graph, traceData
+}
+
+func TestExecuteContinuesStartDeterministically(t *testing.T) {
+	t.Parallel()
+	graph, traceData := readLargeVector(t)
 	classes := newFixture(1, graph, 200, nil).classes
 	var encodings []string
-	for range 2 {
+	for seed := range uint64(2) {
 		environment, spec := newEnvironment(t), job.Spec{Options: job.Options{TallyBudget: 1}}
+		var err error
 		spec.Trace, err = environment.PutBlob(t.Context(), traceData)
 		requireNoError(t, err)
 		result, err := Start(t.Context(), graph, classes, spec, environment)
 		requireNoError(t, err)
-		var summary report.Summary
-		unitCount := mergeTree(t, &summary, result, func(unit job.Unit) (job.Result, error) { return Execute(t.Context(), spec, unit, environment) })
-		if states := summary.States; unitCount < 2 || states.Total.IsZero() || states.Total.String() != states.GetJudged().String() || summary.Artifacts[ClassesArtifact] == "" {
-			t.Fatalf("%d units report %s", unitCount, encodeSummary(t, summary))
+		summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) { return Execute(t.Context(), spec, unit, environment) })
+		if states := summary.States; len(payloads) < 2 || states.Total.IsZero() || states.Total.String() != states.GetJudged().String() || summary.Artifacts[ClassesArtifact] == "" {
+			t.Fatalf("%d units report %s", len(payloads), encodeSummary(t, summary))
 		}
 		encodings = append(encodings, encodeSummary(t, summary)+fmt.Sprint(result.Children))
 	}
 	if encodings[0] != encodings[1] {
 		t.Errorf("two runs differ:\n%s\n%s", encodings[0], encodings[1])
+	}
+}
+
+func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
+	t.Parallel()
+	graph, _ := readLargeVector(t)
+	var meter statespace.Meter
+	total := statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &meter)
+	p := policy{sliceWork: meter.Work / 3, splitWork: meter.Work / 20, probeWork: meter.Work, prefixWork: 10 * meter.Work}
+	precount, _ := precountTotal(graph, p)
+	if precount.Total != nil {
+		t.Fatal("a third of the work finished the total")
+	}
+	for _, f := range []*fixture{{graph: graph}, newFixture(1, graph, 3, nil), newFixture(1, graph, 100, nil)} {
+		var encodings []string
+		for seed, each := range []Precount{{}, {}, precount} {
+			f.classes.Precount = each
+			summary, _ := f.runUnits(t, uint64(seed), p, 40*meter.Work)
+			requireNoError(t, summary.States.Validate())
+			encodings = append(encodings, encodeSummary(t, summary))
+		}
+		if len(slices.Compact(encodings)) != 1 || !strings.Contains(encodings[0], total.String()) {
+			t.Errorf("the summaries differ, or lack the total %v: %q", total, encodings)
+		}
+	}
+}
+
+// The fixture holds the units that commit 496d56e left pending after it split a job, and the states that it then
+// reported for each.
+func TestUnitsOfVersion1KeepTheirRegions(t *testing.T) {
+	t.Parallel()
+	environment := newEnvironment(t)
+	var hashes []job.Hash
+	for _, name := range []string{"version1.trace", "version1.classes"} {
+		data, err := os.ReadFile(filepath.Join("testdata", name))
+		requireNoError(t, err)
+		hash, err := environment.PutBlob(t.Context(), data)
+		requireNoError(t, err)
+		hashes = append(hashes, hash)
+	}
+	data, err := os.ReadFile("testdata/version1.json")
+	requireNoError(t, err)
+	var units []struct {
+		Payload string
+		States  report.States
+	}
+	if requireNoError(t, json.Unmarshal(data, &units)); len(units) < 2 {
+		t.Fatalf("the fixture has %d units", len(units))
+	}
+	for _, unit := range units {
+		result, err := Execute(t.Context(), job.Spec{Trace: hashes[0]}, job.Unit{Payload: []byte(unit.Payload), Blobs: hashes[1:]}, environment)
+		if err != nil || result.Error != "" || fmt.Sprint(result.Summary.States) != fmt.Sprint(unit.States) {
+			t.Errorf("payload %s gives %v and the errors %q and %v, expected %v", unit.Payload, result.Summary.States, result.Error, err, unit.States)
+		}
 	}
 }
 
@@ -265,34 +358,9 @@ func TestBadInputEndsTheJob(t *testing.T) {
 			t.Errorf("the errors are %q and %v, expected %q", result.Error, err, expected)
 		}
 	}
-	for data, expected := range map[string]string{"t9{}": "not a tally unit of version 1", "t1{": "invalid tally payload"} {
+	for data, expected := range map[string]string{"t9{}": "not a tally unit of version 2", "t1{": "invalid tally payload", "t2{": "invalid tally payload", "t2{}": "invalid blob"} {
 		if result, err := Execute(t.Context(), job.Spec{}, job.Unit{Payload: []byte(data)}, newEnvironment(t)); err != nil || !strings.Contains(result.Error, expected) {
 			t.Errorf("payload %q: the errors are %q and %v, expected %q", data, result.Error, err, expected)
-		}
-	}
-}
-
-func TestPrecountDoesNotChangeTheSummary(t *testing.T) {
-	t.Parallel()
-	graph, err := persistence.ReadGraphWithoutData("../../testdata/vectors/large200.jsonl")
-	requireNoError(t, err)
-	finished, _ := PrecountTotal(graph)
-	var checkpoint statespace.Checkpoint
-	space, whole := statespace.NewSpace(graph, nil, nil), new(statespace.Meter)
-	space.Count(statespace.Selection{}, whole)
-	if finished.Total == nil || space.Continue(statespace.Selection{}, &checkpoint, &statespace.Meter{Limit: whole.Work / 2}) != nil {
-		t.Fatalf("expected one finished and one unfinished count, but the first is %+v", finished)
-	}
-	for _, classes := range []Classes{{}, newFixture(1, graph, 3, nil).classes} {
-		var encodings []string
-		for _, classes.Precount = range []Precount{{}, finished, {Checkpoint: checkpoint.Encode()}} {
-			result, err := Start(t.Context(), graph, classes, job.Spec{}, newEnvironment(t))
-			requireNoError(t, err)
-			result.Summary.Artifacts = nil
-			encodings = append(encodings, encodeSummary(t, result.Summary))
-		}
-		if len(slices.Compact(encodings)) != 1 || !strings.Contains(encodings[0], finished.Total.String()) {
-			t.Errorf("the summaries differ, or lack the total %v: %q", finished.Total, encodings)
 		}
 	}
 }

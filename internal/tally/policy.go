@@ -1,0 +1,50 @@
+package tally
+
+import (
+	"cmp"
+
+	"lakemoor.example/crashcut/internal/job"
+)
+
+// DefaultBudget is the default of job.Options.TallyBudget. One unit of budget is workPerBudgetUnit of
+// logical work, which takes about a millisecond of one core.
+const DefaultBudget = 45_000
+
+const (
+	workPerBudgetUnit = 1_000_000
+	// noLimit is the budget of the total.
+	noLimit = 1 << 62
+)
+
+// policy holds the amounts of logical work that shape the tree of units. Tests use small ones.
+type policy struct {
+	// sliceWork is the work after which a unit splits its counts, and splitWork is the work of that.
+	sliceWork, splitWork int64
+	// probeWork is the work within which a region counts as easy, and prefixWork is the most that a hard one gets.
+	probeWork, prefixWork int64
+}
+
+var defaultPolicy = policy{
+	sliceWork: 500 * workPerBudgetUnit, splitWork: 100 * workPerBudgetUnit,
+	probeWork: 80 * workPerBudgetUnit, prefixWork: 1400 * workPerBudgetUnit,
+}
+
+const (
+	// maxChildCount is the number of units among which one splits its counts.
+	maxChildCount = 10
+	// secondChildCount is the number of tasks that each child of the root unit leaves to the join unit. The
+	// default budget has about a slice for each of those.
+	secondChildCount = 5
+	// maxRegionCount is the number of hard regions at which the split of a job that is over its budget stops.
+	maxRegionCount = 6
+)
+
+// getBudget returns the budget of a job as logical work.
+func getBudget(options job.Options) int64 {
+	return min(cmp.Or(options.TallyBudget, DefaultBudget), noLimit/4/workPerBudgetUnit) * workPerBudgetUnit
+}
+
+// getReserve returns the part of budget that is kept for the case that the rest does not suffice.
+func (p policy) getReserve(budget int64) int64 {
+	return min(budget/4, p.sliceWork+(maxRegionCount+1)*p.prefixWork)
+}

@@ -1,0 +1,80 @@
+package tally
+
+import (
+	"math/big"
+
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/statespace"
+)
+
+const (
+	// prefixAttemptCount is the number of failed attempts that use up the budget of a region.
+	prefixAttemptCount = 4
+	// firstPrefixLength is the number of terms that the first attempt counts.
+	firstPrefixLength = 48
+)
+
+// regionTask tallies as much as it can of a job whose complete counts may not finish.
+type regionTask struct {
+	Region statespace.Region `json:"region,omitempty"`
+	// Size is nil if the number of states of the region is unknown.
+	Size   *big.Int `json:"size,omitempty"`
+	Budget int64    `json:"budget"`
+	// IsWhole is whether the unit splits the region, instead of counting a prefix of the terms.
+	IsWhole bool `json:"whole,omitempty"`
+}
+
+func (u *unitRun) addRegionUnit(task regionTask, classesHash job.Hash) {
+	u.result.Children = append(u.result.Children, payload{Region: &task, Classes: classesHash}.newUnit(classesHash))
+}
+
+func (u *unitRun) runRegionTask(t *tallier, task regionTask) error {
+	if err := t.space.ValidateRegion(task.Region); err != nil {
+		return inputError{err}
+	}
+	if !task.IsWhole {
+		return u.storeProgress(progress{Parts: []part{t.countLongestPrefix(task.Region, map[int]*big.Int{0: task.Size}, task.Budget, &u.meter)}})
+	}
+	easy, hard := u.splitRegion(t, task)
+	for index := range hard {
+		hard[index].Budget, hard[index].IsWhole = min(u.policy.prefixWork, (task.Budget-u.meter.Work)/int64(len(hard))), false
+	}
+	return u.storeProgress(progress{Parts: easy, HardRegions: hard})
+}
+
+// splitRegion splits the region of task for a slice, breadth first, and tallies the parts that are easy.
+func (u *unitRun) splitRegion(t *tallier, task regionTask) (easy []part, hard []regionTask) {
+	hard = []regionTask{task}
+	for len(hard) > 0 && len(hard) < maxRegionCount && u.meter.Work < min(u.policy.sliceWork, task.Budget/2) {
+		regions := t.space.Split(statespace.Selection{Region: hard[0].Region, TermCount: t.getTermCount()}, &u.meter)
+		if regions == nil {
+			break
+		}
+		hard = hard[1:]
+		for _, region := range regions {
+			if counts := map[int]*big.Int{}; t.addCounts(region, t.getTermCount(), counts, u.policy.probeWork, &u.meter) {
+				easy = append(easy, t.newRegionPart(region, t.getTermCount(), counts))
+			} else {
+				hard = append(hard, regionTask{Region: region, Size: counts[0]})
+			}
+		}
+	}
+	return easy, hard
+}
+
+// countLongestPrefix spends budget on counting as many terms as it can. Each term removes a fraction of the
+// states, so where most states fail, a few dozen terms leave a vanishing share.
+func (t *tallier) countLongestPrefix(region statespace.Region, counts map[int]*big.Int, budget int64, meter *statespace.Meter) part {
+	best, end := 0, meter.Work+budget
+	hasSize := t.addCounts(region, 0, counts, budget/2, meter)
+	for failed := t.getTermCount() + 1; hasSize && best+1 < failed; {
+		// A failed attempt costs the most, so the search starts with few terms.
+		termCount := min((best+failed)/2, 4*best+firstPrefixLength)
+		if t.addCounts(region, termCount, counts, min(end-meter.Work, budget/prefixAttemptCount), meter) {
+			best = termCount
+		} else {
+			failed = termCount
+		}
+	}
+	return t.newRegionPart(region, best, counts)
+}
