@@ -87,8 +87,11 @@ func (e *Evaluator) shareOutcomes(spec job.Spec, table job.Table) {
 	}
 }
 
-// Close ends the judge's processes, and returns the processor time that they used.
-func (e *Evaluator) Close() (cpuSeconds float64) { return e.judge.Close() }
+// Close shares the last outcomes, ends the judge's processes, and returns the processor time that they used.
+func (e *Evaluator) Close() (cpuSeconds float64) {
+	e.storeOutcomes(context.Background())
+	return e.judge.Close()
+}
 
 // JudgeStates returns the verdict of each state. A state is a set of persist nodes; other nodes are ignored.
 func (e *Evaluator) JudgeStates(ctx context.Context, states []persistence.Set) ([]Verdict, error) {
@@ -99,7 +102,7 @@ func (e *Evaluator) JudgeStates(ctx context.Context, states []persistence.Set) (
 		persistStates[index].Intersect(e.persistSet)
 		imageIndexes = e.appendImageIndexes(imageIndexes, persistStates[index])
 	}
-	if err := e.judgeNewImages(ctx, e.limits.batchSize); err != nil {
+	if err := e.judgeNewImages(ctx, maxClaimCount); err != nil {
 		return nil, err
 	}
 	verdicts := make([]Verdict, 0, len(states))
@@ -194,7 +197,7 @@ func (e *Evaluator) getFailingCrash(verdict Verdict) persistence.Set {
 // listFailures returns the failures of one down-closed set.
 func (e *Evaluator) listFailures(ctx context.Context, crash persistence.Set) ([]task.Failure, error) {
 	index := e.getImageIndex(crash)
-	if err := e.judgeNewImages(ctx, e.limits.batchSize); err != nil {
+	if err := e.judgeNewImages(ctx, maxClaimCount); err != nil {
 		return nil, err
 	}
 	isExecuted := func(event int32) bool { return crash.Contains(e.graph.GetEventNode(event)) }

@@ -182,11 +182,11 @@ func (t *tally) exploreRegion(ctx context.Context, r region, p payload) ([]job.U
 			return splitIntoUnits(r, stateCount, hashedCount), nil
 		}
 	}
-	batchSize := t.limits.batchSize
-	if r.isExclusive() { // No other unit waits for these images, so one request claims them and one stores them.
-		batchSize = len(t.images)
+	claimCount := maxClaimCount
+	if r.isExclusive() { // No other unit waits for these images.
+		claimCount = 1
 	}
-	if err := t.judgeNewImages(ctx, batchSize); err != nil {
+	if err := t.judgeNewImages(ctx, claimCount); err != nil {
 		return nil, err
 	}
 	t.explanations = p.Explanations

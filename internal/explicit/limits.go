@@ -13,7 +13,7 @@ const (
 	minimumStateBudget = 256
 	// unitTime is the estimated time of a unit with the most images.
 	unitTime = 2 * time.Second
-	// batchesPerUnit makes a batch take tens of milliseconds, which hides a request to the shared table.
+	// batchesPerUnit bounds the size of a request to the judge.
 	batchesPerUnit = 16
 )
 
@@ -28,7 +28,7 @@ type limits struct {
 	stateCount, imageCount int64
 	// localStateCount bounds the states of one server that are listed to split by image.
 	localStateCount int64
-	// batchSize is the number of images per request to the shared table and to the judge.
+	// batchSize is the number of images per request to the judge.
 	batchSize int
 	// imageTime is the estimated time of a replay.
 	imageTime time.Duration
@@ -87,7 +87,7 @@ func estimateImageTime(g *persistence.Graph) time.Duration {
 	sectorCount := len(writtenSectors)
 	for id := 1; id < g.GetInodeCount(); id++ {
 		inode := g.GetInitialInode(persistence.Inode(id))
-		sectorCount += len(inode.Data)/int(g.Trace.Servers[inode.Server].SectorSize)
+		sectorCount += len(inode.Data) / int(g.Trace.Servers[inode.Server].SectorSize)
 	}
 	return time.Duration(50+3*sectorCount+g.GetInodeCount()+g.GetNodeCount()/32) * time.Microsecond
 }

@@ -16,12 +16,17 @@ import (
 var claimValue = []byte{0xff}
 
 const (
+	// maxClaimCount is the number of requests in which a unit claims its images. More would load the shards, and
+	// fewer would make units wait for each other's last images; see journal/shared-table.md.
+	maxClaimCount = 5
 	// A unit judges the images that others have claimed once they are at most 1/duplicateDivisor of its own.
-	duplicateDivisor = 256
+	duplicateDivisor = 64
+	// shuffledRunLength is the number of similar images that stay together, so that each rebuilds few inodes.
+	shuffledRunLength = 16
 	// A unit without any hit may wait for the table for 1/waitDivisor of the time of its replays.
 	waitDivisor = 16
 	// pollInterval separates two look-ups of images that other units have claimed.
-	pollInterval = 5 * time.Millisecond
+	pollInterval = 10 * time.Millisecond
 )
 
 // sharing is an evaluator's use of the shared table. It decides who replays an image, and so affects no result.
@@ -36,19 +41,20 @@ type sharing struct {
 	judgeTime, waitTime time.Duration
 }
 
-// judgeNewImages finds the outcome of every image that has none. One request claims batchSize of them.
-func (e *Evaluator) judgeNewImages(ctx context.Context, batchSize int) (err error) {
+// judgeNewImages finds the outcome of every image that has none. It claims them in claimCount requests.
+func (e *Evaluator) judgeNewImages(ctx context.Context, claimCount int) (err error) {
 	var pending []*imageRecord
 	for index := e.judgedCount; index < len(e.images); index++ {
 		pending = append(pending, &e.images[index])
 	}
+	isBulk := len(pending) > 1
 	switch {
 	case e.table == nil || len(pending) == 0:
-	case len(pending) > 1:
-		pending, err = e.judgeUnclaimedImages(ctx, pending, batchSize)
+	case isBulk:
+		pending, err = e.judgeUnclaimedImages(ctx, pending, claimCount)
 	case e.canWait(1): // The shrinker needs one image at a time, so no other work overlaps its look-up.
 		startTime := time.Now()
-		claimed, deferred := e.startExchange(ctx, pending)()
+		claimed, deferred := e.startExchange(ctx, pending, nil)()
 		pending, e.waitTime = append(claimed, deferred...), e.waitTime+time.Since(startTime)
 	}
 	if err == nil {
@@ -57,20 +63,38 @@ func (e *Evaluator) judgeNewImages(ctx context.Context, batchSize int) (err erro
 	if err != nil {
 		return err
 	}
-	if len(e.unstored) > 0 {
-		e.table.Exchange(ctx, e.takeRequest(nil))
+	if isBulk {
+		e.storeOutcomes(ctx)
 	}
 	e.judgedCount = len(e.images)
 	return nil
 }
 
+// storeOutcomes shares e.unstored without waiting.
+func (e *Evaluator) storeOutcomes(ctx context.Context) {
+	if len(e.unstored) > 0 {
+		e.table.Exchange(ctx, e.takeRequest(nil, nil))
+	}
+}
+
+// divideImages returns at most batchCount batches of decreasing size, in random order. A unit then claims most of
+// its images early, and needs few from the units that start later. The order affects no result.
+func divideImages(records []*imageRecord, batchCount int) (batches [][]*imageRecord) {
+	// Concurrent units list their common images in the same order, and would all need the same last ones.
+	runs := slices.Collect(slices.Chunk(records, shuffledRunLength))
+	rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+	for rest := slices.Concat(runs...); len(rest) > 0; batchCount-- {
+		size := (2*len(rest) + batchCount) / (batchCount + 1) // The sizes are in the ratio n : n-1 : ... : 1.
+		batches, rest = append(batches, rest[:size]), rest[size:]
+	}
+	return batches
+}
+
 // judgeUnclaimedImages claims and judges images batch by batch. One request per batch, which overlaps
 // its replays, stores the previous batch and claims the next. It returns the images that other units
 // have claimed and that are not worth waiting for: a claim is only a hint, and its unit may have died.
-func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageRecord, batchSize int) ([]*imageRecord, error) {
-	// Concurrent units list their common images in the same order, and would all need the same last ones.
-	batches := slices.Collect(slices.Chunk(queue, batchSize))
-	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageRecord, claimCount int) ([]*imageRecord, error) {
+	batches := divideImages(queue, claimCount)
 	var claimed, deferred []*imageRecord
 	for pollCount := 0; ctx.Err() == nil; {
 		startTime, isIdle := time.Now(), len(batches) == 0 && len(claimed) == 0
@@ -88,8 +112,11 @@ func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageReco
 		} else {
 			requested, deferred = deferred, nil
 		}
-		waitForReply := e.startExchange(ctx, requested)
-		err := e.judgeBatch(ctx, claimed) // The first batch is empty, and starts the judge.
+		waitForReply := e.startExchange(ctx, requested, claimValue)
+		_, err := e.judge.JudgeImages(ctx, nil) // The start of the judge overlaps the first request.
+		if err == nil {
+			err = e.judgeImages(ctx, claimed)
+		}
 		var claimedElsewhere []*imageRecord
 		if claimed, claimedElsewhere = waitForReply(); err != nil {
 			return nil, err
@@ -101,16 +128,16 @@ func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageReco
 	return nil, ctx.Err()
 }
 
-// canWait reports whether the optional waits have taken less time than the table has saved, if it also
-// saves imageCount further replays.
+// canWait reports whether the optional waits have taken less than half of the time that the table has
+// saved, plus that of the imageCount replays that waiting may save.
 func (e *Evaluator) canWait(imageCount int) bool {
 	imageTime := (e.judgeTime + e.limits.imageTime) / time.Duration(e.replayCount+1)
-	return e.waitTime < e.judgeTime/waitDivisor+time.Duration(e.hitCount+int64(imageCount))*imageTime
+	return e.waitTime < e.judgeTime/waitDivisor+time.Duration(e.hitCount/2+int64(imageCount))*imageTime
 }
 
-// takeRequest returns a request that stores e.unstored, and looks up and claims requested.
-func (e *Evaluator) takeRequest(requested []*imageRecord) job.TableRequest {
-	request := job.TableRequest{StoredKeys: e.getTableKeys(e.unstored), Keys: e.getTableKeys(requested), DefaultValue: claimValue}
+// takeRequest returns a request that stores e.unstored, and looks up requested.
+func (e *Evaluator) takeRequest(requested []*imageRecord, defaultValue []byte) job.TableRequest {
+	request := job.TableRequest{StoredKeys: e.getTableKeys(e.unstored), Keys: e.getTableKeys(requested), DefaultValue: defaultValue}
 	for _, record := range e.unstored {
 		request.StoredValues = append(request.StoredValues, record.outcome.encoding)
 	}
@@ -129,9 +156,9 @@ func (e *Evaluator) getTableKeys(records []*imageRecord) []job.Hash {
 }
 
 // startExchange sends the result of takeRequest in the background. The function that it returns waits for
-// the reply, sets the outcomes in it, and returns the images that this unit and that others have claimed.
-func (e *Evaluator) startExchange(ctx context.Context, requested []*imageRecord) func() (claimed, claimedElsewhere []*imageRecord) {
-	request, reply := e.takeRequest(requested), make(chan [][]byte, 1)
+// the reply, sets the outcomes in it, and returns the images that were missing and those that others have claimed.
+func (e *Evaluator) startExchange(ctx context.Context, requested []*imageRecord, defaultValue []byte) func() (claimed, claimedElsewhere []*imageRecord) {
+	request, reply := e.takeRequest(requested, defaultValue), make(chan [][]byte, 1)
 	go func() { reply <- e.table.Exchange(ctx, request) }()
 	return func() (claimed, claimedElsewhere []*imageRecord) {
 		for index, value := range <-reply {
@@ -166,7 +193,7 @@ func (e *Evaluator) judgeBatch(ctx context.Context, batch []*imageRecord) error 
 	}
 	startTime := time.Now()
 	outcomes, err := e.judge.JudgeImages(ctx, probes)
-	if err != nil || len(batch) == 0 {
+	if err != nil {
 		return err
 	}
 	e.judgeTime, e.replayCount = e.judgeTime+time.Since(startTime), e.replayCount+int64(len(batch))

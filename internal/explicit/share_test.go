@@ -41,7 +41,7 @@ func (t slowTable) Exchange(ctx context.Context, request job.TableRequest) [][]b
 
 func newSharingEvaluator(g *persistence.Graph, table job.Table) *Evaluator {
 	e := NewEvaluator(g, &slowJudge{randomJudge{graph: g, builder: image.NewBuilder(g)}}, job.Options{})
-	e.limits.batchSize, e.limits.imageTime = 50, replayTime
+	e.limits.imageTime = replayTime
 	e.shareOutcomes(job.Spec{}, table)
 	return e
 }
@@ -70,7 +70,7 @@ func judgeAllStates(t *testing.T, e *Evaluator, states []persistence.Set) {
 	}
 }
 
-func TestConcurrentUnitsReplayCommonImagesOnce(t *testing.T) {
+func TestConcurrentUnitsDivideTheirCommonImages(t *testing.T) {
 	g, states := drawDistinctStates(t, 250)
 	synctest.Test(t, func(t *testing.T) {
 		table := slowTable{newLossyTable(1), time.Millisecond}
@@ -80,8 +80,8 @@ func TestConcurrentUnitsReplayCommonImagesOnce(t *testing.T) {
 			group.Go(func() { judgeAllStates(t, e, states) })
 		}
 		group.Wait()
-		if replayCount := evaluators[0].replayCount + evaluators[1].replayCount; replayCount != int64(len(states)) {
-			t.Errorf("%d replays, expected %d", replayCount, len(states))
+		if replayCount := evaluators[0].replayCount + evaluators[1].replayCount; replayCount < 250 || replayCount > 250+2*250/duplicateDivisor {
+			t.Errorf("%d replays of 250 images", replayCount)
 		}
 	})
 }
@@ -89,7 +89,7 @@ func TestConcurrentUnitsReplayCommonImagesOnce(t *testing.T) {
 func TestLookUpsOverlapReplays(t *testing.T) {
 	g, states := drawDistinctStates(t, 250)
 	synctest.Test(t, func(t *testing.T) {
-		const roundTripTime = 40 * replayTime
+		const roundTripTime = 10 * replayTime
 		startTime := time.Now()
 		judgeAllStates(t, newSharingEvaluator(g, slowTable{newLossyTable(1), roundTripTime}), states)
 		if actual, expected := time.Since(startTime), roundTripTime+250*replayTime; actual != expected {
@@ -106,6 +106,7 @@ func TestSingleImagesStopWaitingForASlowTable(t *testing.T) {
 		for state := range slices.Chunk(states, 1) {
 			judgeAllStates(t, e, state)
 		}
+		e.Close()
 		if actual, expected := time.Since(startTime), time.Second+100*replayTime; actual != expected || len(table.values) != len(states) {
 			t.Errorf("the unit took %s and stored %d outcomes, expected %s and %d", actual, len(table.values), expected, len(states))
 		}

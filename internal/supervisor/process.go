@@ -66,7 +66,7 @@ func (p process) runChild(ctx context.Context) error {
 	defer log.Close()
 	command := exec.CommandContext(ctx, p.executable, p.arguments...)
 	command.Stdout, command.Stderr = log, log
-	// In its own process group, the child gets no SIGINT from the terminal, so that the order of
+	// In its own session, the child gets no SIGINT from the terminal, so that the order of
 	// the shutdown is the supervisor's.
 	// Linux shares the processors between sessions (autogroup), and each sandbox is one. In a common
 	// session, all nodes together would get the share of one unit.
