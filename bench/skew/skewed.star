@@ -3,11 +3,11 @@
 # All steps but one overwrite light_sectors. The file's size never changes, so all images cost about the same.
 steps = 32
 heavy_step = 20
-light_sectors = 13
-heavy_sectors = 20
+light_sectors = 14
+heavy_sectors = 21
 def setup(io):
     file = io.create("/state", stripe_size=4096)
-    io.write(file, 0, io.pattern("initial", 20 * 4096))
+    io.write(file, 0, io.pattern("initial", 21 * 4096))
     io.close(file)
 def run(io, rank):
     file = io.open("/state")
