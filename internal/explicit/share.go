@@ -55,7 +55,7 @@ func (e *Evaluator) judgeNewImages(ctx context.Context, claimCount int) (err err
 	case e.canWait(1): // The shrinker needs one image at a time, so no other work overlaps its look-up.
 		startTime := time.Now()
 		claimed, deferred := e.startExchange(ctx, pending, nil)()
-		pending, e.waitTime = append(claimed, deferred...), e.waitTime+time.Since(startTime)
+		pending, e.waitTime = slices.Concat(claimed, deferred), e.waitTime+time.Since(startTime)
 	}
 	if err == nil {
 		err = e.judgeImages(ctx, pending)

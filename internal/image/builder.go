@@ -68,7 +68,7 @@ func (b *Builder) Hash(state persistence.Set) job.Hash {
 			}
 		}
 	}
-	return b.hasher.combineDigests(l.digests)
+	return l.getImageDigest(&b.hasher)
 }
 
 // HashChangedImage is Hash for the current content of image, which Build made from state.
@@ -82,7 +82,7 @@ func (b *Builder) HashChangedImage(state persistence.Set, image *Image) job.Hash
 			digests = append(digests, b.hasher.getServerDigest(b.inodes, server))
 		}
 	}
-	return b.hasher.combineDigests(digests)
+	return job.HashBytes(b.hasher.joinDigests(digests))
 }
 
 // Build returns the image of a state. Only persist nodes matter. Bytes that persisted beyond the size

@@ -37,13 +37,13 @@ func (h *hasher) getServerDigest(inodes []*inode, server int) job.Hash {
 	return h.serverDigests[server]
 }
 
-// combineDigests returns the digest of an image with the given digest per server.
-func (h *hasher) combineDigests(digests []job.Hash) job.Hash {
+// joinDigests returns the input of the digest of an image with the given digest per server. It is valid until the next call.
+func (h *hasher) joinDigests(digests []job.Hash) []byte {
 	h.imageBuffer = h.imageBuffer[:0]
 	for index := range digests {
 		h.imageBuffer = append(h.imageBuffer, digests[index][:]...)
 	}
-	return job.HashBytes(h.imageBuffer)
+	return h.imageBuffer
 }
 
 // getVisitNumber returns the element of visitNumbers for id, which is negative for a new private inode.

@@ -10,8 +10,8 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
-// maximumLocalStateCount bounds the memory of a localStates.
-const maximumLocalStateCount = 1 << 16
+// maximumCacheLength bounds each cache of a localStates.
+const maximumCacheLength = 1 << 16
 
 // localStates caches the digest of a server's image by the server's persisted nodes. Millions of states
 // are combinations of a few such local states, so most states are hashed without building any inode.
@@ -22,6 +22,8 @@ type localStates struct {
 	keys    []localKey
 	digests []job.Hash
 	known   map[localKey]job.Hash
+	// images holds the digests of whole images, keyed by a cheaper 128-bit hash of the same input.
+	images map[xxh3.Uint128]job.Hash
 }
 
 // localKey identifies a local state by the exclusive or of the 128-bit hashes of its nodes (Zobrist hashing).
@@ -32,6 +34,7 @@ type localKey struct {
 
 func newLocalStates(g *persistence.Graph) localStates {
 	l := localStates{graph: g, state: g.NewSet(), digests: make([]job.Hash, len(g.Trace.Servers)), known: map[localKey]job.Hash{}}
+	l.images = map[xxh3.Uint128]job.Hash{}
 	for server := range l.digests {
 		l.keys = append(l.keys, localKey{server: server})
 	}
@@ -59,8 +62,23 @@ func (l *localStates) setState(state, persistNodes persistence.Set) {
 }
 
 func (l *localStates) setDigest(server int, digest job.Hash) {
-	if len(l.known) == maximumLocalStateCount {
+	if len(l.known) == maximumCacheLength {
 		clear(l.known)
 	}
 	l.digests[server], l.known[l.keys[server]] = digest, digest
+}
+
+// getImageDigest requires all of l.digests.
+func (l *localStates) getImageDigest(h *hasher) job.Hash {
+	input := h.joinDigests(l.digests)
+	key := xxh3.Hash128(input)
+	digest, exists := l.images[key]
+	if !exists {
+		if len(l.images) == maximumCacheLength {
+			clear(l.images)
+		}
+		digest = job.HashBytes(input)
+		l.images[key] = digest
+	}
+	return digest
 }
