@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -29,9 +28,6 @@ import (
 // Subcommand is the first argument with which crashcut starts a target, which then calls Serve.
 const Subcommand = protocol.Subcommand
 
-// loadingGCPercent is GOGC while the trace loads, which makes little garbage.
-const loadingGCPercent = 400
-
 // Trace is a recorded execution.
 type Trace = trace.Trace
 
@@ -42,7 +38,7 @@ type ProgramBuilder func(t *Trace, contract string) (task.Program, error)
 // program prints to standard output goes to standard error.
 func Serve(buildProgram ProgramBuilder) error {
 	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(loadingGCPercent)
+	defer runtime.KeepAlive(heap.ReserveFloor())
 	heap.AdviseHugePages()
 	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
@@ -79,7 +75,6 @@ type service struct {
 }
 
 func (s *service) Open(request protocol.OpenRequest, _ *bool) error {
-	defer heap.StartPacing()
 	t, err := trace.ReadFile(request.TracePath)
 	if err != nil {
 		return errors.New(protocol.RetryPrefix + err.Error()) // The service has validated the trace.
