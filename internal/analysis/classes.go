@@ -26,11 +26,11 @@ const (
 	// The unit that counts the total beside the shards has totalTag and payloadVersion.
 	shardTag, joinTag, totalTag, payloadVersion = 's', 'j', 'n', 1
 
-	// unshardedNodeLimit takes about a second to explore and audit. Each shard loads the whole trace and
-	// reads some sectors that others read too, so two shards gain little, and so do more than
-	// initialShardLimit; see journal/night-speed.md.
+	// unshardedNodeLimit takes about two seconds to explore and audit. Each shard loads the whole trace and
+	// reads some sectors that others read too, so more than initialShardLimit gain little;
+	// see journal/night-speed.md.
 	unshardedNodeLimit = 100_000
-	nodesPerShard      = 50_000
+	nodesPerShard      = 70_000
 	initialShardLimit  = 8
 	// nodesPerBudget is the part of a trace that gets a shard, and so the full run budget, of its own
 	// once a task has exhausted that budget.
