@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"sync/atomic"
 
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -33,6 +34,8 @@ type content struct {
 type segment struct {
 	start, end int64
 	register
+	// failures memoizes describeStaleBytes. Its elements must not be modified.
+	failures []atomic.Pointer[task.Failure]
 }
 
 func (h *history) indexContent(c *content) {
@@ -68,7 +71,9 @@ func (h *history) indexContent(c *content) {
 		findSuperseders := func(index int) condition {
 			return h.findDataSuperseders(c, updates[index:], func(*update) bool { return true })
 		}
-		c.segments = append(c.segments, segment{boundaries[segmentIndex], boundaries[segmentIndex+1], h.newRegister(updates, findSuperseders)})
+		c.segments = append(c.segments, segment{
+			boundaries[segmentIndex], boundaries[segmentIndex+1], h.newRegister(updates, findSuperseders), make([]atomic.Pointer[task.Failure], len(updates)),
+		})
 	}
 }
 
@@ -129,7 +134,9 @@ func (j judge) checkSector(file *object, offset int64, recovered []byte) error {
 		}
 		if err := j.checkBytes(file, current, start, recovered[start-offset:min(end, current.end)-offset]); err != nil {
 			if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && task.IsConcrete(j.context) {
-				failure.Recovered += fmt.Sprintf(", in the sector at offset %d", offset)
+				located := *failure
+				located.Recovered += fmt.Sprintf(", in the sector at offset %d", offset)
+				return &located
 			}
 			return err
 		}
@@ -224,7 +231,14 @@ func (j judge) describeBytes(file *object, s *segment, candidates []int) error {
 	if len(candidates) == 0 {
 		return newForeignDataFailure(file)
 	}
-	stale := s.updates[candidates[0]]
+	memoized := &s.failures[candidates[0]]
+	if memoized.Load() == nil {
+		memoized.Store(j.describeStaleBytes(file, s, s.updates[candidates[0]]))
+	}
+	return memoized.Load()
+}
+
+func (j judge) describeStaleBytes(file *object, s *segment, stale *update) *task.Failure {
 	recovered := "zeros"
 	if stale.data != nil {
 		recovered = j.describeUpdate(stale)
