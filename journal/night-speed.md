@@ -39,8 +39,63 @@ record. Such a job was one unit of 104 to 143 core-seconds, and set the time of 
    budget is now charged to the line that spent it: the job has 66 units and no unexplorable state. Ten checksum jobs, with
    three of this kind, take 17 s together on a busy machine.
 
+## One read per sector
+
+At `496d56e` a profile of seed 1 had no peak. Of 93 s in one process, 40 went into formulas and runs for sectors, 23 into the
+audit and 13 into four checksum jobs. The real night took 177 s on the same busy machine, a third of it in the kernel. Each sector ran
+through the client four times (absent, short, zero, written) for the contract, and four more for each `expect` or `holds`.
+
+Each row is one commit against its parent: median user seconds of three interleaved runs of `check -j 1` on every fourth
+trace of seed 1. The machine was busy, and runs of one commit differ by up to 25%, so a gain below 1 s is not established.
+The last column is what else was measured.
+
+| change | before | after | also |
+| --- | --- | --- | --- |
+| find a conjunction through its last operand, not a global hash table | 27.3 | 26.6 | interning fell from 5.6% of the profile to 2% |
+| keep the latest included event's vector clock beside the class | 26.6 | 26.2 | |
+| resolve a sector in reused storage | 26.2 | 25.2 | |
+| elements: one exploration of a sector's read for all tasks | 25.4 | 21.9 | 9.3 to 7.1 million runs |
+| one query for all comparisons of a short range | 21.9 | 21.2 | two checksum jobs: 488,500 to 90,424 runs, with the row above |
+| reuse the buffers of `read_file`, and copy only changed sectors | 21.2 | 20.4 | those two jobs: 3.8 to 2.2 s |
+| four pattern words per iteration | 20.1 | 20.7 | the function alone: 3.3 to 5.0 GB/s |
+| reuse the buffers of the long-read probes | 20.7 | 20.4 | |
+| replace duplicate audit samples | 21.4 | 22.2 | 4,275 to about 4,820 replays a night |
+| shard from 100,000 nodes instead of 30,000 | 22.2 | 20.3 | 372 to 306 units |
+| huge pages for `check` itself | 20.3 | 20.7 | aimed at interrupts of 32 cores, 2% of that profile; `-j 1` cannot show it |
+| assume a choice only when a later decision needs it | 17.8 | 17.7 | |
+| test a sector's first match before comparing later writes | 17.7 | 17.3 | |
+| start the target on one processor, with non-blocking input | 17.3 | 16.3 | small jobs: 17% fewer page faults, 27% fewer context switches |
+| abandoned paths without decision diagrams | 16.4 | 14.3 | nine checksum jobs: 9.5 and 10.3 s to 6.0 and 6.1 s |
+| huge pages for data beyond 768 MiB; shared vector clocks; messages in an array | 14.5 | 14.7 | they aim at `bench/sizes/`, where the profiles showed 25%, 5% and 10% |
+| one failure text per segment | 4.8 | 4.7 | 77 small jobs under `strict`; no gain established |
+
+The gap between 20.7 and 17.8 is the allocation-free read path of stripefs. The last five rows have two or three runs.
+
+### What failed
+
+- *Pacing the collector by what it scans* (`788aec8`), with 8 to 32 MiB of garbage instead of as much as the trace has data.
+  Zeroing pages fell from 20% to 11% of a profile on the busy machine, which looked like a gain. In the two quiet runs of four, seed 45
+  took 76.2 and 77.1 s of user time with it and 72.3 and 71.8 s with the old allowance, for 0.8 s less system time. Removed.
+- *Elements changed findings.* The element merges "absent", "short" and "zero" into one guard. The failing states were
+  equal, but a cause is the first that the solver finds in a class: on `btrfs` under `strict`, 3 of 77 jobs had other finding
+  IDs. A failing sector is now explored again through its own disk calls, and the causal contract reads directly.
+- *Fewer shards left more states unexplorable* in one checksum job of five nights, because each shard has its own run budget. A trace
+  that exhausts the budget now gets its former shards.
+- *Ordering jobs by events plus sectors* instead of events. A simulation of five nights gained nothing (4.97 s on average before, 4.99 s after). The
+  tail is the checksum jobs, which look small in any header.
+- *Deciding a run of sectors at once* was rejected on paper: mixed results of a long read would be inferred, not run through the client.
+- *Generating pattern bytes on first read* needs every reader of `Call.Data` to ask for them, other teams' oracles included.
+
+A shard per 70,000 nodes instead of 50,000, with the unsharded limit at 140,000, took seed 45 from 76.2 and 77.1 s of user time to 71.7 and 70.3 s.
+The limit stays at 100,000, so that a unit stays below 5 s on a worker of half this speed.
+
+### Results are unchanged
+
+Complete reports of seeds 1, 7, 42, 44 and 45 were compared with those of `496d56e`. All counts and finding IDs are equal. Ten of the 1,500
+jobs show another witness, because it depends on the order of terms. So do a few of 77 small jobs under three other models and three other contracts,
+again with equal counts and IDs.
+
 ## Not tried
 
-Each sector costs about 11 runs: the contract and `expect` each read it as absent, short, zero and written. Reading
-runs of sectors with one decision, and generating pattern bytes only when a sector is read, would cut most of the remaining
-time. Shards in one process could share the decoded trace.
+Every job starts two targets, and each shard loads the whole trace twice: a night touches 24 GiB for 3.2 GiB of data. Jobs of 1 GiB spend half
+their time on that. One request for all audit samples would save most wake-ups of Go's monitor thread, 2% of a night.
