@@ -30,19 +30,18 @@ func (t *formulaTable) expandSharedNodes(operands []formula) (result []formula, 
 		if len(indexes) < minSharedCount {
 			continue
 		}
-		e := &expansion{formulaTable: t}
 		var group []formula
 		for _, index := range indexes {
 			group, isTried[index] = append(group, operands[index]), true
-			e.remainingSteps += expansionStepRatio * int(t.getEntry(operands[index]).size)
 		}
-		if e.addCases(group, nil); e.remainingSteps < 0 || 2*t.countConjunctions(e.cases) > t.countConjunctions(group) {
+		expanded := t.expandGroup(group)
+		if expanded == noFormula {
 			continue
 		}
 		for _, index := range indexes {
 			isReplaced[index] = true
 		}
-		result, hasChanged = append(result, t.internConjunction(t.flattenOperands(e.cases, maxFlattenedOperands)).negateFormula()), true
+		result, hasChanged = append(result, expanded), true
 	}
 	for index, operand := range operands {
 		if !isReplaced[index] {
@@ -50,6 +49,26 @@ func (t *formulaTable) expandSharedNodes(operands []formula) (result []formula, 
 		}
 	}
 	return result, hasChanged
+}
+
+// noFormula marks a formula that is absent.
+const noFormula formula = -1
+
+// expandGroup returns the conjunction of group as a disjunction of cases, or noFormula if that does not pay. The
+// formula for each version of a file repeats the same group.
+func (t *formulaTable) expandGroup(group []formula) formula {
+	key := hashOperands(group)
+	if _, exists := t.expansions[key]; !exists {
+		e := &expansion{formulaTable: t}
+		for _, operand := range group {
+			e.remainingSteps += expansionStepRatio * int(t.getEntry(operand).size)
+		}
+		t.expansions[key] = noFormula
+		if e.addCases(group, nil); e.remainingSteps >= 0 && 2*t.countConjunctions(e.cases) <= t.countConjunctions(group) {
+			t.expansions[key] = t.internConjunction(t.flattenOperands(e.cases, maxFlattenedOperands)).negateFormula()
+		}
+	}
+	return t.expansions[key]
 }
 
 // listUsers returns, for each persist node that at least minSharedCount small compound operands mention,

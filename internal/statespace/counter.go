@@ -278,15 +278,16 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 func (c *counter) prepareBranches(s subproblem, size int) (subproblem, literal) {
 	c.meter.SubproblemCount++
 	c.meter.Work += 300
-	if s.poset.wordCount > 2 && compactionRatio*size <= len(s.poset.elements) {
+	if len(s.poset.elements) > c.maxFinalSize && 100*size <= compactionPercentage*len(s.poset.elements) {
 		s = compactSubproblem(s, c.meter)
 	}
 	return s, c.selectPivot(s)
 }
 
 const (
-	// compactionRatio is the factor by which a subproblem shrinks before it gets a poset of its own.
-	compactionRatio = 3
+	// compactionPercentage is the share of its poset at which a subproblem gets one of its own. Merging that early
+	// pays mainly through better pivots.
+	compactionPercentage = 83
 	// maxStackBytes bounds the rewritten terms of one recursion. A count that has a limit reaches it there.
 	maxStackBytes = 384 << 20
 	termBytes     = 160

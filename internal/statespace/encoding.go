@@ -17,7 +17,7 @@ type batchRecord struct {
 	Leaves     []leafRecord
 	Structures [][]byte
 	Cache      []cacheRecord
-	Limits     [4]int64
+	Limits     [5]int64
 }
 
 type leafRecord struct {
@@ -79,7 +79,7 @@ func newKey(words [2]uint64) hashKey { return hashKey{words[0], words[1]} }
 // Encode returns the bytes that DecodeBatch reads. Equal batches have equal bytes.
 func (b *Batch) Encode() []byte {
 	s := b.solver
-	record := batchRecord{Limits: [4]int64{int64(s.maxDenseSize), int64(s.maxSampleSize), s.firstTurnWork, s.probeWork}}
+	record := batchRecord{Limits: [5]int64{int64(s.maxDenseSize), int64(s.maxSampleSize), int64(s.maxFinalSize), s.firstTurnWork, s.probeWork}}
 	if s.leaves[0].sparse == nil {
 		record.Cache = s.cache.listBestEntries()
 	}
@@ -109,7 +109,7 @@ func DecodeBatch(data []byte, first, end int) (*Batch, error) {
 	if first < 0 || first >= end || end > len(record.Leaves) {
 		return nil, fmt.Errorf("a batch of %d counts has no range from %d to %d", len(record.Leaves), first, end)
 	}
-	s := newSolver(limits{int(record.Limits[0]), int(record.Limits[1]), record.Limits[2], record.Limits[3]}, nil)
+	s := newSolver(limits{int(record.Limits[0]), int(record.Limits[1]), int(record.Limits[2]), record.Limits[3], record.Limits[4]}, nil)
 	s.namePrefix = record.Leaves[first].Variable
 	s.cache.clearCounts()
 	for _, entry := range record.Cache {

@@ -54,6 +54,7 @@ type formulaTable struct {
 	entries    []formulaEntry
 	byKey      map[hashKey]formula
 	translated map[guard.Guard]formula
+	expansions map[hashKey]formula
 	work       int64 // In the units of a Meter.
 	// isVersion1 omits the simplifications that are newer than NewVersion1Space.
 	isVersion1 bool
@@ -62,7 +63,7 @@ type formulaTable struct {
 func newFormulaTable(graph Graph, source Formulas, isVersion1 bool) *formulaTable {
 	return &formulaTable{
 		graph: graph, source: source, isVersion1: isVersion1, entries: make([]formulaEntry, 1),
-		byKey: map[hashKey]formula{}, translated: map[guard.Guard]formula{},
+		byKey: map[hashKey]formula{}, translated: map[guard.Guard]formula{}, expansions: map[hashKey]formula{},
 	}
 }
 

@@ -18,6 +18,13 @@ const (
 // balanceThreshold is the size of a branch's gain above which balance matters more than the sum of both gains.
 const balanceThreshold = 60
 
+// With terms, the score of server i is weighed by serverBiasScale / (serverBiasOffset + i). A slight but constant
+// preference makes similar subproblems choose the same pivots, and so share more of the cache.
+const (
+	serverBiasScale  = 4096
+	serverBiasOffset = 20
+)
+
 // selectPivot returns the literal to branch on. The gain of a branch is the number of elements that it
 // decides on other servers, plus a bonus for the terms that it simplifies. Once no order crosses
 // servers, the components are single servers, and all elements count.
@@ -38,7 +45,7 @@ func (c *counter) selectPivot(s subproblem) literal {
 		bonuses.addTerms(s.terms)
 	}
 	best, bestScore := literal{index: present.findFirst()}, 0
-	scoreElements := func(candidates, counted bitset, threshold int) {
+	scoreElements := func(candidates, counted bitset, threshold, factor int) {
 		for i, word := range candidates {
 			word &= present[i]
 			c.meter.Work += int64(bits.OnesCount64(word) * (8 + 2*p.wordCount))
@@ -48,7 +55,7 @@ func (c *counter) selectPivot(s subproblem) literal {
 				if bonuses.up != nil {
 					upGain, downGain = upGain+int(bonuses.up[index]), downGain+int(bonuses.down[index])
 				}
-				if score := upGain*downGain + threshold*(upGain+downGain); score > bestScore {
+				if score := factor * (upGain*downGain + threshold*(upGain+downGain)); score > bestScore {
 					best, bestScore = literal{index, upGain >= downGain}, score
 				}
 			}
@@ -58,12 +65,16 @@ func (c *counter) selectPivot(s subproblem) literal {
 		if server.hasIntersection(present) {
 			copy(remote, present)
 			if remote.removeAll(server); bonuses.up != nil || remote.findFirst() >= 0 {
-				scoreElements(server, remote, balanceThreshold)
+				factor := 1
+				if bonuses.up != nil {
+					factor += serverBiasScale / (serverBiasOffset + int(p.elements[server.findFirst()].server))
+				}
+				scoreElements(server, remote, balanceThreshold, factor)
 			}
 		}
 	}
 	if bestScore == 0 {
-		scoreElements(present, present, 1)
+		scoreElements(present, present, 1, 1)
 	}
 	if !s.lower.containsBit(best.index) || !s.upper.containsBit(best.index) {
 		best.isFull = s.upper.containsBit(best.index)

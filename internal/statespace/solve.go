@@ -11,13 +11,15 @@ type limits struct {
 	maxDenseSize int
 	// maxSampleSize is the number of modules among which the pivot of a sparse problem is chosen.
 	maxSampleSize int
+	// maxFinalSize is the number of elements up to which a poset is not compacted again.
+	maxFinalSize int
 	// firstTurnWork is the work after which a dense count first changes its strategy.
 	firstTurnWork int64
 	// probeWork is the work within which a split counts a component instead of deferring it.
 	probeWork int64
 }
 
-var defaultLimits = limits{maxDenseSize: 8192, maxSampleSize: 1024, firstTurnWork: 20_000_000, probeWork: 50_000}
+var defaultLimits = limits{maxDenseSize: 8192, maxSampleSize: 1024, maxFinalSize: 256, firstTurnWork: 20_000_000, probeWork: 50_000}
 
 // solver counts sparse problems. Once its meter is exhausted, it defers each count as a leaf, and returns
 // polynomials in the variables of those.

@@ -44,7 +44,7 @@ func forEachCase(t *testing.T, caseCount, stateLimit int, check func(t *testing.
 		if seed%5 < 2 {
 			c.space.limits.firstTurnWork = 1 + random.Int64N(3000)
 		}
-		c.space.limits.probeWork = random.Int64N(500) - 100
+		c.space.limits.probeWork, c.space.limits.maxFinalSize = random.Int64N(500)-100, random.IntN(2*groupCount)
 		checkedCount++
 		if check(t, c); t.Failed() {
 			t.Fatalf("failed with seed %d", seed)

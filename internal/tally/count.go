@@ -88,6 +88,7 @@ func (u *unitRun) runCountTask(task countTask) error {
 	if err != nil {
 		return inputError{fmt.Errorf("blob %s: %w", task.Batch, err)}
 	}
+	u.policy = u.policy.scaleToBudget(task.Budget)
 	if u.meter.Limit = min(task.Budget, u.policy.sliceWork); task.WasTried {
 		u.meter.Limit = u.policy.splitWork
 	}
