@@ -13,13 +13,14 @@ type fault struct {
 	inject func(*injector, context.Context) error
 }
 
-// listFaultGroups returns the faults that apply to the scenario, in order of execution. The faulty targets
-// come first, so that one spins during all other faults.
+// listFaultGroups returns the faults that apply to the scenario, in order of execution. The flood comes
+// first, because other faults leave small jobs that fill the queue. A faulty target spins during all later faults.
 func (s Scenario) listFaultGroups() [][]fault {
 	if s.NextProgram != "" {
 		// The other faults need this program's client library, or several options in one submission.
 		return [][]fault{{{"upgrade", (*injector).upgrade}}, {{"refuse-batch", (*injector).refuseBatch}, {"restart-all", (*injector).restartAll}}}
 	}
+	flood := []fault{{"flood", (*injector).flood}}
 	faults := []fault{
 		{"kill-leader", (*injector).killLeader},
 		{"kill-follower", (*injector).killFollower},
@@ -42,7 +43,6 @@ func (s Scenario) listFaultGroups() [][]fault {
 		{"pause-worker", (*injector).pauseWorker},
 		{"isolate-worker", (*injector).isolateWorker},
 		{"fill-worker-disk", (*injector).fillWorkerDisk},
-		{"flood", (*injector).flood},
 	}
 	if s.CoordinatorCount >= 5 {
 		faults = append(faults, fault{"kill-two", (*injector).killTwo}, fault{"pause-two", (*injector).pauseTwo},
@@ -50,14 +50,14 @@ func (s Scenario) listFaultGroups() [][]fault {
 	}
 	if s.Retention > 0 {
 		// The remaining faults rely on jobs and blobs that stay.
-		return [][]fault{faults}
+		return [][]fault{flood, faults}
 	}
 	faults = append(faults, fault{"exhaust-log-space", (*injector).exhaustLogSpace}, fault{"corrupt-blobs", (*injector).corruptBlobs}, fault{"refuse-batch", (*injector).refuseBatch})
 	if s.StorageNodeCount > 0 {
 		faults = append(faults, fault{"wipe-storage-node", (*injector).wipeStorageNode}, fault{"pause-storage-node", (*injector).pauseStorageNode},
 			fault{"fill-storage-node", (*injector).fillStorageNode})
 	}
-	return [][]fault{{{"faulty-targets", func(i *injector, ctx context.Context) error { return i.load.SubmitFaultyTargets(ctx) }}}, faults}
+	return [][]fault{flood, {{"faulty-targets", func(i *injector, ctx context.Context) error { return i.load.SubmitFaultyTargets(ctx) }}}, faults}
 }
 
 // ListFaults returns the names of all faults that apply to the scenario.

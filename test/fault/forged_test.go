@@ -34,9 +34,11 @@ func (f *forger) getLastRead() *history.Read {
 	return findElement(f.T, f.Reads, func(read history.Read) bool { return read.Error == nil && len(read.Submissions) == 0 })
 }
 
-// getFailedJob returns the final state of a job with a finding.
+// getFailedJob returns the state of a complete job with a finding.
 func (f *forger) getFailedJob() *api.Job {
-	return findElement(f.T, f.States, func(state api.Job) bool { return state.IsFinal() && len(state.Report.Findings) > 0 })
+	return findElement(f.T, f.States, func(state api.Job) bool {
+		return state.Report.Status == report.Complete && len(state.Report.Findings) > 0
+	})
 }
 
 // appendState makes a later read return an edited state of a job with a finding.

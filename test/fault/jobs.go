@@ -52,7 +52,7 @@ func (i *injector) flood(ctx context.Context) error {
 			waitForProbe()
 			return nil
 		}
-		// The jobs of an earlier fault, and those of this attempt, must leave the queue first.
+		// The jobs of an earlier flood must leave the queue first.
 		if err := cmp.Or(i.cluster.Heal(), i.holdFault(ctx)); err != nil {
 			return err
 		}
