@@ -181,7 +181,7 @@ func (s *solver) countLeaf(l *leaf) Monomial {
 	switch {
 	case l.sparse == nil:
 		l.dense.poset.terms, l.dense.poset.separators = l.dense.terms, nil
-		return s.countDenseLeaf(l.dense)
+		return s.countDenseLeaf(l.dense, laterSeparatorShift)
 	case l.isConnected:
 		return s.countConnected(l.sparse)
 	default:

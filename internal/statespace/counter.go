@@ -46,10 +46,11 @@ type frame struct {
 
 // countSubproblem returns the number of states of s, or nil if the meter is exhausted. The strategies take
 // turns of growing length. The cache keeps what each has finished, so a turn continues the last one.
-func (c *counter) countSubproblem(s subproblem) *big.Int {
+// Those of followSeparators are shorter by separatorShift bits.
+func (c *counter) countSubproblem(s subproblem, separatorShift int) *big.Int {
 	defer func(first strategy) { c.strategy = first }(c.strategy)
 	for turnWork := c.firstTurnWork; ; {
-		if c.turnEnd = c.meter.Work + turnWork>>(2*c.strategy); len(s.terms) == 0 {
+		if c.turnEnd = c.meter.Work + turnWork>>(separatorShift*int(c.strategy)); len(s.terms) == 0 {
 			c.turnEnd = math.MaxInt64
 		}
 		if count := c.countBranch(s, nil, false, 0); count != nil {
@@ -278,16 +279,17 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 func (c *counter) prepareBranches(s subproblem, size int) (subproblem, literal) {
 	c.meter.SubproblemCount++
 	c.meter.Work += 300
-	if len(s.poset.elements) > c.maxFinalSize && 100*size <= compactionPercentage*len(s.poset.elements) {
+	if len(s.poset.elements) > c.maxFinalSize && 100*size <= compactionPercentages[c.strategy]*len(s.poset.elements) {
 		s = compactSubproblem(s, c.meter)
 	}
 	return s, c.selectPivot(s)
 }
 
+// compactionPercentages holds the share of its poset at which a subproblem gets one of its own. Merging early gives
+// better gains, but each new poset needs new separators.
+var compactionPercentages = [strategyCount]int{maximizeGain: 83, followSeparators: 33}
+
 const (
-	// compactionPercentage is the share of its poset at which a subproblem gets one of its own. Merging that early
-	// pays mainly through better pivots.
-	compactionPercentage = 83
 	// maxStackBytes bounds the rewritten terms of one recursion. A count that has a limit reaches it there.
 	maxStackBytes = 384 << 20
 	termBytes     = 160

@@ -10,7 +10,6 @@ const (
 	// maximizeGain takes the literal whose branches decide the most.
 	maximizeGain strategy = iota
 	// followSeparators first decides the chains that connect the others, such as the names on a metadata server.
-	// It wins soon or never, so it gets shorter turns.
 	followSeparators
 	strategyCount
 )

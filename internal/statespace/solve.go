@@ -144,11 +144,14 @@ func (s *solver) countDense(p *problem) Monomial {
 	}
 	s.cache.clearCounts() // Keys are unique only among the descendants of one poset.
 	clear(s.unfinishedWork)
-	return s.countDenseLeaf(compactSubproblem(dense, s.meter))
+	return s.countDenseLeaf(compactSubproblem(dense, s.meter), firstSeparatorShift)
 }
 
-func (s *solver) countDenseLeaf(dense subproblem) Monomial {
-	if count := s.countSubproblem(dense); count != nil {
+// followSeparators wins soon or never, so it gets a third of the work at first, and a ninth once a count is split.
+const firstSeparatorShift, laterSeparatorShift = 1, 3
+
+func (s *solver) countDenseLeaf(dense subproblem, separatorShift int) Monomial {
+	if count := s.countSubproblem(dense, separatorShift); count != nil {
 		return newConstant(count)
 	}
 	// Propagation, which every subproblem in the cache has had, splits it into components.

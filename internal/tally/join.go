@@ -109,15 +109,7 @@ func (u *unitRun) advanceJob(state jobState) error {
 		return inputError{errors.New("the outputs of the tally's units do not add up to the total")}
 	}
 	if len(u.result.Children) == 0 && !state.Layout.isComplete(&whole) {
-		for _, task := range state.HardRegions {
-			u.addRegionUnit(task, state.Classes)
-		}
-		state.HardRegions = nil
-		// The regions take two rounds, beside the last ones that the budget has for the complete counts.
-		if share := u.shareBudget(&state); share < 2*u.policy.sliceWork && !state.HasRegions {
-			state.HasRegions = true
-			u.addRegionUnit(regionTask{Size: whole.Remainders[0], Budget: state.Reserve, IsWhole: true}, state.Classes)
-		}
+		u.startRound(&state, whole.Remainders[0])
 	}
 	if len(u.result.Children) > 0 {
 		hash, err := u.putRecord(stateHeader, state)
@@ -132,6 +124,21 @@ func (u *unitRun) advanceJob(state jobState) error {
 	}
 	u.result.Summary.Merge(state.Layout.summarizeParts(u.parts, total))
 	return nil
+}
+
+// startRound continues the complete counts, and prepares beside them for the case that they do not finish: the
+// first round finds the hard regions, and one that is likely to be the last counts a prefix of the terms in each.
+func (u *unitRun) startRound(state *jobState, total *big.Int) {
+	share := u.shareBudget(state)
+	if !state.HasRegions {
+		state.HasRegions = true
+		u.addRegionUnit(regionTask{Size: total, Budget: state.Reserve, IsWhole: true}, state.Classes)
+	} else if share < 4*u.policy.sliceWork {
+		for _, task := range state.HardRegions {
+			u.addRegionUnit(task, state.Classes)
+		}
+		state.HardRegions = nil
+	}
 }
 
 // solveWhole returns the part that holds all states, with as many categories as have their counts. It has no
