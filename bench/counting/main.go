@@ -1,18 +1,14 @@
-// Command counting runs the units of a tally, and prints what they cost and how long their longest chain is.
+// Command counting runs the units of each trace's job, and prints what they cost and how long their longest chain is.
 //
-//	go run ./bench/counting [-classes DIRECTORY] [-budget N] [-workers N] [-units] TRACE...
+//	go run ./bench/counting -target bin/stripefs [-budget N] [-workers N] [-units] TRACE...
 //
-// DIRECTORY holds the artifact "classes" of each trace that has findings, as HASH.classes, where HASH is that of the
-// trace. Without it, only the total is counted. Times are those of a unit's thread, so they exclude most of the
-// garbage collector's.
+// Times other than the wall time are those that the units report, which exclude most of the garbage collector's.
 package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"log"
 	"math/big"
 	"os"
@@ -22,35 +18,33 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/execution"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/tally"
 )
 
 var (
-	classesDirectory = flag.String("classes", "", "read the classes of the traces from this `directory`")
-	budget           = flag.Int64("budget", 0, "the tally budget, or 0 for the default")
-	workerCount      = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of units that run at once")
-	printsUnits      = flag.Bool("units", false, "print a line per unit")
+	targetPath  = flag.String("target", "bin/stripefs", "the `program` that recorded the traces")
+	budget      = flag.Int64("budget", 0, "the tally budget, or 0 for the default")
+	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of units that run at once")
+	printsUnits = flag.Bool("units", false, "print a line per unit")
 )
 
 // measurement is one job in progress.
 type measurement struct {
-	spec        job.Spec
-	environment job.Environment
-	slots       chan struct{}
-	group       sync.WaitGroup
+	spec   job.Spec
+	runner execution.Runner
+	slots  chan struct{}
+	group  sync.WaitGroup
 
 	mutex        sync.Mutex
 	join         *job.Unit
 	pendingCount int
 	summary      report.Summary
-	durations    []time.Duration
-	criticalPath time.Duration
+	// The times are in seconds.
+	durations    []float64
+	criticalPath float64
 }
 
 func main() {
@@ -66,39 +60,26 @@ func exitOnError(err error) {
 	}
 }
 
-func getThreadTime() time.Duration {
-	var now unix.Timespec
-	exitOnError(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
-	return time.Duration(now.Nano())
+func (m *measurement) putFile(path string) job.Hash {
+	data, err := os.ReadFile(path)
+	exitOnError(err)
+	hash, err := m.runner.Blobs.Put(context.Background(), data)
+	exitOnError(err)
+	return hash
 }
 
 func measureTrace(path string) {
 	directory, err := os.MkdirTemp("", "counting")
 	exitOnError(err)
 	defer os.RemoveAll(directory)
-	m := &measurement{spec: job.Spec{Options: job.Options{TallyBudget: *budget}}, slots: make(chan struct{}, *workerCount), pendingCount: 1}
-	m.environment, err = execution.Runner{Blobs: execution.NewLocalBlobs(directory), ScratchRoot: directory}.NewEnvironment()
-	exitOnError(err)
-	data, err := os.ReadFile(path)
-	exitOnError(err)
-	m.spec.Trace, err = m.environment.PutBlob(context.Background(), data)
-	exitOnError(err)
-	graph, err := persistence.ReadGraphWithoutData(path)
-	exitOnError(err)
-	classes, err := tally.ReadClasses(filepath.Join(*classesDirectory, m.spec.Trace.String()+".classes"))
-	if !errors.Is(err, fs.ErrNotExist) {
-		exitOnError(err)
+	m := &measurement{
+		runner: execution.Runner{Executor: analysis.ExecuteUnit, Blobs: execution.NewLocalBlobs(directory), ScratchRoot: directory},
+		slots:  make(chan struct{}, *workerCount), pendingCount: 1,
 	}
-	classes.Precount = tally.Precount{}
+	m.spec = job.Spec{Trace: m.putFile(path), Target: m.putFile(*targetPath), Options: job.Options{TallyBudget: *budget}}
 	start := time.Now()
-	m.runUnit("root", 0, func() (job.Result, error) {
-		return tally.Start(context.Background(), graph, classes, m.spec, m.environment)
-	})
+	m.runUnit("root", 0, job.Unit{})
 	m.group.Wait()
-	var sum time.Duration
-	for _, duration := range m.durations {
-		sum += duration
-	}
 	untallied := new(big.Int)
 	for _, entry := range m.summary.Unexplorable {
 		if entry.Reason == report.TallyBudgetReason {
@@ -107,24 +88,21 @@ func measureTrace(path string) {
 	}
 	share := new(big.Float).Quo(new(big.Float).SetInt(untallied), new(big.Float).SetInt(m.summary.States.Total.ToInt()))
 	fmt.Printf("%s: %d units, %.2f s in all, longest %.2f s, critical path %.2f s, wall %.2f s, over the budget %.2g, counts %.8s\n",
-		filepath.Base(path), len(m.durations), sum.Seconds(), slices.Max(m.durations).Seconds(), m.criticalPath.Seconds(),
+		filepath.Base(path), len(m.durations), m.summary.Statistics.CPUSeconds, slices.Max(m.durations), m.criticalPath,
 		time.Since(start).Seconds(), share, job.HashBytes(fmt.Append(nil, m.summary.States)))
 }
 
 // runUnit runs a unit that could start at readyTime if there were a worker for each, and then its descendants.
-func (m *measurement) runUnit(name string, readyTime time.Duration, execute func() (job.Result, error)) {
+func (m *measurement) runUnit(name string, readyTime float64, unit job.Unit) {
 	m.slots <- struct{}{}
-	runtime.LockOSThread()
-	start := getThreadTime()
-	result, err := execute()
-	duration := getThreadTime() - start
-	runtime.UnlockOSThread()
+	result, err := m.runner.Execute(context.Background(), m.spec, unit)
 	<-m.slots
 	if exitOnError(err); result.Error != "" {
 		log.Fatal(result.Error)
 	}
+	duration := result.Summary.Statistics.CPUSeconds
 	if *printsUnits {
-		fmt.Printf("  %s: from %.2f s for %.2f s, %d children\n", name, readyTime.Seconds(), duration.Seconds(), len(result.Children))
+		fmt.Printf("  %s: from %.2f s for %.2f s, %d children\n", name, readyTime, duration, len(result.Children))
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -136,11 +114,7 @@ func (m *measurement) runUnit(name string, readyTime time.Duration, execute func
 	if m.pendingCount += len(units) - 1; len(result.Children) == 0 {
 		readyTime = m.criticalPath // Only a join unit can be new.
 	}
-	for index, unit := range units {
-		m.group.Go(func() {
-			m.runUnit(fmt.Sprint(name, "/", index), readyTime, func() (job.Result, error) {
-				return tally.Execute(context.Background(), m.spec, unit, m.environment)
-			})
-		})
+	for index, child := range units {
+		m.group.Go(func() { m.runUnit(fmt.Sprint(name, "/", index), readyTime, child) })
 	}
 }
