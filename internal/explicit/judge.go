@@ -32,6 +32,8 @@ type targetJudge struct {
 	environment job.Environment
 	client      *protocol.Client
 	probes      [1]persistence.Set
+	// cpuSeconds is the processor time of the processes that have ended.
+	cpuSeconds float64
 }
 
 // ListProbes returns state alone, because a target's outcome covers all cuts.
@@ -42,40 +44,46 @@ func (j *targetJudge) ListProbes(state persistence.Set) ([]persistence.Set, *tas
 
 func (j *targetJudge) AppendInput(key []byte, _ persistence.Set) []byte { return key }
 
-func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set) ([]protocol.Outcome, error) {
-	if err := j.startTarget(ctx); err != nil {
-		return nil, err
+func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set) (outcomes []protocol.Outcome, err error) {
+	if j.client == nil {
+		if j.client, err = j.startTarget(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return j.client.JudgeImages(probes)
 }
 
+// Replay uses a new process, so that state which a target keeps between images cannot confirm its own failures.
 func (j *targetJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.Verdict, error) {
-	if err := j.startTarget(ctx); err != nil {
+	client, err := j.startTarget(ctx)
+	if err != nil {
 		return protocol.Verdict{}, err
 	}
-	return j.client.Replay(protocol.ReplayRequest{Set: crash, Directory: directory})
+	defer j.closeTarget(client)
+	return client.Replay(protocol.ReplayRequest{Set: crash, Directory: directory})
 }
 
 func (j *targetJudge) Close() float64 {
-	if j.client == nil {
-		return 0
+	if j.client != nil {
+		j.closeTarget(j.client)
+		j.client = nil
 	}
-	j.client.Close()
-	return j.client.GetCPUSeconds()
+	return j.cpuSeconds
 }
 
-func (j *targetJudge) startTarget(ctx context.Context) error {
-	if j.client != nil {
-		return nil
-	}
+func (j *targetJudge) startTarget(ctx context.Context) (*protocol.Client, error) {
 	tracePath, err := j.environment.GetBlobPath(ctx, j.spec.Trace)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	targetPath, err := j.environment.GetBlobPath(ctx, j.spec.Target)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	j.client, err = protocol.Start(ctx, j.environment, targetPath, tracePath, j.spec.Options.Contract)
-	return err
+	return protocol.Start(ctx, j.environment, targetPath, tracePath, j.spec.Options.Contract)
+}
+
+func (j *targetJudge) closeTarget(client *protocol.Client) {
+	client.Close()
+	j.cpuSeconds += client.GetCPUSeconds()
 }
