@@ -102,7 +102,7 @@ func (e *Evaluator) JudgeStates(ctx context.Context, states []persistence.Set) (
 		persistStates[index].Intersect(e.persistSet)
 		imageIndexes = e.appendImageIndexes(imageIndexes, persistStates[index])
 	}
-	if err := e.judgeNewImages(ctx, maxClaimCount); err != nil {
+	if err := e.judgeNewImages(ctx, false); err != nil {
 		return nil, err
 	}
 	verdicts := make([]Verdict, 0, len(states))
@@ -197,7 +197,7 @@ func (e *Evaluator) getFailingCrash(verdict Verdict) persistence.Set {
 // listFailures returns the failures of one down-closed set.
 func (e *Evaluator) listFailures(ctx context.Context, crash persistence.Set) ([]task.Failure, error) {
 	index := e.getImageIndex(crash)
-	if err := e.judgeNewImages(ctx, maxClaimCount); err != nil {
+	if err := e.judgeNewImages(ctx, false); err != nil {
 		return nil, err
 	}
 	isExecuted := func(event int32) bool { return crash.Contains(e.graph.GetEventNode(event)) }

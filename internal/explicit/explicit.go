@@ -182,11 +182,8 @@ func (t *tally) exploreRegion(ctx context.Context, r region, p payload) ([]job.U
 			return splitIntoUnits(r, stateCount, hashedCount), nil
 		}
 	}
-	claimCount := maxClaimCount
-	if r.isExclusive() { // No other unit waits for these images.
-		claimCount = 1
-	}
-	if err := t.judgeNewImages(ctx, claimCount); err != nil {
+	// A continuation has the images of its parent.
+	if err := t.judgeNewImages(ctx, r.isExclusive() && p.ReportedCount == 0); err != nil {
 		return nil, err
 	}
 	t.explanations = p.Explanations

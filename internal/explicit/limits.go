@@ -30,6 +30,8 @@ type limits struct {
 	localStateCount int64
 	// batchSize is the number of images per request to the judge.
 	batchSize int
+	// unclaimedCount is the number of images of an exclusive region that are judged during its look-up.
+	unclaimedCount int
 	// imageTime is the estimated time of a replay.
 	imageTime time.Duration
 	// pollCount bounds the look-ups of an idle unit for images that others have claimed.
@@ -64,6 +66,7 @@ func getLimits(g *persistence.Graph, options job.Options) limits {
 		imageCount:      imageCount,
 		localStateCount: max(base.localStateCount/stateCost, 16),
 		batchSize:       int(max(imageCount/batchesPerUnit, 4)),
+		unclaimedCount:  int(imageCount / batchesPerUnit),
 		imageTime:       imageTime,
 		pollCount:       100,
 	}

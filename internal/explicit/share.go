@@ -16,9 +16,9 @@ import (
 var claimValue = []byte{0xff}
 
 const (
-	// maxClaimCount is the number of requests in which a unit claims its images. More would load the shards, and
+	// claimCount is the number of requests in which a unit claims its images. More would load the shards, and
 	// fewer would make units wait for each other's last images; see journal/shared-table.md.
-	maxClaimCount = 5
+	claimCount = 5
 	// A unit judges the images that others have claimed once they are at most 1/duplicateDivisor of its own.
 	duplicateDivisor = 64
 	// shuffledRunLength is the number of similar images that stay together, so that each rebuilds few inodes.
@@ -41,8 +41,9 @@ type sharing struct {
 	judgeTime, waitTime time.Duration
 }
 
-// judgeNewImages finds the outcome of every image that has none. It claims them in claimCount requests.
-func (e *Evaluator) judgeNewImages(ctx context.Context, claimCount int) (err error) {
+// judgeNewImages finds the outcome of every image that has none. isExclusive means that only the
+// shrinkers of other units can have them.
+func (e *Evaluator) judgeNewImages(ctx context.Context, isExclusive bool) (err error) {
 	var pending []*imageRecord
 	for index := e.judgedCount; index < len(e.images); index++ {
 		pending = append(pending, &e.images[index])
@@ -51,7 +52,7 @@ func (e *Evaluator) judgeNewImages(ctx context.Context, claimCount int) (err err
 	switch {
 	case e.table == nil || len(pending) == 0:
 	case isBulk:
-		pending, err = e.judgeUnclaimedImages(ctx, pending, claimCount)
+		pending, err = e.judgeUnclaimedImages(ctx, pending, isExclusive)
 	case e.canWait(1): // The shrinker needs one image at a time, so no other work overlaps its look-up.
 		startTime := time.Now()
 		claimed, deferred := e.startExchange(ctx, pending, nil)()
@@ -93,9 +94,15 @@ func divideImages(records []*imageRecord, batchCount int) (batches [][]*imageRec
 // judgeUnclaimedImages claims and judges images batch by batch. One request per batch, which overlaps
 // its replays, stores the previous batch and claims the next. It returns the images that other units
 // have claimed and that are not worth waiting for: a claim is only a hint, and its unit may have died.
-func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageRecord, claimCount int) ([]*imageRecord, error) {
-	batches := divideImages(queue, claimCount)
+func (e *Evaluator) judgeUnclaimedImages(ctx context.Context, queue []*imageRecord, isExclusive bool) ([]*imageRecord, error) {
+	var batches [][]*imageRecord
 	var claimed, deferred []*imageRecord
+	if isExclusive { // Hits are rare, so one request suffices, and the first images need not wait for it.
+		claimed = queue[:min(e.limits.unclaimedCount, len(queue))]
+		batches = divideImages(queue[len(claimed):], 1)
+	} else {
+		batches = divideImages(queue, claimCount)
+	}
 	for pollCount := 0; ctx.Err() == nil; {
 		startTime, isIdle := time.Now(), len(batches) == 0 && len(claimed) == 0
 		if isIdle {

@@ -98,6 +98,24 @@ func TestLookUpsOverlapReplays(t *testing.T) {
 	})
 }
 
+func TestExclusiveRegionDoesNotWaitForItsLookUp(t *testing.T) {
+	g, states := drawDistinctStates(t, 250)
+	synctest.Test(t, func(t *testing.T) {
+		table, startTime := newLossyTable(1), time.Now()
+		e := newSharingEvaluator(g, slowTable{table, 50 * replayTime})
+		e.limits.unclaimedCount = 50
+		for _, state := range states {
+			e.getImageIndex(state)
+		}
+		if err := e.judgeNewImages(t.Context(), true); err != nil {
+			t.Fatal(err)
+		}
+		if actual, expected := time.Since(startTime), 250*replayTime; actual != expected || len(table.values) != 250 {
+			t.Errorf("the unit took %s and stored %d outcomes, expected %s and 250", actual, len(table.values), expected)
+		}
+	})
+}
+
 func TestSingleImagesStopWaitingForASlowTable(t *testing.T) {
 	g, states := drawDistinctStates(t, 100)
 	synctest.Test(t, func(t *testing.T) {
