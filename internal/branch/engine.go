@@ -290,17 +290,28 @@ func (e *Engine) RewindPaths(depth int) guard.Guard {
 func (e *Engine) AbandonPaths(depth int) guard.Guard {
 	remaining := guard.False
 	for len(e.decisions) > e.base+depth {
-		if d := &e.decisions[len(e.decisions)-1]; d.current == d.first {
-			// Only a part of the first alternative has run.
-			remaining = e.Table.Or(d.condition.Not(), remaining)
+		// Below decisions that are still at their first alternatives, only a part of that one path has
+		// run. One conjunction drops the literals that others imply, which keeps the tally cheap.
+		var firstChoices []guard.Guard
+		for ; len(e.decisions) > e.base+depth; e.popDecision() {
+			d := &e.decisions[len(e.decisions)-1]
+			if d.current > d.first {
+				break
+			}
+			firstChoices = append(firstChoices, d.condition)
+		}
+		if len(firstChoices) > 0 {
+			remaining = e.Table.Or(e.Table.And(firstChoices...).Not(), remaining)
 		} else {
+			d := &e.decisions[len(e.decisions)-1]
 			parts := []guard.Guard{e.Table.And(d.condition, remaining)}
 			for _, index := range e.alternatives[d.current+1 : d.end] {
 				parts = append(parts, d.partition.guards[index])
 			}
 			remaining = e.Table.Or(parts...)
+			e.popDecision()
 		}
-		e.popDecision()
+		remaining = e.Table.Simplify(remaining)
 	}
 	e.position = len(e.decisions)
 	return e.Table.And(e.GetPathGuard(), remaining)
