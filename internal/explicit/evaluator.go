@@ -90,6 +90,7 @@ func (e *Evaluator) shareOutcomes(spec job.Spec, table job.Table) {
 // Close shares the last outcomes, ends the judge's processes, and returns the processor time that they used.
 func (e *Evaluator) Close() (cpuSeconds float64) {
 	e.storeOutcomes(context.Background())
+	e.storeHints(context.Background())
 	return e.judge.Close()
 }
 

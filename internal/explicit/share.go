@@ -3,6 +3,7 @@ package explicit
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,6 +37,7 @@ type sharing struct {
 	keyPrefix job.Hash
 	// unstored holds the images that were judged since the last request.
 	unstored []*imageRecord
+	hints    hints
 	hitCount int64
 	// judgeTime is the time of all replays, and waitTime that of the optional waits for the table.
 	judgeTime, waitTime time.Duration
@@ -53,10 +55,8 @@ func (e *Evaluator) judgeNewImages(ctx context.Context, isExclusive bool) (err e
 	case e.table == nil || len(pending) == 0:
 	case isBulk:
 		pending, err = e.judgeUnclaimedImages(ctx, pending, isExclusive)
-	case e.canWait(1): // The shrinker needs one image at a time, so no other work overlaps its look-up.
-		startTime := time.Now()
-		claimed, deferred := e.startExchange(ctx, pending, nil)()
-		pending, e.waitTime = slices.Concat(claimed, deferred), e.waitTime+time.Since(startTime)
+	case e.lookUpSingleImage(ctx, pending[0]):
+		pending = nil
 	}
 	if err == nil {
 		err = e.judgeImages(ctx, pending)
@@ -152,12 +152,15 @@ func (e *Evaluator) takeRequest(requested []*imageRecord, defaultValue []byte) j
 	return request
 }
 
+func (e *Evaluator) getTableKey(imageKey job.Hash) (key job.Hash) {
+	subtle.XORBytes(key[:], e.keyPrefix[:], imageKey[:]) // Both are cryptographic hashes, of inputs that differ.
+	return key
+}
+
 func (e *Evaluator) getTableKeys(records []*imageRecord) []job.Hash {
 	keys := make([]job.Hash, len(records))
 	for index, record := range records {
-		for offset := range keys[index] { // Both are cryptographic hashes, of inputs that differ.
-			keys[index][offset] = e.keyPrefix[offset] ^ record.key[offset]
-		}
+		keys[index] = e.getTableKey(record.key)
 	}
 	return keys
 }

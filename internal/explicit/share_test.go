@@ -116,7 +116,7 @@ func TestExclusiveRegionDoesNotWaitForItsLookUp(t *testing.T) {
 	})
 }
 
-func TestSingleImagesStopWaitingForASlowTable(t *testing.T) {
+func TestSingleImagesNeedFewRequestsToASlowTable(t *testing.T) {
 	g, states := drawDistinctStates(t, 100)
 	synctest.Test(t, func(t *testing.T) {
 		table, startTime := newLossyTable(1), time.Now()
@@ -125,8 +125,15 @@ func TestSingleImagesStopWaitingForASlowTable(t *testing.T) {
 			judgeAllStates(t, e, state)
 		}
 		e.Close()
-		if actual, expected := time.Since(startTime), time.Second+100*replayTime; actual != expected || len(table.values) != len(states) {
-			t.Errorf("the unit took %s and stored %d outcomes, expected %s and %d", actual, len(table.values), expected, len(states))
+		if actual, expected := time.Since(startTime), time.Second+100*replayTime; actual != expected || len(table.values) != 101 { // One value is the list of hints.
+			t.Errorf("the unit took %s and stored %d values, expected %s and 101", actual, len(table.values), expected)
+		}
+		e, startTime = newSharingEvaluator(g, slowTable{table, time.Second}), time.Now()
+		for state := range slices.Chunk(states, 1) {
+			judgeAllStates(t, e, state)
+		}
+		if actual := time.Since(startTime); actual != 2*time.Second || e.replayCount != 0 {
+			t.Errorf("the next unit took %s for %d replays, expected two round trips and none", actual, e.replayCount)
 		}
 	})
 }
