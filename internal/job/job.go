@@ -44,9 +44,9 @@ type Unit struct {
 	Blobs []Hash `json:"blobs,omitempty"`
 }
 
-// EarlyUnitCount is the number of units within which a job usually has its findings. Schedulers run
-// these before the later units of other jobs, which only count.
-const EarlyUnitCount = 16
+// EarlyUnitCount is the number of units within which a job of the class engine ends, and one of the explicit
+// engine usually has its findings. Schedulers run these before the later units of other jobs.
+const EarlyUnitCount = 256
 
 // Result is a deterministic function of a Spec and a Unit, apart from Summary.Statistics.
 type Result struct {

@@ -46,7 +46,7 @@ func (l *testLeader) applyCommand(command ledger.Command) ledger.Outcome {
 func (l *testLeader) submitJob(developer, batch string, cost int) api.UnitID {
 	submit := &ledger.Submit{
 		Developer: developer, Limits: ledger.Limits{ActiveJobCount: 999, DeveloperJobCount: 999, PendingUnitCount: 999, RetainedJobCount: 999},
-		Request: api.SubmitRequest{Batch: batch, Submissions: []api.Submission{{Spec: job.Spec{Trace: job.Hash{byte(cost)}, Target: job.HashBytes([]byte(developer))}, Cost: int64(cost)}}},
+		Request: api.SubmitRequest{Batch: batch, Submissions: []api.Submission{{Spec: job.Spec{Trace: job.Hash{byte(cost), byte(cost >> 8)}, Target: job.HashBytes([]byte(developer))}, Cost: int64(cost)}}},
 	}
 	return api.UnitID{JobID: l.applyCommand(ledger.Command{Submit: submit}).Submitted[0].JobID}
 }
@@ -117,7 +117,7 @@ func TestLargestJobStartsFirst(t *testing.T) {
 
 func TestOnlyEarlyUnitsPrecedeSmallerJobs(t *testing.T) {
 	l := newTestLeader(t)
-	large := l.submitJob("ada", "night", 99)
+	large := l.submitJob("ada", "night", job.EarlyUnitCount+1)
 	l.requireGrants("a", large)
 	for committedCount := 1; committedCount <= job.EarlyUnitCount; committedCount++ {
 		small := l.submitJob("ada", "night", committedCount)

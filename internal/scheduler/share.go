@@ -44,8 +44,8 @@ func (s *share) releaseJob() {
 	}
 }
 
-// compareStages puts a job that is in its early units first: they yield the findings, while the later
-// units mostly count and spread over any number of workers.
+// compareStages puts a job that is in its early units first: they yield the findings and hold the serial
+// steps, while the later units spread over any number of workers.
 func compareStages(a, b *activeJob) int {
 	return cmp.Compare(min(a.record.CommittedUnitCount/job.EarlyUnitCount, 1), min(b.record.CommittedUnitCount/job.EarlyUnitCount, 1))
 }
