@@ -41,8 +41,9 @@ type Client struct {
 	mutex         sync.Mutex
 	nodes         []string
 	nodesListedAt time.Time
-	failedAt      map[string]time.Time
-	probeQueues   map[string]*coalesce.Queue[probe, bool]
+	// failedAt has the nodes that have not answered since, and answeredAt each node's latest answer.
+	failedAt, answeredAt map[string]time.Time
+	probeQueues          map[string]*coalesce.Queue[probe, bool]
 }
 
 // NewClient returns a client of the cluster that credential names.
@@ -52,6 +53,7 @@ func NewClient(credential *credentials.Credential) *Client {
 		coordinators: credential.Coordinators,
 		uploadSlots:  semaphore.NewWeighted(maximumConcurrentBlobs),
 		failedAt:     map[string]time.Time{},
+		answeredAt:   map[string]time.Time{},
 		probeQueues:  map[string]*coalesce.Queue[probe, bool]{},
 	}
 	client.getNodes = client.listNodes
@@ -150,16 +152,20 @@ func (c *Client) sendExchange(ctx context.Context, request exchange) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.failedAt, request.address)
+		c.answeredAt[request.address] = time.Now()
 	} else if ctx.Err() == nil {
-		c.suspectNode(request.address)
+		c.suspectSilentNode(request.address, time.Now())
 	}
 	return err
 }
 
-func (c *Client) suspectNode(address string) {
+// suspectSilentNode ranks a node last, unless it has answered any request after the time since.
+func (c *Client) suspectSilentNode(address string, since time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.failedAt[address] = time.Now()
+	if !c.answeredAt[address].After(since) {
+		c.failedAt[address] = time.Now()
+	}
 }
 
 // rankNodes returns all storage nodes in the rendezvous order of hash, with the suspected ones last.

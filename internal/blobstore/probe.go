@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/coalesce"
+	"lakemoor.example/crashcut/internal/credentials"
 	"lakemoor.example/crashcut/internal/job"
 )
 
@@ -21,6 +23,9 @@ const (
 	maximumInlineBytes = 256 << 10
 	// maximumProbeCount bounds the probes of one request.
 	maximumProbeCount = 64
+	// maximumInlineStoreCount bounds the developers' inline blobs that a node writes at once. The ledger
+	// shares the disk, and its syncs wait behind theirs.
+	maximumInlineStoreCount = 32
 )
 
 // probe asks a node to restart the grace period of its copy of a blob.
@@ -28,6 +33,8 @@ type probe struct {
 	Hash job.Hash `json:"hash"`
 	// Encoded, if not empty, is stored if the node has no intact copy.
 	Encoded []byte `json:"encoded,omitempty"`
+	// abandoned is closed when the caller no longer waits for the answer.
+	abandoned <-chan struct{}
 }
 
 // getProbeQueue returns the queue that merges the probes of one node. Its result is true if the node has
@@ -41,15 +48,28 @@ func (c *Client) getProbeQueue(address string) *coalesce.Queue[probe, bool] {
 	return c.probeQueues[address]
 }
 
-// sendProbes outlives its callers, so that the slowest owner gets its copy too.
+// sendProbes outlives its callers by responseTimeout. The slowest owner then usually gets its copy too, but
+// cannot build up a backlog; it fetches later what it has missed.
 func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err error) {
 	body, err := api.Marshal(probes)
 	if err != nil {
 		return nil, err
 	}
-	// Later calls prefer other nodes until this one answers.
-	defer time.AfterFunc(responseTimeout, func() { c.suspectNode(address) }).Stop()
-	err = c.sendExchange(context.Background(), exchange{method: http.MethodPost, address: address, path: retainPath, timeout: slowTimeout,
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		for _, current := range probes {
+			select {
+			case <-ctx.Done():
+				return
+			case <-current.abandoned:
+			}
+		}
+		time.AfterFunc(responseTimeout, cancel)
+	}()
+	sentAt := time.Now()
+	defer time.AfterFunc(responseTimeout, func() { c.suspectSilentNode(address, sentAt) }).Stop()
+	err = c.sendExchange(ctx, exchange{method: http.MethodPost, address: address, path: retainPath, timeout: slowTimeout,
 		body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))),
 		receive: func(_ http.Header, response io.Reader) error {
 			data, err := io.ReadAll(response)
@@ -58,35 +78,55 @@ func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err
 	return hasCopy, err
 }
 
-// probeCopies sends request to nodes and reports whether enough of them have the blob. If not, it also
-// returns the nodes that answered. After the first reply it waits at most responseTimeout.
-func (c *Client) probeCopies(ctx context.Context, request probe, nodes []string) (isDurable bool, responsive []string) {
-	replies := askAll(nodes, func(address string) (bool, error) { return c.getProbeQueue(address).ProcessItem(ctx, request) })
-	requiredCount, copyCount := getRequiredCopyCount(nodes), 0
-	var silenceTimeout <-chan time.Time
-	for pendingCount := len(nodes); pendingCount > 0 && (copyCount+pendingCount >= requiredCount || len(responsive) == 0); pendingCount-- {
+// probeCopies sends request to the blob's owners and reports whether enough of them have the blob. If not,
+// it also returns the nodes that answered. It asks further nodes instead of owners that are silent, and
+// waits until enough nodes have answered to hold the copies: a transfer would only slow a busy node more.
+func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool, responsive []string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request.abandoned = ctx.Done()
+	replies, isAsked := make(chan reply[bool]), map[string]bool{}
+	pendingCount, copyCount, requiredCount := 0, 0, 0
+	askOwners := func() error {
+		nodes, err := c.rankNodes(ctx, request.Hash)
+		requiredCount = getRequiredCopyCount(nodes)
+		for _, address := range getOwners(nodes) {
+			if isAsked[address] {
+				continue
+			}
+			isAsked[address], pendingCount = true, pendingCount+1
+			go func() {
+				hasCopy, err := c.getProbeQueue(address).ProcessItem(ctx, request)
+				select {
+				case replies <- reply[bool]{address, hasCopy, err}:
+				case <-ctx.Done():
+				}
+			}()
+		}
+		return err
+	}
+	// The period exceeds the time after which sendProbes suspects a node.
+	ticks, hasTicked := time.Tick(responseTimeout+responseTimeout/10), false
+	for err = askOwners(); err == nil && pendingCount > 0 && copyCount < requiredCount; {
+		// A failure is an answer too: a retired node or a revoked credential must not prolong the wait.
+		if len(isAsked)-pendingCount >= requiredCount && (hasTicked || copyCount+pendingCount < requiredCount) {
+			break
+		}
 		select {
 		case <-ctx.Done():
-			return false, responsive
-		case <-silenceTimeout:
-			return false, responsive
+			err = errors.Join(ErrUnavailable, ctx.Err())
+		case <-ticks:
+			hasTicked, err = true, askOwners()
 		case reply := <-replies:
-			if reply.value {
+			if pendingCount--; reply.value {
 				copyCount++
 			}
 			if reply.err == nil {
 				responsive = append(responsive, reply.address)
 			}
 		}
-		if copyCount >= requiredCount {
-			return true, nil
-		}
-		// A failure is a reply too: a retired node or a revoked credential must not prolong the wait.
-		if silenceTimeout == nil {
-			silenceTimeout = time.After(responseTimeout)
-		}
 	}
-	return false, responsive
+	return err == nil && copyCount >= requiredCount, responsive, err
 }
 
 // handleProbes answers false for a copy that it could not store. The upload that follows reports the cause.
@@ -104,14 +144,27 @@ func (s *Service) handleProbes(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	hasCopy := make([]bool, len(probes))
-	var group sync.WaitGroup
+	var group errgroup.Group
+	group.SetLimit(maximumConcurrentBlobs)
 	for index, current := range probes {
-		group.Go(func() {
+		group.Go(func() error {
 			hasCopy[index] = s.reportCorruption(s.store.retainCopy(current.Hash)) == nil ||
-				len(current.Encoded) > 0 && s.storeCopy(getPeerRole(request), current.Hash, bytes.NewReader(current.Encoded), int64(len(current.Encoded))) == nil
+				len(current.Encoded) > 0 && s.storeInlineCopy(request.Context(), getPeerRole(request), current) == nil
+			return nil
 		})
 	}
-	group.Wait()
+	_ = group.Wait()                    // The functions return nil.
 	response, _ := api.Marshal(hasCopy) // A slice of bool always has an encoding.
 	_, _ = writer.Write(response)       // The client detects a truncated response.
+}
+
+// storeInlineCopy lets the outputs of units pass the developers' uploads. The workers' slots bound them.
+func (s *Service) storeInlineCopy(ctx context.Context, sender credentials.Role, request probe) error {
+	if !sender.IsNode() {
+		if err := s.inlineStoreSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.inlineStoreSlots.Release(1)
+	}
+	return s.storeCopy(sender, request.Hash, bytes.NewReader(request.Encoded), int64(len(request.Encoded)))
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/testutil"
@@ -49,5 +50,37 @@ func TestInvalidProbeDoesNotAffectTheOthersOfItsRequest(t *testing.T) {
 	}
 	if _, err := client.sendProbes(node.address, make([]probe, maximumProbeCount+1)); err == nil || !strings.Contains(err.Error(), "limit is") {
 		t.Errorf("too many probes gave the error %v", err)
+	}
+}
+
+func TestSlowAnswersStartNoTransfer(t *testing.T) {
+	cluster := startCluster(t, 3)
+	hash := cluster.uploadToAllOwners(generateContent(1, 2*maximumInlineBytes))
+	for _, node := range cluster.nodes[1:] {
+		node.setHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != retainPath {
+				t.Errorf("a slow node received %s %s", request.Method, request.URL.Path)
+			}
+			time.Sleep(responseTimeout * 3 / 2)
+			node.ServeHTTP(writer, request)
+		}))
+	}
+	if err := cluster.nodes[0].EnsureDurable(t.Context(), hash); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestProbeOfAPausedNodeEndsAfterTheUpload(t *testing.T) {
+	cluster, hasEnded := startCluster(t, 3), make(chan struct{})
+	cluster.nodes[0].setHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if <-request.Context().Done(); request.URL.Path == retainPath {
+			close(hasEnded)
+		}
+	}))
+	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), []byte("content")))(t)
+	select {
+	case <-hasEnded:
+	case <-time.After(slowTimeout / 2):
+		t.Error("the probe is still waiting for its own timeout")
 	}
 }

@@ -29,13 +29,19 @@ func (s *Service) EnsureDurable(ctx context.Context, hashes ...job.Hash) error {
 }
 
 func (s *Service) ensureBlobDurable(ctx context.Context, hash job.Hash) error {
-	nodes, err := s.client.rankNodes(ctx, hash)
-	if err != nil {
+	if isDurable, _, err := s.client.probeCopies(ctx, probe{Hash: hash}); isDurable || err != nil {
 		return err
 	}
-	if isDurable, _ := s.client.probeCopies(ctx, probe{Hash: hash}, getOwners(nodes)); isDurable {
-		return nil
+	select {
+	case <-ctx.Done():
+		return errors.Join(ErrUnavailable, ctx.Err())
+	case restoration := <-s.restorations.DoChan(string(hash[:]), func() (any, error) { return nil, s.restoreCopies(context.WithoutCancel(ctx), hash) }):
+		return restoration.Err
 	}
+}
+
+// restoreCopies makes a blob durable from any one copy.
+func (s *Service) restoreCopies(ctx context.Context, hash job.Hash) error {
 	if s.reportCorruption(s.store.retainCopy(hash)) != nil {
 		if err := s.fetchCopy(ctx, hash); err != nil {
 			return err

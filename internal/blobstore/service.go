@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"lakemoor.example/crashcut/internal/credentials"
 	"lakemoor.example/crashcut/internal/job"
@@ -49,12 +51,15 @@ type ServiceConfig struct {
 
 // Service is one storage node. It is an http.Handler for PathPrefix.
 type Service struct {
-	config  ServiceConfig
-	store   *store
-	client  *Client
-	tracker tracker
-	mux     *http.ServeMux
-	metrics serviceMetrics
+	config           ServiceConfig
+	store            *store
+	client           *Client
+	tracker          tracker
+	mux              *http.ServeMux
+	metrics          serviceMetrics
+	inlineStoreSlots *semaphore.Weighted
+	// restorations merges the concurrent calls of restoreCopies for one blob, such as a target that many jobs name.
+	restorations singleflight.Group
 	// scrubOffset is the position in the live blobs at which the next round of scrubbing starts.
 	scrubOffset int
 }
@@ -70,7 +75,8 @@ func NewService(config ServiceConfig) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{config: config, store: store, client: NewClient(config.Credential), mux: http.NewServeMux(),
-		tracker: tracker{sources: map[job.Hash][]source{}}, metrics: newServiceMetrics(config.Registerer, store)}
+		tracker: tracker{sources: map[job.Hash][]source{}}, metrics: newServiceMetrics(config.Registerer, store),
+		inlineStoreSlots: semaphore.NewWeighted(maximumInlineStoreCount)}
 	s.client.getNodes = func(context.Context) ([]string, error) { return s.getNodes(), nil }
 
 	const blobPattern = PathPrefix + "{hash}"

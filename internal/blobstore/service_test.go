@@ -87,7 +87,7 @@ func TestPausedNodeIsBypassed(t *testing.T) {
 	requireContent(t, cluster.newClient(), content)
 }
 
-// The paused nodes never answer, so every success comes before the timeout of a request to them.
+// The paused nodes never answer, so every success comes before the timeout of a transfer to them.
 func TestTwoPausedOwnersAreBypassed(t *testing.T) {
 	for _, size := range []int{1000, 2 * maximumInlineBytes} {
 		cluster, content := startCluster(t, 5), generateContent(5, size)
@@ -97,7 +97,7 @@ func TestTwoPausedOwnersAreBypassed(t *testing.T) {
 		for _, node := range cluster.nodes {
 			if slices.Contains(ranked[:2], node.address) {
 				node.setHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-					if <-request.Context().Done(); request.URL.Path != nodesPath {
+					if <-request.Context().Done(); request.Method == http.MethodPut {
 						timeoutCount.Add(1)
 					}
 				}))

@@ -62,19 +62,19 @@ func (c *Client) uploadBlob(ctx context.Context, hash job.Hash, content *io.Sect
 }
 
 func (c *Client) uploadIfMissing(ctx context.Context, hash job.Hash, content *io.SectionReader) error {
-	nodes, err := c.rankNodes(ctx, hash)
-	if err != nil {
-		return err
-	}
 	var inline bytes.Buffer
 	if content.Size() <= maximumInlineBytes {
 		if err := encodeBlob(&inline, io.NewSectionReader(content, 0, content.Size())); err != nil {
 			return err
 		}
 	}
-	isDurable, responsive := c.probeCopies(ctx, probe{Hash: hash, Encoded: inline.Bytes()}, getOwners(nodes))
-	if isDurable {
-		return nil
+	isDurable, responsive, err := c.probeCopies(ctx, probe{Hash: hash, Encoded: inline.Bytes()})
+	if isDurable || err != nil {
+		return err
+	}
+	nodes, err := c.rankNodes(ctx, hash)
+	if err != nil {
+		return err
 	}
 	if err := c.uploadSlots.Acquire(ctx, 1); err != nil {
 		return errors.Join(ErrUnavailable, err)

@@ -17,8 +17,9 @@ const (
 	progressIntervalPerJob  = 500 * time.Microsecond
 	maximumProgressInterval = 500 * time.Millisecond
 	// SubmissionWindow is the number of jobs that a submitter keeps in upload or submission, so that they
-	// share requests. It does not depend on the cores, because these jobs wait for the network.
-	SubmissionWindow = 128
+	// share requests. It does not depend on the cores, because these jobs wait for the network. A
+	// larger window only lengthens the queue at the storage nodes; see journal/blob-distribution.md.
+	SubmissionWindow = 32
 )
 
 // Submit creates jobs whose blobs have been uploaded, and returns one result per submission. batch may
