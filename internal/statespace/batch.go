@@ -63,7 +63,8 @@ func (s *Space) NewBatch(variables []string, selections []Selection) *Batch {
 	for index, selection := range selections {
 		solver.leaves = append(solver.leaves, &leaf{variable: variables[index], sparse: s.getProblem(selection), assignments: selection.Region.getAssignments()})
 	}
-	solver.namePrefix = variables[0]
+	// followSeparators wins soon or never, so it gets a third of the first attempt, and a ninth of all others.
+	solver.namePrefix, solver.separatorShift = variables[0], 1
 	return &Batch{solver}
 }
 
@@ -181,7 +182,7 @@ func (s *solver) countLeaf(l *leaf) Monomial {
 	switch {
 	case l.sparse == nil:
 		l.dense.poset.terms, l.dense.poset.separators = l.dense.terms, nil
-		return s.countDenseLeaf(l.dense, laterSeparatorShift)
+		return s.countDenseLeaf(l.dense)
 	case l.isConnected:
 		return s.countConnected(l.sparse)
 	default:

@@ -23,6 +23,8 @@ type counter struct {
 	limits
 	meter    *Meter
 	strategy strategy
+	// The turns of followSeparators are shorter by separatorShift bits.
+	separatorShift int
 	// unfinishedWork holds the work on each subproblem at which a turn has ended.
 	unfinishedWork map[hashKey]int64
 	// deferComponent, if not nil, receives each outermost component that takes more than probeWork, which then counts as 1.
@@ -46,11 +48,10 @@ type frame struct {
 
 // countSubproblem returns the number of states of s, or nil if the meter is exhausted. The strategies take
 // turns of growing length. The cache keeps what each has finished, so a turn continues the last one.
-// Those of followSeparators are shorter by separatorShift bits.
-func (c *counter) countSubproblem(s subproblem, separatorShift int) *big.Int {
+func (c *counter) countSubproblem(s subproblem) *big.Int {
 	defer func(first strategy) { c.strategy = first }(c.strategy)
 	for turnWork := c.firstTurnWork; ; {
-		if c.turnEnd = c.meter.Work + turnWork>>(separatorShift*int(c.strategy)); len(s.terms) == 0 {
+		if c.turnEnd = c.meter.Work + turnWork>>(c.separatorShift*int(c.strategy)); len(s.terms) == 0 {
 			c.turnEnd = math.MaxInt64
 		}
 		if count := c.countBranch(s, nil, false, 0); count != nil {

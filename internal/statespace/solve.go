@@ -33,7 +33,7 @@ type solver struct {
 }
 
 func newSolver(l limits, meter *Meter) *solver {
-	return &solver{counter: &counter{limits: l, meter: meter, unfinishedWork: map[hashKey]int64{}}}
+	return &solver{counter: &counter{limits: l, separatorShift: 3, meter: meter, unfinishedWork: map[hashKey]int64{}}}
 }
 
 // factorization is a set of states that is the product of independent factors.
@@ -144,14 +144,11 @@ func (s *solver) countDense(p *problem) Monomial {
 	}
 	s.cache.clearCounts() // Keys are unique only among the descendants of one poset.
 	clear(s.unfinishedWork)
-	return s.countDenseLeaf(compactSubproblem(dense, s.meter), firstSeparatorShift)
+	return s.countDenseLeaf(compactSubproblem(dense, s.meter))
 }
 
-// followSeparators wins soon or never, so it gets a third of the work at first, and a ninth once a count is split.
-const firstSeparatorShift, laterSeparatorShift = 1, 3
-
-func (s *solver) countDenseLeaf(dense subproblem, separatorShift int) Monomial {
-	if count := s.countSubproblem(dense, separatorShift); count != nil {
+func (s *solver) countDenseLeaf(dense subproblem) Monomial {
+	if count := s.countSubproblem(dense); count != nil {
 		return newConstant(count)
 	}
 	// Propagation, which every subproblem in the cache has had, splits it into components.

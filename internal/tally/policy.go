@@ -26,7 +26,7 @@ type policy struct {
 
 var defaultPolicy = policy{
 	sliceWork: 500 * workPerBudgetUnit, splitWork: 100 * workPerBudgetUnit,
-	probeWork: 80 * workPerBudgetUnit, prefixWork: 1400 * workPerBudgetUnit,
+	probeWork: 30 * workPerBudgetUnit, prefixWork: 1700 * workPerBudgetUnit,
 }
 
 const (
@@ -58,5 +58,5 @@ func getBudget(options job.Options) int64 {
 
 // getReserve returns the part of budget that is kept for the case that the rest does not suffice.
 func (p policy) getReserve(budget int64) int64 {
-	return min(budget/4, p.sliceWork+(maxRegionCount+1)*p.prefixWork)
+	return min(budget*2/7, p.sliceWork+(maxRegionCount+1)*p.prefixWork)
 }

@@ -65,12 +65,16 @@ func (u *unitRun) splitRegion(t *tallier, task regionTask) (easy []part, hard []
 // countLongestPrefix spends budget on counting as many terms as it can. Each term removes a fraction of the
 // states, so where most states fail, a few dozen terms leave a vanishing share.
 func (t *tallier) countLongestPrefix(region statespace.Region, counts map[int]*big.Int, budget int64, meter *statespace.Meter) part {
-	best, end := 0, meter.Work+budget
-	hasSize := t.addCounts(region, 0, counts, budget/2, meter)
+	best, start := 0, meter.Work
+	hasSize := t.addCounts(region, 0, counts, budget*3/4, meter)
+	// An attempt must be able to take longer than the size did, which it repeats with terms.
+	sizeWork := meter.Work - start
+	end, attemptWork := meter.Work+budget-sizeWork/2, max(budget/prefixAttemptCount, sizeWork*3/2)
+	// A failed attempt costs the most, so the search starts with few terms, and fewer if the size was hard.
+	firstLength := max(1, firstPrefixLength-int(firstPrefixLength*min(attemptWork, sizeWork*7/5)/max(1, attemptWork)))
 	for failed := t.getTermCount() + 1; hasSize && best+1 < failed; {
-		// A failed attempt costs the most, so the search starts with few terms.
-		termCount := min((best+failed)/2, 4*best+firstPrefixLength)
-		if t.addCounts(region, termCount, counts, min(end-meter.Work, budget/prefixAttemptCount), meter) {
+		termCount := min((best+failed)/2, 4*best+firstLength)
+		if t.addCounts(region, termCount, counts, min(end-meter.Work, attemptWork), meter) {
 			best = termCount
 		} else {
 			failed = termCount
