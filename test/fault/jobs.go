@@ -3,6 +3,7 @@ package fault
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -60,22 +61,27 @@ func (i *injector) flood(ctx context.Context) error {
 	return fmt.Errorf("the flood was not admitted: %w", context.Cause(ctx))
 }
 
-// endRetention waits until the first job has expired and no node has its target. It then restarts the
-// coordinators with a long retention, so that the last job of each workload can be examined.
+// endRetention waits until all jobs of some target have expired, and then until no node has that target. It
+// restarts the coordinators with a long retention, so that the last job of each workload can be examined.
 func (i *injector) endRetention(ctx context.Context) error {
-	h, _ := i.load.GetHistory()
-	first := h.States[0]
-	err := cluster.WaitUntil(ctx, func() error {
-		if !i.load.IsExpired(first.Report.JobID) {
-			return fmt.Errorf("job %s has not expired", first.Report.Name)
+	var expired api.Job
+	err := cmp.Or(cluster.WaitUntil(ctx, func() error {
+		h, _ := i.load.GetHistory()
+		retained := i.load.ListBlobs()
+		index := slices.IndexFunc(h.States, func(state api.Job) bool { return !slices.Contains(retained, state.Spec.Target) })
+		if index < 0 {
+			return errors.New("every target has a job that has not expired")
 		}
+		expired = h.States[index]
+		return nil
+	}), cluster.WaitUntil(ctx, func() error {
 		for _, node := range i.cluster.ListBlobNodes() {
-			if _, err := os.Stat(i.getCopyPath(node, first.Spec.Target)); err == nil {
-				return fmt.Errorf("%s still has the target of the expired job %s", node.Name, first.Report.Name)
+			if _, err := os.Stat(i.getCopyPath(node, expired.Spec.Target)); err == nil {
+				return fmt.Errorf("%s still has the target of the expired job %s", node.Name, expired.Report.Name)
 			}
 		}
 		return nil
-	})
+	}))
 	cluster.Kill(i.cluster.Coordinators...)
 	i.cluster.AddCoordinatorFlag("--retention=" + longRetention.String())
 	i.load.RepeatNight()
