@@ -17,8 +17,11 @@ import (
 
 // ImageJudge runs a program on whole images, and branches only on the cut.
 type ImageJudge struct {
-	explorer   *explorer
-	builder    *image.Builder
+	explorer *explorer
+	builder  *image.Builder
+	// crashed is the current image, and disks are its disks.
+	crashed    *image.Image
+	disks      []disk.Disk
 	engine     *branch.Engine
 	imageCount int
 	// oracleRuns is keyed by the hash of the recovered image.
@@ -39,9 +42,11 @@ type oracleRun struct {
 // NewImageJudge returns a judge for the states of graph.
 func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
 	engine := branch.NewEngine(guard.NewTable(graph))
+	builder := image.NewBuilder(graph)
+	crashed := builder.Build(graph.NewSet())
 	return &ImageJudge{
 		explorer: newExplorer(engine, program, make([]disk.Disk, len(graph.Trace.Servers)), 0),
-		builder:  image.NewBuilder(graph), engine: engine, oracleRuns: map[job.Hash]oracleRun{},
+		builder:  builder, crashed: crashed, disks: crashed.GetDisks(), engine: engine, oracleRuns: map[job.Hash]oracleRun{},
 		outcomes: map[string]protocol.Outcome{}, cuts: map[guard.Guard][]protocol.Rejection{},
 	}
 }
@@ -53,9 +58,9 @@ func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
 func (j *ImageJudge) JudgeImage(state persistence.Set) (protocol.Outcome, error) {
 	isRepeated := j.imageCount%repeatInterval == 0
 	j.imageCount++
-	crashed := j.builder.Build(state)
+	j.builder.Rebuild(j.crashed, state)
 	x := j.explorer
-	x.restartProgram(crashed.GetDisks())
+	x.restartProgram(j.disks)
 	if err := x.runPhases(0, x.recoveryCount); err != nil {
 		return nil, err
 	}
@@ -65,7 +70,7 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (protocol.Outcome, error)
 	usesRecoveryTable := func(tables []string) bool {
 		return slices.ContainsFunc(tables, func(table string) bool { return slices.Contains(recoveryTables, table) })
 	}
-	key := j.builder.HashChangedImage(state, crashed)
+	key := j.builder.HashChangedImage(state, j.crashed)
 	if known, exists := j.oracleRuns[key]; exists && isShared && !isRepeated && !usesRecoveryTable(known.tables) {
 		return known.outcome, nil
 	}
@@ -78,7 +83,8 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (protocol.Outcome, error)
 	}
 	if isRepeated {
 		expectedDigest := x.programDigest
-		x.restartProgram(j.builder.Build(state).GetDisks())
+		j.builder.Rebuild(j.crashed, state)
+		x.restartProgram(j.disks)
 		if err := x.runProgram(); err != nil {
 			return nil, err
 		}

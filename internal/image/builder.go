@@ -68,7 +68,7 @@ func (b *Builder) Hash(state persistence.Set) job.Hash {
 			}
 		}
 	}
-	return l.getImageDigest(&b.hasher)
+	return b.hasher.combineDigests(l.digests)
 }
 
 // HashChangedImage is Hash for the current content of image, which Build made from state.
@@ -82,23 +82,32 @@ func (b *Builder) HashChangedImage(state persistence.Set, image *Image) job.Hash
 			digests = append(digests, b.hasher.getServerDigest(b.inodes, server))
 		}
 	}
-	return job.HashBytes(b.hasher.joinDigests(digests))
+	return b.hasher.combineDigests(digests)
 }
 
 // Build returns the image of a state. Only persist nodes matter. Bytes that persisted beyond the size
 // of a file are not part of an image, so extending the file yields zeros.
 func (b *Builder) Build(state persistence.Set) *Image {
-	b.setState(state)
-	servers, inodes := b.graph.Trace.Servers, slices.Clone(b.inodes)
-	image := &Image{disks: make([]memoryDisk, len(servers))}
-	for index, server := range servers {
-		image.disks[index] = memoryDisk{name: server.Name, sectorSize: int64(server.SectorSize), root: b.graph.GetRoot(index), inodes: inodes}
-	}
+	image := &Image{inodes: make([]*inode, len(b.inodes)), disks: make([]memoryDisk, len(b.graph.Trace.Servers))}
+	b.Rebuild(image, state)
 	return image
 }
 
+// Rebuild is Build into the storage of an earlier result of Build, whose disks then hold the new image.
+func (b *Builder) Rebuild(image *Image, state persistence.Set) {
+	b.setState(state)
+	copy(image.inodes, b.inodes)
+	for index := range image.disks {
+		d, server := &image.disks[index], &b.graph.Trace.Servers[index]
+		*d = memoryDisk{name: server.Name, sectorSize: int64(server.SectorSize), root: b.graph.GetRoot(index), inodes: image.inodes, created: d.created[:0]}
+	}
+}
+
 // Image is the disks of all servers after a crash.
-type Image struct{ disks []memoryDisk }
+type Image struct {
+	inodes []*inode
+	disks  []memoryDisk
+}
 
 // GetDisks returns one in-memory disk per server. Writes to them change this image and no other.
 // A disk is not safe for concurrent use, but different disks are independent.

@@ -3,6 +3,8 @@ package image
 import (
 	"encoding/binary"
 
+	"github.com/zeebo/xxh3"
+
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
 )
@@ -16,13 +18,29 @@ type hasher struct {
 	visitNumbers                           []uint64
 	queue                                  []persistence.Inode
 	inodeBuffer, serverBuffer, imageBuffer []byte
+	// knownDigests is keyed by a cheaper 128-bit hash of the input.
+	knownDigests map[xxh3.Uint128]job.Hash
 }
 
 func newHasher(g *persistence.Graph) hasher {
 	return hasher{
-		graph: g, serverDigests: make([]job.Hash, len(g.Trace.Servers)),
+		graph: g, serverDigests: make([]job.Hash, len(g.Trace.Servers)), knownDigests: map[xxh3.Uint128]job.Hash{},
 		inodeDigests: make([]job.Hash, g.GetInodeCount()), visitNumbers: make([]uint64, g.GetInodeCount()),
 	}
+}
+
+// hashBytes is job.HashBytes with a cache. Many states have one image, and recovery repairs a server to few results.
+func (h *hasher) hashBytes(input []byte) job.Hash {
+	key := xxh3.Hash128(input)
+	digest, exists := h.knownDigests[key]
+	if !exists {
+		if len(h.knownDigests) == maximumCacheLength {
+			clear(h.knownDigests)
+		}
+		digest = job.HashBytes(input)
+		h.knownDigests[key] = digest
+	}
+	return digest
 }
 
 func (h *hasher) invalidateInode(id persistence.Inode, server int32) {
@@ -37,13 +55,13 @@ func (h *hasher) getServerDigest(inodes []*inode, server int) job.Hash {
 	return h.serverDigests[server]
 }
 
-// joinDigests returns the input of the digest of an image with the given digest per server. It is valid until the next call.
-func (h *hasher) joinDigests(digests []job.Hash) []byte {
+// combineDigests returns the digest of an image with the given digest per server.
+func (h *hasher) combineDigests(digests []job.Hash) job.Hash {
 	h.imageBuffer = h.imageBuffer[:0]
 	for index := range digests {
 		h.imageBuffer = append(h.imageBuffer, digests[index][:]...)
 	}
-	return h.imageBuffer
+	return h.hashBytes(h.imageBuffer)
 }
 
 // getVisitNumber returns the element of visitNumbers for id, which is negative for a new private inode.
@@ -87,7 +105,7 @@ func (h *hasher) hashServer(d *memoryDisk) job.Hash {
 		*h.getVisitNumber(id) = 0
 	}
 	h.serverBuffer = buffer
-	return job.HashBytes(buffer)
+	return h.hashBytes(buffer)
 }
 
 func (h *hasher) hashInode(n *inode) job.Hash {
@@ -108,7 +126,7 @@ func (h *hasher) hashInode(n *inode) job.Hash {
 		buffer = append(binary.AppendVarint(buffer, element.key), element.value.digest[:]...)
 	}
 	h.inodeBuffer = buffer
-	return job.HashBytes(buffer)
+	return h.hashBytes(buffer)
 }
 
 func appendString(buffer []byte, text string) []byte {

@@ -10,7 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
-// maximumCacheLength bounds each cache of a localStates.
+// maximumCacheLength bounds each cache of digests.
 const maximumCacheLength = 1 << 16
 
 // localStates caches the digest of a server's image by the server's persisted nodes. Millions of states
@@ -22,8 +22,6 @@ type localStates struct {
 	keys    []localKey
 	digests []job.Hash
 	known   map[localKey]job.Hash
-	// images holds the digests of whole images, keyed by a cheaper 128-bit hash of the same input.
-	images map[xxh3.Uint128]job.Hash
 }
 
 // localKey identifies a local state by the exclusive or of the 128-bit hashes of its nodes (Zobrist hashing).
@@ -34,7 +32,6 @@ type localKey struct {
 
 func newLocalStates(g *persistence.Graph) localStates {
 	l := localStates{graph: g, state: g.NewSet(), digests: make([]job.Hash, len(g.Trace.Servers)), known: map[localKey]job.Hash{}}
-	l.images = map[xxh3.Uint128]job.Hash{}
 	for server := range l.digests {
 		l.keys = append(l.keys, localKey{server: server})
 	}
@@ -66,19 +63,4 @@ func (l *localStates) setDigest(server int, digest job.Hash) {
 		clear(l.known)
 	}
 	l.digests[server], l.known[l.keys[server]] = digest, digest
-}
-
-// getImageDigest requires all of l.digests.
-func (l *localStates) getImageDigest(h *hasher) job.Hash {
-	input := h.joinDigests(l.digests)
-	key := xxh3.Hash128(input)
-	digest, exists := l.images[key]
-	if !exists {
-		if len(l.images) == maximumCacheLength {
-			clear(l.images)
-		}
-		digest = job.HashBytes(input)
-		l.images[key] = digest
-	}
-	return digest
 }
