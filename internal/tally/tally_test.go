@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"bytes"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"math/big"
@@ -300,6 +302,12 @@ func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
 	if precount.Total != nil {
 		t.Fatal("a third of the work finished the total")
 	}
+	// The class engine passes a precount between units as a gob, in which a coefficient of 0 must survive.
+	precount.Equations[0].Monomials = append(precount.Equations[0].Monomials, statespace.Monomial{Coefficient: new(big.Int)})
+	var buffer bytes.Buffer
+	requireNoError(t, gob.NewEncoder(&buffer).Encode(precount))
+	precount = Precount{}
+	requireNoError(t, gob.NewDecoder(&buffer).Decode(&precount))
 	for _, f := range []*fixture{{graph: graph}, newFixture(1, graph, 3, nil), newFixture(1, graph, 100, nil)} {
 		var encodings []string
 		for seed, each := range []Precount{{}, {}, precount} {
