@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"log/slog"
+	"maps"
 	"sync"
+	"sync/atomic"
 
 	"lakemoor.example/crashcut/internal/ledger"
 	"lakemoor.example/crashcut/internal/scheduler"
@@ -13,28 +15,54 @@ type machine struct {
 	logger  *slog.Logger
 	metrics *metrics
 
+	// isLeading and revokedKeys are copies from state that every request reads, without waiting for mutex.
+	isLeading   atomic.Bool
+	revokedKeys atomic.Pointer[map[string]bool]
+
 	mutex sync.RWMutex
 	state *scheduler.Machine
+	// finishedJobs has the jobs that became final during RunExclusively, as they were then.
+	finishedJobs []ledger.Job
 }
 
 func newMachine(logger *slog.Logger, metrics *metrics) *machine {
-	return &machine{logger: logger, metrics: metrics, state: scheduler.NewMachine()}
+	m := &machine{logger: logger, metrics: metrics, state: scheduler.NewMachine()}
+	m.copyRevokedKeys()
+	return m
+}
+
+// copyRevokedKeys requires m.mutex. The ledger only adds keys.
+func (m *machine) copyRevokedKeys() {
+	if copied := m.revokedKeys.Load(); copied == nil || len(*copied) != len(m.state.Ledger.Revoked) {
+		m.revokedKeys.Store(new(maps.Clone(m.state.Ledger.Revoked)))
+	}
+}
+
+// RunExclusively implements replication.StateMachine. With the lock taken for each command, each would wait
+// behind all lease requests; see journal/scheduling.md.
+func (m *machine) RunExclusively(apply func() error) error {
+	m.mutex.Lock()
+	err := apply()
+	finishedJobs := m.finishedJobs
+	m.finishedJobs = nil
+	m.mutex.Unlock()
+	for _, record := range finishedJobs {
+		m.logger.Info("job finished", "job_id", record.ID, "name", record.Name, "developer", record.Developer, "status", record.Status,
+			"finding_count", len(record.Summary.Findings), "unit_count", record.CommittedUnitCount, "error", record.Error)
+	}
+	return err
 }
 
 // Apply implements replication.StateMachine.
 func (m *machine) Apply(index uint64, command []byte) (any, error) {
-	m.mutex.Lock()
 	result, err := m.state.Apply(index, command)
-	isLeading := m.state.Scheduler != nil
-	m.mutex.Unlock()
-	// Only this goroutine changes the jobs, so it reads them without the lock.
-	if outcome, _ := result.(ledger.Outcome); isLeading {
+	m.copyRevokedKeys()
+	if outcome, _ := result.(ledger.Outcome); m.isLeading.Load() {
 		if outcome.Committed != nil {
 			m.metrics.committedUnits.Inc()
 		}
 		for _, record := range outcome.Finished {
-			m.logger.Info("job finished", "job_id", record.ID, "name", record.Name, "developer", record.Developer, "status", record.Status,
-				"finding_count", len(record.Summary.Findings), "unit_count", record.CommittedUnitCount, "error", record.Error)
+			m.finishedJobs = append(m.finishedJobs, *record)
 		}
 	}
 	return result, err
@@ -47,6 +75,7 @@ func (m *machine) Capture() func() ([]byte, error) { return readLedger(m, (*ledg
 func (m *machine) Restore(snapshot []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	defer m.copyRevokedKeys()
 	return m.state.Restore(snapshot)
 }
 
@@ -56,6 +85,7 @@ func (m *machine) SetLeading(isLeading bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state.SetLeading(isLeading)
+	m.isLeading.Store(isLeading)
 }
 
 // readLedger returns the result of read, which must not keep the ledger.
@@ -76,5 +106,8 @@ func (s *Server) useScheduler(use func(*scheduler.Scheduler, *ledger.Ledger) err
 }
 
 func (s *Server) requireLeadership() error {
-	return s.useScheduler(func(*scheduler.Scheduler, *ledger.Ledger) error { return nil })
+	if !s.machine.isLeading.Load() {
+		return s.newRedirection()
+	}
+	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/blobstore"
 	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/ledger"
 )
 
 // access is the policy of one route.
@@ -114,7 +113,7 @@ func (s *Server) checkAccess(request *http.Request, policy access) (credentials.
 			return identity, err
 		}
 	}
-	if readLedger(s.machine, func(state *ledger.Ledger) bool { return api.IsRevoked(state.Revoked, identity) }) {
+	if api.IsRevoked(*s.machine.revokedKeys.Load(), identity) {
 		return identity, api.NewError(api.Forbidden, "the credential of %s %q (serial %s) has been revoked", identity.Role, identity.Name, identity.Serial)
 	}
 	return identity, nil

@@ -248,6 +248,8 @@ func (c *simulatedCoordinator) Apply(index uint64, command []byte) (any, error) 
 	return c.state.Apply(index, command)
 }
 
+func (c *simulatedCoordinator) RunExclusively(apply func() error) error { return apply() }
+
 func (c *simulatedCoordinator) Capture() func() ([]byte, error) { return c.state.Capture() }
 
 func (c *simulatedCoordinator) Restore(data []byte) error { return c.state.Restore(data) }

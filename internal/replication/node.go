@@ -41,6 +41,9 @@ var (
 type StateMachine interface {
 	// Apply executes the command at a log index. Its result goes to the proposer.
 	Apply(index uint64, command []byte) (any, error)
+	// RunExclusively calls apply, which makes the calls of Apply for consecutive commands, and returns its
+	// error. A state machine with concurrent readers takes its lock here, once for all of them.
+	RunExclusively(apply func() error) error
 	// Capture returns a function that encodes the present state, however the state changes afterwards.
 	Capture() func() ([]byte, error)
 	// Restore replaces the state with an encoded one.
@@ -232,18 +235,27 @@ func (n *Node) applyReady(ready raft.Ready) error {
 		}
 		n.applied, n.appliedSize = toSnapshot(ready.Snapshot).Position, 0
 	}
-	for _, entry := range ready.CommittedEntries {
-		if err := n.applyEntry(entry); err != nil {
-			return fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
+	if len(ready.CommittedEntries) > 0 {
+		if err := n.config.StateMachine.RunExclusively(func() error { return n.applyEntries(ready.CommittedEntries) }); err != nil {
+			return err
 		}
-		n.applied = Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		n.appliedSize += proto.Size(entry)
 	}
 	if isLeader && n.leadingTerm == 0 && n.applied.Term == status.GetTerm() {
 		n.leadingTerm = status.GetTerm()
 		n.config.StateMachine.SetLeading(true)
 	}
 	n.finishReads(ready.ReadStates)
+	return nil
+}
+
+func (n *Node) applyEntries(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if err := n.applyEntry(entry); err != nil {
+			return fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
+		}
+		n.applied = Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		n.appliedSize += proto.Size(entry)
+	}
 	return nil
 }
 

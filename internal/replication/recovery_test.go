@@ -19,10 +19,11 @@ func (nullMachine) Apply(uint64, []byte) (any, error) { return nil, nil }
 func (nullMachine) Capture() func() ([]byte, error) {
 	return func() ([]byte, error) { return nil, nil }
 }
-func (nullMachine) Restore([]byte) error         { return nil }
-func (nullMachine) SetLeading(bool)              {}
-func (nullMachine) Save(Update) error            { return nil }
-func (nullMachine) WriteSnapshot(Snapshot) error { return nil }
+func (nullMachine) RunExclusively(apply func() error) error { return apply() }
+func (nullMachine) Restore([]byte) error                    { return nil }
+func (nullMachine) SetLeading(bool)                         {}
+func (nullMachine) Save(Update) error                       { return nil }
+func (nullMachine) WriteSnapshot(Snapshot) error            { return nil }
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -3,7 +3,7 @@ package scheduler
 import "lakemoor.example/crashcut/internal/ledger"
 
 // Machine is a coordinator's whole deterministic state: the ledger and, while it leads, a scheduler that
-// follows the ledger. It implements replication.StateMachine.
+// follows the ledger. It is not safe for concurrent use.
 type Machine struct {
 	Ledger *ledger.Ledger
 	// Scheduler is nil unless the coordinator leads.
