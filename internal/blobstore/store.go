@@ -132,9 +132,11 @@ func (s *store) putCopy(hash job.Hash, encoded io.Reader) (err error) {
 // concurrent verification or garbage collection of that copy does not remove the new file.
 func (s *store) installCopy(hash job.Hash, path string) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if earlier, exists := s.copies[hash]; exists {
+		defer s.mutex.Unlock()
 		s.copies[hash] = &copyState{size: earlier.size, retainedAt: time.Now()}
+	} else {
+		s.mutex.Unlock() // Nothing removes a file that has no state, and a rename can wait for the disk.
 	}
 	return os.Rename(path, s.getPath(hash))
 }
