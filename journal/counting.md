@@ -106,3 +106,79 @@ along their paths. They give their positions to the last indexes instead, which 
 Random graphs and formulas against enumeration (40,000 seeds once, 1,500 in CI), graphs of 500 nodes against an
 independent frontier sweep, the vectors, and every unit tree and list under four budgets against all (cut, state) pairs.
 On 128 recorded traces, six variants with reductions switched off gave the same counts wherever they finished.
+
+# Second round: the jobs over the budget
+
+**Problem.** At `496d56e`, one job in about 400 exhausted the budget in a serial chain of 12 to 66 s, which set the time of
+its night. The sections above on pivots with terms and on work units describe that commit.
+
+The corpus is every job of 40 nights (seeds 41 to 80, filtered to broken workloads and the patterns without barriers)
+that took over 1.2 s of work, and 36 workloads of 12 to 32 ranks near the edge of the budget. Seeds 55 to 60 and 75 to 80
+were unseen until the search was fixed. A name such as 41-040 is the seed and the job. The machine had a load of 20 to 100.
+
+| 64 jobs | `496d56e` | `61bc317` |
+| --- | --- | --- |
+| 27 that were fully tallied: CPU, longest chain | 89 s, 8.8 s | 61 s, 3.8 s, with equal counts |
+| 22 that are now fully tallied | over the budget | 339 s; 8 of them take one unit |
+| 15 still over the budget: mean CPU, mean longest chain | 42 s, 21 s | 62 s, 7.0 s |
+| of the 8 unseen jobs that were over the budget, now fully tallied | | 4 |
+
+The last 15 cost more because the old split stranded the shares of its easy regions, and the rounds spend them. Their share of
+states over the budget fell in 12 and rose in 3: 0.66 to 0.91 in 47-001, 1.3e-4 to 1.6e-4, and 1.6e-6 to 1.2e-4.
+
+With only these packages replaced, `crashcut check` of a night on 32 idle cores, three runs each, alternately:
+
+| seed | wall time before | after | core-seconds before | after | over the budget |
+| --- | --- | --- | --- | --- | --- |
+| 41 | 23.8 to 27.7 s | 11.5 to 12.0 s | 233 to 295 | 234 to 250 | 2 to 1 |
+| 57 | 27.7 to 28.1 s | 13.9 to 14.5 s | 276 to 283 | 263 to 278 | 4 to 2 |
+
+## What made counts cheap
+
+The wrong guess was that these jobs were all of the `d-rank` kind. At least six of 27 had 4 to 12 ranks, and were hard by accident.
+
+| change | its own gain, in seconds of work |
+| --- | --- |
+| "x and not (x and y)" becomes "x and not y" as formulas are built, and literals are minimized again. A checksum's guard had 800 such levels that were one cube | 65-137 2.4 to 0.01; 42-100 0.90 to 0.05; 43-079 0.48 to 0.01 |
+| separators: a greedy elimination order over chains, with the median of the first chain as the pivot | redo log 41-040 over 2 to 0.05; truncate 46-030 over 2 to 0.01. Alone it is over the limit on nearly every trace with `fsync` |
+| only the outermost terms with literals weigh, by the size of their root. A coordinate search over the weights drove that of deeper terms to 0 | geometric mean of 16 jobs 0.71 to 0.35; truncate 61-016 over 3 to 0.37. It replaces both earlier weightings |
+| one Shannon expansion per group of sectors, instead of one per version of the file | loading 65-002 2.85 to 0.29 |
+| a new poset at 83% instead of 33% of the size, down to 256 elements. Merged elements give better pivots | geometric mean of 12 totals 0.72 to 0.47. With the next row, two nights 3.2 to 2.5. At 128 ranks nothing |
+| with terms, a preference of about 5% per server index | geometric mean of 20 jobs 0.86 to 0.73. Without terms it loses 30% |
+
+## What did not
+
+- **Subtracting a term**, count(not T) = count() - count(T), for components with at most 1, 4 or any number of terms: no gain on 11 jobs.
+- **Terms as order.** "A and not C" over cubes is 1 - [A] + [A and C], which is two new elements with the weight -1. It won
+  (43-065 1.2 to 0.29) as often as it lost (0.71 to 2.25) on 36 workloads, and needs signed counts.
+- **Eliminating an element with one neighbor on each side**, by scaling and one exact division. It should make the cache key
+  of `d-rank` a vector of lower bounds. It gave 1.5 to 2 times at 16 and 24 ranks, and 28 stayed out of reach: a chunk that
+  is written twice has two thresholds. A backward sweep on top of it was worse.
+- **A sweep over ranks with a frontier per server** needs the servers to see the ranks in one order. Its states are the
+  product, over servers, of the runs of swept and unswept ranks. Recorded orders have many such runs, so it was not built.
+- **Longer turns for the strategy with the most progress.** An uneven pivot looks like progress: 43-065 went from 0.7 to over the budget.
+- The width of the elimination order predicts nothing, because every term is a clique. Separators won at 787 bits and lost at 46.
+- **The total at many ranks** is unchanged: 2.8, 25 and 188 s at 64, 128 and 256. 97% of its subproblems span several servers,
+  with about 110 elements. A solver over two positions per server might make each 5 times cheaper, but their number
+  grows fourfold per doubling. It was not built.
+
+## Splitting
+
+Regions of states lose the cache and cannot split a product. Units now exchange encoded subproblems and equations, and
+never load the trace. On 64-140, which then took 9.2 s in one process:
+
+| split | CPU | longest chain |
+| --- | --- | --- |
+| the largest subproblem, until there are ten, with probes of 1.25 ms | 49 s | 16 s |
+| the same with 8 MiB of the cache instead of 512 KiB | 65 s | 20 s |
+| weights of size to the power 3, 8 or 20 | 38 to 41 s | 10 s |
+| the whole stack at which the count stopped, with probes of 50 µs, in ten contiguous ranges | 20 s | 3.0 s |
+
+The load fell between the rows, which explains up to a factor of 2 in both columns. The search tree
+is a path of hundreds of uneven branches with the hard part at its end, and a split from the top removes a few of them per round.
+
+- Slices of 1 s and splits of 0.5 s where the budget is ample: the total at 128 ranks went from 221 units and 54 s to 131 and 37 s.
+- Finding the regions in round 1 instead of 2 left the mean chain at 7.0 s, and cost the easier jobs a quarter more. Not kept.
+- Splitting the region with the most states first left the same shares over the budget.
+- Giving up once a sample of round 2 has failed would save about half of the work of a hopeless job. It was not built,
+  because it lowers the budget by a guess.
