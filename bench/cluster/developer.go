@@ -55,7 +55,7 @@ func (d *developer) uploadBlob(ctx context.Context, content []byte) (err error) 
 
 // submitJob waits as long as a refusal asks, and returns the job's ID.
 func (d *developer) submitJob(ctx context.Context, planned plannedJob) (string, error) {
-	if err := errors.Join(d.uploadBlob(ctx, planned.content), d.uploadBuild()); err != nil {
+	if err := errors.Join(d.uploadBuild(), d.uploadBlob(ctx, planned.content)); err != nil {
 		return "", fmt.Errorf("%s: %w", planned.submission.Name, err)
 	}
 	for {

@@ -139,9 +139,13 @@ func (s submitter) submitSources(sources []input.Source, parallelism int, prints
 func (s submitter) submitJob(uploadContext context.Context, name string, prepared input.Job, upload func(job.Hash, string) error) (api.Job, error) {
 	spec := prepared.Spec
 	for attempt := 1; ; attempt++ {
-		err := upload(spec.Trace, prepared.TracePath)
-		if err == nil && prepared.TargetPath != "" {
+		// No job can start without the target, so the traces do not compete with it.
+		var err error
+		if prepared.TargetPath != "" {
 			err = upload(spec.Target, prepared.TargetPath)
+		}
+		if err == nil {
+			err = upload(spec.Trace, prepared.TracePath)
 		}
 		if err != nil {
 			return api.Job{}, err

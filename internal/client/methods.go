@@ -19,7 +19,7 @@ const (
 	// SubmissionWindow is the number of jobs that a submitter keeps in upload or submission, so that they
 	// share requests. It does not depend on the cores, because these jobs wait for the network. A
 	// larger window only lengthens the queue at the storage nodes; see journal/blob-distribution.md.
-	SubmissionWindow = 32
+	SubmissionWindow = 64
 )
 
 // Submit creates jobs whose blobs have been uploaded, and returns one result per submission. batch may

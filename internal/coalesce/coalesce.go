@@ -10,7 +10,7 @@ import (
 
 // maximumDelay is how long the next batch waits for the previous one. It keeps one slow item from
 // delaying the items of later batches.
-const maximumDelay = 20 * time.Millisecond
+const maximumDelay = 250 * time.Millisecond
 
 // Queue starts a batch at once when it is idle, and otherwise collects items until the previous batch
 // has finished. It is safe for concurrent use.
