@@ -35,6 +35,10 @@ the candidate. For a sector with the newest data the list is empty, so it costs 
   name has started, unless it had left that name before. The first version took any rename away
   from the name as "left", even one that raced with the rename back to it. Five of 8,666 longer random
   workloads raised a false alarm. The departure must now follow the placement.
+- **The order of name updates needs no closure.** An unlink follows the creation of its file even if it began earlier, and so it follows
+  all that precedes that creation. The oracle tested only direct pairs, and passed a stale entry: one workload in about 9,000 showed it
+  (seed 7300487, three racing ranks under `strict`).
+- **Single bytes may always explain a sector.** Under `causal`, bytes that equal a superseded write passed if later writes spelled them.
 - **Oracle phases are independent.** They are not: the walk fills tables that later phases read.
   Where the walk ran out of budget, those phases reported durable names as lost. One workload in
   100,000 showed it, under a run budget of 4. A limit in the walk now ends the program.

@@ -68,9 +68,16 @@ func (h *history) findNameSuperseders(entry *location, index int) condition {
 	if earlier.destination == entry {
 		updates = slices.Concat(updates, earlier.object.placements)
 	}
+	// A call follows the creation of its object, and so all that precedes that creation, even if it began earlier.
+	createdLater := map[*object]bool{}
+	for _, later := range entry.updates[1:] {
+		if later.source == nil && h.precedesUpdate(earlier, later) {
+			createdLater[later.object] = true
+		}
+	}
 	var conditions []condition
 	for _, later := range updates {
-		if h.precedesUpdate(earlier, later) {
+		if h.precedesUpdate(earlier, later) || createdLater[later.object] {
 			conditions = append(conditions, later.durability)
 		}
 	}
