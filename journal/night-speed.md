@@ -81,6 +81,8 @@ The gap between 20.7 and 17.8 is the allocation-free read path of stripefs. The 
   IDs. A failing sector is now explored again through its own disk calls, and the causal contract reads directly.
 - *Fewer shards left more states unexplorable* in one checksum job of five nights, because each shard has its own run budget. A trace
   that exhausts the budget now gets its former shards.
+- *Abandoned paths as nested disjunctions* kept implied literals, and the tally of a 64-rank job of seed 47 then counted fewer states within
+  its budget. One flat conjunction is as fast, and gives the tally the same subproblems as the decision diagrams did.
 - *Ordering jobs by events plus sectors* instead of events. A simulation of five nights gained nothing (4.97 s on average before, 4.99 s after). The
   tail is the checksum jobs, which look small in any header.
 - *Deciding a run of sectors at once* was rejected on paper: mixed results of a long read would be inferred, not run through the client.
@@ -89,11 +91,24 @@ The gap between 20.7 and 17.8 is the allocation-free read path of stripefs. The 
 A shard per 70,000 nodes instead of 50,000, with the unsharded limit at 140,000, took seed 45 from 76.2 and 77.1 s of user time to 71.7 and 70.3 s.
 The limit stays at 100,000, so that a unit stays below 5 s on a worker of half this speed.
 
+### All changes together
+
+On 32 quiet cores, three alternating runs of `496d56e` and `5e1bf90`. The latter also has a faster stripefs and the first changes to the tally.
+
+| seed | wall time before | after | core-seconds before | after |
+| --- | --- | --- | --- | --- |
+| 1 | 6.9 to 7.8 s | 3.2 s | 119 to 141 | 69 to 70 |
+| 47, not tuned on | 23.8 to 27.4 s | 9.4 to 10.7 s | 263 to 290 | 184 to 199 |
+| 48, not tuned on | 16.1 to 17.7 s | 5.2 to 6.1 s | 210 to 227 | 99 to 102 |
+
+Two jobs over the tally budget take 106 to 118 of the core-seconds of seed 47.
+
 ### Results are unchanged
 
 Complete reports of seeds 1, 7, 42, 44 and 45 were compared with those of `496d56e`. All counts and finding IDs are equal. Ten of the 1,500
 jobs show another witness, because it depends on the order of terms. So do a few of 77 small jobs under three other models and three other contracts,
 again with equal counts and IDs.
+Jobs that exceed the tally budget, as in seeds 47 and 48, have other unexplorable states.
 
 ## Not tried
 
