@@ -114,7 +114,7 @@ On an idle machine, three alternating runs of `496d56e` and `bece789` (which inc
 oracle) gave 3,380 (2,921 to 3,585) and 7,222 (6,022 to 7,492) for `bad30`, and 4,215 (4,009 to 4,256) and 9,200 (8,015 to
 9,272) for `good30`. The worst run of any late commit was 4,652, on a contended host.
 
-The workloads of night 977 with 26 to 34 calls were measured once before the last change, and three were profiled, but nothing was
+The workloads of night 977 with 26 to 34 calls were measured once earlier, and three were profiled, but nothing was
 tuned for them. They write 7 to 70 times as much data, and half miss the goal. All twelve ran at once, with 20,000 states each.
 
 | workload | MB | before (one run) | after (median of three) |

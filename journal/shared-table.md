@@ -41,7 +41,7 @@ unit. It should pay for external checkers, which cost far more per image, but th
 ## Removing the waits
 Counting requests showed two causes, and neither was the latency itself.
 
-- A batch of 128 images cost three requests per shard (look-up, claim, store), so the four shards of a job were saturated.
+- A batch of 128 images cost three requests per shard (look-up, claim, store), which by my estimate saturated the four shards of a job.
 - The shrinker looked up its images one at a time: 87 round trips per unit on `s101-031`.
 
 One request now stores a batch and atomically claims the next, while a third is judged. Claims then cannot race, and batches can be large.
