@@ -56,6 +56,12 @@ go.etcd.io/raft v3.7.0 (doc.go, raft.go, rawnode.go, read_only.go, confchange), 
 - The first upgrade check compared whole findings with the earlier release's. The explicit engine's units had become
   larger, and it chose another witness, the same one as an undisturbed `check` of the new release. The check now compares
   the fields that must be stable.
+- A later upgrade run differed in the counts of one job that had exceeded the tally budget. The upgraded job had judged
+  every state, and matched both releases' counts under a larger budget. Counts of two releases may now differ by their
+  unexplorable states.
+- In a full night, `flood` found no room in the queue after other faults, and the first job's target rightly outlived it:
+  under an endless load, a developer's small jobs wait behind their larger ones for minutes. The flood now comes first,
+  and the retention check waits for a target whose jobs have all expired.
 - With one developer for all suspended jobs, fair sharing made the upgrade exceed its 5 minutes. Each workload has its own.
 
 ## Resumption, retention and fairness

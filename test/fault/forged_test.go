@@ -89,6 +89,10 @@ var forgeries = []struct {
 	{"other states", history.Determinism, func(f *forger) { f.Reports[0].States = append(f.Reports[0].States, ' ') }},
 	{"other findings", history.Determinism, func(f *forger) { f.getFailedJob().Report.Findings[0].Title += "." }},
 	{"other finding ID after an upgrade", history.Determinism, func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].ID = true, "other" }},
+	{"other verdict after an upgrade", history.Determinism, func(f *forger) {
+		counts := &f.getFailedJob().Report.States
+		f.HasUpgrade, counts.Passed, counts.Failed = true, counts.Failed, counts.Passed
+	}},
 	{"other status", history.Determinism, func(f *forger) { f.getFailedJob().Report.Status = report.Incomplete }},
 	{"finding without a witness", history.Witnesses, func(f *forger) { f.getFailedJob().Report.Findings[0].Crash = nil }},
 	{"witness passes", history.Witnesses, func(f *forger) { f.Replays[0].Error = "exit status 0" }},

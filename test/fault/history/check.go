@@ -132,21 +132,6 @@ func (c *checker) checkSubmissions() {
 	}
 }
 
-// selectStableFields returns the part of a list of findings that must equal the reference. Another release may
-// choose another witness for a finding, which checkReplays then requires to reproduce.
-func (c *checker) selectStableFields(findings json.RawMessage) json.RawMessage {
-	var stable []struct {
-		ID           string   `json:"id"`
-		Layer        string   `json:"layer"`
-		FailedStates string   `json:"failed_states"`
-		Files        []string `json:"files"`
-	}
-	if !c.HasUpgrade || json.Unmarshal(findings, &stable) != nil {
-		return findings
-	}
-	return encodeJSON(stable)
-}
-
 // checkReports compares the final results with those of the undisturbed run.
 func (c *checker) checkReports() {
 	compare := func(source string, actual Result) {
@@ -156,6 +141,7 @@ func (c *checker) checkReports() {
 		case actual.Status != expected.Status:
 			c.addViolation(Determinism, "%s of job %s has the status %q, expected %q; error: %q",
 				source, submission.Name, actual.Status, expected.Status, c.latest[actual.JobID].Report.Error)
+		case c.HasUpgrade && !bytes.Equal(actual.States, expected.States) && differsOnlyInBudget(actual, expected):
 		case !bytes.Equal(actual.States, expected.States):
 			c.addViolation(Determinism, "%s of job %s has the states %.400s, expected %.400s", source, submission.Name, actual.States, expected.States)
 		case !bytes.Equal(c.selectStableFields(actual.Findings), c.selectStableFields(expected.Findings)):

@@ -1,0 +1,36 @@
+# The time of `make test`
+
+## Problem
+`make test` must pass on 2 cores, and took 16 minutes there. All runs below are `taskset -c 30,31 make test` with an empty
+build cache, on a 32-core machine whose other work (load average 20 to 80) also used those two cores.
+
+| commit | wall | core-seconds | `mutants` | `test/fault` | result |
+| --- | --- | --- | --- | --- | --- |
+| `496d56e` | 17:38 | 1,736 | 666 s | 508 s | passes |
+| `a2b76ae` | 12:04 | 1,300 | 205 s | 388 s | two failures, both fixed since |
+| `c7fbd71` | 14:49 | 1,571 | 273 s | 496 s | passes |
+
+The last two have two more clusters in `test/fault`, and faster engines. They differ from each other mostly by the
+machine's load. A third of the processor time is the kernel's.
+
+## Mutants
+A mutant's build took 3 core-seconds and its check 1.2. A third of the build recompiled `oracle`, which imports the
+edited package, and a third was the link and the `go` command itself.
+
+| option | result |
+| --- | --- |
+| `GOGC=off` or `GOMAXPROCS=1` for the compiler | no gain: 2.8 to 3.1 core-seconds |
+| select a mutant with `-ldflags=-X` | not built; it still needs a link per mutant |
+| one executable, with each edited body as a closure behind a selector | chosen: a mutant is a copy with four other bytes |
+
+A closure keeps the function's name in call sites. Five mutants add a field or an import, and still get their own build.
+Recordings cannot be shared, because each mutant writes another trace.
+
+## Fault tests
+Their load takes all the processor time that it gets, and a fault ends only when a new job has finished behind that load.
+Less load or fewer faults would check less, so nothing was cut. The small scenarios now run at the same time, so that
+their timeouts overlap; that gain was not measured by itself.
+
+## What the slow runs found
+On two cores, the explicit engine reported a false finding for two mutants with hidden state. It confirmed a witness in
+the process that held that state, and rejected the target only by chance. A witness now replays in a new process.
