@@ -182,3 +182,5 @@ is a path of hundreds of uneven branches with the hard part at its end, and a sp
 - Splitting the region with the most states first left the same shares over the budget.
 - Giving up once a sample of round 2 has failed would save about half of the work of a hopeless job. It was not built,
   because it lowers the budget by a guess.
+- The total at 256 ranks takes 19 to 23 s on 32 idle cores for 327 to 368 core-seconds. That is 1.8 to 2 times its work divided by
+  the cores, against a goal of 1.25. Its longest chain is 8 s, and the first rounds are narrow.
