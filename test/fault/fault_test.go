@@ -109,7 +109,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	faultNames := slices.DeleteFunc(fault.Scenario{}.ListFaults(), func(name string) bool { return slices.Contains(quickFaults, name) })
 	if testing.Short() {
-		faultNames = []string{"pause-leader", "wipe-disk", "overload", "kill-workers"}
+		faultNames = []string{"pause-leader", "wipe-disk", "overload", "kill-workers", "flood"}
 	}
 	h := runScenario(t, newScenario(t, faultNames...))
 	requireNoViolations(t, h)

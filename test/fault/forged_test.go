@@ -90,7 +90,9 @@ var forgeries = []struct {
 	{"other findings", history.Determinism, func(f *forger) { f.getFailedJob().Report.Findings[0].Title += "." }},
 	{"other finding ID after an upgrade", history.Determinism, func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].ID = true, "other" }},
 	{"other verdict after an upgrade", history.Determinism, func(f *forger) {
-		counts := &f.getFailedJob().Report.States
+		counts := &findElement(f.T, f.States, func(state api.Job) bool {
+			return state.Report.Status == report.Complete && state.Report.States.Unexplorable.IsZero() && state.Report.States.Failed.IsZero()
+		}).Report.States
 		f.HasUpgrade, counts.Passed, counts.Failed = true, counts.Failed, counts.Passed
 	}},
 	{"other status", history.Determinism, func(f *forger) { f.getFailedJob().Report.Status = report.Incomplete }},
