@@ -58,6 +58,58 @@ usually went to whichever worker was idle.
 
 The first row was the benchmark's own fault. In the last, the leader also had twice the heartbeats and checked the
 blobs of every result; the causes were not separated. One job costs 13 requests: three probes, an upload, two
-copies, the submission, and three probes each for its trace and its target. Not tried, in order of expected gain:
-submitting and probing in batches, answering a node's probes of itself without HTTP, and one directory sync for
-concurrent uploads.
+copies, the submission, and three probes each for its trace and its target.
+
+## Batching
+Concurrent submissions, probes and directory syncs now go through one kind of queue (`internal/coalesce`): a batch starts at
+once when none is running, so a lone job waits for nothing. A blob of up to 256 KiB travels with its probe, to all three owners.
+
+| 16 developers, time to the last acknowledgement | before | after |
+| --- | --- | --- |
+| 4,800 small jobs, real machines, one run each; the target also lost its symbols in between | 8.5 s | 2.5 s |
+| 1,920 jobs, one machine, three alternating runs of this commit alone | 2.5 to 3.5 s | 1.2 to 4.0 s |
+
+There is no gain on one machine. The guess is that three stores share one disk there, and each copy is still one `fsync`.
+
+## Builds
+- *No symbols* (`-s -w`): a target shrinks from 8.6 to 4.7 MB compressed. Waiting for blobs fell from 131 to 70 slot-seconds
+  in the run above, together with batching.
+- *Relaying.* A worker forwarded a build only once it had all of it, so each level of the tree cost a whole transfer. It now
+  forwards what has arrived. One new build on 32 workers: 15, 17 and 19 slot-seconds of waiting before, and 11, 13 and 13 after.
+  Workers began to keep their connections to storage open in the same commit.
+- *Chunking builds* was rejected. The benchmark's builds differ only in a trailer, so it would show a gain that real builds,
+  whose code moves, need not have.
+
+## A collapse under overload
+15,000 jobs on 496 workers ran well, and 60,000 did not: the leader was lost after 36 s and again later, held 3.9 GB, and
+a submission failed after 30 s of retries. Two causes fed each other.
+
+1. **A slow answer counted as a missing copy.** 40 developers with 128 jobs in flight each queue for seconds at a
+   disk that stores 2,000 blobs a second. After 1.5 s the leader gave up on a probe and sent the blob again, the 4.7 MB target
+   included, once per request. A fix for two silent nodes of five, an hour earlier, had started that timer sooner.
+2. **The third copy had no backpressure.** Two answers acknowledge a blob, so the slowest node fell behind without limit:
+   7,171 open files and 1.2 GB in a run with 32 workers.
+
+A probe now waits until enough nodes have answered, and asks further nodes only in place of one that has answered nothing at all.
+Restorations of one blob are merged, a node writes at most 32 of the developers' small blobs at once, and a client cancels a
+probe 1.5 s after its last caller has left. These were measured together: the same 60,000 jobs then took 81 s with one leader
+and at most 40 open files. The next limit was the leader's lock (`scheduling.md`).
+
+## Tuning the queues
+30,000 jobs from 40 developers, three coordinators with 8 cores, and 512 workers that sleep instead of computing. One run each.
+
+| longest wait for the previous batch | jobs in flight per developer | all acknowledged | follower's cores |
+| --- | --- | --- | --- |
+| 20 ms | 32 | 26.9 s | 2.5 |
+| 250 ms | 32 | 25.1 s | 2.0 |
+| 250 ms | 96 | 20.4 s | 2.4 |
+
+With 20 ms, a busy cluster got batches of two or three. The larger window delayed the first job by about 1.5 s, because traces
+competed with the builds, so a target now goes first. The window is 64. Real workers then had 60,000 jobs acknowledged in 27 s.
+
+Not built: one pack file for many small blobs. Storing copies is 21% of the leader's processor time and 40% of a follower's, and
+each byte is written about twice. It needs a new stored format with compaction, and ten nights are only 3,000 blobs.
+
+## Data that does not compress
+The plan's 40 GiB were never sent, because traces store `io.pattern` by reference. With the pattern reversed they cannot. One such
+night of 3.3 GiB was acknowledged after 46 s by three coordinators (72 MB/s), and ten of them after 74 s by 33 storage nodes.

@@ -38,6 +38,11 @@ Two changes, each measured alone:
   timed alternately: 40 and 41 core-seconds by default, 36 and 38 with `GOMAXPROCS=2`, and 36 and 37 with
   `GOMAXPROCS=1`, which the sandbox now sets.
 
+On real one-core workers, starting sandboxes was a fifth of the time of small jobs. The figures above had hidden half of that,
+because their parent process was small: with a new user namespace Go uses `fork` instead of `vfork`, so that the parent can write
+the ID maps, and copies and then frees the page tables of the worker's heap. The init process now writes its own maps. From a parent
+with 256 MiB, on an idle machine, three alternating runs of `BenchmarkStart`: 22.1 to 22.5 ms before, and 6.8 to 7.5 ms after.
+
 ## Details that are easy to get wrong
 - A process that another goroutine forks inherits the descriptor of a target that is being written, and
   executing the target then fails with `ETXTBSY`. The cache locks the file before it closes it, and waits

@@ -33,6 +33,32 @@ machine, after 9 min 46 s, 3 jobs were complete, 5 were counting their last regi
 counting units of large jobs kept every small job, and its findings, waiting. Root units now come first. They yield
 the findings, finish most small jobs, and are the part that cannot be spread over workers. The gain was not timed.
 
+## The leader's lock
+
+With 60,000 jobs on 496 workers, the leader committed about 1,100 units a second with a third of its cores idle, and a commit
+took up to 1.5 s. Timing the replica's loop showed 0.75 ms per entry on the leader and 0.025 ms on a follower. The leader took the
+ledger's lock for each entry, behind every waiting lease request, and every request took it once more to check for revocation.
+It now takes the lock once for all committed entries, and revocation and leadership are atomic copies.
+
+| 30,000 jobs, 512 workers that sleep, one run each | applying, share of the loop's time | time |
+| --- | --- | --- |
+| before, coordinators with 4 cores | 67 to 82% | 42.0 s |
+| after | 16 to 35% | 41.2 s |
+| after, coordinators with 8 cores | 14 to 30% | 27.3 s |
+
+By itself it gained nothing on 4 cores, against the expectation: the machine, which also runs the tunnel and the disk's emulation,
+was then 86% busy. It removes a limit that no number of cores would lift. With real workers the leader has since committed 2,750
+units a second.
+
+Three smaller changes were not timed alone:
+- A poll names all unfinished jobs, and cost the leader 7% of a core at 4,800 jobs. Its interval now grows with their number.
+- A developer whose build a worker has may be a quarter ahead, not one lease, since results that are being committed count as leases.
+- A job keeps its priority for 256 units, not 16. A hard tally has about 100 units in rounds, and waited behind every other job.
+
+A lower priority for submitted code (`nice` 10 and its autogroup), meant to let a worker answer the shared table sooner, changed
+nothing on 32 real workers: 1.32 against 1.31 for the skewed job, and 12.7 against 11.4 s with the table on while the run with it
+off went from 7.7 to 8.6 s. It was not kept.
+
 ## Not measured
 
 Locality (a window of 32 jobs) and straggler duplicates (after 15 s, on at most half of the idle workers) have tests of
