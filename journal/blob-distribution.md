@@ -86,7 +86,7 @@ a submission failed after 30 s of retries. Two causes fed each other.
 
 1. **A slow answer counted as a missing copy.** 40 developers with 128 jobs in flight each queue for seconds at a
    disk that stores 2,000 blobs a second. After 1.5 s the leader gave up on a probe and sent the blob again, the 4.7 MB target
-   included, once per request. A fix for two silent nodes of five, an hour earlier, had started that timer sooner.
+   included, once per request. An earlier fix for two silent nodes of five had started that timer sooner.
 2. **The third copy had no backpressure.** Two answers acknowledge a blob, so the slowest node fell behind without limit:
    7,171 open files and 1.2 GB in a run with 32 workers.
 
