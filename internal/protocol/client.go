@@ -8,8 +8,11 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/persistence"
 )
@@ -24,6 +27,10 @@ const RetryPrefix = "transient: "
 
 // exitTimeout is how long Close waits before it kills the process.
 const exitTimeout = time.Second
+
+// timerSlack is how late the kernel may end a sleep in a target. After each request, Go's monitor thread
+// would otherwise wake up 50 times at intervals of 20 µs; see journal/night-speed.md.
+const timerSlack = 2 * time.Millisecond
 
 // Launcher prepares processes for submitted code. job.Environment implements it.
 type Launcher interface {
@@ -62,7 +69,7 @@ func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contra
 	if err != nil {
 		return nil, err
 	}
-	if err := client.command.Start(); err != nil {
+	if err := startWithTimerSlack(client.command); err != nil {
 		return nil, fmt.Errorf("start the target: %w", err)
 	}
 	greeting := make([]byte, len(Greeting))
@@ -80,6 +87,16 @@ func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contra
 		return nil, err
 	}
 	return client, nil
+}
+
+// startWithTimerSlack starts command with timerSlack, which a process inherits from the thread that creates it.
+func startWithTimerSlack(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// A failure leaves the default slack, which only costs time.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }() // 0 restores the thread's default.
+	return command.Start()
 }
 
 // Explore runs the class engine.
