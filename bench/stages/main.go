@@ -44,8 +44,7 @@ func main() {
 	printsUnitCosts := flag.Bool("unit-costs", false, "time the unit operations of the roofline on the trace of unit_costs.star")
 	flag.Parse()
 	runtime.GOMAXPROCS(1)
-	defer runtime.KeepAlive(heap.ReserveFloor())
-	heap.AdviseHugePages()
+	defer runtime.KeepAlive(heap.Prepare(heap.TargetFloorSize))
 	if *profilePath != "" {
 		file, err := os.Create(*profilePath)
 		exitOnError(err)

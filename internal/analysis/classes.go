@@ -225,6 +225,7 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	for _, explored := range shards {
 		explorations, samples = append(explorations, explored.Exploration), append(samples, explored.Samples...)
 	}
+	graphsWithoutData.removeGraph(u.spec.Trace) // No later unit of the job asks for it.
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, explorations...)
 	if err != nil {

@@ -53,7 +53,10 @@ func (c *graphCache) getGraph(hash job.Hash, path string) (*persistence.Graph, e
 func (c *graphCache) removeGraph(hash job.Hash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.entries, hash)
+	if entry := c.entries[hash]; entry != nil {
+		entry.expiry.Stop()
+		delete(c.entries, hash)
+	}
 }
 
 // describeInputError ends the job for an invalid trace, and asks for a retry if the file could not be read.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"lakemoor.example/crashcut/internal/analysis"
@@ -19,6 +20,8 @@ import (
 
 const (
 	localTableBytes = 1 << 30
+	// batchFloorSize spaces out garbage collections, each of which stops all units; see journal/night-speed.md.
+	batchFloorSize = 192 << 20
 	// localIDLength is the number of hexadecimal digits in the ID of a local job.
 	localIDLength = 16
 	// defaultLocalUnitTimeout ends a target that spins. It exceeds a worker's, because a developer's
@@ -78,7 +81,7 @@ func (m *machine) exploreSources(output *reporter, preparer input.Preparer, sour
 		execute = m.cache.Wrap(execute)
 	}
 	if len(sources) > 1 {
-		heap.AdviseHugePages() // Each small page would cost an interrupt on every core.
+		defer runtime.KeepAlive(heap.Prepare(batchFloorSize)) // Each small page would cost an interrupt on every core.
 	}
 	pool := local.StartPool(output.runContext, parallelism, execute)
 	defer pool.Wait()

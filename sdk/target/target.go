@@ -38,8 +38,7 @@ type ProgramBuilder func(t *Trace, contract string) (task.Program, error)
 // program prints to standard output goes to standard error.
 func Serve(buildProgram ProgramBuilder) error {
 	runtime.GOMAXPROCS(1)
-	defer runtime.KeepAlive(heap.ReserveFloor())
-	heap.AdviseHugePages()
+	defer runtime.KeepAlive(heap.Prepare(heap.TargetFloorSize))
 	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("duplicate standard output: %w", err)
