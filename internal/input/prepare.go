@@ -62,7 +62,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if err != nil {
 		return Job{}, err
 	}
-	prepared.Cost = int64(header.EventCount)
+	prepared.Cost = estimateCost(prepared.TracePath, header)
 	if header.Target != "" {
 		target, err := p.GetTarget()
 		if err == nil {
