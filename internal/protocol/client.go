@@ -44,11 +44,11 @@ type Stream struct {
 }
 
 // Client is a connection to one target process. Its methods return a *TargetError for an error that
-// the target reports, and another error if the process dies.
+// the target reports, and another error if the process dies. It is not safe for concurrent use.
 type Client struct {
 	command    *exec.Cmd
 	input      io.Closer
-	connection *rpc.Client
+	connection *connection
 	stderr     prefixBuffer
 	decoder    OutcomeDecoder
 }
@@ -69,6 +69,9 @@ func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contra
 	if err != nil {
 		return nil, err
 	}
+	if err := setBlocking(output); err != nil {
+		return nil, fmt.Errorf("make the target's output blocking: %w", err)
+	}
 	if err := startWithTimerSlack(client.command); err != nil {
 		return nil, fmt.Errorf("start the target: %w", err)
 	}
@@ -81,7 +84,7 @@ func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contra
 		}
 		return nil, &TargetError{fmt.Sprintf("the program is not a target for this release: it printed %q, expected %q", greeting[:length], Greeting)}
 	}
-	client.connection = rpc.NewClient(Stream{output, input})
+	client.connection = newConnection(output, input)
 	if err := client.callMethod("Open", OpenRequest{tracePath, contract}, new(bool)); err != nil {
 		client.Close()
 		return nil, err
@@ -156,7 +159,7 @@ func (c *Client) GetCPUSeconds() float64 {
 }
 
 func (c *Client) callMethod(method string, request, reply any) error {
-	err := c.connection.Call(ServiceName+"."+method, request, reply)
+	err := c.connection.callMethod(ServiceName+"."+method, request, reply)
 	var reported rpc.ServerError
 	switch {
 	case err == nil:
