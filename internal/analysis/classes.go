@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
 
 	"lakemoor.example/crashcut/internal/explain"
 	"lakemoor.example/crashcut/internal/explore"
@@ -32,6 +33,9 @@ const (
 	unshardedNodeLimit = 100_000
 	nodesPerShard      = 70_000
 	initialShardLimit  = 8
+	// earlyAuditNodeCount is the size from which an unsharded job, whose unit is the longest of a night, replays
+	// on a second core during its exploration. It replays the samples that do not depend on the classes.
+	earlyAuditNodeCount = 60_000
 	// nodesPerBudget is the part of a trace that gets a shard, and so the full run budget, of its own
 	// once a task has exhausted that budget.
 	nodesPerBudget = 30_000
@@ -198,7 +202,19 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	if s.Count <= initialShardLimit {
 		request.MaximumSplit = maximumShardCount / s.Count
 	}
-	exploration, err := client.Explore(request)
+	table := guard.NewTable(u.graph)
+	var earlyPairs []persistence.Set
+	if s.Count == 1 && u.graph.GetNodeCount() >= earlyAuditNodeCount {
+		earlyPairs = explain.SelectSamples(table, nil, s.Index, s.Count)
+	}
+	var exploration *protocol.Exploration
+	var exploring sync.WaitGroup
+	exploring.Go(func() {
+		exploration, err = client.Explore(request)
+		client.Close()
+	})
+	earlySamples, earlyErr := u.replaySamples(earlyPairs)
+	exploring.Wait()
 	if u.closeTarget(client); err != nil {
 		return shardResult{}, err
 	}
@@ -209,13 +225,15 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	if count := u.countShards(nodesPerBudget); count > s.Count && slices.ContainsFunc(exploration.Leaves, explore.IsOverBudget) {
 		return shardResult{Exploration: protocol.Exploration{Split: (count + s.Count - 1) / s.Count}}, nil
 	}
-	table := guard.NewTable(u.graph)
+	if earlyErr != nil {
+		return shardResult{}, earlyErr
+	}
 	classes, err := explore.ImportShards(table, *exploration)
 	if err != nil {
 		return shardResult{}, &protocol.TargetError{Message: err.Error()}
 	}
-	samples, err := u.replaySamples(explain.SelectSamples(table, classes.SampledPaths, s.Index, s.Count))
-	return shardResult{Shard: s, Exploration: *exploration, Samples: samples}, err
+	samples, err := u.replaySamples(explain.SelectSamples(table, classes.SampledPaths, s.Index, s.Count)[len(earlyPairs):])
+	return shardResult{Shard: s, Exploration: *exploration, Samples: append(earlySamples, samples...)}, err
 }
 
 // joinShards explains the classes of all shards, distrusts the result, and then starts to count.

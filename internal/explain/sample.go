@@ -17,7 +17,7 @@ const (
 )
 
 // SelectSamples returns one shard's part of the pairs that the audit replays. paths are the sampled
-// paths of that shard. The pairs depend only on the trace and its classes.
+// paths of that shard. The pairs depend only on the trace and its classes, and start with the result for no paths.
 func SelectSamples(table *guard.Table, paths []guard.Guard, shard, shardCount int) []persistence.Set {
 	graph, solver := table.GetGraph(), table.NewSolver()
 	random := rand.New(rand.NewPCG(uint64(graph.GetNodeCount()), uint64(shard)))

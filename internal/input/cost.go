@@ -11,7 +11,7 @@ const (
 	pageCost = 2
 	// checksumFactor applies to a script that computes checksums, because its check has 2^n results for n
 	// unsynced sectors.
-	checksumFactor   = 8
+	checksumFactor   = 16
 	checksumFunction = "crc32"
 	// decodedEventLimit is the length from which a trace starts early in any case, so that decoding it would
 	// only delay it. Such a trace is assumed to write a page per event.
