@@ -34,7 +34,7 @@ func (c *connection) callMethod(method string, request, reply any) error {
 	if response.Error == "" {
 		return c.decoder.Decode(reply)
 	}
-	if err := c.decoder.Decode(nil); err != nil { // A placeholder follows the error.
+	if err := c.decoder.Decode(new(struct{})); err != nil { // An empty body follows the error.
 		return err
 	}
 	return rpc.ServerError(response.Error)
