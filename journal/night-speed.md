@@ -110,6 +110,67 @@ jobs show another witness, because it depends on the order of terms. So do a few
 again with equal counts and IDs.
 Jobs that exceed the tally budget, as in seeds 47 and 48, have other unexplorable states.
 
+## Keeping 32 cores busy
+
+A timeline of seed 1's units showed three losses: checksum jobs of 1 to 1.6 s that started near the end, one unsharded job of
+98,701 nodes that ran for the whole night, and slots whose unit waited for a thread to wake up. The changes were timed
+alternately in two groups of three. The host was contended in both, so a change's own evidence is a count or a simulation.
+
+| change | own evidence | wall time of seed 1, by group |
+| --- | --- | --- |
+| a timer slack of 2 ms for targets | 100 smallest jobs: 63,000 to 65,000 context switches before, 34,000 to 38,000 after | 4.09 to 4.35 s before, |
+| one garbage collection in `heap.Prepare`, a heap floor for `check`, and no cached graph after the join | the same jobs: 288,000 to 296,000 page faults before, 248,000 to 252,000 after | 2.72 to 3.17 s after |
+| a cost estimate from events, data and checksums | simulated seeds 1, 44, 45 and 49: 2.77, 2.62, 2.88 and 2.68 s before, 2.35, 2.20, 2.62 and 2.11 s after | |
+| calls on the unit's thread, with a blocking pipe | none established | 2.71 to 3.84 s before, |
+| no clearing of payload memory | none established in time; it removes one pass over the data | 2.58 to 3.22 s after |
+| the first audit samples during the exploration | the longest unit: 2.60 to 2.23 s in the quietest pair | |
+
+The simulation used a checksum factor of 8. The factor became 16 with the second group, because a job of 1.6 s still started
+after 0.7 s. In some runs, `check` had also cleared 752 MiB on small pages before its first unit.
+
+All changes together, three alternating runs of `00347e5` and `ade570a` on a quiet host:
+
+| seed | wall time before | after | core-seconds before | after |
+| --- | --- | --- | --- | --- |
+| 1 | 3.15 to 3.50 s | 2.29 to 2.59 s | 68 to 77 | 63 to 70 |
+| 45, used for the cost weights | 3.45 to 3.91 s | 2.71 to 3.05 s | 85 to 87 | 78 to 88 |
+| 51, not tuned on | 4.29 to 5.05 s | 3.70 to 3.88 s | 100 to 105 | 100 to 105 |
+| 52, not tuned on | 6.80 to 8.00 s | 7.15 to 8.15 s | 81 to 87 | 79 to 89 |
+
+The reports of seeds 1, 44, 45, 47, 49, 51 and 52 are equal before and after, including witnesses and the counts of runs and replays.
+
+Seed 52 gains nothing. One unit, `s52-019-scr-no_sync`, takes 7 s for only 68,000 runs, and does not ask for shards.
+Its script computes checksums; the cause was not profiled.
+
+### What failed
+
+- *More slots than cores.* 35 slots took 2.51 to 2.85 s and 40 took 2.74 to 3.26 s, against 2.58 to 2.74 s with 32. About a tenth of the
+  cores' time is idle, but the longest unit already lasts nearly the whole night.
+- *Other heap sizes in the target.* A floor of 12 MiB took 2.56 to 2.74 s, one of 64 MiB 2.44 to 2.65 s, and `GOGC=50` 2.74 to 2.81 s,
+  against 2.50 to 2.72 s. `GOMAXPROCS=12` for `check` took 2.62 to 2.81 s.
+- *Profile-guided optimization* gave `bench/stages` 1% in one pair of runs, and lost in the other.
+- *Sharding smaller jobs* and *reusing targets between jobs* were not built. The first changes the audit's sample, and the second
+  its independence.
+
+### Roofline
+
+Unit costs are from `bench/stages -unit-costs`, as the median of 32 concurrent copies; those of one copy on the idle machine are
+in parentheses. The costs of a subproblem (`counting.md`) and of a process start are earlier estimates.
+
+| work | unit cost | seed 1 | core-seconds | seed 51 | core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| generate the data twice | 0.86 (0.28) s per GiB | 6.3 GiB | 5.4 | 7.3 GiB | 6.3 |
+| runs | 1.2 (0.52) µs | 6.10 million | 7.3 | 8.25 million | 9.9 |
+| stored sectors that the audit reads | 1.2 (0.52) µs | 5.44 million | 6.5 | 6.71 million | 8.0 |
+| absent sectors that the audit reads | 0.47 (0.34) µs | 2.13 million | 1.0 | 1.97 million | 0.9 |
+| subproblems of the whole tally | 4 µs | 339,000 | 1.4 | 81,000 | 0.3 |
+| start the target | 1.3 ms | 600 | 0.8 | 600 | 0.8 |
+| sum | | | 22.4 (10.7) | | 26.2 (11.6) |
+| median of `check` | | 2.39 s | 65 | 3.78 s | 101 |
+| ratio, with the sum divided by 32 for wall time | | 3.4 | 2.9 | 4.6 | 3.9 |
+
+The goal of 3 times in wall time is missed. Seed 1's 65 core-seconds alone fill 32 cores for 2.04 s, and their profile is flat.
+
 ## Not tried
 
 Every job starts two targets, and each shard loads the whole trace twice: a night touches 24 GiB for 3.2 GiB of data. Jobs of 1 GiB spend half
