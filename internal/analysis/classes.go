@@ -34,7 +34,7 @@ const (
 	nodesPerShard      = 70_000
 	initialShardLimit  = 8
 	// earlyAuditNodeCount is the size from which an unsharded job, whose unit is the longest of a night, replays
-	// on a second core during its exploration. It replays the samples that do not depend on the classes.
+	// on a second core during its exploration, except in a sandbox. It replays the samples that do not depend on the classes.
 	earlyAuditNodeCount = 60_000
 	// nodesPerBudget is the part of a trace that gets a shard, and so the full run budget, of its own
 	// once a task has exhausted that budget.
@@ -204,7 +204,7 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	}
 	table := guard.NewTable(u.graph)
 	var earlyPairs []persistence.Set
-	if s.Count == 1 && u.graph.GetNodeCount() >= earlyAuditNodeCount {
+	if s.Count == 1 && u.graph.GetNodeCount() >= earlyAuditNodeCount && !u.environment.IsConfined() {
 		earlyPairs = explain.SelectSamples(table, nil, s.Index, s.Count)
 	}
 	var exploration *protocol.Exploration
