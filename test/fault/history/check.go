@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/report"
@@ -141,7 +142,7 @@ func (c *checker) checkReports() {
 		case actual.Status != expected.Status:
 			c.addViolation(Determinism, "%s of job %s has the status %q, expected %q; error: %q",
 				source, submission.Name, actual.Status, expected.Status, c.latest[actual.JobID].Report.Error)
-		case c.HasUpgrade && !bytes.Equal(actual.States, expected.States) && differsOnlyInBudget(actual, expected):
+		case c.HasUpgrade && strings.HasPrefix(submission.Workload, "classes-") && !bytes.Equal(actual.States, expected.States) && differsOnlyInBudget(actual, expected):
 		case !bytes.Equal(actual.States, expected.States):
 			c.addViolation(Determinism, "%s of job %s has the states %.400s, expected %.400s", source, submission.Name, actual.States, expected.States)
 		case !bytes.Equal(c.selectStableFields(actual.Findings), c.selectStableFields(expected.Findings)):
