@@ -75,6 +75,30 @@ Four coordinators with a seeded defect were run once, and each was rejected: a s
 developer (`fairness`), expiry 2 s early (`durability`), a resumption that clears the counts (`monotonicity`), and two
 swapped results in a batch (`idempotence`). They are not in `go test`, where forged histories cover these rules.
 
+## Review of the changes since `496d56e`
+A reader who wrote none of them read the changes, and repeated the promise check after the last fix. At `ef52dbc`,
+`faults local` (26 faults, 3,181 jobs) and its upgrade from `496d56e` (680 jobs) each ran once, with no violation. So did
+`--seed 11` at `0ed8c74` (2,644 jobs), and the other runs in docs/fault-testing.md.
+
+| finding | result |
+| --- | --- |
+| An upgrade run at `0ed8c74` broke `determinism`: the two releases left different states of one job over the tally budget. | The check was wrong there, and `f25e7b3` had already replaced it. |
+| That replacement tolerated any unexplorable states. 19 of 21 explicit workloads have them, so 19,999 passed states were accepted for 4,843. | Only the class engine's counts may differ (`b3b7556`). |
+| The manual said that a worker of the earlier release leaves a new job `incomplete`. In a run, the job ended in `error`. | The manual is corrected (`ef52dbc`). |
+| By reading: a pending total of tally version 1 is one unit without a limit, and can exceed `--unit-timeout`. | Documented (`ef52dbc`). |
+| By reading: the early audit ran two sandboxes in one unit, each with the whole memory limit. | Fixed (`619d1e2`). |
+
+The corrected fairness and retention checks are as strict as their promises. The older fault tests kept their limits,
+timing and assertions; added faults change the order that a seed gives. The sharded workload now writes 7 MB per call in
+sectors of 512 bytes instead of 24 MB in 4,096. It has 4 units, and the three hard counts have 19, 88 and 71.
+Outside the upgrade, a run resumes only 1 or 2 jobs, which is thin evidence.
+
+| comparison of `0ed8c74` with `496d56e` | result |
+| --- | --- |
+| 303 workloads of seed 11 | 301 have equal counts and finding IDs; the other two exceeded the tally budget in `496d56e` |
+| 160 random checks that pass results of `read_file` to `holds`, `expect` and `for_each`, under `commit` and `causal` | equal; both engines have equal counts |
+| the explicit engine's order of states and its hash ranges, on which pending units depend | equal on 21 traces |
+
 ## Other checks
 Under a 2 GiB data limit, the fuzzers found nothing in 53,170 binary traces (30 s), 617,309 JSON Lines traces and
 1,164,084 witnesses (45 s each). The binary one needs `-fuzzminimizetime 10x`: without it, it ran 4 inputs.
