@@ -113,3 +113,8 @@ each byte is written about twice. It needs a new stored format with compaction, 
 ## Data that does not compress
 The plan's 40 GiB were never sent, because traces store `io.pattern` by reference. With the pattern reversed they cannot. One such
 night of 3.3 GiB was acknowledged after 46 s by three coordinators (72 MB/s), and ten of them after 74 s by 33 storage nodes.
+
+## Lost sources
+Seconds after half of 1,000 workers were lost, a batch on the others had 1,300 failed transfers and 5,351 slot-seconds of waiting,
+against none and 1,734 on a restarted cluster. The likely cause: equal traces give equal outputs of units, and the tracker names a
+worker as a source for 5 minutes, whether it lives or not. Giving the tracker the leader's list of workers was not tried.
