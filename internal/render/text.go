@@ -85,6 +85,7 @@ func (w *textWriter) writeJob(jobReport report.Report) {
 	verdict := w.batch.Risks.GetVerdict(jobReport)
 	fmt.Fprintf(w, "%s %s: %s\n", w.applyStyle(verdictStyles[verdict], strings.ToUpper(string(verdict))), EscapeText(jobReport.Name), DescribeJob(jobReport))
 	w.WriteString(FormatFields(DescribeLimits(jobReport)))
+	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
 	for _, finding := range jobReport.Findings {
 		w.startParagraph()
 		w.writeHeading(finding.ID, finding.Layer, finding.Title)

@@ -22,7 +22,9 @@ func (s *Summary) Merge(other Summary) {
 			a.States = a.States.Add(b.States)
 			return a
 		})
-	s.Artifacts = mergeArtifacts(s.Artifacts, other.Artifacts)
+	s.Artifacts = mergeMaps(s.Artifacts, other.Artifacts)
+	s.Configuration = mergeConfigurations(s.Configuration, other.Configuration)
+	s.AddCoverage(other.Coverage...)
 }
 
 // Add returns the sum of each count.
@@ -97,7 +99,7 @@ func compareReasons(a, b Unexplorable) int {
 }
 
 func cloneFinding(finding Finding) Finding {
-	finding.Files = uniteFiles(finding.Files, nil)
+	finding.Files = uniteStrings(finding.Files, nil)
 	finding.CrashedServers = slices.Clone(finding.CrashedServers)
 	finding.Orderings = slices.Clone(finding.Orderings)
 	if finding.Crash != nil {
@@ -112,11 +114,11 @@ func mergeFindings(a, b Finding) Finding {
 		best = b
 	}
 	best.FailedStates = a.FailedStates.Add(b.FailedStates)
-	best.Files = uniteFiles(a.Files, b.Files)
+	best.Files = uniteStrings(a.Files, b.Files)
 	return best
 }
 
-func uniteFiles(a, b []string) []string {
+func uniteStrings(a, b []string) []string {
 	files := slices.Concat(a, b)
 	slices.Sort(files)
 	return slices.Compact(files)
@@ -153,15 +155,15 @@ func encodeDescription(finding Finding) []byte {
 	return encoded
 }
 
-// mergeArtifacts keeps the least hash for a name that both maps hold.
-func mergeArtifacts(current, added map[string]string) map[string]string {
+// mergeMaps keeps the least value for a key that both maps hold.
+func mergeMaps(current, added map[string]string) map[string]string {
 	if len(added) == 0 {
 		return current
 	}
 	merged := maps.Clone(added)
-	for name, hash := range current {
-		if other, exists := merged[name]; !exists || hash < other {
-			merged[name] = hash
+	for key, value := range current {
+		if other, exists := merged[key]; !exists || value < other {
+			merged[key] = value
 		}
 	}
 	return merged

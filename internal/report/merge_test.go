@@ -33,10 +33,17 @@ var (
 	})
 	summaryGenerator = rapid.Custom(func(t *rapid.T) Summary {
 		return Summary{
-			States:       States{Total: countGenerator.Draw(t, "total"), Failed: countGenerator.Draw(t, "failed")},
-			Findings:     rapid.SliceOfN(findingGenerator, 0, 3).Draw(t, "findings"),
-			Unexplorable: []Unexplorable{{Reason: wordGenerator.Draw(t, "reason"), States: countGenerator.Draw(t, "states")}},
-			Artifacts:    rapid.MapOf(wordGenerator, wordGenerator).Draw(t, "artifacts"),
+			States:        States{Total: countGenerator.Draw(t, "total"), Failed: countGenerator.Draw(t, "failed")},
+			Findings:      rapid.SliceOfN(findingGenerator, 0, 3).Draw(t, "findings"),
+			Unexplorable:  []Unexplorable{{Reason: wordGenerator.Draw(t, "reason"), States: countGenerator.Draw(t, "states")}},
+			Artifacts:     rapid.MapOf(wordGenerator, wordGenerator).Draw(t, "artifacts"),
+			Configuration: Configuration{Contract: wordGenerator.Draw(t, "contract")},
+			Coverage: Coverage{{
+				Text:  wordGenerator.Draw(t, "text"),
+				Count: rapid.Int64Range(0, 2).Draw(t, "count"),
+				Level: rapid.Ptr(rapid.IntRange(0, 2), true).Draw(t, "level"),
+				Items: rapid.SliceOfN(wordGenerator, 0, 2).Draw(t, "items"),
+			}},
 		}
 	})
 )
@@ -77,6 +84,7 @@ func TestMergeSharesNoMemory(t *testing.T) {
 		expected := encodeJSON(merged)
 		clear(added.Artifacts)
 		clear(added.Unexplorable)
+		clear(added.Coverage[0].Items)
 		for _, finding := range added.Findings {
 			clear(finding.Files)
 			clear(finding.CrashedServers)

@@ -31,7 +31,10 @@ type Summary struct {
 	// Findings is sorted by ID.
 	Findings Findings `json:"findings"`
 	// Unexplorable is sorted by reason and source.
-	Unexplorable []Unexplorable `json:"unexplorable,omitempty"`
+	Unexplorable  []Unexplorable `json:"unexplorable,omitempty"`
+	Configuration Configuration  `json:"configuration"`
+	// Coverage says what was bounded, sampled or assumed.
+	Coverage Coverage `json:"coverage"`
 	// Artifacts maps a name to the hexadecimal hash of a blob that is kept with the job.
 	Artifacts  map[string]string `json:"artifacts,omitempty"`
 	Statistics Statistics        `json:"statistics"`

@@ -1,0 +1,78 @@
+package report
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+)
+
+// CoverageKind is the stable name by which scripts select coverage entries.
+type CoverageKind string
+
+// The coverage kinds. A package may declare more.
+const (
+	// NoCheck means that the workload has no check, so the application layer was not evaluated.
+	NoCheck CoverageKind = "no_check"
+	// UnmarkedLabels lists in Items the labels that the check asked for and the workload never marked.
+	UnmarkedLabels CoverageKind = "unmarked_labels"
+	// ChecksumAssumption means that checksums were assumed not to collide by chance.
+	ChecksumAssumption CoverageKind = "checksum_assumption"
+	// SearchLevel gives in Level the number of lost operations up to which the search past a budget is complete.
+	SearchLevel CoverageKind = "search_level"
+	// Executions gives in Count the number of schedules and placements that were recorded.
+	Executions CoverageKind = "executions"
+	// SecondCrashes describes the search for failures after a crash during or after recovery.
+	SecondCrashes CoverageKind = "second_crashes"
+	// Suite describes the generated workloads that a job belongs to.
+	Suite CoverageKind = "suite"
+)
+
+// CoverageEntry is one dimension that was bounded, sampled or assumed. Entries with equal Kind and Text
+// merge into one. A report prints "Text: Count, Level, Items" without the values that are not set.
+type CoverageEntry struct {
+	Kind CoverageKind `json:"kind"`
+	// Text is a short phrase that holds no value which differs between the units of a job.
+	Text string `json:"text"`
+	// Count merges to the sum.
+	Count int64 `json:"count,omitempty"`
+	// Level merges to the minimum of those that are not nil.
+	Level *int `json:"level,omitempty"`
+	// Items merges to the sorted union.
+	Items []string `json:"items,omitempty"`
+}
+
+// Coverage is a list whose JSON form is [] when it is nil. In a merged summary it is sorted by Kind and Text.
+type Coverage []CoverageEntry
+
+// MarshalJSON implements json.Marshaler.
+func (c Coverage) MarshalJSON() ([]byte, error) { return json.Marshal(replaceNil([]CoverageEntry(c))) }
+
+// HasKind reports whether an entry has the given kind.
+func (c Coverage) HasKind(kind CoverageKind) bool {
+	return slices.ContainsFunc(c, func(entry CoverageEntry) bool { return entry.Kind == kind })
+}
+
+// AddCoverage merges entries into s.Coverage.
+func (s *Summary) AddCoverage(entries ...CoverageEntry) {
+	s.Coverage = mergeLists(s.Coverage, entries, compareCoverageKeys, cloneCoverageEntry, mergeCoverageEntries)
+}
+
+func compareCoverageKeys(a, b CoverageEntry) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Text, b.Text))
+}
+
+func cloneCoverageEntry(entry CoverageEntry) CoverageEntry {
+	entry.Items = uniteStrings(entry.Items, nil)
+	if entry.Level != nil {
+		entry.Level = new(*entry.Level)
+	}
+	return entry
+}
+
+func mergeCoverageEntries(a, b CoverageEntry) CoverageEntry {
+	a.Count, a.Items = a.Count+b.Count, uniteStrings(a.Items, b.Items)
+	if a.Level == nil || b.Level != nil && *b.Level < *a.Level {
+		a.Level = b.Level
+	}
+	return a
+}
