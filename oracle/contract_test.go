@@ -11,7 +11,6 @@ import (
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/oracle"
 	"lakemoor.example/crashcut/sdk/task"
@@ -241,7 +240,7 @@ func TestUnfinishedWalkIsNotAFailure(t *testing.T) {
 		}
 		return walk(context, key)
 	}
-	result, err := explore.FindClasses(guard.NewTable(graph), program, protocol.ExploreRequest{})
+	result, err := explore.FindClasses(guard.NewTable(graph), program, explore.Options{})
 	if err != nil || len(result.Leaves) != 1 || result.Leaves[0].Limit == nil {
 		t.Errorf("leaves are %+v with the error %v, expected only the limit", result.Leaves, err)
 	}

@@ -8,7 +8,6 @@ import (
 	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/oracle"
 	"lakemoor.example/crashcut/sdk/task"
@@ -61,7 +60,7 @@ func exploreScenario(t *testing.T, s scenario) ([]explore.Leaf, int64) {
 		program.Recovery[index].Run = func(task.Context, string) error { return nil }
 	}
 	table := guard.NewTable(graph)
-	result, err := explore.FindClasses(table, program, protocol.ExploreRequest{RunBudget: s.runBudget})
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: s.runBudget})
 	if err != nil {
 		t.Fatal(err)
 	}

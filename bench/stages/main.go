@@ -21,7 +21,6 @@ import (
 	"lakemoor.example/crashcut/internal/heap"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/statespace"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/oracle"
@@ -105,7 +104,7 @@ func measureTrace(path string) (m measurement) {
 	program, err := oracle.BuildProgram(recorded, "")
 	endStage(err)
 	table := guard.NewTable(graph)
-	result, err := explore.FindClasses(table, program, protocol.ExploreRequest{})
+	result, err := explore.FindClasses(table, program, explore.Options{})
 	endStage(err)
 	samples := append(explain.Explain(table, result).ListBoundarySamples(), explain.SelectSamples(table, result.SampledPaths, 0, 1)...)
 	endStage(nil)

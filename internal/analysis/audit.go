@@ -14,10 +14,10 @@ import (
 // sample is a (cut, state) pair with the verdict of its whole image.
 type sample struct {
 	Pair    persistence.Set
-	Verdict protocol.Verdict
+	Verdict protocol.ReplayResult
 }
 
-func (u *classUnit) replayImage(request protocol.ReplayRequest) (verdict protocol.Verdict, err error) {
+func (u *classUnit) replayImage(request protocol.ReplayRequest) (verdict protocol.ReplayResult, err error) {
 	if u.auditor == nil {
 		if u.auditor, err = u.startTarget(); err != nil {
 			return verdict, err
@@ -49,8 +49,8 @@ func (u *classUnit) replaySamples(pairs []persistence.Set) ([]sample, error) {
 	return samples, nil
 }
 
-func (u *classUnit) replayOnDisk(witness persistence.Set) (protocol.Verdict, error) {
-	return protocol.ReplayInScratch(u.environment.GetScratchDirectory(), func(directory string) (protocol.Verdict, error) {
+func (u *classUnit) replayOnDisk(witness persistence.Set) (protocol.ReplayResult, error) {
+	return protocol.ReplayInScratch(u.environment.GetScratchDirectory(), func(directory string) (protocol.ReplayResult, error) {
 		return u.replayImage(protocol.ReplayRequest{Set: witness, Directory: directory})
 	})
 }
@@ -108,7 +108,7 @@ func findFailure(failures []task.Failure, expected report.Finding) *task.Failure
 	return nil
 }
 
-func (u *classUnit) describeDisagreement(set persistence.Set, predicted string, verdict protocol.Verdict) error {
+func (u *classUnit) describeDisagreement(set persistence.Set, predicted string, verdict protocol.ReplayResult) error {
 	replayed := "passes"
 	if len(verdict.Failures) > 0 {
 		replayed = fmt.Sprintf("fails with %q", verdict.Failures[0].Message)

@@ -72,7 +72,7 @@ func (s shard) splitShard(partCount int) (units []job.Unit) {
 // shardResult is the classes of one shard, and the verdicts of whole images to test all classes against.
 type shardResult struct {
 	Shard       shard
-	Exploration protocol.Exploration
+	Exploration explore.ExportedResult
 	Samples     []sample
 	// Precount is the only field in the result of the unit that counts the total.
 	Precount *tally.Precount
@@ -198,7 +198,7 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	if err != nil {
 		return shardResult{}, err
 	}
-	request := protocol.ExploreRequest{RunBudget: u.spec.Options.RunBudget, Shard: s.Index, ShardCount: s.Count}
+	request := explore.Options{RunBudget: u.spec.Options.RunBudget, Shard: s.Index, ShardCount: s.Count}
 	if s.Count <= initialShardLimit {
 		request.MaximumSplit = maximumShardCount / s.Count
 	}
@@ -207,7 +207,7 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	if s.Count == 1 && u.graph.GetNodeCount() >= earlyAuditNodeCount && !u.environment.IsConfined() {
 		earlyPairs = explain.SelectSamples(table, nil, s.Index, s.Count)
 	}
-	var exploration *protocol.Exploration
+	var exploration explore.ExportedResult
 	var exploring sync.WaitGroup
 	exploring.Go(func() {
 		exploration, err = client.Explore(request)
@@ -220,25 +220,25 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	}
 	u.summary.Statistics.RunCount += exploration.RunCount
 	if exploration.Split > 1 && exploration.Split <= request.MaximumSplit {
-		return shardResult{Exploration: *exploration}, nil
+		return shardResult{Exploration: exploration}, nil
 	}
 	if count := u.countShards(nodesPerBudget); count > s.Count && slices.ContainsFunc(exploration.Leaves, explore.IsOverBudget) {
-		return shardResult{Exploration: protocol.Exploration{Split: (count + s.Count - 1) / s.Count}}, nil
+		return shardResult{Exploration: explore.ExportedResult{Split: (count + s.Count - 1) / s.Count}}, nil
 	}
 	if earlyErr != nil {
 		return shardResult{}, earlyErr
 	}
-	classes, err := explore.ImportShards(table, *exploration)
+	classes, err := explore.ImportShards(table, exploration)
 	if err != nil {
 		return shardResult{}, &protocol.TargetError{Message: err.Error()}
 	}
 	samples, err := u.replaySamples(explain.SelectSamples(table, classes.SampledPaths, s.Index, s.Count)[len(earlyPairs):])
-	return shardResult{Shard: s, Exploration: *exploration, Samples: append(earlySamples, samples...)}, err
+	return shardResult{Shard: s, Exploration: exploration, Samples: append(earlySamples, samples...)}, err
 }
 
 // joinShards explains the classes of all shards, distrusts the result, and then starts to count.
 func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (job.Result, error) {
-	var explorations []protocol.Exploration
+	var explorations []explore.ExportedResult
 	var samples []sample
 	for _, explored := range shards {
 		explorations, samples = append(explorations, explored.Exploration), append(samples, explored.Samples...)

@@ -50,7 +50,7 @@ func Replay(ctx context.Context, tracePath, targetPath string, options job.Optio
 	}
 	defer os.RemoveAll(scratchDirectory)
 	launcher := directLauncher{scratchDirectory}
-	var verdict protocol.Verdict
+	var verdict protocol.ReplayResult
 	if len(graph.Trace.Checker) > 0 {
 		verdict, err = checker.Replay(ctx, launcher, graph, set, recovered)
 	} else {

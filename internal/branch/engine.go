@@ -67,8 +67,8 @@ func NewEngine(table *guard.Table) *Engine {
 	return &Engine{Table: table, search: outermost, outermost: outermost, tests: map[guard.Guard]*Variable[bool]{}}
 }
 
-// Test reports whether condition holds on the current path, and branches if it may or may not.
-func (e *Engine) Test(condition guard.Guard) bool {
+// BranchOnCondition reports whether condition holds on the current path, and branches if it may or may not.
+func (e *Engine) BranchOnCondition(condition guard.Guard) bool {
 	if condition == guard.True || condition == guard.False {
 		return condition == guard.True
 	}
@@ -80,7 +80,7 @@ func (e *Engine) Test(condition guard.Guard) bool {
 	return variable.Read(e)
 }
 
-// IsIsolated reports whether the current run is inside Isolate.
+// IsIsolated reports whether the current run is inside RunWithoutAssumptions.
 func (e *Engine) IsIsolated() bool { return e.search != e.outermost }
 
 // RecordCall adds the hash of a call and its arguments to what a re-execution must repeat.
@@ -110,8 +110,8 @@ func (e *Engine) GetPath() Path {
 	return e.conditions
 }
 
-// Assume calls explore with condition assumed, unless that is known to be contradictory.
-func (e *Engine) Assume(condition guard.Guard, explore func()) {
+// RunWithAssumption calls explore with condition assumed, unless that is known to be contradictory.
+func (e *Engine) RunWithAssumption(condition guard.Guard, explore func()) {
 	if condition == guard.True {
 		explore()
 		return
@@ -123,8 +123,8 @@ func (e *Engine) Assume(condition guard.Guard, explore func()) {
 	e.solver.Undo(mark)
 }
 
-// Isolate calls explore with no assumptions and no path, so that its results hold for every pair.
-func (e *Engine) Isolate(explore func()) {
+// RunWithoutAssumptions calls explore with no assumptions and no path, so that its results hold for every pair.
+func (e *Engine) RunWithoutAssumptions(explore func()) {
 	outer, wasRepeating := e.search, e.isRepeating
 	if count := len(e.idleSearches); count > 0 {
 		e.search, e.idleSearches = e.idleSearches[count-1], e.idleSearches[:count-1]
@@ -137,10 +137,10 @@ func (e *Engine) Isolate(explore func()) {
 	e.search, e.isRepeating = outer, wasRepeating
 }
 
-// Explore calls run once per path and then finish, which may call GetPath, Repeat and AbandonPaths.
-// run must not panic. Explore may be nested in a run that is not replaying, and then explores
+// ExplorePaths calls run once per path and then finish, which may call GetPath, RepeatRun and AbandonPaths.
+// run must not panic. ExplorePaths may be nested in a run that is not replaying, and then explores
 // within that run's path.
-func (e *Engine) Explore(run, finish func()) {
+func (e *Engine) ExplorePaths(run, finish func()) {
 	outerBase, outerDigest := e.base, e.digest
 	e.base = len(e.decisions)
 	for {
@@ -162,9 +162,9 @@ func (e *Engine) Explore(run, finish func()) {
 	e.position, e.base, e.digest = e.base, outerBase, outerDigest
 }
 
-// Repeat executes the finished run again, and sets Err if it makes other calls. This exposes a
+// RepeatRun executes the finished run again, and sets Err if it makes other calls. This exposes a
 // cache in a function that has only one path.
-func (e *Engine) Repeat(run func()) {
+func (e *Engine) RepeatRun(run func()) {
 	expected := e.digest
 	e.position, e.digest, e.isRepeating = e.base, 0, true
 	run()

@@ -43,8 +43,8 @@ func (t *transaction) EndRun(runIndex int, path guard.Guard) {
 	t.identityCount = 0
 }
 
-// Commit applies the writes of a task that ran under condition, and reports whether there were any.
-func (e *Engine) Commit(condition guard.Guard) bool {
+// CommitWrites applies the writes of a task that ran under condition, and reports whether there were any.
+func (e *Engine) CommitWrites(condition guard.Guard) bool {
 	written := e.taskWrites
 	for _, location := range written {
 		location.Commit(e.Table, condition)

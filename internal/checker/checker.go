@@ -207,15 +207,15 @@ func (r *Runner) Close() (cpuSeconds float64) {
 }
 
 // Replay builds the image of the down-closed set crash at directory, and runs the trace's checker there.
-func Replay(ctx context.Context, launcher protocol.Launcher, g *persistence.Graph, crash persistence.Set, directory string) (protocol.Verdict, error) {
+func Replay(ctx context.Context, launcher protocol.Launcher, g *persistence.Graph, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
 	runner, err := Start(ctx, launcher, g.Trace.Checker, directory)
 	if err != nil {
-		return protocol.Verdict{}, err
+		return protocol.ReplayResult{}, err
 	}
 	defer runner.Close()
 	failure, err := runner.Run(image.NewBuilder(g).Build(crash), AppendOutput(nil, g, ListMarks(g), crash))
 	if failure == nil {
-		return protocol.Verdict{}, err
+		return protocol.ReplayResult{}, err
 	}
-	return protocol.Verdict{Failures: []task.Failure{*failure}}, nil
+	return protocol.ReplayResult{Failures: []task.Failure{*failure}}, nil
 }

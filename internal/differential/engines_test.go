@@ -97,10 +97,10 @@ func (s stateClasses) classifyState(state persistence.Set) (int, reference.Verdi
 
 // exploreShards explores in one to three shards, as a job of any size does, and joins the results.
 func (c *testCase) exploreShards(runBudget int64) (*guard.Table, explore.Result, error) {
-	shards := make([]protocol.Exploration, 1+c.options.Seed%3)
+	shards := make([]explore.ExportedResult, 1+c.options.Seed%3)
 	for shard := range shards {
 		table := guard.NewTable(c.graph)
-		result, err := explore.FindClasses(table, c.program, protocol.ExploreRequest{RunBudget: runBudget, Shard: shard, ShardCount: len(shards)})
+		result, err := explore.FindClasses(table, c.program, explore.Options{RunBudget: runBudget, Shard: shard, ShardCount: len(shards)})
 		if err != nil {
 			return nil, explore.Result{}, err
 		}
@@ -222,8 +222,8 @@ func (imageJudge) ListProbes(state persistence.Set) ([]persistence.Set, *task.Li
 
 func (imageJudge) AppendInput(key []byte, _ persistence.Set) []byte { return key }
 
-func (j imageJudge) JudgeImages(_ context.Context, probes []persistence.Set) ([]protocol.Outcome, error) {
-	var outcomes []protocol.Outcome
+func (j imageJudge) JudgeImages(_ context.Context, probes []persistence.Set) ([]explore.Outcome, error) {
+	var outcomes []explore.Outcome
 	for _, probe := range probes {
 		outcome, err := j.JudgeImage(probe)
 		if err != nil {
@@ -234,8 +234,8 @@ func (j imageJudge) JudgeImages(_ context.Context, probes []persistence.Set) ([]
 	return outcomes, nil
 }
 
-func (imageJudge) Replay(context.Context, persistence.Set, string) (protocol.Verdict, error) {
-	return protocol.Verdict{}, errors.ErrUnsupported
+func (imageJudge) Replay(context.Context, persistence.Set, string) (protocol.ReplayResult, error) {
+	return protocol.ReplayResult{}, errors.ErrUnsupported
 }
 
 func (imageJudge) Close() float64 { return 0 }

@@ -79,7 +79,7 @@ func Explain(table *guard.Table, result explore.Result) *Explanation {
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		c := e.causes[id]
 		explanation.Categories = append(explanation.Categories, Category{Finding: c.buildFinding(e.graph), Witness: c.witness})
-		roots = append(roots, table.DropCut(table.Or(c.guards...)))
+		roots = append(roots, table.ProjectOntoStates(table.Or(c.guards...)))
 	}
 	unexplored := guard.False
 	for _, limit := range slices.SortedFunc(maps.Keys(e.limits), task.CompareLimits) {
@@ -88,7 +88,7 @@ func Explain(table *guard.Table, result explore.Result) *Explanation {
 		// A failure takes precedence, so a limit that only failing pairs reach has no state and needs no projection.
 		if e.solver.Solve(table.And(condition, failed.Not()), solverStepBudget, nil) != guard.Unsatisfiable {
 			explanation.Categories = append(explanation.Categories, Category{Limit: &limit})
-			roots = append(roots, table.DropCut(condition))
+			roots = append(roots, table.ProjectOntoStates(condition))
 		}
 	}
 	explanation.Guards, explanation.failed, explanation.unexplored = table.Export(roots), failed, unexplored

@@ -6,11 +6,11 @@ import (
 	"iter"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/finding"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -83,7 +83,7 @@ func (e *Evaluator) shareOutcomes(spec job.Spec, table job.Table) {
 	if !spec.Options.DisableSharedTable {
 		e.table = table
 		// The trace's hash covers its checker.
-		e.keyPrefix = job.HashBytes(fmt.Appendf(nil, "%s %s %s %s", protocol.OutcomeFormat, spec.Trace, spec.Target, spec.Options.Contract))
+		e.keyPrefix = job.HashBytes(fmt.Appendf(nil, "%s %s %s %s", explore.OutcomeFormat, spec.Trace, spec.Target, spec.Options.Contract))
 	}
 }
 

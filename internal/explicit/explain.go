@@ -128,7 +128,7 @@ func findMatchingFailure(failures []task.Failure, expected *task.Failure) *task.
 
 // confirmFinding replays witness in real directories, and returns its finding if it fails again.
 func (e *Evaluator) confirmFinding(ctx context.Context, expected *task.Failure, witness persistence.Set, cause finding.Cause, scratchDirectory string) (report.Finding, error) {
-	verdict, err := protocol.ReplayInScratch(scratchDirectory, func(directory string) (protocol.Verdict, error) {
+	verdict, err := protocol.ReplayInScratch(scratchDirectory, func(directory string) (protocol.ReplayResult, error) {
 		return e.judge.Replay(ctx, witness, directory)
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/finding"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
@@ -60,7 +61,7 @@ func TestEachStateHasTheVerdictOfItsWorstCut(t *testing.T) {
 			layers[published.ID] = published.Layer
 		}
 		for key, judged := range result.states {
-			var all protocol.Verdict
+			var all protocol.ReplayResult
 			for _, crash := range crashes[key] {
 				verdict, _ := testJob.judge.Replay(t.Context(), crash, "")
 				all.Failures, all.Limits = append(all.Failures, verdict.Failures...), append(all.Limits, verdict.Limits...)
@@ -190,11 +191,11 @@ func TestOutcomeEncoding(t *testing.T) {
 	for _, field := range reflect.ValueOf(failure).Elem().Fields() { // A new field must be encoded too.
 		field.SetString("text")
 	}
-	outcome := protocol.Outcome{
+	outcome := explore.Outcome{
 		{Executed: []int32{1, 300}, NotExecuted: []int32{}, Failure: failure},
 		{Executed: []int32{}, NotExecuted: []int32{2}, Limit: &task.LimitError{Reason: "reason"}},
 	}
-	data, decoder := protocol.EncodeOutcome(outcome), new(protocol.OutcomeDecoder)
+	data, decoder := explore.EncodeOutcome(outcome), new(explore.OutcomeDecoder)
 	for length := range data {
 		if _, isValid := decoder.DecodeOutcome(data[:length]); isValid {
 			t.Errorf("a prefix of %d bytes was accepted", length)
@@ -209,7 +210,7 @@ func TestOutcomeEncoding(t *testing.T) {
 	outcomes, eventCount := newOutcomeSet(newClosures(g)), int32(len(g.Trace.Events))
 	for _, event := range []int32{eventCount - 1, eventCount} {
 		outcome[0].Executed[1] = event
-		if isAccepted := outcomes.decodeOutcome(protocol.EncodeOutcome(outcome)) != nil; isAccepted != (event < eventCount) {
+		if isAccepted := outcomes.decodeOutcome(explore.EncodeOutcome(outcome)) != nil; isAccepted != (event < eventCount) {
 			t.Errorf("event %d of %d: accepted = %t", event, eventCount, isAccepted)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
@@ -29,7 +30,7 @@ type randomJudge struct {
 	passesAll, passesReplays bool
 }
 
-func (j *randomJudge) getOutcome(state persistence.Set) protocol.Outcome {
+func (j *randomJudge) getOutcome(state persistence.Set) explore.Outcome {
 	random := rand.New(rand.NewChaCha8(j.builder.Hash(state)))
 	drawEvents := func() (events []int32) {
 		for range random.IntN(3) {
@@ -37,9 +38,9 @@ func (j *randomJudge) getOutcome(state persistence.Set) protocol.Outcome {
 		}
 		return events
 	}
-	var outcome protocol.Outcome
+	var outcome explore.Outcome
 	for !j.passesAll && random.IntN(2) == 0 {
-		rejection := protocol.Rejection{Executed: drawEvents(), NotExecuted: drawEvents()}
+		rejection := explore.Rejection{Executed: drawEvents(), NotExecuted: drawEvents()}
 		if kind := random.IntN(4); kind == 3 {
 			rejection.Limit = &task.LimitError{Reason: "step limit", Source: "check.star:1"}
 		} else {
@@ -51,15 +52,15 @@ func (j *randomJudge) getOutcome(state persistence.Set) protocol.Outcome {
 	return outcome
 }
 
-func (j *randomJudge) JudgeImages(_ context.Context, probes []persistence.Set) ([]protocol.Outcome, error) {
-	var outcomes []protocol.Outcome
+func (j *randomJudge) JudgeImages(_ context.Context, probes []persistence.Set) ([]explore.Outcome, error) {
+	var outcomes []explore.Outcome
 	for _, probe := range probes {
 		outcomes = append(outcomes, j.getOutcome(probe))
 	}
 	return outcomes, nil
 }
 
-func (j *randomJudge) Replay(_ context.Context, crash persistence.Set, _ string) (verdict protocol.Verdict, err error) {
+func (j *randomJudge) Replay(_ context.Context, crash persistence.Set, _ string) (verdict protocol.ReplayResult, err error) {
 	for _, rejection := range j.getOutcome(crash) {
 		applies := !j.passesReplays
 		for _, event := range rejection.Executed {

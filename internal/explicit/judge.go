@@ -3,6 +3,7 @@ package explicit
 import (
 	"context"
 
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
@@ -18,10 +19,10 @@ type Judge interface {
 	// AppendInput appends to key whatever the outcome of probe depends on apart from its image.
 	AppendInput(key []byte, probe persistence.Set) []byte
 	// JudgeImages returns one outcome per probe, and never changes it. With no probes it only starts its processes.
-	JudgeImages(ctx context.Context, probes []persistence.Set) ([]protocol.Outcome, error)
+	JudgeImages(ctx context.Context, probes []persistence.Set) ([]explore.Outcome, error)
 	// Replay writes the image of a down-closed set to the empty directory, recovers it there and
 	// judges it for that cut.
-	Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.Verdict, error)
+	Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.ReplayResult, error)
 	// Close ends the judge's processes, and returns the processor time that they used.
 	Close() (cpuSeconds float64)
 }
@@ -44,7 +45,7 @@ func (j *targetJudge) ListProbes(state persistence.Set) ([]persistence.Set, *tas
 
 func (j *targetJudge) AppendInput(key []byte, _ persistence.Set) []byte { return key }
 
-func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set) (outcomes []protocol.Outcome, err error) {
+func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set) (outcomes []explore.Outcome, err error) {
 	if j.client == nil {
 		if j.client, err = j.startTarget(ctx); err != nil {
 			return nil, err
@@ -54,10 +55,10 @@ func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set)
 }
 
 // Replay uses a new process, so that state which a target keeps between images cannot confirm its own failures.
-func (j *targetJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.Verdict, error) {
+func (j *targetJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
 	client, err := j.startTarget(ctx)
 	if err != nil {
-		return protocol.Verdict{}, err
+		return protocol.ReplayResult{}, err
 	}
 	defer j.closeTarget(client)
 	return client.Replay(protocol.ReplayRequest{Set: crash, Directory: directory})

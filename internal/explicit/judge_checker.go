@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/checker"
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
@@ -77,7 +78,7 @@ func (j *checkerJudge) AppendInput(key []byte, probe persistence.Set) []byte {
 	return checker.AppendOutput(key, j.graph, j.marks, probe)
 }
 
-func (j *checkerJudge) JudgeImages(ctx context.Context, probes []persistence.Set) ([]protocol.Outcome, error) {
+func (j *checkerJudge) JudgeImages(ctx context.Context, probes []persistence.Set) ([]explore.Outcome, error) {
 	if j.runner == nil {
 		runner, err := checker.Start(ctx, j.environment, j.graph.Trace.Checker, filepath.Join(j.environment.GetScratchDirectory(), "image"))
 		if err != nil {
@@ -85,20 +86,20 @@ func (j *checkerJudge) JudgeImages(ctx context.Context, probes []persistence.Set
 		}
 		j.runner = runner
 	}
-	outcomes := make([]protocol.Outcome, len(probes))
+	outcomes := make([]explore.Outcome, len(probes))
 	for index, probe := range probes {
 		failure, err := j.runner.Run(j.builder.Build(probe), j.AppendInput(nil, probe))
 		if err != nil {
 			return nil, err
 		}
 		if failure != nil {
-			outcomes[index] = protocol.Outcome{{Failure: failure}}
+			outcomes[index] = explore.Outcome{{Failure: failure}}
 		}
 	}
 	return outcomes, nil
 }
 
-func (j *checkerJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.Verdict, error) {
+func (j *checkerJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
 	return checker.Replay(ctx, j.environment, j.graph, crash, directory)
 }
 

@@ -3,13 +3,13 @@ package explicit
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/finding"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// outcome is a protocol.Outcome that is valid for the trace. Thousands of images share one.
+// outcome is a explore.Outcome that is valid for the trace. Thousands of images share one.
 type outcome struct {
 	// rejections omits those that no cut satisfies, and is sorted by compareRejections.
 	rejections []rejection
@@ -17,24 +17,24 @@ type outcome struct {
 	encoding []byte
 }
 
-// rejection is a protocol.Rejection with the states that one of its cuts permits.
+// rejection is a explore.Rejection with the states that one of its cuts permits.
 type rejection struct {
-	protocol.Rejection
+	explore.Rejection
 	states stateFilter
 }
 
 // outcomeSet holds the distinct outcomes of one evaluator.
 type outcomeSet struct {
 	*closures
-	decoder protocol.OutcomeDecoder
-	// byAddress is keyed by the memory of an outcome, which a protocol.OutcomeDecoder shares between equal ones.
-	byAddress map[protocol.OutcomeAddress]*outcome
+	decoder explore.OutcomeDecoder
+	// byAddress is keyed by the memory of an outcome, which a explore.OutcomeDecoder shares between equal ones.
+	byAddress map[explore.OutcomeAddress]*outcome
 	// filters is keyed by the events of a rejection. A nil value means that no cut has them.
 	filters map[string]*stateFilter
 }
 
 func newOutcomeSet(c *closures) outcomeSet {
-	return outcomeSet{closures: c, byAddress: map[protocol.OutcomeAddress]*outcome{}, filters: map[string]*stateFilter{}}
+	return outcomeSet{closures: c, byAddress: map[explore.OutcomeAddress]*outcome{}, filters: map[string]*stateFilter{}}
 }
 
 // decodeOutcome returns nil unless data is the encoding of a valid outcome.
@@ -46,7 +46,7 @@ func (s *outcomeSet) decodeOutcome(data []byte) *outcome {
 }
 
 // internOutcome returns nil unless source obeys the protocol. source must never change.
-func (s *outcomeSet) internOutcome(source protocol.Outcome) *outcome {
+func (s *outcomeSet) internOutcome(source explore.Outcome) *outcome {
 	address := source.GetAddress()
 	if known := s.byAddress[address]; known != nil {
 		return known
@@ -61,7 +61,7 @@ func (s *outcomeSet) internOutcome(source protocol.Outcome) *outcome {
 		}
 	}
 	slices.SortStableFunc(result.rejections, compareRejections)
-	result.encoding, s.byAddress[address] = protocol.EncodeOutcome(source), result
+	result.encoding, s.byAddress[address] = explore.EncodeOutcome(source), result
 	return result
 }
 
@@ -69,8 +69,8 @@ func (s *outcomeSet) isInvalidEvent(event int32) bool {
 	return event < 0 || int(event) >= len(s.graph.Trace.Events)
 }
 
-func (s *outcomeSet) getFilter(r protocol.Rejection) *stateFilter {
-	key := protocol.AppendEvents(make([]byte, 0, 64), r)
+func (s *outcomeSet) getFilter(r explore.Rejection) *stateFilter {
+	key := explore.AppendEvents(make([]byte, 0, 64), r)
 	filter, exists := s.filters[string(key)]
 	if !exists {
 		filter = s.newStateFilter(r.Executed, r.NotExecuted)
@@ -79,7 +79,7 @@ func (s *outcomeSet) getFilter(r protocol.Rejection) *stateFilter {
 	return filter
 }
 
-// compareRejections puts failures before limits. The order of a protocol.Outcome depends on which process computed it.
+// compareRejections puts failures before limits. The order of a explore.Outcome depends on which process computed it.
 func compareRejections(a, b rejection) int {
 	switch {
 	case a.Failure != nil && b.Failure != nil:

@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 )
 
 // The tests in this file run on the fake clock of package synctest.
@@ -21,7 +21,7 @@ const replayTime = 100 * time.Microsecond
 // slowJudge takes replayTime per image.
 type slowJudge struct{ randomJudge }
 
-func (j *slowJudge) JudgeImages(ctx context.Context, probes []persistence.Set) ([]protocol.Outcome, error) {
+func (j *slowJudge) JudgeImages(ctx context.Context, probes []persistence.Set) ([]explore.Outcome, error) {
 	time.Sleep(time.Duration(len(probes)) * replayTime)
 	return j.randomJudge.JudgeImages(ctx, probes)
 }

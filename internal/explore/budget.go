@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"lakemoor.example/crashcut/internal/guard"
-	"lakemoor.example/crashcut/internal/protocol"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 const runBudgetReason = "one task has too many distinct results (run budget)"
 
 // IsOverBudget reports whether leaf holds paths that the run budget has given up.
-func IsOverBudget(leaf protocol.Leaf) bool {
+func IsOverBudget(leaf ExportedLeaf) bool {
 	return leaf.Limit != nil && leaf.Limit.Reason == runBudgetReason
 }
 

@@ -34,7 +34,7 @@ func (x *explorer) Spawn(phase, key string) {
 	x.recordKey(key)
 	switch {
 	case x.engine.IsReplaying():
-	case x.lazyDisks == nil && x.engine.GetDepth() == 0: // Every run of the task makes this call.
+	case x.mode == imageMode && x.engine.GetDepth() == 0: // Every run of the task makes this call.
 		x.addTask(spawn{phaseIndex, key}, x.condition, false)
 	default:
 		x.taskSpawns.Add(x.table, spawn{phaseIndex, key}, x.scope.runIndex, x.engine.GetPath())
@@ -42,7 +42,7 @@ func (x *explorer) Spawn(phase, key string) {
 }
 
 func (x *explorer) SpawnForEachName(phase, keyPrefix string, server int, directory string) error {
-	if x.lazyDisks == nil {
+	if x.mode == imageMode {
 		names, err := x.disks[server].List(directory)
 		for _, name := range names {
 			x.Spawn(phase, keyPrefix+name)
@@ -60,7 +60,7 @@ func (x *explorer) SpawnForEachName(phase, keyPrefix string, server int, directo
 
 func (x *explorer) recordScratchKey(table, key string) {
 	x.recordKey(key)
-	if x.lazyDisks == nil && !slices.Contains(x.usedTables, table) {
+	if x.mode == imageMode && !slices.Contains(x.usedTables, table) {
 		x.usedTables = append(x.usedTables, table)
 	}
 }
@@ -114,7 +114,7 @@ func (x *explorer) HasExecutedAny(events ...int32) bool {
 	}
 	getLiteral := func(event int32) guard.Guard { return x.table.NewLiteral(x.table.GetGraph().GetEventNode(event)) }
 	if len(events) == 1 {
-		return x.engine.Test(getLiteral(events[0]))
+		return x.engine.BranchOnCondition(getLiteral(events[0]))
 	}
 	// Consecutive sectors ask about the same syncs.
 	if latest := &x.latestEvents; len(events) == 0 || !slices.Equal(events, latest.events) {
@@ -125,7 +125,7 @@ func (x *explorer) HasExecutedAny(events ...int32) bool {
 		}
 		latest.events, latest.anyExecuted = append(latest.events[:0], events...), x.table.Or(literals...)
 	}
-	return x.engine.Test(x.latestEvents.anyExecuted)
+	return x.engine.BranchOnCondition(x.latestEvents.anyExecuted)
 }
 
 // eventList is a list of events with the guard that the cut has one of them.

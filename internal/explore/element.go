@@ -7,15 +7,15 @@ import (
 )
 
 // mustInlineElements is mustInline for elements. On a whole image they have one result, and need no exploration.
-func (x *explorer) mustInlineElements() bool { return x.lazyDisks == nil || x.engine.HasWrites() }
+func (x *explorer) mustInlineElements() bool { return x.mode == imageMode || x.engine.HasWrites() }
 
 // getElement returns the cached outcomes of element, or explores it without the caller's assumptions.
-func (x *explorer) getElement(element task.Element) *branch.Variable[outcome[string]] {
+func (x *explorer) getElement(element task.Element) *branch.Variable[queryResult[string]] {
 	variable := *x.queries.elements.GetSlot(element)
 	if variable != nil {
 		return variable
 	}
-	x.engine.Isolate(func() {
+	x.engine.RunWithoutAssumptions(func() {
 		read := func(context task.Context) (string, error) { return element.Read(context, element.Index) }
 		variable = x.exploreText(element.Index%repeatInterval == 0, read)
 	})
@@ -36,7 +36,7 @@ func (x *explorer) EvaluateElement(element task.Element) (string, error) {
 // comparison is the result of AreAllEqual for all pairs.
 type comparison struct {
 	// failures[i] is returned where failureGuards[i] holds.
-	failures      []outcome[bool]
+	failures      []queryResult[bool]
 	failureGuards []guard.Guard
 	areAllEqual   guard.Guard
 }
@@ -52,23 +52,23 @@ func (x *explorer) AreAllEqual(key string, count int, getPair func(int) (task.El
 		result = *getQueryResult(x, &x.queries.comparisons, key, func() *comparison { return new(x.compareElements(count, getPair)) })
 	}
 	for index, condition := range result.failureGuards {
-		if x.engine.Test(condition) {
+		if x.engine.BranchOnCondition(condition) {
 			return result.failures[index].unpackResult()
 		}
 	}
-	return x.engine.Test(result.areAllEqual), nil
+	return x.engine.BranchOnCondition(result.areAllEqual), nil
 }
 
 // compareElements takes the guards of the expected values from the elements, and so runs nothing twice.
 func (x *explorer) compareElements(count int, getPair func(int) (task.Element, string)) (result comparison) {
-	var failures branch.Cases[outcome[bool]]
+	var failures branch.Cases[queryResult[bool]]
 	conjuncts, noError := make([]guard.Guard, 0, count), guard.True
 	for index := range count {
 		element, expected := getPair(index)
 		isEqual, noEarlierError := guard.False, noError
 		for o, condition := range x.getElement(element).VisitCases {
 			if o.err != nil {
-				failures.Add(outcome[bool]{err: o.err}, x.table.And(noEarlierError, condition))
+				failures.Add(queryResult[bool]{err: o.err}, x.table.And(noEarlierError, condition))
 				noError = x.table.And(noError, condition.Not())
 			} else if o.value == expected {
 				isEqual = condition

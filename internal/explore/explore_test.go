@@ -16,7 +16,6 @@ import (
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -206,10 +205,10 @@ func sortDistinct(values []string) []string {
 func TestBothExplorersAgreeWithTheProductionRunnerOnEveryPair(t *testing.T) {
 	graphtest.RunOnVectors(t, 500, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
 		program, table, builder := buildRandomProgram(index, graph.Trace), guard.NewTable(graph), image.NewBuilder(graph)
-		shards := make([]protocol.Exploration, 1+index%3)
+		shards := make([]explore.ExportedResult, 1+index%3)
 		for shard := range shards {
 			shardTable := guard.NewTable(graph)
-			result, err := explore.FindClasses(shardTable, program, protocol.ExploreRequest{Shard: shard, ShardCount: len(shards)})
+			result, err := explore.FindClasses(shardTable, program, explore.Options{Shard: shard, ShardCount: len(shards)})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -249,7 +248,7 @@ func TestBothExplorersAgreeWithTheProductionRunnerOnEveryPair(t *testing.T) {
 	})
 }
 
-func coversCut(rejection protocol.Rejection, hasExecuted func(int32) bool) bool {
+func coversCut(rejection explore.Rejection, hasExecuted func(int32) bool) bool {
 	isMissing := func(event int32) bool { return !hasExecuted(event) }
 	return !slices.ContainsFunc(rejection.Executed, isMissing) && !slices.ContainsFunc(rejection.NotExecuted, hasExecuted)
 }
@@ -257,7 +256,7 @@ func coversCut(rejection protocol.Rejection, hasExecuted func(int32) bool) bool 
 func TestRunBudgetLeavesOnlyUnexploredPairsWithoutTheirFailures(t *testing.T) {
 	graphtest.RunOnVectors(t, 300, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
 		program, table, builder := buildRandomProgram(index, graph.Trace), guard.NewTable(graph), image.NewBuilder(graph)
-		result, err := explore.FindClasses(table, program, protocol.ExploreRequest{RunBudget: 3})
+		result, err := explore.FindClasses(table, program, explore.Options{RunBudget: 3})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -300,7 +299,7 @@ func TestHiddenCacheIsAnError(t *testing.T) {
 		})
 	}
 	graphtest.RunOnVectors(t, 150, func(t *testing.T, _ int, graph *persistence.Graph, pairs []persistence.Set) {
-		if _, err := explore.FindClasses(guard.NewTable(graph), newProgram(), protocol.ExploreRequest{}); !errors.Is(err, branch.ErrNondeterministic) {
+		if _, err := explore.FindClasses(guard.NewTable(graph), newProgram(), explore.Options{}); !errors.Is(err, branch.ErrNondeterministic) {
 			t.Errorf("FindClasses returned %v", err)
 		}
 		if _, err := explore.NewImageJudge(graph, newProgram()).JudgeImage(pairs[0]); !errors.Is(err, branch.ErrNondeterministic) {
@@ -315,11 +314,11 @@ func TestLoopIsUnexplorableAndPanicFails(t *testing.T) {
 			for {
 				_ = context.GetDisk(0).Syncfs()
 			}
-		}), protocol.ExploreRequest{})
+		}), explore.Options{})
 		if err != nil || len(result.Leaves) != 1 || result.Leaves[0].Guard != guard.True || !strings.HasPrefix(result.Leaves[0].Limit.Source, "explore/explore_test.go:") {
 			t.Errorf("a loop gave %+v, %v", result.Leaves, err)
 		}
-		result, err = explore.FindClasses(guard.NewTable(graph), buildRecovery(func(task.Context) error { panic("bug") }), protocol.ExploreRequest{})
+		result, err = explore.FindClasses(guard.NewTable(graph), buildRecovery(func(task.Context) error { panic("bug") }), explore.Options{})
 		if err != nil || len(result.Leaves) != 1 || result.Leaves[0].Guard != guard.True || result.Leaves[0].Failure.Damage != task.DamagePanic {
 			t.Errorf("a panic gave %+v, %v", result.Leaves, err)
 		}
@@ -341,14 +340,14 @@ func TestExpensiveIndependentTasksAskForASplit(t *testing.T) {
 	program := task.Program{Oracle: []task.Phase{{Name: "check", IsIndependent: true, Keys: []string{""}, Run: run}}}
 	graphtest.RunOnVectors(t, 150, func(t *testing.T, _ int, graph *persistence.Graph, _ []persistence.Set) {
 		table := guard.NewTable(graph)
-		result, err := explore.FindClasses(table, program, protocol.ExploreRequest{MaximumSplit: 4})
+		result, err := explore.FindClasses(table, program, explore.Options{MaximumSplit: 4})
 		if err != nil || result.Split != 4 {
 			t.Fatalf("the split is %d, expected 4: %v", result.Split, err)
 		}
 		if _, err := explore.ImportShards(table, result.Export(table)); err == nil {
 			t.Error("an incomplete exploration was imported")
 		}
-		if result, err = explore.FindClasses(table, program, protocol.ExploreRequest{}); err != nil || result.Split != 0 {
+		if result, err = explore.FindClasses(table, program, explore.Options{}); err != nil || result.Split != 0 {
 			t.Errorf("the split is %d although none is allowed: %v", result.Split, err)
 		}
 	})

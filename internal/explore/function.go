@@ -41,7 +41,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 		x.scope.source, x.scope.callCount, x.scope.sourceDepth, x.scope.widest = initial.source, 0, 0, sourceSpan{}
 		err = callProtected(function)
 	}
-	x.engine.Explore(run, func() {
+	x.engine.ExplorePaths(run, func() {
 		if err != nil {
 			onError(x.scope.runIndex, x.engine.GetPath(), err)
 		} else if initial.onSuccess != nil {
@@ -65,14 +65,14 @@ func (x *explorer) finishRun(run func()) {
 		x.engine.EndRun(x.scope.runIndex, x.engine.GetPathGuard())
 	}
 	// A concrete image cannot take back writes, so JudgeImage repeats whole programs instead.
-	if x.lazyDisks == nil {
+	if x.mode == imageMode {
 		return
 	}
 	if x.sampler.countRun() {
 		x.sampler.addSample(x.table.And(x.condition, x.engine.GetPathGuard()))
 	}
 	if x.scope.checksRepeat && x.scope.runIndex == 0 {
-		x.engine.Repeat(run)
+		x.engine.RepeatRun(run)
 		if !x.scope.isQuery {
 			x.engine.EndRun(0, guard.False)
 		}
@@ -130,7 +130,7 @@ func (x *explorer) beginWrite() {
 	if x.phases[x.phaseIndex].IsIndependent {
 		panic("a task of an independent phase wrote to a disk or a scratch table")
 	}
-	if x.lazyDisks == nil {
+	if x.mode == imageMode {
 		x.queries.clearResults()
 	}
 }

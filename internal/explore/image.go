@@ -10,7 +10,6 @@ import (
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -27,14 +26,14 @@ type ImageJudge struct {
 	// oracleRuns is keyed by the hash of the recovered image.
 	oracleRuns map[job.Hash]oracleRun
 	// outcomes is keyed by the guards and errors of the leaves, which thousands of images have in common.
-	outcomes  map[string]protocol.Outcome
+	outcomes  map[string]Outcome
 	keyBuffer []byte
 	// cuts caches the results of listCuts.
-	cuts map[guard.Guard][]protocol.Rejection
+	cuts map[guard.Guard][]Rejection
 }
 
 type oracleRun struct {
-	outcome protocol.Outcome
+	outcome Outcome
 	// tables are the scratch tables that the oracle used, and that recovery did not.
 	tables []string
 }
@@ -47,7 +46,7 @@ func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
 	return &ImageJudge{
 		explorer: newExplorer(engine, program, make([]disk.Disk, len(graph.Trace.Servers)), 0),
 		builder:  builder, crashed: crashed, disks: crashed.GetDisks(), engine: engine, oracleRuns: map[job.Hash]oracleRun{},
-		outcomes: map[string]protocol.Outcome{}, cuts: map[guard.Guard][]protocol.Rejection{},
+		outcomes: map[string]Outcome{}, cuts: map[guard.Guard][]Rejection{},
 	}
 }
 
@@ -55,7 +54,7 @@ func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
 // that recovery makes equal share one run of the oracle, and so one outcome. It judges some images
 // twice, and returns branch.ErrNondeterministic if the calls differ. A failure has only its layer,
 // damage and file. Equal outcomes usually share their memory, which the caller must not modify.
-func (j *ImageJudge) JudgeImage(state persistence.Set) (protocol.Outcome, error) {
+func (j *ImageJudge) JudgeImage(state persistence.Set) (Outcome, error) {
 	isRepeated := j.imageCount%repeatInterval == 0
 	j.imageCount++
 	j.builder.Rebuild(j.crashed, state)
@@ -95,14 +94,14 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (protocol.Outcome, error)
 	return run.outcome, nil
 }
 
-func (j *ImageJudge) describeOutcome(x *explorer) protocol.Outcome {
+func (j *ImageJudge) describeOutcome(x *explorer) Outcome {
 	key := j.keyBuffer[:0]
 	for _, leaf := range x.result.Leaves {
 		if f := leaf.Failure; f != nil {
 			// A finding takes its texts from the replay of its witness, and they are most of an outcome's size.
 			*f = task.Failure{Layer: f.Layer, Damage: f.Damage, File: f.File}
 		}
-		key = protocol.AppendError(binary.AppendVarint(key, int64(leaf.Guard)), protocol.Rejection{Failure: leaf.Failure, Limit: leaf.Limit})
+		key = AppendError(binary.AppendVarint(key, int64(leaf.Guard)), Rejection{Failure: leaf.Failure, Limit: leaf.Limit})
 	}
 	j.keyBuffer = key
 	outcome, exists := j.outcomes[string(key)]
@@ -120,13 +119,13 @@ func (j *ImageJudge) describeOutcome(x *explorer) protocol.Outcome {
 }
 
 // listCuts returns rejections, without a failure or a limit, whose union is the cuts that satisfy f.
-func (j *ImageJudge) listCuts(f guard.Guard) []protocol.Rejection {
+func (j *ImageJudge) listCuts(f guard.Guard) []Rejection {
 	rejections, exists := j.cuts[f]
 	if exists {
 		return rejections
 	}
 	for _, cube := range j.expandCubes(f) {
-		var rejection protocol.Rejection
+		var rejection Rejection
 		j.engine.Table.VisitLiterals(cube, func(node persistence.Node, isIn bool) {
 			if event := j.engine.Table.GetGraph().GetEvent(node); isIn {
 				rejection.Executed = append(rejection.Executed, event)

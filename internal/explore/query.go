@@ -16,14 +16,14 @@ import (
 // repeatInterval is the distance between the indexes of a query whose first run is executed twice.
 const repeatInterval = 64
 
-// outcome is one result of a query function. Equal errors are the same value.
-type outcome[T comparable] struct {
+// queryResult is one result of a query function. Equal errors are the same value.
+type queryResult[T comparable] struct {
 	value T
 	err   error
 }
 
 // unpackResult returns the outcome as the function did, or continues its panic.
-func (o outcome[T]) unpackResult() (T, error) {
+func (o queryResult[T]) unpackResult() (T, error) {
 	if aborted, isAborted := o.err.(abort); isAborted { //nolint:errorlint // Only a direct abort continues.
 		panic(aborted)
 	}
@@ -32,7 +32,7 @@ func (o outcome[T]) unpackResult() (T, error) {
 
 // thresholds answers IsAtLeast for all thresholds of one function.
 type thresholds struct {
-	failure *branch.Variable[outcome[bool]]
+	failure *branch.Variable[queryResult[bool]]
 	// values is descending, and atLeast[i] is the guard of values[:i].
 	values  []int64
 	atLeast []guard.Guard
@@ -40,19 +40,19 @@ type thresholds struct {
 
 // queryCache holds the results of queries, which are valid for all pairs until the next write.
 type queryCache struct {
-	texts       map[string]*branch.Variable[outcome[string]]
+	texts       map[string]*branch.Variable[queryResult[string]]
 	numbers     map[string]*thresholds
-	predicates  map[string]*branch.Variable[outcome[bool]]
-	elements    task.ElementCache[*branch.Variable[outcome[string]]]
+	predicates  map[string]*branch.Variable[queryResult[bool]]
+	elements    task.ElementCache[*branch.Variable[queryResult[string]]]
 	comparisons map[string]*comparison
 	errors      map[string]error
 	// idleCases is the storage of the last exploration of a text.
-	idleCases branch.Cases[outcome[string]]
+	idleCases branch.Cases[queryResult[string]]
 }
 
 func (c *queryCache) clearResults() {
 	c.texts, c.numbers, c.predicates = emptyMap(c.texts), emptyMap(c.numbers), emptyMap(c.predicates)
-	c.elements, c.comparisons = task.ElementCache[*branch.Variable[outcome[string]]]{}, emptyMap(c.comparisons)
+	c.elements, c.comparisons = task.ElementCache[*branch.Variable[queryResult[string]]]{}, emptyMap(c.comparisons)
 }
 
 // reusedMapLength is the largest length of a map whose storage is kept. Clearing takes time linear in the storage.
@@ -88,7 +88,7 @@ func getQueryResult[R any](x *explorer, cache *map[string]*R, key string, comput
 	x.cost++
 	result := (*cache)[key]
 	if result == nil {
-		x.engine.Isolate(func() { result = compute() })
+		x.engine.RunWithoutAssumptions(func() { result = compute() })
 		if *cache == nil {
 			*cache = map[string]*R{}
 		}
@@ -102,16 +102,16 @@ func getQueryResult[R any](x *explorer, cache *map[string]*R, key string, comput
 func (x *explorer) mustInline(key string) bool { return key == "" || x.engine.HasWrites() }
 
 // exploreQuery adds all outcomes of function to cases, and returns cases.
-func exploreQuery[T comparable](x *explorer, cases *branch.Cases[outcome[T]], checksRepeat bool, function func(task.Context) (T, error)) *branch.Cases[outcome[T]] {
+func exploreQuery[T comparable](x *explorer, cases *branch.Cases[queryResult[T]], checksRepeat bool, function func(task.Context) (T, error)) *branch.Cases[queryResult[T]] {
 	var value T
 	initial := scope{source: x.scope.source, isQuery: true, checksRepeat: checksRepeat, onSuccess: func(runIndex int) {
-		cases.AddAt(runIndex, outcome[T]{value: value}, x.engine.GetPathGuard())
+		cases.AddAt(runIndex, queryResult[T]{value: value}, x.engine.GetPathGuard())
 	}}
 	x.exploreFunction(initial, func() (err error) {
 		value, err = function(x)
 		return err
 	}, func(runIndex int, path branch.Path, err error) {
-		cases.AddAt(runIndex, outcome[T]{err: x.queries.internError(err)}, x.table.And(path...))
+		cases.AddAt(runIndex, queryResult[T]{err: x.queries.internError(err)}, x.table.And(path...))
 	})
 	return cases
 }
@@ -120,15 +120,15 @@ func (x *explorer) Evaluate(key string, function func(task.Context) (string, err
 	if x.mustInline(key) {
 		return function(x)
 	}
-	return x.readText(getQueryResult(x, &x.queries.texts, key, func() *branch.Variable[outcome[string]] {
+	return x.readText(getQueryResult(x, &x.queries.texts, key, func() *branch.Variable[queryResult[string]] {
 		return x.exploreText(true, function)
 	}))
 }
 
 // exploreText returns the outcomes of function.
-func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (string, error)) *branch.Variable[outcome[string]] {
+func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (string, error)) *branch.Variable[queryResult[string]] {
 	cases := x.queries.idleCases // A query that function evaluates must not use the same storage.
-	x.queries.idleCases = branch.Cases[outcome[string]]{}
+	x.queries.idleCases = branch.Cases[queryResult[string]]{}
 	cases.Clear()
 	variable := exploreQuery(x, &cases, checksRepeat, function).Build(x.table).MakeOpaque()
 	x.queries.idleCases = cases
@@ -136,7 +136,7 @@ func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (s
 }
 
 // readText branches on the result of a query, and charges its pages.
-func (x *explorer) readText(variable *branch.Variable[outcome[string]]) (string, error) {
+func (x *explorer) readText(variable *branch.Variable[queryResult[string]]) (string, error) {
 	result := variable.Read(x.engine)
 	pageCount := int64(len(result.value) / pageSize)
 	x.scope.work, x.cost = x.scope.work+pageCount, x.cost+pageCount
@@ -149,23 +149,23 @@ func (x *explorer) IsAtLeast(key string, function func(task.Context) (int64, err
 		return err == nil && value >= threshold, err
 	}
 	result := getQueryResult(x, &x.queries.numbers, key, func() *thresholds {
-		return x.indexThresholds(exploreQuery(x, new(branch.Cases[outcome[int64]]), true, function).Merge(x.table))
+		return x.indexThresholds(exploreQuery(x, new(branch.Cases[queryResult[int64]]), true, function).Merge(x.table))
 	})
 	if _, err := result.failure.Read(x.engine).unpackResult(); err != nil {
 		return false, err
 	}
 	count := sort.Search(len(result.values), func(index int) bool { return result.values[index] < threshold })
-	return count == len(result.values) || x.engine.Test(result.atLeast[count]), nil
+	return count == len(result.values) || x.engine.BranchOnCondition(result.atLeast[count]), nil
 }
 
-func (x *explorer) indexThresholds(outcomes []outcome[int64], guards []guard.Guard) *thresholds {
-	var failures branch.Cases[outcome[bool]]
+func (x *explorer) indexThresholds(outcomes []queryResult[int64], guards []guard.Guard) *thresholds {
+	var failures branch.Cases[queryResult[bool]]
 	var order []int
 	for index, o := range outcomes {
 		if o.err == nil {
 			order = append(order, index)
 		} else {
-			failures.Add(outcome[bool]{err: o.err}, guards[index])
+			failures.Add(queryResult[bool]{err: o.err}, guards[index])
 		}
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(outcomes[b].value, outcomes[a].value) })
@@ -174,14 +174,14 @@ func (x *explorer) indexThresholds(outcomes []outcome[int64], guards []guard.Gua
 		result.values = append(result.values, outcomes[index].value)
 		result.atLeast = append(result.atLeast, x.table.Union(result.atLeast[position], guards[index]))
 	}
-	failures.Add(outcome[bool]{}, result.atLeast[len(order)])
+	failures.Add(queryResult[bool]{}, result.atLeast[len(order)])
 	result.failure = failures.Build(x.table).MakeOpaque()
 	return result
 }
 
 func (x *explorer) HoldsForAll(key string, count int, predicate func(task.Context, int) (bool, error)) (bool, error) {
 	if !x.mustInline(key) {
-		return getQueryResult(x, &x.queries.predicates, key, func() *branch.Variable[outcome[bool]] {
+		return getQueryResult(x, &x.queries.predicates, key, func() *branch.Variable[queryResult[bool]] {
 			return x.explorePredicate(count, predicate)
 		}).Read(x.engine).unpackResult()
 	}
@@ -197,9 +197,9 @@ func (x *explorer) HoldsForAll(key string, count int, predicate func(task.Contex
 }
 
 // explorePredicate explores each index separately, and conjoins the paths on which predicate holds.
-func (x *explorer) explorePredicate(count int, predicate func(task.Context, int) (bool, error)) *branch.Variable[outcome[bool]] {
+func (x *explorer) explorePredicate(count int, predicate func(task.Context, int) (bool, error)) *branch.Variable[queryResult[bool]] {
 	var (
-		cases          branch.Cases[outcome[bool]]
+		cases          branch.Cases[queryResult[bool]]
 		conjuncts      []guard.Guard
 		truePaths      []guard.Guard
 		errorPaths     []guard.Guard
@@ -218,7 +218,7 @@ func (x *explorer) explorePredicate(count int, predicate func(task.Context, int)
 	}
 	onError := func(_ int, path branch.Path, err error) {
 		condition := x.table.And(path...)
-		cases.Add(outcome[bool]{err: x.queries.internError(err)}, x.table.And(noError, condition))
+		cases.Add(queryResult[bool]{err: x.queries.internError(err)}, x.table.And(noError, condition))
 		errorPaths, canFail = append(errorPaths, condition), true
 	}
 	for index = range count {
@@ -233,8 +233,8 @@ func (x *explorer) explorePredicate(count int, predicate func(task.Context, int)
 		}
 	}
 	all := x.table.And(conjuncts...)
-	cases.Add(outcome[bool]{value: true}, all)
-	cases.Add(outcome[bool]{value: false}, x.table.And(noError, all.Not()))
+	cases.Add(queryResult[bool]{value: true}, all)
+	cases.Add(queryResult[bool]{value: false}, x.table.And(noError, all.Not()))
 	return cases.Build(x.table).MakeOpaque()
 }
 

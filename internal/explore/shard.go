@@ -1,13 +1,7 @@
 package explore
 
 import (
-	"errors"
-
 	"github.com/zeebo/xxh3"
-
-	"lakemoor.example/crashcut/internal/guard"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 // An exploration is divided into shards by work that nothing else depends on: the indexes of a
@@ -68,53 +62,4 @@ func (x *explorer) ownsIndex(index, count int) bool {
 
 func (x *explorer) ownsHash(hash uint64) bool {
 	return hash%uint64(x.options.ShardCount) == uint64(x.options.Shard)
-}
-
-// Export returns r independently of table.
-func (r Result) Export(table *guard.Table) protocol.Exploration {
-	exported := protocol.Exploration{RunCount: r.RunCount, Split: r.Split}
-	var roots []guard.Guard
-	for _, leaf := range r.Leaves {
-		exported.Leaves = append(exported.Leaves, protocol.Leaf{Failure: leaf.Failure, Limit: leaf.Limit, IsRecovery: leaf.IsRecovery})
-		roots = append(roots, leaf.Guard)
-	}
-	exported.Guards = table.Export(append(roots, r.SampledPaths...))
-	return exported
-}
-
-// ImportShards returns the union of exported results, without the leaves that several have in common.
-func ImportShards(table *guard.Table, shards ...protocol.Exploration) (Result, error) {
-	type identity struct {
-		guard   guard.Guard
-		failure task.Failure
-		limit   task.LimitError
-	}
-	var result Result
-	isKnown := map[identity]bool{}
-	for _, shard := range shards {
-		if shard.Split != 0 {
-			return result, errors.New("the target stopped an exploration that it was not allowed to split")
-		}
-		roots, err := table.Import(shard.Guards)
-		if err != nil {
-			return result, err
-		}
-		for index, leaf := range shard.Leaves {
-			if index >= len(roots) || (leaf.Failure == nil) == (leaf.Limit == nil) {
-				return result, errors.New("the target returned a malformed class")
-			}
-			key := identity{guard: roots[index]}
-			if leaf.Failure != nil {
-				key.failure = *leaf.Failure
-			} else {
-				key.limit = *leaf.Limit
-			}
-			if !isKnown[key] {
-				isKnown[key], result.Leaves = true, append(result.Leaves, Leaf{key.guard, leaf.Failure, leaf.Limit, leaf.IsRecovery})
-			}
-		}
-		result.SampledPaths = append(result.SampledPaths, roots[len(shard.Leaves):]...)
-		result.RunCount += shard.RunCount
-	}
-	return result, nil
 }

@@ -128,7 +128,7 @@ func TestSolverAgreesWithEnumeration(t *testing.T) {
 	})
 }
 
-// evaluateOnState reads f as DropCut defines it.
+// evaluateOnState reads f as ProjectOntoStates defines it.
 func (g *generator) evaluateOnState(f guard.Guard, state persistence.Set) bool {
 	if node, isIn, isLiteral := g.table.GetLiteral(f); isLiteral {
 		for other := range persistence.Node(g.graph.GetNodeCount()) {
@@ -146,7 +146,7 @@ func (g *generator) evaluateOnState(f guard.Guard, state persistence.Set) bool {
 	return !slices.ContainsFunc(operands, func(operand guard.Guard) bool { return !g.evaluateOnState(operand, state) })
 }
 
-func TestDropCutQuantifiesOverPermittingCuts(t *testing.T) {
+func TestProjectOntoStatesQuantifiesOverPermittingCuts(t *testing.T) {
 	runOnFormulas(t, func(t *testing.T, g *generator, f formula) {
 		expected, states := map[string]bool{}, map[string]persistence.Set{}
 		for index, pair := range g.pairs {
@@ -157,7 +157,7 @@ func TestDropCutQuantifiesOverPermittingCuts(t *testing.T) {
 			key := fmt.Sprint(state)
 			expected[key], states[key] = expected[key] || f.values[index], state
 		}
-		projected := g.table.DropCut(f.guard)
+		projected := g.table.ProjectOntoStates(f.guard)
 		for key, state := range states {
 			if actual := g.evaluateOnState(projected, state); actual != expected[key] {
 				t.Fatalf("state %s: the projection is %v, expected %v", key, actual, expected[key])

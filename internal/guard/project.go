@@ -2,16 +2,16 @@ package guard
 
 import "lakemoor.example/crashcut/internal/persistence"
 
-// DropCut returns a formula over states that holds where some permitting cut satisfies f.
+// ProjectOntoStates returns a formula over states that holds where some permitting cut satisfies f.
 //
 // In a formula over states, read in negation normal form, "event is in" means that every persist
 // node below the event is in, and "event is out" that every persist node above it is out. For one
 // literal that is exactly "some permitting cut agrees". It distributes over a disjunction, and over
 // a conjunction unless one operand can need an event in while another needs an earlier event out.
-// DropCut splits such conjunctions on the event.
-func (t *Table) DropCut(f Guard) Guard { return t.dropCut(f, map[Guard]Guard{}) }
+// ProjectOntoStates splits such conjunctions on the event.
+func (t *Table) ProjectOntoStates(f Guard) Guard { return t.projectFormula(f, map[Guard]Guard{}) }
 
-func (t *Table) dropCut(f Guard, cache map[Guard]Guard) Guard {
+func (t *Table) projectFormula(f Guard, cache map[Guard]Guard) Guard {
 	if entry := t.terms[f>>1]; !entry.hasEvents || entry.node != noNode {
 		return f
 	}
@@ -27,14 +27,14 @@ func (t *Table) dropCut(f Guard, cache map[Guard]Guard) Guard {
 	if event == noNode {
 		projected := make([]Guard, len(operands))
 		for index, operand := range operands {
-			projected[index] = t.dropCut(operand.copySign(f), cache).copySign(f)
+			projected[index] = t.projectFormula(operand.copySign(f), cache).copySign(f)
 		}
 		result = t.And(projected...).copySign(f)
 	} else {
 		literal := t.NewLiteral(event)
 		in := t.fixEvents(f, True, func(node persistence.Node) bool { return t.graph.Precedes(node, event) })
 		out := t.fixEvents(f, False, func(node persistence.Node) bool { return t.graph.Precedes(event, node) })
-		result = t.Or(t.And(literal, t.dropCut(in, cache)), t.And(literal.Not(), t.dropCut(out, cache)))
+		result = t.Or(t.And(literal, t.projectFormula(in, cache)), t.And(literal.Not(), t.projectFormula(out, cache)))
 	}
 	cache[f] = result
 	return result

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
@@ -22,8 +23,8 @@ type TargetError struct{ Message string }
 
 func (e *TargetError) Error() string { return e.Message }
 
-// RetryPrefix starts the message of a target's error that a retry may remove, such as a full disk.
-const RetryPrefix = "transient: "
+// version2TransientPrefix starts the message of a TransientError in version2, which has no Reply.
+const version2TransientPrefix = "transient: "
 
 // exitTimeout is how long Close waits before it kills the process.
 const exitTimeout = time.Second
@@ -37,8 +38,8 @@ type Launcher interface {
 	NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd
 }
 
-// Stream joins the two pipes of a connection. Closing it closes the writer.
-type Stream struct {
+// stream joins the two pipes of a connection. Closing it closes the writer.
+type stream struct {
 	io.Reader
 	io.WriteCloser
 }
@@ -46,11 +47,15 @@ type Stream struct {
 // Client is a connection to one target process. Its methods return a *TargetError for an error that
 // the target reports, and another error if the process dies. It is not safe for concurrent use.
 type Client struct {
+	// Version is the protocol version of the target. Declarations is the zero value in version 2.
+	Version      int
+	Declarations Declarations
+
 	command    *exec.Cmd
 	input      io.Closer
-	connection *connection
+	connection *rpc.Client
 	stderr     prefixBuffer
-	decoder    OutcomeDecoder
+	decoder    explore.OutcomeDecoder
 }
 
 // Start runs the target and opens the trace in it.
@@ -69,23 +74,32 @@ func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contra
 	if err != nil {
 		return nil, err
 	}
-	if err := setBlocking(output); err != nil {
-		return nil, fmt.Errorf("make the target's output blocking: %w", err)
-	}
 	if err := startWithTimerSlack(client.command); err != nil {
 		return nil, fmt.Errorf("start the target: %w", err)
 	}
-	greeting := make([]byte, len(Greeting))
-	length, _ := io.ReadFull(output, greeting)
-	if string(greeting) != Greeting {
+	handshake := make([]byte, len(formatHandshake(Version)))
+	length, _ := io.ReadFull(output, handshake)
+	for version := version2; version <= Version; version++ {
+		if string(handshake) == formatHandshake(version) {
+			client.Version = version
+		}
+	}
+	if client.Version == 0 {
 		client.Close()
 		if length == 0 {
 			return nil, client.describeExit()
 		}
-		return nil, &TargetError{fmt.Sprintf("the program is not a target for this release: it printed %q, expected %q", greeting[:length], Greeting)}
+		return nil, &TargetError{fmt.Sprintf("the program is not a target for this release: it printed %q, expected %q",
+			handshake[:length], formatHandshake(Version))}
 	}
-	client.connection = newConnection(output, input)
-	if err := client.callMethod("Open", OpenRequest{tracePath, contract}, new(bool)); err != nil {
+	client.connection = rpc.NewClient(stream{output, input})
+	request := OpenRequest{TracePath: tracePath, Contract: contract}
+	if client.Version == version2 {
+		_, err = callMethod[bool](client, "Open", request)
+	} else {
+		client.Declarations, err = callMethod[Declarations](client, "Open", request)
+	}
+	if err != nil {
 		client.Close()
 		return nil, err
 	}
@@ -103,42 +117,39 @@ func startWithTimerSlack(command *exec.Cmd) error {
 }
 
 // Explore runs the class engine.
-func (c *Client) Explore(request ExploreRequest) (*Exploration, error) {
-	exploration := new(Exploration)
-	return exploration, c.callMethod("Explore", request, exploration)
+func (c *Client) Explore(options explore.Options) (explore.ExportedResult, error) {
+	return callMethod[explore.ExportedResult](c, "Explore", options)
 }
 
 // JudgeImages recovers the image of each state in memory and judges it against all cuts.
-func (c *Client) JudgeImages(states []persistence.Set) ([]Outcome, error) {
-	var encodings [][]byte
-	if err := c.callMethod("JudgeImages", states, &encodings); err != nil {
+func (c *Client) JudgeImages(states []persistence.Set) ([]explore.Outcome, error) {
+	encodings, err := callMethod[[][]byte](c, "JudgeImages", states)
+	if err != nil {
 		return nil, err
 	}
 	if len(encodings) != len(states) {
 		return nil, &TargetError{fmt.Sprintf("the target judged %d of %d images", len(encodings), len(states))}
 	}
-	outcomes := make([]Outcome, len(states))
+	outcomes := make([]explore.Outcome, len(states))
 	for index, data := range encodings {
 		var isValid bool
 		if outcomes[index], isValid = c.decoder.DecodeOutcome(data); !isValid {
-			return nil, &TargetError{fmt.Sprintf("the target's outcome of image %d is not in the format %q", index, OutcomeFormat)}
+			return nil, &TargetError{fmt.Sprintf("the target's outcome of image %d is not in the format %q", index, explore.OutcomeFormat)}
 		}
 	}
 	return outcomes, nil
 }
 
 // Replay runs the production recovery and the oracle on one whole image, for one cut.
-func (c *Client) Replay(request ReplayRequest) (Verdict, error) {
-	var verdict Verdict
-	err := c.callMethod("Replay", request, &verdict)
-	return verdict, err
+func (c *Client) Replay(request ReplayRequest) (ReplayResult, error) {
+	return callMethod[ReplayResult](c, "Replay", request)
 }
 
 // ReplayInScratch passes replay an empty directory below scratchDirectory, and then removes it.
-func ReplayInScratch(scratchDirectory string, replay func(directory string) (Verdict, error)) (Verdict, error) {
+func ReplayInScratch(scratchDirectory string, replay func(directory string) (ReplayResult, error)) (ReplayResult, error) {
 	directory, err := os.MkdirTemp(scratchDirectory, "witness")
 	if err != nil {
-		return Verdict{}, err
+		return ReplayResult{}, err
 	}
 	defer os.RemoveAll(directory)
 	return replay(directory)
@@ -158,19 +169,30 @@ func (c *Client) GetCPUSeconds() float64 {
 	return (c.command.ProcessState.UserTime() + c.command.ProcessState.SystemTime()).Seconds()
 }
 
-func (c *Client) callMethod(method string, request, reply any) error {
-	err := c.connection.callMethod(ServiceName+"."+method, request, reply)
-	var reported rpc.ServerError
-	switch {
-	case err == nil:
-		return nil
-	case !errors.As(err, &reported):
-		c.Close()
-		return c.describeExit()
-	case strings.HasPrefix(string(reported), RetryPrefix):
-		return errors.New(strings.TrimPrefix(string(reported), RetryPrefix))
+func callMethod[T any](c *Client, method string, request any) (T, error) {
+	var reply Reply[T]
+	var destination any = &reply
+	if c.Version == version2 {
+		destination = &reply.Value
 	}
-	return &TargetError{string(reported)}
+	err := c.connection.Call(serviceName+"."+method, request, destination)
+	if reported, isReported := errors.AsType[rpc.ServerError](err); isReported {
+		reply.ErrorCode, reply.ErrorMessage = DeterministicError, string(reported)
+		if message, isTransient := strings.CutPrefix(reply.ErrorMessage, version2TransientPrefix); isTransient {
+			reply.ErrorCode, reply.ErrorMessage = TransientError, message
+		}
+	} else if err != nil {
+		c.Close()
+		return reply.Value, c.describeExit()
+	}
+	switch reply.ErrorCode {
+	case NoError:
+		return reply.Value, nil
+	case TransientError:
+		return reply.Value, errors.New(reply.ErrorMessage)
+	default:
+		return reply.Value, &TargetError{reply.ErrorMessage}
+	}
 }
 
 func (c *Client) describeExit() error {

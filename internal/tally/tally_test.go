@@ -60,7 +60,7 @@ func newFixture(seed int, graph *persistence.Graph, termCount int, pairs []persi
 			terms = append(terms, f.table.And(pickLiteral(), pickLiteral().Not(), f.table.And(pickLiteral(), pickLiteral()).Not()))
 		}
 		f.guards, f.classes.Categories = append(f.guards, f.table.Or(terms...)), append(f.classes.Categories, category)
-		stateGuards = append(stateGuards, f.table.DropCut(f.table.Or(terms...)))
+		stateGuards = append(stateGuards, f.table.ProjectOntoStates(f.table.Or(terms...)))
 	}
 	f.classes.Guards = f.table.Export(stateGuards)
 	for _, pair := range pairs {

@@ -5,13 +5,18 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
 // OS is a Disk on a real directory. The kernel confines every path to that directory and follows no
 // symbolic link (openat2, Linux 5.6). Its methods are safe for concurrent use.
-type OS struct{ root int }
+type OS struct {
+	root int
+	// resourceErrno is the first result for GetResourceError, or 0.
+	resourceErrno atomic.Uintptr
+}
 
 var _ Disk = (*OS)(nil)
 
@@ -36,12 +41,26 @@ func (d *OS) Close() error {
 	return unix.Close(descriptor)
 }
 
-// retryInterrupted repeats call while it returns EINTR.
-func retryInterrupted(call func() error) error {
+// GetResourceError returns the first error of any call that came from the machine instead of the
+// directory's content, such as a full disk, or nil.
+func (d *OS) GetResourceError() error {
+	if errno := d.resourceErrno.Load(); errno != 0 {
+		return unix.Errno(errno)
+	}
+	return nil
+}
+
+// runSystemCall repeats call while it returns EINTR.
+func (d *OS) runSystemCall(call func() error) error {
 	for {
-		if err := call(); !errors.Is(err, unix.EINTR) {
-			return err
+		err := call()
+		switch errno, _ := errors.AsType[unix.Errno](err); errno {
+		case unix.EINTR:
+			continue
+		case unix.ENOSPC, unix.EDQUOT, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EIO, unix.EROFS:
+			d.resourceErrno.CompareAndSwap(0, uintptr(errno))
 		}
+		return err
 	}
 }
 
@@ -53,7 +72,7 @@ func (d *OS) openPath(name string, flags int) (descriptor int, err error) {
 	if flags&unix.O_CREAT != 0 {
 		how.Mode = fileMode
 	}
-	err = retryInterrupted(func() (err error) {
+	err = d.runSystemCall(func() (err error) {
 		descriptor, err = unix.Openat2(d.root, getRelativePath(name), &how)
 		return err
 	})
@@ -73,7 +92,7 @@ func (d *OS) callOnFile(operation, name string, flags int, call func(descriptor 
 	if err != nil {
 		return WrapError(operation, name, err)
 	}
-	err = retryInterrupted(func() error { return call(descriptor) })
+	err = d.runSystemCall(func() error { return call(descriptor) })
 	if closeErr := unix.Close(descriptor); err == nil {
 		err = closeErr
 	}
@@ -90,7 +109,7 @@ func (d *OS) callOnEntry(name string, call func(directory int, base string) erro
 		return err
 	}
 	defer unix.Close(directory)
-	return retryInterrupted(func() error { return call(directory, path.Base(getRelativePath(name))) })
+	return d.runSystemCall(func() error { return call(directory, path.Base(getRelativePath(name))) })
 }
 
 func (d *OS) callOnEntries(name, newName string, call func(int, string, int, string) error) error {

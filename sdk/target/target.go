@@ -2,15 +2,10 @@
 package target
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"net/rpc"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/version"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -47,103 +43,90 @@ func Serve(buildProgram ProgramBuilder) error {
 		return fmt.Errorf("redirect standard output: %w", err)
 	}
 	output := os.NewFile(uintptr(descriptor), "protocol output")
-	if _, err := io.WriteString(output, protocol.Greeting); err != nil {
-		return err
-	}
-	server := rpc.NewServer()
-	if err := server.RegisterName(protocol.ServiceName, &service{buildProgram: buildProgram}); err != nil {
-		return err
-	}
 	// A blocking read would hold the only processor until the runtime's monitor thread takes it away.
 	if err := unix.SetNonblock(unix.Stdin, true); err != nil {
 		return fmt.Errorf("make standard input non-blocking: %w", err)
 	}
 	input := os.NewFile(uintptr(unix.Stdin), "protocol input")
-	server.ServeConn(protocol.Stream{Reader: input, WriteCloser: output})
-	return nil
+	return protocol.ServeTarget(&service{buildProgram: buildProgram}, input, output)
 }
 
-// service has one method per request of package protocol. The client sends one request at a time.
+// service implements protocol.Target.
 type service struct {
 	buildProgram ProgramBuilder
 	program      task.Program
 	graph        *persistence.Graph
 	builder      *image.Builder
 	judge        *explore.ImageJudge
-	encodings    map[protocol.OutcomeAddress][]byte
+	encodings    map[explore.OutcomeAddress][]byte
 }
 
-func (s *service) Open(request protocol.OpenRequest, _ *bool) error {
+func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, error) {
+	declarations := protocol.Declarations{EngineVersion: version.GetVersion()}
 	t, err := trace.ReadFile(request.TracePath)
 	if err != nil {
-		return errors.New(protocol.RetryPrefix + err.Error()) // The service has validated the trace.
+		return declarations, protocol.MarkTransient(err) // The service has validated the trace.
 	}
 	if s.graph, err = persistence.Build(t); err != nil {
-		return err
+		return declarations, err
 	}
 	t.Order = s.graph.Order // The vector clocks of many ranks take hundreds of MiB.
 	s.program, err = s.buildProgram(t, request.Contract)
-	return err
+	return declarations, err
 }
 
-func (s *service) Explore(request protocol.ExploreRequest, reply *protocol.Exploration) error {
+func (s *service) Explore(options explore.Options) (explore.ExportedResult, error) {
 	table := guard.NewTable(s.graph)
-	result, err := explore.FindClasses(table, s.program, request)
-	if err == nil {
-		*reply = result.Export(table)
-	}
-	return err
+	result, err := explore.FindClasses(table, s.program, options)
+	return result.Export(table), err
 }
 
-// JudgeImages replies with one result of protocol.EncodeOutcome per state.
-func (s *service) JudgeImages(states []persistence.Set, reply *[][]byte) error {
+func (s *service) JudgeImages(states []persistence.Set) (encodings [][]byte, err error) {
 	if s.judge == nil {
-		s.judge, s.encodings = explore.NewImageJudge(s.graph, s.program), map[protocol.OutcomeAddress][]byte{}
+		s.judge, s.encodings = explore.NewImageJudge(s.graph, s.program), map[explore.OutcomeAddress][]byte{}
 	}
 	for _, state := range states {
 		outcome, err := s.judge.JudgeImage(state)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		address := outcome.GetAddress()
 		if s.encodings[address] == nil {
-			s.encodings[address] = protocol.EncodeOutcome(outcome)
+			s.encodings[address] = explore.EncodeOutcome(outcome)
 		}
-		*reply = append(*reply, s.encodings[address])
+		encodings = append(encodings, s.encodings[address])
 	}
-	return nil
+	return encodings, nil
 }
 
-func (s *service) Replay(request protocol.ReplayRequest, reply *protocol.Verdict) error {
+func (s *service) Replay(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
 	if s.builder == nil {
 		s.builder = image.NewBuilder(s.graph)
 	}
 	crashed := s.builder.Build(request.Set)
 	disks := crashed.GetDisks()
+	var directories []*disk.OS
 	if request.Directory != "" {
 		if err := crashed.WriteDirectory(request.Directory); err != nil {
-			return errors.New(protocol.RetryPrefix + err.Error())
+			return result, protocol.MarkTransient(err)
 		}
 		for index, server := range s.graph.Trace.Servers {
 			directory, err := disk.OpenDirectory(filepath.Join(request.Directory, server.Name))
 			if err != nil {
-				return errors.New(protocol.RetryPrefix + err.Error())
+				return result, protocol.MarkTransient(err)
 			}
 			defer directory.Close()
-			disks[index] = directory
+			disks[index], directories = directory, append(directories, directory)
 		}
 	}
-	reply.Failures, reply.Limits = task.RunProgram(s.program, disks, func(event int32) bool {
+	result.Failures, result.Limits = task.RunProgram(s.program, disks, func(event int32) bool {
 		return request.Set.Contains(s.graph.GetEventNode(event))
 	})
-	if index := slices.IndexFunc(reply.Failures, isDiskFull); index >= 0 && request.Directory != "" {
-		return errors.New(protocol.RetryPrefix + reply.Failures[index].Message)
+	// An image has no resource limits, so such an error voids the result, even if a task has handled it.
+	for _, directory := range directories {
+		if err := directory.GetResourceError(); err != nil {
+			return result, protocol.MarkTransient(fmt.Errorf("replay in %s: %w", request.Directory, err))
+		}
 	}
-	return nil
-}
-
-// isDiskFull reports whether failure comes from the machine: no image has a limit on its space.
-// Tasks keep only the text of an error.
-func isDiskFull(failure task.Failure) bool {
-	return strings.Contains(failure.Message, unix.ENOSPC.Error()) || strings.Contains(failure.Message, unix.EDQUOT.Error())
+	return result, nil
 }

@@ -11,7 +11,6 @@ import (
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/oracle"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
@@ -59,7 +58,7 @@ func JudgeCrashes(recorded *record.Trace, sampleCount int) error {
 		return err
 	}
 	table := guard.NewTable(graph)
-	result, err := explore.FindClasses(table, program, protocol.ExploreRequest{})
+	result, err := explore.FindClasses(table, program, explore.Options{})
 	if err != nil {
 		return err
 	}

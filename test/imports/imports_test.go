@@ -22,7 +22,7 @@ const (
 var (
 	shared      = listInternal("version heap durable report job")
 	model       = listInternal("pattern trace causality persistence image")
-	exploration = listInternal("guard statespace branch lazydisk protocol explore finding explain checker explicit tally")
+	exploration = listInternal("guard statespace branch lazydisk explore protocol finding explain checker explicit tally")
 	cluster     = listInternal("coalesce credentials api client node rendezvous blobstore sharedtable ledger scheduler replication " +
 		"sandbox execution coordinator worker storage supervisor")
 	commands = listInternal("analysis listing strace input local witness triage render web cli")

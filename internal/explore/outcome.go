@@ -1,4 +1,4 @@
-package protocol
+package explore
 
 import (
 	"encoding/binary"
@@ -7,8 +7,19 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
+// Rejection is a set of cuts for which an image does not pass: those that contain all Executed
+// events and no NotExecuted event. Exactly one of Failure and Limit is set.
+type Rejection struct {
+	Executed, NotExecuted []int32
+	Failure               *task.Failure
+	Limit                 *task.LimitError
+}
+
+// Outcome is a function of an image alone. The image passes for every cut that no element covers.
+type Outcome []Rejection
+
 // OutcomeFormat is part of every key of the shared table. It changes with the encoding of
-// EncodeOutcome, and so does Greeting.
+// EncodeOutcome, and so does the version of the target protocol.
 const OutcomeFormat = "crashcut-outcome 2"
 
 // The number of text fields distinguishes an encoded limit from an encoded failure.
