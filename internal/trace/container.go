@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the version of the binary format, which docs/trace-format.md describes.
-const Version = 1
+const Version = 2
 
 // The limits of the binary format, after decompression.
 const (
@@ -39,10 +39,15 @@ type Header struct {
 	HasChecker bool
 	// EventCount and CallCount are the lengths of Trace.Events and Trace.Calls.
 	EventCount, CallCount int
+	// IsVersion1 is Trace.IsVersion1.
+	IsVersion1 bool
 }
 
 func (t *Trace) getHeader() Header {
-	return Header{Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls)}
+	return Header{
+		Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls),
+		IsVersion1: t.IsVersion1,
+	}
 }
 
 var getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
@@ -80,17 +85,21 @@ func encodeContainer(header Header, records, literals []byte) ([]byte, error) {
 		file.writeInteger(int64(len(section)))
 		file.writeBytes(compressor.EncodeAll(section, nil))
 	}
-	return sealContainer(file.data)
+	return sealContainer(header, file.data)
 }
 
 // sealContainer fills in the preamble of data and appends the checksum.
-func sealContainer(data []byte) ([]byte, error) {
+func sealContainer(header Header, data []byte) ([]byte, error) {
 	size := uint64(len(data) + checksumLength)
 	if size > MaxEncodedBytes {
 		return nil, fmt.Errorf("%d encoded bytes exceed the limit of %d", size, int64(MaxEncodedBytes))
 	}
 	copy(data, magic)
-	binary.LittleEndian.PutUint32(data[len(magic):], Version)
+	version := uint32(Version)
+	if header.IsVersion1 {
+		version = 1
+	}
+	binary.LittleEndian.PutUint32(data[len(magic):], version)
 	binary.LittleEndian.PutUint64(data[sizeOffset:], size)
 	checksum := xxh3.Hash128(data).Bytes()
 	return append(data, checksum[:]...), nil
@@ -104,8 +113,10 @@ func openContainer(content []byte) (header Header, sections *reader, err error) 
 	if len(content) < preambleLength+checksumLength {
 		return header, nil, fmt.Errorf("the trace is truncated: it has only %d bytes", len(content))
 	}
-	if version := binary.LittleEndian.Uint32(content[len(magic):]); version != Version {
-		return header, nil, fmt.Errorf("the trace is corrupt or from a newer release: it has format version %d, and this build reads version %d", version, Version)
+	version := binary.LittleEndian.Uint32(content[len(magic):])
+	header.IsVersion1 = version == 1
+	if version != Version && !header.IsVersion1 {
+		return header, nil, fmt.Errorf("the trace is corrupt or from a newer release: it has format version %d, and this build reads versions 1 to %d", version, Version)
 	}
 	if size := binary.LittleEndian.Uint64(content[sizeOffset:]); size != uint64(len(content)) {
 		return header, nil, fmt.Errorf("the trace is truncated or corrupt: it has %d bytes, expected %d", len(content), size)
@@ -144,7 +155,7 @@ func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, erro
 	if err := sections.getError(); err != nil {
 		return nil, err
 	}
-	t := &Trace{Target: header.Target}
+	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1}
 	decodeRecords(records, payloads, t)
 	if len(records.data) > 0 || t.getHeader() != header {
 		records.setError(errors.New("the records do not match the header"))

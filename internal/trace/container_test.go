@@ -72,7 +72,9 @@ func TestGoldenVersion1IsReadable(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if decoded, err := ReadFile(goldenPath); err != nil || !hasEqualContent(decoded, newSampleTrace()) {
+	expected := newSampleTrace()
+	expected.IsVersion1 = true
+	if decoded, err := ReadFile(goldenPath); err != nil || !hasEqualContent(decoded, expected) {
 		t.Errorf("the golden trace differs from the sample: %v", err)
 	}
 }
@@ -89,7 +91,7 @@ func TestFileRoundTrips(t *testing.T) {
 	if !bytes.Equal(encodeTrace(t, decoded), encodeTrace(t, original)) {
 		t.Error("equal traces have different encodings")
 	}
-	if header, err := ReadHeader(path); header != (Header{original.Target, true, 15, 3}) {
+	if header, err := ReadHeader(path); header != (Header{original.Target, true, 15, 3, false}) {
 		t.Errorf("the header is %+v (%v)", header, err)
 	}
 	if &decoded.Events[6].Data[0] != &decoded.Calls[1].Data[11] || &decoded.Events[4].Data[0] != &decoded.Calls[2].Data[3996] || &decoded.Events[5].Data[0] != &decoded.Setup[1].Data[0] {

@@ -10,5 +10,5 @@ func ReplaceTarget(content []byte, target string) ([]byte, error) {
 	header.Target = target
 	file := writer{data: make([]byte, preambleLength)}
 	codeHeader(&file, &header)
-	return sealContainer(append(file.data, sections.data...))
+	return sealContainer(header, append(file.data, sections.data...))
 }

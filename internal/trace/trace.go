@@ -125,6 +125,9 @@ type Trace struct {
 	Workload Workload
 	// Checker is the executable that judges the images of a trace without a target.
 	Checker []byte
+	// IsVersion1 marks a trace in version 1 of the binary format, which Encode then writes too. Its graph has the
+	// nodes of that version, because its target, its witnesses and its stored jobs refer to them by index.
+	IsVersion1 bool
 
 	// Patterns holds the pattern bytes that Decode generated for the payloads. It is not stored.
 	Patterns pattern.Cache
