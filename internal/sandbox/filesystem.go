@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,32 +26,37 @@ var deviceLinks = map[string]string{
 }
 
 const (
-	writableAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
-	readOnlyAttributes = writableAttributes | unix.MOUNT_ATTR_RDONLY
+	writableFlags = unix.MS_NOSUID | unix.MS_NODEV
+	readOnlyFlags = writableFlags | unix.MS_RDONLY
 	// A read-only mount of a device prevents chmod, but not reads and writes.
-	deviceAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_RDONLY
+	deviceFlags = unix.MS_NOSUID | unix.MS_RDONLY
 )
 
-// bindMount is a detached copy of the mounts at path.
+// bindMount is a path that the sandbox shows, with an O_PATH descriptor of it.
 type bindMount struct {
 	path        string
 	descriptor  int
 	isDirectory bool
+	flags       uintptr
 }
 
 // enterFileSystem replaces the root by a read-only tmpfs that holds only what the policy permits.
+// It uses only mount(2), because Linux 4.18 lacks the newer mount calls.
 func enterFileSystem(rules policy) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make the mounts private: %w", err)
 	}
-	mounts, err := cloneMounts(rules)
+	mounts, err := openMounts(rules)
 	if err != nil {
 		return err
 	}
-	// Any directory can be the mount point, since its content has been cloned.
+	// Any directory can be the mount point, since its content is open. Recursive binds skip an unbindable mount.
 	root := rules.ScratchDirectory
-	if err := unix.Mount("tmpfs", root, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755"); err != nil {
+	if err := unix.Mount("tmpfs", root, "tmpfs", writableFlags, "mode=755"); err != nil {
 		return fmt.Errorf("mount a tmpfs on %s: %w", root, err)
+	}
+	if err := unix.Mount("", root, "", unix.MS_UNBINDABLE, ""); err != nil {
+		return fmt.Errorf("make %s unbindable: %w", root, err)
 	}
 	for _, mount := range mounts {
 		if err := attachMount(root, mount); err != nil {
@@ -65,55 +71,88 @@ func enterFileSystem(rules policy) error {
 	if err := os.Mkdir(root+"/proc", 0o755); err != nil {
 		return err
 	}
-	// Only the process directories: the other files of /proc trust a host user ID of 0.
-	if err := unix.Mount("proc", root+"/proc", "proc", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "subset=pid"); err != nil {
+	// Only the process directories: the other files of /proc trust a host user ID of 0. Linux before 5.8 lacks the option.
+	err = unix.Mount("proc", root+"/proc", "proc", readOnlyFlags|unix.MS_NOEXEC, "subset=pid")
+	if errors.Is(err, unix.EINVAL) && rules.UserID != 0 {
+		err = unix.Mount("proc", root+"/proc", "proc", readOnlyFlags|unix.MS_NOEXEC, "")
+	}
+	if err != nil {
 		return fmt.Errorf("mount /proc: %w", err)
 	}
 	if err := switchRoot(root); err != nil {
 		return fmt.Errorf("change the root directory: %w", err)
 	}
+	if err := restrictMounts(mounts); err != nil {
+		return err
+	}
 	return os.Chdir(rules.ScratchDirectory)
 }
 
-// cloneMounts returns the mounts in an order that has every directory before its descendants.
-func cloneMounts(rules policy) ([]bindMount, error) {
-	attributes := map[string]uint64{}
-	for _, path := range systemPaths {
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-			attributes[path] = readOnlyAttributes
-		}
-	}
-	for _, path := range rules.ReadablePaths {
-		if !isBelow(path, rules.ScratchDirectory) && !slices.ContainsFunc(systemPaths, func(system string) bool { return isBelow(path, system) }) {
-			attributes[filepath.Clean(path)] = readOnlyAttributes
-		}
+// openMounts returns the mounts in an order that has every directory before its descendants.
+func openMounts(rules policy) ([]bindMount, error) {
+	mounts := []bindMount{{path: rules.ScratchDirectory, flags: writableFlags}}
+	for _, path := range rules.WritablePaths {
+		mounts = append(mounts, bindMount{path: filepath.Clean(path), flags: writableFlags})
 	}
 	for _, path := range devicePaths {
-		attributes[path] = deviceAttributes
+		mounts = append(mounts, bindMount{path: path, flags: deviceFlags})
 	}
-	attributes[rules.ScratchDirectory] = writableAttributes
-
-	var mounts []bindMount
-	for path, attribute := range attributes {
-		info, err := os.Stat(path)
+	readablePaths := slices.DeleteFunc(slices.Clone(systemPaths), func(path string) bool { return !pathExists(path) })
+	readablePaths = append(readablePaths, rules.ReadablePaths...)
+	slices.Sort(readablePaths)
+	for _, path := range readablePaths {
+		if !slices.ContainsFunc(mounts, func(mount bindMount) bool { return isWithin(path, mount.path) }) {
+			mounts = append(mounts, bindMount{path: filepath.Clean(path), flags: readOnlyFlags})
+		}
+	}
+	for index := range mounts {
+		mount := &mounts[index]
+		info, err := os.Stat(mount.path)
 		if err != nil {
 			return nil, err
 		}
-		descriptor, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
-		if err == nil {
-			err = unix.MountSetattr(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: attribute})
+		mount.isDirectory = info.IsDir()
+		if mount.descriptor, err = unix.Open(mount.path, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
+			return nil, fmt.Errorf("open %s: %w", mount.path, err)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("clone the mount of %s: %w", path, err)
-		}
-		mounts = append(mounts, bindMount{path: path, descriptor: descriptor, isDirectory: info.IsDir()})
 	}
 	slices.SortFunc(mounts, func(a, b bindMount) int { return strings.Compare(a.path, b.path) })
 	return mounts, nil
 }
 
-func isBelow(path, directory string) bool {
-	return strings.HasPrefix(filepath.Clean(path), directory+"/")
+// restrictMounts gives each mount of the namespace the flags of the element of mounts at its path, or else
+// readOnlyFlags. A remount is not recursive, so the mounts below a bound directory need their own.
+func restrictMounts(mounts []bindMount) error {
+	attached, err := mountinfo.GetMounts(nil)
+	if err != nil {
+		return err
+	}
+	for _, info := range attached {
+		flags := uintptr(readOnlyFlags)
+		if index := slices.IndexFunc(mounts, func(mount bindMount) bool { return mount.path == info.Mountpoint }); index >= 0 {
+			flags = mounts[index].flags
+		}
+		var status unix.Statfs_t
+		err := unix.Statfs(info.Mountpoint, &status)
+		if errors.Is(err, unix.ENOENT) { // A later mount covers this one.
+			continue
+		}
+		if err == nil {
+			// A user namespace cannot clear these flags of an inherited mount. Their ST_ and MS_ values are equal.
+			flags |= uintptr(status.Flags & (unix.ST_RDONLY | unix.ST_NOSUID | unix.ST_NODEV | unix.ST_NOEXEC))
+			err = unix.Mount("", info.Mountpoint, "", unix.MS_REMOUNT|unix.MS_BIND|flags, "")
+		}
+		if err != nil {
+			return fmt.Errorf("restrict the mount of %s: %w", info.Mountpoint, err)
+		}
+	}
+	return nil
+}
+
+// isWithin reports whether path is directory or below it.
+func isWithin(path, directory string) bool {
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relativePath)
 }
 
 func attachMount(root string, mount bindMount) error {
@@ -127,7 +166,8 @@ func attachMount(root string, mount bindMount) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(unix.MoveMount(mount.descriptor, "", unix.AT_FDCWD, mountPoint, unix.MOVE_MOUNT_F_EMPTY_PATH), unix.Close(mount.descriptor))
+	source := fmt.Sprint("/proc/self/fd/", mount.descriptor)
+	return errors.Join(unix.Mount(source, mountPoint, "", unix.MS_BIND|unix.MS_REC, ""), unix.Close(mount.descriptor))
 }
 
 // switchRoot uses the pivot_root(".", ".") sequence of its manual page, which needs no second directory.
@@ -138,8 +178,5 @@ func switchRoot(root string) error {
 	if err := unix.PivotRoot(".", "."); err != nil {
 		return err
 	}
-	if err := unix.Unmount(".", unix.MNT_DETACH); err != nil {
-		return err
-	}
-	return unix.MountSetattr(unix.AT_FDCWD, "/", 0, &unix.MountAttr{Attr_set: readOnlyAttributes})
+	return unix.Unmount(".", unix.MNT_DETACH)
 }

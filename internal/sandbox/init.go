@@ -54,7 +54,7 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if err := enterFileSystem(rules); err != nil {
 		return 0, err
 	}
-	if err := dropPrivileges(rules.ScratchDirectory); err != nil {
+	if err := dropPrivileges(rules); err != nil {
 		return 0, err
 	}
 	programID, err := syscall.ForkExec(arguments[0], arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}})

@@ -15,21 +15,33 @@ const writeAccess = unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS
 	unix.LANDLOCK_ACCESS_FS_MAKE_REG | unix.LANDLOCK_ACCESS_FS_MAKE_SOCK | unix.LANDLOCK_ACCESS_FS_MAKE_FIFO |
 	unix.LANDLOCK_ACCESS_FS_MAKE_SYM
 
+// minimumLandlockVersion is the first ABI that permits a rename between directories.
+const minimumLandlockVersion = 2
+
 // dropPrivileges restricts the programs that the calling thread starts. They have no capabilities and
-// cannot gain any. Landlock also denies them mount(2), even in a user namespace of their own.
-func dropPrivileges(scratchDirectory string) error {
-	if _, err := unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0); err != nil && !errors.Is(err, unix.ENOSYS) {
-		return fmt.Errorf("leave the session keyring: %w", err)
+// cannot gain any. The mounts confine them. Where the kernel has Landlock it is a second barrier, which
+// also denies them mount(2) in a user namespace of their own.
+func dropPrivileges(rules policy) error {
+	// A new session keyring would hide the user's keys too, but it counts against a quota of 200.
+	if err := denySystemCalls(unix.SYS_KEYCTL, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY); err != nil {
+		return fmt.Errorf("deny access to the keyrings: %w", err)
 	}
 	if err := errors.Join(
 		unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{}),
 		unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0),
 		unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0),
-		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 	); err != nil {
 		return fmt.Errorf("drop capabilities: %w", err)
 	}
-	if err := restrictWrites(map[string]uint64{scratchDirectory: writeAccess, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE}); err != nil {
+	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
+	if errno != 0 || version < minimumLandlockVersion {
+		return nil
+	}
+	permittedAccess := map[string]uint64{rules.ScratchDirectory: writeAccess, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE}
+	for _, path := range rules.WritablePaths {
+		permittedAccess[path] = writeAccess
+	}
+	if err := restrictWrites(permittedAccess); err != nil {
 		return fmt.Errorf("apply the Landlock rules: %w", err)
 	}
 	return nil

@@ -7,13 +7,17 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -40,6 +44,19 @@ type Limits struct {
 	ScratchBytes int64
 	// ReadablePaths are visible in addition to the system directories, for programs that checkers need.
 	ReadablePaths []string
+	// WritablePaths are directories that are writable in addition to the scratch directory.
+	WritablePaths []string
+	// Environment holds NAME=VALUE entries that replace or add to the sandbox's own.
+	Environment []string
+}
+
+// HidesPath reports whether absolutePath exists on this machine, but not in a sandbox with these limits.
+// It does not consider the files of a single command, such as its scratch directory.
+func (l Limits) HidesPath(absolutePath string) bool {
+	visiblePaths := slices.Concat(systemPaths, l.ReadablePaths, l.WritablePaths, []string{"/dev", "/proc"})
+	return pathExists(absolutePath) && !slices.ContainsFunc(visiblePaths, func(visible string) bool {
+		return isWithin(absolutePath, visible) || isWithin(visible, absolutePath)
+	})
 }
 
 // policy is the first argument of the init process.
@@ -67,6 +84,7 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 		// A Go program keeps to the one core of its slot, and collects garbage before the limit.
 		"GOMAXPROCS=1", "GOMEMLIMIT=" + strconv.FormatInt(limits.MemoryBytes/4*3, 10),
 	}
+	command.Env = append(command.Env, limits.Environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{
 		// With a new user namespace Go copies the worker's page tables, because a parent that vfork suspends
 		// could not write UidMappings. The init process writes its own, so vfork is safe.
@@ -99,10 +117,21 @@ func NewUnconfinedCommand(ctx context.Context, scratchDirectory, path string, ar
 	return command
 }
 
+// ErrUnsupported marks a machine that cannot start a sandbox. Its text is the remedy.
+var ErrUnsupported = errors.New("a sandbox needs unprivileged user namespaces: set the sysctl user.max_user_namespaces above 0 and, " +
+	"on Ubuntu, kernel.apparmor_restrict_unprivileged_userns to 0, or permit them in the container; " +
+	"if you trust all code that will run, pass --disable-sandbox")
+
 // CheckSupport returns an error if this machine cannot run a sandbox with these limits.
 func CheckSupport(ctx context.Context, limits Limits, scratchDirectory string) error {
-	if output, err := NewCommand(ctx, limits, scratchDirectory, nil, "/bin/true").CombinedOutput(); err != nil {
-		return fmt.Errorf("start a sandbox, which needs Linux 5.19 with Landlock and unprivileged user namespaces: %w: %s", err, output)
+	for _, path := range limits.ReadablePaths {
+		if _, err := os.Stat(path); err != nil {
+			return fmt.Errorf("--sandbox-read: %w", err)
+		}
 	}
-	return nil
+	output, err := NewCommand(ctx, limits, scratchDirectory, nil, "/bin/true").CombinedOutput()
+	if err == nil || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("start a sandbox: %s; %w", cmp.Or(strings.TrimSpace(string(output)), err.Error()), ErrUnsupported)
 }

@@ -1,0 +1,60 @@
+package sandbox
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// searchPathVariables list the directories in which a user's programs and libraries are installed.
+var searchPathVariables = []string{"PATH", "LD_LIBRARY_PATH", "PYTHONPATH"}
+
+// NewLocalLimits returns the limits for code that arrives in a trace or a witness and runs on the user's own
+// machine. Its memory and space are not bounded. Besides readablePaths, which must be absolute, it can read the
+// software on the user's search paths, such as an active conda environment.
+func NewLocalLimits(readablePaths []string) Limits {
+	limits := Limits{MemoryBytes: math.MaxInt64, ScratchBytes: math.MaxInt64, ReadablePaths: slices.Clone(readablePaths)}
+	// These hold the user's data rather than software. An unknown one is empty, and below no directory.
+	home, _ := os.UserHomeDir()
+	workingDirectory, _ := os.Getwd()
+	for _, variable := range searchPathVariables {
+		directories := slices.DeleteFunc(filepath.SplitList(os.Getenv(variable)), func(directory string) bool {
+			return !filepath.IsAbs(directory) || !pathExists(directory) || isWithin(home, directory) || isWithin(workingDirectory, directory)
+		})
+		for _, directory := range directories {
+			limits.ReadablePaths = append(limits.ReadablePaths, listInstallationPaths(filepath.Clean(directory))...)
+		}
+		if len(directories) > 0 {
+			limits.Environment = append(limits.Environment, variable+"="+strings.Join(directories, ":"))
+		}
+	}
+	return limits
+}
+
+// listInstallationPaths returns a directory of a search path, and what the programs in it load from beside it.
+func listInstallationPaths(directory string) []string {
+	prefix := filepath.Dir(directory)
+	var siblings []string
+	switch name := filepath.Base(directory); {
+	case name == "bin" && pathExists(filepath.Join(prefix, "conda-meta")):
+		return []string{prefix}
+	case name == "bin":
+		siblings = []string{"lib", "lib64", "libexec", "pyvenv.cfg"}
+	case name == "shims": // pyenv and its relatives
+		return []string{prefix}
+	}
+	paths := []string{directory}
+	for _, sibling := range siblings {
+		if path := filepath.Join(prefix, sibling); pathExists(path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func pathExists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

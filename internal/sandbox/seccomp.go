@@ -1,0 +1,50 @@
+package sandbox
+
+import (
+	"fmt"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+var auditArchitectures = map[string]uint32{
+	"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64, "ppc64le": unix.AUDIT_ARCH_PPC64LE,
+	"riscv64": unix.AUDIT_ARCH_RISCV64, "s390x": unix.AUDIT_ARCH_S390X,
+}
+
+const (
+	// The offsets of two fields of struct seccomp_data.
+	numberOffset, architectureOffset = 0, 4
+	// x32SystemCallBit selects a second system call table on amd64.
+	x32SystemCallBit = 0x40000000
+)
+
+// denySystemCalls makes the calls with the given numbers, and all calls of another ABI, fail with ENOSYS in the
+// calling thread and its descendants. It also sets no_new_privs.
+func denySystemCalls(numbers ...uint32) error {
+	architecture, isKnown := auditArchitectures[runtime.GOARCH]
+	if !isKnown {
+		return fmt.Errorf("the architecture %s is not supported", runtime.GOARCH)
+	}
+	const load, jumpIfEqual = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
+	deny := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)}
+	filter := []unix.SockFilter{
+		{Code: load, K: architectureOffset}, {Code: jumpIfEqual, K: architecture, Jt: 1}, deny,
+		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JGE, K: x32SystemCallBit, Jf: 1}, deny,
+	}
+	for _, number := range numbers {
+		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: number, Jf: 1}, deny)
+	}
+	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW})
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	// Without SPEC_ALLOW, Linux before 5.16 disables speculative store bypass, which slows the program.
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+		uintptr(unsafe.Pointer(&program))); errno != 0 {
+		return errno
+	}
+	return nil
+}
