@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
@@ -88,7 +89,7 @@ func (b *Builder) HashChangedImage(state persistence.Set, image *Image) job.Hash
 // Build returns the image of a state. Only persist nodes matter. Bytes that persisted beyond the size
 // of a file are not part of an image, so extending the file yields zeros.
 func (b *Builder) Build(state persistence.Set) *Image {
-	image := &Image{inodes: make([]*inode, len(b.inodes)), disks: make([]memoryDisk, len(b.graph.Trace.Servers))}
+	image := &Image{trace: b.graph.Trace, inodes: make([]*inode, len(b.inodes)), disks: make([]memoryDisk, len(b.graph.Trace.Servers))}
 	b.Rebuild(image, state)
 	return image
 }
@@ -105,6 +106,7 @@ func (b *Builder) Rebuild(image *Image, state persistence.Set) {
 
 // Image is the disks of all servers after a crash.
 type Image struct {
+	trace  *trace.Trace
 	inodes []*inode
 	disks  []memoryDisk
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/beneath"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
 )
@@ -24,9 +25,11 @@ const (
 )
 
 // Updater makes a real directory equal to one image after another. It compares contents, so the
-// directory may change in any way between two updates. It follows no symbolic link there.
+// directory may change in any way between two updates. It follows no symbolic link there, and
+// returns ErrLinkLeavesImage instead of creating one that leads out of the directory.
 // The zero Updater is ready for use, and is not safe for concurrent use.
 type Updater struct {
+	image  *Image
 	source *memoryDisk
 	// root is the descriptor of source's directory.
 	root int
@@ -71,7 +74,7 @@ func (i *Image) WriteDirectory(directory string) error {
 
 func (u *Updater) updateDisks(directory int, directoryPath string, image *Image) error {
 	for index := range image.disks {
-		u.source, u.firstPaths = &image.disks[index], map[persistence.Inode]string{}
+		u.image, u.source, u.firstPaths = image, &image.disks[index], map[persistence.Inode]string{}
 		if err := u.updateEntry(directory, u.source.name, u.source.root, "."); err != nil {
 			return fmt.Errorf("write image to %s: %w", path.Join(directoryPath, u.source.name), err)
 		}
@@ -96,11 +99,7 @@ func (u *Updater) updateEntry(parent int, name string, id persistence.Inode, ent
 			err = u.linkFile(firstPath, parent, name)
 		}
 	case n.kind == disk.Symlink:
-		target := make([]byte, n.size)
-		n.readData(target, 0, u.source.sectorSize)
-		if err = u.removeEntry(parent, name); err == nil {
-			err = unix.Symlinkat(string(target), parent, name)
-		}
+		err = u.updateSymbolicLink(parent, name, n, entryPath)
 	default:
 		err = u.updateFile(parent, name, n)
 	}
@@ -127,10 +126,17 @@ func (u *Updater) updateSubdirectory(parent int, name string, n *inode, entryPat
 	return nil
 }
 
+func (u *Updater) updateSymbolicLink(parent int, name string, n *inode, entryPath string) error {
+	target, err := u.image.getConfinedLinkTarget(u.source, n, entryPath)
+	if err := errors.Join(err, u.removeEntry(parent, name)); err != nil {
+		return err
+	}
+	return unix.Symlinkat(target, parent, name)
+}
+
 // linkFile adds the entry name of parent for the file at firstPath.
 func (u *Updater) linkFile(firstPath string, parent int, name string) error {
-	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-	directory, err := unix.Openat2(u.root, path.Dir(firstPath), how)
+	directory, err := beneath.OpenPath(u.root, path.Dir(firstPath), unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return err
 	}

@@ -194,12 +194,12 @@ func TestHashIsCanonical(t *testing.T) {
 }
 
 func TestSymbolicLinksAreWrittenAndNotFollowed(t *testing.T) {
-	outside, directory := t.TempDir(), t.TempDir()
-	g := buildGraph(t, tracetest.NewSingleServer("posix", []trace.Event{{Op: trace.Symlink, Path: "/a", Name: outside}}, nil))
+	expected, directory := ".", t.TempDir()
+	g := buildGraph(t, tracetest.NewSingleServer("posix", []trace.Event{{Op: trace.Symlink, Path: "/a", Name: expected}}, nil))
 	crashed := image.NewBuilder(g).Build(g.NewSet())
 	requireSuccess(t, crashed.WriteDirectory(directory))
-	if target, err := os.Readlink(filepath.Join(directory, "server0/a")); target != outside {
-		t.Errorf("the link holds %q (%v), expected %q", target, err, outside)
+	if target, err := os.Readlink(filepath.Join(directory, "server0/a")); target != expected {
+		t.Errorf("the link holds %q (%v), expected %q", target, err, expected)
 	}
 	for _, source := range []disk.Disk{crashed.GetDisks()[0], openDirectory(t, filepath.Join(directory, "server0"))} {
 		if kind, err := source.GetKind("/a"); kind != disk.Symlink {
