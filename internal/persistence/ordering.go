@@ -21,6 +21,8 @@ type inodeHistory struct {
 	truncates []Node
 	// The micro-operations that the next fdatasync forces, and those that only fsync forces.
 	unsyncedData, unsyncedMetadata []Node
+	// unsyncedPages holds, by page index, the D that a range sync has taken out of unsyncedData.
+	unsyncedPages map[int64][]Node
 	// isVolatile marks an inode that the trace created, until a sync call forces one of its names. It
 	// is set only if the model renames by linkThenUnlink.
 	isVolatile bool

@@ -24,7 +24,7 @@ func generateGraph(t *testing.T, seed uint64) (*Graph, *rand.Rand) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return buildGraph(t, tracetest.Generate(random, tracetest.Options{
 		Servers:     tracetest.DrawServers(random, 1+random.IntN(3), GetModelNames()),
-		ClientCount: random.IntN(3), EventCount: 5 + random.IntN(70), HasConcurrentSyncs: seed%2 == 0,
+		ClientCount: random.IntN(3), EventCount: 5 + random.IntN(70), HasConcurrentSyncs: seed%2 == 0, HasRangeSyncs: seed%3 == 0,
 	})), random
 }
 

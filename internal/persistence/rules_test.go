@@ -91,6 +91,9 @@ func (r *ruleSet) isForced(a, sync Node) bool {
 	switch {
 	case call.Op == trace.Syncfs:
 		return true
+	case forced.kind == dataOperation && call.Length > 0 && len(g.GetEffects(a)) == 1:
+		pageOffset := g.GetEffects(a)[0].Offset / trace.PageSize * trace.PageSize
+		return forced.inode == inode && pageOffset < call.Offset+call.Length && call.Offset < pageOffset+trace.PageSize
 	case forced.kind != entryOperation:
 		return forced.inode == inode && (syncsMetadata || forced.kind != attributeOperation)
 	case r.models[call.Process].resurrectsNames && r.removesLink(a):

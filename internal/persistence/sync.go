@@ -1,6 +1,7 @@
 package persistence
 
 import (
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/trace"
@@ -47,14 +48,10 @@ func (o *orderer) orderSync(node Node, event int32) {
 	limit := g.eventNodes[g.Order.GetEvents(call.Process)[max(0, g.Order.GetPosition(event)-call.ConcurrentCount)]]
 	history := &o.inodes[o.operations[node].inode]
 	var candidates []Node
-	switch call.Op {
-	case trace.Syncfs:
+	if call.Op == trace.Syncfs {
 		candidates = removeBelow(&o.servers[call.Process].unsynced, limit)
-	case trace.Fdatasync:
-		candidates = removeBelow(&history.unsyncedData, limit)
-	default:
-		candidates = slices.Concat(removeBelow(&history.unsyncedMetadata, limit), removeBelow(&history.unsyncedData, limit))
-		slices.Sort(candidates)
+	} else {
+		candidates = o.removeSyncedOperations(history, call, limit)
 	}
 	skipsFormerNames := o.servers[call.Process].model.syncedNames == currentNames && call.Op != trace.Syncfs
 	for _, candidate := range slices.Backward(candidates) {
@@ -66,6 +63,56 @@ func (o *orderer) orderSync(node Node, event int32) {
 			o.markForced(candidate, event)
 		}
 	}
+}
+
+// removeSyncedOperations removes from history, and returns in ascending order, the nodes below limit
+// that an fsync or fdatasync call forces.
+func (o *orderer) removeSyncedOperations(history *inodeHistory, call *trace.Event, limit Node) []Node {
+	nodes := slices.Clip(removeBelow(&history.unsyncedData, limit))
+	removePage := func(page int64) {
+		remaining := history.unsyncedPages[page]
+		nodes = append(nodes, removeBelow(&remaining, limit)...)
+		if delete(history.unsyncedPages, page); len(remaining) > 0 {
+			history.unsyncedPages[page] = remaining
+		}
+	}
+	firstPage, lastPage := int64(0), int64(trace.MaxFileSize/trace.PageSize)
+	if call.Length > 0 {
+		firstPage, lastPage = call.Offset/trace.PageSize, (call.Offset+call.Length-1)/trace.PageSize
+		nodes = o.moveDataToPages(history, nodes)
+	}
+	if lastPage-firstPage < int64(len(history.unsyncedPages)) {
+		for page := firstPage; page <= lastPage; page++ {
+			removePage(page)
+		}
+	} else {
+		for _, page := range slices.Collect(maps.Keys(history.unsyncedPages)) {
+			if firstPage <= page && page <= lastPage {
+				removePage(page)
+			}
+		}
+	}
+	if call.Op == trace.Fsync {
+		nodes = append(nodes, removeBelow(&history.unsyncedMetadata, limit)...)
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// moveDataToPages adds each D of nodes that sets no size to history.unsyncedPages, and returns the other nodes.
+func (o *orderer) moveDataToPages(history *inodeHistory, nodes []Node) (others []Node) {
+	if history.unsyncedPages == nil {
+		history.unsyncedPages = map[int64][]Node{}
+	}
+	for _, node := range nodes {
+		if effects := o.graph.GetEffects(node); o.operations[node].kind == dataOperation && effects[len(effects)-1].Kind != SetSize {
+			page := effects[0].Offset / trace.PageSize
+			history.unsyncedPages[page] = append(history.unsyncedPages[page], node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return others
 }
 
 // isFormerName reports whether node is a directory operation that changed no entry in inode and

@@ -46,11 +46,20 @@ func (s *server) isOrdered(a, b *operation) bool {
 func (s *server) findForced(call *trace.Event, number int) []int {
 	var forced []int
 	for index, earlier := range s.operations {
-		if earlier.position < len(s.forced)-int(call.ConcurrentCount) && s.isForced(call.Op, number, earlier) {
+		if earlier.position < len(s.forced)-int(call.ConcurrentCount) && s.isForced(call.Op, number, earlier) &&
+			!isOutsideRange(call, earlier) {
 			forced = append(forced, index)
 		}
 	}
 	return forced
+}
+
+// isOutsideRange reports whether call is a range sync, and o a D in a page that the range does not touch.
+func isOutsideRange(call *trace.Event, o *operation) bool {
+	if call.Length == 0 || call.Op == trace.Syncfs || !o.isData || o.isSize {
+		return false
+	}
+	return o.offset/pageSize < call.Offset/pageSize || o.offset/pageSize > (call.Offset+call.Length-1)/pageSize
 }
 
 func (s *server) isForced(sync trace.Op, number int, o *operation) bool {

@@ -45,6 +45,7 @@ type jsonEvent struct {
 	Label           *string `json:"label"`
 	Message         *string `json:"message"`
 	Offset          *int64  `json:"offset"`
+	Length          *int64  `json:"length"`
 	Size            *int64  `json:"size"`
 	Data            *[]byte `json:"data"`
 	ConcurrentCount int32   `json:"concurrent_count"`
@@ -188,6 +189,10 @@ func (line *jsonEvent) convertFields(op Op) (event Event, missing []string) {
 		event.Name, event.Data = requireField(&missing, "name", line.Name), requireField(&missing, "data", line.Data)
 	case Truncate:
 		event.Offset = requireField(&missing, "size", line.Size)
+	case Fsync, Fdatasync:
+		if line.Length != nil {
+			event.Offset, event.Length = requireField(&missing, "offset", line.Offset), *line.Length
+		}
 	case Symlink:
 		event.Name = requireField(&missing, "target", line.Target)
 	case Mark:

@@ -53,7 +53,12 @@ func codeTrace(c coder, t *Trace) {
 	codeList(c, &t.Calls, callSize, func(call, previous *Call) { codeCall(c, call, previous) })
 	for _, events := range []*[]Event{&t.Setup, &t.Events} {
 		var lastMessage int32
-		codeList(c, events, eventSize, func(event, previous *Event) { codeEvent(c, event, previous, &lastMessage) })
+		codeList(c, events, eventSize, func(event, previous *Event) {
+			codeEvent(c, event, previous, &lastMessage)
+			if event.Op.IsSync() && !t.IsVersion1 {
+				codeIntegers(c, &event.Length)
+			}
+		})
 	}
 	c.codeString(&t.Workload.Main)
 	codeIntegers(c, &t.Workload.Seed)

@@ -68,8 +68,11 @@ type Event struct {
 	Path, NewPath string
 	// Name is the attribute of Setxattr, the label of Mark or the content of Symlink.
 	Name string
-	// Offset is the position of Write, or the size of Truncate.
+	// Offset is the position of Write or of a range sync, or the size of Truncate.
 	Offset int64
+	// Length, unless 0, makes Fsync or Fdatasync a range sync, which leaves out the data of the pages
+	// that the Length bytes at Offset do not touch.
+	Length int64
 	Data   []byte
 }
 

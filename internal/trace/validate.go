@@ -164,6 +164,8 @@ func (t *Trace) validateEvent(event *Event, namespace *Namespace) error {
 		return fmt.Errorf("process %.100q calls %v but is not a server", t.Processes[event.Process], event.Op)
 	case event.ConcurrentCount < 0:
 		return fmt.Errorf("concurrent_count %d is negative", event.ConcurrentCount)
+	case event.Length < 0 || event.Length > MaxFileSize:
+		return fmt.Errorf("length %d is negative or exceeds the limit of %d bytes", event.Length, int64(MaxFileSize))
 	case event.Op == Setxattr && (!isValidString(event.Name, disk.MaxNameLength) || len(event.Data) > disk.MaxAttributeLength):
 		return fmt.Errorf("setxattr needs a name of 1 to %d bytes without NUL, and at most %d bytes of data", disk.MaxNameLength, disk.MaxAttributeLength)
 	case event.Op == Symlink && !isValidString(event.Name, disk.MaxPathLength):

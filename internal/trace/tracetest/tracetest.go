@@ -58,6 +58,8 @@ type Options struct {
 	ClientCount, EventCount int
 	// HasConcurrentSyncs lets sync calls overlap the events before them.
 	HasConcurrentSyncs bool
+	// HasRangeSyncs limits half of the sync calls to a range.
+	HasRangeSyncs bool
 }
 
 // Generate returns a valid trace whose disks start with the directory /d and the files /a and /d/b.
@@ -93,6 +95,9 @@ func Generate(random *rand.Rand, options Options) *trace.Trace {
 		event := DrawCall(random, random.Int32N(int32(len(t.Servers))))
 		if options.HasConcurrentSyncs && event.Op.IsSync() {
 			event.ConcurrentCount = random.Int32N(4)
+		}
+		if options.HasRangeSyncs && event.Op.IsSync() && random.IntN(2) == 0 {
+			event.Offset, event.Length = drawElement(random, offsets), int64(drawElement(random, lengths))
 		}
 		appendIfValid(&t.Events, event)
 	}
