@@ -41,14 +41,16 @@ func TestDiskCalls(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		actual, goldenPath := formatDiskCalls(recorded), "testdata/"+model+".golden"
-		if *updateGolden {
-			if err := os.WriteFile(goldenPath, []byte(actual), 0o644); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if expected, err := os.ReadFile(goldenPath); err != nil || actual != string(expected) {
-			t.Errorf("the disk calls differ from %s (%v); review them and run with -update:\n%s", goldenPath, err, actual)
-		}
+		compareGolden(t, "testdata/"+model+".golden", formatDiskCalls(recorded))
+	}
+}
+
+func compareGolden(t *testing.T, goldenPath, actual string) {
+	t.Helper()
+	if *updateGolden {
+		requireNoError(t, os.WriteFile(goldenPath, []byte(actual), 0o644))
+	}
+	if expected, err := os.ReadFile(goldenPath); err != nil || actual != string(expected) {
+		t.Errorf("the disk calls differ from %s (%v); review them and run with -update:\n%s", goldenPath, err, actual)
 	}
 }

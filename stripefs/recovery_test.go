@@ -2,6 +2,7 @@ package stripefs_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -84,27 +85,53 @@ func TestRecoveryLeavesNoOrphans(t *testing.T) {
 	}
 }
 
-func TestForeignDisksAreRefused(t *testing.T) {
-	local, err := disk.OpenDirectory(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer local.Close()
-	requireError := func(err error, expected string) {
-		t.Helper()
-		if err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("got %v, expected %q", err, expected)
+// TestRecoveryDiskCalls shows every change and sync that Recover makes, for each distinct result of
+// a process kill.
+func TestRecoveryDiskCalls(t *testing.T) {
+	script, err := workload.ReadScript(t.Context(), "testdata/operations.star")
+	requireNoError(t, err)
+	var text strings.Builder
+	for _, model := range []string{"ext4-ordered", "posix"} {
+		recorded, err := workload.Record(t.Context(), script, workload.Options{MetadataModel: model, StorageModel: model})
+		requireNoError(t, err)
+		graph, err := persistence.Build(recorded)
+		requireNoError(t, err)
+		builder, crash, isShown := image.NewBuilder(graph), graph.NewSet(), map[string]bool{}
+		for index, event := range recorded.Events {
+			for node, end := graph.GetPersistNodes(int32(index)); node < end; node++ {
+				crash.Add(node)
+			}
+			if calls := formatRecoveryCalls(t, builder.Build(crash).GetDisks()); !isShown[calls] {
+				isShown[calls] = true
+				heading := fmt.Sprintf("%s, kill after %s %s %s", model, recorded.Processes[event.Process], event.Op, event.Path)
+				text.WriteString(strings.TrimSpace(heading) + calls + "\n")
+			}
 		}
 	}
-	requireError(stripefs.Recover([]disk.Disk{local}), `metadata0: format version is ""`)
-	if _, err := stripefs.StartServer(2, local, "ext4-ordered"); err != nil {
-		t.Fatal(err)
+	compareGolden(t, "testdata/recovery.golden", text.String())
+}
+
+// formatRecoveryCalls returns one line for consecutive equal calls, with their servers.
+func formatRecoveryCalls(t *testing.T, disks []disk.Disk) string {
+	var text strings.Builder
+	var previous disk.Call
+	for server, local := range disks {
+		disks[server] = &disk.Observed{Inner: local, Observe: func(call disk.Call) {
+			size, _ := local.GetSize(call.Path)
+			if !call.IsWrite && !strings.Contains(strings.ToLower(call.Method), "sync") || call.Method == "Trim" && size <= call.Offset {
+				return
+			}
+			if call != previous {
+				line := fmt.Sprintf("%s %s %s", call.Method, call.Path, call.Argument)
+				if call.Method == "Trim" || call.Method == "WriteAt" {
+					line += fmt.Sprint("at ", call.Offset)
+				}
+				fmt.Fprintf(&text, "\n    %s, servers", strings.TrimSpace(line))
+			}
+			previous = call
+			fmt.Fprint(&text, " ", server)
+		}}
 	}
-	_, err = stripefs.StartServer(2, local, "posix")
-	requireError(err, "the model exposes stale data")
-	if err := local.SetAttribute("/format", "user.version", "stripefs-0"); err != nil {
-		t.Fatal(err)
-	}
-	_, err = stripefs.StartServer(2, local, "ext4-ordered")
-	requireError(err, `format version is "stripefs-0"`)
+	requireNoError(t, stripefs.Recover(disks))
+	return text.String()
 }

@@ -18,7 +18,7 @@ func newRecoverCommand() *cobra.Command {
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			disks := make([]disk.Disk, stripefs.ServerCount)
 			for server := range disks {
-				local, err := disk.OpenDirectory(filepath.Join(arguments[0], stripefs.GetServerName(server)))
+				local, err := disk.LockDirectory(filepath.Join(arguments[0], stripefs.GetServerName(server)))
 				if err != nil {
 					return err
 				}

@@ -30,12 +30,12 @@ authentication, so listen only where every peer is trusted.`,
 			if err := os.MkdirAll(directory, 0o750); err != nil {
 				return err
 			}
-			local, err := disk.OpenDirectory(directory)
+			local, err := disk.LockDirectory(directory)
 			if err != nil {
 				return err
 			}
 			defer local.Close()
-			handler, err := stripefs.StartServer(server, local, model)
+			handler, err := stripefs.StartMember(server, local, model)
 			if err != nil {
 				return fmt.Errorf("%s: %w", directory, err)
 			}
