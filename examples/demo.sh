@@ -8,14 +8,24 @@ examples=$(dirname "$(realpath "$0")")
 directory=$(mktemp -d)
 cd "$directory"
 
-crashcut cluster up --coordinators 3 --workers 4 --data-directory cluster >cluster.log 2>&1 &
-cluster_pid=$!
-trap 'kill "$cluster_pid" 2>/dev/null; wait; rm -rf "$directory"' EXIT
 export CRASHCUT_CONFIG=cluster/client.json
-until [ -e "$CRASHCUT_CONFIG" ]; do
-	kill -0 "$cluster_pid" 2>/dev/null || { cat cluster.log; exit 1; }
-	sleep 0.1
-done
+trap 'kill "$cluster_pid" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+
+# Returns when the cluster is ready, or with status 1 when it has exited.
+start_cluster() {
+	crashcut cluster up --coordinators 3 --workers 4 --data-directory cluster "$@" >cluster.log 2>&1 &
+	cluster_pid=$!
+	until [ -e "$CRASHCUT_CONFIG" ]; do
+		kill -0 "$cluster_pid" 2>/dev/null || return 1
+		sleep 0.1
+	done
+}
+
+if ! start_cluster && grep -q -e --disable-sandbox cluster.log; then
+	echo "This machine cannot start a sandbox. The demo runs only this repository's code, so it continues without one."
+	start_cluster --disable-sandbox || true
+fi
+[ -e "$CRASHCUT_CONFIG" ] || { cat cluster.log; exit 1; }
 
 # Prints and runs a command that has to end with the exit status $1.
 run_step() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 
 	"lakemoor.example/crashcut/internal/checker"
@@ -19,8 +18,11 @@ import (
 
 // Replay rebuilds the image of crash in imageDirectory/crashed, recovers a copy in
 // imageDirectory/recovered, and returns the oracle's failures. It returns a *task.LimitError if the
-// replay exceeded a limit without failing. targetPath is not used for a trace with a checker.
-func Replay(ctx context.Context, tracePath, targetPath string, options job.Options, crash report.Crash, imageDirectory string) ([]task.Failure, error) {
+// replay exceeded a limit without failing. targetPath is not used for a trace with a checker. The target or
+// the checker runs in a sandbox unless limits is nil.
+func Replay(
+	ctx context.Context, limits *sandbox.Limits, tracePath, targetPath string, options job.Options, crash report.Crash, imageDirectory string,
+) ([]task.Failure, error) {
 	// The child process has another working directory.
 	tracePath, traceErr := filepath.Abs(tracePath)
 	imageDirectory, imageErr := filepath.Abs(imageDirectory)
@@ -35,21 +37,18 @@ func Replay(ctx context.Context, tracePath, targetPath string, options job.Optio
 	if err != nil {
 		return nil, err
 	}
-	crashed, recovered := filepath.Join(imageDirectory, "crashed"), filepath.Join(imageDirectory, "recovered")
-	for _, directory := range []string{crashed, recovered} {
-		if err := os.MkdirAll(directory, 0o755); err != nil {
-			return nil, err
-		}
-	}
-	if err := image.NewBuilder(graph).Build(set).WriteDirectory(crashed); err != nil {
+	if err := image.NewBuilder(graph).Build(set).WriteDirectory(filepath.Join(imageDirectory, "crashed")); err != nil {
 		return nil, err
 	}
-	scratchDirectory, err := os.MkdirTemp("", "crashcut-replay")
+	// imageDirectory may hold the user's files, so recovery runs in a new directory below it.
+	scratchDirectory, err := os.MkdirTemp(imageDirectory, "scratch")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(scratchDirectory)
-	launcher := directLauncher{scratchDirectory}
+	recovered := filepath.Join(scratchDirectory, "recovered")
+	defer func() { _ = os.Rename(recovered, filepath.Join(imageDirectory, "recovered")) }() // A checker may have removed it.
+	launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: scratchDirectory, ReadablePaths: []string{tracePath}}
 	var verdict protocol.ReplayResult
 	if len(graph.Trace.Checker) > 0 {
 		verdict, err = checker.Replay(ctx, launcher, graph, set, recovered)
@@ -65,11 +64,4 @@ func Replay(ctx context.Context, tracePath, targetPath string, options job.Optio
 		err = &verdict.Limits[0]
 	}
 	return verdict.Failures, err
-}
-
-// directLauncher runs code with the privileges of the developer who asked for the replay.
-type directLauncher struct{ scratchDirectory string }
-
-func (l directLauncher) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
-	return sandbox.NewUnconfinedCommand(ctx, l.scratchDirectory, path, arguments...)
 }

@@ -60,6 +60,7 @@ type Runner struct {
 	imageDirectory string
 	updater        image.Updater
 
+	launcher protocol.Launcher
 	shell    *exec.Cmd
 	cancel   context.CancelFunc
 	requests io.WriteCloser
@@ -70,7 +71,7 @@ type Runner struct {
 // Start returns a runner of the executable file content program. Images are built at
 // imageDirectory, which must be writable by the launcher's commands, as its parent must be.
 func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string) (_ *Runner, err error) {
-	r := &Runner{Timeout: DefaultTimeout}
+	r := &Runner{Timeout: DefaultTimeout, launcher: launcher}
 	ctx, r.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -119,7 +120,9 @@ func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imag
 // returns nil if the checker passes. A checker that times out or is killed gives an error, never
 // a verdict; one that cannot run gives a *protocol.TargetError. After an error, only Close is valid.
 func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
-	if err := r.updater.UpdateDirectory(r.imageParent, filepath.Base(r.imageDirectory), img); err != nil {
+	if err := r.updater.UpdateDirectory(r.imageParent, filepath.Base(r.imageDirectory), img); errors.Is(err, image.ErrLinkLeavesImage) {
+		return nil, &protocol.TargetError{Message: strings.ReplaceAll(err.Error(), r.imageDirectory, "IMAGE")}
+	} else if err != nil {
 		return nil, err
 	}
 	if err := r.directory.WriteFile(outputName, output, 0o600); err != nil {
@@ -141,6 +144,9 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 		return nil, fmt.Errorf("the checker was ended by the signal %q", signal)
 	case message == "":
 		message = damage
+	}
+	if err := rejectHiddenPath(r.launcher, message); err != nil {
+		return nil, err
 	}
 	return &task.Failure{Layer: task.Application, Damage: damage, Message: message}, nil
 }

@@ -15,6 +15,7 @@ func newCheckCommand() *cobra.Command {
 		inputs         inputFlags
 		options        optionFlags
 		reporting      reportFlags
+		confinement    sandboxFlags
 		cacheDirectory string
 		unitTimeout    time.Duration
 	)
@@ -34,7 +35,7 @@ func newCheckCommand() *cobra.Command {
 				return err
 			}
 			defer output.endRun()
-			host, err := openMachine(cacheDirectory)
+			host, err := openMachine(cacheDirectory, confinement)
 			if err != nil {
 				return err
 			}
@@ -50,6 +51,7 @@ func newCheckCommand() *cobra.Command {
 	}
 	inputs.addFlags(command)
 	options.addFlags(command)
+	confinement.addFlags(command)
 	reporting.addFlags(command)
 	reporting.addWaitingFlags(command)
 	command.Flags().DurationVar(&unitTimeout, "unit-timeout", defaultLocalUnitTimeout, "retry a work unit that runs longer than `DURATION` (0: never)")

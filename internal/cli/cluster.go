@@ -17,6 +17,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/credentials"
 	"lakemoor.example/crashcut/internal/render"
+	"lakemoor.example/crashcut/internal/sandbox"
 	"lakemoor.example/crashcut/internal/supervisor"
 )
 
@@ -51,6 +52,11 @@ resumes the cluster and its jobs. Logs are in DIR/logs and process IDs in DIR/pi
 			}
 			if err := errors.Join(validateCoordinatorCount(config.CoordinatorCount), options.validateFlags()); err != nil {
 				return err
+			}
+			if config.WorkerCount > 0 && !options.isSandboxDisabled {
+				if err := sandbox.CheckSupport(command.Context(), sandbox.NewLocalLimits(options.readablePaths), os.TempDir()); err != nil {
+					return wrapServiceError(err)
+				}
 			}
 			if config.Executable, err = os.Executable(); err != nil {
 				return err

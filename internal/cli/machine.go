@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"lakemoor.example/crashcut/internal/analysis"
@@ -36,10 +37,14 @@ type machine struct {
 	runner  execution.Runner
 	// cache is nil if results are not kept.
 	cache *local.Cache
+	// trustedTargets has the job.Hash of each target that runs outside the sandbox as a key.
+	trustedTargets sync.Map
+	// requireSandbox returns an error if this machine cannot confine code.
+	requireSandbox func() error
 }
 
 // openMachine prepares the scratch directory. cacheDirectory is empty if results are not kept.
-func openMachine(cacheDirectory string) (*machine, error) {
+func openMachine(cacheDirectory string, confinement sandboxFlags) (*machine, error) {
 	scratch, err := execution.CreateScratchRoot("")
 	if err != nil {
 		return nil, withExitStatus(exitError, err)
@@ -54,6 +59,10 @@ func openMachine(cacheDirectory string) (*machine, error) {
 	m.runner = execution.Runner{
 		Executor: analysis.ExecuteUnit, Blobs: m.blobs, Table: sharedtable.NewMemory(localTableBytes),
 		ScratchRoot: scratch.Path, Timeout: defaultLocalUnitTimeout,
+		IsTrusted: func(hash job.Hash) bool { _, isTrusted := m.trustedTargets.Load(hash); return isTrusted },
+	}
+	if m.runner.Sandbox, m.requireSandbox, err = confinement.newConfinement(scratch.Path); err != nil {
+		return nil, errors.Join(err, scratch.Close())
 	}
 	return m, nil
 }
@@ -92,6 +101,12 @@ func (m *machine) exploreSources(output *reporter, preparer input.Preparer, sour
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
 		prepared, err := preparer.Prepare(output.runContext, source)
 		spec := prepared.Spec
+		if prepared.IsTargetTrusted {
+			m.trustedTargets.Store(spec.Target, true)
+		}
+		if prepared.NeedsSandbox {
+			err = m.requireSandbox()
+		}
 		if err == nil {
 			spec.Trace, err = m.blobs.AddFile(prepared.TracePath)
 		}

@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/render"
 	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/internal/witness"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -25,6 +26,7 @@ const maximumPrintedFailures = 5
 
 func newReplayCommand() *cobra.Command {
 	var targetPath, outputDirectory string
+	var confinement sandboxFlags
 	command := &cobra.Command{
 		Use:   "replay WITNESS",
 		Short: "Rebuild a witness's image, recover it and judge it",
@@ -33,15 +35,16 @@ func newReplayCommand() *cobra.Command {
 		Args:              requireArguments(1, 1),
 		ValidArgsFunction: completeExtensions("witness"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return replayWitness(command, arguments[0], targetPath, outputDirectory)
+			return replayWitness(command, arguments[0], targetPath, outputDirectory, confinement)
 		},
 	}
 	addTargetFlag(command, &targetPath)
+	confinement.addFlags(command)
 	command.Flags().StringVar(&outputDirectory, "output-directory", "", "keep the image in `DIR`/crashed, and the result of recovery in DIR/recovered")
 	return command
 }
 
-func replayWitness(command *cobra.Command, path, targetPath, outputDirectory string) error {
+func replayWitness(command *cobra.Command, path, targetPath, outputDirectory string, confinement sandboxFlags) error {
 	scratch, err := execution.CreateScratchRoot("")
 	if err != nil {
 		return withExitStatus(exitError, err)
@@ -61,6 +64,20 @@ func replayWitness(command *cobra.Command, path, targetPath, outputDirectory str
 			return input.NameFile(path, err)
 		}
 	}
+	limits, requireSandbox, err := confinement.newConfinement(scratch.Path)
+	if err != nil {
+		return err
+	}
+	// The embedded trace decides what runs, whatever the witness's header names.
+	header, err := trace.ReadHeader(tracePath)
+	if err != nil {
+		return input.NameFile(path, err)
+	}
+	if !header.HasChecker && !target.IsFetched {
+		limits = nil
+	} else if err := requireSandbox(); err != nil {
+		return err
+	}
 	imageDirectory := filepath.Join(scratch.Path, "image")
 	if outputDirectory != "" {
 		imageDirectory = outputDirectory
@@ -68,7 +85,7 @@ func replayWitness(command *cobra.Command, path, targetPath, outputDirectory str
 	if imageDirectory, err = createImageDirectory(imageDirectory); err != nil {
 		return err
 	}
-	failures, err := analysis.Replay(command.Context(), tracePath, target.Path, stored.Spec.Options, *stored.Finding.Crash, imageDirectory)
+	failures, err := analysis.Replay(command.Context(), limits, tracePath, target.Path, stored.Spec.Options, *stored.Finding.Crash, imageDirectory)
 	if _, isLimit := errors.AsType[*task.LimitError](err); isLimit {
 		return withExitStatus(exitIncomplete, fmt.Errorf("%s: the state is unexplorable: %w", path, err))
 	} else if err != nil {

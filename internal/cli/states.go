@@ -41,6 +41,7 @@ type statesCommand struct {
 	verdict, offset, witnessDirectory string
 	isJSON                            bool
 	host                              *machine
+	confinement                       sandboxFlags
 }
 
 func newStatesCommand() *cobra.Command {
@@ -57,6 +58,7 @@ func newStatesCommand() *cobra.Command {
 	}
 	addConfigFlag(c.Command)
 	c.inputs.addFlags(c.Command)
+	c.confinement.addFlags(c.Command)
 	c.options.addFlags(c.Command)
 	verdicts := []string{string(tally.Failed), string(tally.Passed), string(tally.Unexplorable)}
 	addChoiceFlag(c.Command, &c.verdict, "verdict", verdicts, "list the states with this `VERDICT`: %s")
@@ -87,7 +89,7 @@ func (c *statesCommand) listStates(argument string) (err error) {
 	if err := c.validateFlags(); err != nil {
 		return err
 	}
-	if c.host, err = openMachine(""); err != nil {
+	if c.host, err = openMachine("", c.confinement); err != nil {
 		return err
 	}
 	defer c.host.Close()

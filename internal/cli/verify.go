@@ -22,6 +22,7 @@ type verifyFlags struct {
 	targetPath, workloadPath string
 	budgets                  optionFlags
 	reporting                reportFlags
+	confinement              sandboxFlags
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -43,6 +44,7 @@ func newVerifyCommand() *cobra.Command {
 	addTargetFlag(command, &flags.targetPath)
 	command.Flags().StringVar(&flags.workloadPath, "workload", "", "record the corrected script `FILE` instead of the witness's own")
 	flags.budgets.addBudgetFlags(command)
+	flags.confinement.addFlags(command)
 	flags.reporting.addFlags(command)
 	flags.reporting.addWaitingFlags(command)
 	return command
@@ -54,7 +56,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		return err
 	}
 	defer output.endRun()
-	host, err := openMachine("")
+	host, err := openMachine("", flags.confinement)
 	if err != nil {
 		return err
 	}

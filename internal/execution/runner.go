@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,8 @@ type Runner struct {
 	ScratchRoot string
 	// Sandbox is nil if submitted code is trusted.
 	Sandbox *sandbox.Limits
+	// IsTrusted, unless nil, reports whether a blob is a program that runs outside the sandbox.
+	IsTrusted func(job.Hash) bool
 	// Timeout limits one execution. Zero means no limit.
 	Timeout time.Duration
 }
@@ -72,9 +75,10 @@ type Environment struct {
 	runner           Runner
 	scratchDirectory string
 
-	mutex     sync.Mutex
-	blobPaths []string
-	releases  []func()
+	mutex        sync.Mutex
+	blobPaths    []string
+	trustedPaths []string
+	releases     []func()
 }
 
 // NewEnvironment creates an environment with an empty scratch directory. The caller must close it.
@@ -95,6 +99,9 @@ func (e *Environment) GetBlobPath(ctx context.Context, hash job.Hash) (string, e
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.blobPaths, e.releases = append(e.blobPaths, path), append(e.releases, release)
+	if e.runner.IsTrusted != nil && e.runner.IsTrusted(hash) {
+		e.trustedPaths = append(e.trustedPaths, path)
+	}
 	return path, nil
 }
 
@@ -115,12 +122,22 @@ func (e *Environment) IsConfined() bool { return e.runner.Sandbox != nil }
 
 // NewCommand implements job.Environment. The process can read the blobs that were requested before.
 func (e *Environment) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
-	if e.runner.Sandbox == nil {
-		return sandbox.NewUnconfinedCommand(ctx, e.scratchDirectory, path, arguments...)
-	}
+	return e.getLauncher(path).NewCommand(ctx, path, arguments...)
+}
+
+// HidesPath reports whether absolutePath exists on this machine, but not for confined commands.
+func (e *Environment) HidesPath(absolutePath string) bool {
+	return e.getLauncher("").HidesPath(absolutePath)
+}
+
+func (e *Environment) getLauncher(programPath string) sandbox.Launcher {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return sandbox.NewCommand(ctx, *e.runner.Sandbox, e.scratchDirectory, e.blobPaths, path, arguments...)
+	launcher := sandbox.Launcher{ScratchDirectory: e.scratchDirectory, ReadablePaths: e.blobPaths}
+	if !slices.Contains(e.trustedPaths, programPath) {
+		launcher.Limits = e.runner.Sandbox
+	}
+	return launcher
 }
 
 // Close releases the blobs and removes the scratch directory.

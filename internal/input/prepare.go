@@ -34,6 +34,8 @@ type Job struct {
 	TracePath string
 	// TargetPath is empty for a trace with a checker.
 	TargetPath string
+	// IsTargetTrusted is whether the target is the user's own, and NeedsSandbox whether the job runs any other code.
+	IsTargetTrusted, NeedsSandbox bool
 	// Cost estimates the work, relative to other jobs.
 	Cost int64
 }
@@ -71,8 +73,9 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 		if err != nil {
 			return Job{}, err
 		}
-		prepared.Spec.Target, prepared.TargetPath = target.Hash, target.Path
+		prepared.Spec.Target, prepared.TargetPath, prepared.IsTargetTrusted = target.Hash, target.Path, !target.IsFetched
 	}
+	prepared.NeedsSandbox = header.HasChecker || !prepared.IsTargetTrusted
 	// The default engine is spelled out, so that equal jobs have equal specs.
 	prepared.Spec.Options.Engine, err = analysis.SelectEngine(header, prepared.Spec)
 	return prepared, err

@@ -21,6 +21,8 @@ type Target struct {
 	// Path is absolute.
 	Path string
 	Hash job.Hash
+	// IsFetched marks a build that came from the cluster. It runs only in a sandbox.
+	IsFetched bool
 }
 
 func (t Target) String() string {

@@ -91,9 +91,6 @@ func enterFileSystem(rules policy) error {
 // openMounts returns the mounts in an order that has every directory before its descendants.
 func openMounts(rules policy) ([]bindMount, error) {
 	mounts := []bindMount{{path: rules.ScratchDirectory, flags: writableFlags}}
-	for _, path := range rules.WritablePaths {
-		mounts = append(mounts, bindMount{path: filepath.Clean(path), flags: writableFlags})
-	}
 	for _, path := range devicePaths {
 		mounts = append(mounts, bindMount{path: path, flags: deviceFlags})
 	}

@@ -38,9 +38,6 @@ func dropPrivileges(rules policy) error {
 		return nil
 	}
 	permittedAccess := map[string]uint64{rules.ScratchDirectory: writeAccess, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE}
-	for _, path := range rules.WritablePaths {
-		permittedAccess[path] = writeAccess
-	}
 	if err := restrictWrites(permittedAccess); err != nil {
 		return fmt.Errorf("apply the Landlock rules: %w", err)
 	}

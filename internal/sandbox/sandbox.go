@@ -44,19 +44,8 @@ type Limits struct {
 	ScratchBytes int64
 	// ReadablePaths are visible in addition to the system directories, for programs that checkers need.
 	ReadablePaths []string
-	// WritablePaths are directories that are writable in addition to the scratch directory.
-	WritablePaths []string
 	// Environment holds NAME=VALUE entries that replace or add to the sandbox's own.
 	Environment []string
-}
-
-// HidesPath reports whether absolutePath exists on this machine, but not in a sandbox with these limits.
-// It does not consider the files of a single command, such as its scratch directory.
-func (l Limits) HidesPath(absolutePath string) bool {
-	visiblePaths := slices.Concat(systemPaths, l.ReadablePaths, l.WritablePaths, []string{"/dev", "/proc"})
-	return pathExists(absolutePath) && !slices.ContainsFunc(visiblePaths, func(visible string) bool {
-		return isWithin(absolutePath, visible) || isWithin(visible, absolutePath)
-	})
 }
 
 // policy is the first argument of the init process.
@@ -95,6 +84,31 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 		Setsid:      true,
 	}
 	return command
+}
+
+// Launcher prepares commands that share one scratch directory.
+type Launcher struct {
+	// Limits is nil if the programs are trusted.
+	Limits           *Limits
+	ScratchDirectory string
+	ReadablePaths    []string
+}
+
+// NewCommand prepares the program at path, in a sandbox unless l.Limits is nil.
+func (l Launcher) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	if l.Limits == nil {
+		return NewUnconfinedCommand(ctx, l.ScratchDirectory, path, arguments...)
+	}
+	return NewCommand(ctx, *l.Limits, l.ScratchDirectory, l.ReadablePaths, path, arguments...)
+}
+
+// HidesPath reports whether absolutePath exists on this machine, but not for the commands of l.
+func (l Launcher) HidesPath(absolutePath string) bool {
+	if l.Limits == nil || !pathExists(absolutePath) {
+		return false
+	}
+	visiblePaths := slices.Concat(systemPaths, l.Limits.ReadablePaths, l.ReadablePaths, []string{l.ScratchDirectory, "/dev", "/proc"})
+	return !slices.ContainsFunc(visiblePaths, func(path string) bool { return isWithin(absolutePath, path) || isWithin(path, absolutePath) })
 }
 
 // NewUnconfinedCommand prepares a trusted program to run in scratchDirectory, with this process's

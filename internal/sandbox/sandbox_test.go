@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -52,6 +53,9 @@ func runFixture(action, argument string) error {
 		time.Sleep(duration)
 		_ = memory
 		return err
+	case "read-keyring":
+		_, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, true)
+		return err
 	case "worker":
 		command := NewCommand(context.Background(), testLimits, argument, nil, "/bin/sh", "-c", scriptWithDescendant+"sleep 600")
 		command.Stdout = os.Stdout
@@ -87,7 +91,34 @@ func writeFile(t *testing.T, path, content string) string {
 	return path
 }
 
-func TestFileAccess(t *testing.T) {
+func TestFileAccess(t *testing.T) { requireConfinedFileAccess(t) }
+
+func TestFileAccessWithTheSystemCallsOfLinux418(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test, and its filter with it.
+	if err := denySystemCalls(unix.SYS_LANDLOCK_CREATE_RULESET, unix.SYS_OPEN_TREE, unix.SYS_MOUNT_SETATTR, unix.SYS_OPENAT2); err != nil {
+		t.Fatal(err)
+	}
+	requireConfinedFileAccess(t)
+}
+
+func TestUnsupportedMachineNamesTheRemedy(t *testing.T) {
+	runtime.LockOSThread()
+	if err := denySystemCalls(unix.SYS_MOUNT); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckSupport(t.Context(), testLimits, t.TempDir()); !errors.Is(err, ErrUnsupported) {
+		t.Errorf("the error is %v, expected ErrUnsupported", err)
+	}
+}
+
+func TestKeyringsAreUnreachable(t *testing.T) {
+	output, _ := runCommand(t, t.TempDir(), nil, getExecutable(t), "fixture", "read-keyring", "")
+	if !strings.Contains(output, unix.ENOSYS.Error()) {
+		t.Errorf("the output is %q, expected ENOSYS", output)
+	}
+}
+
+func requireConfinedFileAccess(t *testing.T) {
 	dataDirectory := t.TempDir()
 	blob := writeFile(t, filepath.Join(dataDirectory, "blob"), "content")
 	secret := writeFile(t, filepath.Join(dataDirectory, "credential.json"), "secret")

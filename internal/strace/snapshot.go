@@ -123,6 +123,7 @@ func (s *snapshotter) addAttributes(absolutePath, relativePath string) error {
 
 // verifyTrace returns an error unless t, with nothing lost, rebuilds the real directories.
 func verifyTrace(t *trace.Trace, roots []string, excluded exclusions, scratchDirectory string) error {
+	relocateLinks(t, roots)
 	g, err := persistence.Build(t)
 	if err != nil {
 		return err
@@ -131,7 +132,9 @@ func verifyTrace(t *trace.Trace, roots []string, excluded exclusions, scratchDir
 	for node := range persistence.Node(g.GetNodeCount()) {
 		everything.Add(node)
 	}
-	if err := image.NewBuilder(g).Build(everything).WriteDirectory(scratchDirectory); err != nil {
+	if err := image.NewBuilder(g).Build(everything).WriteDirectory(scratchDirectory); errors.Is(err, image.ErrLinkLeavesImage) {
+		return errors.Unwrap(err) // The temporary directory means nothing to the user.
+	} else if err != nil {
 		return err
 	}
 	for server, root := range roots {
@@ -157,7 +160,12 @@ func findDifference(a, b []trace.Event) string {
 		op                  trace.Op
 		path, newPath, name string
 	}
-	getKey := func(event trace.Event) eventKey { return eventKey{event.Op, event.Path, event.NewPath, event.Name} }
+	getKey := func(event trace.Event) eventKey {
+		if event.Op == trace.Symlink { // An image relocates the target, and no call changes it.
+			event.Name = ""
+		}
+		return eventKey{event.Op, event.Path, event.NewPath, event.Name}
+	}
 	for _, pair := range [][2][]trace.Event{{a, b}, {b, a}} {
 		data := map[eventKey][]byte{}
 		for _, event := range pair[0] {

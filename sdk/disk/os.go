@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/beneath"
 )
 
 // OS is a Disk on a real directory. The kernel confines every path to that directory and follows no
-// symbolic link (openat2, Linux 5.6). Its methods are safe for concurrent use.
+// symbolic link. Its methods are safe for concurrent use.
 type OS struct {
 	root int
 	// resourceErrno is the first result for GetResourceError, or 0.
@@ -68,12 +70,12 @@ func (d *OS) openPath(name string, flags int) (descriptor int, err error) {
 	if err := ValidatePath(name); err != nil {
 		return -1, err
 	}
-	how := unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+	var mode uint32
 	if flags&unix.O_CREAT != 0 {
-		how.Mode = fileMode
+		mode = fileMode
 	}
 	err = d.runSystemCall(func() (err error) {
-		descriptor, err = unix.Openat2(d.root, getRelativePath(name), &how)
+		descriptor, err = beneath.OpenPath(d.root, getRelativePath(name), flags, mode)
 		return err
 	})
 	return descriptor, err
