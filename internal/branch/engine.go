@@ -80,9 +80,6 @@ func (e *Engine) BranchOnCondition(condition guard.Guard) bool {
 	return variable.Read(e)
 }
 
-// IsIsolated reports whether the current run is inside RunWithoutAssumptions.
-func (e *Engine) IsIsolated() bool { return e.search != e.outermost }
-
 // RecordCall adds the hash of a call and its arguments to what a re-execution must repeat.
 func (e *Engine) RecordCall(hash uint64) {
 	e.digest = (e.digest<<5 | e.digest>>59) ^ hash

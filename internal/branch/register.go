@@ -7,55 +7,9 @@ import (
 	"lakemoor.example/crashcut/internal/guard"
 )
 
-// Location is mutable state. A write is visible to its own run at once, and to other tasks, guarded
-// by the run's path, after Commit. Runs of one task have disjoint paths and never see each other.
-type Location interface {
-	// EndRun moves the run's writes to the task's, under path.
-	EndRun(runIndex int, path guard.Guard)
-	// Commit applies the task's writes where condition holds. It may be called when there are none.
-	Commit(table *guard.Table, condition guard.Guard)
-}
-
-type transaction struct {
-	runWrites, taskWrites      []Location
-	commitCount, identityCount int
-}
-
-// AllocateIdentity returns a pair that no other task and no other call in this run receives. The
-// runs of one task receive the same sequence of pairs.
-func (t *transaction) AllocateIdentity() (taskIndex, callIndex int) {
-	t.identityCount++
-	return t.commitCount, t.identityCount
-}
-
-// RegisterWrite announces the current run's first write to location.
-func (t *transaction) RegisterWrite(location Location) { t.runWrites = append(t.runWrites, location) }
-
-// HasWrites reports whether the current run has written anything.
-func (t *transaction) HasWrites() bool { return len(t.runWrites) > 0 }
-
-// EndRun keeps the current run's writes under path; False discards them.
-func (t *transaction) EndRun(runIndex int, path guard.Guard) {
-	for _, location := range t.runWrites {
-		location.EndRun(runIndex, path)
-	}
-	t.taskWrites, t.runWrites = append(t.taskWrites, t.runWrites...), t.runWrites[:0]
-	t.identityCount = 0
-}
-
-// CommitWrites applies the writes of a task that ran under condition, and reports whether there were any.
-func (e *Engine) CommitWrites(condition guard.Guard) bool {
-	written := e.taskWrites
-	for _, location := range written {
-		location.Commit(e.Table, condition)
-	}
-	e.taskWrites = written[:0]
-	e.commitCount++
-	return len(written) > 0
-}
-
 // bufferedWrite holds the uncommitted values of one Location.
 type bufferedWrite[T comparable] struct {
+	version  Version
 	local    T
 	hasLocal bool
 	// hasOnly means that the task has a single path, which wrote only[0]. pending is then empty.
@@ -99,6 +53,7 @@ type Register[T comparable] struct {
 
 // Get returns the value on the current path.
 func (r *Register[T]) Get(engine *Engine) T {
+	engine.RecordRead(&r.version)
 	if r.hasLocal {
 		return r.local
 	}
@@ -111,7 +66,7 @@ func (r *Register[T]) GetLocal() (T, bool) { return r.local, r.hasLocal }
 // Set writes value on the current path.
 func (r *Register[T]) Set(engine *Engine, value T) {
 	if !r.hasLocal {
-		engine.RegisterWrite(r)
+		engine.RegisterWrite(r, &r.version)
 	}
 	r.local, r.hasLocal = value, true
 }
@@ -157,13 +112,14 @@ type raise struct {
 // Raise writes value on the current path.
 func (m *Maximum) Raise(engine *Engine, value int64) {
 	if !m.hasLocal {
-		engine.RegisterWrite(m)
+		engine.RegisterWrite(m, &m.version)
 	}
 	m.local, m.hasLocal = max(m.local, value), true
 }
 
 // Get returns the maximum on the current path.
 func (m *Maximum) Get(engine *Engine) int64 {
+	engine.RecordRead(&m.version)
 	if len(m.raises) == 1 && m.raises[0].condition == guard.True {
 		return max(m.local, m.raises[0].value)
 	}

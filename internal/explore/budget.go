@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/taskrules"
 )
 
 const (
@@ -16,8 +17,6 @@ const (
 	maximumBudgetShift = 8
 	// maximumExhaustions is how often a function may exhaust its budget before all its remaining paths are given up.
 	maximumExhaustions = 8
-	// maximumRunCalls is the number of disk calls after which a run is taken not to terminate.
-	maximumRunCalls = 1 << 18
 )
 
 // runBudgetReason is the task.LimitError.Reason of the paths that a budget gives up.
@@ -103,7 +102,7 @@ func (x *explorer) chargeRun() guard.Guard {
 		depth = 0
 	}
 	remaining := guard.False
-	if !s.isQuery { // The outcomes of a query must not overlap.
+	if s.kind == taskrules.Task { // The outcomes of a query must not overlap.
 		remaining = x.engine.RewindPaths(s.widest.depth)
 	}
 	remaining = x.table.Union(remaining, x.engine.AbandonPaths(depth))

@@ -1,36 +1,20 @@
 package explore
 
 import (
-	"fmt"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/branch"
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 // This file implements task.Context, apart from the queries.
 
 func (x *explorer) GetDisk(server int) disk.Disk { return &x.disks[server] }
 
-func (x *explorer) getSpawnTarget(name string) int {
-	if x.scope.isQuery {
-		panic("a query function spawned a task")
-	}
-	distance := slices.IndexFunc(x.phases[x.phaseIndex:], func(phase task.Phase) bool { return phase.Name == name })
-	if distance < 0 {
-		panic(fmt.Sprintf("phase %q is neither the current phase nor a later one", name))
-	}
-	if distance > 0 && x.phases[x.phaseIndex].IsIndependent {
-		panic("a task of an independent phase spawned into another phase")
-	}
-	return x.phaseIndex + distance
-}
-
 // Spawn records the path up to the call, so the runs that share this prefix add nothing.
 func (x *explorer) Spawn(phase, key string) {
-	phaseIndex := x.getSpawnTarget(phase)
+	phaseIndex := x.rules.CheckSpawn(phase)
 	x.recordKey(key)
 	switch {
 	case x.engine.IsReplaying():
@@ -49,7 +33,7 @@ func (x *explorer) SpawnForEachName(phase, keyPrefix string, server int, directo
 		}
 		return err
 	}
-	phaseIndex := x.getSpawnTarget(phase)
+	phaseIndex := x.rules.CheckSpawn(phase)
 	x.observeCall(server, disk.Call{Method: "List", Path: directory, Argument: keyPrefix})
 	return x.lazyDisks[server].VisitNames(directory, func(name string, exists guard.Guard) {
 		if exists != guard.False && !x.engine.IsReplaying() {
@@ -72,45 +56,48 @@ func (x *explorer) takeUsedTables() (tables []string) {
 
 var absent = branch.NewConstant(false)
 
-func (x *explorer) Insert(table, key string) {
-	x.beginWrite()
+func (x *explorer) getSetMember(table, key string) *branch.Register[bool] {
 	x.recordScratchKey(table, key)
 	register := x.sets[scratchKey{table, key}]
 	if register == nil {
 		register = &branch.Register[bool]{Committed: absent}
 		x.sets[scratchKey{table, key}] = register
 	}
-	register.Set(x.engine, true)
+	return register
 }
 
-func (x *explorer) Contains(table, key string) bool {
-	x.recordScratchKey(table, key)
-	register := x.sets[scratchKey{table, key}]
-	return register != nil && register.Get(x.engine)
-}
-
-func (x *explorer) RaiseMaximum(table, key string, value int64) {
-	x.beginWrite()
+func (x *explorer) getScratchMaximum(table, key string) *branch.Maximum {
 	x.recordScratchKey(table, key)
 	maximum := x.maxima[scratchKey{table, key}]
 	if maximum == nil {
 		maximum = new(branch.Maximum)
 		x.maxima[scratchKey{table, key}] = maximum
 	}
-	maximum.Raise(x.engine, value)
+	return maximum
+}
+
+func (x *explorer) Insert(table, key string) {
+	x.rules.CheckScratchWrite()
+	x.beginWrite()
+	x.getSetMember(table, key).Set(x.engine, true)
+}
+
+func (x *explorer) Contains(table, key string) bool { return x.getSetMember(table, key).Get(x.engine) }
+
+func (x *explorer) RaiseMaximum(table, key string, value int64) {
+	x.rules.CheckScratchWrite()
+	x.beginWrite()
+	x.getScratchMaximum(table, key).Raise(x.engine, value)
 }
 
 func (x *explorer) GetMaximum(table, key string) int64 {
-	x.recordScratchKey(table, key)
-	if maximum := x.maxima[scratchKey{table, key}]; maximum != nil {
-		return maximum.Get(x.engine)
-	}
-	return 0
+	return x.getScratchMaximum(table, key).Get(x.engine)
 }
 
 func (x *explorer) HasExecutedAny(events ...int32) bool {
-	if x.isInRecovery() {
-		panic("a recovery task called HasExecutedAny")
+	x.rules.CheckCutQuery()
+	if x.hasExecuted != nil {
+		return slices.ContainsFunc(events, x.hasExecuted)
 	}
 	getLiteral := func(event int32) guard.Guard { return x.table.NewLiteral(x.table.GetGraph().GetEventNode(event)) }
 	if len(events) == 1 {

@@ -3,28 +3,23 @@ package explore
 import (
 	"lakemoor.example/crashcut/internal/branch"
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/taskrules"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// mustInlineElements is mustInline for elements. On a whole image they have one result, and need no exploration.
-func (x *explorer) mustInlineElements() bool { return x.mode == imageMode || x.engine.HasWrites() }
-
-// getElement returns the cached outcomes of element, or explores it without the caller's assumptions.
-func (x *explorer) getElement(element task.Element) *branch.Variable[queryResult[string]] {
-	variable := *x.queries.elements.GetSlot(element)
-	if variable != nil {
-		return variable
-	}
-	x.engine.RunWithoutAssumptions(func() {
+// getElement returns all results of element, without a decision.
+func (x *explorer) getElement(element task.Element) *textVariable {
+	getSlot := func(results *resultCache) *cachedResult { return results.elements.GetSlot(element.Key, element.Index) }
+	return getCachedResult(x, getSlot, func() *textVariable {
 		read := func(context task.Context) (string, error) { return element.Read(context, element.Index) }
-		variable = x.exploreText(element.Index%repeatInterval == 0, read)
+		return x.exploreText(element.Index%repeatInterval == 0, read)
 	})
-	*x.queries.elements.GetSlot(element) = variable
-	return variable
 }
 
 func (x *explorer) EvaluateElement(element task.Element) (string, error) {
-	if x.mustInlineElements() || x.scope.inlinesElements {
+	// On a whole image an element has one result, and needs no exploration.
+	if x.mode == imageMode || x.scope.inlinesElements {
+		defer x.rules.LeaveFunction(x.rules.EnterFunction(taskrules.CachedQuery))
 		return element.Read(x, element.Index)
 	}
 	x.cost, x.scope.hasMergedElement = x.cost+1, true
@@ -42,14 +37,18 @@ type comparison struct {
 }
 
 func (x *explorer) AreAllEqual(key string, count int, getPair func(int) (task.Element, string)) (bool, error) {
-	if x.mustInlineElements() {
-		return x.HoldsForAll(key, count, task.ComparePair(getPair))
+	if x.mode == imageMode {
+		return x.HoldsForAll(key, count, func(_ task.Context, index int) (bool, error) {
+			element, expected := getPair(index)
+			text, err := x.EvaluateElement(element)
+			return text == expected, err
+		})
 	}
 	var result comparison
 	if key == "" {
 		result = x.compareElements(count, getPair)
 	} else {
-		result = *getQueryResult(x, &x.queries.comparisons, key, func() *comparison { return new(x.compareElements(count, getPair)) })
+		result = *getQueryResult(x, queryKey{comparisonQuery, key}, func() *comparison { return new(x.compareElements(count, getPair)) })
 	}
 	for index, condition := range result.failureGuards {
 		if x.engine.BranchOnCondition(condition) {

@@ -96,7 +96,10 @@ func (r *randomRun) writeRandomly() {
 	r.absorbResult(nil, writes[r.random.IntN(len(writes))]())
 }
 
-func (r *randomRun) queryRandomly() {
+// The kinds of queries, of which recovery may make only the cached ones.
+const cachedQueryCount, queryCount = 5, 7
+
+func (r *randomRun) queryRandomly(kindCount int) {
 	key := fmt.Sprint("query", r.random.IntN(3))
 	read := func(context task.Context, index int) (int64, error) {
 		nested := r.startRun(context, fmt.Sprint(key, index))
@@ -112,14 +115,14 @@ func (r *randomRun) queryRandomly() {
 			return fmt.Sprint(value / 3), err
 		}}
 	}
-	switch r.random.IntN(7) {
-	case 5:
+	switch r.random.IntN(kindCount) {
+	case 3:
 		value, err := r.context.EvaluateElement(getElement(r.random.IntN(3)))
 		if err != nil {
 			value = err.Error()
 		}
 		r.absorbResult(value, err)
-	case 6:
+	case 4:
 		expected := []string{"000", "010", "1", "2"}[r.random.IntN(4)]
 		areEqual, err := r.context.AreAllEqual([]string{"", key + expected}[r.random.IntN(2)], len(expected), func(index int) (task.Element, string) {
 			return getElement(index), expected[index : index+1]
@@ -142,7 +145,7 @@ func (r *randomRun) queryRandomly() {
 			return value > 0, err
 		})
 		r.absorbResult(fmt.Sprint(holds, err), err)
-	case 3:
+	case 5:
 		history := r.history
 		r.context.ForEach(2, func(context task.Context, index int) error {
 			value, err := read(context, index)
@@ -170,6 +173,13 @@ func buildRandomProgram(seed int, recorded *trace.Trace) task.Program {
 		run.readRandomly()
 		run.writeRandomly()
 		switch run.random.IntN(6) {
+		case 3, 4:
+			run.queryRandomly(cachedQueryCount)
+			run.writeRandomly()
+			run.queryRandomly(cachedQueryCount)
+			context.Spawn("judge", run.history[:1])
+		case 5:
+			run.queryRandomly(cachedQueryCount)
 		case 0:
 			run.readRandomly()
 			run.writeRandomly()
@@ -185,8 +195,8 @@ func buildRandomProgram(seed int, recorded *trace.Trace) task.Program {
 	judge := func(context task.Context, key string) error {
 		run := p.startRun(context, key)
 		run.readRandomly()
-		run.queryRandomly()
-		run.queryRandomly()
+		run.queryRandomly(queryCount)
+		run.queryRandomly(queryCount)
 		if len(key) == 1 && run.random.IntN(4) == 0 {
 			context.Spawn("judge", run.history[:2])
 		}
@@ -304,23 +314,6 @@ func TestHiddenCacheIsAnError(t *testing.T) {
 		}
 		if _, err := explore.NewImageJudge(graph, newProgram()).JudgeImage(pairs[0]); !errors.Is(err, branch.ErrNondeterministic) {
 			t.Errorf("JudgeImage returned %v", err)
-		}
-	})
-}
-
-func TestLoopIsUnexplorableAndPanicFails(t *testing.T) {
-	graphtest.RunOnVectors(t, 150, func(t *testing.T, _ int, graph *persistence.Graph, _ []persistence.Set) {
-		result, err := explore.FindClasses(guard.NewTable(graph), buildRecovery(func(context task.Context) error {
-			for {
-				_ = context.GetDisk(0).Syncfs()
-			}
-		}), explore.Options{})
-		if err != nil || len(result.Leaves) != 1 || result.Leaves[0].Guard != guard.True || !strings.HasPrefix(result.Leaves[0].Limit.Source, "explore/explore_test.go:") {
-			t.Errorf("a loop gave %+v, %v", result.Leaves, err)
-		}
-		result, err = explore.FindClasses(guard.NewTable(graph), buildRecovery(func(task.Context) error { panic("bug") }), explore.Options{})
-		if err != nil || len(result.Leaves) != 1 || result.Leaves[0].Guard != guard.True || result.Leaves[0].Failure.Damage != task.DamagePanic {
-			t.Errorf("a panic gave %+v, %v", result.Leaves, err)
 		}
 	})
 }

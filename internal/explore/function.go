@@ -1,7 +1,6 @@
 package explore
 
 import (
-	"fmt"
 	"path"
 	"strings"
 
@@ -9,14 +8,15 @@ import (
 
 	"lakemoor.example/crashcut/internal/branch"
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/taskrules"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
 // scope is the state of the exploration of one function: a task, a query or a ForEach index.
 type scope struct {
-	source  string
-	isQuery bool
+	source string
+	kind   taskrules.FunctionKind
 	// checksRepeat makes the first run execute twice, to expose hidden state.
 	checksRepeat bool
 	// inlinesElements makes EvaluateElement part of the function. hasMergedElement means that it was not.
@@ -36,9 +36,13 @@ type abort struct{ error }
 func (x *explorer) exploreFunction(initial scope, function func() error, onError func(runIndex int, path branch.Path, err error)) {
 	outer := x.scope
 	x.scope = initial
+	defer x.rules.LeaveFunction(x.rules.EnterFunction(initial.kind))
 	var err error
 	run := func() {
 		x.scope.source, x.scope.callCount, x.scope.sourceDepth, x.scope.widest = initial.source, 0, 0, sourceSpan{}
+		if initial.kind == taskrules.Task {
+			x.queries.writeCount = 0
+		}
 		err = callProtected(function)
 	}
 	x.engine.ExplorePaths(run, func() {
@@ -61,7 +65,7 @@ func (x *explorer) finishRun(run func()) {
 	x.result.RunCount++
 	x.cost++
 	x.programDigest = x.programDigest*0x100000001b3 ^ x.engine.GetDigest()
-	if !x.scope.isQuery && x.engine.HasWrites() {
+	if x.scope.kind == taskrules.Task && x.engine.HasWrites() {
 		x.engine.EndRun(x.scope.runIndex, x.engine.GetPathGuard())
 	}
 	// A concrete image cannot take back writes, so JudgeImage repeats whole programs instead.
@@ -73,7 +77,7 @@ func (x *explorer) finishRun(run func()) {
 	}
 	if x.scope.checksRepeat && x.scope.runIndex == 0 {
 		x.engine.RepeatRun(run)
-		if !x.scope.isQuery {
+		if x.scope.kind == taskrules.Task {
 			x.engine.EndRun(0, guard.False)
 		}
 	}
@@ -86,7 +90,7 @@ func callProtected(function func() error) (err error) {
 		case abort:
 			err = value
 		default:
-			err = abort{task.ConvertPanic(value)}
+			err = abort{&taskrules.PanicError{Value: value}}
 		}
 	}()
 	return function()
@@ -109,28 +113,13 @@ func shortenPath(file string) string {
 // observeCall charges a disk call, and adds it to what a re-execution must repeat.
 func (x *explorer) observeCall(server int, call disk.Call) {
 	if call.IsWrite {
-		if !x.isInRecovery() && x.phaseIndex != len(x.phases)-1 {
-			panic("an oracle phase other than the last wrote to a disk")
-		}
+		x.rules.CheckDiskWrite()
 		x.beginWrite()
 	}
 	seed := uint64(call.Offset)<<24 ^ uint64(call.Length)<<12 ^ uint64(server)<<4 ^ uint64(len(call.Method))
 	x.engine.RecordCall(xxh3.HashString(call.Path) + seed + 3*xxh3.HashString(call.Argument))
 	x.scope.work += 1 + int64(call.Length/pageSize)
-	if x.scope.callCount++; x.scope.callCount > maximumRunCalls {
-		panic(x.newLimit(fmt.Sprintf("more than %d disk calls in one run", maximumRunCalls), x.scope.source))
-	}
-}
-
-// beginWrite precedes each change to a disk or a scratch table.
-func (x *explorer) beginWrite() {
-	if x.scope.isQuery {
-		panic("a query function wrote to a disk or a scratch table")
-	}
-	if x.phases[x.phaseIndex].IsIndependent {
-		panic("a task of an independent phase wrote to a disk or a scratch table")
-	}
-	if x.mode == imageMode {
-		x.queries.clearResults()
+	if x.scope.callCount++; x.scope.callCount > taskrules.MaximumDiskCalls {
+		panic(x.newLimit(taskrules.DiskCallLimitReason, x.scope.source))
 	}
 }

@@ -60,7 +60,7 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (Outcome, error) {
 	j.builder.Rebuild(j.crashed, state)
 	x := j.explorer
 	x.restartProgram(j.disks)
-	if err := x.runPhases(0, x.recoveryCount); err != nil {
+	if err := x.runPhases(0, x.rules.RecoveryCount); err != nil {
 		return nil, err
 	}
 	// The oracle sees recovery through the disks, and also through its leaves, spawns and scratch tables.
@@ -73,7 +73,7 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (Outcome, error) {
 	if known, exists := j.oracleRuns[key]; exists && isShared && !isRepeated && !usesRecoveryTable(known.tables) {
 		return known.outcome, nil
 	}
-	if err := x.runPhases(x.recoveryCount, len(x.phases)); err != nil {
+	if err := x.runPhases(x.rules.RecoveryCount, len(x.phases)); err != nil {
 		return nil, err
 	}
 	run := oracleRun{outcome: j.describeOutcome(x), tables: x.takeUsedTables()}

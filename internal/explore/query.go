@@ -2,14 +2,12 @@ package explore
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sort"
 
-	"github.com/zeebo/xxh3"
-
 	"lakemoor.example/crashcut/internal/branch"
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/taskrules"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -22,7 +20,9 @@ type queryResult[T comparable] struct {
 	err   error
 }
 
-// unpackResult returns the outcome as the function did, or continues its panic.
+type textVariable = branch.Variable[queryResult[string]]
+
+// unpackResult returns the result as the function did, or continues its panic.
 func (o queryResult[T]) unpackResult() (T, error) {
 	if aborted, isAborted := o.err.(abort); isAborted { //nolint:errorlint // Only a direct abort continues.
 		panic(aborted)
@@ -38,95 +38,46 @@ type thresholds struct {
 	atLeast []guard.Guard
 }
 
-// queryCache holds the results of queries, which are valid for all pairs until the next write.
-type queryCache struct {
-	texts       map[string]*branch.Variable[queryResult[string]]
-	numbers     map[string]*thresholds
-	predicates  map[string]*branch.Variable[queryResult[bool]]
-	elements    task.ElementCache[*branch.Variable[queryResult[string]]]
-	comparisons map[string]*comparison
-	errors      map[string]error
-	// idleCases is the storage of the last exploration of a text.
-	idleCases branch.Cases[queryResult[string]]
+// callInline calls a query function as part of its caller, whose paths it multiplies.
+func callInline[T any](x *explorer, kind taskrules.FunctionKind, function func(task.Context) (T, error)) (T, error) {
+	defer x.rules.LeaveFunction(x.rules.EnterFunction(kind))
+	return function(x)
 }
 
-func (c *queryCache) clearResults() {
-	c.texts, c.numbers, c.predicates = emptyMap(c.texts), emptyMap(c.numbers), emptyMap(c.predicates)
-	c.elements, c.comparisons = task.ElementCache[*branch.Variable[queryResult[string]]]{}, emptyMap(c.comparisons)
+// mustInline reports whether a query has to run as part of its caller, because its result cannot be cached.
+func (x *explorer) mustInline(key string) bool {
+	return key == "" || x.mode == imageMode && x.engine.HasWrites()
 }
-
-// reusedMapLength is the largest length of a map whose storage is kept. Clearing takes time linear in the storage.
-const reusedMapLength = 64
-
-// emptyMap returns an empty map, possibly nil, that replaces entries.
-func emptyMap[K comparable, V any](entries map[K]V) map[K]V {
-	if len(entries) > reusedMapLength {
-		return nil
-	}
-	clear(entries)
-	return entries
-}
-
-// internError returns the first error that was equal to err in type and content.
-func (c *queryCache) internError(err error) error {
-	failure, limit := task.ConvertError("", err)
-	key := fmt.Sprintf("%T %v %v", err, failure, limit)
-	if c.errors == nil {
-		c.errors = map[string]error{}
-	}
-	if _, found := c.errors[key]; !found {
-		c.errors[key] = err
-	}
-	return c.errors[key]
-}
-
-func (x *explorer) recordKey(key string) { x.engine.RecordCall(xxh3.HashString(key)) }
-
-// getQueryResult returns the cached result for key, or computes it without the caller's assumptions.
-func getQueryResult[R any](x *explorer, cache *map[string]*R, key string, compute func() *R) *R {
-	x.recordKey(key)
-	x.cost++
-	result := (*cache)[key]
-	if result == nil {
-		x.engine.RunWithoutAssumptions(func() { result = compute() })
-		if *cache == nil {
-			*cache = map[string]*R{}
-		}
-		(*cache)[key] = result
-	}
-	return result
-}
-
-// mustInline reports whether a query has to run as part of its caller: its result cannot be cached,
-// because it has no key or would depend on the caller's own writes.
-func (x *explorer) mustInline(key string) bool { return key == "" || x.engine.HasWrites() }
 
 // exploreQuery adds all outcomes of function to cases, and returns cases.
 func exploreQuery[T comparable](x *explorer, cases *branch.Cases[queryResult[T]], checksRepeat bool, function func(task.Context) (T, error)) *branch.Cases[queryResult[T]] {
 	var value T
-	initial := scope{source: x.scope.source, isQuery: true, checksRepeat: checksRepeat, onSuccess: func(runIndex int) {
+	initial := scope{source: x.scope.source, kind: taskrules.CachedQuery, checksRepeat: checksRepeat, onSuccess: func(runIndex int) {
 		cases.AddAt(runIndex, queryResult[T]{value: value}, x.engine.GetPathGuard())
 	}}
 	x.exploreFunction(initial, func() (err error) {
 		value, err = function(x)
 		return err
 	}, func(runIndex int, path branch.Path, err error) {
-		cases.AddAt(runIndex, queryResult[T]{err: x.queries.internError(err)}, x.table.And(path...))
+		cases.AddAt(runIndex, queryResult[T]{err: x.internError(err)}, x.table.And(path...))
 	})
 	return cases
 }
 
 func (x *explorer) Evaluate(key string, function func(task.Context) (string, error)) (string, error) {
 	if x.mustInline(key) {
-		return function(x)
+		return callInline(x, taskrules.GetQueryKind(key), function)
 	}
-	return x.readText(getQueryResult(x, &x.queries.texts, key, func() *branch.Variable[queryResult[string]] {
-		return x.exploreText(true, function)
-	}))
+	return x.readText(x.getText(key, function))
+}
+
+// getText returns all results of the query of Evaluate, without a decision.
+func (x *explorer) getText(key string, function func(task.Context) (string, error)) *textVariable {
+	return getQueryResult(x, queryKey{textQuery, key}, func() *textVariable { return x.exploreText(true, function) })
 }
 
 // exploreText returns the outcomes of function.
-func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (string, error)) *branch.Variable[queryResult[string]] {
+func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (string, error)) *textVariable {
 	cases := x.queries.idleCases // A query that function evaluates must not use the same storage.
 	x.queries.idleCases = branch.Cases[queryResult[string]]{}
 	cases.Clear()
@@ -136,7 +87,7 @@ func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (s
 }
 
 // readText branches on the result of a query, and charges its pages.
-func (x *explorer) readText(variable *branch.Variable[queryResult[string]]) (string, error) {
+func (x *explorer) readText(variable *textVariable) (string, error) {
 	result := variable.Read(x.engine)
 	pageCount := int64(len(result.value) / pageSize)
 	x.scope.work, x.cost = x.scope.work+pageCount, x.cost+pageCount
@@ -145,10 +96,10 @@ func (x *explorer) readText(variable *branch.Variable[queryResult[string]]) (str
 
 func (x *explorer) IsAtLeast(key string, function func(task.Context) (int64, error), threshold int64) (bool, error) {
 	if x.mustInline(key) {
-		value, err := function(x)
+		value, err := callInline(x, taskrules.GetQueryKind(key), function)
 		return err == nil && value >= threshold, err
 	}
-	result := getQueryResult(x, &x.queries.numbers, key, func() *thresholds {
+	result := getQueryResult(x, queryKey{thresholdQuery, key}, func() *thresholds {
 		return x.indexThresholds(exploreQuery(x, new(branch.Cases[queryResult[int64]]), true, function).Merge(x.table))
 	})
 	if _, err := result.failure.Read(x.engine).unpackResult(); err != nil {
@@ -181,10 +132,11 @@ func (x *explorer) indexThresholds(outcomes []queryResult[int64], guards []guard
 
 func (x *explorer) HoldsForAll(key string, count int, predicate func(task.Context, int) (bool, error)) (bool, error) {
 	if !x.mustInline(key) {
-		return getQueryResult(x, &x.queries.predicates, key, func() *branch.Variable[queryResult[bool]] {
+		return getQueryResult(x, queryKey{predicateQuery, key}, func() *branch.Variable[queryResult[bool]] {
 			return x.explorePredicate(count, predicate)
 		}).Read(x.engine).unpackResult()
 	}
+	defer x.rules.LeaveFunction(x.rules.EnterFunction(taskrules.GetQueryKind(key)))
 	holdsForAll := true
 	for index := range count {
 		holds, err := predicate(x, index)
@@ -207,7 +159,7 @@ func (x *explorer) explorePredicate(count int, predicate func(task.Context, int)
 		holds, canFail bool
 		noError        = guard.True
 	)
-	initial := scope{source: x.scope.source, isQuery: true, onSuccess: func(int) {
+	initial := scope{source: x.scope.source, kind: taskrules.CachedQuery, onSuccess: func(int) {
 		if canFail = canFail || !holds; holds {
 			truePaths = append(truePaths, x.engine.GetPathGuard())
 		}
@@ -218,7 +170,7 @@ func (x *explorer) explorePredicate(count int, predicate func(task.Context, int)
 	}
 	onError := func(_ int, path branch.Path, err error) {
 		condition := x.table.And(path...)
-		cases.Add(queryResult[bool]{err: x.queries.internError(err)}, x.table.And(noError, condition))
+		cases.Add(queryResult[bool]{err: x.internError(err)}, x.table.And(noError, condition))
 		errorPaths, canFail = append(errorPaths, condition), true
 	}
 	for index = range count {
@@ -241,12 +193,10 @@ func (x *explorer) explorePredicate(count int, predicate func(task.Context, int)
 // ForEach explores the indexes in the first run that reaches it. They cannot affect the caller, so
 // the runs that share its prefix skip them.
 func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
+	x.rules.CheckForEach()
 	x.engine.RecordCall(uint64(count))
 	if x.engine.IsReplaying() {
 		return
-	}
-	if x.engine.IsIsolated() {
-		panic("a cached query function called ForEach")
 	}
 	outerCondition, outerLeaves := x.condition, x.taskLeaves
 	prefix := x.engine.GetPathGuard()
@@ -269,7 +219,7 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 		}
 		x.isExclusive = true
 		for isDone := false; !isDone; isDone = !mustRepeat {
-			initial := scope{source: x.scope.source, isQuery: true, checksRepeat: exploredCount%repeatInterval == 0, inlinesElements: hasFailed}
+			initial := scope{source: x.scope.source, kind: taskrules.Query, checksRepeat: exploredCount%repeatInterval == 0, inlinesElements: hasFailed}
 			hasFailed, mustRepeat = false, false
 			x.exploreFunction(initial, function, onError)
 			x.taskLeaves.endFunction(x.table)

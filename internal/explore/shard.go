@@ -32,7 +32,7 @@ func (x *explorer) planSplit(start *roundProgress, doneCount, taskCount int) int
 		*start = x.getProgress(doneCount) // Later tasks have a smaller budget, so this one predicts nothing.
 	}
 	cost := x.cost - start.cost
-	if x.options.MaximumSplit <= 1 || cost < shardCost || !x.phases[x.phaseIndex].IsIndependent {
+	if x.options.MaximumSplit <= 1 || cost < shardCost || !x.getPhase().IsIndependent {
 		return 0
 	}
 	remainingCost := cost * int64(taskCount-doneCount) / int64(doneCount-start.doneCount)

@@ -90,6 +90,27 @@ func (t *Table) NewLiteral(node persistence.Node) Guard {
 	return literal
 }
 
+// NewSingleton returns the formula that only the down-closed set satisfies: its maximal nodes are in,
+// and the minimal nodes of its complement are out.
+func (t *Table) NewSingleton(set persistence.Set) Guard {
+	maximal := slices.Clone(set)
+	var literals []Guard
+	for node := range persistence.Node(t.graph.GetNodeCount()) {
+		predecessors := t.graph.GetPredecessors(node)
+		if set.Contains(node) {
+			for _, predecessor := range predecessors {
+				maximal.Remove(predecessor)
+			}
+		} else if !slices.ContainsFunc(predecessors, func(predecessor persistence.Node) bool { return !set.Contains(predecessor) }) {
+			literals = append(literals, t.NewLiteral(node).Not())
+		}
+	}
+	for node := range maximal.GetNodes() {
+		literals = append(literals, t.NewLiteral(node))
+	}
+	return t.And(literals...)
+}
+
 // GetLiteral returns the node and the sign of f, if f is a literal.
 func (t *Table) GetLiteral(f Guard) (node persistence.Node, isIn, isLiteral bool) {
 	node = t.terms[f>>1].node

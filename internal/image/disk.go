@@ -1,10 +1,9 @@
 package image
 
 import (
-	"errors"
-	"strings"
 	"syscall"
 
+	"lakemoor.example/crashcut/internal/namerules"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -36,62 +35,15 @@ func (d *memoryDisk) getWritableInode(id persistence.Inode) *inode {
 	return n
 }
 
-// entry is a resolved path. child is 0 if the name does not exist, and directory is 0 for the root.
-type entry struct {
-	directory, child persistence.Inode
-	name             string
+func (d *memoryDisk) openInode(operation, path string, expected disk.Kind) (persistence.Inode, *inode, error) {
+	id, err := namerules.OpenInode(d, path, expected)
+	if err != nil {
+		return 0, nil, disk.WrapError(operation, path, err)
+	}
+	return id, d.getInode(id), nil
 }
 
-func (d *memoryDisk) resolveEntry(path string) (entry, error) {
-	if err := disk.ValidatePath(path); err != nil {
-		return entry{}, err
-	}
-	result := entry{child: d.root}
-	for rest := path[1:]; rest != ""; {
-		directory, err := d.checkKind(result.child, disk.Directory)
-		if err != nil {
-			return entry{}, err
-		}
-		result.name, rest, _ = strings.Cut(rest, "/")
-		result.directory, result.child = result.child, directory.entries.getValue(result.name)
-	}
-	return result, nil
-}
-
-// checkKind returns the inode id if it can be opened as expected. disk.Absent accepts files and directories.
-func (d *memoryDisk) checkKind(id persistence.Inode, expected disk.Kind) (*inode, error) {
-	if id == 0 {
-		return nil, syscall.ENOENT
-	}
-	switch n := d.getInode(id); {
-	case n.kind == disk.Symlink:
-		return nil, syscall.ELOOP
-	case n.kind == expected || expected == disk.Absent:
-		return n, nil
-	case expected == disk.Directory:
-		return nil, syscall.ENOTDIR
-	}
-	return nil, syscall.EISDIR
-}
-
-func (d *memoryDisk) openInode(operation, path string, expected disk.Kind) (id persistence.Inode, n *inode, err error) {
-	resolved, err := d.resolveEntry(path)
-	if err == nil {
-		n, err = d.checkKind(resolved.child, expected)
-	}
-	return resolved.child, n, disk.WrapError(operation, path, err)
-}
-
-func (d *memoryDisk) GetKind(path string) (disk.Kind, error) {
-	resolved, err := d.resolveEntry(path)
-	if err != nil && !errors.Is(err, syscall.ENOENT) {
-		return disk.Absent, disk.WrapError("stat", path, err)
-	}
-	if resolved.child == 0 {
-		return disk.Absent, nil
-	}
-	return d.getInode(resolved.child).kind, nil
-}
+func (d *memoryDisk) GetKind(path string) (disk.Kind, error) { return namerules.GetKind(d, path) }
 
 func (d *memoryDisk) GetSize(path string) (int64, error) {
 	_, file, err := d.openInode("stat", path, disk.File)
@@ -148,15 +100,10 @@ func (d *memoryDisk) SetAttribute(path, name, value string) error {
 // openRange is openInode for a call that makes the file hold length bytes at offset.
 func (d *memoryDisk) openRange(operation, path string, offset int64, length int) (persistence.Inode, error) {
 	id, _, err := d.openInode(operation, path, disk.File)
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
-	case offset < 0:
-		return 0, disk.WrapError(operation, path, syscall.EINVAL)
-	case offset > trace.MaxFileSize-int64(length):
-		return 0, disk.WrapError(operation, path, syscall.EFBIG)
 	}
-	return id, nil
+	return id, disk.WrapError(operation, path, trace.CheckFileRange(offset, length))
 }
 
 func (d *memoryDisk) WriteAt(path string, data []byte, offset int64) error {

@@ -1,15 +1,24 @@
 package image
 
 import (
-	"strings"
-	"syscall"
-
+	"lakemoor.example/crashcut/internal/namerules"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
-// This file holds the calls of memoryDisk that change directory entries. Each checks its
-// preconditions in the order in which Linux does, so that it returns the same errno.
+// This file holds the calls of memoryDisk that change directory entries, and its namerules.Tree.
+
+func (d *memoryDisk) GetRoot() persistence.Inode { return d.root }
+
+func (d *memoryDisk) GetInodeKind(id persistence.Inode) disk.Kind { return d.getInode(id).kind }
+
+func (d *memoryDisk) LookUpName(directory persistence.Inode, name string) persistence.Inode {
+	return d.getInode(directory).entries.getValue(name)
+}
+
+func (d *memoryDisk) HasEntries(directory persistence.Inode) bool {
+	return len(d.getInode(directory).entries) > 0
+}
 
 func (d *memoryDisk) Create(path string) error {
 	return disk.WrapError("create", path, d.createInode(path, disk.File))
@@ -35,99 +44,40 @@ func (d *memoryDisk) Rename(path, newPath string) error {
 	return disk.WrapError("rename", path, d.renameEntry(path, newPath))
 }
 
-func (d *memoryDisk) setEntry(target entry, child persistence.Inode) {
-	d.getWritableInode(target.directory).entries.setValue(target.name, child)
-}
-
-func (d *memoryDisk) isDirectory(id persistence.Inode) bool {
-	return d.getInode(id).kind == disk.Directory
+func (d *memoryDisk) setEntry(entry namerules.Entry[persistence.Inode], child persistence.Inode) {
+	d.getWritableInode(entry.Directory).entries.setValue(entry.Name, child)
 }
 
 func (d *memoryDisk) createInode(path string, kind disk.Kind) error {
-	target, err := d.resolveEntry(path)
-	if err != nil {
-		return err
-	}
-	if target.child != 0 {
-		return syscall.EEXIST
-	}
-	id := ^persistence.Inode(len(d.created))
-	d.created = append(d.created, &inode{kind: kind, isPrivate: true})
-	d.setEntry(target, id)
-	return nil
-}
-
-func (d *memoryDisk) checkRemoval(target entry, expectsDirectory bool) error {
-	switch {
-	case target.child == 0:
-		return syscall.ENOENT
-	case d.isDirectory(target.child) && !expectsDirectory:
-		return syscall.EISDIR
-	case !d.isDirectory(target.child) && expectsDirectory:
-		return syscall.ENOTDIR
-	case target.directory == 0:
-		return syscall.EBUSY
-	case len(d.getInode(target.child).entries) > 0:
-		return syscall.ENOTEMPTY
-	}
-	return nil
-}
-
-func (d *memoryDisk) removeEntry(path string, expectsDirectory bool) error {
-	target, err := d.resolveEntry(path)
+	entry, err := namerules.CheckCreation(d, path)
 	if err == nil {
-		err = d.checkRemoval(target, expectsDirectory)
-	}
-	if err == nil {
-		d.setEntry(target, 0)
+		d.setEntry(entry, ^persistence.Inode(len(d.created)))
+		d.created = append(d.created, &inode{kind: kind, isPrivate: true})
 	}
 	return err
 }
 
-func (d *memoryDisk) resolveEntries(path, newPath string) (source, target entry, err error) {
-	if source, err = d.resolveEntry(path); err == nil {
-		target, err = d.resolveEntry(newPath)
+func (d *memoryDisk) removeEntry(path string, expectsDirectory bool) error {
+	entry, err := namerules.CheckRemoval(d, path, expectsDirectory)
+	if err == nil {
+		d.setEntry(entry, 0)
 	}
-	return source, target, err
+	return err
 }
 
 func (d *memoryDisk) linkEntry(path, newPath string) error {
-	source, target, err := d.resolveEntries(path, newPath)
-	switch {
-	case err != nil:
-		return err
-	case source.child == 0:
-		return syscall.ENOENT
-	case target.child != 0:
-		return syscall.EEXIST
-	case d.isDirectory(source.child):
-		return syscall.EPERM
+	source, destination, err := namerules.CheckLink(d, path, newPath)
+	if err == nil {
+		d.setEntry(destination, source.Child)
 	}
-	d.setEntry(target, source.child)
-	return nil
+	return err
 }
 
 func (d *memoryDisk) renameEntry(path, newPath string) error {
-	source, target, err := d.resolveEntries(path, newPath)
-	switch {
-	case err != nil:
-		return err
-	case source.directory == 0 || target.directory == 0:
-		return syscall.EBUSY
-	case source.child == 0:
-		return syscall.ENOENT
-	case strings.HasPrefix(newPath, path+"/"):
-		return syscall.EINVAL
-	case strings.HasPrefix(path, newPath+"/"):
-		return syscall.ENOTEMPTY
-	case source.child == target.child:
-		return nil
-	case target.child != 0:
-		if err := d.checkRemoval(target, d.isDirectory(source.child)); err != nil {
-			return err
-		}
+	source, destination, err := namerules.CheckRename(d, path, newPath)
+	if err == nil && source.Child != destination.Child {
+		d.setEntry(source, 0)
+		d.setEntry(destination, source.Child)
 	}
-	d.setEntry(source, 0)
-	d.setEntry(target, source.child)
-	return nil
+	return err
 }

@@ -12,8 +12,11 @@ import (
 	"syscall"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/branch"
+	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/image"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/lazydisk"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/internal/trace/tracetest"
@@ -101,32 +104,47 @@ func observePath(source disk.Disk, name string, offset int64) string {
 		[]syscall.Errno{getErrno(kindErr), getErrno(sizeErr), getErrno(listErr), getErrno(attributeErr), getErrno(readErr)})
 }
 
+// compareDisks makes the same random calls on both disks, and requires equal results.
+func compareDisks(t *testing.T, seed uint64, random *rand.Rand, simulatedDisk, realDisk disk.Disk) {
+	for range 150 {
+		call, name, offset := tracetest.DrawCall(random, 0), tracetest.DrawPath(random), random.Int64N(9000)
+		if call.Op.IsSync() {
+			if actual, expected := simulatedDisk.Trim(name, offset), realDisk.Trim(name, offset); getErrno(actual) != getErrno(expected) {
+				t.Fatalf("seed %d: Trim returned %v, expected %v", seed, actual, expected)
+			}
+		} else if actual, expected := tracetest.ExecuteCall(simulatedDisk, &call), tracetest.ExecuteCall(realDisk, &call); getErrno(actual) != getErrno(expected) {
+			t.Fatalf("seed %d: %v %s %s returned %v, expected %v", seed, call.Op, call.Path, call.NewPath, actual, expected)
+		}
+		if actual, expected := observePath(simulatedDisk, name, offset), observePath(realDisk, name, offset); actual != expected {
+			t.Fatalf("seed %d: %s reads as %s, expected %s", seed, name, actual, expected)
+		}
+	}
+	if !maps.Equal(takeSnapshot(t, simulatedDisk), takeSnapshot(t, realDisk)) {
+		t.Fatalf("seed %d: the disks differ", seed)
+	}
+}
+
+// buildLazyDisk returns the lazy disk of the first server, on a path that contains only state.
+func buildLazyDisk(g *persistence.Graph, state persistence.Set) disk.Disk {
+	engine := branch.NewEngine(guard.NewTable(g))
+	engine.BranchOnCondition(engine.Table.NewSingleton(state))
+	return lazydisk.NewDisks(engine)[0]
+}
+
 // The test also covers WriteDirectory: later writes would reveal a missing hard link.
-func TestMemoryDiskBehavesLikeRealDirectory(t *testing.T) {
-	for seed := range uint64(120) {
+func TestMemoryAndLazyDisksBehaveLikeRealDirectory(t *testing.T) {
+	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		g := buildGraph(t, tracetest.Generate(random, tracetest.Options{Servers: tracetest.DrawServers(random, 1, persistence.GetModelNames()), EventCount: 40}))
 		builder, state, directory := image.NewBuilder(g), drawState(random, g), t.TempDir()
 		crashed := builder.Build(state)
 		requireSuccess(t, crashed.WriteDirectory(directory))
-		memoryDisk, realDisk := crashed.GetDisks()[0], openDirectory(t, filepath.Join(directory, "server0"))
+		simulatedDisk, realDisk := crashed.GetDisks()[0], openDirectory(t, filepath.Join(directory, "server0"))
+		if seed >= 120 {
+			simulatedDisk = buildLazyDisk(g, state)
+		}
 		initial := takeSnapshot(t, realDisk)
-		for range 150 {
-			call, name, offset := tracetest.DrawCall(random, 0), tracetest.DrawPath(random), random.Int64N(9000)
-			if call.Op.IsSync() {
-				if actual, expected := memoryDisk.Trim(name, offset), realDisk.Trim(name, offset); getErrno(actual) != getErrno(expected) {
-					t.Fatalf("seed %d: Trim returned %v, expected %v", seed, actual, expected)
-				}
-			} else if actual, expected := tracetest.ExecuteCall(memoryDisk, &call), tracetest.ExecuteCall(realDisk, &call); getErrno(actual) != getErrno(expected) {
-				t.Fatalf("seed %d: %v %s %s returned %v, expected %v", seed, call.Op, call.Path, call.NewPath, actual, expected)
-			}
-			if actual, expected := observePath(memoryDisk, name, offset), observePath(realDisk, name, offset); actual != expected {
-				t.Fatalf("seed %d: %s reads as %s, expected %s", seed, name, actual, expected)
-			}
-		}
-		if !maps.Equal(takeSnapshot(t, memoryDisk), takeSnapshot(t, realDisk)) {
-			t.Fatalf("seed %d: the disks differ", seed)
-		}
+		compareDisks(t, seed, random, simulatedDisk, realDisk)
 		if !maps.Equal(takeSnapshot(t, builder.Build(state).GetDisks()[0]), initial) {
 			t.Fatalf("seed %d: writes to one image changed the next", seed)
 		}

@@ -169,6 +169,7 @@ func (r *resolver) resolveBytes(c *content, x extent) *branch.Variable[string] {
 var wholeFile = extent{0, 1 << 62}
 
 func (r *resolver) getSize(c *content) int64 {
+	r.engine.RecordRead(&c.version)
 	if c.size == nil {
 		r.resolveLength(c, wholeFile, c.layers)
 		c.size = r.lengthCases.Build(r.table)
@@ -192,6 +193,7 @@ func (r *resolver) getBytes(c *content, x extent) *branch.Variable[string] {
 
 // readAt reads one sector at a time, so that each sector is a separate decision.
 func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
+	r.engine.RecordRead(&c.version)
 	position, end := offset, offset+int64(len(buffer))
 	for position < end {
 		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}

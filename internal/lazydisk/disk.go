@@ -1,21 +1,22 @@
 package lazydisk
 
 import (
-	"strings"
+	"slices"
 	"syscall"
 
 	"lakemoor.example/crashcut/internal/branch"
 	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/namerules"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
 // Disk is one server's lazy disk. It implements disk.Disk.
 type Disk struct {
 	*resolver
-	root       *inode
+	root       *Inode
 	sectorSize int64
 	// created gives the runs of one task the same inode for the same creation, so that their writes merge.
-	created map[creation]*inode
+	created map[creation]*Inode
 }
 
 type creation struct {
@@ -31,111 +32,48 @@ func NewDisks(engine *branch.Engine) []*Disk {
 	var disks []*Disk
 	shared := &resolver{engine: engine, table: engine.Table}
 	for index, server := range graph.Trace.Servers {
-		disks = append(disks, &Disk{shared, &inodes[graph.GetRoot(index)], int64(server.SectorSize), map[creation]*inode{}})
+		disks = append(disks, &Disk{shared, &inodes[graph.GetRoot(index)], int64(server.SectorSize), map[creation]*Inode{}})
 	}
 	return disks
 }
 
-// entry is a resolved path. The root has no parent.
-type entry struct {
-	parent *inode
-	name   string
-	inode  *inode
+// GetRoot implements namerules.Tree.
+func (d *Disk) GetRoot() *Inode { return d.root }
+
+// GetInodeKind implements namerules.Tree.
+func (d *Disk) GetInodeKind(inode *Inode) disk.Kind { return inode.kind }
+
+// LookUpName implements namerules.Tree.
+func (d *Disk) LookUpName(directory *Inode, name string) *Inode {
+	return directory.entries.readField(d.engine, name)
 }
 
-func (d *Disk) readEntry(directory *inode, name string) *inode {
-	if field := directory.entries[name]; field != nil {
-		return field.getRegister(d.table).Get(d.engine)
-	}
-	return nil
-}
-
-func (d *Disk) writeEntry(e entry, child *inode) {
-	e.parent.entries.getField(e.name).getRegister(d.table).Set(d.engine, child)
-}
-
-// resolveParent follows path up to its last component, which it does not read.
-func (d *Disk) resolveParent(path string) (entry, error) {
-	if err := disk.ValidatePath(path); err != nil {
-		return entry{}, err
-	}
-	if path == "/" {
-		return entry{inode: d.root}, nil
-	}
-	for directory, rest := d.root, path[1:]; ; {
-		name, remainder, hasMore := strings.Cut(rest, "/")
-		if !hasMore {
-			return entry{parent: directory, name: name}, nil
-		}
-		if directory, rest = d.readEntry(directory, name), remainder; directory == nil {
-			return entry{}, syscall.ENOENT
-		} else if directory.kind != disk.Directory {
-			return entry{}, syscall.ENOTDIR
-		}
-	}
-}
-
-// resolveEntry follows path. Its last component need not exist.
-func (d *Disk) resolveEntry(path string) (entry, error) {
-	e, err := d.resolveParent(path)
-	if e.parent != nil {
-		e.inode = d.readEntry(e.parent, e.name)
-	}
-	return e, err
-}
-
-// resolveInode follows a path that must exist and, unless kind is disk.Absent, be of that kind.
-func (d *Disk) resolveInode(path string, kind disk.Kind) (entry, error) {
-	e, err := d.resolveEntry(path)
-	switch {
-	case err != nil:
-		return e, err
-	case e.inode == nil:
-		return e, syscall.ENOENT
-	}
-	return e, checkKind(e.inode, kind)
-}
-
-func checkKind(i *inode, kind disk.Kind) error {
-	switch {
-	case kind == disk.File && i.kind == disk.Directory:
-		return syscall.EISDIR
-	case kind == disk.Directory && i.kind != disk.Directory:
-		return syscall.ENOTDIR
-	}
-	return nil
+// HasEntries implements namerules.Tree.
+func (d *Disk) HasEntries(directory *Inode) bool {
+	return slices.ContainsFunc(directory.getCandidateNames(d.engine), func(name string) bool { return d.LookUpName(directory, name) != nil })
 }
 
 // GetKind implements disk.Disk.
-func (d *Disk) GetKind(path string) (disk.Kind, error) {
-	switch e, err := d.resolveEntry(path); {
-	case e.inode != nil:
-		return e.inode.kind, nil
-	case err == syscall.ENOENT: //nolint:errorlint // resolveEntry returns bare error numbers.
-		return disk.Absent, nil
-	default:
-		return disk.Absent, disk.WrapError("stat", path, err)
-	}
-}
+func (d *Disk) GetKind(path string) (disk.Kind, error) { return namerules.GetKind(d, path) }
 
 // GetSize implements disk.Disk.
 func (d *Disk) GetSize(path string) (int64, error) {
-	e, err := d.resolveInode(path, disk.File)
+	inode, err := namerules.OpenInode(d, path, disk.File)
 	if err != nil {
 		return 0, disk.WrapError("stat", path, err)
 	}
-	return d.getSize(&e.inode.content), nil
+	return d.getSize(&inode.content), nil
 }
 
 // List implements disk.Disk.
 func (d *Disk) List(path string) ([]string, error) {
-	e, err := d.resolveInode(path, disk.Directory)
+	inode, err := namerules.OpenInode(d, path, disk.Directory)
 	if err != nil {
 		return nil, disk.WrapError("list", path, err)
 	}
 	var names []string
-	for _, name := range e.inode.getCandidateNames() {
-		if d.readEntry(e.inode, name) != nil {
+	for _, name := range inode.getCandidateNames(d.engine) {
+		if d.LookUpName(inode, name) != nil {
 			names = append(names, name)
 		}
 	}
@@ -145,12 +83,12 @@ func (d *Disk) List(path string) ([]string, error) {
 // VisitNames calls visit for each name that a directory can have, with the condition under which
 // it does. Unlike List, it does not branch on the names.
 func (d *Disk) VisitNames(path string, visit func(name string, exists guard.Guard)) error {
-	e, err := d.resolveInode(path, disk.Directory)
+	inode, err := namerules.OpenInode(d, path, disk.Directory)
 	if err != nil {
 		return disk.WrapError("list", path, err)
 	}
-	for _, name := range e.inode.getCandidateNames() {
-		register, exists := e.inode.entries[name].getRegister(d.table), guard.True
+	for _, name := range inode.getCandidateNames(d.engine) {
+		register, exists := inode.entries.fields[name].getRegister(d.table), guard.True
 		if child, isWritten := register.GetLocal(); !isWritten {
 			for child, condition := range register.Committed.VisitCases {
 				if child == nil {
@@ -167,41 +105,31 @@ func (d *Disk) VisitNames(path string, visit func(name string, exists guard.Guar
 
 // ReadAt implements disk.Disk.
 func (d *Disk) ReadAt(path string, buffer []byte, offset int64) (int, error) {
-	e, err := d.resolveContent(path, offset)
+	inode, err := namerules.OpenInode(d, path, disk.File)
+	if err == nil && offset < 0 {
+		err = syscall.EINVAL
+	}
 	if err != nil {
 		return 0, disk.WrapError("read", path, err)
 	}
-	return d.readAt(e, buffer, offset), nil
-}
-
-func (d *Disk) resolveContent(path string, offset int64) (*content, error) {
-	e, err := d.resolveInode(path, disk.File)
-	switch {
-	case err != nil:
-		return nil, err
-	case offset < 0:
-		return nil, syscall.EINVAL
-	}
-	return &e.inode.content, nil
+	return d.readAt(&inode.content, buffer, offset), nil
 }
 
 // GetAttribute implements disk.Disk.
 func (d *Disk) GetAttribute(path, name string) (string, error) {
-	e, err := d.resolveInode(path, disk.Absent)
+	inode, err := namerules.OpenInode(d, path, disk.Absent)
 	if err != nil {
 		return "", disk.WrapError("getxattr", path, err)
 	}
-	if field := e.inode.attributes[name]; field != nil {
-		if result := field.getRegister(d.table).Get(d.engine); result.isPresent {
-			return result.value, nil
-		}
+	if result := inode.attributes.readField(d.engine, name); result.isPresent {
+		return result.value, nil
 	}
 	return "", disk.WrapError("getxattr", path, syscall.ENODATA)
 }
 
 // Fsync implements disk.Disk. A second crash is out of scope, so it only checks the path.
 func (d *Disk) Fsync(path string) error {
-	_, err := d.resolveInode(path, disk.Absent)
+	_, err := namerules.OpenInode(d, path, disk.Absent)
 	return disk.WrapError("fsync", path, err)
 }
 

@@ -86,7 +86,8 @@ func applyLayer[T comparable](
 
 // editLog is the branch.Location of a file's content.
 type editLog struct {
-	layers []*editLayer
+	version branch.Version
+	layers  []*editLayer
 	// size and extents cache what the layers give.
 	size    *branch.Variable[int64]
 	extents map[extent]*branch.Variable[string]
@@ -102,7 +103,7 @@ type editLog struct {
 
 func (l *editLog) addEdits(engine *branch.Engine, edits ...edit) {
 	if len(l.local) == 0 {
-		engine.RegisterWrite(l)
+		engine.RegisterWrite(l, &l.version)
 	}
 	l.local = append(l.local, edits...)
 }

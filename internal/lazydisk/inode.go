@@ -47,18 +47,40 @@ func (f *field[T]) getRegister(table *guard.Table) *branch.Register[T] {
 	return &f.register
 }
 
-type fieldMap[T comparable] map[string]*field[T]
+// fieldMap is the entries of a directory, or the attributes of an inode.
+type fieldMap[T comparable] struct {
+	fields map[string]*field[T]
+	// missing holds the names that were read, but that no micro-operation or task has set.
+	missing map[string]*branch.Version
+}
 
-func (m *fieldMap[T]) getField(name string) *field[T] {
-	result := (*m)[name]
-	if result == nil {
-		if *m == nil {
-			*m = fieldMap[T]{}
+func (m *fieldMap[T]) getField(name string) *field[T] { return getOrCreateValue(&m.fields, name) }
+
+func getOrCreateValue[V any](values *map[string]*V, name string) *V {
+	value := (*values)[name]
+	if value == nil {
+		if *values == nil {
+			*values = map[string]*V{}
 		}
-		result = new(field[T])
-		(*m)[name] = result
+		value = new(V)
+		(*values)[name] = value
 	}
-	return result
+	return value
+}
+
+func (m *fieldMap[T]) readField(engine *branch.Engine, name string) (value T) {
+	if f := m.fields[name]; f != nil {
+		return f.getRegister(engine.Table).Get(engine)
+	}
+	engine.RecordRead(getOrCreateValue(&m.missing, name))
+	return value
+}
+
+func (m *fieldMap[T]) writeField(engine *branch.Engine, name string, value T) {
+	if version := m.missing[name]; version != nil {
+		engine.RecordWrite(version)
+	}
+	m.getField(name).getRegister(engine.Table).Set(engine, value)
 }
 
 func (f *field[T]) addAssignment(node persistence.Node, value T) {
@@ -70,19 +92,23 @@ type attribute struct {
 	isPresent bool
 }
 
-type inode struct {
+// Inode is a file or a directory, with all the values that a crash and the tasks can give it.
+type Inode struct {
 	kind       disk.Kind
-	entries    fieldMap[*inode]
+	entries    fieldMap[*Inode]
 	attributes fieldMap[attribute]
 	content    content
 	// names is the sorted keys of entries, if the lengths agree.
 	names []string
+	// listing changes with any entry.
+	listing branch.Version
 }
 
 // getCandidateNames returns every name that the directory can have, in order.
-func (i *inode) getCandidateNames() []string {
-	if len(i.names) != len(i.entries) {
-		i.names = slices.Sorted(maps.Keys(i.entries))
+func (i *Inode) getCandidateNames(engine *branch.Engine) []string {
+	engine.RecordRead(&i.listing)
+	if len(i.names) != len(i.entries.fields) {
+		i.names = slices.Sorted(maps.Keys(i.entries.fields))
 	}
 	return i.names
 }
@@ -91,9 +117,9 @@ func (i *inode) getCandidateNames() []string {
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // indexInodes sorts the effects of all micro-operations by the location that they assign.
-func indexInodes(graph *persistence.Graph) []inode {
-	inodes := make([]inode, graph.GetInodeCount())
-	getInode := func(number persistence.Inode) *inode {
+func indexInodes(graph *persistence.Graph) []Inode {
+	inodes := make([]Inode, graph.GetInodeCount())
+	getInode := func(number persistence.Inode) *Inode {
 		if number == 0 {
 			return nil
 		}

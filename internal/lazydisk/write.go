@@ -1,9 +1,8 @@
 package lazydisk
 
 import (
-	"strings"
-	"syscall"
-
+	"lakemoor.example/crashcut/internal/namerules"
+	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
@@ -17,113 +16,74 @@ func (d *Disk) Mkdir(path string) error {
 	return disk.WrapError("mkdir", path, d.createInode(path, disk.Directory))
 }
 
-func (d *Disk) resolveFreeEntry(path string) (entry, error) {
-	e, err := d.resolveEntry(path)
-	if e.inode != nil {
-		return e, syscall.EEXIST
-	}
-	return e, err
+func (d *Disk) writeEntry(entry namerules.Entry[*Inode], child *Inode) {
+	d.engine.RecordWrite(&entry.Directory.listing)
+	entry.Directory.entries.writeField(d.engine, entry.Name, child)
 }
 
 func (d *Disk) createInode(path string, kind disk.Kind) error {
-	e, err := d.resolveFreeEntry(path)
+	entry, err := namerules.CheckCreation(d, path)
 	if err != nil {
 		return err
 	}
 	key := creation{path: path, kind: kind}
 	key.taskIndex, key.callIndex = d.engine.AllocateIdentity()
 	if d.created[key] == nil {
-		d.created[key] = &inode{kind: kind, content: content{sectorSize: d.sectorSize}}
+		d.created[key] = &Inode{kind: kind, content: content{sectorSize: d.sectorSize}}
 	}
-	d.writeEntry(e, d.created[key])
+	d.writeEntry(entry, d.created[key])
 	return nil
 }
 
 // Link implements disk.Disk.
 func (d *Disk) Link(path, newPath string) error {
-	source, err := d.resolveInode(path, disk.Absent)
-	if err != nil {
-		return disk.WrapError("link", path, err)
-	}
-	destination, err := d.resolveFreeEntry(newPath)
-	if err == nil && source.inode.kind == disk.Directory {
-		err = syscall.EPERM
-	}
+	source, destination, err := namerules.CheckLink(d, path, newPath)
 	if err == nil {
-		d.writeEntry(destination, source.inode)
+		d.writeEntry(destination, source.Child)
 	}
 	return disk.WrapError("link", path, err)
 }
 
 // Unlink implements disk.Disk.
 func (d *Disk) Unlink(path string) error {
-	return disk.WrapError("unlink", path, d.removeEntry(path, disk.File))
+	return disk.WrapError("unlink", path, d.removeEntry(path, false))
 }
 
 // Rmdir implements disk.Disk.
 func (d *Disk) Rmdir(path string) error {
-	return disk.WrapError("rmdir", path, d.removeEntry(path, disk.Directory))
+	return disk.WrapError("rmdir", path, d.removeEntry(path, true))
 }
 
-func (d *Disk) removeEntry(path string, kind disk.Kind) error {
-	e, err := d.resolveInode(path, kind)
+func (d *Disk) removeEntry(path string, expectsDirectory bool) error {
+	entry, err := namerules.CheckRemoval(d, path, expectsDirectory)
 	if err == nil {
-		err = d.checkRemovable(e)
-	}
-	if err == nil {
-		d.writeEntry(e, nil)
+		d.writeEntry(entry, nil)
 	}
 	return err
 }
 
-func (d *Disk) checkRemovable(e entry) error {
-	if e.parent == nil {
-		return syscall.EBUSY
-	}
-	for _, name := range e.inode.getCandidateNames() {
-		if d.readEntry(e.inode, name) != nil {
-			return syscall.ENOTEMPTY
-		}
-	}
-	return nil
-}
-
 // Rename implements disk.Disk.
 func (d *Disk) Rename(path, newPath string) error {
-	return disk.WrapError("rename", path, d.renameEntry(path, newPath))
+	source, destination, err := namerules.CheckRename(d, path, newPath)
+	if err == nil && source.Child != destination.Child {
+		d.writeEntry(destination, source.Child)
+		d.writeEntry(source, nil)
+	}
+	return disk.WrapError("rename", path, err)
 }
 
-func (d *Disk) renameEntry(path, newPath string) error {
-	source, err := d.resolveInode(path, disk.Absent)
+// openRange returns the content of the file that a call makes hold length bytes at offset.
+func (d *Disk) openRange(path string, offset int64, length int) (*content, error) {
+	inode, err := namerules.OpenInode(d, path, disk.File)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	destination, err := d.resolveEntry(newPath)
-	switch {
-	case err != nil:
-		return err
-	case source.parent == nil:
-		return syscall.EBUSY
-	case destination.inode == source.inode:
-		return nil
-	case strings.HasPrefix(newPath, path+"/"):
-		return syscall.EINVAL
-	case destination.inode != nil:
-		if err = checkKind(destination.inode, source.inode.kind); err == nil {
-			err = d.checkRemovable(destination)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	d.writeEntry(destination, source.inode)
-	d.writeEntry(source, nil)
-	return nil
+	return &inode.content, trace.CheckFileRange(offset, length)
 }
 
 // WriteAt implements disk.Disk.
 func (d *Disk) WriteAt(path string, data []byte, offset int64) error {
-	file, err := d.resolveContent(path, offset)
+	file, err := d.openRange(path, offset, len(data))
 	if err == nil && len(data) > 0 {
 		file.addEdits(d.engine, edit{offset: offset, data: string(data)})
 	}
@@ -132,7 +92,7 @@ func (d *Disk) WriteAt(path string, data []byte, offset int64) error {
 
 // Truncate implements disk.Disk.
 func (d *Disk) Truncate(path string, size int64) error {
-	file, err := d.resolveContent(path, size)
+	file, err := d.openRange(path, size, 0)
 	if err == nil {
 		file.addEdits(d.engine, edit{isTrim: true, offset: size}, edit{offset: size})
 	}
@@ -141,7 +101,7 @@ func (d *Disk) Truncate(path string, size int64) error {
 
 // Trim implements disk.Disk.
 func (d *Disk) Trim(path string, size int64) error {
-	file, err := d.resolveContent(path, size)
+	file, err := d.openRange(path, min(size, 0), 0) // A size above the largest file changes nothing.
 	if err == nil {
 		file.addEdits(d.engine, edit{isTrim: true, offset: size})
 	}
@@ -150,9 +110,9 @@ func (d *Disk) Trim(path string, size int64) error {
 
 // SetAttribute implements disk.Disk.
 func (d *Disk) SetAttribute(path, name, value string) error {
-	e, err := d.resolveInode(path, disk.Absent)
+	inode, err := namerules.OpenInode(d, path, disk.Absent)
 	if err == nil {
-		e.inode.attributes.getField(name).getRegister(d.table).Set(d.engine, attribute{value, true})
+		inode.attributes.writeField(d.engine, name, attribute{value, true})
 	}
 	return disk.WrapError("setxattr", path, err)
 }

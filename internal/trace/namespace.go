@@ -1,10 +1,11 @@
 package trace
 
 import (
+	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 
+	"lakemoor.example/crashcut/internal/namerules"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
@@ -27,6 +28,7 @@ type Operands struct {
 type Namespace struct {
 	inodes  []namespaceInode
 	handles map[handleKey]Inode
+	trees   []serverTree
 }
 
 type namespaceInode struct {
@@ -40,7 +42,7 @@ type handleKey struct{ server, handle int32 }
 func NewNamespace(serverCount int) *Namespace {
 	namespace := &Namespace{inodes: make([]namespaceInode, 1), handles: map[handleKey]Inode{}}
 	for range serverCount {
-		namespace.addInode(disk.Directory)
+		namespace.trees = append(namespace.trees, serverTree{namespace, namespace.addInode(disk.Directory)})
 	}
 	return namespace
 }
@@ -67,6 +69,9 @@ func (n *Namespace) addInode(kind disk.Kind) Inode {
 // it changes nothing and returns an error that wraps the syscall.Errno.
 func (n *Namespace) Apply(event *Event) (Operands, error) {
 	operands, err := n.applyCall(event)
+	if errors.Is(err, syscall.ELOOP) {
+		err = fmt.Errorf("symbolic links are not followed: %w", err)
+	}
 	switch {
 	case err == nil:
 		return operands, nil
@@ -86,118 +91,95 @@ func (n *Namespace) applyCall(event *Event) (operands Operands, err error) {
 		if operands.Inode = n.handles[key]; operands.Inode == 0 {
 			return operands, fmt.Errorf("handle %d: %w", event.Handle, syscall.EBADF)
 		}
-		return operands, n.checkInodeCall(event.Op, operands.Inode)
+		return operands, n.trees[event.Process].checkInodeCall(event.Op, operands.Inode)
 	}
-	if operands.Directory, operands.Name, operands.Inode, err = n.resolvePath(event.Process, event.Path); err != nil {
-		return operands, err
-	}
-	removed := operands.Inode
-	switch {
-	case event.Op == Create:
-		err = n.createInode(&operands, disk.File)
-	case event.Op == Mkdir:
-		err = n.createInode(&operands, disk.Directory)
-	case event.Op == Symlink:
-		err = n.createInode(&operands, disk.Symlink)
-	case operands.Inode == 0:
-		err = syscall.ENOENT
-	case event.Op == Unlink || event.Op == Rmdir:
-		if err = n.checkRemoval(operands.Inode, operands.Directory, event.Op == Rmdir); err == nil {
-			delete(n.inodes[operands.Directory].entries, operands.Name)
+	if operands, err = n.applyPathCall(event); err == nil && event.Handle != 0 {
+		if n.handles[key] = operands.Inode; event.Op == Rename {
+			n.handles[key] = operands.Replaced
 		}
-	case event.Op == Link || event.Op == Rename:
-		err = n.addName(event, &operands)
-		removed = operands.Replaced
-	default:
-		err = n.checkInodeCall(event.Op, operands.Inode)
-	}
-	if err == nil && event.Handle != 0 {
-		n.handles[key] = removed
 	}
 	return operands, err
 }
 
-// resolvePath returns the entry of path and its inode. The root has the directory 0.
-func (n *Namespace) resolvePath(server int32, path string) (directory Inode, name string, inode Inode, err error) {
-	if err := disk.ValidatePath(path); err != nil {
-		return 0, "", 0, fmt.Errorf("a path must be absolute and clean, with at most %d bytes per name: %w", disk.MaxNameLength, err)
+func (n *Namespace) applyPathCall(event *Event) (Operands, error) {
+	err := disk.ValidatePath(event.Path)
+	if err == nil && (event.Op == Link || event.Op == Rename) {
+		err = disk.ValidatePath(event.NewPath)
 	}
-	inode = GetRoot(int(server))
-	for rest := path[1:]; rest != ""; {
-		if inode == 0 {
-			return 0, "", 0, syscall.ENOENT
-		}
-		if n.GetKind(inode) != disk.Directory {
-			return 0, "", 0, syscall.ENOTDIR
-		}
-		name, rest, _ = strings.Cut(rest, "/")
-		directory, inode = inode, n.inodes[inode].entries[name]
+	if err != nil {
+		return Operands{}, fmt.Errorf("a path must be absolute and clean, with at most %d bytes per name: %w", disk.MaxNameLength, err)
 	}
-	return directory, name, inode, nil
+	tree := &n.trees[event.Process]
+	var source, destination namerules.Entry[Inode]
+	switch event.Op {
+	case Create, Mkdir, Symlink:
+		if source, err = namerules.CheckCreation(tree, event.Path); err == nil {
+			source.Child = n.addInode(createdKinds[event.Op])
+			n.inodes[source.Directory].entries[source.Name] = source.Child
+		}
+	case Unlink, Rmdir:
+		if source, err = namerules.CheckRemoval(tree, event.Path, event.Op == Rmdir); err == nil {
+			delete(n.inodes[source.Directory].entries, source.Name)
+		}
+	case Link:
+		if source, destination, err = namerules.CheckLink(tree, event.Path, event.NewPath); err == nil {
+			n.inodes[destination.Directory].entries[destination.Name] = source.Child
+		}
+	case Rename:
+		source, destination, err = namerules.CheckRename(tree, event.Path, event.NewPath)
+		if err == nil && source.Child != destination.Child {
+			n.inodes[destination.Directory].entries[destination.Name] = source.Child
+			delete(n.inodes[source.Directory].entries, source.Name)
+		}
+	default:
+		if source, err = namerules.ResolveEntry(tree, event.Path); err == nil {
+			err = tree.checkInodeCall(event.Op, source.Child)
+		}
+	}
+	return Operands{
+		Inode: source.Child, Directory: source.Directory, Name: source.Name,
+		Replaced: destination.Child, NewDirectory: destination.Directory, NewName: destination.Name,
+	}, err
 }
 
-func (n *Namespace) createInode(operands *Operands, kind disk.Kind) error {
-	if operands.Inode != 0 {
-		return syscall.EEXIST
-	}
-	operands.Inode = n.addInode(kind)
-	n.inodes[operands.Directory].entries[operands.Name] = operands.Inode
-	return nil
+var createdKinds = map[Op]disk.Kind{Create: disk.File, Mkdir: disk.Directory, Symlink: disk.Symlink}
+
+// serverTree is the namerules.Tree of one server.
+type serverTree struct {
+	namespace *Namespace
+	root      Inode
+}
+
+func (t *serverTree) GetRoot() Inode { return t.root }
+
+func (t *serverTree) GetInodeKind(inode Inode) disk.Kind { return t.namespace.GetKind(inode) }
+
+func (t *serverTree) LookUpName(directory Inode, name string) Inode {
+	return t.namespace.GetEntries(directory)[name]
+}
+
+func (t *serverTree) HasEntries(directory Inode) bool {
+	return len(t.namespace.GetEntries(directory)) > 0
 }
 
 // checkInodeCall checks a call that changes no directory entry.
-func (n *Namespace) checkInodeCall(op Op, inode Inode) error {
-	isDataCall := op == Write || op == Truncate
-	switch kind := n.GetKind(inode); {
-	case !isDataCall && op != Setxattr && !op.IsSync():
+func (t *serverTree) checkInodeCall(op Op, inode Inode) error {
+	expected := disk.Absent
+	if op == Write || op == Truncate {
+		expected = disk.File
+	} else if op != Setxattr && !op.IsSync() {
 		return fmt.Errorf("the call takes no handle: %w", syscall.EINVAL)
-	case kind == disk.Symlink:
-		return fmt.Errorf("symbolic links are not followed: %w", syscall.ELOOP)
-	case kind == disk.Directory && isDataCall:
-		return syscall.EISDIR
 	}
-	return nil
+	return namerules.CheckKind(t, inode, expected)
 }
 
-func (n *Namespace) checkRemoval(inode, directory Inode, expectsDirectory bool) error {
-	switch isDirectory := n.GetKind(inode) == disk.Directory; {
-	case isDirectory && !expectsDirectory:
-		return syscall.EISDIR
-	case !isDirectory && expectsDirectory:
-		return syscall.ENOTDIR
-	case directory == 0:
-		return syscall.EBUSY
-	case len(n.inodes[inode].entries) > 0:
-		return syscall.ENOTEMPTY
-	}
-	return nil
-}
-
-// addName executes Link or Rename.
-func (n *Namespace) addName(event *Event, operands *Operands) (err error) {
-	if operands.NewDirectory, operands.NewName, operands.Replaced, err = n.resolvePath(event.Process, event.NewPath); err != nil {
-		return err
-	}
-	isDirectory := n.GetKind(operands.Inode) == disk.Directory
+// CheckFileRange returns the syscall.Errno of a call that makes a file hold length bytes at offset, or nil.
+func CheckFileRange(offset int64, length int) error {
 	switch {
-	case event.Op == Link && operands.Replaced != 0:
-		return syscall.EEXIST
-	case event.Op == Link && isDirectory:
-		return syscall.EPERM
-	case operands.Directory == 0:
-		return syscall.EBUSY
-	case operands.Replaced == operands.Inode:
-		return nil
-	case isDirectory && strings.HasPrefix(event.NewPath, event.Path+"/"):
+	case offset < 0:
 		return syscall.EINVAL
-	case operands.Replaced != 0:
-		if err := n.checkRemoval(operands.Replaced, operands.NewDirectory, isDirectory); err != nil {
-			return err
-		}
-	}
-	n.inodes[operands.NewDirectory].entries[operands.NewName] = operands.Inode
-	if event.Op == Rename {
-		delete(n.inodes[operands.Directory].entries, operands.Name)
+	case offset > MaxFileSize-int64(length):
+		return syscall.EFBIG
 	}
 	return nil
 }

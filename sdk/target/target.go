@@ -71,8 +71,10 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 		return declarations, err
 	}
 	t.Order = s.graph.Order // The vector clocks of many ranks take hundreds of MiB.
-	s.program, err = s.buildProgram(t, request.Contract)
-	return declarations, err
+	if s.program, err = s.buildProgram(t, request.Contract); err != nil {
+		return declarations, err
+	}
+	return declarations, s.program.ValidatePhases()
 }
 
 func (s *service) Explore(options explore.Options) (explore.ExportedResult, error) {

@@ -1,14 +1,14 @@
 package task
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/taskrules"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
-// This file implements Context on concrete disks. A call that breaks a rule of Context panics,
-// which fails the task.
+// This file implements Context on concrete disks.
 
 type scratchKey struct{ table, key string }
 
@@ -46,10 +46,10 @@ func IsConcrete(context Context) bool {
 
 func (r *runner) GetDisk(server int) disk.Disk { return &r.disks[server] }
 
-func (r *runner) Spawn(phase, key string) { r.addTask(r.getSpawnTarget(phase), key) }
+func (r *runner) Spawn(phase, key string) { r.addTask(r.rules.CheckSpawn(phase), key) }
 
 func (r *runner) SpawnForEachName(phase, keyPrefix string, server int, directory string) error {
-	phaseIndex := r.getSpawnTarget(phase)
+	phaseIndex := r.rules.CheckSpawn(phase)
 	names, err := r.disks[server].List(directory)
 	for _, name := range names {
 		r.addTask(phaseIndex, keyPrefix+name)
@@ -57,28 +57,25 @@ func (r *runner) SpawnForEachName(phase, keyPrefix string, server int, directory
 	return err
 }
 
-func (r *runner) getSpawnTarget(name string) int {
-	if r.isInQuery {
-		panic("a query function spawned a task")
+// observeCall precedes each disk call.
+func (r *runner) observeCall(call disk.Call) {
+	if call.IsWrite {
+		r.rules.CheckDiskWrite()
+		r.clearQueryResults()
 	}
-	distance := slices.IndexFunc(r.phases[r.phaseIndex:], func(phase Phase) bool { return phase.Name == name })
-	if distance < 0 {
-		panic(fmt.Sprintf("phase %q is neither the current phase nor a later one", name))
+	if r.diskCallCount++; r.diskCallCount > MaximumDiskCalls {
+		panic(&LimitError{Reason: taskrules.DiskCallLimitReason, Source: cmp.Or(r.source, "phase "+r.phase.Name)})
 	}
-	return r.phaseIndex + distance
 }
 
-// beginWrite precedes each change to a disk or a scratch table.
-func (r *runner) beginWrite() {
-	if r.isInQuery {
-		panic("a query function wrote to a disk or a scratch table")
-	}
+func (r *runner) clearQueryResults() {
 	clear(r.results)
-	r.elements = ElementCache[elementResult]{}
+	r.elements = taskrules.ElementCache[elementResult]{}
 }
 
 func (r *runner) Insert(table, key string) {
-	r.beginWrite()
+	r.rules.CheckScratchWrite()
+	r.clearQueryResults()
 	if r.sets == nil {
 		r.sets = map[scratchKey]struct{}{}
 	}
@@ -91,7 +88,8 @@ func (r *runner) Contains(table, key string) bool {
 }
 
 func (r *runner) RaiseMaximum(table, key string, value int64) {
-	r.beginWrite()
+	r.rules.CheckScratchWrite()
+	r.clearQueryResults()
 	if r.maxima == nil {
 		r.maxima = map[scratchKey]int64{}
 	}
@@ -101,27 +99,18 @@ func (r *runner) RaiseMaximum(table, key string, value int64) {
 func (r *runner) GetMaximum(table, key string) int64 { return r.maxima[scratchKey{table, key}] }
 
 func (r *runner) HasExecutedAny(events ...int32) bool {
-	if r.isInRecovery() {
-		panic("a recovery task called HasExecutedAny")
-	}
+	r.rules.CheckCutQuery()
 	return slices.ContainsFunc(events, r.hasExecuted)
 }
 
 func (r *runner) SetSource(source string) { r.source = source }
-
-func (r *runner) beginQuery() (wasInQuery bool) {
-	wasInQuery, r.isInQuery = r.isInQuery, true
-	return wasInQuery
-}
-
-func (r *runner) endQuery(wasInQuery bool) { r.isInQuery = wasInQuery }
 
 // runQuery calls function in read-only mode, unless its result is cached. An empty key is not cached.
 func (r *runner) runQuery(key queryKey, function func() queryResult) queryResult {
 	if result, isCached := r.results[key]; isCached {
 		return result
 	}
-	defer r.endQuery(r.beginQuery())
+	defer r.rules.LeaveFunction(r.rules.EnterFunction(taskrules.GetQueryKind(key.key)))
 	result := function()
 	if key.key != "" {
 		if r.results == nil {
@@ -164,21 +153,27 @@ func (r *runner) HoldsForAll(key string, count int, predicate func(Context, int)
 }
 
 func (r *runner) EvaluateElement(element Element) (string, error) {
-	if known := r.elements.GetSlot(element); known.isKnown {
+	if known := r.elements.GetSlot(element.Key, element.Index); known.isKnown {
 		return known.text, nil
 	}
-	defer r.endQuery(r.beginQuery())
+	defer r.rules.LeaveFunction(r.rules.EnterFunction(taskrules.CachedQuery))
 	text, err := element.Read(r, element.Index)
-	*r.elements.GetSlot(element) = elementResult{text, err == nil}
+	*r.elements.GetSlot(element.Key, element.Index) = elementResult{text, err == nil}
 	return text, err
 }
 
 func (r *runner) AreAllEqual(key string, count int, getPair func(int) (Element, string)) (bool, error) {
-	return r.HoldsForAll(key, count, ComparePair(getPair))
+	return r.HoldsForAll(key, count, func(_ Context, index int) (bool, error) {
+		element, expected := getPair(index)
+		text, err := r.EvaluateElement(element)
+		return text == expected, err
+	})
 }
 
 func (r *runner) ForEach(count int, check func(Context, int) error) {
+	r.rules.CheckForEach()
+	defer r.rules.LeaveFunction(r.rules.EnterFunction(taskrules.Query))
 	for index := range count {
-		r.runTask(taskState{source: r.source, isInQuery: true}, func() error { return check(r, index) })
+		r.runTask(taskState{source: r.source}, func() error { return check(r, index) })
 	}
 }

@@ -156,3 +156,22 @@ func TestQueriesSeeEarlierWrites(t *testing.T) {
 		t.Errorf("got %s and %v", actual, failures)
 	}
 }
+
+func TestInvalidPhasesAreNamed(t *testing.T) {
+	run := func(Context, string) error { return nil }
+	for expected, phase := range map[string]Phase{
+		"<nil>":                            {Name: "second", Run: run},
+		`has the layer "database"`:         {Name: "second", Layer: "database", Run: run},
+		`two phases have the name "first"`: {Name: "first", Run: run},
+		"no Run function":                  {Name: "second"},
+		"sets IsIndependent":               {Name: "second", IsIndependent: true, Run: run},
+	} {
+		if err := (Program{Recovery: []Phase{newPhase("first", run), phase}}).ValidatePhases(); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+	failure, _ := (&Phase{}).DescribeError(&Failure{Layer: "database"})
+	if failure.Layer != Filesystem || !strings.Contains(failure.Message, `has the layer "database"`) {
+		t.Errorf("a failure of an unknown layer is reported as %+v", failure)
+	}
+}

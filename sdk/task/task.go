@@ -35,7 +35,8 @@ var layers = [...]Layer{Filesystem, Checkpoint, Application}
 // order within a round, and each sees the writes of all earlier tasks. A key runs once per round
 // however often it was spawned.
 type Phase struct {
-	Name  string
+	Name string
+	// Layer is that of the phase's failures. It defaults to Filesystem.
 	Layer Layer
 	// IsPrerequisite marks an oracle phase whose scratch tables later phases read. A limit in it ends
 	// the program, as one in recovery does: they would otherwise judge incomplete tables.
@@ -43,6 +44,8 @@ type Phase struct {
 	// IsIndependent marks an oracle phase whose tasks write nothing, not even to scratch tables, and
 	// spawn only into this phase. The class engine spreads its spawned tasks over several workers.
 	IsIndependent bool
+	// AllowsWrites lets the tasks of an oracle phase write to the disks. They may not call HasExecutedAny.
+	AllowsWrites bool
 	// Keys are the tasks that run without being spawned.
 	Keys []string
 	// Run executes one task. A *LimitError makes the state unexplorable. Any other error, or a
@@ -51,8 +54,8 @@ type Phase struct {
 }
 
 // Program is what runs on a crashed image. The first recovery task that does not return nil ends
-// the program. Oracle tasks all run, whatever the others return. Only the last oracle phase may
-// write to the disks, and it must not call HasExecutedAny.
+// the program. Oracle tasks all run, whatever the others return. Of the oracle, only the last phase
+// and those with AllowsWrites may write to the disks, and a task that does must not call HasExecutedAny.
 type Program struct {
 	Recovery []Phase
 	Oracle   []Phase

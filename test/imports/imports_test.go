@@ -21,7 +21,7 @@ const (
 // The layers. A package of internal/ may import only those that come before it in this order.
 var (
 	shared      = listInternal("version heap durable report job")
-	model       = listInternal("pattern trace causality persistence image")
+	model       = listInternal("taskrules namerules pattern trace causality persistence image")
 	exploration = listInternal("guard statespace branch lazydisk explore protocol finding explain checker explicit tally")
 	cluster     = listInternal("coalesce credentials api client node rendezvous blobstore sharedtable ledger scheduler replication " +
 		"sandbox execution coordinator worker storage supervisor")
@@ -122,7 +122,7 @@ func TestForbiddenPackagesAreNotReached(t *testing.T) {
 }
 
 func TestLabImportsOnlyTheSDKAndTheTraceFormat(t *testing.T) {
-	graph, permitted := readImportGraph(t), listInternal("pattern trace causality version")
+	graph, permitted := readImportGraph(t), listInternal("taskrules namerules pattern trace causality version")
 	for _, path := range lab {
 		for _, imported := range graph[path] {
 			if strings.HasPrefix(imported, "internal/") && !slices.Contains(permitted, imported) {
