@@ -1,0 +1,163 @@
+package script
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"go.starlark.net/syntax"
+)
+
+// global is a top-level name of one file.
+type global struct{ fileName, name string }
+
+// FormatReachableCode returns the canonical form of the top-level statements that the given globals of
+// the main file depend on, or "" if the script binds none of them. Comments, layout, file names and the
+// order of function definitions do not change the result.
+func (s *Script) FormatReachableCode(names ...string) string {
+	var pending []global
+	for _, name := range names {
+		pending = append(pending, global{s.main, name})
+	}
+	isVisited, isReachable := map[global]bool{}, map[syntax.Stmt]bool{}
+	writers := s.indexWriters()
+	for ; len(pending) > 0; pending = pending[1:] {
+		current := pending[0]
+		if isVisited[current] {
+			continue
+		}
+		isVisited[current] = true
+		for _, statement := range writers[current] {
+			isReachable[statement] = true
+			pending = append(pending, listDependencies(current, statement)...)
+		}
+	}
+	var definitions, others []string
+	for _, name := range slices.Sorted(maps.Keys(s.files)) {
+		for _, statement := range s.files[name].tree.Stmts {
+			if !isReachable[statement] {
+				continue
+			}
+			switch statement.(type) {
+			case *syntax.LoadStmt:
+			case *syntax.DefStmt:
+				definitions = append(definitions, formatCanonically(statement))
+			default:
+				others = append(others, formatCanonically(statement))
+			}
+		}
+	}
+	slices.Sort(definitions)
+	return strings.Join(append(definitions, others...), "\n")
+}
+
+// indexWriters maps each global to the top-level statements that bind it or may modify its value.
+func (s *Script) indexWriters() map[global][]syntax.Stmt {
+	writers := map[global][]syntax.Stmt{}
+	for _, f := range s.files {
+		for _, statement := range f.tree.Stmts {
+			for _, name := range listWrittenNames(statement) {
+				key := global{f.name, name}
+				writers[key] = append(writers[key], statement)
+			}
+		}
+	}
+	return writers
+}
+
+func listWrittenNames(statement syntax.Stmt) (names []string) {
+	switch statement := statement.(type) {
+	case *syntax.DefStmt:
+		return []string{statement.Name.Name}
+	case *syntax.AssignStmt:
+		return listVariables(statement.LHS)
+	case *syntax.ExprStmt:
+		return listVariables(statement) // A call can modify its receiver and its arguments.
+	case *syntax.ForStmt:
+		names = listVariables(statement.Vars)
+	case *syntax.LoadStmt:
+		for _, local := range statement.To {
+			names = append(names, local.Name)
+		}
+	}
+	for _, inner := range slices.Concat(listBlocks(statement)...) {
+		names = append(names, listWrittenNames(inner)...)
+	}
+	return names
+}
+
+// listDependencies returns the globals that statement reads in order to write current.
+func listDependencies(current global, statement syntax.Stmt) (dependencies []global) {
+	if load, isLoad := statement.(*syntax.LoadStmt); isLoad {
+		index := slices.IndexFunc(load.To, func(local *syntax.Ident) bool { return local.Name == current.name })
+		return []global{{path.Join(path.Dir(current.fileName), load.ModuleName()), load.From[index].Name}}
+	}
+	locals := listLocalNames(statement)
+	for _, name := range listVariables(statement) {
+		if !slices.Contains(locals, name) {
+			dependencies = append(dependencies, global{current.fileName, name})
+		}
+	}
+	return dependencies
+}
+
+// listLocalNames returns the required parameters of a function definition, which hide globals.
+func listLocalNames(statement syntax.Stmt) (names []string) {
+	if definition, isDefinition := statement.(*syntax.DefStmt); isDefinition {
+		for _, parameter := range definition.Params {
+			if identifier, isRequired := parameter.(*syntax.Ident); isRequired {
+				names = append(names, identifier.Name)
+			}
+		}
+	}
+	return names
+}
+
+// listVariables returns the identifiers below root that are not attribute names.
+func listVariables(root syntax.Node) (names []string) {
+	syntax.Walk(root, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.DotExpr:
+			names = append(names, listVariables(node.X)...)
+			return false
+		case *syntax.Ident:
+			names = append(names, node.Name)
+		}
+		return true
+	})
+	return names
+}
+
+// formatCanonically returns the syntax tree of statement as an S-expression.
+func formatCanonically(statement syntax.Stmt) string {
+	var text strings.Builder
+	syntax.Walk(statement, func(node syntax.Node) bool {
+		var attribute any
+		switch node := node.(type) {
+		case nil:
+			text.WriteByte(')')
+			return true
+		case *syntax.Ident:
+			attribute = node.Name
+		case *syntax.Literal:
+			attribute = fmt.Sprintf("%s %q", node.Token, fmt.Sprint(node.Value))
+		case *syntax.BinaryExpr:
+			attribute = node.Op
+		case *syntax.UnaryExpr:
+			attribute = node.Op
+		case *syntax.AssignStmt:
+			attribute = node.Op
+		case *syntax.BranchStmt:
+			attribute = node.Token
+		case *syntax.IfStmt:
+			attribute = len(node.True)
+		case *syntax.SliceExpr:
+			attribute = [...]bool{node.Lo != nil, node.Hi != nil}
+		}
+		fmt.Fprintf(&text, "(%T %v", node, attribute)
+		return true
+	})
+	return text.String()
+}
