@@ -58,7 +58,7 @@ func callFunction(ctx context.Context, session *stripefs.Session, callCount *ato
 	defer release()
 	methods := NewReadMethods(func(*starlark.Thread) *stripefs.Client { return session.GetClient() })
 	maps.Copy(methods, NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
-		session.SetNextSite(GetSite(thread.CallStack()))
+		session.SetNextSite(getSiteWithCallers(thread))
 		return session
 	}))
 	for name, method := range methods {

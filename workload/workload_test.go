@@ -72,7 +72,7 @@ func TestCallsAndDiskCallsHaveSites(t *testing.T) {
 		if call.Parent != trace.None && (site.File != "checkpoint/save.go" || !strings.HasPrefix(site.Function, "checkpoint.saver.")) {
 			t.Errorf("the library's %s has the site %v", call.Name, site)
 		}
-		if expected := (trace.Site{Function: "save", File: "main.star", Line: 6}); call.Parent == trace.None && call.Name == "write" && site != expected {
+		if expected := (trace.Site{Function: "save", File: "main.star", Line: 6, Callers: "run\x00main.star\x009\x00"}); call.Parent == trace.None && call.Name == "write" && site != expected {
 			t.Errorf("write has the site %v, expected %v", site, expected)
 		}
 	}

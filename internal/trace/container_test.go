@@ -26,7 +26,7 @@ func newSampleTrace() *Trace {
 	t := &Trace{
 		Servers:   []Server{{"meta0", "ext4-journal", 512}, {"storage é", "posix", 4096}},
 		Processes: []string{"meta0", "storage é", "rank0"},
-		Sites:     []Site{{"run", "sample.star", 7}, {"main.write", "server.go", 120}},
+		Sites:     []Site{{"run", "sample.star", 7, ""}, {"main.write", "server.go", 120, ""}},
 		Calls: []Call{
 			{Name: "create", Parent: None, Begin: None, End: None, Path: "/f", FileID: 1 << 63, DirectoryID: 1, Created: true},
 			{Name: "checkpoint", Rank: 3, Parent: None, Site: 1, End: 14, Offset: 5, Data: data},

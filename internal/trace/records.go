@@ -49,6 +49,9 @@ func codeTrace(c coder, t *Trace) {
 		c.codeString(&site.Function)
 		c.codeString(&site.File)
 		codeIntegers(c, &site.Line)
+		if !t.IsVersion1 {
+			c.codeString(&site.Callers)
+		}
 	})
 	codeList(c, &t.Calls, callSize, func(call, previous *Call) { codeCall(c, call, previous) })
 	for _, events := range []*[]Event{&t.Setup, &t.Events} {

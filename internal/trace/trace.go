@@ -42,6 +42,8 @@ type Site struct {
 	Function string
 	File     string
 	Line     int
+	// Callers is empty, or the rest of the call stack as EncodeCallers returns it. A string keeps Site comparable.
+	Callers string
 }
 
 // None is the value of an index field that refers to nothing.
