@@ -36,7 +36,7 @@ func (c *cause) buildFinding(graph *persistence.Graph) *report.Finding {
 type signature struct {
 	damage          string
 	isKill          bool
-	inSite, outSite [2]int32
+	inSite, outSite finding.Sites
 }
 
 type leafGroup struct {
@@ -110,7 +110,7 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 			outNode = slices.Min(cube.Out)
 		}
 		layer := leaf.Failure.Layer
-		key := signature{leaf.Failure.Damage, isKill, e.getSites(layer, position), e.getSites(layer, outNode)}
+		key := signature{leaf.Failure.Damage, isKill, finding.GetSites(e.graph, layer, position), finding.GetSites(e.graph, layer, outNode)}
 		group := bySignature[key]
 		if group == nil {
 			group = &leafGroup{position: position}
@@ -123,25 +123,6 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 	}
 	slices.SortStableFunc(groups, func(a, b *leafGroup) int { return cmp.Compare(a.position, b.position) })
 	return groups
-}
-
-// getSites returns the lines that the developer of layer knows node by: the server's for the file
-// system, and otherwise those of the innermost and the outermost client call.
-func (e *explainer) getSites(layer task.Layer, node persistence.Node) [2]int32 {
-	if node == finding.NoNode {
-		return [2]int32{trace.None, trace.None}
-	}
-	t := e.graph.Trace
-	event := &t.Events[e.graph.GetEvent(node)]
-	if layer == task.Filesystem || event.Call == trace.None {
-		return [2]int32{event.Site, trace.None}
-	}
-	inner := &t.Calls[event.Call]
-	outer := inner
-	for outer.Parent != trace.None {
-		outer = &t.Calls[outer.Parent]
-	}
-	return [2]int32{inner.Site, outer.Site}
 }
 
 // findOrdering shrinks a member of class, within fails, to a witness and its cause.
@@ -184,8 +165,8 @@ func (e *explainer) findFailure(leaves []explore.Leaf, leaf explore.Leaf, witnes
 func (e *explainer) addOrdering(c *cause, ordering finding.Cause) bool {
 	layer := c.failure.Layer
 	isSame := func(other finding.Cause) bool {
-		return other.Kind == ordering.Kind && e.getMissingSync(layer, other.First) == e.getMissingSync(layer, ordering.First) &&
-			e.getSites(layer, other.Second) == e.getSites(layer, ordering.Second)
+		return other.Kind == ordering.Kind && finding.GetMissingSync(e.graph, layer, other.First) == finding.GetMissingSync(e.graph, layer, ordering.First) &&
+			finding.GetSites(e.graph, layer, other.Second) == finding.GetSites(e.graph, layer, ordering.Second)
 	}
 	if len(c.orderings) == maximumOrderings || slices.ContainsFunc(c.orderings, isSame) {
 		return false
@@ -199,14 +180,14 @@ func (e *explainer) addOrdering(c *cause, ordering finding.Cause) bool {
 func (e *explainer) addRemainingOrderings(c *cause, ordering finding.Cause, class, fails guard.Guard) {
 	layer := c.failure.Layer
 	// The fix of an atomicity covers everything that its two lines can lose.
-	var coveredSites [][2]int32
+	var coveredSites []finding.Sites
 	for ordering.First != finding.NoNode && ordering.Second != finding.NoNode {
 		before, after := ordering.First, ordering.Second
 		if ordering.Kind == report.Atomicity {
 			before, after = after, before
-			coveredSites = append(coveredSites, e.getSites(layer, before), e.getSites(layer, after))
+			coveredSites = append(coveredSites, finding.GetSites(e.graph, layer, before), finding.GetSites(e.graph, layer, after))
 		}
-		edges := e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(e.getMissingSync(layer, before), class))
+		edges := e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
 		class, fails = e.table.And(class, edges), e.table.And(fails, edges)
 		var found bool
 		if _, ordering, found = e.findOrdering(class, fails); !found {
@@ -214,7 +195,7 @@ func (e *explainer) addRemainingOrderings(c *cause, ordering finding.Cause, clas
 		}
 		// Recovery, which is the fix of an atomicity in the file system, can remove any loss.
 		isCovered := len(coveredSites) > 0 && (layer == task.Filesystem || ordering.Kind == report.Atomicity ||
-			slices.Contains(coveredSites, e.getSites(layer, ordering.First)))
+			slices.Contains(coveredSites, finding.GetSites(e.graph, layer, ordering.First)))
 		if isCovered || !e.addOrdering(c, ordering) {
 			return
 		}
@@ -227,14 +208,14 @@ func (e *explainer) addRemainingOrderings(c *cause, ordering finding.Cause, clas
 func (e *explainer) buildEdges(layer task.Layer, before, after persistence.Node, class guard.Guard) guard.Guard {
 	g := e.graph
 	earlier, later := []guard.Guard{e.table.NewLiteral(before)}, []guard.Guard{e.table.NewLiteral(after)}
-	beforeSites, afterSites, deadline := e.getSites(layer, before), e.getSites(layer, after), g.GetEvent(max(before, after))
+	beforeSites, afterSites, deadline := finding.GetSites(e.graph, layer, before), finding.GetSites(e.graph, layer, after), g.GetEvent(max(before, after))
 	getCall := func(node persistence.Node) int32 { return g.Trace.Events[g.GetEvent(node)].Call }
 	e.table.VisitLiterals(class, func(node persistence.Node, isIn bool) {
 		switch {
 		case !g.IsPersist(node):
-		case isIn && getCall(node) != trace.None && getCall(node) == getCall(after) && e.getSites(layer, node) == afterSites:
+		case isIn && getCall(node) != trace.None && getCall(node) == getCall(after) && finding.GetSites(e.graph, layer, node) == afterSites:
 			later = append(later, e.table.NewLiteral(node))
-		case !isIn && e.getSites(layer, node) == beforeSites && g.Order.HappensBefore(g.GetEvent(node), deadline):
+		case !isIn && finding.GetSites(e.graph, layer, node) == beforeSites && g.Order.HappensBefore(g.GetEvent(node), deadline):
 			earlier = append(earlier, e.table.NewLiteral(node))
 		}
 	})

@@ -19,6 +19,8 @@ type explanation struct {
 	FindingID string     `json:"finding"`
 	Layer     task.Layer `json:"layer"`
 	Damage    string     `json:"damage"`
+	// Cause is nil in the units of a release that did not group causes.
+	Cause *finding.Cause `json:"cause,omitempty"`
 	// Trigger may be finding.NoNode, which all states have executed.
 	Trigger persistence.Node `json:"trigger"`
 	// Window is a half-open range of nodes. If it is empty, it restricts nothing.
@@ -60,7 +62,7 @@ func isSameCall(g *persistence.Graph, a, b persistence.Node) bool {
 
 // generalizeCause returns an explanation that covers state, whose failure was shrunk to witness and cause.
 func (e *Evaluator) generalizeCause(state persistence.Set, failure *task.Failure, witness persistence.Set, cause finding.Cause) *explanation {
-	x := &explanation{FindingID: finding.GetID(e.graph, *failure, cause), Layer: failure.Layer, Damage: failure.Damage}
+	x := &explanation{FindingID: finding.GetID(e.graph, *failure, cause), Layer: failure.Layer, Damage: failure.Damage, Cause: &cause}
 	switch {
 	case cause.Kind != report.Atomicity:
 		x.Trigger, x.IsOneCall, x.Window = cause.Second, true, [2]persistence.Node{cause.First, cause.First + 1}
@@ -78,7 +80,7 @@ func (e *Evaluator) generalizeCause(state persistence.Set, failure *task.Failure
 		return x
 	}
 	// The shrinker left the interval in which state fails. Cover only the states that resemble it.
-	x = &explanation{FindingID: x.FindingID, Layer: x.Layer, Damage: x.Damage, Trigger: finding.NoNode}
+	x = &explanation{FindingID: x.FindingID, Layer: x.Layer, Damage: x.Damage, Cause: x.Cause, Trigger: finding.NoNode}
 	for node := range state.GetNodes() {
 		x.Trigger = node
 	}

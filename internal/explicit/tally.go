@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/finding"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -60,6 +61,7 @@ func (t *tally) explainFailure(ctx context.Context, state persistence.Set, verdi
 		return err
 	}
 	x := t.generalizeCause(state, verdict.Failure, witness, cause)
+	x.FindingID = t.selectFindingID(x)
 	index, isConfirmed := slices.BinarySearchFunc(t.explanations, x, func(a, b *explanation) int { return cmp.Compare(a.FindingID, b.FindingID) })
 	if !isConfirmed {
 		confirmed, err := t.confirmFinding(ctx, verdict.Failure, witness, cause, t.scratchDirectory)
@@ -70,6 +72,17 @@ func (t *tally) explainFailure(ctx context.Context, state persistence.Set, verdi
 	}
 	t.explanations = slices.Insert(t.explanations, index, x)
 	return nil
+}
+
+// selectFindingID returns the ID of the confirmed finding that the cause of added belongs to, or else its own.
+func (t *tally) selectFindingID(added *explanation) string {
+	candidates := []finding.Candidate{{ID: added.FindingID, Layer: added.Layer, Cause: *added.Cause}}
+	for _, x := range t.explanations {
+		if x.Cause != nil {
+			candidates = append(candidates, finding.Candidate{ID: x.FindingID, Layer: x.Layer, Cause: *x.Cause, IsReported: true})
+		}
+	}
+	return finding.GroupCandidates(t.graph, candidates)[added.FindingID]
 }
 
 // countVerdicts adds the first stateCount verdicts to the summary.

@@ -3,37 +3,12 @@ package finding
 import (
 	"cmp"
 	"slices"
-	"strings"
 
-	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/task"
 )
-
-// idLength is the number of hexadecimal digits in a finding ID.
-const idLength = 12
-
-// GetID returns the ID of the finding for failure and cause. It depends on the layer, the damage,
-// the ordering kind, and each side's call name and calling function, but not on lines, paths, ranks
-// or servers. The call and the function are those of the layer at fault: the script's for the
-// application, the library's for the checkpoint layer, and the server's for the file system.
-func GetID(g *persistence.Graph, failure task.Failure, cause Cause) string {
-	o := resolveCause(g, failure.Layer, cause)
-	fields := []string{string(failure.Layer), failure.Damage, string(o.kind)}
-	for _, s := range []side{o.first, o.second} {
-		switch {
-		case s.isDiskLevel(failure.Layer):
-			fields = append(fields, s.DiskCall, s.diskFunction)
-		case failure.Layer == task.Filesystem:
-			fields = append(fields, s.Call, "")
-		default:
-			fields = append(fields, s.Call, s.Function)
-		}
-	}
-	return job.HashBytes([]byte(strings.Join(fields, "\x00"))).String()[:idLength]
-}
 
 // Build returns the finding, without FailedStates, for a witness that ends in failure.
 // causes must not be empty; causes[0] gives the ID and the title. The fix covers all causes.

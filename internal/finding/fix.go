@@ -60,6 +60,11 @@ func formatSyncFix(o ordering) string {
 		deadline += " returns"
 	}
 	sync := o.first.describeSync(o.layer)
+	if sync == "" && o.first.Server != "" && o.first.Call != "checkpoint" {
+		// The client call of another target has no known sync, but its disk call has one.
+		first, sync = o.first.describeSide(task.Filesystem), o.first.describeSync(task.Filesystem)
+		o.isSequenced = o.isSequenced || o.first.call == o.second.call
+	}
 	if sync == "" {
 		return fmt.Sprintf("Wait for %s to return before %s.", first, deadline)
 	}
