@@ -38,28 +38,43 @@ func getThreadTime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
+// listHandlers returns a handler for each kind of unit.
+func listHandlers() []job.Handler {
+	return []job.Handler{
+		newClassHandler(shardKind, (*classUnit).executeShard),
+		newClassHandler(totalKind, (*classUnit).executeTotal),
+		newClassHandler(joinKind, (*classUnit).executeJoin),
+		tally.NewHandler(),
+		explicit.NewHandler(executeExplicitUnit),
+	}
+}
+
 func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
-	if len(unit.Payload) > 0 && unit.Payload[0] == tally.PayloadTag {
-		return tally.Execute(ctx, spec, unit, environment)
+	if len(unit.Payload) > 0 {
+		return job.DispatchUnit(ctx, spec, unit, environment, listHandlers()...)
 	}
 	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 	if err != nil {
 		return job.Result{}, err
 	}
-	engine := ExplicitEngine
-	if len(unit.Payload) > 0 && unit.Payload[0] != explicit.PayloadTag {
-		engine = ClassEngine
-	} else if len(unit.Payload) == 0 {
-		header, err := trace.ReadHeader(tracePath)
-		if err == nil {
-			engine, err = SelectEngine(header, spec)
-		}
-		if err != nil {
-			return describeInputError(err)
-		}
+	header, err := trace.ReadHeader(tracePath)
+	if err != nil {
+		return describeInputError(err)
+	}
+	engine, err := SelectEngine(header, spec)
+	if err != nil {
+		return describeInputError(err)
 	}
 	if engine == ClassEngine {
-		return executeClassUnit(ctx, tracePath, spec, unit, environment)
+		return executeClassUnit(ctx, spec, unit, environment, (*classUnit).executeRoot)
+	}
+	return executeExplicitUnit(ctx, spec, unit, environment)
+}
+
+func executeExplicitUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return job.Result{}, err
 	}
 	graph, err := graphs.getGraph(spec.Trace, tracePath)
 	if err != nil {

@@ -9,8 +9,8 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-	"sync"
 
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/explain"
 	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/guard"
@@ -22,20 +22,21 @@ import (
 )
 
 const (
-	// The payload of a shard unit is shardTag, payloadVersion, its index and the shard count. That
-	// of the join unit is joinTag and payloadVersion, which also covers the encoding of shardResult.
-	// The unit that counts the total beside the shards has totalTag and payloadVersion.
-	shardTag, joinTag, totalTag, payloadVersion = 's', 'j', 'n', 1
+	// shardKind explores one shard, and totalKind starts to count all states beside the shards.
+	shardKind job.Kind[shard]    = "shard"
+	totalKind job.Kind[struct{}] = "total"
+	// joinKind explains and audits the outputs of those, and starts the tally.
+	joinKind job.Kind[struct{}] = "join"
+)
 
-	// unshardedNodeLimit takes about two seconds to explore and audit. Each shard loads the whole trace and
-	// reads some sectors that others read too, so more than initialShardLimit gain little;
-	// see journal/night-speed.md.
-	unshardedNodeLimit = 100_000
-	nodesPerShard      = 70_000
-	initialShardLimit  = 8
-	// earlyAuditNodeCount is the size from which an unsharded job, whose unit is the longest of a night, replays
-	// on a second core during its exploration, except in a sandbox. It replays the samples that do not depend on the classes.
-	earlyAuditNodeCount = 60_000
+// shardResultHeader precedes the encoding of a shardResult.
+const shardResultHeader = "crashcut-shard\n"
+
+const (
+	// nodesPerShard take about a second to explore and audit. Each shard loads the whole trace and reads some sectors
+	// that others read too, so more than initialShardLimit gain little; see journal/night-speed.md.
+	nodesPerShard     = 70_000
+	initialShardLimit = 8
 	// nodesPerBudget is the part of a trace that gets a shard, and so the full run budget, of its own
 	// once a task has exhausted that budget.
 	nodesPerBudget = 30_000
@@ -51,6 +52,8 @@ type classUnit struct {
 	environment           job.Environment
 	tracePath, targetPath string
 	graph                 *persistence.Graph
+	// blobs are those that the unit names.
+	blobs []job.Hash
 	// auditor is the process that replays whole images. It is not the one that explored, so it has
 	// none of the memory that the exploration may have left in the target.
 	auditor *protocol.Client
@@ -64,7 +67,7 @@ type shard struct{ Index, Count int }
 // splitShard returns the units that partition s.
 func (s shard) splitShard(partCount int) (units []job.Unit) {
 	for part := range partCount {
-		units = append(units, job.Unit{Payload: []byte{shardTag, payloadVersion, byte(s.Index + part*s.Count), byte(s.Count * partCount)}})
+		units = append(units, shardKind.NewUnit(shard{Index: s.Index + part*s.Count, Count: s.Count * partCount}))
 	}
 	return units
 }
@@ -78,13 +81,26 @@ type shardResult struct {
 	Precount *tally.Precount
 }
 
-func executeClassUnit(ctx context.Context, tracePath string, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
-	u := &classUnit{ctx: ctx, spec: spec, environment: environment, tracePath: tracePath}
-	var err error
+// newClassHandler returns the handler that runs the units of kind with a method of classUnit.
+func newClassHandler[T any](kind job.Kind[T], execute func(*classUnit, T) (job.Result, error)) job.Handler {
+	return kind.NewHandler(
+		func(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments T) (job.Result, error) {
+			return executeClassUnit(ctx, spec, unit, environment, func(u *classUnit) (job.Result, error) { return execute(u, arguments) })
+		})
+}
+
+func executeClassUnit(
+	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, execute func(*classUnit) (job.Result, error),
+) (job.Result, error) {
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return job.Result{}, err
+	}
+	u := &classUnit{ctx: ctx, spec: spec, environment: environment, tracePath: tracePath, blobs: unit.Blobs}
 	if u.graph, err = graphsWithoutData.getGraph(spec.Trace, tracePath); err != nil {
 		return describeInputError(err)
 	}
-	result, err := u.executePayload(unit)
+	result, err := execute(u)
 	u.closeAuditor()
 	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
 		result, err = job.Result{Error: targetError.Message}, nil
@@ -93,21 +109,10 @@ func executeClassUnit(ctx context.Context, tracePath string, spec job.Spec, unit
 	return result, err
 }
 
-func (u *classUnit) executePayload(unit job.Unit) (job.Result, error) {
-	switch payload := unit.Payload; {
-	case len(payload) == 0:
-		return u.executeRoot()
-	case len(payload) == 4 && payload[0] == shardTag && payload[1] == payloadVersion:
-		return u.executeShard(shard{Index: int(payload[2]), Count: int(payload[3])})
-	case bytes.Equal(payload, []byte{totalTag, payloadVersion}):
-		precount, subproblemCount := tally.PrecountTotal(u.graph)
-		u.summary.Statistics.SubproblemCount += subproblemCount
-		return u.storeOutput(shardResult{Precount: &precount})
-	case bytes.Equal(payload, []byte{joinTag, payloadVersion}):
-		return u.executeJoin(unit.Blobs)
-	default:
-		return job.Result{}, fmt.Errorf("payload %.16q is not a unit of this release's class engine", payload)
-	}
+func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
+	precount, subproblemCount := tally.PrecountTotal(u.graph)
+	u.summary.Statistics.SubproblemCount += subproblemCount
+	return u.storeOutput(shardResult{Precount: &precount})
 }
 
 func (u *classUnit) countShards(nodeCount int) int {
@@ -117,7 +122,7 @@ func (u *classUnit) countShards(nodeCount int) int {
 func (u *classUnit) executeRoot() (job.Result, error) {
 	whole := shard{Index: 0, Count: 1}
 	partCount := u.countShards(nodesPerShard)
-	if u.graph.GetNodeCount() < unshardedNodeLimit {
+	if partCount == 1 {
 		explored, err := u.exploreShard(whole)
 		if err != nil {
 			return job.Result{}, err
@@ -126,11 +131,8 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 			return u.joinShards([]shardResult{explored}, tally.Precount{})
 		}
 	}
-	children := whole.splitShard(partCount)
-	if tally.NeedsPrecount(u.graph) {
-		children = slices.Insert(children, 0, job.Unit{Payload: []byte{totalTag, payloadVersion}})
-	}
-	return job.Result{Children: children, Join: &job.Unit{Payload: []byte{joinTag, payloadVersion}}}, nil
+	children := slices.Insert(whole.splitShard(partCount), 0, totalKind.NewUnit(struct{}{}))
+	return job.Result{Children: children, Join: new(joinKind.NewUnit(struct{}{}))}, nil
 }
 
 func (u *classUnit) executeShard(s shard) (job.Result, error) {
@@ -143,25 +145,29 @@ func (u *classUnit) executeShard(s shard) (job.Result, error) {
 
 // storeOutput returns the result that passes output to the join unit.
 func (u *classUnit) storeOutput(output shardResult) (job.Result, error) {
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(output); err != nil {
-		return job.Result{}, err
-	}
-	hash, err := u.environment.PutBlob(u.ctx, encoded.Bytes())
+	hash, err := u.environment.PutBlob(u.ctx, append([]byte(shardResultHeader), codec.MustMarshal(output)...))
 	return job.Result{Outputs: []job.Hash{hash}}, err
 }
 
-func (u *classUnit) executeJoin(outputs []job.Hash) (job.Result, error) {
+// decodeShardResult also reads the output of a unit of payload version 1, which is a gob without a header.
+func decodeShardResult(data []byte, output *shardResult) error {
+	if encoded, hasHeader := bytes.CutPrefix(data, []byte(shardResultHeader)); hasHeader {
+		return codec.Unmarshal(encoded, output)
+	}
+	return gob.NewDecoder(bytes.NewReader(data)).Decode(output)
+}
+
+func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 	var results []shardResult
 	var precount tally.Precount
 	coverage := new(big.Rat)
-	for _, hash := range outputs {
+	for _, hash := range u.blobs {
 		encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
 		if err != nil {
 			return job.Result{}, err
 		}
 		var output shardResult
-		if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&output); err != nil {
+		if err := decodeShardResult(encoded, &output); err != nil {
 			return job.Result{}, fmt.Errorf("decode the shard in blob %s: %w", hash, err)
 		}
 		if output.Precount != nil {
@@ -202,19 +208,7 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	if s.Count <= initialShardLimit {
 		request.MaximumSplit = maximumShardCount / s.Count
 	}
-	table := guard.NewTable(u.graph)
-	var earlyPairs []persistence.Set
-	if s.Count == 1 && u.graph.GetNodeCount() >= earlyAuditNodeCount && !u.environment.IsConfined() {
-		earlyPairs = explain.SelectSamples(table, nil, s.Index, s.Count)
-	}
-	var exploration explore.ExportedResult
-	var exploring sync.WaitGroup
-	exploring.Go(func() {
-		exploration, err = client.Explore(request)
-		client.Close()
-	})
-	earlySamples, earlyErr := u.replaySamples(earlyPairs)
-	exploring.Wait()
+	exploration, err := client.Explore(request)
 	if u.closeTarget(client); err != nil {
 		return shardResult{}, err
 	}
@@ -225,18 +219,16 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	if count := u.countShards(nodesPerBudget); count > s.Count && slices.ContainsFunc(exploration.Leaves, explore.IsOverBudget) {
 		return shardResult{Exploration: explore.ExportedResult{Split: (count + s.Count - 1) / s.Count}}, nil
 	}
-	if earlyErr != nil {
-		return shardResult{}, earlyErr
-	}
+	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, exploration)
 	if err != nil {
 		return shardResult{}, &protocol.TargetError{Message: err.Error()}
 	}
-	samples, err := u.replaySamples(explain.SelectSamples(table, classes.SampledPaths, s.Index, s.Count)[len(earlyPairs):])
-	return shardResult{Shard: s, Exploration: exploration, Samples: append(earlySamples, samples...)}, err
+	samples, err := u.replaySamples(explain.SelectSamples(table, classes.SampledPaths, s.Index, s.Count))
+	return shardResult{Shard: s, Exploration: exploration, Samples: samples}, err
 }
 
-// joinShards explains the classes of all shards, distrusts the result, and then starts to count.
+// joinShards explains the classes of all shards, audits them with whole images, and then starts to count.
 func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (job.Result, error) {
 	var explorations []explore.ExportedResult
 	var samples []sample

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"time"
 
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/credentials"
 )
 
@@ -43,7 +44,7 @@ func (m Method[Request, Response]) GetPath() string { return "/v1/" + m.Name }
 // Call makes one attempt on the coordinator at address.
 func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client, address string, request Request) (Response, error) {
 	var response Response
-	body, err := Marshal(request)
+	body, err := codec.Marshal(request)
 	if err != nil {
 		return response, NewError(Invalid, "encode %s request: %v", m.Name, err)
 	}
@@ -66,7 +67,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client
 	if body, err = ReadBody(httpResponse.Body, httpResponse.ContentLength); err != nil {
 		return response, err
 	}
-	return response, Unmarshal(body, &response)
+	return response, codec.Unmarshal(body, &response)
 }
 
 // NewHandler returns the HTTP handler that decodes a request, calls serve and encodes its result.
@@ -84,7 +85,7 @@ func (m Method[Request, Response]) NewHandler(serve func(context.Context, Reques
 			return
 		}
 		if err == nil {
-			err = Unmarshal(body, &request)
+			err = codec.Unmarshal(body, &request)
 		}
 		if err != nil {
 			WriteError(writer, httpRequest, NewError(Invalid, "decode %s request: %v", m.Name, err))
@@ -119,14 +120,14 @@ func readError(response *http.Response) error {
 		return fmt.Errorf("%s answered %s: %.200s", response.Request.URL, response.Status, bytes.TrimSpace(body))
 	}
 	apiError := new(Error)
-	if err := Unmarshal(body, apiError); err != nil {
+	if err := codec.Unmarshal(body, apiError); err != nil {
 		return err
 	}
 	return apiError
 }
 
 func writeMessage(writer http.ResponseWriter, status int, message any) {
-	body, err := Marshal(message)
+	body, err := codec.Marshal(message)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return

@@ -13,6 +13,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/coalesce"
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/credentials"
 	"lakemoor.example/crashcut/internal/job"
 )
@@ -51,7 +52,7 @@ func (c *Client) getProbeQueue(address string) *coalesce.Queue[probe, bool] {
 // sendProbes outlives its callers by responseTimeout. The slowest owner then usually gets its copy too, but
 // cannot build up a backlog; it fetches later what it has missed.
 func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err error) {
-	body, err := api.Marshal(probes)
+	body, err := codec.Marshal(probes)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err
 		body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))),
 		receive: func(_ http.Header, response io.Reader) error {
 			data, err := io.ReadAll(response)
-			return errors.Join(err, api.Unmarshal(data, &hasCopy))
+			return errors.Join(err, codec.Unmarshal(data, &hasCopy))
 		}})
 	return hasCopy, err
 }
@@ -134,7 +135,7 @@ func (s *Service) handleProbes(writer http.ResponseWriter, request *http.Request
 	var probes []probe
 	body, err := api.ReadBody(http.MaxBytesReader(writer, request.Body, 2*maximumProbeCount*maximumInlineBytes), request.ContentLength)
 	if err == nil {
-		err = api.Unmarshal(body, &probes)
+		err = codec.Unmarshal(body, &probes)
 	}
 	if err == nil && len(probes) > maximumProbeCount {
 		err = fmt.Errorf("the request has %d probes, limit is %d", len(probes), maximumProbeCount)
@@ -153,9 +154,9 @@ func (s *Service) handleProbes(writer http.ResponseWriter, request *http.Request
 			return nil
 		})
 	}
-	_ = group.Wait()                    // The functions return nil.
-	response, _ := api.Marshal(hasCopy) // A slice of bool always has an encoding.
-	_, _ = writer.Write(response)       // The client detects a truncated response.
+	_ = group.Wait()                      // The functions return nil.
+	response, _ := codec.Marshal(hasCopy) // A slice of bool always has an encoding.
+	_, _ = writer.Write(response)         // The client detects a truncated response.
 }
 
 // storeInlineCopy lets the outputs of units pass the developers' uploads. The workers' slots bound them.

@@ -117,9 +117,6 @@ func (e *Environment) PutBlob(ctx context.Context, data []byte) (job.Hash, error
 // GetScratchDirectory implements job.Environment.
 func (e *Environment) GetScratchDirectory() string { return e.scratchDirectory }
 
-// IsConfined implements job.Environment.
-func (e *Environment) IsConfined() bool { return e.runner.Sandbox != nil }
-
 // NewCommand implements job.Environment. The process can read the blobs that were requested before.
 func (e *Environment) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
 	return e.getLauncher(path).NewCommand(ctx, path, arguments...)

@@ -7,7 +7,6 @@ package explicit
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -23,10 +22,6 @@ import (
 )
 
 const (
-	// PayloadTag is the first byte of the payload of each unit but the root.
-	PayloadTag     = 'e'
-	payloadVersion = 1
-
 	// BudgetReason is the reason for which the states past the state budget are unexplorable.
 	BudgetReason = "state budget"
 
@@ -48,7 +43,6 @@ type region interface {
 
 // payload is the stored form of a unit: a sample if it has Strata, and otherwise a lattice.
 type payload struct {
-	Version   int         `json:"version"`
 	Decisions []decision  `json:"decisions,omitempty"`
 	Ranges    []hashRange `json:"ranges,omitempty"`
 	Strata    []stratum   `json:"strata,omitempty"`
@@ -60,14 +54,12 @@ type payload struct {
 	Explanations  []*explanation `json:"explanations,omitempty"`
 }
 
-func (p payload) encodeUnit() job.Unit {
-	p.Version = payloadVersion
-	data, err := json.Marshal(p)
-	if err != nil {
-		panic(err) // A payload holds only strings and numbers.
-	}
-	return job.Unit{Payload: append([]byte{PayloadTag}, data...)}
-}
+const unitKind job.Kind[payload] = "explicit"
+
+func (p payload) encodeUnit() job.Unit { return unitKind.NewUnit(p) }
+
+// NewHandler returns the handler that passes the descendants of a root unit to execute, which must call Execute.
+func NewHandler(execute job.Executor) job.Handler { return unitKind.NewRawHandler(execute) }
 
 // Execute computes the root unit of an explicit job, or one of its descendants. g is the graph of spec.Trace.
 func Execute(ctx context.Context, g *persistence.Graph, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
@@ -144,9 +136,9 @@ func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, err
 		}
 		return t.exploreRegion(ctx, root, payload{Estimate: stateCount})
 	}
-	var p payload
-	if err := json.Unmarshal(unit.Payload[1:], &p); err != nil || p.Version != payloadVersion {
-		return nil, fmt.Errorf("the unit's payload is not in version %d of the explicit engine's format", payloadVersion)
+	p, err := unitKind.DecodeArguments(unit)
+	if err != nil {
+		return nil, err
 	}
 	if len(p.Strata) > 0 {
 		return t.exploreRegion(ctx, &sample{closures: t.closures, strata: p.Strata}, p)

@@ -18,6 +18,7 @@ const levelWork = 200_000_000
 // A state's top is its latest micro-operation, and its holes are the minimal micro-operations
 // before the top that it lacks. The two determine the state, so strata are disjoint.
 type stratum struct {
+	_ struct{} `cbor:",toarray"` // A payload can hold thousands of strata.
 	// Top is -1 for the empty state.
 	Top       persistence.Node
 	HoleCount int
@@ -29,12 +30,7 @@ type stratum struct {
 	End   int64
 }
 
-// MarshalJSON stores t as an array, because a payload can hold thousands of strata.
-func (t stratum) MarshalJSON() ([]byte, error) {
-	return json.Marshal([...]int64{int64(t.Top), int64(t.HoleCount), t.Size, t.Quota, t.First, t.End})
-}
-
-// UnmarshalJSON is the inverse of MarshalJSON.
+// UnmarshalJSON reads the array that a payload of version 1 holds.
 func (t *stratum) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, &[...]any{&t.Top, &t.HoleCount, &t.Size, &t.Quota, &t.First, &t.End})
 }

@@ -95,8 +95,6 @@ type Environment interface {
 	// NewCommand prepares a process for submitted code. It can read the files from GetBlobPath and
 	// the system's programs, and write only to the scratch directory.
 	NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd
-	// IsConfined reports whether each such process has the limits of a whole unit, so that only one may be busy at a time.
-	IsConfined() bool
 	Table
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/codec"
 )
 
 // Command is one log entry. Exactly one of its operations is set. Applying a command again, at once or
@@ -47,12 +48,12 @@ type Outcome struct {
 // Encode returns the command's form in the log.
 func (c Command) Encode(now time.Time) ([]byte, error) {
 	c.Version, c.Time = formatVersion, now.UTC()
-	return api.Marshal(c)
+	return codec.Marshal(c)
 }
 
 // DecodeCommand decodes the result of Command.Encode.
 func DecodeCommand(data []byte) (command Command, err error) {
-	if err := api.Unmarshal(data, &command); err != nil {
+	if err := codec.Unmarshal(data, &command); err != nil {
 		return command, fmt.Errorf("decode ledger command: %w", err)
 	}
 	if command.Version != formatVersion {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/report"
 )
@@ -82,7 +82,7 @@ func New() *Ledger {
 // Restore decodes the result of Capture.
 func Restore(snapshot []byte) (*Ledger, error) {
 	l := &Ledger{}
-	if err := api.Unmarshal(snapshot, &l.state); err != nil {
+	if err := codec.Unmarshal(snapshot, &l.state); err != nil {
 		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
 	if l.Version != formatVersion {
@@ -103,7 +103,7 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 		clone.Pending = maps.Clone(record.Pending)
 		captured.Jobs[index] = &clone
 	}
-	return func() ([]byte, error) { return api.Marshal(captured) }
+	return func() ([]byte, error) { return codec.Marshal(captured) }
 }
 
 func (l *Ledger) buildIndexes() {

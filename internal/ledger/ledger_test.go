@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/report"
 )
@@ -217,7 +218,7 @@ func TestQueries(t *testing.T) {
 }
 
 func TestOtherFormatVersionsAreRejected(t *testing.T) {
-	data := requireValue(api.Marshal(map[string]int{"version": formatVersion + 1}))
+	data := requireValue(codec.Marshal(map[string]int{"version": formatVersion + 1}))
 	if _, err := Restore(data); err == nil {
 		t.Error("the snapshot was accepted")
 	}

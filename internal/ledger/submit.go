@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/report"
 )
@@ -44,7 +45,7 @@ func (s Submit) getJobID(index int) string {
 	if s.Request.Batch == "" {
 		scope = []any{s.Request.RequestKey, index}
 	}
-	identity, err := api.Marshal([]any{s.Developer, scope, submission.Name, submission.Spec})
+	identity, err := codec.Marshal([]any{s.Developer, scope, submission.Name, submission.Spec})
 	if err != nil {
 		panic(err) // These types always have an encoding.
 	}

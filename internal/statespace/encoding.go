@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
@@ -92,18 +93,18 @@ func (b *Batch) Encode() []byte {
 			encoded.Terms, encoded.Roots = encodeTerms(l.dense.terms)
 		}
 		if _, exists := indexes[structure]; !exists {
-			indexes[structure], record.Structures = len(record.Structures), append(record.Structures, EncodeRecord(structure.newRecord()))
+			indexes[structure], record.Structures = len(record.Structures), append(record.Structures, codec.MustMarshal(structure.newRecord()))
 		}
 		encoded.Structure = indexes[structure]
 		record.Leaves = append(record.Leaves, encoded)
 	}
-	return EncodeRecord(record)
+	return codec.MustMarshal(record)
 }
 
 // DecodeBatch returns the counts from first to below end of an encoded batch.
 func DecodeBatch(data []byte, first, end int) (*Batch, error) {
 	var record batchRecord
-	if err := DecodeRecord(data, &record); err != nil {
+	if err := codec.Unmarshal(data, &record); err != nil {
 		return nil, fmt.Errorf("invalid batch of counts: %w", err)
 	}
 	if first < 0 || first >= end || end > len(record.Leaves) {
@@ -132,13 +133,13 @@ func (r *leafRecord) decodeLeaf(structure []byte, shared *leaf) (*leaf, error) {
 	case shared.sparse != nil || shared.dense.poset != nil:
 	case r.Lower == nil:
 		var record problemRecord
-		if err := DecodeRecord(structure, &record); err != nil {
+		if err := codec.Unmarshal(structure, &record); err != nil {
 			return nil, err
 		}
 		shared.sparse = record.buildProblem()
 	default:
 		var record posetRecord
-		if err := DecodeRecord(structure, &record); err != nil {
+		if err := codec.Unmarshal(structure, &record); err != nil {
 			return nil, err
 		}
 		shared.dense.poset = record.buildPoset()

@@ -56,13 +56,11 @@ type formulaTable struct {
 	translated map[guard.Guard]formula
 	expansions map[hashKey]formula
 	work       int64 // In the units of a Meter.
-	// isVersion1 omits the simplifications that are newer than NewVersion1Space.
-	isVersion1 bool
 }
 
-func newFormulaTable(graph Graph, source Formulas, isVersion1 bool) *formulaTable {
+func newFormulaTable(graph Graph, source Formulas) *formulaTable {
 	return &formulaTable{
-		graph: graph, source: source, isVersion1: isVersion1, entries: make([]formulaEntry, 1),
+		graph: graph, source: source, entries: make([]formulaEntry, 1),
 		byKey: map[hashKey]formula{}, translated: map[guard.Guard]formula{}, expansions: map[hashKey]formula{},
 	}
 }
@@ -153,9 +151,7 @@ func (t *formulaTable) flattenOperands(operands []formula, limit int) []formula 
 // conjoinOperands returns the conjunction of operands.
 func (t *formulaTable) conjoinOperands(operands []formula) formula {
 	operands = t.factorTerms(operands, maxFlattenedOperands)
-	if !t.isVersion1 {
-		operands = t.absorbSiblings(operands)
-	}
+	operands = t.absorbSiblings(operands)
 	operands, hasChanged := t.expandSharedNodes(operands)
 	if hasChanged {
 		operands = t.flattenOperands(operands, maxFlattenedOperands)

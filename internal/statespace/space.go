@@ -35,15 +35,7 @@ type Space struct {
 // form, "event is in" means that every persist node below the event is in, and "event is out" that every
 // persist node above it is out.
 func NewSpace(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
-	return newSpace(newFormulaTable(graph, formulas, false), guards)
-}
-
-// NewVersion1Space is NewSpace with the terms and regions that the work units of version 1 refer to.
-func NewVersion1Space(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
-	return newSpace(newFormulaTable(graph, formulas, true), guards)
-}
-
-func newSpace(table *formulaTable, guards []guard.Guard) *Space {
+	table := newFormulaTable(graph, formulas)
 	space := &Space{limits: defaultLimits, nodeCount: table.graph.GetNodeCount()}
 	var terms []formula
 	for _, g := range guards {

@@ -74,7 +74,7 @@ func (u *unitRun) storeSplit(s split) (tasks []countTask, err error) {
 // addCountUnit adds a child that runs task with the budget.
 func (u *unitRun) addCountUnit(task countTask, budget int64) {
 	task.Budget = budget
-	u.result.Children = append(u.result.Children, payload{Count: &task}.newUnit(task.Batch))
+	u.result.Children = append(u.result.Children, unitKind.NewUnit(payload{Count: &task}, task.Batch))
 }
 
 // runCountTask works on task for a slice, and splits the rest. The parts become children if the budget of the

@@ -113,7 +113,7 @@ func (u *unitRun) advanceJob(state jobState) error {
 	}
 	if len(u.result.Children) > 0 {
 		hash, err := u.putRecord(stateHeader, state)
-		join := payload{State: hash}.newUnit(hash, state.Classes)
+		join := unitKind.NewUnit(payload{State: hash}, hash, state.Classes)
 		u.result.Join = &join
 		return err
 	}

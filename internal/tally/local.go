@@ -32,7 +32,7 @@ func (b *memoryBlobs) putBlob(data []byte) (job.Hash, error) {
 func (t *tallier) runLocally(ctx context.Context, graph *persistence.Graph, precount Precount, budget int64, p policy) ([]part, error) {
 	blobs := new(memoryBlobs)
 	newRun := func() *unitRun {
-		return &unitRun{blobs: blobs, policy: p, loadTallier: func(job.Hash, spaceConstructor) (*tallier, error) { return t, nil }}
+		return &unitRun{blobs: blobs, policy: p, loadTallier: func(job.Hash) (*tallier, error) { return t, nil }}
 	}
 	runs := []*unitRun{newRun()}
 	err := runs[0].startJob(t, runs[0].completePrecount(graph, precount), job.Hash{}, budget)
@@ -55,7 +55,7 @@ func (t *tallier) runLocally(ctx context.Context, graph *persistence.Graph, prec
 				if err := context.Cause(ctx); err != nil {
 					return err
 				}
-				return runs[index].runUnit(unit)
+				return runs[index].decodeAndRun(unit)
 			})
 		}
 		err = group.Wait()

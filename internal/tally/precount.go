@@ -7,21 +7,13 @@ import (
 	"lakemoor.example/crashcut/internal/statespace"
 )
 
-// minHardRankCount is the number of processes without a disk below which no total has taken a second.
-const minHardRankCount = 32
-
 // Precount is the first slice of work on the total, which does not depend on the classes. Its zero value is none.
 type Precount struct {
 	// Total is nil if the count did not finish.
 	Total *big.Int `json:"total,omitempty"`
 	// Equations and Remainder continue an unfinished count.
-	Equations []statespace.Equation `json:"-"`
-	Remainder split                 `json:"-"`
-}
-
-// NeedsPrecount reports whether the total of graph may take long enough to be worth a unit of its own.
-func NeedsPrecount(graph *persistence.Graph) bool {
-	return len(graph.Trace.Processes)-len(graph.Trace.Servers) >= minHardRankCount
+	Equations []statespace.Equation `cbor:"equations" json:"-"`
+	Remainder split                 `cbor:"remainder" json:"-"`
 }
 
 // PrecountTotal does the work on the total of graph that Start would otherwise do. It also returns the number of

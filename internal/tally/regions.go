@@ -25,7 +25,7 @@ type regionTask struct {
 }
 
 func (u *unitRun) addRegionUnit(task regionTask, classesHash job.Hash) {
-	u.result.Children = append(u.result.Children, payload{Region: &task, Classes: classesHash}.newUnit(classesHash))
+	u.result.Children = append(u.result.Children, unitKind.NewUnit(payload{Region: &task, Classes: classesHash}, classesHash))
 }
 
 func (u *unitRun) runRegionTask(t *tallier, task regionTask) error {

@@ -20,10 +20,7 @@ type tallier struct {
 	witnesses []persistence.Set
 }
 
-// spaceConstructor is statespace.NewSpace, or that of an earlier version.
-type spaceConstructor func(statespace.Graph, statespace.Formulas, []guard.Guard) *statespace.Space
-
-func newTallier(graph *persistence.Graph, classes Classes, newSpace spaceConstructor) (*tallier, error) {
+func newTallier(graph *persistence.Graph, classes Classes) (*tallier, error) {
 	if len(classes.Guards.Roots) != len(classes.Categories) {
 		return nil, inputError{fmt.Errorf("the classes have %d guards but %d categories", len(classes.Guards.Roots), len(classes.Categories))}
 	}
@@ -32,7 +29,7 @@ func newTallier(graph *persistence.Graph, classes Classes, newSpace spaceConstru
 	if err != nil {
 		return nil, inputError{err}
 	}
-	t := &tallier{table: table, guards: guards, space: newSpace(graph, table, guards)}
+	t := &tallier{table: table, guards: guards, space: statespace.NewSpace(graph, table, guards)}
 	for index, category := range classes.Categories {
 		t.Categories = append(t.Categories, Category{FindingID: category.FindingID, Reason: category.Reason, Source: category.Source})
 		t.TermEnds = append(t.TermEnds, t.space.GetTermCount(index+1))

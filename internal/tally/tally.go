@@ -7,7 +7,6 @@ import (
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/statespace"
 )
 
 // Start counts as many states as about a second permits, and returns units for the rest. The job must have no other
@@ -21,7 +20,7 @@ func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int6
 	if len(classes.Categories)+len(classes.Guards.Roots) == 0 {
 		return u.startJob(new(tallier), u.completePrecount(graph, classes.Precount), job.Hash{}, budget)
 	}
-	t, err := newTallier(graph, classes, statespace.NewSpace)
+	t, err := newTallier(graph, classes)
 	if err != nil {
 		return err
 	}
@@ -38,11 +37,13 @@ func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int6
 	return u.startJob(t, classes.Precount, classesHash, budget)
 }
 
-// Execute is the job.Executor of the units that Start and Execute return.
-func Execute(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+// NewHandler returns the handler of the units that Start returns, and of their descendants.
+func NewHandler() job.Handler { return unitKind.NewHandler(executeUnit) }
+
+func executeUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, p payload) (job.Result, error) {
 	u := &unitRun{blobs: environmentBlobs{ctx, environment}, policy: defaultPolicy}
 	// Earlier units have read the trace and written the other blobs, so a failure to read them is transient.
-	u.loadTallier = func(classesHash job.Hash, newSpace spaceConstructor) (*tallier, error) {
+	u.loadTallier = func(classesHash job.Hash) (*tallier, error) {
 		tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 		if err != nil {
 			return nil, err
@@ -55,7 +56,7 @@ func Execute(ctx context.Context, spec job.Spec, unit job.Unit, environment job.
 		if err != nil {
 			return nil, err
 		}
-		return newTallier(graph, classes, newSpace)
+		return newTallier(graph, classes)
 	}
-	return u.finishRun(u.runUnit(unit))
+	return u.finishRun(u.runUnit(p, unit.Blobs))
 }

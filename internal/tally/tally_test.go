@@ -1,8 +1,6 @@
 package tally
 
 import (
-	"bytes"
-	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"math/big"
@@ -14,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/execution"
 	"lakemoor.example/crashcut/internal/graphtest"
 	"lakemoor.example/crashcut/internal/guard"
@@ -98,9 +97,9 @@ func runJob(t *testing.T, seed uint64, root job.Result, execute func(job.Unit) (
 		}
 		index := random.IntN(len(pending))
 		unit := pending[index]
-		pending, payloads = slices.Delete(pending, index, index+1), append(payloads, payload{})
-		requireNoError(t, json.Unmarshal(unit.Payload[2:], &payloads[len(payloads)-1]))
-		var err error
+		decoded, err := unitKind.DecodeArguments(unit)
+		requireNoError(t, err)
+		pending, payloads = slices.Delete(pending, index, index+1), append(payloads, decoded)
 		result, err = execute(unit)
 		requireNoError(t, err)
 	}
@@ -128,10 +127,10 @@ func (f *fixture) runUnits(t *testing.T, seed uint64, p policy, budget int64) (r
 	requireNoError(t, err)
 	summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) {
 		u := &unitRun{blobs: namedBlobs{blobs, unit.Blobs}, policy: p}
-		u.loadTallier = func(_ job.Hash, newSpace spaceConstructor) (*tallier, error) {
-			return newTallier(f.graph, f.classes, newSpace)
+		u.loadTallier = func(job.Hash) (*tallier, error) {
+			return newTallier(f.graph, f.classes)
 		}
-		result, err := u.finishRun(u.runUnit(unit))
+		result, err := u.finishRun(u.decodeAndRun(unit))
 		for _, hash := range result.ListBlobs() {
 			if len(result.Outputs) == 0 && !slices.Contains(unit.Blobs, hash) && (result.Join == nil || !slices.Contains(result.Join.Blobs, hash)) {
 				t.Errorf("a join unit passes on blob %s, which nothing has retained", hash)
@@ -281,7 +280,9 @@ func TestExecuteContinuesStartDeterministically(t *testing.T) {
 		requireNoError(t, err)
 		result, err := Start(t.Context(), graph, classes, spec, environment)
 		requireNoError(t, err)
-		summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) { return Execute(t.Context(), spec, unit, environment) })
+		summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) {
+			return job.DispatchUnit(t.Context(), spec, unit, environment, NewHandler())
+		})
 		if states := summary.States; len(payloads) < 2 || states.Total.IsZero() || states.Total.String() != states.GetJudged().String() || summary.Artifacts[ClassesArtifact] == "" {
 			t.Fatalf("%d units report %s", len(payloads), encodeSummary(t, summary))
 		}
@@ -302,12 +303,11 @@ func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
 	if precount.Total != nil {
 		t.Fatal("a third of the work finished the total")
 	}
-	// The class engine passes a precount between units as a gob, in which a coefficient of 0 must survive.
+	// The class engine passes a precount between units, and a coefficient of 0 must survive.
 	precount.Equations[0].Monomials = append(precount.Equations[0].Monomials, statespace.Monomial{Coefficient: new(big.Int)})
-	var buffer bytes.Buffer
-	requireNoError(t, gob.NewEncoder(&buffer).Encode(precount))
+	encoded := codec.MustMarshal(precount)
 	precount = Precount{}
-	requireNoError(t, gob.NewDecoder(&buffer).Decode(&precount))
+	requireNoError(t, codec.Unmarshal(encoded, &precount))
 	for _, f := range []*fixture{{graph: graph}, newFixture(1, graph, 3, nil), newFixture(1, graph, 100, nil)} {
 		var encodings []string
 		for seed, each := range []Precount{{}, {}, precount} {
@@ -318,36 +318,6 @@ func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
 		}
 		if len(slices.Compact(encodings)) != 1 || !strings.Contains(encodings[0], total.String()) {
 			t.Errorf("the summaries differ, or lack the total %v: %q", total, encodings)
-		}
-	}
-}
-
-// The fixture holds the units that commit 496d56e left pending after it split a job, and the states that it then
-// reported for each.
-func TestUnitsOfVersion1KeepTheirRegions(t *testing.T) {
-	t.Parallel()
-	environment := newEnvironment(t)
-	var hashes []job.Hash
-	for _, name := range []string{"version1.trace", "version1.classes"} {
-		data, err := os.ReadFile(filepath.Join("testdata", name))
-		requireNoError(t, err)
-		hash, err := environment.PutBlob(t.Context(), data)
-		requireNoError(t, err)
-		hashes = append(hashes, hash)
-	}
-	data, err := os.ReadFile("testdata/version1.json")
-	requireNoError(t, err)
-	var units []struct {
-		Payload string
-		States  report.States
-	}
-	if requireNoError(t, json.Unmarshal(data, &units)); len(units) < 2 {
-		t.Fatalf("the fixture has %d units", len(units))
-	}
-	for _, unit := range units {
-		result, err := Execute(t.Context(), job.Spec{Trace: hashes[0]}, job.Unit{Payload: []byte(unit.Payload), Blobs: hashes[1:]}, environment)
-		if err != nil || result.Error != "" || fmt.Sprint(result.Summary.States) != fmt.Sprint(unit.States) {
-			t.Errorf("payload %s gives %v and the errors %q and %v, expected %v", unit.Payload, result.Summary.States, result.Error, err, unit.States)
 		}
 	}
 }
@@ -366,9 +336,8 @@ func TestBadInputEndsTheJob(t *testing.T) {
 			t.Errorf("the errors are %q and %v, expected %q", result.Error, err, expected)
 		}
 	}
-	for data, expected := range map[string]string{"t9{}": "not a tally unit of version 2", "t1{": "invalid tally payload", "t2{": "invalid tally payload", "t2{}": "invalid blob"} {
-		if result, err := Execute(t.Context(), job.Spec{}, job.Unit{Payload: []byte(data)}, newEnvironment(t)); err != nil || !strings.Contains(result.Error, expected) {
-			t.Errorf("payload %q: the errors are %q and %v, expected %q", data, result.Error, err, expected)
-		}
+	result, err := executeUnit(t.Context(), job.Spec{}, job.Unit{}, newEnvironment(t), payload{})
+	if err != nil || !strings.Contains(result.Error, "invalid blob") {
+		t.Errorf("a join unit without a state: the errors are %q and %v, expected an invalid blob", result.Error, err)
 	}
 }

@@ -3,20 +3,15 @@ package tally
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/statespace"
 )
 
-// PayloadTag is the first byte of the payload of a unit that Execute runs. A version byte and a payload in
-// JSON follow it. The version also covers the formats of the blobs and the meaning of regions.
-const PayloadTag = 't'
-
-const payloadVersion = '2'
+const unitKind job.Kind[payload] = "tally"
 
 // Each blob of the tally's units is one of these lines, followed by CBOR.
 const (
@@ -31,11 +26,6 @@ type payload struct {
 	Region  *regionTask `json:"region,omitempty"`
 	Classes job.Hash    `json:"classes,omitzero"`
 	State   job.Hash    `json:"state,omitzero"`
-}
-
-func (p payload) newUnit(blobs ...job.Hash) job.Unit {
-	encoded, _ := json.Marshal(p) // It holds only integers and hashes.
-	return job.Unit{Payload: append([]byte{PayloadTag, payloadVersion}, encoded...), Blobs: slices.DeleteFunc(blobs, job.Hash.IsZero)}
 }
 
 // blobStore is the part of a job.Environment that the units of the tally use.
@@ -64,32 +54,29 @@ type inputError struct{ error }
 type unitRun struct {
 	blobs       blobStore
 	policy      policy
-	loadTallier func(classesHash job.Hash, newSpace spaceConstructor) (*tallier, error)
+	loadTallier func(classesHash job.Hash) (*tallier, error)
 	meter       statespace.Meter
 	result      job.Result
 	// parts holds the regions that the verdicts are of, in the last unit of a job.
 	parts []part
 }
 
-func (u *unitRun) runUnit(unit job.Unit) error {
-	if encoded, isVersion1 := bytes.CutPrefix(unit.Payload, []byte{PayloadTag, '1'}); isVersion1 {
-		return u.runVersion1Task(encoded)
+func (u *unitRun) decodeAndRun(unit job.Unit) error {
+	p, err := unitKind.DecodeArguments(unit)
+	if err != nil {
+		return err
 	}
-	encoded, hasHeader := bytes.CutPrefix(unit.Payload, []byte{PayloadTag, payloadVersion})
-	if !hasHeader {
-		return inputError{fmt.Errorf("payload %.16q is not a tally unit of version %c", unit.Payload, payloadVersion)}
-	}
-	var p payload
-	if err := json.Unmarshal(encoded, &p); err != nil {
-		return inputError{fmt.Errorf("invalid tally payload: %w", err)}
-	}
+	return u.runUnit(p, unit.Blobs)
+}
+
+func (u *unitRun) runUnit(p payload, blobs []job.Hash) error {
 	switch {
 	case p.Count != nil:
 		return u.runCountTask(*p.Count)
 	case p.Region == nil:
-		return u.runJoin(p.State, unit.Blobs)
+		return u.runJoin(p.State, blobs)
 	}
-	t, err := u.loadTallier(p.Classes, statespace.NewSpace)
+	t, err := u.loadTallier(p.Classes)
 	if err != nil {
 		return err
 	}
@@ -108,11 +95,11 @@ func (u *unitRun) finishRun(err error) (job.Result, error) {
 }
 
 func (u *unitRun) putRecord(header string, record any) (job.Hash, error) {
-	return u.blobs.putBlob(append([]byte(header), statespace.EncodeRecord(record)...))
+	return u.blobs.putBlob(append([]byte(header), codec.MustMarshal(record)...))
 }
 
 func decodeBlob(data []byte, header string, record any) error {
-	if err := statespace.DecodeRecord(bytes.TrimPrefix(data, []byte(header)), record); err != nil {
+	if err := codec.Unmarshal(bytes.TrimPrefix(data, []byte(header)), record); err != nil {
 		return inputError{fmt.Errorf("invalid blob with the header %q: %w", header, err)}
 	}
 	return nil

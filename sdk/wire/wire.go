@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
+	"lakemoor.example/crashcut/internal/codec"
 )
 
 // MaximumMessageSize limits one message, in bytes.
@@ -30,20 +30,11 @@ type Network interface {
 	Sleep(duration time.Duration)
 }
 
-// decoder accepts file names that are not UTF-8, and listings of any length that fits a message.
-var decoder = func() cbor.DecMode {
-	mode, err := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: MaximumMessageSize}.DecMode()
-	if err != nil {
-		panic(err)
-	}
-	return mode
-}()
-
 // Encode returns the CBOR message for value.
-func Encode(value any) ([]byte, error) { return cbor.Marshal(value) }
+func Encode(value any) ([]byte, error) { return codec.Marshal(value) }
 
 // Decode is the inverse of Encode. value does not alias message.
-func Decode(message []byte, value any) error { return decoder.Unmarshal(message, value) }
+func Decode(message []byte, value any) error { return codec.Unmarshal(message, value) }
 
 func checkMessageSize(size int64) error {
 	if size > MaximumMessageSize {

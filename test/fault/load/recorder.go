@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/codec"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/test/fault/history"
@@ -147,7 +148,7 @@ func (r *Recorder) readJobs(ctx context.Context, read history.Read, wait time.Du
 	list.Jobs = slices.DeleteFunc(list.Jobs, func(state api.Job) bool { return !strings.HasPrefix(state.Report.Name, r.prefix) })
 	hashes := make([]job.Hash, len(list.Jobs))
 	for index, state := range list.Jobs {
-		encoded, _ := api.Marshal(state) // It has just been decoded.
+		encoded, _ := codec.Marshal(state) // It has just been decoded.
 		hashes[index] = job.HashBytes(encoded)
 	}
 

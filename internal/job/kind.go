@@ -1,0 +1,98 @@
+package job
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/codec"
+)
+
+// payloadVersion covers the arguments of all kinds, and the blobs that their units exchange.
+const payloadVersion = 3
+
+// taggedPayload is the Payload of every unit but the root.
+type taggedPayload struct {
+	_         struct{} `cbor:",toarray"`
+	Version   int
+	Kind      string
+	Arguments []byte
+}
+
+// Kind is the stored name of a type of unit whose payload holds a value of the type Arguments.
+type Kind[Arguments any] string
+
+// NewUnit returns a unit of the kind that may read blobs, of which it omits zero hashes.
+func (k Kind[Arguments]) NewUnit(arguments Arguments, blobs ...Hash) Unit {
+	payload := taggedPayload{Version: payloadVersion, Kind: string(k), Arguments: codec.MustMarshal(arguments)}
+	return Unit{Payload: codec.MustMarshal(payload), Blobs: slices.DeleteFunc(slices.Clone(blobs), Hash.IsZero)}
+}
+
+// DecodeArguments is the inverse of NewUnit.
+func (k Kind[Arguments]) DecodeArguments(unit Unit) (arguments Arguments, err error) {
+	payload, err := decodePayload(unit.Payload)
+	switch {
+	case err != nil:
+		return arguments, err
+	case payload.Kind != string(k):
+		return arguments, fmt.Errorf("the unit has the kind %.40q, expected %q", payload.Kind, k)
+	case payload.Version == payloadVersion:
+		err = codec.Unmarshal(payload.Arguments, &arguments)
+	default:
+		err = json.Unmarshal(payload.Arguments, &arguments)
+	}
+	if err != nil {
+		return arguments, fmt.Errorf("invalid arguments of a unit of the kind %q: %w", k, err)
+	}
+	return arguments, nil
+}
+
+// Handler executes the units of one kind.
+type Handler struct {
+	kind    string
+	execute Executor
+}
+
+// NewHandler returns the handler that decodes the arguments of a unit and passes them to execute.
+func (k Kind[Arguments]) NewHandler(execute func(context.Context, Spec, Unit, Environment, Arguments) (Result, error)) Handler {
+	return k.NewRawHandler(func(ctx context.Context, spec Spec, unit Unit, environment Environment) (Result, error) {
+		arguments, err := k.DecodeArguments(unit)
+		if err != nil {
+			return Result{}, err
+		}
+		return execute(ctx, spec, unit, environment, arguments)
+	})
+}
+
+// NewRawHandler returns the handler for an execute that calls DecodeArguments itself.
+func (k Kind[Arguments]) NewRawHandler(execute Executor) Handler { return Handler{string(k), execute} }
+
+// DispatchUnit executes a unit other than the root with the handler of its kind. An unknown kind or version is
+// an error and not a result, because a worker of a later release may run the unit.
+func DispatchUnit(ctx context.Context, spec Spec, unit Unit, environment Environment, handlers ...Handler) (Result, error) {
+	payload, err := decodePayload(unit.Payload)
+	if err != nil {
+		return Result{}, err
+	}
+	for _, handler := range handlers {
+		if handler.kind == payload.Kind {
+			return handler.execute(ctx, spec, unit, environment)
+		}
+	}
+	return Result{}, fmt.Errorf("this release runs no unit of the kind %.40q", payload.Kind)
+}
+
+func decodePayload(data []byte) (taggedPayload, error) {
+	payload, isMigrated := migratePayload(data)
+	if isMigrated {
+		return payload, nil
+	}
+	if err := codec.Unmarshal(data, &payload); err != nil {
+		return payload, fmt.Errorf("invalid unit payload %.16q: %w", data, err)
+	}
+	if payload.Version != payloadVersion {
+		return payload, fmt.Errorf("the unit has the payload version %d, and this release writes version %d", payload.Version, payloadVersion)
+	}
+	return payload, nil
+}
