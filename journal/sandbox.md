@@ -54,4 +54,22 @@ with 256 MiB, on an idle machine, three alternating runs of `BenchmarkStart`: 22
 
 ## `--disable-sandbox`
 It saves the start-up cost above and gives every developer the worker's credential. It exists for a trusted
-team whose kernel has no unprivileged user namespaces or no Landlock. It is never chosen automatically.
+team whose kernel has no unprivileged user namespaces. Only the demo chooses it automatically.
+
+## Older kernels
+Requiring Landlock excluded RHEL 8 and most of RHEL 9. Making it optional was not enough: `open_tree`, `mount_setattr`
+and `openat2` are newer than Linux 4.18 too. The sandbox now uses `mount(2)` alone and remounts each entry of
+`/proc/self/mountinfo`, and `openat2` has a walk behind it. This was tested by denying those calls with a filter, not on a real
+4.18 kernel. A new session keyring per sandbox failed at the 200th of a non-root user; one keyring shared by all sandboxes
+would let jobs talk to each other. A filter now denies the three keyring calls, and 256 sandboxes run at once.
+
+## Checkers on the user's machine
+| option | result |
+| --- | --- |
+| All files readable, none writable | Rejected: a read-only mount still permits `connect` to the sockets of an SSH agent or a container engine. |
+| Trust the checkers that this user recorded | Rejected: it needs hidden state, and one witness would behave differently for two people. |
+| The worker's sandbox, plus the software on the user's search paths | Chosen. A checker that fails because a helper is hidden would be a false finding, so that is an error that names the path. |
+
+## Symbolic links
+A trace stores a link into a traced directory as `/../SERVER/PATH`, and an image makes it relative. A link to anything else could
+be left dangling (false findings), or its target copied into the trace (leaks data, and misses writes through it). It is refused.
