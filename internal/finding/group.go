@@ -44,6 +44,8 @@ type MissingSync struct {
 	layer    task.Layer
 	sites    Sites
 	isBefore bool
+	// diskOperation separates the disk calls of a trace that has no sites.
+	diskOperation trace.Op
 	// pathPattern separates the files that one line writes, and not the ranks and steps of one file.
 	pathPattern string
 }
@@ -51,14 +53,18 @@ type MissingSync struct {
 // GetMissingSync returns the sync that would make node durable at once.
 func GetMissingSync(g *persistence.Graph, layer task.Layer, node persistence.Node) MissingSync {
 	sync := MissingSync{layer: layer, sites: GetSites(g, layer, node)}
-	// A line of a lower layer has one purpose whatever its path, unlike an application's helper function.
-	if layer != task.Application || node == NoNode {
+	if node == NoNode {
 		return sync
 	}
+	path := getEvent(g, node).Path
 	if call := GetCall(g, layer, node); call != nil {
-		sync.pathPattern = GetPathPattern(call.Path)
+		path = call.Path
 	} else {
-		sync.pathPattern = GetPathPattern(getEvent(g, node).Path)
+		sync.diskOperation = getEvent(g, node).Op
+	}
+	// A line of a lower layer has one purpose whatever its path, unlike an application's helper function.
+	if layer == task.Application {
+		sync.pathPattern = GetPathPattern(path)
 	}
 	return sync
 }
@@ -124,5 +130,5 @@ func listSufficientSyncs(g *persistence.Graph, layer task.Layer, cause Cause) []
 	if GetSyncName(call) != "fsync" {
 		syncedPath = path.Dir(cmp.Or(call.NewPath, call.Path))
 	}
-	return append(syncs, MissingSync{layer, GetSites(g, layer, cause.Second), true, GetPathPattern(syncedPath)})
+	return append(syncs, MissingSync{layer: layer, sites: GetSites(g, layer, cause.Second), isBefore: true, pathPattern: GetPathPattern(syncedPath)})
 }

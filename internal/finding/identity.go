@@ -3,6 +3,7 @@ package finding
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -183,17 +184,18 @@ func describeCallSite(t *trace.Trace, call *trace.Call) []string {
 
 func listPathPatterns(t *trace.Trace, call *trace.Call) []string {
 	var paths []string
-	isAffected := map[uint64]bool{}
+	awaitsRename := map[uint64]bool{}
 	for index := range t.Calls {
-		other := &t.Calls[index]
-		if isSameSite(other, call) || other.Name == "rename" && isAffected[other.FileID] {
+		if other := &t.Calls[index]; isSameSite(other, call) {
+			paths, awaitsRename[other.FileID] = append(paths, other.Path, other.NewPath), other.Name != "rename"
+		} else if other.Name == "rename" && awaitsRename[other.FileID] {
 			// Only the first rename counts, because the number of steps decides how often a file is rotated.
-			paths, isAffected[other.FileID] = append(paths, other.Path, other.NewPath), other.Name != "rename"
+			paths, awaitsRename[other.FileID] = append(paths, path.Base(other.NewPath)), false
 		}
 	}
 	paths = sortDistinct(paths)
-	for index, path := range paths {
-		paths[index] = GetPathPattern(path)
+	for index := range paths {
+		paths[index] = GetPathPattern(paths[index])
 	}
 	return sortDistinct(paths)
 }

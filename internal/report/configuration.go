@@ -15,6 +15,8 @@ type Configuration struct {
 	// CheckHash is the hexadecimal hash of the checker, or of the code that the script's check can run.
 	// It is empty if there is neither.
 	CheckHash string `json:"check_hash,omitempty"`
+	// WorkloadHash is that of the code that the script's setup and run can run, or else of the traced calls.
+	WorkloadHash string `json:"workload_hash,omitempty"`
 }
 
 // mergeConfigurations keeps, for each field, the value that is set. Units that set one field agree on it.
@@ -27,5 +29,6 @@ func mergeConfigurations(a, b Configuration) Configuration {
 		SectorSize:    max(a.SectorSize, b.SectorSize),
 		Contract:      max(a.Contract, b.Contract),
 		CheckHash:     max(a.CheckHash, b.CheckHash),
+		WorkloadHash:  max(a.WorkloadHash, b.WorkloadHash),
 	}
 }

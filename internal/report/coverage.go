@@ -52,6 +52,16 @@ func (c Coverage) HasKind(kind CoverageKind) bool {
 	return slices.ContainsFunc(c, func(entry CoverageEntry) bool { return entry.Kind == kind })
 }
 
+// ListItems returns the items of all entries with the given kind.
+func (c Coverage) ListItems(kind CoverageKind) (items []string) {
+	for _, entry := range c {
+		if entry.Kind == kind {
+			items = append(items, entry.Items...)
+		}
+	}
+	return items
+}
+
 // AddCoverage merges entries into s.Coverage.
 func (s *Summary) AddCoverage(entries ...CoverageEntry) {
 	s.Coverage = mergeLists(s.Coverage, entries, compareCoverageKeys, cloneCoverageEntry, mergeCoverageEntries)
