@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/blobstore"
+	"lakemoor.example/crashcut/internal/durable"
 	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/internal/testutil"
 	"lakemoor.example/crashcut/mutants/overlay"
@@ -57,7 +57,7 @@ func buildMutant(t *testing.T, name string) string {
 		t.Log("building the mutant by itself")
 		err = mutant.BuildTarget(t.Context(), targetPath)
 	} else {
-		err = blobstore.WriteExecutable(targetPath, func(file io.Writer) error { _, err := file.Write(executable); return err })
+		err = durable.WriteExecutable(targetPath, func(file io.Writer) error { _, err := file.Write(executable); return err })
 	}
 	if err != nil {
 		t.Fatal(err)

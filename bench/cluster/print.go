@@ -166,7 +166,7 @@ func (digests verdictChecker) checkJobs(b *benchmark, jobs []finishedJob, usesMa
 		if !jobReport.States.Unexplorable.IsZero() {
 			unexplorableCount++
 		}
-		if finished.job.ReusedFrom != "" {
+		if finished.job.Report.ReusedFrom != "" {
 			reusedCount++
 		}
 	}

@@ -53,6 +53,8 @@ type SubmitResponse struct {
 // SubmitResult has either the ID of a durable job or the reason why there is none.
 type SubmitResult struct {
 	JobID string `json:"job_id,omitempty"`
+	// IsExisting means that an earlier session has submitted the job under the same batch name.
+	IsExisting bool `json:"is_existing,omitempty"`
 	// Error has the code Refused, MissingBlob or Invalid.
 	Error *Error `json:"error,omitempty"`
 }
@@ -104,12 +106,10 @@ type Job struct {
 	Batch       string        `json:"batch,omitempty"`
 	SubmittedAt time.Time     `json:"submitted_at"`
 	// FinishedAt is zero until the status is final.
-	FinishedAt time.Time `json:"finished_at,omitzero"`
-	// ReusedFrom is the ID of the complete job with the same Spec whose result this job has.
-	ReusedFrom         string `json:"reused_from,omitempty"`
-	FindingCount       int    `json:"finding_count"`
-	CommittedUnitCount int64  `json:"committed_unit_count"`
-	PendingUnitCount   int    `json:"pending_unit_count"`
+	FinishedAt         time.Time `json:"finished_at,omitzero"`
+	FindingCount       int       `json:"finding_count"`
+	CommittedUnitCount int64     `json:"committed_unit_count"`
+	PendingUnitCount   int       `json:"pending_unit_count"`
 }
 
 // IsFinal reports whether the job changes no further unless it is resumed.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"time"
 
 	"lakemoor.example/crashcut/internal/credentials"
@@ -27,23 +28,93 @@ type Leader struct {
 // NodeList is the leader's view of the cluster.
 type NodeList struct {
 	Coordinators []Coordinator `json:"coordinators"`
-	Workers      []Worker      `json:"workers"`
+	StorageNodes []StorageNode `json:"storage_nodes,omitempty"`
+	// Workers has the live workers, and LostWorkers those that have recently stopped sending heartbeats.
+	Workers     []Worker `json:"workers"`
+	LostWorkers []Worker `json:"lost_workers,omitempty"`
+}
+
+// NodeState is the condition of a node, as shown to operators.
+type NodeState string
+
+// The states of coordinators and storage nodes.
+const (
+	NodeLeader      NodeState = "leader"
+	NodeFollower    NodeState = "follower"
+	NodeReady       NodeState = "ready"       // A storage node holds its share of the blobs.
+	NodeCatchingUp  NodeState = "catching-up" // The node lacks log entries or blobs, or has not checked yet.
+	NodeUnreachable NodeState = "unreachable"
+)
+
+// The states of workers.
+const (
+	WorkerActive    NodeState = "active"
+	WorkerDraining  NodeState = "draining"
+	WorkerDrained   NodeState = "drained"
+	WorkerSuspended NodeState = "suspended" // The worker gets no units because of Worker.Fault.
+	WorkerLost      NodeState = "lost"
+)
+
+// StorageNode is a node that keeps a share of the blobs.
+type StorageNode struct {
+	Address string     `json:"address"`
+	State   NodeState  `json:"state"`
+	Blobs   BlobStatus `json:"blobs"`
+}
+
+// BlobStatus is the result of a storage node's latest comparison of its copies with the ledger.
+type BlobStatus struct {
+	// IsComplete means that the node holds its share of the blobs that the ledger named ScanAge ago.
+	IsComplete bool          `json:"is_complete"`
+	ScanAge    time.Duration `json:"scan_age"`
+	// MissingCount is the number of copies that the node lacks. LostCount of them exist on no node, and do
+	// not prevent IsComplete.
+	MissingCount int `json:"missing_count"`
+	LostCount    int `json:"lost_count"`
+	// Error is why a copy could not be fetched.
+	Error string `json:"error,omitempty"`
+}
+
+func (s BlobStatus) String() string {
+	switch {
+	case s.Error != "":
+		return fmt.Sprintf("%d missing: %s", s.MissingCount, s.Error)
+	case s.LostCount > 0:
+		return fmt.Sprintf("%d exist on no node; submit their jobs again", s.LostCount)
+	case s.MissingCount > 0:
+		return fmt.Sprintf("%d missing", s.MissingCount)
+	case s.IsComplete:
+		return "complete"
+	}
+	return "unknown"
 }
 
 // Coordinator is one member of the replication group.
 type Coordinator struct {
-	Address string `json:"address"`
-	// State is leader, follower, catching-up or unreachable.
-	State string `json:"state"`
+	StorageNode
+	// IsLeader is set even while the leader's state is NodeCatchingUp.
+	IsLeader bool `json:"is_leader"`
 	// LogIndex is the last log entry that the member is known to store.
 	LogIndex uint64 `json:"log_index"`
 }
 
-// Worker is a worker that has sent a heartbeat recently.
+// ListBlobNodes returns the coordinators and the storage nodes.
+func (n NodeList) ListBlobNodes() (nodes []StorageNode) {
+	for _, member := range n.Coordinators {
+		nodes = append(nodes, member.StorageNode)
+	}
+	return append(nodes, n.StorageNodes...)
+}
+
+// Worker is the leader's view of one worker.
 type Worker struct {
-	Name         string        `json:"name"`
-	Address      string        `json:"address"`
-	SlotCount    int           `json:"slot_count"`
+	Name    string    `json:"name"`
+	Address string    `json:"address"`
+	State   NodeState `json:"state"`
+	// Fault is the cause of the worker's present or latest suspension.
+	Fault     string `json:"fault,omitempty"`
+	SlotCount int    `json:"slot_count"`
+	// Running has, for a lost worker, the units that it held when it was lost.
 	Running      []UnitID      `json:"running"`
 	IsDraining   bool          `json:"is_draining"`
 	BlobCount    int           `json:"blob_count"`

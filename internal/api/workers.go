@@ -35,6 +35,8 @@ type WorkerState struct {
 	// Address is the host and port on which the worker serves its peers.
 	Address   string `json:"address"`
 	SlotCount int    `json:"slot_count"`
+	// Fault, if not empty, is why the worker can execute no unit now.
+	Fault string `json:"fault,omitempty"`
 	// Running lists each unit from its grant until its Complete or Fail call returns.
 	Running []UnitID `json:"running,omitempty"`
 	// AddedBlobs and RemovedBlobs are the changes of the worker's cache since its last successful
@@ -83,6 +85,8 @@ type CompleteRequest struct {
 	WorkerName string     `json:"worker_name"`
 	ID         UnitID     `json:"id"`
 	Result     job.Result `json:"result"`
+	// Build is the hash of the worker's program.
+	Build job.Hash `json:"build,omitzero"`
 }
 
 // CompleteResponse reports the outcome of the compare-and-swap.
@@ -99,4 +103,6 @@ type FailRequest struct {
 	// IsWorkerFault means that the cause is not the unit: a shutdown, a full disk, an unreachable
 	// peer. Such a failure does not count toward the unit's retry limit.
 	IsWorkerFault bool `json:"is_worker_fault,omitempty"`
+	// IsProgramMissing means that the cause is job.ErrMissingProgram, which another worker may not have.
+	IsProgramMissing bool `json:"is_program_missing,omitempty"`
 }

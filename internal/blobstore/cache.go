@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lakemoor.example/crashcut/internal/credentials"
+	"lakemoor.example/crashcut/internal/durable"
 	"lakemoor.example/crashcut/internal/job"
 )
 
@@ -104,7 +105,7 @@ func (c *Cache) Put(ctx context.Context, data []byte) (job.Hash, error) {
 		return job.Hash{}, err
 	}
 	entry, err := c.acquireEntry(ctx, hash, func(*relay) error {
-		return WriteExecutable(c.getPath(hash), func(content io.Writer) error {
+		return durable.WriteExecutable(c.getPath(hash), func(content io.Writer) error {
 			_, err := io.Copy(content, bytes.NewReader(data))
 			return err
 		})

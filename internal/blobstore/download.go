@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
-	"syscall"
 	"time"
 
 	"lakemoor.example/crashcut/internal/durable"
@@ -30,7 +28,7 @@ func (c *Client) DownloadBytes(ctx context.Context, hash job.Hash) ([]byte, erro
 // DownloadFile atomically creates an executable file at path with the verified content of a blob.
 func (c *Client) DownloadFile(ctx context.Context, hash job.Hash, path string) error {
 	return c.downloadBlob(ctx, hash, func(encoded io.Reader) error {
-		return WriteExecutable(path, func(content io.Writer) error { return decodeBlob(content, encoded, hash) })
+		return durable.WriteExecutable(path, func(content io.Writer) error { return decodeBlob(content, encoded, hash) })
 	})
 }
 
@@ -67,24 +65,4 @@ func (c *Client) downloadOrRedirect(ctx context.Context, hash job.Hash, peerAddr
 		nodes = slowNodes
 	}
 	return summarizeErrors(hash, failures)
-}
-
-// WriteExecutable atomically creates a read-only, executable file at path, without syncing it.
-func WriteExecutable(path string, write func(io.Writer) error) error {
-	return durable.ReplaceFile(path, func(file *os.File) error {
-		return errors.Join(write(file), file.Chmod(0o555), closeEveryDescriptor(file))
-	})
-}
-
-// closeEveryDescriptor closes file and waits until the children that other goroutines forked have
-// closed their inherited descriptors too. Until then, executing the file fails with ETXTBSY.
-func closeEveryDescriptor(file *os.File) error {
-	if err := errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_EX), file.Close()); err != nil {
-		return err
-	}
-	reader, err := os.Open(file.Name())
-	if err != nil {
-		return err
-	}
-	return errors.Join(syscall.Flock(int(reader.Fd()), syscall.LOCK_SH), reader.Close())
 }

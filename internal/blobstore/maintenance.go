@@ -39,8 +39,9 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) maintainCopies(ctx context.Context) error {
 	s.tracker.removeExpiredSources()
 	// A blob enters the ledger within the grace period of being retained. So if it was retained
-	// before this time and the listing that follows omits it, nothing names it.
-	retainedBefore := time.Now().Add(-s.config.GracePeriod)
+	// before retainedBefore and the listing that follows omits it, nothing names it.
+	scannedAt := time.Now()
+	retainedBefore := scannedAt.Add(-s.config.GracePeriod)
 	listingContext, cancel := context.WithTimeout(ctx, slowTimeout)
 	defer cancel()
 	hashes, err := s.config.GetLiveBlobs(listingContext)
@@ -59,7 +60,7 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 		s.config.Logger.Error("blob garbage collection failed", "error", err)
 	}
 	s.scrubCopies(hashes)
-	s.repairCopies(ctx, isLive)
+	s.repair.finishRound(scannedAt, s.repairCopies(ctx, isLive))
 	return nil
 }
 
@@ -78,8 +79,8 @@ func (s *Service) scrubCopies(hashes []job.Hash) {
 	}
 }
 
-// repairCopies fetches the live blobs that this node owns and lacks.
-func (s *Service) repairCopies(ctx context.Context, isLive map[job.Hash]bool) {
+// repairCopies fetches the live blobs that this node owns and lacks. It returns the result of each fetch.
+func (s *Service) repairCopies(ctx context.Context, isLive map[job.Hash]bool) []error {
 	nodes := s.getNodes()
 	var missing []job.Hash
 	for hash := range isLive {
@@ -87,22 +88,25 @@ func (s *Service) repairCopies(ctx context.Context, isLive map[job.Hash]bool) {
 			missing = append(missing, hash)
 		}
 	}
-	s.metrics.missingCopies.Set(float64(len(missing)))
+	s.repair.beginRound(len(missing))
+	failures := make([]error, len(missing))
 	var group errgroup.Group
 	group.SetLimit(maximumConcurrentBlobs)
-	for _, hash := range missing {
+	for index, hash := range missing {
 		group.Go(func() error {
 			if !s.store.hasCopy(hash) {
 				if err := s.fetchCopy(ctx, hash); err != nil {
+					failures[index] = err
 					return err
 				}
 				s.metrics.repairedCopies.Inc()
 			}
-			s.metrics.missingCopies.Dec()
+			s.repair.recordRepair()
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("blob repair is incomplete", "error", err)
 	}
+	return failures
 }

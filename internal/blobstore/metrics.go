@@ -8,14 +8,13 @@ import (
 type serviceMetrics struct {
 	sentBytes, receivedBytes, redirections         prometheus.Counter
 	corruptCopies, repairedCopies, collectedCopies prometheus.Counter
-	missingCopies                                  prometheus.Gauge
 }
 
 func newCounter(registerer prometheus.Registerer, name, help string) prometheus.Counter {
 	return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "crashcut_blob_" + name + "_total", Help: help})
 }
 
-func newServiceMetrics(registerer prometheus.Registerer, store *store) serviceMetrics {
+func newServiceMetrics(registerer prometheus.Registerer, store *store, repair *repairStatus) serviceMetrics {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "crashcut_blob_copies", Help: "Blob copies on this node."}, func() float64 {
 		copyCount, _ := store.getUsage()
@@ -25,6 +24,8 @@ func newServiceMetrics(registerer prometheus.Registerer, store *store) serviceMe
 		_, byteCount := store.getUsage()
 		return float64(byteCount)
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "crashcut_blob_missing_copies",
+		Help: "Live blobs that this node owns and lacks. At least 1 until its first scan has finished."}, repair.getMissingGauge)
 	return serviceMetrics{
 		sentBytes:       newCounter(registerer, "sent_bytes", "Compressed blob bytes sent."),
 		receivedBytes:   newCounter(registerer, "received_bytes", "Compressed blob bytes received in uploads."),
@@ -32,7 +33,6 @@ func newServiceMetrics(registerer prometheus.Registerer, store *store) serviceMe
 		corruptCopies:   newCounter(registerer, "corrupt_copies", "Copies that failed verification."),
 		repairedCopies:  newCounter(registerer, "repaired_copies", "Missing copies that were fetched again."),
 		collectedCopies: newCounter(registerer, "collected_copies", "Copies removed by garbage collection."),
-		missingCopies:   factory.NewGauge(prometheus.GaugeOpts{Name: "crashcut_blob_missing_copies", Help: "Live blobs that this node owns and lacks."}),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lakemoor.example/crashcut/internal/durable"
 	"lakemoor.example/crashcut/internal/job"
 )
 
@@ -46,7 +47,7 @@ func (c *Cache) downloadBlob(ctx context.Context, hash job.Hash, encoded *relay)
 func (c *Cache) writeFiles(hash job.Hash, encoded *relay, body io.Reader, receivedBytes prometheus.Counter) (err error) {
 	received := &boundedReader{reader: body}
 	decode := func(source io.Reader) error {
-		return WriteExecutable(c.getPath(hash), func(content io.Writer) error { return decodeBlob(content, source, hash) })
+		return durable.WriteExecutable(c.getPath(hash), func(content io.Writer) error { return decodeBlob(content, source, hash) })
 	}
 	if encoded == nil {
 		err = decode(received)

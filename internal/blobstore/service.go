@@ -55,6 +55,7 @@ type Service struct {
 	store            *store
 	client           *Client
 	tracker          tracker
+	repair           repairStatus
 	mux              *http.ServeMux
 	metrics          serviceMetrics
 	inlineStoreSlots *semaphore.Weighted
@@ -75,12 +76,14 @@ func NewService(config ServiceConfig) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{config: config, store: store, client: NewClient(config.Credential), mux: http.NewServeMux(),
-		tracker: tracker{sources: map[job.Hash][]source{}}, metrics: newServiceMetrics(config.Registerer, store),
+		tracker:          tracker{sources: map[job.Hash][]source{}},
 		inlineStoreSlots: semaphore.NewWeighted(maximumInlineStoreCount)}
+	s.metrics = newServiceMetrics(config.Registerer, store, &s.repair)
 	s.client.getNodes = func(context.Context) ([]string, error) { return s.getNodes(), nil }
 
 	const blobPattern = PathPrefix + "{hash}"
 	s.mux.HandleFunc("GET "+nodesPath, s.handleNodes)
+	s.mux.HandleFunc("GET "+statusPath, s.handleStatus)
 	s.mux.Handle("GET "+livePath, credentials.RequireRole(http.HandlerFunc(s.handleLive), credentials.Coordinator))
 	s.mux.Handle("GET "+blobPattern, handleBlob(s.handleDownload))
 	s.mux.Handle("PUT "+blobPattern, handleBlob(s.handleUpload))

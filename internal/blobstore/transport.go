@@ -19,6 +19,7 @@ const PathPrefix = "/v1/blobs/"
 const (
 	nodesPath    = PathPrefix + "nodes"
 	livePath     = PathPrefix + "live"
+	statusPath   = PathPrefix + "status"
 	retainPath   = PathPrefix + "retain"
 	verifySuffix = "/verify"
 	copySuffix   = "/copy"
@@ -34,6 +35,8 @@ const (
 	// short because another node can answer instead; slowTimeout applies when none did.
 	responseTimeout = 1500 * time.Millisecond
 	slowTimeout     = 30 * time.Second
+	// statusTimeout is the time after which a node is listed as unreachable.
+	statusTimeout = time.Second
 	// stallTimeout limits the time without progress in the middle of a transfer.
 	stallTimeout = 8 * time.Second
 )

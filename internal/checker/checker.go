@@ -6,6 +6,7 @@ package checker
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,8 +118,8 @@ func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imag
 }
 
 // Run builds img and runs the checker on it, with output as what the program had printed. It
-// returns nil if the checker passes. A checker that times out or is killed gives an error, never
-// a verdict; one that cannot run gives a *protocol.TargetError. After an error, only Close is valid.
+// returns nil if the checker passes. A checker that times out, is killed, lacks a program or may
+// have lacked space gives an error, never a verdict. After an error, only Close is valid.
 func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	if err := r.updater.UpdateDirectory(r.imageParent, filepath.Base(r.imageDirectory), img); errors.Is(err, image.ErrLinkLeavesImage) {
 		return nil, &protocol.TargetError{Message: strings.ReplaceAll(err.Error(), r.imageDirectory, "IMAGE")}
@@ -128,25 +129,27 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	if err := r.directory.WriteFile(outputName, output, 0o600); err != nil {
 		return nil, err
 	}
+	stopMonitor := monitorSpace(r.imageParent.Name())
 	status, err := r.runProgram()
-	if err != nil || status == 0 {
+	if err := cmp.Or(stopMonitor(), err); err != nil {
 		return nil, err
 	}
 	message, err := r.readLog()
-	if err != nil {
+	if err == nil && status != 0 {
+		err = rejectHiddenPath(r.launcher, message)
+	}
+	if err := cmp.Or(err, findMachineError(status, message)); err != nil || status == 0 {
+		return nil, err
+	}
+	if err := checkQuota(r.directory); err != nil {
 		return nil, err
 	}
 	damage := fmt.Sprintf("checker exits with status %d", status)
 	switch signal := syscall.Signal(status - exitSignalBase); {
-	case status == exitNotExecutable || status == exitNotFound:
-		return nil, &protocol.TargetError{Message: fmt.Sprintf("the checker, or a program that it calls, cannot run (status %d): %s", status, message)}
 	case signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP || signal == syscall.SIGXCPU:
 		return nil, fmt.Errorf("the checker was ended by the signal %q", signal)
 	case message == "":
 		message = damage
-	}
-	if err := rejectHiddenPath(r.launcher, message); err != nil {
-		return nil, err
 	}
 	return &task.Failure{Layer: task.Application, Damage: damage, Message: message}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/sandbox"
@@ -57,13 +58,16 @@ func TestEachRunSeesAFreshImageAndOutput(t *testing.T) {
 func TestExitStatuses(t *testing.T) {
 	for script, expected := range map[string]string{
 		"exit 0": "pass", "exit 1": "fail", "kill -SEGV $$": "fail",
-		"kill -KILL $$": "retry", "kill -KILL $PPID": "retry", "./missing-program": "job error",
+		"kill -KILL $$": "retry", "kill -KILL $PPID": "retry", "echo x >/dev/full || cat /dev/zero >/dev/full": "retry",
+		"./missing-program": "missing", `[ "$(missing-program)" = ok ]`: "missing", "! missing-program | grep corrupt": "missing",
+		"bash -c missing-program || exit 1": "missing", "sh /missing/script.sh": "missing", "env missing-program || exit 1": "missing",
+		`cat "$1/absent"`: "fail", `cat <"$1/absent"`: "fail", "echo 'key 7: not found'; exit 1": "fail",
 	} {
 		runner, img := startRunner(t, script)
 		failure, err := runner.Run(img, nil)
 		actual := "pass"
-		if _, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
-			actual = "job error"
+		if errors.Is(err, job.ErrMissingProgram) {
+			actual = "missing"
 		} else if err != nil {
 			actual = "retry"
 		} else if failure != nil {

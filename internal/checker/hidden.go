@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/protocol"
 )
 
@@ -24,8 +25,8 @@ func rejectHiddenPath(launcher protocol.Launcher, message string) error {
 	}
 	for _, match := range absolutePathPattern.FindAllStringSubmatch(message, -1) {
 		if confined.HidesPath(match[1]) {
-			return &protocol.TargetError{Message: fmt.Sprintf(
-				"the checker uses %s, which is outside its sandbox; --sandbox-read PATH lets it read a path: %s", match[1], message)}
+			return fmt.Errorf("%w: it uses %s, which is outside its sandbox; --sandbox-read PATH lets it read a path: %s",
+				job.ErrMissingProgram, match[1], message)
 		}
 	}
 	return nil

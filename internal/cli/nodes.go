@@ -1,13 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
-	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -18,13 +18,11 @@ import (
 	"lakemoor.example/crashcut/internal/render"
 )
 
-const drainPollInterval = 250 * time.Millisecond
-
 func newNodesCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "nodes",
-		Short: "List the coordinators and workers, or drain a worker",
+		Short: "List the coordinators and workers, drain a worker, or wait until a node may be stopped",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := openCluster(command)
@@ -45,6 +43,7 @@ func newNodesCommand() *cobra.Command {
 	addConfigFlag(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object")
 	command.AddCommand(
+		newNodesWaitCommand(),
 		newDrainCommand("drain", "Give workers no new units, and wait until their running units have finished", true),
 		newDrainCommand("undrain", "Give drained workers units again", false),
 	)
@@ -53,21 +52,91 @@ func newNodesCommand() *cobra.Command {
 
 func printNodes(output io.Writer, nodes api.NodeList) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "COORDINATOR\tSTATE\tLOG INDEX")
+	fmt.Fprintln(table, "COORDINATOR\tSTATE\tLOG INDEX\tBLOBS")
 	for _, member := range nodes.Coordinators {
-		fmt.Fprintf(table, "%s\t%s\t%d\n", render.EscapeText(member.Address), member.State, member.LogIndex)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", render.EscapeText(member.Address), member.State, member.LogIndex, describeBlobs(member.Blobs))
 	}
-	fmt.Fprintln(table, "\nWORKER\tADDRESS\tSTATE\tRUNNING\tCACHED BLOBS")
+	if len(nodes.StorageNodes) > 0 {
+		fmt.Fprintln(table, "\nSTORAGE NODE\tSTATE\tBLOBS")
+	}
+	for _, node := range nodes.StorageNodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", render.EscapeText(node.Address), node.State, describeBlobs(node.Blobs))
+	}
+	fmt.Fprintln(table, "\nWORKER\tADDRESS\tSTATE\tRUNNING\tCACHED BLOBS\tLAST FAULT")
 	for _, worker := range nodes.Workers {
-		state := "active"
-		if worker.IsDraining && len(worker.Running) > 0 {
-			state = "draining"
-		} else if worker.IsDraining {
-			state = "drained"
-		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d/%d\t%d\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), state, len(worker.Running), worker.SlotCount, worker.BlobCount)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d/%d\t%d\t%.300s\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), worker.State,
+			len(worker.Running), worker.SlotCount, worker.BlobCount, cmp.Or(render.EscapeText(worker.Fault), "-"))
+	}
+	if len(nodes.LostWorkers) > 0 {
+		fmt.Fprintln(table, "\nLOST WORKER\tADDRESS\tLAST HEARTBEAT\tUNITS RETRIED")
+	}
+	for _, worker := range nodes.LostWorkers {
+		fmt.Fprintf(table, "%s\t%s\t%s ago\t%d\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address),
+			worker.HeartbeatAge.Round(time.Second), len(worker.Running))
 	}
 	return table.Flush()
+}
+
+func describeBlobs(status api.BlobStatus) string { return render.EscapeText(status.String()) }
+
+func newNodesWaitCommand() *cobra.Command {
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "wait",
+		Short: "Wait until any one coordinator or storage node may be stopped or replaced",
+		Long: `Wait until every coordinator and storage node is reachable, has the current ledger and holds its
+share of the blobs. Run it before each step of a rolling restart or replacement.`,
+		Example: "  for host in a b c; do crashcut nodes wait && ssh $host systemctl restart crashcut-coordinator || break; done",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if timeout <= 0 {
+				return fmt.Errorf("--timeout is %s; expected a positive duration", timeout)
+			}
+			cluster, err := openCluster(command)
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			return waitUntilRedundant(command, cluster.client, timeout)
+		},
+	}
+	addConfigFlag(command)
+	command.Flags().DurationVar(&timeout, "timeout", time.Hour, "exit with status 3 after `DURATION`")
+	return command
+}
+
+func waitUntilRedundant(command *cobra.Command, coordinators *client.Client, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	printed := map[string]string{}
+	nodes, err := coordinators.WaitUntilRedundant(ctx, func(pending []api.StorageNode) {
+		for _, node := range pending {
+			isAbnormal := node.State == api.NodeCatchingUp || node.State == api.NodeUnreachable
+			if condition := string(node.State) + node.Blobs.Error; isAbnormal && printed[node.Address] != condition {
+				printed[node.Address] = condition
+				fmt.Fprintf(command.ErrOrStderr(), "waiting for %s: %s; blobs: %s\n", render.EscapeText(node.Address), node.State, describeBlobs(node.Blobs))
+			}
+		}
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return withExitStatus(exitIncomplete, fmt.Errorf("not every node was ready within --timeout %s; stop no node", timeout))
+	} else if err != nil {
+		return err
+	}
+	for _, node := range nodes.ListBlobNodes() {
+		if node.Blobs.LostCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "crashcut: warning: blobs of %s: %s\n", render.EscapeText(node.Address), describeBlobs(node.Blobs))
+		}
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), describeRedundancy(nodes))
+	return err
+}
+
+func describeRedundancy(nodes api.NodeList) string {
+	if len(nodes.Coordinators) == 1 {
+		return "The only coordinator is ready. It may be restarted, but its ledger has no other copy."
+	}
+	return "Every node holds its share. One coordinator or storage node may now be stopped or replaced."
 }
 
 func newDrainCommand(name, description string, isDraining bool) *cobra.Command {
@@ -88,28 +157,13 @@ func newDrainCommand(name, description string, isDraining bool) *cobra.Command {
 				}
 			}
 			if isDraining {
-				return waitUntilDrained(command.Context(), cluster.client, workerNames)
+				return cluster.client.WaitUntilDrained(command.Context(), workerNames)
 			}
 			return nil
 		},
 	}
 	addConfigFlag(command)
 	return command
-}
-
-func waitUntilDrained(ctx context.Context, coordinators *client.Client, workerNames []string) error {
-	for {
-		nodes, err := coordinators.ListNodes(ctx)
-		if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(nodes.Workers, func(worker api.Worker) bool {
-			return len(worker.Running) > 0 && slices.Contains(workerNames, worker.Name)
-		}) {
-			return nil
-		}
-		time.Sleep(drainPollInterval)
-	}
 }
 
 func newRevokeCommand() *cobra.Command {

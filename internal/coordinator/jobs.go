@@ -35,7 +35,9 @@ func (s *Server) submitJobs(ctx context.Context, request api.SubmitRequest) (api
 		return api.SubmitResponse{}, err
 	}
 	developer := getCaller(ctx).Name
-	outcome, err := s.proposeCommand(ctx, ledger.Command{Submit: &ledger.Submit{Developer: developer, Request: request, Limits: s.config.Limits, Rejections: rejections}})
+	outcome, err := s.proposeCommand(ctx, ledger.Command{Submit: &ledger.Submit{
+		Developer: developer, Request: request, Limits: s.config.Limits, Build: s.build, Rejections: rejections,
+	}})
 	if err != nil {
 		return api.SubmitResponse{}, err
 	}

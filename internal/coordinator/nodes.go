@@ -6,6 +6,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/ledger"
+	"lakemoor.example/crashcut/internal/replication"
 	"lakemoor.example/crashcut/internal/scheduler"
 )
 
@@ -48,15 +49,37 @@ func (s *Server) ListNodes(ctx context.Context) (api.NodeList, error) {
 	return api.ListNodes.Call(ctx, s.httpClient, api.ToError(err).Leader, api.Empty{})
 }
 
-func (s *Server) listLeaderNodes(context.Context, api.Empty) (nodes api.NodeList, err error) {
-	for _, member := range s.getStatus().Members {
-		nodes.Coordinators = append(nodes.Coordinators, api.Coordinator{Address: member.Address, State: string(member.State), LogIndex: member.LogIndex})
-	}
+func (s *Server) listLeaderNodes(ctx context.Context, _ api.Empty) (nodes api.NodeList, err error) {
 	err = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
-		nodes.Workers = current.ListWorkers()
+		nodes.Workers, nodes.LostWorkers = current.ListWorkers(), current.ListLostWorkers()
 		return nil
 	})
-	return nodes, err
+	if err != nil {
+		return nodes, err
+	}
+	// Each node answers for itself, because the replica's view may be of the node's previous process.
+	statuses := s.blobs.CollectStatuses(ctx)
+	for _, member := range s.getStatus().Members {
+		nodes.Coordinators = append(nodes.Coordinators, api.Coordinator{
+			StorageNode: describeNode(member.Address, api.NodeState(member.State), statuses),
+			IsLeader:    member.State == replication.Leading, LogIndex: member.LogIndex,
+		})
+	}
+	for _, address := range s.config.Credential.StorageNodes {
+		nodes.StorageNodes = append(nodes.StorageNodes, describeNode(address, api.NodeReady, statuses))
+	}
+	return nodes, nil
+}
+
+// describeNode gives the node at address the given state only if it holds its share of the blobs.
+func describeNode(address string, state api.NodeState, statuses map[string]api.BlobStatus) api.StorageNode {
+	blobs, hasAnswered := statuses[address]
+	if !hasAnswered {
+		state = api.NodeUnreachable
+	} else if !blobs.IsComplete {
+		state = api.NodeCatchingUp
+	}
+	return api.StorageNode{Address: address, State: state, Blobs: blobs}
 }
 
 func (s *Server) drainWorker(ctx context.Context, request api.DrainRequest) (api.Empty, error) {

@@ -69,6 +69,8 @@ type Server struct {
 	machine    *machine
 	blobs      *blobstore.Service
 	metrics    *metrics
+	// build is the hash of this program.
+	build job.Hash
 	// replica is nil until the coordinator knows its slot.
 	replica atomic.Pointer[replication.Replica]
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
@@ -154,6 +156,9 @@ func newServer(config Config) (s *Server, err error) {
 		}
 	}
 	s = &Server{config: config, httpClient: config.Credential.NewHTTPClient(credentials.Coordinator)}
+	if s.build, err = job.GetBuildHash(); err != nil {
+		return nil, err
+	}
 	s.metrics = newMetrics(s)
 	s.machine = newMachine(config.Logger, s.metrics)
 	s.blobs, err = blobstore.NewService(blobstore.ServiceConfig{

@@ -1,13 +1,15 @@
 package credentials
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"lakemoor.example/crashcut/internal/durable"
 )
@@ -67,10 +69,13 @@ func (c *Credential) GetIdentity() Identity { return c.identity }
 
 func readVersionedFile(path string, value any, version *int) error {
 	data, err := os.ReadFile(path)
+	if err == nil {
+		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	}
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), value); err != nil {
+	if err := json.Unmarshal(data, value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if *version != formatVersion {

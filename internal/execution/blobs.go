@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"lakemoor.example/crashcut/internal/blobstore"
+	"lakemoor.example/crashcut/internal/durable"
 	"lakemoor.example/crashcut/internal/job"
 )
 
@@ -50,7 +50,7 @@ func (b *LocalBlobs) AddFile(path string) (job.Hash, error) {
 func (b *LocalBlobs) Acquire(_ context.Context, hash job.Hash) (path string, release func(), err error) {
 	value, exists := b.files.Load(hash)
 	if !exists {
-		return "", nil, fmt.Errorf("%w: %s", blobstore.ErrNotFound, hash)
+		return "", nil, fmt.Errorf("blob %s is not among the files of this run", hash)
 	}
 	file := value.(localFile)
 	info, err := os.Stat(file.path)
@@ -69,7 +69,7 @@ func (b *LocalBlobs) Acquire(_ context.Context, hash job.Hash) (path string, rel
 // Put implements Blobs.
 func (b *LocalBlobs) Put(_ context.Context, data []byte) (job.Hash, error) {
 	path := filepath.Join(b.directory, job.HashBytes(data).String())
-	err := blobstore.WriteExecutable(path, func(content io.Writer) error {
+	err := durable.WriteExecutable(path, func(content io.Writer) error {
 		_, err := content.Write(data)
 		return err
 	})

@@ -66,7 +66,15 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (resu
 		cancel(nil)
 		_ = environment.Close() // What remains is removed with the scratch root.
 	}()
-	return r.Executor(ctx, spec, unit, environment)
+	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
+		return job.Result{}, err
+	}
+	result, err = r.Executor(ctx, spec, unit, environment)
+	// Submitted code may have reported a failed write as a verdict.
+	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
+		return job.Result{}, err
+	}
+	return result, err
 }
 
 // Environment is the job.Environment of one execution.

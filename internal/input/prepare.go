@@ -76,6 +76,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 		prepared.Spec.Target, prepared.TargetPath, prepared.IsTargetTrusted = target.Hash, target.Path, !target.IsFetched
 	}
 	prepared.NeedsSandbox = header.HasChecker || !prepared.IsTargetTrusted
+	prepared.Spec.HasChecker = header.HasChecker && !prepared.Spec.Target.IsZero()
 	// The default engine is spelled out, so that equal jobs have equal specs.
 	prepared.Spec.Options.Engine, err = analysis.SelectEngine(header, prepared.Spec)
 	return prepared, err

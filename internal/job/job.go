@@ -17,7 +17,13 @@ type Spec struct {
 	// Target is zero for a trace that carries a checker.
 	Target  Hash    `json:"target"`
 	Options Options `json:"options"`
+	// HasChecker is set if the trace carries a checker in addition to Target.
+	HasChecker bool `json:"has_checker,omitempty"`
 }
+
+// IsHermetic reports whether the spec names all the code that produces its verdicts. A checker calls
+// programs of the machine, which can change, so its results are valid only within one job.
+func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker }
 
 // Options selects the engine, the contract and the logical budgets. A zero field means its default.
 type Options struct {
@@ -43,10 +49,6 @@ type Unit struct {
 	// Blobs are read by the unit in addition to the trace and the target.
 	Blobs []Hash `json:"blobs,omitempty"`
 }
-
-// EarlyUnitCount is the number of units within which a job of the class engine ends, and one of the explicit
-// engine usually has its findings. Schedulers run these before the later units of other jobs.
-const EarlyUnitCount = 256
 
 // Result is a deterministic function of a Spec and a Unit, apart from Summary.Statistics.
 type Result struct {

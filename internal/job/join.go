@@ -3,6 +3,8 @@ package job
 import (
 	"bytes"
 	"slices"
+
+	"lakemoor.example/crashcut/internal/report"
 )
 
 // Advance applies a committed result to a job that has pendingCount other units pending and the
@@ -21,4 +23,29 @@ func Advance(waiting *Unit, result Result, pendingCount int) (pending []Unit, st
 	}
 	slices.SortFunc(join.Blobs, func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
 	return []Unit{join}, nil
+}
+
+// Transition is the state of a job's unit tree after one result.
+type Transition struct {
+	// Added has the units that become pending, and Join the unit that waits from now on.
+	Added  []Unit
+	Join   *Unit
+	Status report.Status
+	// Error is the cause of the status report.Error.
+	Error string
+}
+
+// ApplyResult adds result to summary. Its other parameters are those of Advance. A final status has no units.
+func ApplyResult(summary *report.Summary, waiting *Unit, result Result, pendingCount int) Transition {
+	summary.Merge(result.Summary)
+	if result.Error != "" {
+		return Transition{Status: report.Error, Error: result.Error}
+	}
+	if added, join := Advance(waiting, result, pendingCount); pendingCount+len(added) > 0 {
+		return Transition{Added: added, Join: join, Status: report.Running}
+	}
+	if err := summary.States.Validate(); err != nil {
+		return Transition{Status: report.Error, Error: err.Error()}
+	}
+	return Transition{Status: report.Complete}
 }

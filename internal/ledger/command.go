@@ -56,10 +56,7 @@ func DecodeCommand(data []byte) (command Command, err error) {
 	if err := codec.Unmarshal(data, &command); err != nil {
 		return command, fmt.Errorf("decode ledger command: %w", err)
 	}
-	if command.Version != formatVersion {
-		return command, fmt.Errorf("ledger command has format version %d, expected %d", command.Version, formatVersion)
-	}
-	return command, nil
+	return command, checkFormatVersion("command", command.Version)
 }
 
 // Apply executes the command at the log index revision, which is greater than all earlier ones.
@@ -71,7 +68,7 @@ func (l *Ledger) Apply(revision uint64, command Command) Outcome {
 	case command.Start != nil:
 		l.startJobs(command.Start, command.Time)
 	case command.Complete != nil:
-		return l.completeUnit(command.Complete.ID, command.Complete.Result, command.Time)
+		return l.completeUnit(*command.Complete, command.Time)
 	case command.Abandon != nil:
 		return l.abandonJob(*command.Abandon, command.Time)
 	case command.Control != nil:

@@ -13,8 +13,22 @@ import (
 	"lakemoor.example/crashcut/internal/report"
 )
 
-// formatVersion is the version of snapshots and of commands.
-const formatVersion = 1
+// formatVersion is the version of snapshots and of commands. Version 1 lacks only the build hashes. They
+// decode as zero, so its log replays to the same state, and no later submission reuses its results.
+const formatVersion, oldestFormatVersion = 2, 1
+
+func checkFormatVersion(kind string, version int) error {
+	if version < oldestFormatVersion || version > formatVersion {
+		return fmt.Errorf("ledger %s has format version %d, expected %d to %d", kind, version, oldestFormatVersion, formatVersion)
+	}
+	return nil
+}
+
+// resultKey holds all inputs of a hermetic job's result.
+type resultKey struct {
+	spec  job.Spec
+	build job.Hash
+}
 
 // Job is the ledger's record of a job. Only the ledger modifies it.
 type Job struct {
@@ -29,6 +43,9 @@ type Job struct {
 	SubmittedAt time.Time `json:"submitted_at"`
 	FinishedAt  time.Time `json:"finished_at"`
 	ReusedFrom  string    `json:"reused_from,omitempty"`
+	// Build is the hash of the program that computed all committed units. It is zero if they come from
+	// several builds, or if Spec is not hermetic.
+	Build job.Hash `json:"build,omitzero"`
 
 	Status  report.Status  `json:"status"`
 	Error   string         `json:"error,omitempty"`
@@ -63,9 +80,9 @@ type Ledger struct {
 
 	// The indexes are functions of state.
 	jobsByID map[string]*Job
-	// completeJobs has a job for each spec whose result is known. Of several it has the least ID, which
+	// completeJobs has a job for each key whose result is known. Of several it has the least ID, which
 	// does not depend on whether the index was built by commands or from a snapshot.
-	completeJobs map[job.Spec]*Job
+	completeJobs map[resultKey]*Job
 	// activeJobCounts counts the jobs that are not final, by developer.
 	activeJobCounts  map[string]int
 	activeJobCount   int
@@ -85,9 +102,10 @@ func Restore(snapshot []byte) (*Ledger, error) {
 	if err := codec.Unmarshal(snapshot, &l.state); err != nil {
 		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
-	if l.Version != formatVersion {
-		return nil, fmt.Errorf("ledger snapshot has format version %d, expected %d", l.Version, formatVersion)
+	if err := checkFormatVersion("snapshot", l.Version); err != nil {
+		return nil, err
 	}
+	l.Version = formatVersion
 	l.buildIndexes()
 	return l, nil
 }
@@ -107,7 +125,7 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 }
 
 func (l *Ledger) buildIndexes() {
-	l.jobsByID, l.completeJobs, l.activeJobCounts = map[string]*Job{}, map[job.Spec]*Job{}, map[string]int{}
+	l.jobsByID, l.completeJobs, l.activeJobCounts = map[string]*Job{}, map[resultKey]*Job{}, map[string]int{}
 	l.activeJobCount, l.pendingUnitCount = 0, 0
 	for _, record := range l.Jobs {
 		l.jobsByID[record.ID] = record
@@ -118,12 +136,13 @@ func (l *Ledger) buildIndexes() {
 // indexJob adds the job to the indexes that depend on its status and its pending units, or with a sign
 // of -1 removes it. A complete job never changes, so it is never removed.
 func (l *Ledger) indexJob(record *Job, sign int) {
+	key := resultKey{record.Spec, record.Build}
 	if !record.Status.IsFinal() {
 		l.activeJobCounts[record.Developer] += sign
 		l.activeJobCount += sign
 		l.pendingUnitCount += sign * len(record.Pending)
-	} else if known := l.completeJobs[record.Spec]; record.Status == report.Complete && (known == nil || record.ID < known.ID) {
-		l.completeJobs[record.Spec] = record
+	} else if known := l.completeJobs[key]; record.Status == report.Complete && (known == nil || record.ID < known.ID) {
+		l.completeJobs[key] = record
 	}
 }
 

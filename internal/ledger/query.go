@@ -58,9 +58,10 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			continue
 		}
 		view := api.Job{
-			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error, Summary: record.Summary},
-			Spec:   record.Spec, Developer: record.Developer, Batch: record.Batch,
-			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt, ReusedFrom: record.ReusedFrom,
+			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
+				ReusedFrom: record.ReusedFrom, Summary: record.Summary},
+			Spec: record.Spec, Developer: record.Developer, Batch: record.Batch,
+			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
 			FindingCount: len(record.Summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
 		}
 		if query.OmitFindings {

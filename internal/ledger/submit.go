@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -34,6 +35,8 @@ type Submit struct {
 	Developer string            `json:"developer"`
 	Request   api.SubmitRequest `json:"request"`
 	Limits    Limits            `json:"limits"`
+	// Build is the hash of the leader's program. Only the results of that build are reused.
+	Build job.Hash `json:"build,omitzero"`
 	// Rejections has the leader's objections, such as a missing blob or a full disk, by index of
 	// submission. They do not apply to a job that exists.
 	Rejections map[int]*api.Error `json:"rejections,omitempty"`
@@ -58,7 +61,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time) (outcome Outcome) {
 		id := submit.getJobID(index)
 		rejection := submit.Rejections[index]
 		if existing := l.jobsByID[id]; existing != nil {
-			rejection = nil
+			rejection, outcome.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
 			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
 				rejection = api.NewError(api.Invalid, "job ID %s of %q collides with another job; use another batch name", id, submission.Name)
 			}
@@ -67,7 +70,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time) (outcome Outcome) {
 				ID: id, Name: submission.Name, Developer: submit.Developer, Batch: submit.Request.Batch, Session: submit.Request.Session,
 				Spec: submission.Spec, Cost: submission.Cost, SubmittedAt: now, Revision: l.Revision,
 			}
-			if rejection = l.addJob(record, submit.Limits); rejection == nil && !record.Status.IsFinal() {
+			if rejection = l.addJob(record, submit.Build, submit.Limits); rejection == nil && !record.Status.IsFinal() {
 				outcome.Activated = append(outcome.Activated, record)
 			}
 		}
@@ -79,13 +82,13 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time) (outcome Outcome) {
 }
 
 // addJob adds a new job, or returns the refusal. A job whose result is known is complete at once.
-func (l *Ledger) addJob(record *Job, limits Limits) *api.Error {
+func (l *Ledger) addJob(record *Job, build job.Hash, limits Limits) *api.Error {
 	if len(l.Jobs) >= limits.RetainedJobCount {
 		return newRefusal(retentionRetryDelay, "the service retains %d jobs, limit is %d", len(l.Jobs), limits.RetainedJobCount)
 	}
-	if source := l.completeJobs[record.Spec]; source != nil {
-		record.Status, record.FinishedAt, record.ReusedFrom = report.Complete, record.SubmittedAt, source.ID
-		record.Summary = source.Summary
+	if source := l.completeJobs[resultKey{record.Spec, build}]; source != nil {
+		record.Status, record.FinishedAt, record.ReusedFrom = report.Complete, record.SubmittedAt, cmp.Or(source.ReusedFrom, source.ID)
+		record.Summary, record.Build = source.Summary, source.Build
 		record.Summary.Statistics = report.Statistics{}
 	} else {
 		if refusal := l.admitWork(record.Developer, 1, limits); refusal != nil {

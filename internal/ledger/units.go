@@ -37,36 +37,30 @@ func (l *Ledger) startJobs(jobIDs []string, now time.Time) {
 
 // completeUnit is the compare-and-swap that makes each state count once: if the unit is pending, it is
 // replaced by its children and its summary is added. A path never becomes pending a second time.
-func (l *Ledger) completeUnit(id api.UnitID, result job.Result, now time.Time) (outcome Outcome) {
+func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (outcome Outcome) {
+	id := request.ID
 	if !l.IsPending(id) {
 		return outcome
 	}
 	outcome.Committed = &id
 	record := l.jobsByID[id.JobID]
 	l.modifyJob(record, now, func() {
-		record.Summary.Merge(result.Summary)
+		if record.CommittedUnitCount == 0 && record.Spec.IsHermetic() {
+			record.Build = request.Build
+		} else if record.Build != request.Build {
+			record.Build = job.Hash{}
+		}
 		record.CommittedUnitCount++
 		delete(record.Pending, id.Path)
-		var children []job.Unit
-		children, record.Join = job.Advance(record.Join, result, len(record.Pending))
-		for index, child := range children {
+		transition := job.ApplyResult(&record.Summary, record.Join, request.Result, len(record.Pending))
+		record.Status, record.Error, record.Join = transition.Status, transition.Error, transition.Join
+		for index, child := range transition.Added {
 			path := id.Path + "/" + strconv.Itoa(index)
 			record.Pending[path] = child
 			outcome.Children = append(outcome.Children, path)
 		}
-		switch {
-		case result.Error != "":
-			record.Status, record.Error = report.Error, result.Error
-		case len(record.Pending) > 0:
-			record.Status = report.Running
-		default:
-			record.Status = report.Complete
-			if err := record.Summary.States.Validate(); err != nil {
-				record.Status, record.Error = report.Error, err.Error()
-			}
-		}
 		if record.Status.IsFinal() {
-			record.Pending, record.Join, outcome.Children, outcome.Finished = nil, nil, nil, []*Job{record}
+			record.Pending, outcome.Finished = nil, []*Job{record}
 		}
 	})
 	return outcome

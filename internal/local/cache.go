@@ -26,16 +26,20 @@ type Cache struct {
 
 // OpenCache creates directory if it is missing.
 func OpenCache(directory string) (*Cache, error) {
-	build, err := job.HashFile("/proc/self/exe")
+	build, err := job.GetBuildHash()
 	if err := errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
 		return nil, err
 	}
 	return &Cache{Blobs: execution.NewLocalBlobs(directory), directory: directory, build: build}, nil
 }
 
-// Wrap returns a function that calls execute only for a unit whose result is not stored.
+// Wrap returns a function that calls execute only for a unit whose result is not stored. It stores
+// nothing for a spec that is not hermetic.
 func (c *Cache) Wrap(execute ExecuteFunc) ExecuteFunc {
 	return func(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error) {
+		if !spec.IsHermetic() {
+			return execute(ctx, spec, unit)
+		}
 		key, err := json.Marshal([]any{c.build, spec, unit})
 		if err != nil {
 			return job.Result{}, err
@@ -54,7 +58,7 @@ func (c *Cache) Wrap(execute ExecuteFunc) ExecuteFunc {
 
 // storeResult writes the hash of the result's JSON, and then the JSON.
 func storeResult(path string, result job.Result) error {
-	result.Summary.Statistics = report.Statistics{}
+	result.Summary.Statistics = report.Statistics{ReusedUnitCount: 1}
 	encoded, err := json.Marshal(result)
 	if err != nil {
 		return err

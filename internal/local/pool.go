@@ -4,6 +4,7 @@ package local
 import (
 	"container/heap"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -94,7 +95,7 @@ func (p *Pool) Wait() {
 // enqueueUnit requires p.mutex.
 func (p *Pool) enqueueUnit(state *jobState, unit job.Unit) {
 	state.pendingCount++
-	heap.Push(&p.queue, queuedUnit{state, unit, state.unitCount})
+	heap.Push(&p.queue, queuedUnit{state, unit, job.Priority{EarlierUnitCount: state.unitCount, Cost: state.cost}})
 	state.unitCount++
 	p.changed.Signal()
 }
@@ -150,6 +151,9 @@ func (p *Pool) executeWithRetries(next queuedUnit) (job.Result, error) {
 		if err == nil {
 			return result, nil
 		}
+		if errors.Is(err, job.ErrMissingProgram) { // There is no other machine to retry on.
+			return job.Result{Error: err.Error()}, nil
+		}
 		if attempt == maximumAttempts && ctx.Err() == nil {
 			return job.Result{}, fmt.Errorf("a work unit failed %d times: %w", attempt, err)
 		}
@@ -167,29 +171,20 @@ func (p *Pool) commitResult(state *jobState, result job.Result, err error) {
 	if err != nil && state.failure == "" {
 		state.failure = err.Error()
 	}
-	state.report.Merge(result.Summary)
 	if state.failure != "" {
 		state.join = nil // It would lack an input.
 	}
-	var children []job.Unit
-	children, state.join = job.Advance(state.join, result, state.pendingCount)
-	for _, child := range children {
-		p.enqueueUnit(state, child)
+	transition := job.ApplyResult(&state.report.Summary, state.join, result, state.pendingCount)
+	state.join = transition.Join
+	for _, unit := range transition.Added {
+		p.enqueueUnit(state, unit)
 	}
-	switch {
-	case result.Error != "":
-		state.report.Status, state.report.Error = report.Error, result.Error
-	case state.pendingCount > 0 && err != nil:
+	if err != nil && state.pendingCount > 0 {
 		return
-	case state.pendingCount > 0:
-		state.report.Status = report.Running
-	case state.failure != "":
+	}
+	state.report.Status, state.report.Error = transition.Status, transition.Error
+	if state.failure != "" && state.pendingCount == 0 && result.Error == "" {
 		state.report.Status, state.report.Error = report.Incomplete, state.failure
-	default:
-		state.report.Status = report.Complete
-		if err := state.report.States.Validate(); err != nil {
-			state.report.Status, state.report.Error = report.Error, err.Error()
-		}
 	}
 	if state.report.Status.IsFinal() {
 		state.cancel()

@@ -59,7 +59,7 @@ func countCalls(callCount *atomic.Int64, execute ExecuteFunc) ExecuteFunc {
 // runJob returns the final report, and requires that it is observed once and that progress only goes up.
 func runJob(ctx context.Context, t *testing.T, execute ExecuteFunc) (last report.Report) {
 	pool := StartPool(ctx, 4, execute)
-	pool.Add(job.Spec{}, 0, func(current report.Report) {
+	pool.Add(job.Spec{Target: job.Hash{1}}, 0, func(current report.Report) {
 		if last.Status != "" && last.Status.IsFinal() || current.States.Passed.ToInt().Cmp(last.States.Passed.ToInt()) < 0 {
 			t.Errorf("report %+v follows %+v", current, last)
 		}
@@ -193,7 +193,7 @@ func TestCacheRecomputesMissingBlob(t *testing.T) {
 		result, err := cache.Wrap(countCalls(&callCount, func(ctx context.Context, _ job.Spec, _ job.Unit) (job.Result, error) {
 			hash, err := cache.Blobs.Put(ctx, blob)
 			return job.Result{Children: []job.Unit{{Blobs: []job.Hash{hash}}}}, err
-		}))(t.Context(), job.Spec{}, job.Unit{})
+		}))(t.Context(), job.Spec{Target: job.Hash{1}}, job.Unit{})
 		if err != nil || callCount.Load() != step.expectedCallCount {
 			t.Fatalf("%d executions, %v; expected %d", callCount.Load(), err, step.expectedCallCount)
 		}

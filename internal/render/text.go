@@ -84,6 +84,7 @@ func (w *textWriter) applyStyle(style, text string) string {
 func (w *textWriter) writeJob(jobReport report.Report) {
 	verdict := w.batch.Risks.GetVerdict(jobReport)
 	fmt.Fprintf(w, "%s %s: %s\n", w.applyStyle(verdictStyles[verdict], strings.ToUpper(string(verdict))), EscapeText(jobReport.Name), DescribeJob(jobReport))
+	w.WriteString(FormatFields(DescribeReuse(jobReport)))
 	w.WriteString(FormatFields(DescribeLimits(jobReport)))
 	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
 	for _, finding := range jobReport.Findings {

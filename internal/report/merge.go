@@ -54,6 +54,7 @@ func (s Statistics) Add(other Statistics) Statistics {
 	s.RunCount += other.RunCount
 	s.SubproblemCount += other.SubproblemCount
 	s.UnitCount += other.UnitCount
+	s.ReusedUnitCount += other.ReusedUnitCount
 	s.CPUSeconds += other.CPUSeconds
 	return s
 }

@@ -21,6 +21,8 @@ type Report struct {
 	Status Status `json:"status"`
 	// Error is the cause of the status Error or Incomplete.
 	Error string `json:"error,omitempty"`
+	// ReusedFrom is the ID of the earlier job whose result this job has.
+	ReusedFrom string `json:"reused_from,omitempty"`
 	Summary
 }
 
@@ -140,4 +142,6 @@ type Statistics struct {
 	SubproblemCount int64   `json:"subproblem_count"`
 	UnitCount       int64   `json:"unit_count"`
 	CPUSeconds      float64 `json:"cpu_seconds"`
+	// ReusedUnitCount is the number of units whose result was read from a cache directory.
+	ReusedUnitCount int64 `json:"reused_unit_count,omitempty"`
 }

@@ -57,7 +57,7 @@ func (s *Scheduler) cancelRequests() {
 
 // updateIdleness keeps a worker in idleWorkers exactly while it may get a unit.
 func (s *Scheduler) updateIdleness(w *worker) {
-	isIdle := w.request != nil && len(w.request.grants) < w.request.unitCount && w.suspendedUntil <= s.now && !s.ledger.Draining[w.name]
+	isIdle := w.request != nil && len(w.request.grants) < w.request.unitCount && !s.isSuspended(w) && !s.ledger.Draining[w.name]
 	if isIdle && w.idleElement == nil {
 		w.idleElement = s.idleWorkers.PushBack(w)
 	} else if !isIdle && w.idleElement != nil {
@@ -77,8 +77,9 @@ func (s *Scheduler) getIdleWorker() *worker {
 	return nil
 }
 
-// dispatchUnits grants ready units until there is none, or no idle worker.
+// dispatchUnits grants ready units until no idle worker is eligible for any.
 func (s *Scheduler) dispatchUnits() {
+	var skipped []*activeJob
 	for s.root.readyJobCount > 0 {
 		w := s.getIdleWorker()
 		if w == nil {
@@ -86,14 +87,23 @@ func (s *Scheduler) dispatchUnits() {
 		}
 		jobs := s.root.selectBatch(s.counters.Grants+1, w).readyJobs
 		active := jobs[0]
-		if holder := s.findIdleHolder(active); holder != nil {
+		if len(active.failedWorkers) > 0 {
+			if w = s.findEligibleWorker(active); w == nil {
+				active.batch.removeReadyJob(active)
+				skipped = append(skipped, active)
+				continue
+			}
+		} else if holder := s.findIdleHolder(active); holder != nil {
 			w = holder
 		} else {
 			active = slices.MaxFunc(jobs[:min(len(jobs), localityWindow)], func(a, b *activeJob) int {
-				return cmp.Or(compareStages(b, a), cmp.Compare(w.getAffinity(a), w.getAffinity(b)))
+				return cmp.Or(b.getPriority().CompareRounds(a.getPriority()), cmp.Compare(w.getAffinity(a), w.getAffinity(b)))
 			})
 		}
 		s.grantUnit(active.readyUnits.Front().Value.(*unit), w)
+	}
+	for _, active := range skipped {
+		active.batch.addReadyJob(active)
 	}
 	s.sendGrants()
 }
@@ -117,6 +127,8 @@ func (s *Scheduler) findIdleHolder(active *activeJob) *worker {
 // getAffinity ranks a job by what the worker need not fetch for it.
 func (w *worker) getAffinity(active *activeJob) int {
 	switch {
+	case active.failedWorkers[w.name]:
+		return -1
 	case w.blobs[active.record.Spec.Trace]:
 		return 2
 	case w.blobs[active.record.Spec.Target]:
@@ -175,7 +187,7 @@ func (s *Scheduler) duplicateStragglers() {
 		if w == nil || duplicateCount >= s.idleWorkers.Len() {
 			break
 		}
-		if w == l.worker {
+		if w == l.worker || l.unit.job.failedWorkers[w.name] {
 			s.idleWorkers.MoveToBack(w.idleElement)
 			continue
 		}

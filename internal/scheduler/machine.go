@@ -21,10 +21,10 @@ func (m *Machine) Apply(index uint64, data []byte) (any, error) {
 	}
 	outcome := m.Ledger.Apply(index, command)
 	if m.Scheduler != nil {
-		m.Scheduler.Observe(outcome)
 		if command.Complete != nil {
-			m.Scheduler.recordSuccess(command.Complete.WorkerName)
+			m.Scheduler.recordSuccess(command.Complete)
 		}
+		m.Scheduler.Observe(outcome)
 	}
 	return outcome, nil
 }

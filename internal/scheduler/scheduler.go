@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// workerTimeout is the silence after which a worker's leases are released.
+	// workerTimeout is the time without a heartbeat after which a worker's leases are released.
 	workerTimeout = 4 * api.HeartbeatInterval
 	// announcementPeriod is how long a new leader holds the units that were pending when it took over,
 	// so that the workers that run them can say so.
@@ -47,6 +47,8 @@ type Scheduler struct {
 	workersByName map[string]*worker
 	// workers is in order of registration.
 	workers []*worker
+	// lostWorkers has the workers that timed out within lostWorkerRetention and have not returned, oldest first.
+	lostWorkers []lostWorker
 	// idleWorkers has the workers with a request that can be served, longest waiting first.
 	idleWorkers list.List
 	holders     map[job.Hash][]*worker
@@ -76,6 +78,8 @@ type activeJob struct {
 	// readyUnits has the units that can be granted, oldest first.
 	readyUnits list.List
 	isStarted  bool
+	// failedWorkers has the names of the workers on which a unit of the job has failed.
+	failedWorkers map[string]bool
 }
 
 // unit is a pending unit. It is ready, delayed, leased or abandoned.
@@ -88,6 +92,8 @@ type unit struct {
 	leases       []*lease
 	isRemoved    bool
 
+	// failures has the failures that the worker did not attribute to itself.
+	failures                            []api.FailRequest
 	failureCount, lossCount, faultCount int
 	firstFaultAt                        time.Duration
 	// failedWorker returned the unit last. Its messages that still list the unit are out of date.
@@ -167,7 +173,8 @@ func (s *Scheduler) addJob(record *ledger.Job, readyAt time.Duration) {
 	if record.Batch == "" {
 		batchKey = "session " + record.Session
 	}
-	active := &activeJob{record: record, batch: s.root.acquireChild(record.Developer).acquireChild(batchKey), units: map[string]*unit{}}
+	active := &activeJob{record: record, batch: s.root.acquireChild(record.Developer).acquireChild(batchKey),
+		units: map[string]*unit{}, failedWorkers: map[string]bool{}}
 	s.jobs[record.ID] = active
 	for _, path := range slices.Sorted(maps.Keys(record.Pending)) {
 		s.addUnit(active, path, readyAt)

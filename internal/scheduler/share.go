@@ -44,15 +44,14 @@ func (s *share) releaseJob() {
 	}
 }
 
-// compareStages puts a job that is in its early units first: they yield the findings and hold the serial
-// steps, while the later units spread over any number of workers.
-func compareStages(a, b *activeJob) int {
-	return cmp.Compare(min(a.record.CommittedUnitCount/job.EarlyUnitCount, 1), min(b.record.CommittedUnitCount/job.EarlyUnitCount, 1))
+func (a *activeJob) getPriority() job.Priority {
+	return job.Priority{EarlierUnitCount: a.record.CommittedUnitCount, Cost: a.record.Cost}
 }
 
-// compareJobs puts the most costly job of a stage first, so that the long critical paths start early.
+// compareJobs extends job.Priority to a total order.
 func compareJobs(a, b *activeJob) int {
-	return cmp.Or(compareStages(a, b), cmp.Compare(b.record.Cost, a.record.Cost), a.record.SubmittedAt.Compare(b.record.SubmittedAt), strings.Compare(a.record.ID, b.record.ID))
+	return cmp.Or(a.getPriority().Compare(b.getPriority()),
+		a.record.SubmittedAt.Compare(b.record.SubmittedAt), strings.Compare(a.record.ID, b.record.ID))
 }
 
 func (s *share) addReadyJob(active *activeJob) {

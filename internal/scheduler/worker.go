@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
@@ -30,6 +29,9 @@ type worker struct {
 	idleElement *list.Element
 	// suspension doubles with each consecutive fault.
 	suspension, suspendedUntil time.Duration
+	suspensionCause            string
+	// reportedFault is api.WorkerState.Fault of the latest heartbeat.
+	reportedFault string
 
 	blobs        map[job.Hash]bool
 	hasInventory bool
@@ -41,6 +43,8 @@ func (s *Scheduler) RecordHeartbeat(state api.WorkerState) (api.HeartbeatRespons
 	if err != nil {
 		return api.HeartbeatResponse{}, err
 	}
+	w.reportedFault = state.Fault
+	s.updateIdleness(w)
 	s.releaseLeases(w, func(l *lease) bool { return s.now-l.renewedAt > renewalTimeout })
 	s.dispatchUnits()
 	return api.HeartbeatResponse{Obsolete: obsolete, NeedsInventory: !w.hasInventory, PeerVersion: s.peerVersion}, nil
@@ -82,7 +86,8 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 	if known != nil && known.incarnation == state.Incarnation {
 		return known, nil
 	}
-	w := &worker{name: state.Name, address: state.Address, incarnation: state.Incarnation, blobs: map[job.Hash]bool{}}
+	w := &worker{name: state.Name, address: state.Address, incarnation: state.Incarnation, reportedFault: state.Fault,
+		blobs: map[job.Hash]bool{}}
 	if known != nil {
 		if known.formerIncarnation != nil && *known.formerIncarnation == state.Incarnation {
 			return nil, api.NewError(api.Invalid, "worker name %q is in use by another process at %s", state.Name, known.address)
@@ -91,6 +96,7 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 		s.removeWorker(known, "it restarted")
 	}
 	s.workersByName[w.name], s.workers = w, append(s.workers, w)
+	s.lostWorkers = slices.DeleteFunc(s.lostWorkers, func(lost lostWorker) bool { return lost.view.Name == w.name })
 	s.peerVersion += hashAddress(w.address)
 	return w, nil
 }
@@ -117,6 +123,7 @@ func (s *Scheduler) expireWorkers() {
 		s.updateIdleness(w) // A suspension or a drain may have ended.
 	}
 	for _, w := range expired {
+		s.recordLostWorker(w)
 		s.removeWorker(w, "no heartbeat for "+workerTimeout.String())
 	}
 }
@@ -159,22 +166,6 @@ func (s *Scheduler) ListPeers() []string {
 
 // GetPeerVersion returns a hash of the result of ListPeers.
 func (s *Scheduler) GetPeerVersion() uint64 { return s.peerVersion }
-
-// ListWorkers returns the workers, sorted by name.
-func (s *Scheduler) ListWorkers() []api.Worker {
-	workers := make([]api.Worker, len(s.workers))
-	for index, w := range s.workers {
-		workers[index] = api.Worker{
-			Name: w.name, Address: w.address, SlotCount: w.slotCount, Running: []api.UnitID{},
-			IsDraining: s.ledger.Draining[w.name], BlobCount: len(w.blobs), HeartbeatAge: s.now - w.heardAt,
-		}
-		for _, l := range w.leases {
-			workers[index].Running = append(workers[index].Running, l.unit.getID())
-		}
-	}
-	slices.SortFunc(workers, func(a, b api.Worker) int { return strings.Compare(a.Name, b.Name) })
-	return workers
-}
 
 // HasWorker reports whether a worker of that name is registered.
 func (s *Scheduler) HasWorker(name string) bool { return s.workersByName[name] != nil }

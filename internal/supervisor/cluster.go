@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"lakemoor.example/crashcut/internal/api"
 	"lakemoor.example/crashcut/internal/client"
 	"lakemoor.example/crashcut/internal/credentials"
 	"lakemoor.example/crashcut/internal/node"
@@ -173,12 +174,17 @@ func startProcesses(processes []process, logger *slog.Logger, abandonStart func(
 	}
 }
 
-// waitUntilReady returns when there is a leader and it knows workerCount workers.
+// waitUntilReady returns when there is a leader that knows workerCount workers, and every coordinator has
+// caught up or has failed to.
 func waitUntilReady(ctx context.Context, operator *credentials.Credential, workerCount int) error {
 	coordinators := client.New(operator.Coordinators, operator.NewClientTLS(credentials.Coordinator))
 	defer coordinators.Close()
 	for {
-		if nodes, err := coordinators.ListNodes(ctx); err == nil && len(nodes.Workers) >= workerCount {
+		nodes, err := coordinators.ListNodes(ctx)
+		isStarting := func(member api.Coordinator) bool {
+			return member.State == api.NodeCatchingUp && member.Blobs.Error == ""
+		}
+		if err == nil && len(nodes.Workers) >= workerCount && !slices.ContainsFunc(nodes.Coordinators, isStarting) {
 			return nil
 		}
 		select {

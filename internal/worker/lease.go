@@ -20,10 +20,14 @@ const (
 )
 
 func (w *worker) getState() (state api.WorkerState, freeSlotCount int) {
+	state = api.WorkerState{Name: w.config.Name, Incarnation: w.incarnation, Address: w.config.Address, SlotCount: w.config.SlotCount}
+	if err := job.CheckScratchSpace(w.scratchRoot); err != nil {
+		state.Fault = err.Error()
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return api.WorkerState{Name: w.config.Name, Incarnation: w.incarnation, Address: w.config.Address,
-		SlotCount: w.config.SlotCount, Running: slices.Collect(maps.Keys(w.running))}, w.freeSlotCount
+	state.Running = slices.Collect(maps.Keys(w.running))
+	return state, w.freeSlotCount
 }
 
 // leaseUnits keeps one lease request in flight while a slot is free. The units run until lifetime ends.
@@ -54,9 +58,13 @@ func (w *worker) leaseUnits(ctx, lifetime context.Context) {
 func (w *worker) sendHeartbeats(ctx context.Context) {
 	// reportedBlobs is nil if the leader's copy of the cache's content is unknown.
 	var reportedBlobs map[job.Hash]bool
-	for ctx.Err() == nil {
+	for hadFault := false; ctx.Err() == nil; {
 		startedAt := time.Now()
 		state, _ := w.getState()
+		if state.Fault != "" && !hadFault {
+			w.config.Logger.Warn("the worker accepts no units", "error", state.Fault)
+		}
+		hadFault = state.Fault != ""
 		cachedBlobs := w.cache.ListBlobs()
 		state.AddedBlobs, state.RemovedBlobs = subtractSet(cachedBlobs, reportedBlobs), subtractSet(reportedBlobs, cachedBlobs)
 		state.IsInventory = reportedBlobs == nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
@@ -73,8 +72,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) {
 	result, err := w.executeUnit(ctx, grant)
 	w.metrics.busySlots.Dec()
 	duration := time.Since(startedAt)
-	// A blob that no storage node has would fail on every worker.
-	isWorkerFault := errors.Is(err, errShutdown) || errors.Is(err, execution.ErrEnvironment) && !errors.Is(err, blobstore.ErrNotFound)
+	isWorkerFault := err != nil && w.isOwnFault(err)
 	if isWorkerFault {
 		time.AfterFunc(faultDelay, w.freeSlot)
 	} else {
@@ -98,10 +96,17 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) {
 	}
 }
 
+// isOwnFault reports whether the cause of a unit's error is this machine. A blob that no storage node has would
+// be missing on every worker, and scratch space that is free again after the unit may have been filled by the unit.
+func (w *worker) isOwnFault(err error) bool {
+	return errors.Is(err, errShutdown) || errors.Is(err, execution.ErrEnvironment) && !errors.Is(err, blobstore.ErrNotFound) ||
+		job.CheckScratchSpace(w.scratchRoot) != nil
+}
+
 func (w *worker) executeUnit(ctx context.Context, grant api.Grant) (job.Result, error) {
 	runner := execution.Runner{
 		Executor: w.config.Executor, Blobs: timedBlobs{w.cache, w.metrics}, ScratchRoot: w.scratchRoot, Sandbox: w.config.Sandbox, Timeout: w.config.UnitTimeout,
-		Table: w.table.OpenPartition(job.HashBytes(slices.Concat(grant.Spec.Trace[:], grant.Spec.Target[:]))),
+		Table: w.openTable(grant),
 	}
 	w.prefetchBlobs(ctx, grant)
 	type outcome struct {
@@ -140,7 +145,7 @@ func (w *worker) prefetchBlobs(ctx context.Context, grant api.Grant) {
 // commitResult retries through leader changes. It returns an error if the result is rejected.
 func (w *worker) commitResult(ctx context.Context, id api.UnitID, result job.Result) (outcome string, err error) {
 	for ctx.Err() == nil {
-		response, err := w.client.CompleteUnit(ctx, api.CompleteRequest{WorkerName: w.config.Name, ID: id, Result: result})
+		response, err := w.client.CompleteUnit(ctx, api.CompleteRequest{WorkerName: w.config.Name, ID: id, Result: result, Build: w.build})
 		switch {
 		case err == nil && response.IsApplied:
 			return outcomeCommitted, nil
@@ -156,7 +161,8 @@ func (w *worker) commitResult(ctx context.Context, id api.UnitID, result job.Res
 
 func (w *worker) reportFailure(ctx context.Context, id api.UnitID, cause error, isWorkerFault bool) {
 	message := cause.Error()
-	request := api.FailRequest{WorkerName: w.config.Name, ID: id, Message: message[:min(len(message), maximumMessageBytes)], IsWorkerFault: isWorkerFault}
+	request := api.FailRequest{WorkerName: w.config.Name, ID: id, Message: message[:min(len(message), maximumMessageBytes)],
+		IsWorkerFault: isWorkerFault, IsProgramMissing: errors.Is(cause, job.ErrMissingProgram)}
 	for ctx.Err() == nil {
 		err := w.client.FailUnit(ctx, request)
 		if err == nil {

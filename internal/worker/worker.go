@@ -64,6 +64,7 @@ type Config struct {
 type worker struct {
 	config      Config
 	incarnation uint64
+	build       job.Hash
 	client      *client.Client
 	cache       *blobstore.Cache
 	table       *sharedtable.Node
@@ -91,6 +92,10 @@ func Run(ctx context.Context, config Config) error {
 	config.UnitTimeout = cmp.Or(config.UnitTimeout, DefaultUnitTimeout)
 	config.DrainTimeout = cmp.Or(config.DrainTimeout, DefaultDrainTimeout)
 	defer config.Listener.Close()
+	build, err := job.GetBuildHash()
+	if err != nil {
+		return err
+	}
 	scratchRoot, err := execution.CreateScratchRoot(config.ScratchParent)
 	if err != nil {
 		return err
@@ -111,7 +116,8 @@ func Run(ctx context.Context, config Config) error {
 	tableClient := config.Credential.NewHTTPClient(credentials.Worker)
 	defer tableClient.CloseIdleConnections()
 	w := &worker{
-		config: config, incarnation: rand.Uint64(), cache: cache, scratchRoot: scratchRoot.Path, metrics: newMetrics(registry, config.SlotCount),
+		config: config, incarnation: rand.Uint64(), build: build, cache: cache, scratchRoot: scratchRoot.Path,
+		metrics:   newMetrics(registry, config.SlotCount),
 		client:    client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator)),
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),
 		slotFreed: make(chan struct{}, 1), peersChanged: make(chan uint64, 1), fatalErrors: make(chan error, 1),

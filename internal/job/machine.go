@@ -1,0 +1,43 @@
+package job
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"syscall"
+)
+
+// The errors of an Executor whose cause is the machine. None of them may become a verdict.
+var (
+	// ErrScratchFull means that a write to the scratch directory may have failed for lack of space.
+	ErrScratchFull = errors.New("the scratch directory is full")
+	// ErrMissingProgram means that a checker needs a program or a library that this machine lacks.
+	ErrMissingProgram = errors.New("the checker, or a program that it calls, cannot run")
+)
+
+// Below these limits a file system counts as full. The margin covers what other processes write between two checks.
+const (
+	minimumScratchBytes      = 32 << 20
+	minimumScratchInodeCount = 1024
+)
+
+// CheckScratchSpace returns ErrScratchFull if the file system of directory is nearly out of blocks or inodes.
+func CheckScratchSpace(directory string) error {
+	var status syscall.Statfs_t
+	if err := syscall.Statfs(directory, &status); err != nil {
+		return &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	if freeBytes := int64(status.Bavail) * status.Bsize; status.Blocks > 0 && freeBytes < minimumScratchBytes {
+		return fmt.Errorf("%w: %s has %d KiB free, minimum is %d MiB", ErrScratchFull, directory, freeBytes>>10, minimumScratchBytes>>20)
+	}
+	if status.Files > 0 && status.Ffree < minimumScratchInodeCount { // A file system without a limit reports 0 files.
+		return fmt.Errorf("%w: %s has %d free inodes, minimum is %d", ErrScratchFull, directory, status.Ffree, minimumScratchInodeCount)
+	}
+	return nil
+}
+
+var getBuildHash = sync.OnceValues(func() (Hash, error) { return HashFile("/proc/self/exe") })
+
+// GetBuildHash returns the hash of the running program. A result depends on it as it does on its Spec.
+func GetBuildHash() (Hash, error) { return getBuildHash() }

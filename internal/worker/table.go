@@ -1,0 +1,39 @@
+package worker
+
+import (
+	"context"
+	"crypto/subtle"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+// openTable returns the shared table of a unit. Jobs share entries only if their spec is hermetic.
+func (w *worker) openTable(grant api.Grant) job.Table {
+	table := w.table.OpenPartition(job.HashBytes(slices.Concat(grant.Spec.Trace[:], grant.Spec.Target[:])))
+	if grant.Spec.IsHermetic() {
+		return table
+	}
+	return saltedTable{table, job.HashBytes([]byte(grant.ID.JobID))}
+}
+
+// saltedTable is a view of a table that shares no entry with the views of other salts.
+type saltedTable struct {
+	table job.Table
+	salt  job.Hash
+}
+
+// Exchange implements job.Table.
+func (t saltedTable) Exchange(ctx context.Context, request job.TableRequest) [][]byte {
+	request.Keys, request.StoredKeys = t.saltKeys(request.Keys), t.saltKeys(request.StoredKeys)
+	return t.table.Exchange(ctx, request)
+}
+
+func (t saltedTable) saltKeys(keys []job.Hash) []job.Hash {
+	salted := make([]job.Hash, len(keys))
+	for index := range keys {
+		subtle.XORBytes(salted[index][:], keys[index][:], t.salt[:])
+	}
+	return salted
+}
