@@ -9,6 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -30,7 +31,7 @@ type savedStep struct {
 // savedData is one rank's call.
 type savedData struct {
 	call    *trace.Call
-	getBlob func() *blob
+	getBlob func() *fsview.Blob
 }
 
 // checkpointDirectory holds the steps of one directory, in the order in which they were saved.
@@ -89,7 +90,7 @@ func (d *checkpointDirectory) addCall(call *trace.Call) {
 		step.ranks = append(step.ranks, savedData{})
 	}
 	// The data of a trace is immutable, so the blob can share its memory.
-	step.ranks[rank] = savedData{call, sync.OnceValue(func() *blob { return newBlob(viewString(call.Data)) })}
+	step.ranks[rank] = savedData{call, sync.OnceValue(func() *fsview.Blob { return fsview.NewBlob(viewString(call.Data)) })}
 	if call.Begin == trace.None {
 		step.started.isAlwaysMet, step.returned.isAlwaysMet = true, true
 		return
@@ -142,13 +143,13 @@ func (j judge) checkStep(directory *checkpointDirectory, step *savedStep, restor
 	}
 	h := j.history
 	j.context.ForEach(len(step.ranks), func(context task.Context, rank int) error {
-		v, extent, saved := view{context, h}, restored.GetExtent(directory.path, rank), step.ranks[rank]
+		v, extent, saved := h.newView(context), restored.GetExtent(directory.path, rank), step.ranks[rank]
 		mismatch, err := compareRestoredData(v, directory.path, rank, extent, saved)
 		if mismatch == "" || err != nil {
 			return wrapError(err, damageRestoreFailed, extent.Path)
 		}
 		description := fmt.Sprintf("the %d bytes that rank %d saved in step %d", len(saved.call.Data), rank, step.number)
-		return v.newMismatchFailure(damageCheckpointCorrupt, extent.Path, extent.Offset, saved.getBlob(), description, mismatch)
+		return v.NewMismatchFailure(damageCheckpointCorrupt, extent.Path, extent.Offset, saved.getBlob(), description, mismatch)
 	})
 	return nil
 }
@@ -156,19 +157,19 @@ func (j judge) checkStep(directory *checkpointDirectory, step *savedStep, restor
 // compareRestoredData returns "" if the library restores the saved data of a rank. It compares the
 // extent sector by sector first, because Restore reads it at once and has a result per combination
 // of lost sectors.
-func compareRestoredData(v view, directory string, rank int, extent checkpoint.Extent, saved savedData) (mismatch string, err error) {
+func compareRestoredData(v fsview.View, directory string, rank int, extent checkpoint.Extent, saved savedData) (mismatch string, err error) {
 	if extent.Length != int64(len(saved.call.Data)) {
 		return fmt.Sprintf("a length of %d bytes", extent.Length), nil
 	}
-	if mismatch, err := v.compareData(extent.Path, extent.Offset, saved.getBlob()); mismatch != "" || err != nil {
+	if mismatch, err := v.CompareData(extent.Path, extent.Offset, saved.getBlob()); mismatch != "" || err != nil {
 		return mismatch, err
 	}
-	step, data, err := checkpoint.Restore(stripefs.NewLocalClient(v.context), directory, rank)
+	step, data, err := checkpoint.Restore(stripefs.NewLocalClient(v.Context), directory, rank)
 	if err == nil && (step == nil || step.Number != saved.call.Offset) {
 		return "another step, or none, for this rank", nil
 	}
 	if err != nil || bytes.Equal(data, saved.call.Data) {
 		return "", err
 	}
-	return mismatchContent, nil
+	return fsview.MismatchContent, nil
 }

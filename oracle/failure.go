@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -18,25 +19,17 @@ const (
 	damageDuplicateName  = "duplicate name"
 	damageUnknownName    = "unknown name"
 	damageUnreadable     = "unreadable name"
-	damageWrongRead      = "wrong read result"
+	damageWrongRead      = fsview.DamageWrongRead
 	damageNewFile        = "new file damaged"
 
 	damageRestoreFailed     = "restore failed"
 	damageCheckpointLost    = "checkpoint lost"
 	damageCheckpointCorrupt = "checkpoint corrupt"
-
-	damageCheckFailed = "check failed"
 )
 
 // newFailure returns a failure whose message is "FILE: expected EXPECTED, found RECOVERED".
 func newFailure(damage, file, expected, recovered string) *task.Failure {
-	return &task.Failure{
-		Damage:    damage,
-		File:      file,
-		Message:   file + ": expected " + expected + ", found " + recovered,
-		Expected:  expected,
-		Recovered: recovered,
-	}
+	return fsview.NewFailure(damage, file, expected, recovered)
 }
 
 // wrapError describes the error of a call on file as a failure. It returns nil, a *task.Failure and
@@ -67,15 +60,4 @@ func (h *history) formatUpdate(u *update) string {
 		return fmt.Sprintf("the %d bytes written at offset %d (%s)", len(u.data), u.call.Offset, h.getSource(u.call))
 	}
 	return fmt.Sprintf("the %s at %s", u.call.Name, h.getSource(u.call))
-}
-
-// describedByteCount is the number of bytes that a message quotes.
-const describedByteCount = 8
-
-// describeData returns the length and the first bytes of data.
-func describeData(data string) string {
-	if len(data) <= describedByteCount {
-		return fmt.Sprintf("%d bytes (% x)", len(data), data)
-	}
-	return fmt.Sprintf("%d bytes (% x ...)", len(data), data[:describedByteCount])
 }

@@ -3,6 +3,7 @@ package oracle
 import (
 	"strings"
 
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -10,7 +11,7 @@ import (
 // isSizeAtLeast tests the size of a file without branching on its value.
 func isSizeAtLeast(context task.Context, handle stripefs.Entry, threshold int64) (bool, error) {
 	getSize := func(context task.Context) (int64, error) { return stripefs.NewLocalClient(context).GetSize(handle) }
-	return context.IsAtLeast("oracle.size/"+handle.String(), getSize, threshold)
+	return context.IsAtLeast(fsview.GetFileKey(handle.String()), getSize, threshold)
 }
 
 // findStoredEnd returns 0 if a stripe stores no byte at or after offset, and otherwise a power of two
@@ -35,7 +36,7 @@ func (h *history) isZeroBeyond(context task.Context, handle stripefs.Entry, stor
 	reader := h.newSectorReader(handle)
 	return context.HoldsForAll(key, int(storedEnd/h.sectorSize), func(context task.Context, index int) (bool, error) {
 		offset := int64(index) * h.sectorSize
-		recovered, err := reader.readBytes(context, offset, h.sectorSize)
+		recovered, err := reader.ReadPiece(context, offset, h.sectorSize)
 		length := len(strings.TrimRight(recovered, "\x00"))
 		if length == 0 || err != nil {
 			return err == nil, err
@@ -74,7 +75,7 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 	h, reader := j.history, j.newSectorReader(handle)
 	j.context.ForEach(int(file.content.writtenEnd/h.sectorSize), func(context task.Context, index int) error {
 		offset := int64(index) * h.sectorSize
-		recovered, err := context.EvaluateElement(reader.getSector(offset))
+		recovered, err := context.EvaluateElement(reader.sectors.GetSector(offset))
 		if err == nil {
 			err = judge{history: h, context: context}.checkSector(file, offset, viewBytes(recovered))
 		}
@@ -84,7 +85,7 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 
 // checkFileSector reads a sector itself, for the causal contract, whose writes would empty the cache of elements.
 func (j judge) checkFileSector(reader *sectorReader, offset int64) error {
-	recovered, err := reader.readBytes(j.context, offset, j.sectorSize)
+	recovered, err := reader.ReadPiece(j.context, offset, j.sectorSize)
 	if err != nil {
 		return err
 	}

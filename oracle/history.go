@@ -82,6 +82,8 @@ type object struct {
 	content content
 	// getProbeBytes is nil unless the file is selected for checkLongReads, and returns the start of its final content.
 	getProbeBytes func() string
+	// isBoundaryProbe selects the file for checkBoundaryReads.
+	isBoundaryProbe bool
 	// listing is zero unless checkListing reads the directory.
 	listing listingProbe
 }
@@ -134,6 +136,7 @@ func buildHistory(t *trace.Trace, selected contract, rootID uint64) (*history, e
 		current.register = h.newRegister(current.updates, func(index int) condition { return h.findNameSuperseders(current, index) })
 	}
 	h.selectReadProbes()
+	h.selectBoundaryProbes()
 	h.selectListingProbes()
 	return h, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -82,7 +83,7 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 		return err
 	}
 	expected := file.getProbeBytes()
-	if isFinal, err := h.newSectorReader(handle).holdsData(j.context, encodeKey('f', handle.String()), 0, expected); !isFinal || err != nil {
+	if isFinal, err := h.newSectorReader(handle).sectors.HoldsData(j.context, encodeKey('f', handle.String()), 0, expected); !isFinal || err != nil {
 		return err
 	}
 	length, buffer := int64(len(expected)), probeBufferPool.Get().(*[readProbeLength]byte)
@@ -95,7 +96,7 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 			return err
 		}
 		if string(buffer[:count]) != expected[start:end] {
-			return newFailure(damageWrongRead, file.path, fmt.Sprintf("the stored bytes from a read of %d at offset %d", end-start, start), "different bytes")
+			return fsview.NewWrongReadFailure(file.path, start, end-start)
 		}
 	}
 	remaining := min(size, shortReadLength) / 2
@@ -167,7 +168,7 @@ func (j judge) checkListing(directory *object) error {
 	if !isAtProbe || err != nil {
 		return err
 	}
-	if entry, err := (view{j.context, h}).resolvePath(probe.path); uint64(entry.ID) != directory.id || err != nil {
+	if node, err := h.newView(j.context).ResolvePath(probe.path); uint64(getEntry(node).ID) != directory.id || err != nil {
 		return err
 	}
 	expected := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !directory.children[name].isOccupiedBefore(probe.callIndex) })

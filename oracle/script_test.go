@@ -59,27 +59,26 @@ func TestCheckReadsRecoveredFiles(t *testing.T) {
 	})
 }
 
-// A run takes over the read buffers of the previous one, except those that a key, an item or a failure refers to.
-func TestReadResultsOutliveTheirRun(t *testing.T) {
-	script := `def setup(io):
-    for name in ["a", "b"]:
-        io.write(io.create("/" + name), 0, "/" + name * 9999)
+func TestCallbacksFromOneFactoryAreDistinct(t *testing.T) {
+	script := `def make_checker(expected):
+    def check_item(io, item%s):
+        if item != expected: fail("expected " + expected)
+    return check_item
+check_a, check_b = make_checker("a"), make_checker("b")
 def run(io, rank):
-    io.mark("started")
+    io.create("/a")
 def check(io):
-    io.for_each(["a", "b"], check_file)
-def check_file(io, name):
-    data = io.read_file("/" + name)
-    %s
-def check_item(io, item):
-    if item[1] != bytes("/" + item[0] * 9999): fail("the item has changed")
+    for callback in [check_a, check_b]:
+        %s
 `
-	runScenarios(t, []scenario{
-		{name: "expect", script: fmt.Sprintf(script, `io.expect("/" + name, 1, data[1:])`)},
-		{name: "item", script: fmt.Sprintf(script, `io.for_each([(name, data)], check_item)`)},
-		{name: "two reads", script: fmt.Sprintf(script, `if (io.read_file("/a") == data) != (name == "a"): fail("the reads share a buffer")`)},
-		{name: "path", script: fmt.Sprintf(script, `if name == "a": io.size(str(data)[:3])`), expected: checkFailed, message: "/aa"},
-	})
+	var scenarios []scenario
+	for _, parameter := range []string{"", ", expected = expected"} {
+		for _, call := range []string{`io.for_each(["a"], callback)`, `io.for_each_name("/", callback)`} {
+			source := fmt.Sprintf(script, parameter, call)
+			scenarios = append(scenarios, scenario{name: call + parameter, script: source, expected: checkFailed, message: "expected b"})
+		}
+	}
+	runScenarios(t, scenarios)
 }
 
 func TestCheckDependsOnTheCut(t *testing.T) {

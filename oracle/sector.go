@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -19,61 +20,32 @@ var pagePool = sync.Pool{New: func() any { return new([pageSize]byte) }}
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 func viewBytes(text string) []byte  { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
-// sectorReader reads one file through the real client, without reading its size. Each sector is a
-// task.Element, so the contract and all comparisons of a check share one exploration of its read.
+// sectorReader implements fsview.FileReader with the stripefs client.
 type sectorReader struct {
 	*history
 	handle stripefs.Entry
 	// file is nil if no call made the file.
-	file    *object
-	sectors task.Element
+	file *object
+	// sectors is shared by the contract and all comparisons of a check, which then explore a sector once.
+	sectors *fsview.File
 }
 
 func (h *history) newSectorReader(handle stripefs.Entry) *sectorReader {
 	r := &sectorReader{history: h, handle: handle, file: h.objects[uint64(handle.ID)]}
-	r.sectors = task.Element{Key: "oracle.sector/" + handle.String(), Read: func(context task.Context, index int64) (string, error) {
-		return r.readBytes(context, index*h.sectorSize, h.sectorSize)
-	}}
+	r.sectors = fsview.NewFile(handle.String(), h.sectorSize, r)
 	return r
 }
 
-// getSector returns the element that reads the sector at offset.
-func (r *sectorReader) getSector(offset int64) task.Element {
-	return task.Element{Key: r.sectors.Key, Index: offset / r.sectorSize, Read: r.sectors.Read}
+func (r *sectorReader) GetSize(context task.Context) (int64, error) {
+	return stripefs.NewLocalClient(context).GetSize(r.handle)
 }
 
-// getPiece returns the element that reads the part of the range from start to end that lies in its
-// index-th sector, and the bounds of that part.
-func (r *sectorReader) getPiece(start, end int64, index int) (element task.Element, offset, length int64) {
-	sectorStart := (start/r.sectorSize + int64(index)) * r.sectorSize
-	offset = max(start, sectorStart)
-	if length = min(end, sectorStart+r.sectorSize) - offset; length == r.sectorSize {
-		return r.getSector(offset), offset, length
-	}
-	return r.getPartialSector(offset, length), offset, length
+func (r *sectorReader) ReadRange(context task.Context, offset, length int64) (string, error) {
+	data, err := stripefs.NewLocalClient(context).ReadAll(r.handle, offset, length)
+	return viewString(data), err
 }
 
-func (r *sectorReader) getPartialSector(offset, length int64) task.Element {
-	return task.Element{Key: encodeKey('p', r.sectors.Key, offset, length), Read: func(context task.Context, _ int64) (string, error) {
-		return r.readBytes(context, offset, length)
-	}}
-}
-
-func (h *history) countSectors(start, end int64) int {
-	return int(roundUp(end, h.sectorSize)/h.sectorSize - start/h.sectorSize)
-}
-
-// holdsData reports whether the file stores expected at offset, whatever its size. key identifies the arguments.
-func (r *sectorReader) holdsData(context task.Context, key string, offset int64, expected string) (bool, error) {
-	end := offset + int64(len(expected))
-	return context.AreAllEqual(key, r.countSectors(offset, end), func(index int) (task.Element, string) {
-		element, start, length := r.getPiece(offset, end, index)
-		return element, expected[start-offset:][:length]
-	})
-}
-
-// readBytes returns length bytes, at most a page, from offset.
-func (r *sectorReader) readBytes(context task.Context, offset, length int64) (string, error) {
+func (r *sectorReader) ReadPiece(context task.Context, offset, length int64) (string, error) {
 	page := pagePool.Get().(*[pageSize]byte)
 	defer pagePool.Put(page)
 	if err := stripefs.NewLocalClient(context).ReadSparse(r.handle, page[:length], offset); err != nil {

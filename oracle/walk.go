@@ -26,16 +26,17 @@ const (
 
 // The kinds of task in the survivor phases and contractPhase.
 const (
-	occupantTask  = 'o' // location index, object index
-	vacancyTask   = 'v' // location index
-	durableTask   = 'u' // index in history.tracedUpdates
-	boundTask     = 'b' // process
-	existenceTask = 'x' // object index
-	sizeTask      = 's' // object index; entry
-	dataTask      = 'd' // object index; entry
-	longReadTask  = 'r' // object index; entry
-	listingTask   = 'l' // object index
-	sectorTask    = 'c' // object index, offset; entry
+	occupantTask     = 'o' // location index, object index
+	vacancyTask      = 'v' // location index
+	durableTask      = 'u' // index in history.tracedUpdates
+	boundTask        = 'b' // process
+	existenceTask    = 'x' // object index
+	sizeTask         = 's' // object index; entry
+	dataTask         = 'd' // object index; entry
+	longReadTask     = 'r' // object index; entry
+	boundaryReadTask = 'y' // object index; entry
+	listingTask      = 'l' // object index
+	sectorTask       = 'c' // object index, offset; entry
 )
 
 func (h *history) buildContractPhases() []task.Phase {
@@ -93,6 +94,9 @@ func (h *history) runWalkTask(context task.Context, encodedKey string) error {
 	h.spawnJudgment(context, encodeKey(sizeTask, recovered.String(), int64(target.index)))
 	if target.getProbeBytes != nil {
 		context.Spawn(contractPhase, encodeKey(longReadTask, recovered.String(), int64(target.index)))
+	}
+	if target.isBoundaryProbe {
+		context.Spawn(contractPhase, encodeKey(boundaryReadTask, recovered.String(), int64(target.index)))
 	}
 	if target.content.writtenEnd > 0 {
 		h.spawnJudgment(context, encodeKey(dataTask, recovered.String(), int64(target.index)))
@@ -153,6 +157,8 @@ func (j judge) runTask(key decodedKey) error {
 		j.checkFileData(file, handle)
 	case longReadTask:
 		err = j.checkLongReads(file, handle)
+	case boundaryReadTask:
+		j.checkBoundaryReads(file, handle)
 	case sectorTask:
 		err = j.checkFileSector(j.newSectorReader(handle), key.numbers[1])
 	}

@@ -11,6 +11,7 @@ import (
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -54,10 +55,10 @@ func (s *Script) runRank(ctx context.Context, rank record.Rank, callCount *atomi
 
 // callFunction calls function with io and the given arguments, and adds its calls of io methods to callCount.
 func callFunction(ctx context.Context, session *stripefs.Session, callCount *atomic.Int64, function *starlark.Function, arguments ...starlark.Value) error {
-	thread, release := newThread(ctx, function.Name())
+	thread, release := script.NewThread(ctx, function.Name())
 	defer release()
-	methods := NewReadMethods(func(*starlark.Thread) *stripefs.Client { return session.GetClient() })
-	maps.Copy(methods, NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
+	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient()} })
+	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
 		session.SetNextSite(getSiteWithCallers(thread))
 		return session
 	}))
@@ -71,10 +72,10 @@ func callFunction(ctx context.Context, session *stripefs.Session, callCount *ato
 	}
 	io := &starlarkstruct.Module{Name: "io", Members: methods}
 	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
-	return LocateError(err)
+	return script.LocateError(err)
 }
 
-type sessionFunction = func(*stripefs.Session, Arguments) (starlark.Value, error)
+type sessionFunction = func(*stripefs.Session, script.Arguments) (starlark.Value, error)
 
 func getSessionFunctions() map[string]sessionFunction {
 	return map[string]sessionFunction{
@@ -106,7 +107,7 @@ func (h handle) Truth() starlark.Bool  { return true }
 func (h handle) Hash() (uint32, error) { return starlark.String(h.file.GetPath()).Hash() }
 
 func adaptPathCall(call func(*stripefs.Session, string) error) sessionFunction {
-	return func(session *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+	return func(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 		var path string
 		if err := arguments.Unpack("path", &path); err != nil {
 			return nil, err
@@ -116,7 +117,7 @@ func adaptPathCall(call func(*stripefs.Session, string) error) sessionFunction {
 }
 
 func adaptHandleCall(call func(*stripefs.File) error) sessionFunction {
-	return func(_ *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+	return func(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 		var h handle
 		if err := arguments.Unpack("handle", &h); err != nil {
 			return nil, err
@@ -125,7 +126,7 @@ func adaptHandleCall(call func(*stripefs.File) error) sessionFunction {
 	}
 }
 
-func callCreate(session *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callCreate(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var path string
 	layout := stripefs.GetDefaultLayout()
 	if err := arguments.Unpack("path", &path, "stripe_count?", &layout.StripeCount, "stripe_size?", &layout.StripeSize); err != nil {
@@ -135,7 +136,7 @@ func callCreate(session *stripefs.Session, arguments Arguments) (starlark.Value,
 	return handle{file}, err
 }
 
-func callOpen(session *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callOpen(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var path string
 	if err := arguments.Unpack("path", &path); err != nil {
 		return nil, err
@@ -144,17 +145,17 @@ func callOpen(session *stripefs.Session, arguments Arguments) (starlark.Value, e
 	return handle{file}, err
 }
 
-func callWrite(_ *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callWrite(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var h handle
 	var offset int64
-	var data Data
+	var data script.Data
 	if err := arguments.Unpack("handle", &h, "offset", &offset, "data", &data); err != nil {
 		return nil, err
 	}
 	return starlark.None, h.file.WriteAt([]byte(data), offset)
 }
 
-func callRead(_ *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callRead(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var h handle
 	var offset, length int64
 	if err := arguments.Unpack("handle", &h, "offset", &offset, "length", &length); err != nil {
@@ -164,7 +165,7 @@ func callRead(_ *stripefs.Session, arguments Arguments) (starlark.Value, error) 
 	return starlark.Bytes(data), err
 }
 
-func callTruncate(_ *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callTruncate(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var h handle
 	var size int64
 	if err := arguments.Unpack("handle", &h, "size", &size); err != nil {
@@ -173,7 +174,7 @@ func callTruncate(_ *stripefs.Session, arguments Arguments) (starlark.Value, err
 	return starlark.None, h.file.Truncate(size)
 }
 
-func callRename(session *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callRename(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var oldPath, newPath string
 	if err := arguments.Unpack("old", &oldPath, "new", &newPath); err != nil {
 		return nil, err
@@ -181,14 +182,14 @@ func callRename(session *stripefs.Session, arguments Arguments) (starlark.Value,
 	return starlark.None, session.Rename(oldPath, newPath)
 }
 
-func callBarrier(session *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callBarrier(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	if err := arguments.Unpack(); err != nil {
 		return nil, err
 	}
 	return starlark.None, session.Barrier()
 }
 
-func callMark(session *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callMark(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var label string
 	if err := arguments.Unpack("label", &label); err != nil {
 		return nil, err
@@ -197,10 +198,10 @@ func callMark(session *stripefs.Session, arguments Arguments) (starlark.Value, e
 	return starlark.None, nil
 }
 
-func callCheckpoint(session *stripefs.Session, arguments Arguments) (starlark.Value, error) {
+func callCheckpoint(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	options := checkpoint.Options{Keep: defaultKeep}
 	layout := string(checkpoint.FilePerRank)
-	var data Data
+	var data script.Data
 	if err := arguments.Unpack("directory", &options.Directory, "step", &options.Step, "data", &data, "layout?", &layout, "keep?", &options.Keep); err != nil {
 		return nil, err
 	}

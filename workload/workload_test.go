@@ -151,15 +151,6 @@ func TestErrorsNameFileAndLine(t *testing.T) {
 	}
 }
 
-func TestEndlessLoopStopsAtTheStepLimit(t *testing.T) {
-	defer func(limit uint64) { maximumStepCount = limit }(maximumStepCount)
-	maximumStepCount = 10_000
-	_, err := recordFiles(t.Context(), map[string]string{"main.star": "def run(io, rank):\n    while True: rank += 1\n"}, 0)
-	if expected := "more than 10000 interpreter steps"; err == nil || !strings.HasPrefix(err.Error(), "main.star:2: ") || !strings.Contains(err.Error(), expected) {
-		t.Errorf("got %v, expected main.star:2 and %q", err, expected)
-	}
-}
-
 func TestPollingLoopStopsAtTheCallLimit(t *testing.T) {
 	defer func(limit int64) { maximumCallCount = limit }(maximumCallCount)
 	maximumCallCount = 100

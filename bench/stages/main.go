@@ -43,7 +43,7 @@ func main() {
 	printsUnitCosts := flag.Bool("unit-costs", false, "time the unit operations of the roofline on the trace of unit_costs.star")
 	flag.Parse()
 	runtime.GOMAXPROCS(1)
-	defer runtime.KeepAlive(heap.Prepare(heap.TargetFloorSize))
+	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
 	if *profilePath != "" {
 		file, err := os.Create(*profilePath)
 		exitOnError(err)

@@ -28,7 +28,7 @@ func (d diskList) GetDisk(server int) disk.Disk { return d[server] }
 // the trace at path must keep their names and their first content, and should exceed the processor's cache.
 func printUnitCosts(path string) {
 	start := getProcessTime()
-	pattern.Fill(heap.AllocateUninitialized(generatedLength), 0)
+	pattern.Fill(heap.AllocateOnHugePages(generatedLength), 0)
 	fmt.Printf("generate %.2f s per GiB, ", (getProcessTime()-start).Seconds()*(1<<30/generatedLength))
 
 	graph, err := persistence.ReadGraph(path)

@@ -241,6 +241,7 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	if err != nil {
 		return job.Result{}, &protocol.TargetError{Message: err.Error()}
 	}
+	u.summary.AddCoverage(explore.ConvertCoverage(classes.Coverage)...)
 	explanation := explain.Explain(table, classes)
 	if err := u.auditExplanation(explanation, samples); err != nil {
 		return job.Result{}, err

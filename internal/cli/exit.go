@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // exitStatus is the exit status of the process.
@@ -82,6 +83,6 @@ func getExitStatus(err error) exitStatus {
 // printError prints nothing for an error that only carries an exit status.
 func printError(stderr io.Writer, err error) {
 	if message := err.Error(); message != "" {
-		fmt.Fprintf(stderr, "crashcut: %s\n", message)
+		fmt.Fprintf(stderr, "crashcut: %s\n", terminal.EscapeLines(message))
 	}
 }

@@ -110,6 +110,9 @@ func VisitJudgedStates(ctx context.Context, g *persistence.Graph, spec job.Spec,
 // executeUnit computes unit and closes the evaluator.
 func (t *tally) executeUnit(ctx context.Context, unit job.Unit) (job.Result, error) {
 	children, err := t.exploreUnit(ctx, unit)
+	if err == nil {
+		err = addCoverage(&t.summary, t.judge)
+	}
 	t.summary.Statistics = report.Statistics{ReplayCount: t.replayCount, CPUSeconds: t.Close()}
 	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
 		return job.Result{Summary: t.summary, Error: targetError.Message}, nil

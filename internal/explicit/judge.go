@@ -7,6 +7,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
+	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -87,4 +88,15 @@ func (j *targetJudge) startTarget(ctx context.Context) (*protocol.Client, error)
 func (j *targetJudge) closeTarget(client *protocol.Client) {
 	client.Close()
 	j.cpuSeconds += client.GetCPUSeconds()
+}
+
+// addCoverage adds to summary what the tasks of a target have added for the images that judge has evaluated.
+func addCoverage(summary *report.Summary, judge Judge) error {
+	target, isTarget := judge.(*targetJudge)
+	if !isTarget || target.client == nil {
+		return nil
+	}
+	values, err := target.client.GetCoverage()
+	summary.AddCoverage(explore.ConvertCoverage(values)...)
+	return err
 }

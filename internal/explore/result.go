@@ -35,6 +35,8 @@ type Result struct {
 	// SampledPaths are the guards of a few runs from each phase.
 	SampledPaths []guard.Guard
 	RunCount     int64
+	// Coverage holds the arguments of task.Context.AddCoverage.
+	Coverage []task.Coverage
 	// Split is ExportedResult.Split.
 	Split int
 }
@@ -45,6 +47,7 @@ type ExportedResult struct {
 	Guards   guard.Exported
 	Leaves   []ExportedLeaf
 	RunCount int64
+	Coverage []task.Coverage
 	// Split, if not 0, is the number of parts that the target asks for. The classes are then incomplete.
 	Split int
 }
@@ -58,7 +61,7 @@ type ExportedLeaf struct {
 
 // Export returns r independently of table.
 func (r Result) Export(table *guard.Table) ExportedResult {
-	exported := ExportedResult{RunCount: r.RunCount, Split: r.Split}
+	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, Split: r.Split}
 	var roots []guard.Guard
 	for _, leaf := range r.Leaves {
 		exported.Leaves = append(exported.Leaves, ExportedLeaf{Failure: leaf.Failure, Limit: leaf.Limit, IsRecovery: leaf.IsRecovery})
@@ -101,6 +104,7 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 		}
 		result.SampledPaths = append(result.SampledPaths, roots[len(shard.Leaves):]...)
 		result.RunCount += shard.RunCount
+		result.Coverage = append(result.Coverage, shard.Coverage...)
 	}
 	return result, nil
 }

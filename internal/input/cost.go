@@ -1,18 +1,12 @@
 package input
 
 import (
-	"bytes"
-
 	"lakemoor.example/crashcut/internal/trace"
 )
 
 // The cost of a job is in events. It only orders jobs; see journal/night-speed.md for the weights.
 const (
 	pageCost = 2
-	// checksumFactor applies to a script that computes checksums, because its check has 2^n results for n
-	// unsynced sectors.
-	checksumFactor   = 16
-	checksumFunction = "crc32"
 	// decodedEventLimit is the length from which a trace starts early in any case, so that decoding it would
 	// only delay it. Such a trace is assumed to write a page per event.
 	decodedEventLimit = 8192
@@ -32,11 +26,5 @@ func estimateCost(path string, header trace.Header) int64 {
 	for index := range decoded.Events {
 		byteCount += int64(len(decoded.Events[index].Data))
 	}
-	cost += pageCost * byteCount / trace.PageSize
-	for _, script := range decoded.Workload.Files {
-		if bytes.Contains(script, []byte(checksumFunction)) {
-			return cost * checksumFactor
-		}
-	}
-	return cost
+	return cost + pageCost*byteCount/trace.PageSize
 }

@@ -7,7 +7,7 @@ import (
 	"lakemoor.example/crashcut/internal/trace"
 )
 
-func estimateWriteCost(t *testing.T, length int, script string) int64 {
+func estimateWriteCost(t *testing.T, length int) int64 {
 	t.Helper()
 	recorded := &trace.Trace{
 		Servers:   []trace.Server{{Name: "disk", Model: trace.DefaultModel, SectorSize: trace.PageSize}},
@@ -16,7 +16,6 @@ func estimateWriteCost(t *testing.T, length int, script string) int64 {
 			{Op: trace.Create, Path: "/file", Call: trace.None, Site: trace.None},
 			{Op: trace.Write, Path: "/file", Data: make([]byte, length), Call: trace.None, Site: trace.None},
 		},
-		Workload: trace.Workload{Main: "main.star", Files: map[string][]byte{"main.star": []byte(script)}},
 	}
 	path := filepath.Join(t.TempDir(), "job"+TraceExtension)
 	if err := trace.WriteFile(path, recorded); err != nil {
@@ -29,11 +28,8 @@ func estimateWriteCost(t *testing.T, length int, script string) int64 {
 	return estimateCost(path, header)
 }
 
-func TestCostGrowsWithDataAndChecksums(t *testing.T) {
-	small := estimateWriteCost(t, trace.PageSize, "io.holds(path, 0, data)")
-	large := estimateWriteCost(t, 4*trace.PageSize, "io.holds(path, 0, data)")
-	checksummed := estimateWriteCost(t, trace.PageSize, "io.crc32(data)")
-	if small >= large || large >= checksummed {
-		t.Errorf("the costs of 1 page, 4 pages and 1 page with a checksum are %d, %d and %d; expected an increasing order", small, large, checksummed)
+func TestCostGrowsWithData(t *testing.T) {
+	if small, large := estimateWriteCost(t, trace.PageSize), estimateWriteCost(t, 4*trace.PageSize); small >= large {
+		t.Errorf("the costs of 1 page and 4 pages are %d and %d, expected an increasing order", small, large)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // terminationTimeout is how long an interrupted recorder may take to stop its servers.
@@ -71,7 +72,7 @@ func (t Target) Record(ctx context.Context, source Source, disks Disks, outputPa
 	case err != nil:
 		return fmt.Errorf("%s: the target %s did not record it: %w %s", source.Path, t.Path, err, output)
 	case len(output) > 0:
-		fmt.Fprintf(messages, "%s\n", output)
+		fmt.Fprintln(messages, terminal.EscapeLines(string(output)))
 	}
 	if err := t.RequireTrace(outputPath); err != nil {
 		return NameFile(source.Path, err)

@@ -16,6 +16,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // TargetError is a deterministic error of the target or of its input, which no retry removes.
@@ -138,6 +139,14 @@ func (c *Client) JudgeImages(states []persistence.Set) ([]explore.Outcome, error
 		}
 	}
 	return outcomes, nil
+}
+
+// GetCoverage returns what the tasks have added in all calls of JudgeImages.
+func (c *Client) GetCoverage() ([]task.Coverage, error) {
+	if c.Version == version2 {
+		return nil, nil
+	}
+	return callMethod[[]task.Coverage](c, "GetCoverage", true)
 }
 
 // Replay runs the production recovery and the oracle on one whole image, for one cut.

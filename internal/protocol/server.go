@@ -7,6 +7,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // Target answers the requests of a Client, one at a time. Its errors have the code DeterministicError,
@@ -16,6 +17,8 @@ type Target interface {
 	Explore(options explore.Options) (explore.ExportedResult, error)
 	// JudgeImages returns one result of explore.EncodeOutcome per state.
 	JudgeImages(states []persistence.Set) ([][]byte, error)
+	// GetCoverage returns what the tasks have added in all calls of JudgeImages.
+	GetCoverage() []task.Coverage
 	Replay(request ReplayRequest) (ReplayResult, error)
 }
 
@@ -52,6 +55,11 @@ func (r receiver) Explore(options explore.Options, reply *Reply[explore.Exported
 
 func (r receiver) JudgeImages(states []persistence.Set, reply *Reply[[][]byte]) error {
 	*reply = newReply(r.target.JudgeImages(states))
+	return nil
+}
+
+func (r receiver) GetCoverage(_ bool, reply *Reply[[]task.Coverage]) error {
+	*reply = newReply(r.target.GetCoverage(), nil)
 	return nil
 }
 

@@ -4,11 +4,10 @@ package render
 import (
 	"fmt"
 	"math/big"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // maximumExactDigits is the length up to which a count is printed exactly.
@@ -69,14 +68,4 @@ func formatList(elements []string, limit int) string {
 
 // EscapeText replaces control characters, newlines included, with Go escapes, so that a file name or
 // a message cannot act on a terminal.
-func EscapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if unicode.IsGraphic(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return escaped.String()
-}
+func EscapeText(text string) string { return terminal.EscapeText(text) }

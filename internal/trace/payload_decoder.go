@@ -68,11 +68,11 @@ func (d *payloadDecoder) generateExtents(r *reader, extents []extent) (cache pat
 	return cache
 }
 
-// allocateBytes returns length bytes of unspecified content.
+// allocateBytes returns length zero bytes.
 func (d *payloadDecoder) allocateBytes(r *reader, length int) []byte {
 	length = r.checkLength("payload size", int64(length), d.remainingBytes)
 	d.remainingBytes -= length
-	return heap.AllocateUninitialized(length)
+	return heap.AllocateOnHugePages(length)
 }
 
 func (d *payloadDecoder) getZeros(r *reader, length int) []byte {

@@ -66,6 +66,9 @@ func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) 
 		return nil, err
 	}
 	r.removeFailedCalls()
+	if err := checkHoleLimit(&r.trace); err != nil {
+		return nil, err
+	}
 	if err := verifyDisks(&r.trace, endpoints); err != nil {
 		return nil, err
 	}

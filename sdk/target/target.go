@@ -34,7 +34,7 @@ type ProgramBuilder func(t *Trace, contract string) (task.Program, error)
 // program prints to standard output goes to standard error.
 func Serve(buildProgram ProgramBuilder) error {
 	runtime.GOMAXPROCS(1)
-	defer runtime.KeepAlive(heap.Prepare(heap.TargetFloorSize))
+	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
 	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("duplicate standard output: %w", err)
@@ -80,6 +80,9 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 func (s *service) Explore(options explore.Options) (explore.ExportedResult, error) {
 	table := guard.NewTable(s.graph)
 	result, err := explore.FindClasses(table, s.program, options)
+	if err == nil && result.Split == 0 {
+		err = s.validateOracle(options.ShardCount <= 1)
+	}
 	return result.Export(table), err
 }
 
@@ -98,7 +101,14 @@ func (s *service) JudgeImages(states []persistence.Set) (encodings [][]byte, err
 		}
 		encodings = append(encodings, s.encodings[address])
 	}
-	return encodings, nil
+	return encodings, s.validateOracle(false)
+}
+
+func (s *service) GetCoverage() []task.Coverage {
+	if s.judge == nil {
+		return nil
+	}
+	return s.judge.GetCoverage()
 }
 
 func (s *service) Replay(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {

@@ -103,6 +103,9 @@ func (r *runner) HasExecutedAny(events ...int32) bool {
 	return slices.ContainsFunc(events, r.hasExecuted)
 }
 
+// AddCoverage does nothing: the verdict of one whole image rests on no bound or assumption.
+func (r *runner) AddCoverage(Coverage) {}
+
 func (r *runner) SetSource(source string) { r.source = source }
 
 // runQuery calls function in read-only mode, unless its result is cached. An empty key is not cached.

@@ -51,6 +51,10 @@ type Phase struct {
 	// Run executes one task. A *LimitError makes the state unexplorable. Any other error, or a
 	// panic, fails the state; a *Failure describes the damage.
 	Run func(context Context, key string) error
+	// Validate, if set in an oracle phase, returns an error if the tasks that have run in this process
+	// show that the phase is misused, such as a check that cannot fail. A job ends with the error if it
+	// remains after all tasks have run.
+	Validate func() error
 }
 
 // Program is what runs on a crashed image. The first recovery task that does not return nil ends
@@ -84,6 +88,8 @@ type Context interface {
 	HasExecutedAny(events ...int32) bool
 	// SetSource names the source line that is reported if the task exceeds a budget.
 	SetSource(source string)
+	// AddCoverage adds to the coverage of the job's report. Queries may call it too.
+	AddCoverage(coverage Coverage)
 
 	Queries
 }

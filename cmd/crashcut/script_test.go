@@ -1,0 +1,48 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+const markingWorkload = `def run(io, rank):
+    io.write(io.create("/a"), 0, "hello")
+    io.mark("saved")
+`
+
+// requireScriptOutput checks source with each engine, and requires the exit status and a part of the output.
+func (w *workspace) requireScriptOutput(source string, expectedStatus int, expected string) {
+	w.Helper()
+	w.writeFile("job.star", source)
+	for _, engine := range []string{"classes", "explicit"} {
+		result := w.runCommand(expectedStatus, "check", "job.star", "--engine", engine)
+		if text := result.stdout + result.stderr; !strings.Contains(text, expected) || strings.Contains(text, "\x1b") {
+			w.Errorf("engine %s printed %q for %q, expected %q and no escape sequence", engine, text, source, expected)
+		}
+	}
+}
+
+func TestCheckThatCannotFailIsAnError(t *testing.T) {
+	w := newWorkspace(t)
+	w.requireScriptOutput(markingWorkload+"def check(io): return io.holds('/a', 0, 'hello')", 5, "job.star:4: check returned False")
+	w.requireScriptOutput(markingWorkload+"def test(io, path): return io.exists(path)\ndef check(io): io.for_each(['/a'], test)",
+		5, "job.star:4: test returned False")
+	w.requireScriptOutput(markingWorkload+"def check(io): io.reached('Saved') and fail()", 5, `job.star:4: io.reached("Saved") is never true`)
+	w.requireScriptOutput(markingWorkload+"def verify(io): fail()", 2, "job.star:4: verify is never called")
+}
+
+func TestCoverageNamesUnmarkedLabels(t *testing.T) {
+	const check = "def check(io): io.reached('aborted') or io.holds('/a', 0, 'hello') and io.reached('saved')"
+	newWorkspace(t).requireScriptOutput(markingWorkload+check, 0, "never marked: aborted")
+}
+
+func TestRecordingEscapesControlCharacters(t *testing.T) {
+	w := newWorkspace(t)
+	w.requireScriptOutput(markingWorkload+`    print("\x1b[2J")`, 0, `\x1b[2J`)
+	w.requireScriptOutput(markingWorkload+`    io.unlink("/\x1b[2J")`, 2, `/\x1b[2J`)
+}
+
+func TestRecordingRefusesHugeHoles(t *testing.T) {
+	const source = markingWorkload + `    io.write(io.create("/b"), 100 << 30, "x")`
+	newWorkspace(t).requireScriptOutput(source, 2, "job.star:4: the write to /b at offset 107374182400 exceeds the limit of 8 GiB of holes")
+}

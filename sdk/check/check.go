@@ -1,0 +1,109 @@
+// Package check runs the function check of a script on a recovered file system, as an oracle phase.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+const (
+	// DamageCheckFailed is the task.Failure.Damage of every error in a check. It is part of finding IDs.
+	DamageCheckFailed = "check failed"
+
+	phaseName = "oracle-check"
+)
+
+// The key of a task is its kind, a hash that completes its key in Check.tasks and, for a callback of
+// for_each_name, the name.
+const (
+	invocationTask  = "i"
+	expectationTask = "e"
+	taskKeyLength   = len(invocationTask) + fsview.HashLength
+)
+
+// Check is the check of one trace. It is safe for concurrent use. No result of a task depends on its
+// mutable fields, which memoize pure functions and record misuse.
+type Check struct {
+	loaded        *script.Script
+	fileSystem    fsview.FileSystem
+	functionNames map[*starlark.Function]string
+	marks         map[string]mark
+	blobs         *blobStore
+	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
+	tasks sync.Map
+	usage usageLog
+}
+
+// New returns the check of loaded. The marks of recorded answer io.reached.
+func New(loaded *script.Script, recorded *trace.Trace, fileSystem fsview.FileSystem) *Check {
+	return &Check{
+		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
+		marks: indexMarks(recorded), blobs: newBlobStore(recorded.Patterns),
+	}
+}
+
+// GetPhases returns the oracle phase of the check, or none if the script does not define one.
+func (c *Check) GetPhases() []task.Phase {
+	function := c.loaded.GetFunction(script.CheckName)
+	if function == nil {
+		return nil
+	}
+	key, _ := c.addInvocation(invocation{function: function}) // Only an item can be invalid.
+	return []task.Phase{{
+		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: []string{key}, Run: c.runTask, Validate: c.usage.validateUsage,
+	}}
+}
+
+func (c *Check) runTask(context task.Context, key string) error {
+	view := fsview.View{Context: context, FileSystem: c.fileSystem}
+	stored, _ := c.tasks.Load(key[:taskKeyLength])
+	if expected, isExpectation := stored.(expectation); isExpectation {
+		return expected.compareFile(view)
+	}
+	call := stored.(invocation)
+	var arguments starlark.Tuple
+	if call.item != nil {
+		arguments = starlark.Tuple{copyPlainData(call.item)}
+	} else if name := key[taskKeyLength:]; name != "" {
+		arguments = starlark.Tuple{starlark.String(name)}
+	}
+	return (&run{Check: c, view: view, depth: call.depth}).callFunction(call.function, arguments)
+}
+
+// expectation is a call of io.expect. It runs as a task, so that it is explored once for all branches
+// that reach it. The verdict is the same as if it ended its caller.
+type expectation struct {
+	source, path string
+	offset       int64
+	expected     *fsview.Blob
+}
+
+// addExpectation returns the key of the task that runs e.
+func (c *Check) addExpectation(e expectation) string {
+	key := expectationTask + fsview.HashString(fmt.Sprintf("%s%d %s\x00%s", e.expected.Hash, e.offset, e.source, e.path))
+	c.tasks.LoadOrStore(key, e)
+	return key
+}
+
+func (e expectation) compareFile(view fsview.View) error {
+	view.Context.SetSource(e.source)
+	mismatch, err := view.CompareData(e.path, e.offset, e.expected)
+	if _, isLimit := errors.AsType[*task.LimitError](err); isLimit || err == nil && mismatch == "" {
+		return err
+	}
+	if err != nil {
+		mismatch = fmt.Sprintf("the error %q", err)
+	}
+	description := fmt.Sprintf("%s at offset %d", fsview.DescribeData(e.expected.Data), e.offset)
+	failure := view.NewMismatchFailure(DamageCheckFailed, e.path, e.offset, e.expected, description, mismatch)
+	failure.Message = e.source + ": " + failure.Message
+	return failure
+}

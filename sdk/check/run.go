@@ -1,0 +1,194 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// The logical limits of a check.
+const (
+	// stepLimit bounds the interpreter steps of one run of one function.
+	stepLimit = 20_000_000
+	// stepsPerCall is what a call of an io method adds to the steps.
+	stepsPerCall = 50
+	// depthLimit bounds the nesting of for_each and for_each_name.
+	depthLimit = 256
+	// interpreterFrameLimit is the depth at which Starlark ends a recursion with an error.
+	interpreterFrameLimit = 100_000
+)
+
+// run is one run of one function in the stock interpreter. It implements script.Checker.
+type run struct {
+	*Check
+	view   fsview.View
+	thread *starlark.Thread
+	depth  int
+	// lastPath is the path of the latest read, which is the file that a failure names.
+	lastPath string
+}
+
+// interpreter is a Starlark thread with the run that uses it. A new thread costs as much as a short function.
+type interpreter struct {
+	thread starlark.Thread
+	run    *run
+	// limit is set once the run has exceeded stepLimit.
+	limit *task.LimitError
+}
+
+const interpreterLocalName = "check.interpreter"
+
+// interpreterPool holds interpreters that are not cancelled and have an empty call stack.
+var interpreterPool = sync.Pool{New: func() any {
+	i := new(interpreter)
+	i.thread.Print = func(*starlark.Thread, string) {}
+	i.thread.SetLocal(interpreterLocalName, i)
+	i.thread.SetMaxExecutionSteps(stepLimit)
+	i.thread.OnMaxSteps = func(thread *starlark.Thread) {
+		i.limit = i.run.newStepLimit()
+		thread.Cancel(i.limit.Reason)
+	}
+	return i
+}}
+
+// ioModule is the argument io. Its methods act on the run of the calling thread.
+var ioModule = script.NewCheckModule(func(thread *starlark.Thread) script.Checker {
+	thread.Steps += stepsPerCall
+	return thread.Local(interpreterLocalName).(*interpreter).run
+})
+
+// callFunction calls function(io, arguments...), and converts its error to a failure or a limit.
+func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple) error {
+	i := interpreterPool.Get().(*interpreter)
+	i.run, i.thread.Steps, r.thread = r, 0, &i.thread
+	result, err := starlark.Call(r.thread, function, append(starlark.Tuple{ioModule}, arguments...), nil)
+	if i.limit != nil {
+		return i.limit
+	}
+	i.run, r.thread = nil, nil
+	interpreterPool.Put(i)
+	if err == nil {
+		r.usage.recordResult(function, result)
+		return nil
+	}
+	if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit {
+		return limit
+	}
+	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
+		return failure
+	}
+	if evalError, isEvalError := errors.AsType[*starlark.EvalError](err); isEvalError && len(evalError.CallStack) > interpreterFrameLimit {
+		site := script.GetSite(evalError.CallStack)
+		return &task.LimitError{Reason: "check exceeded the interpreter's recursion limit", Source: fmt.Sprintf("%s:%d", site.File, site.Line)}
+	}
+	return &task.Failure{Damage: DamageCheckFailed, File: r.lastPath, Message: script.LocateError(err).Error()}
+}
+
+func (r *run) newStepLimit() *task.LimitError {
+	return &task.LimitError{Reason: fmt.Sprintf("check ran more than %d interpreter steps", stepLimit), Source: r.getSource()}
+}
+
+// getSource returns the innermost script line of the running function, as FILE:LINE.
+func (r *run) getSource() string {
+	for depth := range r.thread.CallStackDepth() {
+		if position := r.thread.CallFrame(depth).Pos; position.Line > 0 {
+			return script.FormatSource(position)
+		}
+	}
+	return ""
+}
+
+// beginRead makes the current call the source of any budget that the task exceeds from here on.
+func (r *run) beginRead(path string) fsview.View {
+	r.view.Context.SetSource(r.getSource())
+	r.lastPath = path
+	return r.view
+}
+
+func (r *run) HasPath(path string) (starlark.Value, error) {
+	exists, err := r.beginRead(path).HasPath(path)
+	return starlark.Bool(exists), err
+}
+
+func (r *run) GetSize(path string) (starlark.Value, error) {
+	size, err := r.beginRead(path).GetSize(path)
+	return starlark.MakeInt64(size), err
+}
+
+func (r *run) ListDirectory(path string) (starlark.Value, error) {
+	names, err := r.beginRead(path).ListDirectory(path)
+	return script.NewStringList(names), err
+}
+
+func (r *run) ReadFile(path string, offset, length int64) (starlark.Value, error) {
+	data, err := r.beginRead(path).ReadFile(path, offset, length)
+	return starlark.Bytes(data), err
+}
+
+func (r *run) GetPattern(label string, length int) starlark.Bytes {
+	return starlark.Bytes(r.blobs.getPattern(label, length))
+}
+
+func (r *run) HoldsData(path string, offset int64, expected string) (starlark.Value, error) {
+	holds, err := r.beginRead(path).HoldsData(path, offset, expected, r.blobs.getBlob)
+	return starlark.Bool(holds), err
+}
+
+func (r *run) ExpectData(path string, offset int64, expected string) {
+	r.beginRead(path).Context.Spawn(phaseName, r.addExpectation(expectation{r.getSource(), path, offset, r.blobs.getBlob(expected)}))
+}
+
+func (r *run) HasReached(label string) starlark.Value {
+	context, source := r.view.Context, r.getSource()
+	context.SetSource(source)
+	return starlark.Bool(r.findMark(context, label, source).isReached(context))
+}
+
+// validateCallback returns an error unless function can run as a task below one of the given depth.
+func (c *Check) validateCallback(function *starlark.Function, depth int, source string) error {
+	if depth >= depthLimit {
+		return &task.LimitError{Reason: fmt.Sprintf("for_each is nested more than %d levels deep", depthLimit), Source: source}
+	}
+	if c.functionNames[function] == "" {
+		return fmt.Errorf("function %s is not top-level: pass the values that it needs in the items", function.Name())
+	}
+	return nil
+}
+
+func (r *run) SpawnForEachItem(items starlark.Iterable, function *starlark.Function) error {
+	if err := r.validateCallback(function, r.depth, r.getSource()); err != nil {
+		return err
+	}
+	for item := range starlark.Elements(items) {
+		key, err := r.addInvocation(invocation{function, item, r.depth + 1})
+		if err != nil {
+			return err
+		}
+		r.thread.Steps += stepsPerCall
+		if r.thread.Steps > stepLimit {
+			return r.newStepLimit()
+		}
+		r.view.Context.Spawn(phaseName, key)
+	}
+	return nil
+}
+
+func (r *run) SpawnForEachName(path string, function *starlark.Function) error {
+	view := r.beginRead(path)
+	if err := r.validateCallback(function, r.depth, r.getSource()); err != nil {
+		return err
+	}
+	directory, err := view.ResolveKind(path, disk.Directory)
+	if err == nil {
+		keyPrefix, _ := r.addInvocation(invocation{function: function, depth: r.depth + 1}) // Only an item can be invalid.
+		err = r.fileSystem.SpawnForEachName(view.Context, phaseName, keyPrefix, directory)
+	}
+	return disk.WrapError("for_each_name", path, err)
+}

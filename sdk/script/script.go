@@ -1,0 +1,145 @@
+// Package script loads Starlark scripts, and binds the methods of their argument io that only read.
+// docs/workloads.md describes the language.
+package script
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	starlarkjson "go.starlark.net/lib/json"
+	starlarkmath "go.starlark.net/lib/math"
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/internal/trace"
+)
+
+// Script is a main file and the files that it loads, after their top levels have run.
+type Script struct {
+	// Source holds the text of all files. Its Seed is not set.
+	Source trace.Workload
+	// Globals are the frozen globals of the main file.
+	Globals starlark.StringDict
+	// Modules has one element per file, in the order in which they finished. The last is the main file.
+	Modules []Module
+}
+
+// Module is one file of a script.
+type Module struct {
+	// Syntax has resolved identifiers.
+	Syntax  *syntax.File
+	Globals starlark.StringDict
+}
+
+// Read reads and loads a script, with the files that it loads from its directory.
+func Read(ctx context.Context, scriptPath string) (*Script, error) {
+	directory := filepath.Dir(scriptPath)
+	return loadScript(ctx, filepath.Base(scriptPath), func(name string) ([]byte, error) {
+		return os.ReadFile(filepath.Join(directory, name))
+	})
+}
+
+// Load loads the script that a trace stores.
+func Load(ctx context.Context, source trace.Workload) (*Script, error) {
+	return loadScript(ctx, source.Main, func(name string) ([]byte, error) {
+		content, isPresent := source.Files[name]
+		if !isPresent {
+			return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+		}
+		return content, nil
+	})
+}
+
+func loadScript(ctx context.Context, mainName string, readFile func(string) ([]byte, error)) (*Script, error) {
+	script := &Script{Source: trace.Workload{Main: mainName, Files: map[string][]byte{}}}
+	var err error
+	if script.Globals, err = (&loader{script, readFile}).loadFile(ctx, mainName); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(script.ValidateSignature(CheckName, "io"), script.rejectMisnamedCheck()); err != nil {
+		return nil, err
+	}
+	return script, nil
+}
+
+// ValidateSignature returns an error if the global name exists but cannot be called with the given parameters.
+func (s *Script) ValidateSignature(name string, parameters ...string) error {
+	value, isSet := s.Globals[name]
+	if !isSet {
+		return nil
+	}
+	expected := fmt.Sprintf("def %s(%s)", name, strings.Join(parameters, ", "))
+	function, isFunction := value.(*starlark.Function)
+	if !isFunction {
+		return fmt.Errorf("%s: %s is of type %s, expected %s", s.Source.Main, name, value.Type(), expected)
+	}
+	if function.HasVarargs() || function.HasKwargs() {
+		return nil
+	}
+	if count := function.NumParams(); count < len(parameters) || count > len(parameters) && function.ParamDefault(len(parameters)) == nil {
+		return fmt.Errorf("%s: %s has %d parameters, expected %s", FormatSource(function.Position()), name, count, expected)
+	}
+	return nil
+}
+
+// GetFunction returns a global function of the main file, or nil if there is none with that name.
+func (s *Script) GetFunction(name string) *starlark.Function {
+	function, _ := s.Globals[name].(*starlark.Function)
+	return function
+}
+
+// loader runs each file once. Names are relative to the main file's directory.
+type loader struct {
+	script   *Script
+	readFile func(name string) ([]byte, error)
+}
+
+func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict, error) {
+	for _, module := range l.script.Modules {
+		if module.Syntax.Path == name {
+			return module.Globals, nil
+		}
+	}
+	if _, isLoading := l.script.Source.Files[name]; isLoading {
+		return nil, fmt.Errorf("%s loads itself, directly or through other files", name)
+	}
+	content, err := l.readFile(name)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(content[:min(len(content), 2)], func(value byte) bool { return value == 0 || value == 0xff }) {
+		return nil, fmt.Errorf("%s is encoded as UTF-16 or is not text; save it as UTF-8", name)
+	}
+	l.script.Source.Files[name] = content
+
+	thread, release := NewThread(ctx, name)
+	defer release()
+	thread.Load = func(_ *starlark.Thread, module string) (starlark.StringDict, error) {
+		loadedName := path.Join(path.Dir(name), module)
+		if path.IsAbs(module) || !filepath.IsLocal(loadedName) {
+			return nil, errors.New("the file is outside the script's directory")
+		}
+		return l.loadFile(ctx, loadedName)
+	}
+	options := &syntax.FileOptions{Set: true, While: true, TopLevelControl: true, GlobalReassign: true, Recursion: true, LoadBindsGlobally: true}
+	predeclared := starlark.StringDict{"json": starlarkjson.Module, "math": starlarkmath.Module}
+	tree, program, err := starlark.SourceProgramOptions(options, name, bytes.TrimPrefix(content, []byte("\uFEFF")), predeclared.Has)
+	if err != nil {
+		return nil, err
+	}
+	globals, err := program.Init(thread, predeclared)
+	if err != nil {
+		return nil, LocateError(err)
+	}
+	globals.Freeze()
+	l.script.Modules = append(l.script.Modules, Module{tree, globals})
+	return globals, nil
+}

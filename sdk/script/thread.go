@@ -1,0 +1,68 @@
+package script
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/terminal"
+)
+
+// maximumStepCount limits the interpreter steps of one thread. It is a variable so that a test can lower it.
+var maximumStepCount uint64 = 200_000_000
+
+// NewThread returns a thread that stops at maximumStepCount or when ctx is done. It prints to
+// standard error. The caller must call release.
+func NewThread(ctx context.Context, name string) (thread *starlark.Thread, release func() bool) {
+	thread = &starlark.Thread{Name: name, Print: printMessage}
+	thread.SetMaxExecutionSteps(maximumStepCount)
+	thread.OnMaxSteps = func(thread *starlark.Thread) {
+		thread.Cancel(fmt.Sprintf("more than %d interpreter steps", maximumStepCount))
+	}
+	return thread, context.AfterFunc(ctx, func() { thread.Cancel(context.Cause(ctx).Error()) })
+}
+
+func printMessage(_ *starlark.Thread, message string) {
+	fmt.Fprintln(os.Stderr, terminal.EscapeLines(message))
+}
+
+// FormatSource returns position as FILE:LINE.
+func FormatSource(position syntax.Position) string {
+	return position.Filename() + ":" + strconv.Itoa(int(position.Line))
+}
+
+// GetSite returns the innermost script line of a call stack.
+func GetSite(stack starlark.CallStack) trace.Site {
+	for depth := range stack {
+		if frame := stack.At(depth); frame.Pos.Line > 0 {
+			return trace.Site{Function: frame.Name, File: frame.Pos.Filename(), Line: int(frame.Pos.Line)}
+		}
+	}
+	return trace.Site{}
+}
+
+// LocateError prefixes an error of the interpreter with its file and line.
+func LocateError(err error) error {
+	evalError, isEvalError := err.(*starlark.EvalError) //nolint:errorlint // A wrapped one has its location already.
+	if !isEvalError {
+		return err
+	}
+	return &locatedError{GetSite(evalError.CallStack), err}
+}
+
+// locatedError formats without package fmt, because a check can fail on several paths of every image.
+type locatedError struct {
+	site trace.Site
+	err  error
+}
+
+func (e *locatedError) Error() string {
+	return e.site.File + ":" + strconv.Itoa(e.site.Line) + ": " + e.err.Error()
+}
+
+func (e *locatedError) Unwrap() error { return e.err }
