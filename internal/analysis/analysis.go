@@ -65,10 +65,23 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	if err != nil {
 		return describeInputError(err)
 	}
-	if engine == ClassEngine {
-		return executeClassUnit(ctx, spec, unit, environment, (*classUnit).executeRoot)
+	spec.Options.Engine = engine
+	return executeRootUnit(ctx, spec, tracePath, environment)
+}
+
+// executeRootUnit runs the first unit of spec.Options.Engine, and adds the job's configuration to its result.
+func executeRootUnit(ctx context.Context, spec job.Spec, tracePath string, environment job.Environment) (result job.Result, err error) {
+	graph, err := graphsWithoutData.getGraph(spec.Trace, tracePath)
+	if err != nil {
+		return describeInputError(err)
 	}
-	return executeExplicitUnit(ctx, spec, unit, environment)
+	if spec.Options.Engine == ClassEngine {
+		result, err = executeClassUnit(ctx, spec, job.Unit{}, environment, (*classUnit).executeRoot)
+	} else {
+		result, err = executeExplicitUnit(ctx, spec, job.Unit{}, environment)
+	}
+	result.Summary.Merge(SummarizeInputs(graph.Trace, spec))
+	return result, err
 }
 
 func executeExplicitUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {

@@ -114,6 +114,7 @@ func (f *inputFlags) validateFlags() error {
 // listSources returns the valid inputs and an error for each of the others.
 func (f *inputFlags) listSources(command *cobra.Command, arguments []string) ([]input.Source, []error) {
 	sources, failures := input.ListSources(arguments, f.seed, f.seedCount)
+	printSkippedFiles(command, arguments)
 	if slices.ContainsFunc(sources, func(source input.Source) bool { return !source.IsWorkload() }) {
 		for _, name := range []string{"model", "metadata-model", "storage-model", "sector-size", "seed", "seeds"} {
 			if command.Flags().Changed(name) {
@@ -122,6 +123,12 @@ func (f *inputFlags) listSources(command *cobra.Command, arguments []string) ([]
 		}
 	}
 	return sources, failures
+}
+
+func printSkippedFiles(command *cobra.Command, arguments []string) {
+	for _, message := range input.DescribeSkippedFiles(arguments) {
+		printError(command.ErrOrStderr(), errors.New("warning: "+message))
+	}
 }
 
 // optionFlags are the flags for job.Options.

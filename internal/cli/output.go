@@ -11,10 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/durable"
 	"lakemoor.example/crashcut/internal/render"
 	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/internal/triage"
@@ -52,6 +54,9 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	if batch.Causes = triage.GroupCauses(batch.Reports); r.baseline != nil {
 		batch.Causes = triage.CompareBatches(r.baseline, batch.Reports)
 	}
+	if unused := r.risks.ListUnusedIDs(batch.Causes); len(unused) > 0 && slices.ContainsFunc(batch.Reports, r.risks.HasUnacceptedFinding) {
+		printError(r, fmt.Errorf("note: these accepted risks match no finding, perhaps because their IDs have changed: %s", strings.Join(unused, ", ")))
+	}
 	if r.flags.witnessDirectory != "" {
 		r.assignWitnessNames(jobs)
 		r.writeWitnesses(ctx, origin.blobs, jobs)
@@ -85,7 +90,27 @@ func (r *reporter) writeFile(path string, write func(io.Writer) error) {
 		r.addErrors(fmt.Errorf("%s: %w", path, err))
 		return
 	}
-	r.addErrors(os.WriteFile(path, content.Bytes(), 0o644))
+	if err := replaceOutputFile(path, content.Bytes()); err != nil {
+		r.addErrors(fmt.Errorf("%s: %w", path, err))
+	}
+}
+
+// replaceOutputFile leaves the previous content of a regular file intact if it fails. It follows a symbolic link,
+// keeps the file's permissions, and writes directly to a device or a pipe.
+func replaceOutputFile(path string, content []byte) error {
+	mode := os.FileMode(0o644)
+	if info, err := os.Stat(path); err == nil {
+		if mode = info.Mode(); !mode.IsRegular() || slices.Contains([]string{"/dev", "/dev/fd"}, filepath.Dir(path)) {
+			return os.WriteFile(path, content, 0)
+		}
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
+	return durable.ReplaceFile(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
+	})
 }
 
 // assignWitnessNames gives each witness file name to the first job that needs it.

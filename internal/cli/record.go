@@ -82,6 +82,7 @@ func recordWorkloads(command *cobra.Command, inputs inputFlags, arguments []stri
 	}
 	defer output.endRun()
 	sources, failures := input.ListSources(arguments, inputs.seed, inputs.seedCount)
+	printSkippedFiles(command, arguments)
 	output.addErrors(failures...)
 	workloads, failures := selectWorkloads(sources)
 	if output.addErrors(failures...); len(workloads) == 0 {

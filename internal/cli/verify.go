@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/render"
 	"lakemoor.example/crashcut/internal/report"
@@ -92,22 +93,25 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		if flags.reporting.isJSON {
 			conclusionOutput = output.stderr
 		}
-		fmt.Fprintf(conclusionOutput, "\n%s\n", describeVerification(stored.Finding.ID, jobReport, output.risks))
+		conclusion, status := describeVerification(stored.Finding, analysis.SummarizeInputs(recorded, stored.Spec), jobReport, output.risks)
+		fmt.Fprintf(conclusionOutput, "\n%s\n", render.EscapeText(conclusion))
+		return withExitStatus(combineStatuses(status, getExitStatus(result)), nil)
 	}
 	return result
 }
 
-// describeVerification says "fixed" only if no state fails. A change that renames a function gives
-// the same bug another ID, so the absence of the witness's ID proves nothing.
-func describeVerification(findingID string, jobReport report.Report, risks triage.Risks) string {
-	findingID = render.EscapeText(findingID)
-	switch verdict := risks.GetVerdict(jobReport); {
-	case slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return finding.ID == findingID }):
-		return "still failing: finding " + findingID + " is present"
-	case verdict == triage.Failed:
-		return "still failing: finding " + findingID + " was not found, but states fail for another cause"
-	case verdict == triage.Passed || verdict == triage.Accepted:
-		return "fixed: finding " + findingID + " is gone, and every state was judged"
+// describeVerification says "fixed" only on evidence. A change that renames a function gives the same
+// bug another ID, so the absence of the witness's ID proves nothing. earlier has the witness's configuration.
+func describeVerification(expected report.Finding, earlier report.Summary, current report.Report, risks triage.Risks) (string, exitStatus) {
+	earlier.Coverage = current.Coverage // A witness stores none.
+	subject, reason := "finding "+expected.ID, triage.ExplainMissingEvidence(expected, earlier, current)
+	switch {
+	case slices.ContainsFunc(current.Findings, func(finding report.Finding) bool { return finding.ID == expected.ID }):
+		return "still failing: " + subject + " is present", exitFailed
+	case risks.GetVerdict(current) == triage.Failed:
+		return "still failing: " + subject + " was not found, but states fail for another cause", exitFailed
+	case reason != "":
+		return "inconclusive: " + subject + " was not found, but " + reason, exitIncomplete
 	}
-	return "inconclusive: finding " + findingID + " was not found, but some states were not judged"
+	return "fixed: " + subject + " is gone, and every state was judged", exitPassed
 }

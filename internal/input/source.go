@@ -107,10 +107,12 @@ func listPaths(argument string) ([]string, error) {
 	}
 	var paths []string
 	for _, entry := range entries {
-		extension := getExtension(entry.Name())
+		path := filepath.Join(argument, entry.Name())
+		// A JSON Lines trace is listed so that newSource rejects it.
+		isInput := hasInputExtension(path) || getExtension(path) == ".jsonl" && matchesContent(path, jsonLinesHeader)
 		// Hidden files include editors' lock files and the "._" files of macOS.
-		if (extension == WorkloadExtension || extension == TraceExtension) && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
-			paths = append(paths, filepath.Join(argument, entry.Name()))
+		if isInput && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			paths = append(paths, path)
 		}
 	}
 	if paths = removeModules(paths); len(paths) == 0 {

@@ -2,6 +2,7 @@ package render
 
 import (
 	"encoding/xml"
+	"fmt"
 	"io"
 	"strings"
 
@@ -39,9 +40,10 @@ type junitProblem struct {
 // systems show a skipped case as a success. A job whose findings are all accepted is skipped.
 func WriteJUnit(output io.Writer, batch Batch) error {
 	suite := junitSuite{Name: "crashcut", Tests: len(batch.Reports)}
-	for _, jobReport := range batch.Reports {
+	names := assignCaseNames(batch.Reports)
+	for index, jobReport := range batch.Reports {
 		verdict := batch.Risks.GetVerdict(jobReport)
-		testCase := junitCase{Name: jobReport.Name, ClassName: "crashcut", Time: float64(int64(jobReport.Statistics.CPUSeconds*1000)) / 1000}
+		testCase := junitCase{Name: names[index], ClassName: "crashcut", Time: float64(int64(jobReport.Statistics.CPUSeconds*1000)) / 1000}
 		problem := &junitProblem{Message: DescribeJob(jobReport), Type: string(verdict), Text: formatJob(batch, jobReport)}
 		switch verdict {
 		case triage.Failed:
@@ -66,6 +68,19 @@ func WriteJUnit(output io.Writer, batch Batch) error {
 	}
 	_, err = io.WriteString(output, xml.Header+string(encoded)+"\n")
 	return err
+}
+
+// assignCaseNames returns a distinct name for each job, because CI systems keep only one case per name.
+func assignCaseNames(reports []report.Report) []string {
+	names, isUsed := make([]string, len(reports)), map[string]bool{}
+	for index, jobReport := range reports {
+		name := jobReport.Name
+		for occurrence := 2; isUsed[name]; occurrence++ {
+			name = fmt.Sprintf("%s (%d)", jobReport.Name, occurrence)
+		}
+		names[index], isUsed[name] = name, true
+	}
+	return names
 }
 
 func formatJob(batch Batch, jobReport report.Report) string {

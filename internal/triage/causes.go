@@ -16,8 +16,7 @@ type Change string
 const (
 	New   Change = "new"
 	Known Change = "known"
-	// Unverified is a cause of the earlier batch that was not found again, but one of whose jobs is
-	// now missing or has states without a verdict.
+	// Unverified is a cause of the earlier batch that was not found again, without evidence of a fix.
 	Unverified Change = "unverified"
 	Fixed      Change = "fixed"
 )
@@ -30,6 +29,8 @@ type Cause struct {
 	Layer  string `json:"layer"`
 	Title  string `json:"title"`
 	Change Change `json:"change,omitempty"`
+	// Reason says why the change is Unverified.
+	Reason string `json:"reason,omitempty"`
 	// Jobs has the sorted names of the jobs with the finding; for Fixed and Unverified, those of the earlier batch.
 	Jobs []string `json:"jobs"`
 }
@@ -47,22 +48,37 @@ func CompareBatches(earlier, current []report.Report) []Cause {
 		}
 		causes[id] = cause
 	}
-	isConclusive := map[string]bool{}
-	for _, jobReport := range current {
-		others, exists := isConclusive[jobReport.Name]
-		isConclusive[jobReport.Name] = HasAllFindings(jobReport) && (others || !exists)
+	earlierByName, currentByName := groupByName(earlier), groupByName(current)
+	for _, jobReport := range earlier {
+		for _, finding := range jobReport.Findings {
+			cause := earlierCauses[finding.ID]
+			if len(currentByName[jobReport.Name]) < len(earlierByName[jobReport.Name]) {
+				cause.Reason = cmp.Or(cause.Reason, "the job "+jobReport.Name+" is missing")
+			}
+			for _, successor := range currentByName[jobReport.Name] {
+				cause.Reason = cmp.Or(cause.Reason, ExplainMissingEvidence(finding, jobReport.Summary, successor))
+			}
+			earlierCauses[finding.ID] = cause
+		}
 	}
 	for id, cause := range earlierCauses {
 		if _, exists := causes[id]; exists {
 			continue
 		}
-		cause.Change = Fixed
-		if slices.ContainsFunc(cause.Jobs, func(name string) bool { return !isConclusive[name] }) {
+		if cause.Change = Fixed; cause.Reason != "" {
 			cause.Change = Unverified
 		}
 		causes[id] = cause
 	}
 	return sortCauses(causes)
+}
+
+func groupByName(reports []report.Report) map[string][]report.Report {
+	byName := map[string][]report.Report{}
+	for _, jobReport := range reports {
+		byName[jobReport.Name] = append(byName[jobReport.Name], jobReport)
+	}
+	return byName
 }
 
 // HasAllFindings reports whether the absence of a finding from jobReport proves that its cause is absent.

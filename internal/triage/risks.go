@@ -3,8 +3,10 @@ package triage
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +30,13 @@ type Risks map[string]Risk
 func (r Risks) IsAccepted(findingID string) bool {
 	risk, exists := r[findingID]
 	return exists && !risk.IsExpired
+}
+
+// ListUnusedIDs returns the sorted IDs of the entries that match none of causes.
+func (r Risks) ListUnusedIDs(causes []Cause) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(id string) bool {
+		return slices.ContainsFunc(causes, func(cause Cause) bool { return cause.ID == id && cause.Change != Unverified })
+	})
 }
 
 var (

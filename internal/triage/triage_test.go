@@ -14,8 +14,9 @@ import (
 
 func newReport(name string, status report.Status, findingIDs ...string) report.Report {
 	result := report.Report{Name: name, Status: status}
+	result.Configuration = report.Configuration{WorkloadHash: "hash" + strings.Join(findingIDs, ""), CheckHash: "check"}
 	for _, id := range findingIDs {
-		result.Findings = append(result.Findings, report.Finding{ID: id})
+		result.Findings = append(result.Findings, report.Finding{ID: id, Layer: "application"})
 	}
 	return result
 }
@@ -38,14 +39,46 @@ func TestCompareBatches(t *testing.T) {
 	expected := []Cause{
 		{ID: "new", Change: New, Jobs: []string{"b"}},
 		{ID: "known", Change: Known, Jobs: []string{"a", "b"}},
-		{ID: "partly", Change: Unverified, Jobs: []string{"a", "missing"}},
-		{ID: "limited", Change: Unverified, Jobs: []string{"limited"}},
-		{ID: "stopped", Change: Unverified, Jobs: []string{"stopped"}},
+		{ID: "partly", Change: Unverified, Reason: "the job missing is missing", Jobs: []string{"a", "missing"}},
+		{ID: "limited", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"limited"}},
+		{ID: "stopped", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"stopped"}},
 		{ID: "fixed", Change: Fixed, Jobs: []string{"a"}},
 		{ID: "tally", Change: Fixed, Jobs: []string{"tally"}},
 	}
 	if actual := CompareBatches(earlier, current); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("causes = %+v\nexpected %+v", actual, expected)
+	}
+}
+
+func TestExplainMissingEvidence(t *testing.T) {
+	type summary = *report.Summary
+	for _, test := range []struct {
+		layer, expected string
+		edit            func(earlier, current summary)
+	}{
+		{"application", "", func(_, _ summary) {}},
+		{"filesystem", "", func(_, _ summary) {}},
+		{"application", "no configuration", func(earlier, _ summary) { earlier.Configuration = report.Configuration{} }},
+		{"application", "model", func(_, s summary) { s.Configuration.Models = map[string]string{"s0": "posix"} }},
+		{"application", "sector size", func(_, s summary) { s.Configuration.SectorSize = 512 }},
+		{"filesystem", "contract", func(_, s summary) { s.Configuration.Contract = "close" }},
+		{"application", "check differs", func(_, s summary) { s.Configuration.CheckHash = "other" }},
+		{"application", "neither", func(_, s summary) { s.Configuration.Target = "" }},
+		{"filesystem", "same build", func(_, s summary) { s.Configuration.Target = "" }},
+		{"filesystem", "workload differs", func(_, s summary) { s.Configuration.WorkloadHash = "other" }},
+		{"application", "label saved", func(_, s summary) {
+			s.Coverage = report.Coverage{{Kind: report.UnmarkedLabels, Items: []string{"saved"}}}
+		}},
+		{"filesystem", "the ID renamed", func(_, s summary) { s.Findings = report.Findings{{ID: "renamed", Layer: "filesystem"}} }},
+		{"application", "lower layer", func(_, s summary) { s.Findings = report.Findings{{ID: "lower", Layer: "filesystem"}} }},
+	} {
+		earlier, current := newReport("a", report.Complete), newReport("a", report.Complete)
+		current.Configuration.Target = "rebuilt"
+		test.edit(&earlier.Summary, &current.Summary)
+		reason := ExplainMissingEvidence(report.Finding{ID: "x", Layer: test.layer}, earlier.Summary, current)
+		if !strings.Contains(reason, test.expected) || (reason == "") != (test.expected == "") {
+			t.Errorf("layer %s: reason = %q, expected %q", test.layer, reason, test.expected)
+		}
 	}
 }
 

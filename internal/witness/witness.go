@@ -28,6 +28,8 @@ const (
 
 	magic   = "crashcut-witness "
 	version = 1
+	// maximumFileNameLength is NAME_MAX, in bytes.
+	maximumFileNameLength = 255
 	// maximumHeaderSize bounds the first two lines, which grow with the files and lost operations.
 	maximumHeaderSize = 64 << 20
 	checksumSize      = int64(len(job.Hash{}))
@@ -43,9 +45,16 @@ type Witness struct {
 	Finding report.Finding `json:"finding"`
 }
 
-// GetFileName returns NAME.FINDING_ID.witness. Path separators in either part are replaced.
+// GetFileName returns NAME.FINDING_ID.witness. Path separators in either part are replaced. If the result
+// would exceed maximumFileNameLength, the end of NAME is replaced by a hash of all of it.
 func GetFileName(jobName, findingID string) string {
-	return strings.ReplaceAll(jobName+"."+findingID+Extension, "/", "_")
+	suffix := "." + findingID + Extension
+	if len(jobName)+len(suffix) > maximumFileNameLength {
+		hash := blake3.Sum256([]byte(jobName))
+		suffix = fmt.Sprintf("-%x%s", hash[:4], suffix)
+		jobName = strings.ToValidUTF8(jobName[:max(0, maximumFileNameLength-len(suffix))], "")
+	}
+	return strings.ReplaceAll(jobName+suffix, "/", "_")
 }
 
 // Encode writes the witness and the trace file that its Spec names.
