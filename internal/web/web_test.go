@@ -43,7 +43,9 @@ func sendRequest(handler http.Handler, method, path string) (status int, body st
 
 func TestBatchIsComparedWithItsBaseline(t *testing.T) {
 	newJob := func(batch, findingID string) api.Job {
-		return api.Job{Batch: batch, Report: report.Report{Name: "a", Status: report.Complete, Summary: report.Summary{Findings: report.Findings{{ID: findingID}}}}}
+		summary := report.Summary{Findings: report.Findings{{ID: findingID, Layer: "application"}}}
+		summary.Configuration.WorkloadHash = batch
+		return api.Job{Batch: batch, Report: report.Report{Name: "a", Status: report.Complete, Summary: summary}}
 	}
 	handler := NewHandler(fixedSource{jobs: []api.Job{newJob("monday", "old"), newJob("tuesday", "recent")}})
 	status, body := sendRequest(handler, http.MethodGet, "/views/batch?name=tuesday&baseline=monday")
