@@ -114,5 +114,9 @@ func DescribeJobs(cause triage.Cause) string {
 	if cause.Change == triage.Fixed || cause.Change == triage.Unverified {
 		preposition = "was in"
 	}
-	return fmt.Sprintf("%s %s: %s", preposition, FormatQuantity(len(cause.Jobs), "job"), formatList(cause.Jobs, maximumListedJobs))
+	text := fmt.Sprintf("%s %s: %s", preposition, FormatQuantity(len(cause.Jobs), "job"), formatList(cause.Jobs, maximumListedJobs))
+	if cause.Reason != "" {
+		text += "; " + cause.Reason
+	}
+	return text
 }
