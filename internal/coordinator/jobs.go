@@ -35,14 +35,14 @@ func (s *Server) submitJobs(ctx context.Context, request api.SubmitRequest) (api
 		return api.SubmitResponse{}, err
 	}
 	developer := getCaller(ctx).Name
-	outcome, err := s.proposeCommand(ctx, ledger.Command{Submit: &ledger.Submit{
+	effect, err := s.proposeCommand(ctx, ledger.Command{Submit: &ledger.Submit{
 		Developer: developer, Request: request, Limits: s.config.Limits, Build: s.build, Rejections: rejections,
 	}})
 	if err != nil {
 		return api.SubmitResponse{}, err
 	}
 	acceptedCount := 0
-	for _, result := range outcome.Submitted {
+	for _, result := range effect.Submitted {
 		code := "accepted"
 		if result.Error != nil {
 			code = string(result.Error.Code)
@@ -51,8 +51,8 @@ func (s *Server) submitJobs(ctx context.Context, request api.SubmitRequest) (api
 		}
 		s.metrics.submissions.WithLabelValues(code).Inc()
 	}
-	s.config.Logger.Info("jobs submitted", "developer", developer, "batch", request.Batch, "accepted_count", acceptedCount, "rejected_count", len(outcome.Submitted)-acceptedCount)
-	return api.SubmitResponse{Results: outcome.Submitted}, nil
+	s.config.Logger.Info("jobs submitted", "developer", developer, "batch", request.Batch, "accepted_count", acceptedCount, "rejected_count", len(effect.Submitted)-acceptedCount)
+	return api.SubmitResponse{Results: effect.Submitted}, nil
 }
 
 func validateSubmitRequest(request api.SubmitRequest) error {
@@ -166,8 +166,8 @@ func (s *Server) controlJobs(ctx context.Context, request api.ControlRequest, st
 		return api.JobList{}, api.NewError(api.Invalid, "the request key is empty, or it or the reason is longer than %d bytes", api.MaximumNameLength)
 	}
 	caller := getCaller(ctx)
-	outcome, err := s.proposeCommand(ctx, ledger.Command{Control: &ledger.Control{
+	effect, err := s.proposeCommand(ctx, ledger.Command{Control: &ledger.Control{
 		Request: request, Status: status, Developer: caller.Name, IsOperator: caller.Role == credentials.Operator, Limits: s.config.Limits,
 	}})
-	return outcome.Selected, err
+	return effect.Selected, err
 }

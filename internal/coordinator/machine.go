@@ -57,11 +57,11 @@ func (m *machine) RunExclusively(apply func() error) error {
 func (m *machine) Apply(index uint64, command []byte) (any, error) {
 	result, err := m.state.Apply(index, command)
 	m.copyRevokedKeys()
-	if outcome, _ := result.(ledger.Outcome); m.isLeading.Load() {
-		if outcome.Committed != nil {
+	if effect, _ := result.(ledger.Effect); m.isLeading.Load() {
+		if effect.Committed != nil {
 			m.metrics.committedUnits.Inc()
 		}
-		for _, record := range outcome.Finished {
+		for _, record := range effect.Finished {
 			m.finishedJobs = append(m.finishedJobs, *record)
 		}
 	}

@@ -217,30 +217,30 @@ func (s *Server) synchronizeLedger(ctx context.Context) error {
 	return nil
 }
 
-// proposeCommand commits command, and returns its outcome. The caller must not read the outcome's
+// proposeCommand commits command, and returns its effect. The caller must not read the effect's
 // *ledger.Job values, which the ledger goes on changing.
-func (s *Server) proposeCommand(ctx context.Context, command ledger.Command) (ledger.Outcome, error) {
+func (s *Server) proposeCommand(ctx context.Context, command ledger.Command) (ledger.Effect, error) {
 	replica := s.replica.Load()
 	if replica == nil {
-		return ledger.Outcome{}, errNoMembership
+		return ledger.Effect{}, errNoMembership
 	}
 	startedAt := time.Now()
 	data, err := command.Encode(startedAt)
 	if err != nil {
-		return ledger.Outcome{}, api.NewError(api.Invalid, "encode ledger command: %v", err)
+		return ledger.Effect{}, api.NewError(api.Invalid, "encode ledger command: %v", err)
 	}
 	result, err := replica.Propose(ctx, data)
 	if errors.Is(err, replication.ErrNotLeader) {
-		return ledger.Outcome{}, s.newRedirection()
+		return ledger.Effect{}, s.newRedirection()
 	} else if err != nil {
-		return ledger.Outcome{}, err
+		return ledger.Effect{}, err
 	}
 	s.metrics.commitSeconds.Observe(time.Since(startedAt).Seconds())
-	outcome := result.(ledger.Outcome)
-	if outcome.Error != nil {
-		return outcome, outcome.Error
+	effect := result.(ledger.Effect)
+	if effect.Error != nil {
+		return effect, effect.Error
 	}
-	return outcome, nil
+	return effect, nil
 }
 
 func (s *Server) newRedirection() error {

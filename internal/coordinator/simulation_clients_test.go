@@ -50,8 +50,8 @@ func (s *simulation) listHosts() (hosts []*simulatedCoordinator) {
 	return hosts
 }
 
-// commitCommand proposes command until its outcome arrives, and then calls finish.
-func (s *simulation) commitCommand(source string, command ledger.Command, isCancelled func() bool, finish func(ledger.Outcome)) {
+// commitCommand proposes command until its effect arrives, and then calls finish.
+func (s *simulation) commitCommand(source string, command ledger.Command, isCancelled func() bool, finish func(ledger.Effect)) {
 	isFinished := false
 	var attempt func()
 	attempt = func() {
@@ -60,12 +60,12 @@ func (s *simulation) commitCommand(source string, command ledger.Command, isCanc
 		}
 		s.scheduleEvent(400*time.Millisecond, attempt)
 		s.callLeader(source, func(c *simulatedCoordinator) {
-			c.proposeCommand(command, func(outcome ledger.Outcome) {
-				s.checkOutcome(command, outcome)
+			c.proposeCommand(command, func(effect ledger.Effect) {
+				s.checkEffect(command, effect)
 				s.sendMessage(c.address, source, func() {
 					if !isFinished && !isCancelled() {
 						isFinished = true
-						finish(outcome)
+						finish(effect)
 					}
 				})
 			})
@@ -74,11 +74,11 @@ func (s *simulation) commitCommand(source string, command ledger.Command, isCanc
 	attempt()
 }
 
-func (s *simulation) checkOutcome(command ledger.Command, outcome ledger.Outcome) {
+func (s *simulation) checkEffect(command ledger.Command, effect ledger.Effect) {
 	if s.isFaulty {
 		s.counts["commit during faults"]++
 	}
-	if id := outcome.Committed; id != nil {
+	if id := effect.Committed; id != nil {
 		s.requireCondition(!s.committedUnits[*id], "unit %s was committed twice", id)
 		s.committedUnits[*id] = true
 	} else if command.Complete != nil {
@@ -99,9 +99,9 @@ func (s *simulation) submitJob() {
 	submit := &ledger.Submit{Developer: fmt.Sprint("developer-", s.random.IntN(3)), Limits: coordinator.DefaultLimits, Request: api.SubmitRequest{
 		RequestKey: name, Submissions: []api.Submission{{Name: name, Spec: spec, Cost: spec.Options.StateBudget}},
 	}}
-	s.commitCommand("developer", ledger.Command{Submit: submit}, isNeverCancelled, func(outcome ledger.Outcome) {
-		s.requireCondition(outcome.Submitted[0].Error == nil, "submission of %s: %v", name, outcome.Submitted[0].Error)
-		s.jobIDs[name] = outcome.Submitted[0].JobID
+	s.commitCommand("developer", ledger.Command{Submit: submit}, isNeverCancelled, func(effect ledger.Effect) {
+		s.requireCondition(effect.Submitted[0].Error == nil, "submission of %s: %v", name, effect.Submitted[0].Error)
+		s.jobIDs[name] = effect.Submitted[0].JobID
 	})
 }
 
@@ -115,9 +115,9 @@ func (s *simulation) cancelAndResumeJob() {
 		request := api.ControlRequest{JobSelection: api.JobSelection{JobIDs: []string{id}}, RequestKey: fmt.Sprint(s.random.Uint64())}
 		return ledger.Command{Control: &ledger.Control{Request: request, Status: status, IsOperator: true, Limits: coordinator.DefaultLimits}}
 	}
-	s.commitCommand("developer", newCommand(report.Cancelled), isNeverCancelled, func(outcome ledger.Outcome) {
-		s.requireCondition(outcome.Error == nil, "cancellation of the acknowledged job %s: %v", id, outcome.Error)
-		s.commitCommand("developer", newCommand(report.Running), isNeverCancelled, func(ledger.Outcome) {})
+	s.commitCommand("developer", newCommand(report.Cancelled), isNeverCancelled, func(effect ledger.Effect) {
+		s.requireCondition(effect.Error == nil, "cancellation of the acknowledged job %s: %v", id, effect.Error)
+		s.commitCommand("developer", newCommand(report.Running), isNeverCancelled, func(ledger.Effect) {})
 	})
 }
 
@@ -222,6 +222,6 @@ func (w *simulatedWorker) runUnit(grant api.Grant) {
 			return
 		}
 		request := &api.CompleteRequest{WorkerName: w.state.Name, ID: grant.ID, Result: executeSyntheticUnit(grant.Spec, grant.Unit)}
-		s.commitCommand(w.state.Name, ledger.Command{Complete: request}, isCancelled, func(ledger.Outcome) { w.removeUnit(grant.ID) })
+		s.commitCommand(w.state.Name, ledger.Command{Complete: request}, isCancelled, func(ledger.Effect) { w.removeUnit(grant.ID) })
 	})
 }

@@ -178,19 +178,19 @@ func (c *simulatedCoordinator) flushNode() {
 func (c *simulatedCoordinator) advanceScheduler(elapsed time.Duration) {
 	if c.node != nil && c.state.Scheduler != nil && c.pausedUntil <= c.simulation.now {
 		for _, command := range c.state.Scheduler.Advance(elapsed) {
-			c.proposeCommand(command, func(ledger.Outcome) {})
+			c.proposeCommand(command, func(ledger.Effect) {})
 		}
 	}
 }
 
 // proposeCommand calls finish only if the command is committed.
-func (c *simulatedCoordinator) proposeCommand(command ledger.Command, finish func(ledger.Outcome)) {
+func (c *simulatedCoordinator) proposeCommand(command ledger.Command, finish func(ledger.Effect)) {
 	c.runInput(func() error {
 		data, err := command.Encode(time.Unix(1e9, 0).Add(c.simulation.now + c.clockOffset))
 		c.node.Propose(data, func(result any, err error) {
 			if err == nil {
 				c.simulation.observedRevision = max(c.simulation.observedRevision, c.state.Ledger.Revision)
-				finish(result.(ledger.Outcome))
+				finish(result.(ledger.Effect))
 			}
 		})
 		return err

@@ -53,11 +53,11 @@ func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) 
 		return api.CompleteResponse{}, err
 	}
 	// Even a result that looks obsolete goes through the log: a deposed leader cannot tell.
-	outcome, err := s.proposeCommand(ctx, ledger.Command{Complete: &request})
-	if err == nil && outcome.Committed == nil {
+	effect, err := s.proposeCommand(ctx, ledger.Command{Complete: &request})
+	if err == nil && effect.Committed == nil {
 		s.metrics.discardedResults.Inc()
 	}
-	return api.CompleteResponse{IsApplied: outcome.Committed != nil}, err
+	return api.CompleteResponse{IsApplied: effect.Committed != nil}, err
 }
 
 // ensureResultBlobs keeps the ledger from naming a blob that is gone. Until a result is committed, its

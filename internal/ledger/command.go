@@ -28,8 +28,8 @@ type Command struct {
 	Revoke *api.RevokeRequest `json:"revoke,omitempty"`
 }
 
-// Outcome is the effect of a command.
-type Outcome struct {
+// Effect is the effect of a command.
+type Effect struct {
 	// Error is set if the command was rejected as a whole.
 	Error *api.Error
 	// Submitted answers Command.Submit, and Selected answers Command.Control.
@@ -60,7 +60,7 @@ func DecodeCommand(data []byte) (command Command, err error) {
 }
 
 // Apply executes the command at the log index revision, which is greater than all earlier ones.
-func (l *Ledger) Apply(revision uint64, command Command) Outcome {
+func (l *Ledger) Apply(revision uint64, command Command) Effect {
 	l.Revision = revision
 	switch {
 	case command.Submit != nil:
@@ -85,7 +85,7 @@ func (l *Ledger) Apply(revision uint64, command Command) Outcome {
 			l.Revoked[key] = true
 		}
 	}
-	return Outcome{}
+	return Effect{}
 }
 
 func (j *Job) isExpired(limit time.Time) bool {

@@ -23,16 +23,16 @@ type Control struct {
 	Limits     Limits `json:"limits"`
 }
 
-func (l *Ledger) controlJobs(control Control, now time.Time) (outcome Outcome) {
+func (l *Ledger) controlJobs(control Control, now time.Time) (effect Effect) {
 	selected, failure := l.selectJobs(control.Request.JobSelection, control.Developer)
 	if failure != nil {
-		return Outcome{Error: failure}
+		return Effect{Error: failure}
 	}
 	var affected []*Job
 	countsByDeveloper := map[string]int{}
 	for _, record := range selected {
 		if record.Developer != control.Developer && !control.IsOperator {
-			return Outcome{Error: api.NewError(api.Forbidden, "job %s belongs to developer %q, not to %q", record.ID, record.Developer, control.Developer)}
+			return Effect{Error: api.NewError(api.Forbidden, "job %s belongs to developer %q, not to %q", record.ID, record.Developer, control.Developer)}
 		}
 		if slices.Contains(l.ControlKeys, control.Request.RequestKey) {
 			continue
@@ -45,7 +45,7 @@ func (l *Ledger) controlJobs(control Control, now time.Time) (outcome Outcome) {
 			limits := control.Limits
 			limits.ActiveJobCount -= len(affected) - countsByDeveloper[record.Developer]
 			if refusal := l.admitWork(record.Developer, countsByDeveloper[record.Developer], limits); refusal != nil {
-				return Outcome{Error: refusal}
+				return Effect{Error: refusal}
 			}
 		}
 	}
@@ -59,11 +59,11 @@ func (l *Ledger) controlJobs(control Control, now time.Time) (outcome Outcome) {
 		})
 	}
 	if control.Status == report.Running {
-		outcome.Activated = affected
+		effect.Activated = affected
 	} else {
-		outcome.Finished = affected
+		effect.Finished = affected
 	}
 	l.ControlKeys = append(l.ControlKeys[max(0, len(l.ControlKeys)+1-controlKeyCount):], control.Request.RequestKey)
-	outcome.Selected = l.listJobs(selected, api.JobQuery{})
-	return outcome
+	effect.Selected = l.listJobs(selected, api.JobQuery{})
+	return effect
 }

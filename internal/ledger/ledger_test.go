@@ -33,17 +33,17 @@ func requireValue[Value any](value Value, err error) Value {
 	return value
 }
 
-func (l *testLedger) applyCommand(command Command) Outcome {
+func (l *testLedger) applyCommand(command Command) Effect {
 	l.t.Helper()
 	l.now = l.now.Add(time.Second)
 	data, encodeEarlierState := requireValue(command.Encode(l.now)), l.Capture()
-	outcome := l.Apply(l.Revision+1, requireValue(DecodeCommand(data)))
+	effect := l.Apply(l.Revision+1, requireValue(DecodeCommand(data)))
 	restored := requireValue(Restore(requireValue(encodeEarlierState())))
 	restored.Apply(l.Revision, requireValue(DecodeCommand(data)))
 	if !bytes.Equal(requireValue(l.Capture()()), requireValue(restored.Capture()())) {
 		l.t.Fatalf("a restored ledger differs after %+v", command)
 	}
-	return outcome
+	return effect
 }
 
 func (l *testLedger) submitJob(developer, batch string, trace byte) api.SubmitResult {

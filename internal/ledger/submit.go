@@ -55,13 +55,13 @@ func (s Submit) getJobID(index int) string {
 	return job.HashBytes(identity).String()[:jobIDLength]
 }
 
-func (l *Ledger) submitJobs(submit Submit, now time.Time) (outcome Outcome) {
-	outcome.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
+func (l *Ledger) submitJobs(submit Submit, now time.Time) (effect Effect) {
+	effect.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
 	for index, submission := range submit.Request.Submissions {
 		id := submit.getJobID(index)
 		rejection := submit.Rejections[index]
 		if existing := l.jobsByID[id]; existing != nil {
-			rejection, outcome.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
+			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
 			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
 				rejection = api.NewError(api.Invalid, "job ID %s of %q collides with another job; use another batch name", id, submission.Name)
 			}
@@ -71,14 +71,14 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time) (outcome Outcome) {
 				Spec: submission.Spec, Cost: submission.Cost, SubmittedAt: now, Revision: l.Revision,
 			}
 			if rejection = l.addJob(record, submit.Build, submit.Limits); rejection == nil && !record.Status.IsFinal() {
-				outcome.Activated = append(outcome.Activated, record)
+				effect.Activated = append(effect.Activated, record)
 			}
 		}
-		if outcome.Submitted[index].Error = rejection; rejection == nil {
-			outcome.Submitted[index].JobID = id
+		if effect.Submitted[index].Error = rejection; rejection == nil {
+			effect.Submitted[index].JobID = id
 		}
 	}
-	return outcome
+	return effect
 }
 
 // addJob adds a new job, or returns the refusal. A job whose result is known is complete at once.

@@ -37,12 +37,12 @@ func (l *Ledger) startJobs(jobIDs []string, now time.Time) {
 
 // completeUnit is the compare-and-swap that makes each state count once: if the unit is pending, it is
 // replaced by its children and its summary is added. A path never becomes pending a second time.
-func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (outcome Outcome) {
+func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (effect Effect) {
 	id := request.ID
 	if !l.IsPending(id) {
-		return outcome
+		return effect
 	}
-	outcome.Committed = &id
+	effect.Committed = &id
 	record := l.jobsByID[id.JobID]
 	l.modifyJob(record, now, func() {
 		if record.CommittedUnitCount == 0 && record.Spec.IsHermetic() {
@@ -57,20 +57,20 @@ func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (outco
 		for index, child := range transition.Added {
 			path := id.Path + "/" + strconv.Itoa(index)
 			record.Pending[path] = child
-			outcome.Children = append(outcome.Children, path)
+			effect.Children = append(effect.Children, path)
 		}
 		if record.Status.IsFinal() {
-			record.Pending, outcome.Finished = nil, []*Job{record}
+			record.Pending, effect.Finished = nil, []*Job{record}
 		}
 	})
-	return outcome
+	return effect
 }
 
-func (l *Ledger) abandonJob(abandon Abandon, now time.Time) Outcome {
+func (l *Ledger) abandonJob(abandon Abandon, now time.Time) Effect {
 	record := l.jobsByID[abandon.ID.JobID]
 	if !l.IsPending(abandon.ID) || record.ResumeCount != abandon.ResumeCount {
-		return Outcome{}
+		return Effect{}
 	}
 	l.modifyJob(record, now, func() { record.Status, record.Error = report.Incomplete, abandon.Reason })
-	return Outcome{Finished: []*Job{record}}
+	return Effect{Finished: []*Job{record}}
 }

@@ -13,20 +13,20 @@ type Machine struct {
 // NewMachine returns a follower with an empty ledger.
 func NewMachine() *Machine { return &Machine{Ledger: ledger.New()} }
 
-// Apply executes an encoded ledger.Command, and returns its ledger.Outcome.
+// Apply executes an encoded ledger.Command, and returns its ledger.Effect.
 func (m *Machine) Apply(index uint64, data []byte) (any, error) {
 	command, err := ledger.DecodeCommand(data)
 	if err != nil {
 		return nil, err
 	}
-	outcome := m.Ledger.Apply(index, command)
+	effect := m.Ledger.Apply(index, command)
 	if m.Scheduler != nil {
 		if command.Complete != nil {
 			m.Scheduler.recordSuccess(command.Complete)
 		}
-		m.Scheduler.Observe(outcome)
+		m.Scheduler.Observe(effect)
 	}
-	return outcome, nil
+	return effect, nil
 }
 
 // Capture returns the function that encodes the present ledger.

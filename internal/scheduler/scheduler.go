@@ -28,7 +28,7 @@ const (
 	maximumStep = 500 * time.Millisecond
 )
 
-// Scheduler is not safe for concurrent use, and must observe each outcome of its ledger.
+// Scheduler is not safe for concurrent use, and must observe each effect of its ledger.
 type Scheduler struct {
 	ledger *ledger.Ledger
 	// now is the logical time since this leader took over.
@@ -115,18 +115,18 @@ func New(state *ledger.Ledger) *Scheduler {
 }
 
 // Observe follows a change of the ledger.
-func (s *Scheduler) Observe(outcome ledger.Outcome) {
-	for _, record := range outcome.Activated {
+func (s *Scheduler) Observe(effect ledger.Effect) {
+	for _, record := range effect.Activated {
 		s.addJob(record, 0)
 	}
-	if id := outcome.Committed; id != nil {
+	if id := effect.Committed; id != nil {
 		parent := s.findUnit(*id)
 		s.removeUnit(parent)
-		for _, path := range outcome.Children {
+		for _, path := range effect.Children {
 			s.addUnit(parent.job, path, 0)
 		}
 	}
-	for _, record := range outcome.Finished {
+	for _, record := range effect.Finished {
 		s.removeJob(s.jobs[record.ID])
 	}
 	s.dispatchUnits()

@@ -34,12 +34,12 @@ func (l *testLeader) requireNoError(err error) {
 	}
 }
 
-func (l *testLeader) applyCommand(command ledger.Command) ledger.Outcome {
+func (l *testLeader) applyCommand(command ledger.Command) ledger.Effect {
 	data, err := command.Encode(time.Unix(int64(l.Ledger.Revision), 0))
 	l.requireNoError(err)
-	outcome, err := l.Apply(l.Ledger.Revision+1, data)
+	effect, err := l.Apply(l.Ledger.Revision+1, data)
 	l.requireNoError(err)
-	return outcome.(ledger.Outcome)
+	return effect.(ledger.Effect)
 }
 
 // submitJob submits a job whose trace and cost are both given by cost. Each developer has one target.
