@@ -11,12 +11,12 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 )
 
-// The outcomes of an execution.
+// The statuses of an execution.
 const (
-	outcomeCommitted = "committed"
-	outcomeDuplicate = "duplicate" // Another execution was committed first.
-	outcomeObsolete  = "obsolete"  // The leader stopped it.
-	outcomeFailed    = "failed"
+	statusCommitted = "committed"
+	statusDuplicate = "duplicate" // Another execution was committed first.
+	statusObsolete  = "obsolete"  // The leader stopped it.
+	statusFailed    = "failed"
 )
 
 type metrics struct {

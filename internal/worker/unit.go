@@ -79,17 +79,17 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) {
 		w.freeSlot()
 	}
 
-	outcome := outcomeObsolete
+	status := statusObsolete
 	if err == nil {
-		outcome, err = w.commitResult(lifetime, grant.ID, result)
+		status, err = w.commitResult(lifetime, grant.ID, result)
 	}
 	if err != nil && !errors.Is(err, errObsolete) {
-		outcome = outcomeFailed
+		status = statusFailed
 		w.config.Logger.Warn("unit failed", "unit", grant.ID.String(), "is_worker_fault", isWorkerFault, "error", err)
 		w.reportFailure(lifetime, grant.ID, err, isWorkerFault)
 	}
-	w.metrics.unitSeconds.WithLabelValues(outcome).Observe(duration.Seconds())
-	w.config.Logger.Debug("unit ended", "unit", grant.ID.String(), "outcome", outcome, "started_at", startedAt.UnixMilli(),
+	w.metrics.unitSeconds.WithLabelValues(status).Observe(duration.Seconds())
+	w.config.Logger.Debug("unit ended", "unit", grant.ID.String(), "outcome", status, "started_at", startedAt.UnixMilli(),
 		"seconds", duration.Seconds(), "child_count", len(result.Children))
 	if errors.Is(err, errAbandoned) {
 		w.stopWithError(fmt.Errorf("unit %s: %w", grant.ID, err))
@@ -109,18 +109,18 @@ func (w *worker) executeUnit(ctx context.Context, grant api.Grant) (job.Result, 
 		Table: w.openTable(grant),
 	}
 	w.prefetchBlobs(ctx, grant)
-	type outcome struct {
+	type completion struct {
 		result job.Result
 		err    error
 	}
-	finished := make(chan outcome, 1)
+	finished := make(chan completion, 1)
 	go func() {
 		result, err := runner.Execute(ctx, grant.Spec, grant.Unit)
-		finished <- outcome{result, err}
+		finished <- completion{result, err}
 	}()
 	select {
-	case outcome := <-finished:
-		return outcome.result, outcome.err
+	case completed := <-finished:
+		return completed.result, completed.err
 	case <-time.After(w.config.UnitTimeout + abandonDelay):
 		return job.Result{}, fmt.Errorf("%w of %s", errAbandoned, w.config.UnitTimeout)
 	}
@@ -143,20 +143,20 @@ func (w *worker) prefetchBlobs(ctx context.Context, grant api.Grant) {
 }
 
 // commitResult retries through leader changes. It returns an error if the result is rejected.
-func (w *worker) commitResult(ctx context.Context, id api.UnitID, result job.Result) (outcome string, err error) {
+func (w *worker) commitResult(ctx context.Context, id api.UnitID, result job.Result) (status string, err error) {
 	for ctx.Err() == nil {
 		response, err := w.client.CompleteUnit(ctx, api.CompleteRequest{WorkerName: w.config.Name, ID: id, Result: result, Build: w.build})
 		switch {
 		case err == nil && response.IsApplied:
-			return outcomeCommitted, nil
+			return statusCommitted, nil
 		case err == nil:
-			return outcomeDuplicate, nil
+			return statusDuplicate, nil
 		case api.ToError(err).Code != api.Unavailable && !api.HasCode(err, api.Refused):
-			return outcomeFailed, fmt.Errorf("the coordinator rejected the result: %w", err)
+			return statusFailed, fmt.Errorf("the coordinator rejected the result: %w", err)
 		}
 		w.handleCallError(ctx, "complete", err)
 	}
-	return outcomeFailed, ctx.Err()
+	return statusFailed, ctx.Err()
 }
 
 func (w *worker) reportFailure(ctx context.Context, id api.UnitID, cause error, isWorkerFault bool) {

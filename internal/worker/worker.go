@@ -79,7 +79,7 @@ type worker struct {
 	units       sync.WaitGroup
 
 	mutex sync.Mutex
-	// running has each unit from its grant until its outcome is committed.
+	// running has each unit from its grant until its status is committed.
 	running       map[api.UnitID]context.CancelCauseFunc
 	freeSlotCount int
 }
