@@ -62,7 +62,7 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 		class := e.table.And(leaf.Guard, lower.Not())
 		// Shrinking may cross into any leaf with the same damage: that is how a short file and a
 		// missing one lead to the same early pointer.
-		fails := e.table.And(e.table.Or(byDamage[leaf.Failure.Damage]...), lower.Not())
+		fails := e.table.And(e.selectFailure(*leaf.Failure, e.table.Or(byDamage[leaf.Failure.Damage]...)), lower.Not())
 		// A witness outside the causes found so far does not shrink to one of them by coincidence.
 		witness, ordering, found := e.findOrdering(e.table.And(class, explained.Not()), fails)
 		if !found {
@@ -73,10 +73,12 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 		if c == nil {
 			c = &cause{failure: e.findFailure(leaves, leaf, witness), witness: witness}
 			e.causes[id] = c
-			// The witness must satisfy the cause's guard even if shrinking moved it into another group's leaf.
+			// The witness must satisfy the cause's guard even if shrinking moved it into another group's leaf, or an unexplored one.
 			if isWitnessed := func(l explore.Leaf) bool { return e.table.Evaluate(l.Guard, witness) }; !slices.ContainsFunc(group.leaves, isWitnessed) {
 				if index := slices.IndexFunc(leaves, isWitnessed); index >= 0 {
 					c.guards, c.files = append(c.guards, leaves[index].Guard), append(c.files, leaves[index].Failure.File)
+				} else {
+					c.guards = append(c.guards, e.table.NewSingleton(witness))
 				}
 			}
 		}
@@ -135,7 +137,7 @@ func (e *explainer) findOrdering(class, fails guard.Guard) (witness persistence.
 	if answer != guard.Satisfiable {
 		return nil, ordering, false
 	}
-	witness, ordering = finding.Explain(e.graph, buildCrash(e.graph, cube), func(set persistence.Set) bool { return e.table.Evaluate(fails, set) })
+	witness, ordering = finding.Explain(e.graph, buildCrash(e.graph, cube), func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
 	return witness, ordering, true
 }
 

@@ -25,6 +25,8 @@ type Explanation struct {
 	Guards guard.Exported
 	// Categories lists the findings by ID, then the reasons for unexplorable states.
 	Categories []Category
+	// IsOverReplayBudget means that shrinking ran out of whole images, so a witness may not be minimal.
+	IsOverReplayBudget bool
 
 	table              *guard.Table
 	failed, unexplored guard.Guard
@@ -47,6 +49,7 @@ type explainer struct {
 	table  *guard.Table
 	graph  *persistence.Graph
 	solver *guard.Solver
+	images *imageEvaluator
 	// assumeNoLoss restricts a guard to process kills, in which a micro-operation persists if it was executed.
 	assumeNoLoss func(guard.Guard) guard.Guard
 
@@ -56,7 +59,14 @@ type explainer struct {
 
 // Explain turns the result of explore.FindClasses into categories of states.
 func Explain(table *guard.Table, result explore.Result) *Explanation {
-	e := &explainer{table: table, graph: table.GetGraph(), solver: table.NewSolver(), causes: map[string]*cause{}, limits: map[task.LimitError][]guard.Guard{}}
+	return explainLeaves(table, result, &imageEvaluator{unexplored: guard.False})
+}
+
+func explainLeaves(table *guard.Table, result explore.Result, images *imageEvaluator) *Explanation {
+	e := &explainer{
+		table: table, graph: table.GetGraph(), solver: table.NewSolver(), images: images,
+		causes: map[string]*cause{}, limits: map[task.LimitError][]guard.Guard{},
+	}
 	e.assumeNoLoss = table.NewSubstitution(func(node persistence.Node) guard.Guard {
 		return table.NewLiteral(e.graph.GetEventNode(e.graph.GetEvent(node)))
 	})
