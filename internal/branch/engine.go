@@ -1,5 +1,5 @@
 // Package branch runs a deterministic function once per distinct sequence of values that it reads,
-// by re-executing it from the start, depth first. Each run proves its outcome for its path: the set
+// by re-executing it from the start, depth first. Each run proves its result for its path: the set
 // of all (cut, state) pairs that give those values.
 package branch
 

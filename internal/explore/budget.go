@@ -102,7 +102,7 @@ func (x *explorer) chargeRun() guard.Guard {
 		depth = 0
 	}
 	remaining := guard.False
-	if s.kind == taskrules.Task { // The outcomes of a query must not overlap.
+	if s.kind == taskrules.Task { // The results of a query must not overlap.
 		remaining = x.engine.RewindPaths(s.widest.depth)
 	}
 	remaining = x.table.Union(remaining, x.engine.AbandonPaths(depth))

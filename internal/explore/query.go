@@ -49,7 +49,7 @@ func (x *explorer) mustInline(key string) bool {
 	return key == "" || x.mode == imageMode && x.engine.HasWrites()
 }
 
-// exploreQuery adds all outcomes of function to cases, and returns cases.
+// exploreQuery adds all results of function to cases, and returns cases.
 func exploreQuery[T comparable](x *explorer, cases *branch.Cases[queryResult[T]], checksRepeat bool, function func(task.Context) (T, error)) *branch.Cases[queryResult[T]] {
 	var value T
 	initial := scope{source: x.scope.source, kind: taskrules.CachedQuery, checksRepeat: checksRepeat, onSuccess: func(runIndex int) {
@@ -76,7 +76,7 @@ func (x *explorer) getText(key string, function func(task.Context) (string, erro
 	return getQueryResult(x, queryKey{textQuery, key}, func() *textVariable { return x.exploreText(true, function) })
 }
 
-// exploreText returns the outcomes of function.
+// exploreText returns the results of function.
 func (x *explorer) exploreText(checksRepeat bool, function func(task.Context) (string, error)) *textVariable {
 	cases := x.queries.idleCases // A query that function evaluates must not use the same storage.
 	x.queries.idleCases = branch.Cases[queryResult[string]]{}
@@ -109,20 +109,20 @@ func (x *explorer) IsAtLeast(key string, function func(task.Context) (int64, err
 	return count == len(result.values) || x.engine.BranchOnCondition(result.atLeast[count]), nil
 }
 
-func (x *explorer) indexThresholds(outcomes []queryResult[int64], guards []guard.Guard) *thresholds {
+func (x *explorer) indexThresholds(results []queryResult[int64], guards []guard.Guard) *thresholds {
 	var failures branch.Cases[queryResult[bool]]
 	var order []int
-	for index, o := range outcomes {
+	for index, o := range results {
 		if o.err == nil {
 			order = append(order, index)
 		} else {
 			failures.Add(queryResult[bool]{err: o.err}, guards[index])
 		}
 	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(outcomes[b].value, outcomes[a].value) })
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(results[b].value, results[a].value) })
 	result := &thresholds{atLeast: []guard.Guard{guard.False}}
 	for position, index := range order {
-		result.values = append(result.values, outcomes[index].value)
+		result.values = append(result.values, results[index].value)
 		result.atLeast = append(result.atLeast, x.table.Union(result.atLeast[position], guards[index]))
 	}
 	failures.Add(queryResult[bool]{}, result.atLeast[len(order)])
