@@ -40,6 +40,7 @@ func buildHistories(g *persistence.Graph) []history {
 	for index := 1; index < len(histories); index++ {
 		h, state := &histories[index], g.GetInitialInode(persistence.Inode(index))
 		h.server, h.sectorSize = state.Server, int64(g.Trace.Servers[state.Server].SectorSize)
+		slices.SortStableFunc(h.assignments, func(a, b assignment) int { return cmp.Compare(a.effect.Rank, b.effect.Rank) })
 		h.setInitialState(state)
 		h.resolveKeys()
 	}

@@ -25,7 +25,7 @@ type content struct {
 	// of descents is the index of a size below its predecessor.
 	sizes    []assignment[int64]
 	descents []int
-	// sectors is sorted by offset, and then by node.
+	// sectors is sorted by offset, and then by rank.
 	sectors  []sectorWrite
 	zeroings []assignment[int64]
 
@@ -34,6 +34,7 @@ type content struct {
 
 type sectorWrite struct {
 	offset int64
+	rank   persistence.Node
 	assignment[string]
 }
 
@@ -58,7 +59,7 @@ func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
 		}
 		c.sizes = append(c.sizes, assignment[int64]{node, effect.Offset})
 	case persistence.SetSector:
-		c.sectors = append(c.sectors, sectorWrite{effect.Offset, assignment[string]{node, viewString(effect.Data)}})
+		c.sectors = append(c.sectors, sectorWrite{effect.Offset, effect.Rank, assignment[string]{node, viewString(effect.Data)}})
 	default:
 		c.zeroings = append(c.zeroings, assignment[int64]{node, effect.Offset})
 	}
@@ -67,7 +68,7 @@ func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
 // sortSectors follows the last addEffect.
 func (c *content) sortSectors() {
 	slices.SortFunc(c.sectors, func(a, b sectorWrite) int {
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.node, b.node))
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.rank, b.rank))
 	})
 }
 
@@ -105,20 +106,21 @@ func (r *resolver) resolveStoredBytes(c *content, x extent) {
 	sectorStart, length := x.start-x.start%c.sectorSize, x.end-x.start
 	assignments := r.byteAssignments[:0]
 	index := sort.Search(len(c.sectors), func(index int) bool { return c.sectors[index].offset >= sectorStart })
-	for ; index < len(c.sectors) && c.sectors[index].offset == sectorStart; index++ {
-		write := &c.sectors[index]
-		assignments = append(assignments, assignment[string]{write.node, slicePadded(write.value, x.start-sectorStart, length)})
-	}
-	writeCount := len(assignments)
-	for _, a := range c.zeroings {
-		// Zeroing changes nothing before the sector's first data.
-		if a.value <= sectorStart && (x.start < int64(len(c.initial)) || writeCount > 0 && a.node >= assignments[0].node) {
-			assignments = append(assignments, assignment[string]{a.node, slicePadded("", 0, length)})
+	zeroings := c.zeroings
+	addZeroings := func(end persistence.Node) {
+		for ; len(zeroings) > 0 && zeroings[0].node < end; zeroings = zeroings[1:] {
+			// Zeroing changes nothing before the sector's first data.
+			if zeroings[0].value <= sectorStart && (x.start < int64(len(c.initial)) || len(assignments) > 0) {
+				assignments = append(assignments, assignment[string]{zeroings[0].node, zeros[:length]})
+			}
 		}
 	}
-	if len(assignments) > writeCount {
-		slices.SortStableFunc(assignments, func(a, b assignment[string]) int { return cmp.Compare(a.node, b.node) })
+	for ; index < len(c.sectors) && c.sectors[index].offset == sectorStart; index++ {
+		write := &c.sectors[index]
+		addZeroings(write.rank)
+		assignments = append(assignments, assignment[string]{write.node, slicePadded(write.value, x.start-sectorStart, length)})
 	}
+	addZeroings(persistence.MaxNodeCount)
 	r.byteAssignments = assignments
 	r.byteCases.Clear()
 	addAssignments(r.table, &r.byteCases, slicePadded(c.initial, x.start, length), assignments)

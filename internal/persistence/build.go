@@ -29,16 +29,31 @@ func Build(t *trace.Trace) (*Graph, error) {
 			return nil, fmt.Errorf("server %q: %w", server.Name, err)
 		}
 	}
-	graph := &Graph{Trace: t, Order: order}
-	operations, err := splitCalls(graph, serverModels)
+	s, err := splitAndOrder(t, order, serverModels)
 	if err != nil {
 		return nil, err
 	}
-	if err := addEdges(graph, serverModels, operations); err != nil {
+	if err := s.graph.indexReachability(); err != nil {
 		return nil, err
 	}
-	if err := graph.indexReachability(); err != nil {
-		return nil, err
+	return s.graph, nil
+}
+
+// splitAndOrder returns the splitter whose graph has all nodes and edges. See reuse.go for the second pass.
+func splitAndOrder(t *trace.Trace, order *causality.Order, models []*model) (*splitter, error) {
+	runPass := func(reuses []reuse) (*splitter, error) {
+		s, err := splitCalls(&Graph{Trace: t, Order: order}, models, reuses)
+		if err != nil {
+			return nil, err
+		}
+		return s, addEdges(s.graph, models, s.operations)
 	}
-	return graph, nil
+	s, err := runPass(nil)
+	if err != nil || t.IsVersion1 {
+		return s, err
+	}
+	if reuses := s.planReuses(); len(reuses) > 0 {
+		return runPass(reuses)
+	}
+	return s, nil
 }

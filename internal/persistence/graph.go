@@ -41,14 +41,16 @@ const (
 	ZeroFrom
 )
 
-// Effect is one assignment that a micro-operation makes to the image. Effects apply in node order,
-// and the last one wins. Data is shared with the trace and must not be modified.
+// Effect is one assignment that a micro-operation makes to the image. Effects apply in the order of
+// Rank, and the last one wins. Data is shared with the trace and must not be modified.
 type Effect struct {
 	Kind         EffectKind
 	Inode, Child Inode
-	Name         string
-	Offset       int64
-	Data         []byte
+	// Rank is the node of the micro-operation. For the reuse of a truncated sector, it is that of the truncate's event.
+	Rank   Node
+	Name   string
+	Offset int64
+	Data   []byte
 }
 
 // InodeState is an inode on the initial disks. It must not be modified.

@@ -40,7 +40,8 @@ type model struct {
 	journalsData bool
 	// ordersMetadata orders every N before every later N and S, except for those of a reverted append.
 	ordersMetadata bool
-	// exposesStaleData lets the allocation of a sector persist without its data.
+	// exposesStaleData lets the allocation of a sector persist without its data, and new data
+	// overwrite a freed sector before the call that freed it persists.
 	exposesStaleData bool
 	// resurrectsNames keeps a directory sync from forcing the removal of a name that link made, and
 	// lets the removal of a reused name restore the inode that the name had before.

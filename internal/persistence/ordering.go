@@ -46,13 +46,15 @@ type orderer struct {
 	// chainLengths is indexed by chain.
 	chainLengths []int32
 	stack        []Node
+	// unforcedReuses holds the R by their forcing events.
+	unforcedReuses map[int32][]Node
 }
 
 // addEdges sets the nodes, predecessors and chains of graph.
 func addEdges(graph *Graph, models []*model, operations []operation) error {
 	t := graph.Trace
 	o := &orderer{
-		graph: graph, operations: operations,
+		graph: graph, operations: operations, unforcedReuses: map[int32][]Node{},
 		servers:      make([]serverHistory, len(models)),
 		inodes:       make([]inodeHistory, len(graph.inodes)),
 		chainLengths: make([]int32, len(t.Processes)+len(t.Servers)),
@@ -67,9 +69,12 @@ func addEdges(graph *Graph, models []*model, operations []operation) error {
 		process := t.Events[event].Process
 		for node := graph.eventNodes[event]; node < graph.eventNodes[event+1]; node++ {
 			graph.nodes[node] = nodeRecord{event: event, process: process, forcingEvent: never, mainAbove: never, mainBelow: none}
-			if operations[node].kind == eventOperation {
+			switch operations[node].kind {
+			case eventOperation:
 				o.orderEvent(node, event)
-			} else {
+			case reuseOperation:
+				o.orderReuse(node)
+			default:
 				o.orderOperation(node, &o.servers[process])
 			}
 			if len(graph.predecessors) > MaxEdgeCount {
@@ -129,6 +134,7 @@ func (o *orderer) orderEvent(node Node, event int32) {
 	}
 	if g.Trace.Events[event].Op.IsSync() {
 		o.orderSync(node, event)
+		o.forceReuses(event)
 	}
 }
 

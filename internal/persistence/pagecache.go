@@ -2,6 +2,7 @@ package persistence
 
 import (
 	"bytes"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/trace"
 )
@@ -41,25 +42,33 @@ func (f *cachedFile) writeSector(offset int64, start int, data []byte) []byte {
 	return content[:len(content):len(content)]
 }
 
-// truncateContent sets the size, and discards all bytes beyond it.
-func (f *cachedFile) truncateContent(size int64) {
+// truncateContent sets the size, and discards all bytes beyond it. It returns the ascending offsets of the
+// sectors that no byte remains of.
+func (f *cachedFile) truncateContent(size int64) (discarded []int64) {
 	first := roundUp(size, f.sectorSize)
 	if (f.size-first)/f.sectorSize < int64(len(f.sectors)) {
 		for offset := first; offset < f.size; offset += f.sectorSize {
-			delete(f.sectors, offset)
+			if f.sectors[offset] != nil {
+				discarded = append(discarded, offset)
+			}
 		}
 	} else {
 		for offset := range f.sectors {
 			if offset >= first {
-				delete(f.sectors, offset)
+				discarded = append(discarded, offset)
 			}
 		}
+		slices.Sort(discarded)
+	}
+	for _, offset := range discarded {
+		delete(f.sectors, offset)
 	}
 	length := size % f.sectorSize
 	if content := f.sectors[size-length]; int64(len(content)) > length {
 		f.sectors[size-length] = content[:length:length]
 	}
 	f.size = size
+	return discarded
 }
 
 // getSector returns the content of the sector at offset.

@@ -27,10 +27,11 @@ func newRuleSet(t *testing.T, g *Graph) *ruleSet {
 		}
 		rules.models = append(rules.models, model)
 	}
-	var err error
-	if rules.operations, err = splitCalls(&Graph{Trace: g.Trace}, rules.models); err != nil {
+	s, err := splitAndOrder(g.Trace, g.Order, rules.models)
+	if err != nil {
 		t.Fatal(err)
 	}
+	rules.operations = s.operations
 	return rules
 }
 
@@ -42,6 +43,9 @@ func (r *ruleSet) getPredecessors(b Node) (predecessors []Node) {
 		case !g.IsPersist(a):
 			hasEdge = g.Order.HappensBefore(g.GetEvent(a), g.GetEvent(b))
 		case g.GetProcess(a) != g.GetProcess(b):
+		case r.operations[a].kind == reuseOperation || r.operations[b].kind == reuseOperation:
+			// The package reference tests the forcing event.
+			hasEdge = !g.IsPersist(b) && g.GetEvent(b) == r.operations[a].forcingEvent || a == b-1 && r.operations[b].followsPrevious
 		case g.IsPersist(b):
 			hasEdge = r.isOrdered(a, b)
 		default:

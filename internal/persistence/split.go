@@ -19,6 +19,7 @@ const (
 	discardOperation                 // the second part of a truncate, in a model that defers it
 	attributeOperation               // N
 	entryOperation                   // N
+	reuseOperation                   // R
 )
 
 // operation is what the ordering rules need to know about a node, apart from its effects.
@@ -27,7 +28,7 @@ type operation struct {
 	// isReverted marks a truncate back to a size that the file has had since its previous truncate,
 	// and each S that it undoes.
 	isReverted bool
-	// followsPrevious orders a part of a rename after the part before it.
+	// followsPrevious orders a part of a rename or a reuse after the part before it.
 	followsPrevious bool
 	// removesLink marks the removal of a name that link made, in a model that resurrects links.
 	removesLink bool
@@ -36,6 +37,8 @@ type operation struct {
 	// previousOnOldEntry is set for the rename of a directory that later N on its old entry need not
 	// follow. It is the N before the rename on that entry.
 	previousOnOldEntry Node
+	// forcingEvent is the sync call that forces an R, or never.
+	forcingEvent int32
 }
 
 // liveInode is the state of an inode on a running server.
@@ -54,6 +57,7 @@ type liveInode struct {
 	// firstParent and firstName are the entry that this directory left in its first rename.
 	firstParent Inode
 	firstName   string
+	blocks      blockUse
 }
 
 // splitter executes the disk calls of a trace, and appends their nodes and effects to a graph.
@@ -69,12 +73,18 @@ type splitter struct {
 	isSetup bool
 	// setupNodeCount estimates the suppressed nodes, to bound the work of the setup.
 	setupNodeCount int64
+	// event is the index of the current event.
+	event int32
+	// allocations and releases are the input of planReuses, and reuses is the rest of its result in the second pass.
+	allocations []allocation
+	releases    []release
+	reuses      []reuse
 }
 
-// splitCalls sets the inodes, event nodes and effects of graph, and returns one operation per node.
-func splitCalls(graph *Graph, models []*model) ([]operation, error) {
+// splitCalls sets the inodes, event nodes and effects of graph. The result has one operation per node.
+func splitCalls(graph *Graph, models []*model, reuses []reuse) (*splitter, error) {
 	t := graph.Trace
-	s := &splitter{graph: graph, models: models, namespace: trace.NewNamespace(len(t.Servers)), isSetup: true}
+	s := &splitter{graph: graph, models: models, namespace: trace.NewNamespace(len(t.Servers)), isSetup: true, reuses: reuses}
 	s.reusedDirectories = make([][]Inode, len(t.Servers))
 	s.inodes, graph.inodes = make([]liveInode, 1), make([]InodeState, 1)
 	for server := range t.Servers {
@@ -94,12 +104,17 @@ func splitCalls(graph *Graph, models []*model) ([]operation, error) {
 	graph.effects = make([]Effect, 0, max(0, nodeCount-len(t.Events)))
 	graph.eventNodes = make([]Node, len(t.Events)+1)
 	for index := range t.Events {
-		if err := s.splitEvent(&t.Events[index]); err != nil {
+		s.event = int32(index)
+		err := s.splitEvent(&t.Events[index])
+		if err == nil {
+			err = s.splitReuses()
+		}
+		if err != nil {
 			return nil, &trace.EventError{Index: index, Err: err}
 		}
 		graph.eventNodes[index+1] = Node(len(s.operations))
 	}
-	return s.operations, nil
+	return s, nil
 }
 
 // estimateNodeCount returns a capacity that suffices unless writes leave large holes.
@@ -143,6 +158,9 @@ func (s *splitter) addNode(node operation, effects ...Effect) {
 	if s.isSetup {
 		return
 	}
+	for index := range effects {
+		effects[index].Rank = Node(len(s.operations))
+	}
 	s.operations = append(s.operations, node)
 	s.graph.effects = append(s.graph.effects, effects...)
 	s.graph.effectOffsets = append(s.graph.effectOffsets, int32(len(s.graph.effects)))
@@ -177,6 +195,9 @@ func (s *splitter) splitEvent(event *trace.Event) error {
 	s.addNode(operation{inode: inode})
 	if model.resurrectsNames {
 		defer s.updateFormerEntries(event, operands)
+	}
+	if model.exposesStaleData {
+		defer s.recordNames(event.Op, operands, Node(len(s.operations)))
 	}
 	entryNode := operation{kind: entryOperation, inode: inode}
 	switch event.Op {
@@ -254,7 +275,7 @@ func (s *splitter) splitTruncate(model *model, inode Inode, size int64) {
 	if size > oldSize {
 		s.splitDeferredTail(inode)
 	}
-	file.truncateContent(size)
+	discarded := file.truncateContent(size)
 	node := operation{kind: truncateOperation, inode: inode, isReverted: s.markReverted(file, size)}
 	file.baseSize, file.extensions = size, file.extensions[:0]
 	setSize := Effect{Kind: SetSize, Inode: inode, Offset: size}
@@ -282,6 +303,9 @@ func (s *splitter) splitTruncate(model *model, inode Inode, size int64) {
 		s.splitTail(inode, min(oldSize, pageEnd))
 	}
 	s.addNode(node, setSize, discard)
+	if model.exposesStaleData {
+		s.recordTruncate(inode, size, discarded)
+	}
 }
 
 // splitTail adds a D for each sector that has bytes from the size of inode up to end.
@@ -360,7 +384,8 @@ func (s *splitter) splitSectorWrite(model *model, inode Inode, offset int64, dat
 	dataNode := operation{kind: dataOperation, inode: inode}
 	if model.exposesStaleData && file.sectors[sector] == nil {
 		// The allocation acts as an earlier D of the sector, which then reads as zeros, stale bytes or data.
-		s.addNode(dataNode, Effect{Kind: SetSector, Inode: inode, Offset: sector, Data: staleSector[:file.sectorSize:file.sectorSize]})
+		s.recordAllocation(inode, sector)
+		s.addNode(dataNode, s.newStaleEffect(inode, sector))
 	}
 	file.size = max(file.size, end)
 	setSector := Effect{Kind: SetSector, Inode: inode, Offset: sector, Data: file.writeSector(sector, int(start), data)}

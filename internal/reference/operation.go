@@ -4,7 +4,6 @@
 package reference
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"path"
@@ -55,6 +54,11 @@ type operation struct {
 	isDiscard bool
 	// freesOldEntry marks a rename that later operations on its old entry need not follow.
 	freesOldEntry bool
+	// isAllocation marks the stale D of a new sector. If isFreed, the call at freedPosition has discarded the sector.
+	isAllocation, isFreed bool
+	freedPosition         int
+	// reused is set for an R, which has no call.
+	reused *release
 }
 
 func (o *operation) isName() bool     { return !o.isData && !o.isSize }
@@ -78,8 +82,9 @@ type server struct {
 	// the S that made them.
 	sizes      map[int][]int64
 	extensions map[int][]*operation
-	// allocated holds the sectors that a write has touched and no truncate has cut off since.
-	allocated map[sectorAddress]bool
+	// allocated holds the allocation of each sector that a write has touched and no call has freed since.
+	allocated map[sectorAddress]*operation
+	releases  []release
 	// cutSectors holds the sectors that a truncate of btrfs has cut into, and that are not zeroed yet.
 	cutSectors map[sectorAddress]bool
 }
@@ -101,7 +106,7 @@ func (s *server) isJournal() bool { return s.Model == "ext4-journal" }
 
 func (s *server) finishSetup() {
 	s.initial = s.live.cloneDisk()
-	s.operations, s.forced, s.calls, s.cutSectors = nil, nil, nil, nil
+	s.operations, s.forced, s.calls, s.cutSectors, s.releases = nil, nil, nil, nil, nil
 	s.sizes, s.extensions, s.firstEntries = map[int][]int64{}, map[int][]*operation{}, map[int]entryChange{}
 	for number, current := range s.live.inodes {
 		s.sizes[number] = []int64{int64(len(current.data))}
@@ -118,6 +123,7 @@ func (s *server) executeCall(event int32, call *trace.Event) error {
 	for index, added := range s.operations[first:] {
 		added.call, added.event, added.index, added.position = call, event, int32(index), len(s.forced)
 	}
+	s.freeSectors()
 	s.forced = append(s.forced, forced)
 	return nil
 }
@@ -289,10 +295,10 @@ func (s *server) splitWrite(number int, offset int64, data []byte) {
 		}
 	}
 	for sector := offset - offset%sectorSize; sector < end; sector += sectorSize {
-		if address := (sectorAddress{number, sector}); !s.allocated[address] && (s.Model == "ext4-writeback" || s.Model == "posix") {
-			s.allocated[address] = true
-			stale := bytes.Repeat([]byte(staleText), s.SectorSize/len(staleText))
-			s.operations = append(s.operations, &operation{isData: true, inode: number, offset: sector, data: stale})
+		if address := (sectorAddress{number, sector}); s.allocated[address] == nil && (s.Model == "ext4-writeback" || s.Model == "posix") {
+			allocation := s.newStaleOperation(number, sector)
+			allocation.isAllocation, s.allocated[address] = true, allocation
+			s.operations = append(s.operations, allocation)
 		}
 		written, writtenEnd := s.newDataOperation(number, sector), min(end, sector+sectorSize)
 		switch {
@@ -328,7 +334,6 @@ func (s *server) splitTruncate(number int, size int64) {
 		s.zeroCutSectors(number)
 	}
 	file.resizeData(size)
-	maps.DeleteFunc(s.allocated, func(address sectorAddress, _ bool) bool { return address.inode == number && address.offset >= size })
 	if size < oldSize && size%pageSize != 0 && !s.isJournal() {
 		pageStart := size - size%pageSize
 		for sector := pageStart; sector < pageStart+pageSize; sector += sectorSize {
@@ -368,7 +373,7 @@ func (s *server) buildImage(set uint64) *memoryDisk {
 		sizes[number] = int64(len(current.data))
 	}
 	for index, current := range s.operations {
-		if set&(1<<index) == 0 {
+		if set&(1<<index) == 0 || s.isVoid(current, set) {
 			continue
 		}
 		target := image.inodes[current.inode]

@@ -15,6 +15,9 @@ func GetModelNames() []string {
 
 // isOrdered reports whether b persists only if a does. a was executed before b.
 func (s *server) isOrdered(a, b *operation) bool {
+	if a.reused != nil || b.reused != nil {
+		return b.previousPart == a
+	}
 	if b.previousPart == a {
 		return true
 	}
@@ -151,7 +154,7 @@ func (s *server) listPermittedSets(eventCount, limit int) ([]uint64, bool) {
 	sets := []uint64{0}
 	for index, current := range s.operations {
 		if current.position >= eventCount {
-			break
+			continue
 		}
 		var extended []uint64
 		for _, set := range sets {

@@ -47,6 +47,9 @@ func EnumerateStates(t *trace.Trace, limits Limits) (*Space, error) {
 	}
 	permittedSets := make([][][]uint64, len(space.servers))
 	for index, current := range space.servers {
+		if len(current.operations) <= 64 && !t.IsVersion1 {
+			current.addReuses(space.events[index])
+		}
 		if len(current.operations) > 64 {
 			return nil, ErrTooLarge
 		}
@@ -100,7 +103,7 @@ func executeTrace(t *trace.Trace) (*Space, error) {
 		if !slices.Contains(GetModelNames(), described.Model) {
 			return nil, fmt.Errorf("the reference does not implement the model %q", described.Model)
 		}
-		added := &server{Server: described, live: newMemoryDisk(), allocated: map[sectorAddress]bool{}}
+		added := &server{Server: described, live: newMemoryDisk(), allocated: map[sectorAddress]*operation{}}
 		added.finishSetup()
 		space.servers = append(space.servers, added)
 	}

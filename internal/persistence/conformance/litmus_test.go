@@ -47,6 +47,8 @@ func newFile(path, data string) []trace.Event {
 	return []trace.Event{newCall(trace.Create, path), newWrite(path, 0, data)}
 }
 
+func hasStaleData(read readFunction) bool { return strings.HasPrefix(read("/f"), "<ST") }
+
 var allButJournal = []string{"ext4-ordered", "ext4-writeback", "btrfs", "unordered", "posix"}
 
 // The first six are the four litmus tests in the repository of Ferrite (Bornholt et al., ASPLOS 2016),
@@ -104,6 +106,36 @@ var litmusTests = []litmusTest{
 		name: "stale data in an append", setup: newFile("/f", ""), events: []trace.Event{newWrite("/f", 0, "nnn")},
 		isSurprising: func(read readFunction) bool { return strings.Trim(read("/f"), "n\x00") != "" },
 		permittedBy:  []string{"ext4-writeback", "posix"},
+	},
+	{
+		name: "block of a replaced file in a later write", setup: newFile("/f", "old"),
+		events:       slices.Concat(newFile("/t", "new"), []trace.Event{newCall(trace.Fsync, "/t"), newRename("/t", "/f")}, newFile("/g", "other")),
+		isSurprising: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
+	},
+	{
+		name: "block of a durably replaced file in a later write", setup: newFile("/f", "old"),
+		events: slices.Concat(newFile("/t", "new"),
+			[]trace.Event{newCall(trace.Fsync, "/t"), newRename("/t", "/f"), newCall(trace.Fsync, "/")}, newFile("/g", "other")),
+		isSurprising: hasStaleData,
+	},
+	{
+		name: "block of an unlinked file in a delayed allocation", setup: newFile("/f", "old"),
+		events:       append(newFile("/g", "other"), newCall(trace.Unlink, "/f"), newCall(trace.Fsync, "/")),
+		isSurprising: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
+	},
+	{
+		name: "block of a file that has another link", setup: append(newFile("/f", "old"), trace.Event{Op: trace.Link, Path: "/f", NewPath: "/h"}),
+		events: append(newFile("/g", "other"), newCall(trace.Unlink, "/f")), isSurprising: hasStaleData,
+	},
+	{
+		name: "truncated block in a later write", setup: newFile("/f", "old"),
+		events:       append([]trace.Event{newTruncate("/f", 0)}, newFile("/g", "other")...),
+		isSurprising: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
+	},
+	{
+		name: "reused block in a later hole", setup: newFile("/f", "old"),
+		events:       append([]trace.Event{newTruncate("/f", 0), newTruncate("/f", 5)}, newFile("/g", "other")...),
+		isSurprising: func(read readFunction) bool { return hasStaleData(read) && len(read("/f")) == 5 },
 	},
 	{
 		name: "both names after a rename", setup: append(newFile("/f", "old"), newCall(trace.Mkdir, "/d")),
