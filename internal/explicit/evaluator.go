@@ -14,9 +14,9 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// Verdict is the result of one state over all cuts that permit it. The state passes if both
+// StateResult is the result of one state over all cuts that permit it. The state passes if both
 // Failure and Limit are nil.
-type Verdict struct {
+type StateResult struct {
 	// Failure is the first failure of any cut, in the order of finding.CompareFailures.
 	Failure *task.Failure
 	// Limit is set if the state is unexplorable.
@@ -95,7 +95,7 @@ func (e *Evaluator) Close() (cpuSeconds float64) {
 }
 
 // JudgeStates returns the verdict of each state. A state is a set of persist nodes; other nodes are ignored.
-func (e *Evaluator) JudgeStates(ctx context.Context, states []persistence.Set) ([]Verdict, error) {
+func (e *Evaluator) JudgeStates(ctx context.Context, states []persistence.Set) ([]StateResult, error) {
 	persistStates := make([]persistence.Set, len(states))
 	var imageIndexes []int32
 	for index, state := range states {
@@ -106,8 +106,8 @@ func (e *Evaluator) JudgeStates(ctx context.Context, states []persistence.Set) (
 	if err := e.judgeNewImages(ctx, false); err != nil {
 		return nil, err
 	}
-	verdicts := make([]Verdict, 0, len(states))
-	for _, verdict := range e.iterateVerdicts(slices.Values(persistStates), imageIndexes) {
+	verdicts := make([]StateResult, 0, len(states))
+	for _, verdict := range e.iterateResults(slices.Values(persistStates), imageIndexes) {
 		verdicts = append(verdicts, verdict)
 	}
 	return verdicts, nil
@@ -137,13 +137,13 @@ func (e *Evaluator) appendImageIndexes(imageIndexes []int32, state persistence.S
 	return imageIndexes
 }
 
-// iterateVerdicts yields each state with its verdict. imageIndexes is the result of
+// iterateResults yields each state with its verdict. imageIndexes is the result of
 // appendImageIndexes for the same states, whose images have been judged.
-func (e *Evaluator) iterateVerdicts(states iter.Seq[persistence.Set], imageIndexes []int32) iter.Seq2[persistence.Set, Verdict] {
-	return func(yield func(persistence.Set, Verdict) bool) {
+func (e *Evaluator) iterateResults(states iter.Seq[persistence.Set], imageIndexes []int32) iter.Seq2[persistence.Set, StateResult] {
+	return func(yield func(persistence.Set, StateResult) bool) {
 		remaining := imageIndexes
 		for state := range states {
-			var verdict Verdict
+			var verdict StateResult
 			var probes []persistence.Set
 			probes, verdict.Limit = e.judge.ListProbes(state)
 			for index, probe := range probes {
@@ -164,7 +164,7 @@ func (e *Evaluator) iterateVerdicts(states iter.Seq[persistence.Set], imageIndex
 }
 
 // addRejection keeps the least failure and the least limit.
-func (v *Verdict) addRejection(rejection *rejection, probe persistence.Set, outcome *outcome) {
+func (v *StateResult) addRejection(rejection *rejection, probe persistence.Set, outcome *outcome) {
 	switch {
 	case rejection.Failure == nil:
 		if v.Limit == nil || task.CompareLimits(*rejection.Limit, *v.Limit) < 0 {
@@ -177,7 +177,7 @@ func (v *Verdict) addRejection(rejection *rejection, probe persistence.Set, outc
 
 // getFailingCrash returns the least down-closed set with the state and the failure of verdict. That
 // does not depend on how the outcome divides the failing cuts into rejections.
-func (e *Evaluator) getFailingCrash(verdict Verdict) persistence.Set {
+func (e *Evaluator) getFailingCrash(verdict StateResult) persistence.Set {
 	var least persistence.Set
 	for _, rejection := range verdict.outcome.rejections {
 		if rejection.Failure == nil || finding.CompareFailures(*rejection.Failure, *verdict.Failure) != 0 ||

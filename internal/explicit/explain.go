@@ -101,7 +101,7 @@ func (c *closures) findFirstAbsentNode(set persistence.Set) persistence.Node {
 }
 
 // shrinkFailure returns a small witness and the cause of the failure of verdict.
-func (e *Evaluator) shrinkFailure(ctx context.Context, verdict Verdict) (witness persistence.Set, cause finding.Cause, err error) {
+func (e *Evaluator) shrinkFailure(ctx context.Context, verdict StateResult) (witness persistence.Set, cause finding.Cause, err error) {
 	witness, cause = finding.Explain(e.graph, e.getFailingCrash(verdict), func(crash persistence.Set) bool {
 		if err != nil {
 			return false

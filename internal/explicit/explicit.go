@@ -75,7 +75,7 @@ type JudgedState struct {
 	Limit     *task.LimitError
 
 	evaluator *Evaluator
-	verdict   Verdict
+	verdict   StateResult
 }
 
 // GetCrash returns the state with its smallest cut that has the verdict. It is valid as long as State.
@@ -182,7 +182,7 @@ func (t *tally) exploreRegion(ctx context.Context, r region, p payload) ([]job.U
 		return nil, err
 	}
 	t.explanations = p.Explanations
-	verdicts := t.iterateVerdicts(states, imageIndexes)
+	verdicts := t.iterateResults(states, imageIndexes)
 	explainedCount, err := t.explainFailures(ctx, verdicts)
 	if err != nil {
 		return nil, err

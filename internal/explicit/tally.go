@@ -38,7 +38,7 @@ func (t *tally) findExplanation(state persistence.Set, failure *task.Failure) *e
 
 // explainFailures finds explanations for the failed states, and returns the number of leading
 // states that need no more. It stops early once it has judged a unit's worth of further images.
-func (t *tally) explainFailures(ctx context.Context, verdicts iter.Seq2[persistence.Set, Verdict]) (int64, error) {
+func (t *tally) explainFailures(ctx context.Context, verdicts iter.Seq2[persistence.Set, StateResult]) (int64, error) {
 	imageLimit := len(t.images) + int(t.limits.imageCount)
 	var stateCount int64
 	for state, verdict := range verdicts {
@@ -55,7 +55,7 @@ func (t *tally) explainFailures(ctx context.Context, verdicts iter.Seq2[persiste
 	return stateCount, nil
 }
 
-func (t *tally) explainFailure(ctx context.Context, state persistence.Set, verdict Verdict) error {
+func (t *tally) explainFailure(ctx context.Context, state persistence.Set, verdict StateResult) error {
 	witness, cause, err := t.shrinkFailure(ctx, verdict)
 	if err != nil {
 		return err
@@ -86,7 +86,7 @@ func (t *tally) selectFindingID(added *explanation) string {
 }
 
 // countVerdicts adds the first stateCount verdicts to the summary.
-func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, Verdict], stateCount int64) {
+func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], stateCount int64) {
 	type findingFile struct{ id, file string }
 	var passedCount int64
 	failedCounts, limitCounts := map[findingFile]int64{}, map[task.LimitError]int64{}
