@@ -57,3 +57,19 @@ btrfs; the model permits them anyway, because users meet them.
 - The rule for 22052 exposed a real bug of stripefs on btrfs in the differential test: truncated
   bytes returned after a later write. Its storage server now zeroes the cut page itself there.
   Recovery's trim does not, because it does not know the model; that matters only after a second crash.
+
+## Reuse of freed blocks
+With `data=writeback`, a file was replaced by write, `fsync` and `rename`, and a third file was written back. In 4 of 12
+runs the old file, still under its name, held the third file's bytes. `ext4_free_blocks` defers the reuse of a data block
+until the commit in every other mode.
+
+| question | options | choice |
+| --- | --- | --- |
+| Which call makes the R | the freeing call; the allocating write | The later of the two, so that the finding reads "the rename must persist before the write". Allocation is delayed, so an earlier unsynced write counts too |
+| Its content | the stale marker; the write's data | Both, in a chain. With the marker alone, a checker that searches for the third file's bytes passed all 215 states |
+| Granularity | the file; the sector | The sector. A restart that validates only a header survives a whole-file change |
+| An R after a persisted truncate | apply in node order; apply before the truncate | Before it (`Effect.Rank`). In node order it would fill a later hole, which no kernel does |
+| Whether the freeing call is forced | repeat the forcing rules in the splitter; build twice | Twice, and only for a trace that has an R |
+
+The rule found a bug in stripefs: `truncate` freed a chunk's blocks and only then lowered its synced length, so a crash
+between the two showed another chunk's data. The two calls are now swapped. No vector uses these models.
