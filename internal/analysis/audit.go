@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/explain"
+	"lakemoor.example/crashcut/internal/explore"
+	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/report"
@@ -55,9 +57,42 @@ func (u *classUnit) replayOnDisk(witness persistence.Set) (protocol.ReplayResult
 	})
 }
 
+// causePrecision is the coverage entry for causes that rest on witnesses which may not be minimal.
+const causePrecision report.CoverageKind = "cause_precision"
+
+// explainClasses groups classes by cause, and audits the result.
+func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, samples []sample) (*explain.Explanation, error) {
+	var failingSamples []explain.FailingSample
+	for _, s := range samples {
+		if len(s.Verdict.Failures) > 0 {
+			failingSamples = append(failingSamples, explain.FailingSample{Pair: s.Pair, Failure: s.Verdict.Failures[0]})
+		}
+	}
+	explanation, err := explain.ExplainWithImages(table, classes, failingSamples, func(pair persistence.Set) ([]task.Failure, error) {
+		result, err := u.replayImage(protocol.ReplayRequest{Set: pair})
+		return result.Failures, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if explanation.IsOverReplayBudget {
+		u.summary.AddCoverage(report.CoverageEntry{
+			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
+		})
+	}
+	return explanation, u.auditExplanation(explanation, samples, func(pair persistence.Set) string {
+		isFailing := func(leaf explore.Leaf) bool { return leaf.Failure != nil && table.Evaluate(leaf.Guard, pair) }
+		if index := slices.IndexFunc(classes.Leaves, isFailing); index >= 0 {
+			return classes.Leaves[index].Failure.Message
+		}
+		return "the failure of an earlier replay"
+	})
+}
+
 // auditExplanation replays every witness in real directories, adds the findings that it confirms to
 // the summary, and compares the classes with samples. A disagreement is a *protocol.TargetError.
-func (u *classUnit) auditExplanation(explanation *explain.Explanation, samples []sample) error {
+// getMessage returns the message with which a pair fails in its class.
+func (u *classUnit) auditExplanation(explanation *explain.Explanation, samples []sample, getMessage func(persistence.Set) string) error {
 	var disagreement error
 	for _, category := range explanation.Categories {
 		if category.Finding == nil {
@@ -85,7 +120,7 @@ func (u *classUnit) auditExplanation(explanation *explain.Explanation, samples [
 		case !fails && len(s.Verdict.Failures) > 0:
 			return u.describeDisagreement(s.Pair, "passes", s.Verdict)
 		case fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) == 0:
-			return u.describeDisagreement(s.Pair, "fails", s.Verdict)
+			return u.describeDisagreement(s.Pair, fmt.Sprintf("fails with %q", getMessage(s.Pair)), s.Verdict)
 		}
 	}
 	return disagreement

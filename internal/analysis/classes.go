@@ -242,8 +242,8 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 		return job.Result{}, &protocol.TargetError{Message: err.Error()}
 	}
 	u.summary.AddCoverage(explore.ConvertCoverage(classes.Coverage)...)
-	explanation := explain.Explain(table, classes)
-	if err := u.auditExplanation(explanation, samples); err != nil {
+	explanation, err := u.explainClasses(table, classes, samples)
+	if err != nil {
 		return job.Result{}, err
 	}
 	u.closeAuditor()
