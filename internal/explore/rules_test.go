@@ -6,25 +6,14 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/explore"
+	"lakemoor.example/crashcut/internal/graphtest"
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/testutil"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/internal/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
 const sectorSize = 4096
-
-// buildOverwriteGraph returns the graph of one write of "n" over sectorCount durable sectors of "o" in /f.
-func buildOverwriteGraph(t *testing.T, sectorCount int) *persistence.Graph {
-	newWrite := func(letter string) trace.Event {
-		return trace.Event{Op: trace.Write, Path: "/f", Data: []byte(strings.Repeat(letter, sectorCount*sectorSize))}
-	}
-	setup := []trace.Event{{Op: trace.Create, Path: "/f"}, newWrite("o")}
-	return testutil.RequireValue(persistence.Build(tracetest.NewSingleServer(trace.DefaultModel, setup, []trace.Event{newWrite("n")})))(t)
-}
 
 // getLetterElement returns the element that reads the first byte of a sector of /f.
 func getLetterElement(sectorIndex int) task.Element {
@@ -45,7 +34,7 @@ func TestBothContextsApplyTheSameRules(t *testing.T) {
 	createFile := func(context task.Context) { _ = context.GetDisk(0).Create("/g") }
 	spawnTask := func(context task.Context) { context.Spawn("last", "") }
 	callForEach := func(context task.Context) { context.ForEach(1, func(task.Context, int) error { return nil }) }
-	graph := buildOverwriteGraph(t, 1)
+	graph := graphtest.BuildOverwriteGraph(t, 1)
 	for index, test := range []struct {
 		phase    task.Phase
 		call     func(task.Context)
@@ -95,7 +84,7 @@ func TestBothContextsApplyTheSameRules(t *testing.T) {
 
 func TestQueriesAfterAWriteStayLinear(t *testing.T) {
 	const sectorCount = 40
-	graph := buildOverwriteGraph(t, sectorCount)
+	graph := graphtest.BuildOverwriteGraph(t, sectorCount)
 	for name, write := range map[string]func(task.Context) error{
 		"scratch table": func(context task.Context) error { context.Insert("table", "key"); return nil },
 		"another file":  func(context task.Context) error { return context.GetDisk(0).Create("/g") },

@@ -1,7 +1,3 @@
-// Package guard represents sets of (cut, state) pairs as hash-consed formulas over graph nodes.
-//
-// A formula only has a meaning on down-closed sets, so every operation may use the graph's order:
-// if a precedes b, then "a and b" is "b", and "b and not a" is False.
 package guard
 
 import (
@@ -58,9 +54,9 @@ type Table struct {
 	literals   []Guard // By node; True if there is none yet.
 	overflow   overflowIndex
 	scratch    []Guard
-	diagrams   *diagramTable
+	bdds       *bddTable
 	restrictor *Solver
-	prover     *prover
+	cdclSolver *cdclSolver
 	unions     map[[2]Guard]Guard
 	values     valueCache
 }
@@ -84,7 +80,8 @@ func (t *Table) NewLiteral(node persistence.Node) Guard {
 	if literal == True {
 		literal = Guard(2 * len(t.terms))
 		chain, _ := t.graph.GetChain(node)
-		t.terms = append(reserveCapacity(t.terms, 1), term{node: node, size: 1, chains: 1 << (chain % 32), hasEvents: !t.graph.IsPersist(node)})
+		entry := term{node: node, size: 1, chains: 1 << (chain % 32), hasEvents: !t.graph.IsPersist(node)}
+		t.terms = append(reserveCapacity(t.terms, 1), entry)
 		t.literals[node] = literal
 	}
 	return literal

@@ -13,8 +13,8 @@ const (
 	// A formula with more than smallSize literals on more than fewChains chains has no small diagram.
 	smallSize = 96
 	fewChains = 20
-	// diagramCacheLimit is the number of decisions at which all diagrams are discarded.
-	diagramCacheLimit = 1<<20 - 1<<18
+	// bddCacheLimit is the number of decisions at which all diagrams are discarded.
+	bddCacheLimit = 1<<20 - 1<<18
 )
 
 func (entry *term) getStepBudget() int {
@@ -47,12 +47,12 @@ func (t *Table) Simplify(f Guard) Guard {
 	if entry.isIntractable || entry.size > smallSize && bits.OnesCount32(entry.chains) > fewChains {
 		return f
 	}
-	if t.diagrams == nil || len(t.diagrams.decisions) > diagramCacheLimit {
-		t.diagrams = newDiagramTable(t)
+	if t.bdds == nil || len(t.bdds.decisions) > bddCacheLimit {
+		t.bdds = newBDDTable(t)
 	}
-	t.diagrams.remainingSteps = entry.getStepBudget()
-	result := t.diagrams.convertDiagram(t.diagrams.convertGuard(f))
-	if t.diagrams.remainingSteps < 0 || t.terms[result>>1].size >= entry.size {
+	t.bdds.remainingSteps = entry.getStepBudget()
+	result := t.bdds.convertBDD(t.bdds.convertGuard(f))
+	if t.bdds.remainingSteps < 0 || t.terms[result>>1].size >= entry.size {
 		return f
 	}
 	return result

@@ -24,16 +24,16 @@ type Cube struct{ In, Out []persistence.Node }
 // Solver holds a stack of assumptions, and decides whether some down-closed set satisfies them.
 //
 // Literals go into a persistence.Class, which closes them under the graph's order. Disjunctions
-// wait on an agenda until a search picks an operand of each. A disjunction that fails below choices
+// stay pending until a search picks an operand of each. A disjunction that fails below choices
 // that did not introduce it is promoted and the search restarts, so that independent choices are
 // not enumerated on its account.
 type Solver struct {
-	table    *Table
-	class    *persistence.Class
-	getValue func(persistence.Node) truth
-	literals []Guard
-	cells    []cell
-	agenda   agenda
+	table          *Table
+	class          *persistence.Class
+	getValue       func(persistence.Node) truth
+	literals       []Guard
+	cells          []cell
+	pendingClauses pendingClauses
 
 	// CompareLiterals, if set, orders the operands that Solve tries; smaller ones come first.
 	CompareLiterals func(a, b Guard) int
@@ -52,12 +52,12 @@ type cell struct {
 	depth  int32 // Number of choices made when the clause was assumed; -1 before the search.
 }
 
-type agenda struct{ promoted, ordinary int32 }
+type pendingClauses struct{ promoted, ordinary int32 }
 
 // Mark is a position in a Solver's stack of assumptions.
 type Mark struct {
 	class, literalCount, cellCount int
-	agenda                         agenda
+	pendingClauses                 pendingClauses
 }
 
 // NewSolver returns a solver with no assumptions.
@@ -78,13 +78,13 @@ func (t *Table) NewSolver() *Solver {
 
 // GetMark returns the current position.
 func (s *Solver) GetMark() Mark {
-	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), s.agenda}
+	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), s.pendingClauses}
 }
 
 // Undo retracts the assumptions made since mark.
 func (s *Solver) Undo(mark Mark) {
 	s.class.Undo(mark.class)
-	s.literals, s.cells, s.agenda = s.literals[:mark.literalCount], s.cells[:mark.cellCount], mark.agenda
+	s.literals, s.cells, s.pendingClauses = s.literals[:mark.literalCount], s.cells[:mark.cellCount], mark.pendingClauses
 }
 
 // Assume adds f without searching. If it returns false, the assumptions are contradictory and the
@@ -102,9 +102,9 @@ func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 	}
 	operands, isDisjunction := s.table.GetOperands(f)
 	if isDisjunction {
-		head := &s.agenda.ordinary
+		head := &s.pendingClauses.ordinary
 		if depth >= 0 && len(s.promoted) > 0 && s.promoted[f] {
-			head = &s.agenda.promoted
+			head = &s.pendingClauses.promoted
 		}
 		s.cells = append(s.cells, cell{f, *head, depth})
 		*head = int32(len(s.cells) - 1)
@@ -136,7 +136,8 @@ func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int)
 	for position, index := range indexes[start:] {
 		// The last guard holds if no other can, and an undecided literal can unless disjunctions are waiting.
 		isOnly := len(possible) == start && start+position == len(indexes)-1
-		if isOnly || s.agenda == (agenda{}) && s.table.terms[guards[index]>>1].node != noNode || s.Solve(guards[index], stepBudget, nil) != Unsatisfiable {
+		isFreeLiteral := s.pendingClauses == (pendingClauses{}) && s.table.terms[guards[index]>>1].node != noNode
+		if isOnly || isFreeLiteral || s.Solve(guards[index], stepBudget, nil) != Unsatisfiable {
 			possible = append(possible, index)
 		}
 	}
@@ -181,13 +182,13 @@ func (s *Solver) restrictTerm(f Guard) Guard {
 // Solve decides f together with the assumptions, which it leaves unchanged. If the answer is
 // Satisfiable and model is not nil, model receives a cube that implies both.
 //
-// The search gets a few steps, which decide nearly all formulas. The rest go to the prover.
+// The search gets a few steps, which decide nearly all formulas. The rest go to the CDCL solver.
 func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	if answer := s.searchFormula(f, min(stepBudget, searchStepLimit), model); answer != Unknown {
 		return answer
 	}
-	if s.table.prover == nil {
-		s.table.prover = newProver(s.table)
+	if s.table.cdclSolver == nil {
+		s.table.cdclSolver = newCDCLSolver(s.table)
 	}
 	mark := s.GetMark()
 	defer s.Undo(mark)
@@ -196,15 +197,16 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	for _, waiting := range s.cells[1:] {
 		assumptions = append(assumptions, waiting.clause)
 	}
-	return s.table.prover.solveAssumptions(assumptions, min(stepBudget, proverStepLimit/proverStepsPerStep)*proverStepsPerStep, s.CompareLiterals, model)
+	cdclStepBudget := min(stepBudget, cdclStepLimit/cdclStepsPerStep) * cdclStepsPerStep
+	return s.table.cdclSolver.solveAssumptions(assumptions, cdclStepBudget, s.CompareLiterals, model)
 }
 
 const (
-	// searchStepLimit is the number of steps after which the prover takes over.
+	// searchStepLimit is the number of steps after which the CDCL solver takes over.
 	searchStepLimit = 2000
-	// A step of the search evaluates a whole operand, and one of the prover visits one clause.
-	proverStepsPerStep = 1000
-	proverStepLimit    = 200_000_000
+	// A step of the search evaluates a whole operand, and one of the CDCL solver visits one clause.
+	cdclStepsPerStep = 1000
+	cdclStepLimit    = 200_000_000
 )
 
 func (s *Solver) searchFormula(f Guard, stepBudget int, model *Cube) Answer {
@@ -220,7 +222,7 @@ func (s *Solver) searchFormula(f Guard, stepBudget int, model *Cube) Answer {
 			for _, clause := range s.promotedBase {
 				s.assumeFormula(clause, 0)
 			}
-			answer = s.searchAgenda(0)
+			answer = s.satisfyPendingClauses(0)
 			s.Undo(attempt)
 		}
 	}
@@ -228,12 +230,12 @@ func (s *Solver) searchFormula(f Guard, stepBudget int, model *Cube) Answer {
 	return answer
 }
 
-// searchAgenda satisfies the waiting clauses, after depth choices. The caller undoes its assumptions.
-func (s *Solver) searchAgenda(depth int32) Answer {
-	for s.agenda != (agenda{}) {
-		head := &s.agenda.promoted
+// satisfyPendingClauses satisfies the waiting clauses, after depth choices. The caller undoes its assumptions.
+func (s *Solver) satisfyPendingClauses(depth int32) Answer {
+	for s.pendingClauses != (pendingClauses{}) {
+		head := &s.pendingClauses.promoted
 		if *head == 0 {
-			head = &s.agenda.ordinary
+			head = &s.pendingClauses.ordinary
 		}
 		current := s.cells[*head]
 		*head = current.next
@@ -294,7 +296,7 @@ func (s *Solver) tryCandidates(start int, depth int32) Answer {
 	for index := start; index < end; index++ {
 		candidate, mark := s.candidates[index], s.GetMark()
 		if s.assumeFormula(candidate, depth+1) {
-			if answer := s.searchAgenda(depth + 1); answer != Unsatisfiable {
+			if answer := s.satisfyPendingClauses(depth + 1); answer != Unsatisfiable {
 				return answer
 			}
 		}

@@ -7,14 +7,14 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
-// prover decides the formulas on which Solver's search thrashes, by conflict-driven clause learning.
+// cdclSolver decides the formulas on which Solver's search thrashes, by conflict-driven clause learning.
 // A long history of one location gives many overlapping disjunctions over a few chains, and picking
 // an operand of each repeats the same conflicts. See journal/clause-learning.md.
 //
 // Each term is a variable, and each Guard a literal. Every clause holds on all down-closed sets: it
 // defines a conjunction, states the graph's order, or was learned from those. Calls with different
 // assumptions therefore share the clauses.
-type prover struct {
+type cdclSolver struct {
 	table *Table
 	// variables is indexed by term, and watches and isTrue by Guard.
 	variables []variable
@@ -60,12 +60,12 @@ const (
 	clauseLimit = 1 << 23
 )
 
-func newProver(table *Table) *prover {
-	return &prover{table: table, eagerChainCount: eagerChainLimit, chainIndexes: map[int32]int{}, proof: proof{class: table.graph.NewClass()}}
+func newCDCLSolver(table *Table) *cdclSolver {
+	return &cdclSolver{table: table, eagerChainCount: eagerChainLimit, chainIndexes: map[int32]int{}, proof: proof{class: table.graph.NewClass()}}
 }
 
 // prepareClauses encodes the terms below assumptions.
-func (p *prover) prepareClauses(assumptions []Guard) {
+func (p *cdclSolver) prepareClauses(assumptions []Guard) {
 	if missing := len(p.table.terms) - len(p.variables); missing > 0 {
 		p.variables = append(p.variables, make([]variable, missing)...)
 		p.watches = append(p.watches, make([][]watch, 2*missing)...)
@@ -79,7 +79,7 @@ func (p *prover) prepareClauses(assumptions []Guard) {
 
 // discardUnrelatedClauses starts afresh if most encoded terms are not below assumptions. They would
 // only slow down propagation.
-func (p *prover) discardUnrelatedClauses(assumptions []Guard) {
+func (p *cdclSolver) discardUnrelatedClauses(assumptions []Guard) {
 	if p.stepsSinceReview < reviewInterval*len(p.clauses) && len(p.clauses) < clauseLimit {
 		return
 	}
@@ -113,7 +113,7 @@ func (t *Table) countTerms(roots []Guard) int {
 }
 
 // encodeTerm adds the clauses of f, which is not negated or constant, and of the terms below it.
-func (p *prover) encodeTerm(f Guard) {
+func (p *cdclSolver) encodeTerm(f Guard) {
 	if p.variables[f>>1].isEncoded {
 		return
 	}
@@ -136,7 +136,7 @@ func (p *prover) encodeTerm(f Guard) {
 }
 
 // encodeNode orders node against its nearest encoded predecessor and successor on several chains.
-func (p *prover) encodeNode(node persistence.Node) {
+func (p *cdclSolver) encodeNode(node persistence.Node) {
 	graph := p.table.graph
 	chain, _ := graph.GetChain(node)
 	own, isKnown := p.chainIndexes[chain]
@@ -167,17 +167,17 @@ func (p *prover) encodeNode(node persistence.Node) {
 }
 
 // findFirstSuccessor returns the index of the first element of a chain that node precedes.
-func (p *prover) findFirstSuccessor(chain []persistence.Node, node persistence.Node) int {
+func (p *cdclSolver) findFirstSuccessor(chain []persistence.Node, node persistence.Node) int {
 	return sort.Search(len(chain), func(i int) bool { return p.table.graph.Precedes(node, chain[i]) })
 }
 
 // addOrder adds the clause that later is in only if earlier is.
-func (p *prover) addOrder(earlier, later persistence.Node) int32 {
+func (p *cdclSolver) addOrder(earlier, later persistence.Node) int32 {
 	return p.addClause(p.table.literals[earlier], p.table.literals[later].Not())
 }
 
 // addClause stores at least two literals, and watches the first two.
-func (p *prover) addClause(literals ...Guard) int32 {
+func (p *cdclSolver) addClause(literals ...Guard) int32 {
 	clause := int32(len(p.clauses))
 	p.clauses = append(append(p.clauses, Guard(len(literals))), literals...)
 	p.watches[literals[0]] = append(p.watches[literals[0]], watch{clause, literals[1]})
@@ -185,6 +185,6 @@ func (p *prover) addClause(literals ...Guard) int32 {
 	return clause
 }
 
-func (p *prover) getLiterals(clause int32) []Guard {
+func (p *cdclSolver) getLiterals(clause int32) []Guard {
 	return p.clauses[clause+1 : clause+1+int32(p.clauses[clause])]
 }

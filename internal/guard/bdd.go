@@ -2,19 +2,19 @@ package guard
 
 import "lakemoor.example/crashcut/internal/persistence"
 
-// diagram is a decision diagram that is canonical on down-closed sets: two formulas that agree on
+// bdd is a binary decision diagram that is canonical on down-closed sets: two formulas that agree on
 // all of them have the same diagram. The latest node is tested first. Where it is in, so is every
 // node that precedes it, so the "in" branch tests none of those.
-type diagram int32
+type bdd int32
 
 const (
-	diagramFalse diagram = iota
-	diagramTrue
+	bddFalse bdd = iota
+	bddTrue
 )
 
 type decision struct {
 	node    persistence.Node
-	out, in diagram
+	out, in bdd
 }
 
 type operationKind int32
@@ -32,7 +32,7 @@ type operation struct {
 
 type cachedOperation struct {
 	operation
-	result diagram
+	result bdd
 }
 
 func hashTriple(a, b, c int32) int {
@@ -40,49 +40,49 @@ func hashTriple(a, b, c int32) int {
 	return int((hash ^ hash>>32 + uint64(c)) * 0xbf58476d1ce4e5b9 >> 33)
 }
 
-// diagramTable builds diagrams within a step budget. Once remainingSteps is negative, results are
+// bddTable builds diagrams within a step budget. Once remainingSteps is negative, results are
 // meaningless and nothing is cached.
-type diagramTable struct {
+type bddTable struct {
 	table     *Table
 	decisions []decision
 	// unique is an open-addressing index of decisions. results is a direct-mapped cache of the same
 	// length; no operation has the operand 0, so its zero value is an empty entry.
-	unique         []diagram
+	unique         []bdd
 	results        []cachedOperation
-	byGuard        map[Guard]diagram
-	formulas       map[diagram]Guard
+	byGuard        map[Guard]bdd
+	formulas       map[bdd]Guard
 	remainingSteps int
 }
 
-func newDiagramTable(table *Table) *diagramTable {
-	return &diagramTable{
+func newBDDTable(table *Table) *bddTable {
+	return &bddTable{
 		table:     table,
 		decisions: []decision{{node: noNode}, {node: noNode}},
-		unique:    make([]diagram, 1024),
+		unique:    make([]bdd, 1024),
 		results:   make([]cachedOperation, 1024),
-		byGuard:   map[Guard]diagram{True: diagramTrue, False: diagramFalse},
-		formulas:  map[diagram]Guard{diagramTrue: True, diagramFalse: False},
+		byGuard:   map[Guard]bdd{True: bddTrue, False: bddFalse},
+		formulas:  map[bdd]Guard{bddTrue: True, bddFalse: False},
 	}
 }
 
-func (d *diagramTable) makeDecision(node persistence.Node, out, in diagram) diagram {
+func (d *bddTable) makeDecision(node persistence.Node, out, in bdd) bdd {
 	if d.includeNode(out, node) == in || d.remainingSteps < 0 {
 		return out
 	}
 	if 2*len(d.decisions) > len(d.unique) {
-		d.unique, d.results = make([]diagram, 4*len(d.unique)), make([]cachedOperation, 4*len(d.unique))
-		for index := diagramTrue + 1; int(index) < len(d.decisions); index++ {
+		d.unique, d.results = make([]bdd, 4*len(d.unique)), make([]cachedOperation, 4*len(d.unique))
+		for index := bddTrue + 1; int(index) < len(d.decisions); index++ {
 			*d.findSlot(d.decisions[index]) = index
 		}
 	}
 	slot := d.findSlot(decision{node, out, in})
 	if *slot == 0 {
-		*slot, d.decisions = diagram(len(d.decisions)), append(d.decisions, decision{node, out, in})
+		*slot, d.decisions = bdd(len(d.decisions)), append(d.decisions, decision{node, out, in})
 	}
 	return *slot
 }
 
-func (d *diagramTable) findSlot(key decision) *diagram {
+func (d *bddTable) findSlot(key decision) *bdd {
 	for hash := hashTriple(int32(key.node), int32(key.out), int32(key.in)); ; hash++ {
 		if slot := &d.unique[hash&(len(d.unique)-1)]; *slot == 0 || d.decisions[*slot] == key {
 			return slot
@@ -90,7 +90,7 @@ func (d *diagramTable) findSlot(key decision) *diagram {
 	}
 }
 
-func (d *diagramTable) memoizeOperation(key operation, compute func() diagram) (result diagram) {
+func (d *bddTable) memoizeOperation(key operation, compute func() bdd) (result bdd) {
 	hash := hashTriple(int32(key.kind), key.first, key.second)
 	if cached := d.results[hash&(len(d.results)-1)]; cached.operation == key {
 		return cached.result
@@ -105,14 +105,14 @@ func (d *diagramTable) memoizeOperation(key operation, compute func() diagram) (
 }
 
 // includeNode restricts f to the sets that contain node, which is later than every node of f.
-func (d *diagramTable) includeNode(f diagram, node persistence.Node) diagram {
-	for f > diagramTrue && d.table.graph.Precedes(d.decisions[f].node, node) {
+func (d *bddTable) includeNode(f bdd, node persistence.Node) bdd {
+	for f > bddTrue && d.table.graph.Precedes(d.decisions[f].node, node) {
 		f = d.decisions[f].in
 	}
-	if f <= diagramTrue {
+	if f <= bddTrue {
 		return f
 	}
-	return d.memoizeOperation(operation{operationInclude, int32(f), int32(node)}, func() diagram {
+	return d.memoizeOperation(operation{operationInclude, int32(f), int32(node)}, func() bdd {
 		top := d.decisions[f]
 		out, in := d.includeNode(top.out, node), d.includeNode(top.in, node)
 		if out == top.out && in == top.in {
@@ -122,47 +122,47 @@ func (d *diagramTable) includeNode(f diagram, node persistence.Node) diagram {
 	})
 }
 
-func (d *diagramTable) negateDiagram(f diagram) diagram {
-	if f <= diagramTrue {
+func (d *bddTable) negateBDD(f bdd) bdd {
+	if f <= bddTrue {
 		return f ^ 1
 	}
-	return d.memoizeOperation(operation{operationNot, int32(f), 0}, func() diagram {
+	return d.memoizeOperation(operation{operationNot, int32(f), 0}, func() bdd {
 		top := d.decisions[f]
-		return d.makeDecision(top.node, d.negateDiagram(top.out), d.negateDiagram(top.in))
+		return d.makeDecision(top.node, d.negateBDD(top.out), d.negateBDD(top.in))
 	})
 }
 
-func (d *diagramTable) conjoinDiagrams(f, g diagram) diagram {
+func (d *bddTable) conjoinBDDs(f, g bdd) bdd {
 	f, g = min(f, g), max(f, g)
 	switch f {
-	case diagramFalse:
+	case bddFalse:
 		return f
-	case diagramTrue, g:
+	case bddTrue, g:
 		return g
 	}
-	return d.memoizeOperation(operation{operationAnd, int32(f), int32(g)}, func() diagram {
+	return d.memoizeOperation(operation{operationAnd, int32(f), int32(g)}, func() bdd {
 		node := max(d.decisions[f].node, d.decisions[g].node)
-		splitDiagram := func(h diagram) (out, in diagram) {
+		splitBDD := func(h bdd) (out, in bdd) {
 			if top := d.decisions[h]; top.node == node {
 				return top.out, top.in
 			}
 			return h, d.includeNode(h, node)
 		}
-		fOut, fIn := splitDiagram(f)
-		gOut, gIn := splitDiagram(g)
-		return d.makeDecision(node, d.conjoinDiagrams(fOut, gOut), d.conjoinDiagrams(fIn, gIn))
+		fOut, fIn := splitBDD(f)
+		gOut, gIn := splitBDD(g)
+		return d.makeDecision(node, d.conjoinBDDs(fOut, gOut), d.conjoinBDDs(fIn, gIn))
 	})
 }
 
-func (d *diagramTable) convertGuard(f Guard) diagram {
+func (d *bddTable) convertGuard(f Guard) bdd {
 	result, found := d.byGuard[f]
 	if found {
 		return result
 	}
 	if node, _, isLiteral := d.table.GetLiteral(f); f.isNegated() {
-		result = d.negateDiagram(d.convertGuard(f.Not()))
+		result = d.negateBDD(d.convertGuard(f.Not()))
 	} else if isLiteral {
-		result = d.makeDecision(node, diagramFalse, diagramTrue)
+		result = d.makeDecision(node, bddFalse, bddTrue)
 	} else {
 		entry := &d.table.terms[f>>1]
 		if entry.isIntractable {
@@ -171,7 +171,7 @@ func (d *diagramTable) convertGuard(f Guard) diagram {
 		operands, _ := d.table.GetOperands(f)
 		available := d.remainingSteps
 		result = d.convertConjunction(operands)
-		// A term is not to blame if its conversion started with little of the budget left.
+		// A term is marked only if at least half of its own step budget was available.
 		entry.isIntractable = entry.isIntractable || d.remainingSteps < 0 && available >= entry.getStepBudget()/2
 	}
 	if d.remainingSteps >= 0 {
@@ -181,30 +181,30 @@ func (d *diagramTable) convertGuard(f Guard) diagram {
 }
 
 // convertConjunction joins operands as a balanced tree, which is near-linear for intervals of a chain.
-func (d *diagramTable) convertConjunction(operands []Guard) diagram {
+func (d *bddTable) convertConjunction(operands []Guard) bdd {
 	if len(operands) == 1 {
 		return d.convertGuard(operands[0])
 	}
 	if d.remainingSteps < 0 {
-		return diagramFalse
+		return bddFalse
 	}
 	first := d.convertConjunction(operands[:len(operands)/2])
-	if first == diagramFalse || d.remainingSteps < 0 {
-		return diagramFalse
+	if first == bddFalse || d.remainingSteps < 0 {
+		return bddFalse
 	}
-	return d.conjoinDiagrams(first, d.convertConjunction(operands[len(operands)/2:]))
+	return d.conjoinBDDs(first, d.convertConjunction(operands[len(operands)/2:]))
 }
 
-func (d *diagramTable) convertDiagram(f diagram) Guard {
+func (d *bddTable) convertBDD(f bdd) Guard {
 	result, found := d.formulas[f]
 	if found || d.remainingSteps < 0 {
 		return result
 	}
 	t, top := d.table, d.decisions[f]
-	literal, out, in := t.NewLiteral(top.node), d.convertDiagram(top.out), d.convertDiagram(top.in)
+	literal, out, in := t.NewLiteral(top.node), d.convertBDD(top.out), d.convertBDD(top.in)
 	// Where one branch contains the other, the literal is needed only once.
 	restricted := d.includeNode(top.out, top.node)
-	switch d.conjoinDiagrams(restricted, top.in) {
+	switch d.conjoinBDDs(restricted, top.in) {
 	case top.in:
 		result = t.And(out, t.Or(literal.Not(), in))
 	case restricted:

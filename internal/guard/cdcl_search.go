@@ -6,7 +6,7 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
-// proof is the state of one call of prover.solve. It assigns only what the assumptions need: a
+// proof is the state of one call of solveAssumptions. It assigns only what the assumptions need: a
 // conjunction needs all its operands, and a disjunction one.
 type proof struct {
 	// trail lists the true literals in order of assignment. The consequences of the first
@@ -42,7 +42,7 @@ type snapshot struct {
 // solveAssumptions decides the conjunction of assumptions, none of which is True. compare, if not nil,
 // orders the operands to try. If the answer is Satisfiable and model is not nil, model receives a
 // cube that implies the assumptions.
-func (p *prover) solveAssumptions(assumptions []Guard, stepBudget int, compare func(a, b Guard) int, model *Cube) Answer {
+func (p *cdclSolver) solveAssumptions(assumptions []Guard, stepBudget int, compare func(a, b Guard) int, model *Cube) Answer {
 	if slices.Contains(assumptions, False) {
 		return Unsatisfiable
 	}
@@ -80,19 +80,19 @@ func (p *prover) solveAssumptions(assumptions []Guard, stepBudget int, compare f
 	return Unknown
 }
 
-func (p *prover) assignLiteral(literal Guard, reason int32) {
+func (p *cdclSolver) assignLiteral(literal Guard, reason int32) {
 	p.isTrue[literal] = true
 	assigned := &p.variables[literal>>1]
 	assigned.level, assigned.reason = int32(len(p.decisions)), reason
 	p.trail = append(p.trail, literal)
 }
 
-func (p *prover) pushGoal(formula Guard) {
+func (p *cdclSolver) pushGoal(formula Guard) {
 	p.goals = append(p.goals, goal{formula, p.firstGoal})
 	p.firstGoal = int32(len(p.goals) - 1)
 }
 
-func (p *prover) restoreSnapshot(s snapshot) {
+func (p *cdclSolver) restoreSnapshot(s snapshot) {
 	for _, literal := range p.trail[s.trailCount:] {
 		p.isTrue[literal] = false
 	}
@@ -106,7 +106,7 @@ func (p *prover) restoreSnapshot(s snapshot) {
 
 // makeDecision justifies goals until a disjunction has no true operand, and assigns one. It returns
 // false if no goal remains.
-func (p *prover) makeDecision(compare func(a, b Guard) int) bool {
+func (p *cdclSolver) makeDecision(compare func(a, b Guard) int) bool {
 	for p.firstGoal != 0 {
 		current := p.goals[p.firstGoal]
 		operands, isDisjunction := p.table.GetOperands(current.formula)
@@ -133,7 +133,7 @@ func (p *prover) makeDecision(compare func(a, b Guard) int) bool {
 }
 
 // pickOperand returns the negation of an unassigned operand. Propagation leaves at least two.
-func (p *prover) pickOperand(operands []Guard, compare func(a, b Guard) int) Guard {
+func (p *cdclSolver) pickOperand(operands []Guard, compare func(a, b Guard) int) Guard {
 	best := True
 	for _, operand := range operands {
 		if !p.isTrue[operand] && (best == True || compare != nil && compare(operand.Not(), best) < 0) {
@@ -144,7 +144,7 @@ func (p *prover) pickOperand(operands []Guard, compare func(a, b Guard) int) Gua
 }
 
 // propagateLiterals assigns what the clauses imply, and returns a false clause or noClause.
-func (p *prover) propagateLiterals() int32 {
+func (p *cdclSolver) propagateLiterals() int32 {
 	for ; p.propagatedCount < len(p.trail); p.propagatedCount++ {
 		falsified := p.trail[p.propagatedCount].Not()
 		watches := p.watches[falsified]
@@ -178,7 +178,7 @@ func (p *prover) propagateLiterals() int32 {
 }
 
 // moveWatch replaces the second literal of a clause by one that is not false, if there is one.
-func (p *prover) moveWatch(clause int32, literals []Guard) bool {
+func (p *cdclSolver) moveWatch(clause int32, literals []Guard) bool {
 	for index := len(literals) - 1; index >= 2; index-- {
 		if candidate := literals[index]; !p.isTrue[candidate.Not()] {
 			p.remainingSteps -= (len(literals) - index) / 8
@@ -192,7 +192,7 @@ func (p *prover) moveWatch(clause int32, literals []Guard) bool {
 }
 
 // checkOrder tests the assigned nodes against the whole graph, and returns a new false clause or noClause.
-func (p *prover) checkOrder() int32 {
+func (p *cdclSolver) checkOrder() int32 {
 	for ; p.checkedCount < len(p.trail); p.checkedCount++ {
 		node, isIn, isLiteral := p.table.GetLiteral(p.trail[p.checkedCount])
 		if !isLiteral || isIn && p.class.Include(node) || !isIn && p.class.Exclude(node) {
@@ -219,7 +219,7 @@ func (p *prover) checkOrder() int32 {
 
 // learnClause resolves conflict up to the first unique implication point, undoes the decisions that
 // the result does not depend on, and assigns the literal that it implies.
-func (p *prover) learnClause(conflict int32) {
+func (p *cdclSolver) learnClause(conflict int32) {
 	p.learned = append(p.learned[:0], True)
 	position, pendingCount, resolved := len(p.trail), 0, True
 	for clause := conflict; ; clause = p.variables[resolved>>1].reason {
