@@ -19,7 +19,7 @@ func Build(g *persistence.Graph, failure task.Failure, witness persistence.Set, 
 		ID:             GetID(g, failure, causes[0]),
 		Layer:          string(failure.Layer),
 		Title:          formatTitle(failure.Damage, primary),
-		CrashedServers: listCrashedServers(g.Trace, crash),
+		CrashedServers: ListCrashedServers(g.Trace, crash),
 		Damage:         failure.Damage,
 		Message:        failure.Message,
 		Expected:       failure.Expected,
@@ -38,7 +38,9 @@ func Build(g *persistence.Graph, failure task.Failure, witness persistence.Set, 
 			result.Orderings, orderings = append(result.Orderings, entry), append(orderings, o)
 		}
 	}
-	result.Fix = formatFixes(orderings)
+	if result.Fix = formatFixes(orderings); isSiteAtFault(failure, causes[0]) {
+		AttributeToSite(&result, failure)
+	}
 	return result
 }
 
@@ -55,8 +57,8 @@ func (o ordering) getDamagedPath() string {
 	return ""
 }
 
-// listCrashedServers returns the servers that lose an operation in crash, in the trace's order.
-func listCrashedServers(t *trace.Trace, crash report.Crash) []string {
+// ListCrashedServers returns the servers that lose an operation in crash, in the trace's order.
+func ListCrashedServers(t *trace.Trace, crash report.Crash) []string {
 	var names []string
 	for index, server := range t.Servers {
 		isOnServer := func(lost report.LostRange) bool { return int(t.Events[lost.Event].Process) == index }

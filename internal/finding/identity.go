@@ -33,6 +33,9 @@ func GetPathPattern(path string) string { return variablePart.ReplaceAllLiteralS
 // ordering kind, and each side's call name and function. In the application it also holds the call
 // stack, the identifiers of its statements and the path patterns, which tell programs apart.
 func GetID(g *persistence.Graph, failure task.Failure, cause Cause) string {
+	if isSiteAtFault(failure, cause) {
+		return getSiteID(failure)
+	}
 	o := resolveCause(g, failure.Layer, cause)
 	fields := []string{string(failure.Layer), failure.Damage}
 	if failure.Layer == task.Application {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -59,6 +60,23 @@ type ReplayRequest struct {
 	// Directory, if not empty, receives the image, which is then recovered in place. Otherwise the
 	// image stays in memory.
 	Directory string
+	// Restart, if not nil, follows the recovery.
+	Restart *report.Restart
+}
+
+// LifecycleRequest asks for the findings of restarts and second crashes.
+type LifecycleRequest struct {
+	// FailedLayer is the lowest layer in which a first crash fails, or empty.
+	FailedLayer task.Layer
+	// FailedSamples are pairs that pass in their class, and fail in a replay.
+	FailedSamples []persistence.Set
+}
+
+// LifecycleResult holds findings whose only known state is that of their witness.
+type LifecycleResult struct {
+	Findings []report.Finding
+	Coverage []report.CoverageEntry
+	RunCount int64
 }
 
 // ReplayResult is the result of a replay. It passes if both lists are empty.

@@ -104,7 +104,7 @@ func cloneFinding(finding Finding) Finding {
 	finding.CrashedServers = slices.Clone(finding.CrashedServers)
 	finding.Orderings = slices.Clone(finding.Orderings)
 	if finding.Crash != nil {
-		finding.Crash = &Crash{Cut: slices.Clone(finding.Crash.Cut), Lost: slices.Clone(finding.Crash.Lost)}
+		finding.Crash = &Crash{Cut: slices.Clone(finding.Crash.Cut), Lost: slices.Clone(finding.Crash.Lost), Restart: finding.Crash.Restart}
 	}
 	return finding
 }

@@ -78,6 +78,18 @@ type Crash struct {
 	Cut []int32 `json:"cut"`
 	// Lost lists the micro-operations that were executed but did not persist.
 	Lost []LostRange `json:"lost"`
+	// Restart, if not nil, is what must follow the crash for it to fail. It is immutable.
+	Restart *Restart `json:"restart,omitempty"`
+}
+
+// Restart is a recovery from a crash and the use of the recovered system, which form a second trace.
+type Restart struct {
+	// Scenario is the target's name for the use.
+	Scenario string `json:"scenario"`
+	// Crash is a crash of the second trace, or nil if the scenario fails without one.
+	Crash *Crash `json:"crash,omitempty"`
+	// TraceDigest identifies the second trace if Crash is set. Another build may record another one.
+	TraceDigest string `json:"trace_digest,omitempty"`
 }
 
 // LostRange is Count consecutive micro-operations of one event, starting at its First.

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
@@ -63,6 +64,11 @@ type Phase struct {
 type Program struct {
 	Recovery []Phase
 	Oracle   []Phase
+	// Recover, if not nil, is the function that recovers the disks in production, with its syncs.
+	// Replays of whole images call it instead of Recovery, and second crashes interrupt it.
+	Recover func(disks []disk.Disk) error
+	// Scenarios use the system after Recover.
+	Scenarios []Scenario
 }
 
 // Context is everything that a task may observe or change.
@@ -139,6 +145,9 @@ type Failure struct {
 	// Expected and Recovered, if not empty, are short descriptions of the content that the contract
 	// requires and of the content that was found. Reports show them side by side.
 	Expected, Recovered string
+	// Site, unless zero, is the code that ran after the crash and gave the wrong result. If the failure
+	// needs no lost operation, the finding names it instead of the calls before the crash.
+	Site trace.Site
 }
 
 func (f *Failure) Error() string { return f.Message }
