@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,7 +135,8 @@ func connectLoopback(ctx context.Context) (net.Conn, *os.File, error) {
 func (p *serverProcess) callServer(request []byte) ([]byte, error) {
 	response, err := p.connection.Call(request)
 	if err != nil {
-		return nil, fmt.Errorf("%w; %w: %s", err, p.stopServer(), strings.TrimSpace(p.stderr.String()))
+		exitErr := cmp.Or(p.stopServer(), err)
+		return nil, fmt.Errorf("%s (%w)", strings.TrimSpace(p.stderr.String()), exitErr)
 	}
 	return response, nil
 }
@@ -161,6 +163,7 @@ func ServeProcess(directory string, start StartFunction) error {
 		return err
 	}
 	defer local.Close()
+	isTrackingTimers = true
 	handler, err := StartTracedServer(local, start)
 	if err != nil {
 		return err

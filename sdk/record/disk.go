@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -28,20 +29,24 @@ type tracedResponse struct {
 // StartFunction starts one server on a disk.
 type StartFunction func(local disk.Disk) (wire.Handler, error)
 
-// StartTracedServer starts a server on a traced view of local, and returns the handler that
-// Record calls. The server must use its disk only while it starts or handles a request. An empty
-// request is not passed on: it only collects the disk calls.
+// StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
+// The server may use its disk only from the goroutine that starts it or handles a request. An empty
+// request is not passed on: it collects the disk calls, and checks that the server is idle.
 func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, error) {
-	traced := &tracedDisk{Disk: local}
-	handler, err := start(traced)
-	if err != nil {
+	traced := &tracedDisk{Disk: local, monitor: newOrderMonitor()}
+	var handler wire.Handler
+	var err error
+	if traced.monitor.runOrdered(func() { handler, err = start(traced) }); err != nil {
 		return nil, err
 	}
 	return func(request []byte) (response []byte, err error) {
-		if len(request) > 0 {
-			if response, err = handler(request); err != nil {
-				return nil, err
-			}
+		if len(request) == 0 {
+			err = traced.monitor.checkIdle()
+		} else {
+			traced.monitor.runOrdered(func() { response, err = handler(request) })
+		}
+		if err := cmp.Or(traced.monitor.getViolation(), err); err != nil {
+			return nil, err
 		}
 		events := traced.events
 		traced.events = nil
@@ -52,69 +57,79 @@ func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, erro
 // tracedDisk logs all calls but reads.
 type tracedDisk struct {
 	disk.Disk
-	events []diskEvent
+	// monitor is nil for a disk that no server owns.
+	monitor *orderMonitor
+	events  []diskEvent
 }
 
-// logCall must be called directly by the method whose caller is the event's site.
-func (d *tracedDisk) logCall(err error, event diskEvent) error {
-	if err == nil {
-		event.Site = GetCallerSite(2)
-		d.events = append(d.events, event)
+// logCall runs call and logs event. It must be called directly by the method whose caller is the event's site.
+func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
+	if d.monitor != nil {
+		if err := d.monitor.checkCall(2); err != nil {
+			return err
+		}
 	}
-	return err
+	if err := call(); err != nil {
+		return err
+	}
+	event.Site = GetCallerSite(2)
+	d.events = append(d.events, event)
+	return nil
 }
 
 func (d *tracedDisk) Create(path string) error {
-	return d.logCall(d.Disk.Create(path), diskEvent{Op: trace.Create, Path: path})
+	return d.logCall(diskEvent{Op: trace.Create, Path: path}, func() error { return d.Disk.Create(path) })
 }
 
 func (d *tracedDisk) Mkdir(path string) error {
-	return d.logCall(d.Disk.Mkdir(path), diskEvent{Op: trace.Mkdir, Path: path})
+	return d.logCall(diskEvent{Op: trace.Mkdir, Path: path}, func() error { return d.Disk.Mkdir(path) })
 }
 
 func (d *tracedDisk) Link(path, newPath string) error {
-	return d.logCall(d.Disk.Link(path, newPath), diskEvent{Op: trace.Link, Path: path, NewPath: newPath})
+	return d.logCall(diskEvent{Op: trace.Link, Path: path, NewPath: newPath}, func() error { return d.Disk.Link(path, newPath) })
 }
 
 func (d *tracedDisk) Unlink(path string) error {
-	return d.logCall(d.Disk.Unlink(path), diskEvent{Op: trace.Unlink, Path: path})
+	return d.logCall(diskEvent{Op: trace.Unlink, Path: path}, func() error { return d.Disk.Unlink(path) })
 }
 
 func (d *tracedDisk) Rmdir(path string) error {
-	return d.logCall(d.Disk.Rmdir(path), diskEvent{Op: trace.Rmdir, Path: path})
+	return d.logCall(diskEvent{Op: trace.Rmdir, Path: path}, func() error { return d.Disk.Rmdir(path) })
 }
 
 func (d *tracedDisk) Rename(path, newPath string) error {
-	return d.logCall(d.Disk.Rename(path, newPath), diskEvent{Op: trace.Rename, Path: path, NewPath: newPath})
+	return d.logCall(diskEvent{Op: trace.Rename, Path: path, NewPath: newPath}, func() error { return d.Disk.Rename(path, newPath) })
 }
 
 func (d *tracedDisk) WriteAt(path string, data []byte, offset int64) error {
-	return d.logCall(d.Disk.WriteAt(path, data, offset), diskEvent{Op: trace.Write, Path: path, Offset: offset, Data: bytes.Clone(data)})
+	event := diskEvent{Op: trace.Write, Path: path, Offset: offset, Data: bytes.Clone(data)}
+	return d.logCall(event, func() error { return d.Disk.WriteAt(path, data, offset) })
 }
 
 func (d *tracedDisk) Truncate(path string, size int64) error {
-	return d.logCall(d.Disk.Truncate(path, size), diskEvent{Op: trace.Truncate, Path: path, Offset: size})
+	return d.logCall(diskEvent{Op: trace.Truncate, Path: path, Offset: size}, func() error { return d.Disk.Truncate(path, size) })
 }
 
 func (d *tracedDisk) Trim(path string, size int64) error {
 	if currentSize, err := d.GetSize(path); err != nil || currentSize <= size {
 		return err
 	}
-	return d.logCall(d.Disk.Truncate(path, size), diskEvent{Op: trace.Truncate, Path: path, Offset: size})
+	return d.logCall(diskEvent{Op: trace.Truncate, Path: path, Offset: size}, func() error { return d.Disk.Truncate(path, size) })
 }
 
 func (d *tracedDisk) SetAttribute(path, name, value string) error {
-	return d.logCall(d.Disk.SetAttribute(path, name, value), diskEvent{Op: trace.Setxattr, Path: path, Name: name, Data: []byte(value)})
+	event := diskEvent{Op: trace.Setxattr, Path: path, Name: name, Data: []byte(value)}
+	return d.logCall(event, func() error { return d.Disk.SetAttribute(path, name, value) })
 }
 
 func (d *tracedDisk) Fsync(path string) error {
-	return d.logCall(d.Disk.Fsync(path), diskEvent{Op: trace.Fsync, Path: path})
+	return d.logCall(diskEvent{Op: trace.Fsync, Path: path}, func() error { return d.Disk.Fsync(path) })
 }
 
 func (d *tracedDisk) Fdatasync(path string) error {
-	return d.logCall(d.Disk.Fdatasync(path), diskEvent{Op: trace.Fdatasync, Path: path})
+	return d.logCall(diskEvent{Op: trace.Fdatasync, Path: path}, func() error { return d.Disk.Fdatasync(path) })
 }
 
 func (d *tracedDisk) Syncfs() error {
-	return d.logCall(d.Disk.Syncfs(), diskEvent{Op: trace.Syncfs})
+	return d.logCall(diskEvent{Op: trace.Syncfs}, func() error { return d.Disk.Syncfs() })
 }

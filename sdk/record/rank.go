@@ -64,16 +64,21 @@ var (
 func GetCallerSite(skip int) Site {
 	var addresses [1]uintptr
 	runtime.Callers(skip+2, addresses[:])
-	if site, isCached := sitesByAddress.Load(addresses[0]); isCached {
+	return getSite(addresses[0])
+}
+
+// getSite returns the line of a return address.
+func getSite(address uintptr) Site {
+	if site, isCached := sitesByAddress.Load(address); isCached {
 		return site.(Site)
 	}
-	frame, _ := runtime.CallersFrames(addresses[:]).Next()
+	frame, _ := runtime.CallersFrames([]uintptr{address}).Next()
 	parentPath, symbol := path.Split(strings.TrimPrefix(frame.Function, modulePrefix))
 	packageName, _, _ := strings.Cut(symbol, ".")
 	site := Site{Function: functionDecoration.ReplaceAllString(symbol, ""), File: path.Base(frame.File), Line: frame.Line}
 	if packageName != "main" {
 		site.File = path.Join(parentPath, packageName, site.File)
 	}
-	sitesByAddress.Store(addresses[0], site)
+	sitesByAddress.Store(address, site)
 	return site
 }
