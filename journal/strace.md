@@ -62,3 +62,20 @@ Distinct images per core-second on the `sqlite OFF` trace (13,552 images), on a 
 
 The second row halved the engine's own time, from 11.1 s to 5.9 s. The checker's process takes about 22 s.
 On the Git trace, whose images have more files, the figure is 312 to 399.
+
+## Synchronization, and the order of overlapping calls
+Correct programs failed when they synchronized by anything but a pipe or an accepted socket, because a missing edge lets
+the output overtake a sync. Ordering all processes by the log would remove every false finding, and also the real one in a
+parent that only sleeps. So each observable object is a channel with a clock, as in a race detector: released when the
+changing call begins, acquired when the observing call returns. `testdata/synchronize.c` has 25 mechanisms and 6 controls.
+Where the sender is unknown (datagrams, shared memory), the model uses the observed order: it can hide a state of another
+schedule, but adds none.
+
+The order of returns is not the kernel's order. For names, the results give the real one, and the model applies a pending call
+early. For appends and a shared file position, a search finds the order that spells the final content.
+
+- The first version also let a failed lookup pull a pending rename forward. That refused 1 of 8 recordings of a contended
+  rename lock: the lookup had failed earlier in its interval. A lookup now counts only if its path did not change meanwhile.
+- A terminal as standard output makes `vmsplice` to it fail. A program that ignores the result would print nothing and pass, so
+  the buffer counts as printed, and a fallback write of the same bytes does not.
+- strace before 5.15 prints `AT_FDCWD` without a path, which dropped calls. The model now uses its own working directory.

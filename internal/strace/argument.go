@@ -3,6 +3,7 @@ package strace
 import (
 	"encoding/hex"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,17 @@ type descriptor struct {
 	// target is an absolute path, or a description such as "pipe:[7]" or "TCP:[a:1->b:2]".
 	target    string
 	isDeleted bool
+	isDevice  bool
+	// description is what number referred to when the call began, or nil if no traced call made it.
+	description *openDescription
+}
+
+// isFile reports whether d is a regular file, a directory or a FIFO.
+func (d descriptor) isFile() bool { return strings.HasPrefix(d.target, "/") && !d.isDevice }
+
+// isEventfd accepts the kernel's name, and the state that newer versions of strace print instead.
+func (d descriptor) isEventfd() bool {
+	return d.target == "anon_inode:[eventfd]" || strings.HasPrefix(d.target, "{eventfd-")
 }
 
 // setError records that the call cannot be modelled, unless it already has an error.
@@ -59,9 +71,11 @@ func (c *call) appendBytes(data []byte, escapes string) []byte {
 }
 
 // getBytes returns the concatenation of all strings in an argument, such as a buffer or an I/O vector.
-func (c *call) getBytes(index int) []byte {
+func (c *call) getBytes(index int) []byte { return c.parseStrings(c.getArgument(index)) }
+
+func (c *call) parseStrings(text string) []byte {
 	var data []byte
-	for position, part := range strings.Split(c.getArgument(index), `"`) {
+	for position, part := range strings.Split(text, `"`) {
 		if position%2 == 1 {
 			data = c.appendBytes(data, part)
 		} else if strings.HasPrefix(part, "...") {
@@ -98,11 +112,26 @@ func (c *call) parseDescriptor(text string) descriptor {
 	number, target, _ := strings.Cut(text, "<")
 	if number != "AT_FDCWD" {
 		d.number = int(c.parseInteger(number))
+		d.description = c.descriptions[d.number]
 	}
 	d.target = strings.TrimSuffix(target, ">")
 	if strings.HasPrefix(d.target, `\x`) {
-		escapes, _, _ := strings.Cut(d.target, "<") // A device number follows the path of a device.
-		d.target = string(c.appendBytes(nil, escapes))
+		var escapes string
+		escapes, _, d.isDevice = strings.Cut(d.target, "<") // A device number follows the path of a device.
+		// Older versions of strace leave the kernel's suffix in the path.
+		absolutePath, isDeleted := strings.CutSuffix(string(c.appendBytes(nil, escapes)), " (deleted)")
+		d.target, d.isDeleted = absolutePath, d.isDeleted || isDeleted
 	}
 	return d
+}
+
+// listedDescriptorPattern matches one element of "[3<a>, 4<b>]" or "[3<a> 4<b>]".
+var listedDescriptorPattern = regexp.MustCompile(`(\d+<.*?[^-]>(?:\(deleted\))?)(?:,? |\]$)`)
+
+func (c *call) listDescriptors(text string) []descriptor {
+	var descriptors []descriptor
+	for _, match := range listedDescriptorPattern.FindAllStringSubmatch(text, -1) {
+		descriptors = append(descriptors, c.parseDescriptor(match[1]))
+	}
+	return descriptors
 }

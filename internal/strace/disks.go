@@ -30,8 +30,15 @@ type file struct {
 	// linkTarget is the content of a symbolic link.
 	linkTarget string
 	size       int64
-	// changes holds the Write and Truncate events that make up the content.
-	changes []trace.Event
+	// changes make up the content.
+	changes []*contentChange
+	reads   []fileRead
+}
+
+// fileRead is a read of the bytes [start, end) that returned on a line of the log.
+type fileRead struct {
+	start, end int64
+	line       int
 }
 
 type fileName struct {
@@ -41,11 +48,9 @@ type fileName struct {
 
 // disks holds the names and contents of the traced directories at one point of the log.
 type disks struct {
-	// roots holds the real absolute path of each server's directory.
-	roots      []string
-	exclusions exclusions
-	namespace  *trace.Namespace
-	files      map[trace.Inode]*file
+	*recording
+	namespace *trace.Namespace
+	files     map[trace.Inode]*file
 }
 
 // exclusions holds path.Match patterns. One with a slash matches a path from the root of a server,
@@ -67,17 +72,17 @@ func (e exclusions) matchPath(filePath string) bool {
 	return false
 }
 
-func newDisks(roots []string, excluded exclusions, setup []trace.Event) (*disks, error) {
-	d := &disks{roots: roots, exclusions: excluded, namespace: trace.NewNamespace(len(roots)), files: map[trace.Inode]*file{}}
-	for server := range roots {
+func newDisks(r *recording) (*disks, error) {
+	d := &disks{recording: r, namespace: trace.NewNamespace(len(r.roots)), files: map[trace.Inode]*file{}}
+	for server := range r.roots {
 		d.files[trace.GetRoot(server)] = &file{server: int32(server), inode: trace.GetRoot(server)}
 	}
-	for _, event := range setup {
+	for _, event := range r.setup {
 		f, err := d.applyNameChange(event, trace.None)
 		if err != nil {
 			return nil, err
 		}
-		f.applyContentChange(event)
+		f.applyContentChange(&contentChange{Event: event})
 	}
 	return d, nil
 }
@@ -92,9 +97,9 @@ func getRelativePath(root, absolutePath string) (string, bool) {
 }
 
 // locatePath returns the location of a real absolute path.
-func (d *disks) locatePath(absolutePath string) location {
-	for server, root := range d.roots {
-		if relativePath, isInside := getRelativePath(root, absolutePath); isInside && !d.exclusions.matchPath(relativePath) {
+func (r *recording) locatePath(absolutePath string) location {
+	for server, root := range r.roots {
+		if relativePath, isInside := getRelativePath(root, absolutePath); isInside && !r.exclusions.matchPath(relativePath) {
 			return location{int32(server), relativePath}
 		}
 	}
@@ -163,7 +168,7 @@ func (f *file) removeName(name fileName, filePath string, timelineIndex int) {
 }
 
 // applyContentChange applies what event does to the content of f.
-func (f *file) applyContentChange(event trace.Event) {
+func (f *file) applyContentChange(event *contentChange) {
 	switch event.Op {
 	case trace.Write:
 		f.size = max(f.size, event.Offset+int64(len(event.Data)))

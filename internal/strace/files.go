@@ -2,6 +2,8 @@ package strace
 
 import (
 	"os"
+	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,41 +16,10 @@ import (
 // permissions and labels.
 func isUserAttribute(name string) bool { return strings.HasPrefix(name, "user.") }
 
-// openDescription is an open file description. Duplicates and children share it.
-type openDescription struct {
-	// file is nil for a file that is not traced, which has untracedPath instead.
-	file         *file
-	untracedPath string
-	offset       int64
-	isAppend     bool
-	syncAfter    trace.Op // Fsync for O_SYNC, Fdatasync for O_DSYNC, and otherwise 0.
-}
-
-// findDescription returns the description of d, or nil if d is not a traced file.
-func (m *model) findDescription(t *thread, c *call, d descriptor) *openDescription {
-	if m.locatePath(d.target).server == untraced {
-		return nil
-	}
-	description := t.descriptors[d.number]
-	if description == nil || description.file == nil {
-		c.rejectChange("a descriptor that the command inherited or received from a socket", d.target)
-		return nil
-	}
-	return description
-}
-
-// findAnyDescription is findDescription for any file that the command opened.
-func (m *model) findAnyDescription(t *thread, c *call, d descriptor) *openDescription {
-	if description := t.descriptors[d.number]; description != nil && description.file == nil && description.untracedPath == d.target {
-		return description
-	}
-	return m.findDescription(t, c, d)
-}
-
 // findArgumentFile returns the traced file that a path or descriptor argument names, or nil.
 func (m *model) findArgumentFile(t *thread, c *call, argument pathArgument) *file {
 	if argument.path == noArgument {
-		if description := m.findDescription(t, c, c.getDescriptor(argument.directory)); description != nil {
+		if description := m.findDescription(c, c.getDescriptor(argument.directory)); description != nil {
 			return description.file
 		}
 		return nil
@@ -70,7 +41,7 @@ func (c *call) reportUnknownFile(filePath string) {
 
 // addFileEvent records and applies an event on the inode f.
 func (m *model) addFileEvent(t *thread, c *call, f *file, event trace.Event) {
-	f.applyContentChange(event)
+	f.applyContentChange(&contentChange{Event: event, call: c})
 	if f.inode == 0 {
 		return
 	}
@@ -88,9 +59,19 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 	return func(m *model, t *thread, c *call) {
 		hasFlag := func(flag string) bool { return c.hasFlag(flagsIndex, flag) && !c.hasFlag(flagsIndex, "O_PATH") }
 		d := c.parseDescriptor(c.result)
+		if d.target == "" {
+			c.setError("strace cannot name the files of a process that is set-user-ID or not dumpable")
+		}
+		description := &openDescription{
+			target: d.target, isReadable: hasFlag("O_RDONLY") || hasFlag("O_RDWR"), isWritable: !c.hasFlag(flagsIndex, "O_RDONLY"),
+			isAppend: hasFlag("O_APPEND"), syncAfter: selectSync(hasFlag("O_SYNC"), hasFlag("O_DSYNC")),
+		}
+		defer t.setDescriptor(c, d.number, description)
 		l := m.locatePath(d.target)
 		if l.server == untraced {
-			t.descriptors[d.number] = &openDescription{untracedPath: d.target}
+			if d.isFile() && m.isFIFO(d.target) {
+				m.acquireChannel(t, rendezvousChannel{d.target, !description.isWritable})
+			}
 			return
 		}
 		m.observeServer(t, l.server)
@@ -110,7 +91,7 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 		if f.size > 0 && (flagsIndex == noArgument || hasFlag("O_TRUNC")) {
 			m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate})
 		}
-		t.descriptors[d.number] = &openDescription{file: f, isAppend: hasFlag("O_APPEND"), syncAfter: selectSync(hasFlag("O_SYNC"), hasFlag("O_DSYNC"))}
+		description.file = f
 	}
 }
 
@@ -124,31 +105,8 @@ func selectSync(isSync, isDataSync bool) trace.Op {
 	return 0
 }
 
-func (m *model) duplicateDescriptor(t *thread, c *call) {
-	t.descriptors[int(c.getResult())] = t.descriptors[c.getDescriptor(0).number]
-}
-
-func (m *model) closeDescriptor(t *thread, c *call) {
-	m.closeStream(t, c)
-	delete(t.descriptors, c.getDescriptor(0).number)
-}
-
-func (m *model) forgetResultDescriptor(t *thread, c *call) { delete(t.descriptors, int(c.getResult())) }
-
-// controlDescriptor models fcntl.
-func (m *model) controlDescriptor(t *thread, c *call) {
-	switch c.getArgument(1) {
-	case "F_DUPFD", "F_DUPFD_CLOEXEC":
-		m.duplicateDescriptor(t, c)
-	case "F_SETFL":
-		if description := m.findDescription(t, c, c.getDescriptor(0)); description != nil {
-			description.isAppend = c.hasFlag(2, "O_APPEND") // F_SETFL cannot change O_SYNC.
-		}
-	}
-}
-
-func (m *model) seekFile(t *thread, c *call) {
-	if description := m.findAnyDescription(t, c, c.getDescriptor(0)); description != nil {
+func (m *model) seekFile(_ *thread, c *call) {
+	if description := m.findAnyDescription(c, c.getDescriptor(0)); description != nil {
 		description.offset = c.getResult()
 	}
 }
@@ -177,22 +135,39 @@ func readData(offsetIndex int) func(*model, *thread, *call) {
 
 // readDescriptor models a read from a file or a stream. For a file, it returns its description and the offset of the read.
 func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int) (*openDescription, int64) {
-	description := m.findAnyDescription(t, c, d)
+	description := m.findAnyDescription(c, d)
 	if description == nil || description.file == nil {
-		m.receiveBytes(t, c, d, false)
-	} else {
-		m.observeServer(t, description.file.server)
+		m.receiveBytes(t, d, c.getResult(), c.name == "tee")
 	}
 	if description == nil {
 		return nil, 0
 	}
-	return description, description.advanceOffset(c.getExplicitOffset(offsetIndex), c.getResult())
+	offset := description.advanceOffset(c.getExplicitOffset(offsetIndex), c.getResult())
+	if f := description.file; f != nil {
+		// Bytes beyond the size come from writes that have not returned.
+		for c.getResult() > 0 && offset+c.getResult() > f.size {
+			if !m.applyPendingCall(func(other *call) bool { return other.isWriteTo(f) }) {
+				break
+			}
+		}
+		f.reads = append(f.reads, fileRead{offset, offset + c.getResult(), m.line})
+		m.observeServer(t, f.server)
+	}
+	return description, offset
+}
+
+func (c *call) isWriteTo(f *file) bool {
+	if !strings.Contains(c.name, "write") {
+		return false
+	}
+	description := c.getDescriptor(0).description
+	return description != nil && description.file == f
 }
 
 // writeFile returns the handler of a write call.
 func writeFile(offsetIndex int) func(*model, *thread, *call) {
 	return func(m *model, t *thread, c *call) {
-		if description := m.findDescription(t, c, c.getDescriptor(0)); description != nil {
+		if description := m.findDescription(c, c.getDescriptor(0)); description != nil {
 			m.writeDescription(t, c, description, c.getExplicitOffset(offsetIndex), c.getWrittenBytes())
 		}
 	}
@@ -203,9 +178,13 @@ func (m *model) writeDescription(t *thread, c *call, description *openDescriptio
 	if len(data) == 0 {
 		return
 	}
+	var position any
+	if explicitOffset < 0 {
+		position = description
+	}
 	// On Linux, O_APPEND overrides the offset of pwrite too.
 	if description.isAppend && !c.hasFlag(flagsIndex, "RWF_NOAPPEND") || c.hasFlag(flagsIndex, "RWF_APPEND") {
-		if explicitOffset >= 0 {
+		if position = description.file; explicitOffset >= 0 {
 			explicitOffset = description.file.size
 		} else {
 			description.offset = description.file.size
@@ -213,29 +192,34 @@ func (m *model) writeDescription(t *thread, c *call, description *openDescriptio
 	}
 	offset := description.advanceOffset(explicitOffset, int64(len(data)))
 	m.addFileEvent(t, c, description.file, trace.Event{Op: trace.Write, Offset: offset, Data: data})
+	description.file.changes[len(description.file.changes)-1].position = position
 	sync := selectSync(description.syncAfter == trace.Fsync || c.hasFlag(flagsIndex, "RWF_SYNC"),
 		description.syncAfter == trace.Fdatasync || c.hasFlag(flagsIndex, "RWF_DSYNC"))
 	if sync != 0 {
-		// The sync begins after the write, which is recorded at the line of the return.
-		m.addFileEvent(t, &call{name: c.name, entryLine: c.exitLine, exitLine: c.exitLine}, description.file, trace.Event{Op: sync})
+		// The sync begins after the write has taken effect.
+		m.addFileEvent(t, &call{name: c.name, entryLine: m.line}, description.file, trace.Event{Op: sync, Offset: offset, Length: int64(len(data))})
 	}
 }
 
 // transfer holds the argument indexes of a call that copies between two descriptors.
 type transfer struct{ source, sourceOffset, destination, destinationOffset int }
 
-// copyData returns the handler of copy_file_range, sendfile or splice. strace does not print their data.
+// copyData returns the handler of copy_file_range, sendfile, splice or tee. strace does not print their data.
 func copyData(arguments transfer) handler {
 	return handler{
 		enter: func(m *model, t *thread, c *call) {
 			if destination := c.getDescriptor(arguments.destination); destination.target != m.outputTarget {
 				m.sendBytes(t, c, destination)
+				c.forwardedStream = m.findStream(c.getDescriptor(arguments.source).target, false)
 			}
 		},
 		exit: func(m *model, t *thread, c *call) {
 			source, destination := c.getDescriptor(arguments.source), c.getDescriptor(arguments.destination)
 			input, offset := m.readDescriptor(t, c, source, arguments.sourceOffset)
-			description := m.findDescription(t, c, destination)
+			if c.sentStream != nil {
+				c.sentClock.mergeClock(t.process.clock)
+			}
+			description := m.findDescription(c, destination)
 			if c.getResult() == 0 || description == nil && destination.target != m.outputTarget {
 				return
 			}
@@ -243,7 +227,7 @@ func copyData(arguments transfer) handler {
 			switch {
 			case input != nil && input.file != nil:
 				data = input.file.readRange(offset, c.getResult())
-			case input != nil && m.isUnchangedFile(source):
+			case input != nil && !input.isReceived && m.isUnchangedFile(source):
 				data = readUntracedFile(c, source.target, offset)
 			default:
 				c.setError("the data comes from %s, which is neither traced nor an unchanged file that the command opened", source.target)
@@ -315,10 +299,25 @@ func syncFile(op trace.Op) func(*model, *thread, *call) {
 	}
 }
 
-func (m *model) syncServer(t *thread, c *call) {
-	if f := m.findArgumentFile(t, c, firstDescriptor); f != nil {
-		m.addEvent(t, c, trace.Event{Op: trace.Syncfs, Process: f.server})
+// syncFileSystem models syncfs. A descriptor in a traced directory syncs only that server, because each directory
+// stands for a disk. Any other descriptor syncs the servers whose directories are on its file system.
+func (m *model) syncFileSystem(t *thread, c *call) {
+	d := c.getDescriptor(0)
+	ownServer := slices.IndexFunc(m.roots, func(root string) bool { return isAtOrBelow(root, d.target) })
+	for server, root := range m.roots {
+		if server == ownServer || ownServer == untraced && d.isFile() && getDevice(d.target) == getDevice(root) {
+			m.addEvent(t, c, trace.Event{Op: trace.Syncfs, Process: int32(server)})
+		}
 	}
+}
+
+// getDevice returns the device of the nearest directory at or above absolutePath that still exists.
+func getDevice(absolutePath string) uint64 {
+	var status unix.Stat_t
+	if err := unix.Stat(absolutePath, &status); absolutePath != "/" && (err != nil || status.Mode&unix.S_IFMT != unix.S_IFDIR) {
+		return getDevice(path.Dir(absolutePath))
+	}
+	return status.Dev
 }
 
 func (m *model) syncAllServers(t *thread, c *call) {

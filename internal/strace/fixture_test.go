@@ -85,6 +85,9 @@ func describeEvents(recorded *trace.Trace) string {
 		if event.Op == trace.Write || event.Op == trace.Truncate {
 			fields = append(fields, fmt.Sprint(event.Offset))
 		}
+		if event.Length > 0 {
+			fields = append(fields, fmt.Sprint(event.Offset, "+", event.Length))
+		}
 		if event.Op != trace.Mark {
 			fields = append(fields, string(event.Data))
 		}

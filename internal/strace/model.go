@@ -3,188 +3,158 @@ package strace
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/trace"
 )
 
-// outputProcess names the process of the trace whose marks are the command's standard output.
-const outputProcess = "standard output"
-
-// handler models one system call. Either function may be nil.
-type handler struct {
-	// enter runs at the line where the call began, for what others can observe before it returns.
-	enter func(*model, *thread, *call)
-	// exit runs at the line where it returned.
-	exit func(*model, *thread, *call)
-	// ignoresData lets the parser drop the call's strings.
-	ignoresData bool
-	// needsNoResult makes the parser keep a call with unknownResult.
-	needsNoResult bool
-}
-
-// noArgument is the index of an argument that a variant of a call does not have.
-const noArgument = -1
-
-// pathArgument holds the indexes of a directory descriptor and of a path that is relative to it.
-type pathArgument struct{ directory, path int }
-
-// The path arguments of calls with and without the suffix "at".
-var (
-	firstPath, secondPath     = pathArgument{noArgument, 0}, pathArgument{noArgument, 1}
-	firstPathAt, secondPathAt = pathArgument{0, 1}, pathArgument{2, 3}
-	symlinkPathAt             = pathArgument{1, 2}
-	// firstDescriptor stands for a call on the descriptor in its first argument.
-	firstDescriptor = pathArgument{0, noArgument}
-)
-
-// handlers has every system call that is traced. Calls that change only modes, owners or times are
-// absent, because an image has none of those.
-var handlers = map[string]handler{
-	"clone":      {enter: (*model).startThread, needsNoResult: true},
-	"clone3":     {enter: (*model).startThread, needsNoResult: true},
-	"fork":       {enter: (*model).startThread, needsNoResult: true},
-	"vfork":      {enter: (*model).startThread, needsNoResult: true},
-	"execve":     {exit: executeProgram(0)},
-	"execveat":   {exit: executeProgram(1)},
-	"unshare":    {exit: (*model).unshareState},
-	"wait4":      {exit: (*model).joinChild},
-	"waitid":     {exit: (*model).joinChild},
-	"exit_group": {enter: (*model).closeWrittenStreams, needsNoResult: true},
-	exitCall:     {exit: (*model).endThread},
-	"chdir":      {exit: changeDirectory(firstPath)},
-	"fchdir":     {exit: changeDirectory(firstDescriptor)},
-
-	"open":    {exit: openFile(0, 1)},
-	"creat":   {exit: openFile(0, noArgument)},
-	"openat":  {exit: openFile(1, 2)},
-	"openat2": {exit: openFile(1, 2)},
-	"dup":     {exit: (*model).duplicateDescriptor},
-	"dup2":    {exit: (*model).duplicateDescriptor},
-	"dup3":    {exit: (*model).duplicateDescriptor},
-	"fcntl":   {exit: (*model).controlDescriptor},
-	"lseek":   {exit: (*model).seekFile},
-
-	"open_by_handle_at": {exit: (*model).forgetResultDescriptor},
-	"pidfd_getfd":       {exit: (*model).forgetResultDescriptor},
-
-	"write":    {enter: (*model).sendBuffer, exit: writeFile(noArgument)},
-	"writev":   {enter: (*model).sendBuffer, exit: writeFile(noArgument)},
-	"pwrite64": {exit: writeFile(3)},
-	"pwritev":  {exit: writeFile(3)},
-	"pwritev2": {enter: (*model).sendBuffer, exit: writeFile(3)},
-	"read":     {exit: readData(noArgument), ignoresData: true},
-	"readv":    {exit: readData(noArgument), ignoresData: true},
-	"pread64":  {exit: readData(3), ignoresData: true},
-	"preadv":   {exit: readData(3), ignoresData: true},
-	"preadv2":  {exit: readData(3), ignoresData: true},
-
-	"copy_file_range": copyData(transfer{source: 0, sourceOffset: 1, destination: 2, destinationOffset: 3}),
-	"splice":          copyData(transfer{source: 0, sourceOffset: 1, destination: 2, destinationOffset: 3}),
-	"sendfile":        copyData(transfer{source: 1, sourceOffset: 2, destination: 0, destinationOffset: noArgument}),
-
-	"truncate":  {exit: truncateFile(firstPath)},
-	"ftruncate": {exit: truncateFile(firstDescriptor)},
-	"fallocate": {exit: (*model).allocateFile},
-	"setxattr":  {exit: setAttribute(firstPath)},
-	"lsetxattr": {exit: setAttribute(firstPath)},
-	"fsetxattr": {exit: setAttribute(firstDescriptor)},
-	"fsync":     {exit: syncFile(trace.Fsync)},
-	"fdatasync": {exit: syncFile(trace.Fdatasync)},
-	"syncfs":    {exit: (*model).syncServer},
-	"sync":      {exit: (*model).syncAllServers},
-
-	"mkdir":     {exit: changeName(trace.Mkdir, firstPath)},
-	"mkdirat":   {exit: changeName(trace.Mkdir, firstPathAt)},
-	"rmdir":     {exit: changeName(trace.Rmdir, firstPath)},
-	"unlink":    {exit: changeName(trace.Unlink, firstPath)},
-	"unlinkat":  {exit: changeName(trace.Unlink, firstPathAt)},
-	"symlink":   {exit: changeName(trace.Symlink, secondPath)},
-	"symlinkat": {exit: changeName(trace.Symlink, symlinkPathAt)},
-	"link":      {exit: addName(trace.Link, firstPath, secondPath)},
-	"linkat":    {exit: addName(trace.Link, firstPathAt, secondPathAt)},
-	"rename":    {exit: addName(trace.Rename, firstPath, secondPath)},
-	"renameat":  {exit: addName(trace.Rename, firstPathAt, secondPathAt)},
-	"renameat2": {exit: addName(trace.Rename, firstPathAt, secondPathAt)},
-
-	"sendto":   {enter: (*model).sendBuffer, ignoresData: true},
-	"sendmsg":  {enter: (*model).sendBuffer, ignoresData: true},
-	"sendmmsg": {enter: (*model).sendBuffer, ignoresData: true},
-	"recvfrom": {exit: (*model).receiveMessage, ignoresData: true},
-	"recvmsg":  {exit: (*model).receiveMessage, ignoresData: true},
-	"recvmmsg": {exit: (*model).receiveMessage, ignoresData: true},
-	"close":    {enter: (*model).closeDescriptor},
-	"shutdown": {enter: (*model).closeStream},
-	// These calls only reveal which Unix sockets are connected.
-	"accept": {}, "accept4": {}, "socketpair": {},
-
-	"mmap":           {exit: (*model).mapFile},
-	"munmap":         {enter: (*model).unmapFile},
-	"mprotect":       {exit: (*model).protectMapping},
-	"pkey_mprotect":  {exit: (*model).protectMapping},
-	"ioctl":          {exit: (*model).rejectCloning, ignoresData: true},
-	"bind":           {exit: (*model).rejectSocketFile},
-	"mknod":          {exit: rejectSpecialFile(firstPath)},
-	"mknodat":        {exit: rejectSpecialFile(firstPathAt)},
-	"removexattr":    {exit: rejectAttributeRemoval(firstPath)},
-	"lremovexattr":   {exit: rejectAttributeRemoval(firstPath)},
-	"fremovexattr":   {exit: rejectAttributeRemoval(firstDescriptor)},
-	"io_uring_setup": {exit: rejectAsynchronousIO},
-	"io_submit":      {exit: rejectAsynchronousIO, ignoresData: true},
+// recording describes one run of a command.
+type recording struct {
+	// roots holds the real absolute path of each server's directory.
+	roots      []string
+	exclusions exclusions
+	// setup builds the directories as they were at startTime.
+	setup            []trace.Event
+	startTime        time.Time
+	workingDirectory string
+	// outputTarget is the descriptor target of the command's standard output.
+	outputTarget string
 }
 
 // model replays the system calls of a log and derives the events of a trace.
 type model struct {
 	*disks
 	timeline *timeline
-	streams  *streams
-	threads  map[int]*thread
+	sites    []trace.Site
+	// line is the current line of the log, and err the first error of a call.
+	line int
+	err  error
+	// pendingCalls have begun and have not taken effect.
+	pendingCalls []*call
+	// nameChangeLines holds the line of the latest change to each absolute path.
+	nameChangeLines map[string]int
+
+	threads map[int]*thread
 	// unnamedThreads may have been created by calls with unknownResult, so their IDs are not known.
 	unnamedThreads []*thread
-	// outputTarget is the descriptor target of the command's standard output.
-	outputTarget string
-	startTime    time.Time
-	sites        []trace.Site
+
+	sockets  *socketPeers
+	streams  map[string]*stream
+	channels map[any]clock
+	// regions is indexed by the original path of a file, or the ID of a System V segment.
+	regions map[string]*sharedRegion
+	// originalPaths, fifos and untracedLinks back getOriginalPath, isFIFO and readLink.
+	originalPaths, untracedLinks map[string]string
+	fifos                        map[string]bool
 }
 
-// applyCalls models calls, which began with one process in workingDirectory.
-func (m *model) applyCalls(calls []*call, workingDirectory string) error {
-	if len(calls) == 0 {
-		return nil
-	}
-	m.streams = newStreams(calls)
-	firstCall := slices.MinFunc(calls, func(a, b *call) int { return cmp.Compare(a.entryLine, b.entryLine) })
-	m.threads = map[int]*thread{firstCall.pid: m.newFirstThread(workingDirectory)}
+// logTime is a point in the log. rank orders the points of one line.
+type logTime struct{ line, rank int }
 
+func (t logTime) compareTime(other logTime) int {
+	return cmp.Or(cmp.Compare(t.line, other.line), cmp.Compare(t.rank, other.rank))
+}
+
+// modelCalls returns the model after all calls of the recording.
+func (r *recording) modelCalls(calls []*call) (*model, error) {
+	m, err := r.applyCalls(calls)
+	if err != nil {
+		return nil, err
+	}
+	if hasChanged, err := m.reorderWrites(); err != nil || !hasChanged {
+		return m, err
+	}
+	return r.applyCalls(calls)
+}
+
+// applyCalls models calls in the order of their effectTime.
+func (r *recording) applyCalls(calls []*call) (*model, error) {
+	initialDisks, err := newDisks(r)
+	m := &model{
+		disks: initialDisks, timeline: newTimeline(len(r.roots) + 1), nameChangeLines: map[string]int{},
+		sockets: newSocketPeers(calls), streams: map[string]*stream{}, channels: map[any]clock{}, regions: map[string]*sharedRegion{},
+		originalPaths: map[string]string{}, untracedLinks: map[string]string{}, fifos: map[string]bool{},
+	}
+	if err != nil || len(calls) == 0 {
+		return m, err
+	}
+	const entryRank = math.MinInt
 	type step struct {
-		line  int
-		apply func(*model, *thread, *call)
-		call  *call
+		time logTime
+		call *call
 	}
-	var steps []step
+	steps := make([]step, 0, 2*len(calls))
 	for _, c := range calls {
-		if h := handlers[c.name]; h.enter != nil {
-			steps = append(steps, step{c.entryLine, h.enter, c})
-		}
-		if h := handlers[c.name]; h.exit != nil {
-			steps = append(steps, step{c.exitLine, h.exit, c})
-		}
+		steps = append(steps, step{logTime{c.entryLine, entryRank}, c}, step{c.effectTime, c})
 	}
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.line, b.line) })
+	slices.SortStableFunc(steps, func(a, b step) int { return a.time.compareTime(b.time) })
+	m.threads = map[int]*thread{steps[0].call.pid: m.newFirstThread(r.workingDirectory)}
 	for _, s := range steps {
-		t := m.findThread(s.call.pid)
-		if t == nil && s.call.name == exitCall {
-			continue // The process made no call that succeeded.
+		if m.line = s.time.line; s.time.rank == entryRank {
+			m.beginCall(s.call)
+		} else {
+			m.finishCall(s.call)
 		}
-		if t == nil {
-			return fmt.Errorf("process %d calls %s, but no traced call created it; PID namespaces are not supported", s.call.pid, s.call.name)
-		}
-		if s.apply(m, t, s.call); s.call.err != nil {
-			return fmt.Errorf("%s by %s: %w", s.call.name, t.process.program, s.call.err)
+		if m.err != nil {
+			return nil, m.err
 		}
 	}
-	return nil
+	return m, nil
+}
+
+// beginCall applies what others can observe of c before it returns.
+func (m *model) beginCall(c *call) {
+	t, h := m.findThread(c.pid), handlers[c.name]
+	if t == nil {
+		if c.name != exitCall { // Otherwise the process made no traced call.
+			m.err = fmt.Errorf("process %d calls %s, but no traced call created it; PID namespaces are not supported", c.pid, c.name)
+		}
+		return
+	}
+	c.thread, c.sentStream = t, nil
+	m.captureDescriptions(t, c)
+	if h.names != nil {
+		c.names = h.names(m, t, c)
+		m.beginNameChange(t, c.names)
+	}
+	if h.enter != nil && c.errno == "" {
+		h.enter(m, t, c)
+	}
+	m.pendingCalls = append(m.pendingCalls, c)
+	m.recordError(c)
+}
+
+// finishCall applies the effect of c, unless it is not pending any more.
+func (m *model) finishCall(c *call) {
+	index := slices.Index(m.pendingCalls, c)
+	if index < 0 {
+		return
+	}
+	m.pendingCalls = slices.Delete(m.pendingCalls, index, index+1)
+	t, h := c.thread, handlers[c.name]
+	if h.names != nil {
+		m.applyPrecedingNameCalls(c)
+		m.acquireNames(t, c.names)
+	}
+	eventCount := len(m.timeline.entries)
+	if c.errno == "" && h.exit != nil {
+		h.exit(m, t, c)
+	} else if c.errno != "" && h.fail != nil {
+		h.fail(m, t, c)
+	}
+	if len(m.timeline.entries) > eventCount {
+		m.releaseNames(t, c.names)
+	}
+	t.process.propagateClock()
+	m.recordError(c)
+}
+
+func (m *model) recordError(c *call) {
+	if c.err != nil && m.err == nil {
+		m.err = fmt.Errorf("%s by %s: %w", c.name, c.thread.process.program, c.err)
+	}
 }
 
 // addEvent records an event that t caused with c.
@@ -195,7 +165,7 @@ func (m *model) addEvent(t *thread, c *call, event trace.Event) {
 		index, m.sites = len(m.sites), append(m.sites, site)
 	}
 	event.Call, event.Site = trace.None, int32(index)
-	m.timeline.addEvent(event, c, t.process.clock)
+	m.timeline.addEvent(timelineEntry{event: event, entryLine: c.entryLine, exitLine: m.line}, t.process.clock)
 }
 
 // observeServer orders what t does next after all that server has executed.

@@ -1,6 +1,7 @@
 package strace
 
 import (
+	"cmp"
 	"os"
 	"path"
 	"regexp"
@@ -17,7 +18,7 @@ var descriptorPathPattern = regexp.MustCompile(`^(?:/proc/self|/proc/thread-self
 // findDescriptorPath returns the open traced file that a path such as /proc/self/fd/3 names, or nil.
 func (t *thread) findDescriptorPath(c *call, absolutePath string) *openDescription {
 	if match := descriptorPathPattern.FindStringSubmatch(absolutePath); match != nil {
-		if description := t.descriptors[int(c.parseInteger(match[1]))]; description != nil && description.file != nil {
+		if description := t.descriptors[int(c.parseInteger(match[1]))].description; description != nil && description.file != nil {
 			return description
 		}
 	}
@@ -27,10 +28,12 @@ func (t *thread) findDescriptorPath(c *call, absolutePath string) *openDescripti
 // resolveArgument returns the real absolute path that an argument of c named.
 func (m *model) resolveArgument(t *thread, c *call, argument pathArgument, followsLastLink bool) string {
 	current := t.workingDirectory.path
-	if argument.directory != noArgument {
-		current = c.getDescriptor(argument.directory).target
-	} else if t.workingDirectory.file != nil {
+	if t.workingDirectory.file != nil {
 		current = m.getAbsolutePath(t.workingDirectory.file)
+	}
+	// strace before 5.15 prints AT_FDCWD without its path.
+	if argument.directory != noArgument && c.getArgument(argument.directory) != "AT_FDCWD" {
+		current = c.getDescriptor(argument.directory).target
 	}
 	if argument.path == noArgument {
 		return current
@@ -69,7 +72,11 @@ func (m *model) readLink(t *thread, c *call, absolutePath string) string {
 	if strings.HasPrefix(absolutePath, "/proc/") || absolutePath == "/dev/fd" {
 		return "" // These links would describe this process.
 	}
-	target, _ := os.Readlink(absolutePath) // An error means that it is not a link.
+	target, isKnown := m.untracedLinks[absolutePath]
+	if !isKnown {
+		target, _ = os.Readlink(absolutePath) // An error means that it is not a link.
+		m.untracedLinks[absolutePath] = target
+	}
 	return target
 }
 
@@ -88,11 +95,14 @@ func (m *model) addNameEvent(t *thread, c *call, event trace.Event) *file {
 	return f
 }
 
-// changeName returns the handler of a call that creates or removes the name in argument.
-func changeName(op trace.Op, argument pathArgument) func(*model, *thread, *call) {
+// changeName returns the handler of a call that creates or removes one name.
+func changeName(op trace.Op) func(*model, *thread, *call) {
 	return func(m *model, t *thread, c *call) {
-		l := m.locateArgument(t, c, argument, false)
+		l := m.locatePath(cmp.Or(c.names.created, c.names.removed))
 		if l.server == untraced {
+			if m.untracedLinks[l.path] = ""; op == trace.Symlink {
+				m.untracedLinks[l.path] = string(c.getBytes(0))
+			}
 			return
 		}
 		event := trace.Event{Op: op, Process: l.server, Path: l.path}
@@ -106,10 +116,9 @@ func changeName(op trace.Op, argument pathArgument) func(*model, *thread, *call)
 }
 
 // addName returns the handler of link or rename.
-func addName(op trace.Op, source, destination pathArgument) func(*model, *thread, *call) {
+func addName(op trace.Op) func(*model, *thread, *call) {
 	return func(m *model, t *thread, c *call) {
-		oldPath := m.resolveArgument(t, c, source, c.hasAnyFlag("AT_SYMLINK_FOLLOW"))
-		newPath := m.resolveArgument(t, c, destination, false)
+		oldPath, newPath := c.names.existing[0], c.names.created
 		from, to := m.locatePath(oldPath), m.locatePath(newPath)
 		switch {
 		case from.server == untraced && to.server == untraced:

@@ -10,10 +10,14 @@ import (
 // point in a traced program. Events are numbered from 1.
 type clock []int
 
-func (c clock) mergeClock(other clock) {
+// mergeClock advances c past other, and reports whether that changes c.
+func (c clock) mergeClock(other clock) (hasChanged bool) {
 	for process, number := range other {
-		c[process] = max(c[process], number)
+		if number > c[process] {
+			c[process], hasChanged = number, true
+		}
 	}
+	return hasChanged
 }
 
 // timeline collects the disk calls and marks in the order of their return.
@@ -44,9 +48,11 @@ func newTimeline(processCount int) *timeline {
 	return t
 }
 
-// addEvent adds an event that a program at callerClock caused with c, and advances callerClock past it.
-func (t *timeline) addEvent(event trace.Event, c *call, callerClock clock) {
-	entry := timelineEntry{event: event, entryLine: c.entryLine, exitLine: c.exitLine}
+func (t *timeline) newClock() clock { return make(clock, len(t.clocks)) }
+
+// addEvent adds an entry without messages that a program at callerClock caused, and advances callerClock past it.
+func (t *timeline) addEvent(entry timelineEntry, callerClock clock) {
+	event := entry.event
 	known := t.clocks[event.Process]
 	for process, number := range callerClock {
 		if number > known[process] {

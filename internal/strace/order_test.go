@@ -82,19 +82,23 @@ func TestCommunicationOrdersEventsAcrossServers(t *testing.T) {
 	}
 }
 
-// modelLog returns the events of a log whose servers are /a and /b. Text in the log between two
-// backquotes stands for its hexadecimal form.
-func modelLog(log string) (*trace.Trace, error) {
+// parseTestLog parses a log in which text between two backquotes stands for its hexadecimal form.
+func parseTestLog(log string) ([]*call, error) {
 	parts := strings.Split(log, "`")
 	for index := 1; index < len(parts); index += 2 {
 		parts[index] = `\x` + strings.ReplaceAll(fmt.Sprintf("% x", parts[index]), " ", `\x`)
 	}
-	calls, err := parseLog(strings.NewReader(strings.Join(parts, "")))
+	return parseLog(strings.NewReader(strings.Join(parts, "")))
+}
+
+// modelLog returns the events of a log whose servers are /a and /b.
+func modelLog(log string) (*trace.Trace, error) {
+	calls, err := parseTestLog(log)
 	if err != nil {
 		return nil, err
 	}
-	m := &model{timeline: newTimeline(3), disks: requireValue(newDisks([]string{"/a", "/b"}, nil, nil)), outputTarget: "pipe:[1]"}
-	if err := m.applyCalls(calls, "/"); err != nil {
+	m, err := (&recording{roots: []string{"/a", "/b"}, workingDirectory: "/", outputTarget: "/dev/pts/1"}).applyCalls(calls)
+	if err != nil {
 		return nil, err
 	}
 	return &trace.Trace{Processes: []string{"a", "b", outputProcess}, Events: m.timeline.listEvents(), Sites: m.sites}, nil

@@ -18,17 +18,32 @@ const unknownResult = "?"
 // unsignedMinusOne is what strace 6.1 occasionally prints instead of unknownResult.
 const unsignedMinusOne = "18446744073709551615"
 
-// call is one system call that succeeded.
+// call is one system call.
 type call struct {
 	pid       int
 	name      string
 	arguments []string
-	// result is the return value as strace prints it, with the path of a descriptor.
-	result string
+	// result is the return value as strace prints it, with the path of a descriptor, and comment the text after it.
+	result, comment string
+	// errno is the name of the error if the call has failed.
+	errno string
 	// entryLine and exitLine are the lines of the log on which the call began and returned.
 	entryLine, exitLine int
+	// effectTime is when the model applies the call at the latest.
+	effectTime logTime
 	// err is the first error of an accessor. Later accessors return zero values.
 	err error
+
+	// The model sets the other fields when the call begins.
+	thread *thread
+	// descriptions is indexed by the numbers of the descriptor arguments.
+	descriptions map[int]*openDescription
+	names        nameUse
+	// sentStream is the stream that the call writes to, and sentClock what the reader of its bytes learns.
+	sentStream *stream
+	sentClock  clock
+	// forwardedStream is the stream from which it takes those bytes, or nil.
+	forwardedStream *stream
 }
 
 // unfinishedCall is the first half of a call that the output of another thread interrupted.
@@ -37,7 +52,7 @@ type unfinishedCall struct {
 	line int
 }
 
-// parseLog returns the successful calls of a log that strace wrote with -f -xx -yy, in the order of their return.
+// parseLog returns the calls that a handler needs from a log that strace wrote with -f -xx -yy, in the order of their return.
 func parseLog(log io.Reader) ([]*call, error) {
 	reader := bufio.NewReaderSize(log, 1<<20)
 	unfinished := map[int]unfinishedCall{}
@@ -60,7 +75,7 @@ func parseLog(log io.Reader) ([]*call, error) {
 	}
 }
 
-// parseLine returns the call that ends on the line, or nil if there is none or it failed.
+// parseLine returns the call that ends on the line, or nil if there is none or no handler needs it.
 func parseLine(line string, lineNumber int, unfinished map[int]unfinishedCall) (*call, error) {
 	pidText, text, _ := strings.Cut(line, " ")
 	pid, err := strconv.Atoi(pidText)
@@ -68,7 +83,7 @@ func parseLine(line string, lineNumber int, unfinished map[int]unfinishedCall) (
 		return nil, errors.New("expected a process ID")
 	}
 	text = strings.TrimLeft(text, " ")
-	c := &call{pid: pid, entryLine: lineNumber, exitLine: lineNumber}
+	c := &call{pid: pid, entryLine: lineNumber, exitLine: lineNumber, effectTime: logTime{line: lineNumber}}
 	if rest, isResumed := strings.CutPrefix(text, "<... "); isResumed {
 		start, isKnown := unfinished[pid]
 		_, rest, hasEnd := strings.Cut(rest, " resumed>")
@@ -106,7 +121,7 @@ func parseLine(line string, lineNumber int, unfinished map[int]unfinishedCall) (
 	return c.parseText(text)
 }
 
-// parseText fills c from "name(arguments) = result". It returns nil if the call did not succeed.
+// parseText fills c from "name(arguments) = result". It returns nil if no handler needs the call.
 func (c *call) parseText(text string) (*call, error) {
 	// With -xx, no string and no path contains a space.
 	resultIndex := strings.LastIndex(text, " = ")
@@ -118,16 +133,22 @@ func (c *call) parseText(text string) (*call, error) {
 	if result == unsignedMinusOne {
 		result = unknownResult
 	}
-	if strings.HasPrefix(result, "-") || result == unknownResult && (!handlers[name].needsNoResult || strings.HasPrefix(comment, "ERESTART")) {
+	h := handlers[name]
+	if errno, _, _ := strings.Cut(comment, " "); strings.HasPrefix(result, "-") && errno != "EINPROGRESS" {
+		c.errno = strings.Clone(errno) // A connect that is in progress counts as successful.
+	}
+	switch {
+	case c.errno != "" && h.fail == nil && h.names == nil, result == "0" && h.ignoresZeroResult,
+		result == unknownResult && (!h.needsNoResult || strings.HasPrefix(comment, "ERESTART")):
 		return nil, nil
 	}
 	arguments, hasClosing := strings.CutSuffix(arguments, ")")
 	if !hasOpening || !hasClosing {
 		return nil, errors.New("expected arguments in parentheses")
 	}
-	c.name, c.result = strings.Clone(name), strings.Clone(result)
+	c.name, c.result, c.comment = strings.Clone(name), strings.Clone(result), strings.Clone(comment)
 	for _, argument := range splitList(arguments) {
-		if handlers[name].ignoresData {
+		if h.ignoresData {
 			argument = removeStrings(argument)
 		}
 		c.arguments = append(c.arguments, strings.Clone(argument))

@@ -13,18 +13,19 @@ type process struct {
 	program     string
 	clock       clock
 	threadCount int
-	// writtenStreams holds the streams whose readers see the end of the process as an end of file.
-	writtenStreams map[*stream]bool
-	// mappings are the shared mappings of traced files.
-	mappings []mapping
+	// recordLocks holds the files with a POSIX record lock, which closing any descriptor of the file releases.
+	recordLocks map[lockChannel]bool
+	mappings    []mapping
+	// splicedOutput is the buffer of the last vmsplice to the standard output, which a write may repeat.
+	splicedOutput []byte
 }
 
 // thread holds the state that clone either shares or copies.
 type thread struct {
 	process *process
-	// descriptors may keep an entry that execve or close_range has closed: strace names the target
-	// of every descriptor that is used, and every call that returns one for a file replaces the entry.
-	descriptors      map[int]*openDescription
+	// descriptors keeps closed entries. strace names the target of every descriptor that is used, and
+	// every call that returns one for a file replaces the entry.
+	descriptors      map[int]descriptorEntry
 	workingDirectory *workingDirectory
 }
 
@@ -36,8 +37,8 @@ type workingDirectory struct {
 
 func (m *model) newFirstThread(directory string) *thread {
 	return &thread{
-		process:          &process{program: "strace", clock: make(clock, len(m.timeline.clocks)), threadCount: 1},
-		descriptors:      map[int]*openDescription{},
+		process:          &process{program: "strace", clock: m.timeline.newClock(), threadCount: 1, recordLocks: map[lockChannel]bool{}},
+		descriptors:      map[int]descriptorEntry{},
 		workingDirectory: &workingDirectory{m.findFile(m.locatePath(directory)), directory},
 	}
 }
@@ -56,7 +57,10 @@ func (m *model) startThread(parent *thread, c *call) {
 	child := *parent
 	if !c.hasAnyFlag("CLONE_THREAD") {
 		p := parent.process
-		child.process = &process{program: p.program, clock: slices.Clone(p.clock), mappings: slices.Clone(p.mappings)}
+		child.process = &process{program: p.program, clock: slices.Clone(p.clock), recordLocks: map[lockChannel]bool{}}
+		for _, inherited := range p.mappings {
+			child.process.addMapping(inherited)
+		}
 	}
 	child.copyState(!c.hasAnyFlag("CLONE_FILES"), !c.hasAnyFlag("CLONE_FS"))
 	if c.result == unknownResult {
@@ -98,21 +102,21 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 	return func(_ *model, t *thread, c *call) {
 		t.process.program = path.Base(string(c.getBytes(pathIndex)))
 		t.process.mappings, t.process.threadCount = nil, 1
-		t.copyState(true, false)
 	}
 }
 
 func (m *model) endThread(t *thread, c *call) {
 	if t.process.threadCount--; t.process.threadCount == 0 {
-		m.closeWrittenStreams(t, c)
+		m.endProcess(t, c)
 	}
 }
 
-// closeWrittenStreams models exit_group too, because a reader can see the end of a stream before
-// strace reports that the writer has exited.
-func (m *model) closeWrittenStreams(t *thread, _ *call) {
-	for s := range t.process.writtenStreams {
-		s.closeClock.mergeClock(t.process.clock)
+// endProcess models exit_group too, because another process can see the end of a stream or get a lock
+// before strace reports the exit.
+func (m *model) endProcess(t *thread, _ *call) {
+	t.process.mappings = nil
+	for number := range t.descriptors {
+		m.closeEntry(t, number)
 	}
 }
 

@@ -123,7 +123,6 @@ func (s *snapshotter) addAttributes(absolutePath, relativePath string) error {
 
 // verifyTrace returns an error unless t, with nothing lost, rebuilds the real directories.
 func verifyTrace(t *trace.Trace, roots []string, excluded exclusions, scratchDirectory string) error {
-	relocateLinks(t, roots)
 	g, err := persistence.Build(t)
 	if err != nil {
 		return err

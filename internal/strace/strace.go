@@ -18,14 +18,15 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/trace"
 )
 
 // maxStringLength is the largest buffer of one call that strace prints in full.
 const maxStringLength = 1 << 28
+
+// minimumVersion is the oldest supported strace. It decodes openat2, faccessat2 and close_range.
+var minimumVersion = []int{5, 10}
 
 // Server is a directory that stands for the disk of one server.
 type Server struct {
@@ -64,20 +65,17 @@ func Record(ctx context.Context, options Options) (*trace.Trace, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(scratchDirectory)
-	m := &model{timeline: newTimeline(len(t.Processes))}
 	if t.Setup, err = takeSnapshot(roots, options.Exclusions); err != nil {
 		return nil, err
 	}
-	if m.disks, err = newDisks(roots, options.Exclusions, t.Setup); err != nil {
-		return nil, err
-	}
-	if realPath, err := getRealPath(scratchDirectory); err != nil || m.locatePath(realPath).server != untraced {
+	r := &recording{roots: roots, exclusions: options.Exclusions, setup: t.Setup, workingDirectory: workingDirectory}
+	if realPath, err := getRealPath(scratchDirectory); err != nil || r.locatePath(realPath).server != untraced {
 		return nil, fmt.Errorf("the temporary directory %s is in a traced directory; set TMPDIR to another", scratchDirectory)
 	}
 
 	logPath := filepath.Join(scratchDirectory, "log")
-	m.startTime = time.Now()
-	if m.outputTarget, err = options.runCommand(ctx, logPath); err != nil {
+	r.startTime = time.Now()
+	if r.outputTarget, err = options.runCommand(ctx, logPath); err != nil {
 		return nil, err
 	}
 	log, err := os.Open(logPath)
@@ -89,10 +87,12 @@ func Record(ctx context.Context, options Options) (*trace.Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := m.applyCalls(calls, workingDirectory); err != nil {
+	m, err := r.modelCalls(calls)
+	if err != nil {
 		return nil, err
 	}
 	t.Events, t.Sites = m.timeline.listEvents(), m.sites
+	relocateLinks(t, roots)
 	if err := t.Validate(); err != nil {
 		return nil, err
 	}
@@ -159,21 +159,18 @@ func listStraceArguments(logPath string) []string {
 
 // runCommand runs the command under strace, and returns the descriptor target of its standard output.
 func (o Options) runCommand(ctx context.Context, logPath string) (string, error) {
-	stracePath, err := exec.LookPath("strace")
-	if err != nil {
-		return "", fmt.Errorf("tracing needs the program strace: %w", err)
-	}
-	reader, writer, err := os.Pipe()
+	stracePath, err := findStrace(ctx)
 	if err != nil {
 		return "", err
 	}
-	defer reader.Close()
-	var status unix.Stat_t
-	if err := unix.Fstat(int(writer.Fd()), &status); err != nil {
-		return "", errors.Join(err, writer.Close())
+	reader, writer, err := openTerminal()
+	if err != nil {
+		return "", fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
 	}
+	defer reader.Close()
 	command := exec.CommandContext(ctx, stracePath, append(listStraceArguments(logPath), o.Command...)...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = o.WorkingDirectory, o.Stdin, writer, o.Stderr
+	command.Env = append(command.Environ(), terminalEnvironment...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
 	if err := errors.Join(command.Start(), writer.Close()); err != nil {
@@ -183,13 +180,34 @@ func (o Options) runCommand(ctx context.Context, logPath string) (string, error)
 	if stdout == nil {
 		stdout = io.Discard
 	}
-	stop := context.AfterFunc(ctx, func() { _ = reader.Close() }) // A detached child may keep the pipe open.
+	stop := context.AfterFunc(ctx, func() { _ = reader.Close() }) // A detached child may keep the terminal open.
 	defer stop()
 	_, copyError := io.Copy(stdout, reader)
+	if errors.Is(copyError, syscall.EIO) {
+		copyError = nil // All processes have closed the terminal.
+	}
 	if err := errors.Join(reader.Close(), command.Wait(), copyError); ctx.Err() != nil {
 		return "", ctx.Err()
 	} else if err != nil {
 		return "", fmt.Errorf("%s failed under strace: %w", o.Command[0], err)
 	}
-	return fmt.Sprintf("pipe:[%d]", status.Ino), nil
+	return writer.Name(), nil
+}
+
+// findStrace returns the path of strace, unless it is older than minimumVersion.
+func findStrace(ctx context.Context) (string, error) {
+	command := exec.CommandContext(ctx, "strace", "-V")
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("tracing needs the program strace: %w", err)
+	}
+	version := make([]int, 2)
+	if _, err := fmt.Sscanf(string(output), "strace -- version %d.%d", &version[0], &version[1]); err != nil {
+		return "", fmt.Errorf("%s -V printed no version: %.80q", command.Path, output)
+	}
+	if slices.Compare(version, minimumVersion) < 0 {
+		return "", fmt.Errorf("%s has version %d.%d, which does not know all system calls that change files; expected %d.%d or later",
+			command.Path, version[0], version[1], minimumVersion[0], minimumVersion[1])
+	}
+	return command.Path, nil
 }

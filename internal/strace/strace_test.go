@@ -75,6 +75,23 @@ func init() {
 		}
 		group.Wait()
 	}
+	scenarios["syncs"] = func() {
+		for _, access := range []int{unix.O_RDWR, unix.O_RDONLY} {
+			pages := requireValue(unix.Mmap(requireValue(unix.Open("a/f", access, 0)), 4096, 3*4096, unix.PROT_READ, unix.MAP_SHARED))
+			requireSuccess(unix.Msync(pages, unix.MS_ASYNC))
+			requireSuccess(unix.Msync(pages[4096:4097], unix.MS_SYNC))
+		}
+		requireSuccess(unix.Syncfs(requireValue(unix.Open("/proc", unix.O_RDONLY, 0))))
+		requireSuccess(unix.Syncfs(openDescriptor("outside", 0)))
+	}
+	scenarios["vmsplice"] = func() {
+		for _, text := range []string{"first", "second"} {
+			vector := unix.Iovec{Base: &[]byte(text)[0], Len: uint64(len(text))}
+			if _, err := unix.Vmsplice(1, []unix.Iovec{vector}, 0); err != nil && text == "second" {
+				writeText(1, text)
+			}
+		}
+	}
 	scenarios["mmap"] = func() {
 		requireValue(unix.Mmap(openDescriptor("a/f", 0), 0, 4096, unix.PROT_WRITE, unix.MAP_SHARED))
 	}
@@ -116,12 +133,16 @@ func TestCallsBecomeEvents(t *testing.T) {
 		command  []string
 		expected string
 	}{
-		{"", getScenarioCommand("offsets"), "create /f; write /f 0 12; write /f 2 345; write /f 20 6; write /f 3 7; fdatasync /f; write /f 21 8; " +
-			"truncate /f 0; write /f 0 9; fsync /f; truncate /f 30; truncate /f 5; syncfs"},
+		{"", getScenarioCommand("offsets"), "create /f; write /f 0 12; write /f 2 345; write /f 20 6; write /f 3 7; fdatasync /f 3+1; write /f 21 8; " +
+			"truncate /f 0; write /f 0 9; fsync /f 0+1; truncate /f 30; truncate /f 5; syncfs"},
 		{"", getScenarioCommand("names"), "mkdir /d; rename /d /e; symlink /e/self ../e; create /e/f; link /e/f /g; setxattr /e/f user.key value; " +
 			"unlink /e/f; write /g 0 linked; unlink /g (handle); write /g 6 unlinked (handle); unlink /e/self; fsync /e; rmdir /e"},
 		{"printf 12345 >a/source; printf xyz >outside", getScenarioCommand("copies"),
 			"create /copy; write /copy 0 23; write /copy 2 12; write /copy 10 yz; mark 345"},
+		{"touch a/f", getScenarioCommand("syncs"), "fdatasync /f 8192+4096; syncfs; syncfs"},
+		{"", getScenarioCommand("vmsplice"), "mark first; mark second"},
+		// rm prints through the C library's buffer.
+		{"touch a/f a/g", getShellCommand("LC_ALL=C rm -v a/f a/g"), "unlink /f; mark removed 'a/f'; unlink /g; mark removed 'a/g'"},
 		{"", getScenarioCommand("exec"), "create /f; write /f 0 x"},
 		{"", getShellCommand("exec 3>a/f; printf 1 >&3; (printf 2 >&3); sh -c 'printf 3' >&3; printf 4 >>a/f; printf saved; echo error >&2"),
 			"create /f; write /f 0 1; write /f 1 2; write /f 2 3; write /f 3 4; mark saved"},
@@ -210,5 +231,14 @@ func TestInvalidOptionsAreRejected(t *testing.T) {
 		if _, err := Record(t.Context(), options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestOldStraceIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	requireSuccess(os.WriteFile(directory+"/strace", []byte("#!/bin/sh\necho 'strace -- version 4.26'\n"), 0o755))
+	t.Setenv("PATH", directory)
+	if _, err := findStrace(t.Context()); err == nil || !strings.Contains(err.Error(), "expected 5.10 or later") {
+		t.Errorf("error %v, expected one that names the minimum version", err)
 	}
 }

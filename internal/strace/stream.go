@@ -1,19 +1,18 @@
 package strace
 
 import (
-	"net/netip"
+	"io/fs"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
-
-	"lakemoor.example/crashcut/internal/trace"
 )
 
-// stream is one direction of a pipe or of a connection. A read is matched to writes by byte offset.
+// stream is one direction of a pipe, a FIFO or a connection. A read is matched to writes by byte offset.
 type stream struct {
 	// unread holds the writes that have not been read completely, oldest first.
 	unread []streamWrite
-	// closeClock is what a reader learns from the end of the stream.
+	// closeClock is what a reader learns from the end of the stream. It is nil until a writer closes it.
 	closeClock clock
 }
 
@@ -22,77 +21,35 @@ type streamWrite struct {
 	clock  clock
 }
 
-// streams finds the stream behind a descriptor target.
-type streams struct {
-	byName map[string]*stream
-	// unixPeers maps the inode of a Unix socket to its peer's.
-	unixPeers map[string]string
+// isFIFO reports whether the command has made a FIFO at absolutePath, or there is one after the command.
+func (m *model) isFIFO(absolutePath string) bool {
+	isFIFO, isKnown := m.fifos[m.getOriginalPath(absolutePath)]
+	if !isKnown {
+		info, err := os.Stat(absolutePath)
+		isFIFO = err == nil && info.Mode().Type() == fs.ModeNamedPipe
+		m.fifos[m.getOriginalPath(absolutePath)] = isFIFO
+	}
+	return isFIFO
 }
 
-var (
-	unixSocketPattern = regexp.MustCompile(`UNIX[A-Z-]*:\[(\d+)(?:->(\d+))?`)
-	tcpSocketPattern  = regexp.MustCompile(`^TCP(?:v6)?:\[(.+)->(.+)\]$`)
-)
-
-// newStreams pairs the Unix sockets of all calls. strace shows no peer for a connection that has
-// not been accepted yet, so a later call may be the first to name it.
-func newStreams(calls []*call) *streams {
-	s := &streams{byName: map[string]*stream{}, unixPeers: map[string]string{}}
-	for _, c := range calls {
-		texts := []string{c.result}
-		if c.name == "socketpair" {
-			texts = c.arguments
-		} else if len(c.arguments) > 0 {
-			texts = append(texts, c.arguments[0])
-		}
-		for _, text := range texts {
-			for _, match := range unixSocketPattern.FindAllStringSubmatch(text, -1) {
-				if match[2] != "" {
-					s.unixPeers[match[1]], s.unixPeers[match[2]] = match[2], match[1]
-				}
-			}
-		}
-	}
-	return s
-}
-
-// getStreamName returns the name of the stream that target sends to or receives from, or "" if it is not a connected stream.
-func (s *streams) getStreamName(target string, isSending bool) string {
-	var local, remote string
-	if strings.HasPrefix(target, "/") {
-		return ""
-	} else if strings.HasPrefix(target, "pipe:") {
-		return target
-	} else if match := unixSocketPattern.FindStringSubmatch(target); match != nil {
-		local, remote = match[1], s.unixPeers[match[1]]
-	} else if match := tcpSocketPattern.FindStringSubmatch(target); match != nil {
-		local, remote = unmapAddress(match[1]), unmapAddress(match[2])
-	}
+// findStream returns the stream that a descriptor target sends to or receives from, or nil. A datagram
+// socket has none, because a read discards the rest of a message and may have any sender.
+func (m *model) findStream(target string, isSending bool) *stream {
+	var name string
 	switch {
-	case remote == "":
-		return ""
-	case isSending:
-		return local + "->" + remote
+	case strings.HasPrefix(target, "pipe:"):
+		name = target
+	case strings.HasPrefix(target, "/"):
+		if m.isFIFO(target) {
+			name = m.getOriginalPath(target)
+		}
+	case !strings.HasPrefix(target, "UNIX-DGRAM") && !strings.HasPrefix(target, "UNIX-SEQPACKET"):
+		name = m.sockets.getConnectionName(target, isSending)
 	}
-	return remote + "->" + local
-}
-
-// unmapAddress gives the two ends of a connection between an IPv4 and an IPv6 socket equal names.
-func unmapAddress(text string) string {
-	address, err := netip.ParseAddrPort(text)
-	if err != nil {
-		return text
+	if name != "" && m.streams[name] == nil {
+		m.streams[name] = &stream{}
 	}
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()).String()
-}
-
-// findStream returns the stream that d sends to or receives from, or nil.
-func (m *model) findStream(d descriptor, isSending bool) *stream {
-	name := m.streams.getStreamName(d.target, isSending)
-	if name != "" && m.streams.byName[name] == nil {
-		m.streams.byName[name] = &stream{closeClock: make(clock, len(m.timeline.clocks))}
-	}
-	return m.streams.byName[name]
+	return m.streams[name]
 }
 
 var messageLengthPattern = regexp.MustCompile(`msg_len=(\d+)`)
@@ -109,79 +66,147 @@ func (c *call) getTransferLength() int64 {
 	return length
 }
 
-// sendBuffer models a write to the standard output, a pipe or a socket.
+// sendBuffer models the start of a write to any descriptor.
 func (m *model) sendBuffer(t *thread, c *call) {
-	d := c.getDescriptor(0)
-	if d.target != m.outputTarget {
+	if d := c.getDescriptor(0); d.target != m.outputTarget {
 		m.sendBytes(t, c, d)
-	} else if data := c.getWrittenBytes(); len(data) > 0 {
-		m.addOutput(t, c, data)
+	} else {
+		m.addOutput(t, c, c.getWrittenBytes())
 	}
 }
 
-// maxLabelLength bounds the part of a write to the standard output that reports show.
-const maxLabelLength = 80
-
-func (m *model) addOutput(t *thread, c *call, data []byte) {
-	label := strings.ToValidUTF8(strings.TrimSpace(string(data[:min(len(data), maxLabelLength)])), "?")
-	m.addEvent(t, c, trace.Event{Op: trace.Mark, Process: int32(len(m.roots)), Name: label, Data: data})
-}
-
+// sendBytes lets the readers of d observe the bytes that c transfers.
 func (m *model) sendBytes(t *thread, c *call, d descriptor) {
-	if strings.HasPrefix(d.target, "socket:") && len(m.roots) > 1 {
-		c.setError("strace cannot name the ends of %s, so events on different servers cannot be ordered; the kernel needs its socket diagnostics modules", d.target)
+	switch protocol := getProtocol(d.target); {
+	case protocol == "socket" && len(m.roots) > 1:
+		c.setError("strace cannot name the ends of %s, so events on different servers cannot be ordered; "+
+			"the kernel needs its socket diagnostics modules", d.target)
+	case protocol != "":
+		m.releaseChannel(t, protocolChannel(protocol))
+	case d.isEventfd():
+		m.releaseChannel(t, eventfdChannel{d.description})
+	default:
+		m.releaseContent(t, d)
 	}
-	s, length := m.findStream(d, true), c.getTransferLength()
+	s, length := m.findStream(d.target, true), c.getTransferLength()
 	if s == nil || length == 0 {
 		return
 	}
-	s.unread = append(s.unread, streamWrite{length, slices.Clone(t.process.clock)})
-	if t.process.writtenStreams == nil {
-		t.process.writtenStreams = map[*stream]bool{}
+	// The bytes may overtake those of a write that has not returned.
+	for _, other := range m.pendingCalls {
+		if other.sentStream == s {
+			other.sentClock.mergeClock(t.process.clock)
+		}
 	}
-	t.process.writtenStreams[s] = true
+	c.sentStream, c.sentClock = s, slices.Clone(t.process.clock)
+	s.unread = append(s.unread, streamWrite{length, c.sentClock})
 }
 
-// receiveBytes orders what t does next after the writes that c has read from d.
-func (m *model) receiveBytes(t *thread, c *call, d descriptor, isPeek bool) {
-	s, length := m.findStream(d, false), c.getTransferLength()
-	if s == nil {
+// receiveBytes orders what t does next after the writes that gave it length bytes from d. A length of 0 is the end of the data.
+func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool) {
+	if s := m.findStream(d.target, false); s != nil {
+		// A splice that began before its input arrived passes on the clock of that input.
+		for _, other := range m.pendingCalls {
+			if other.sentStream == s && other.forwardedStream != nil {
+				other.forwardedStream.readBytes(other.sentClock, other.getResult(), true)
+			}
+		}
+		if s.readBytes(t.process.clock, length, isPeek) {
+			return
+		}
+	}
+	switch protocol := getProtocol(d.target); {
+	case protocol != "":
+		m.acquireChannel(t, protocolChannel(protocol))
+	case d.isEventfd():
+		m.acquireChannel(t, eventfdChannel{d.description})
+	case d.target == "anon_inode:inotify":
+		m.acquireChannel(t, notificationChannel{})
+	case d.isFile():
+		m.acquireChannel(t, contentChannel(m.getOriginalPath(d.target)))
+	}
+}
+
+// peekDescriptor orders what t does next after the write or close that made d readable.
+func (m *model) peekDescriptor(t *thread, d descriptor) {
+	length := int64(1)
+	if s := m.findStream(d.target, false); s != nil && len(s.unread) == 0 {
+		length = 0
+	} else if s == nil && (d.isFile() || d.description != nil && d.description.isListening) {
 		return
 	}
+	m.receiveBytes(t, d, length, true)
+}
+
+// readBytes merges the clocks of the next length bytes into readerClock, and reports whether traced calls wrote them all.
+func (s *stream) readBytes(readerClock clock, length int64, isPeek bool) bool {
 	if length == 0 && len(s.unread) == 0 {
-		t.process.clock.mergeClock(s.closeClock)
+		readerClock.mergeClock(s.closeClock)
+		return s.closeClock != nil
 	}
 	unread := s.unread
 	for ; len(unread) > 0 && length >= unread[0].length; unread = unread[1:] {
-		t.process.clock.mergeClock(unread[0].clock)
+		readerClock.mergeClock(unread[0].clock)
 		length -= unread[0].length
 	}
 	if len(unread) > 0 && length > 0 {
-		t.process.clock.mergeClock(unread[0].clock)
+		readerClock.mergeClock(unread[0].clock)
 		if !isPeek {
 			unread[0].length -= length
 		}
+		length = 0
 	}
 	if !isPeek {
 		s.unread = unread
 	}
+	return length == 0
 }
 
-var passedDescriptorsPattern = regexp.MustCompile(`cmsg_type=SCM_RIGHTS, cmsg_data=\[([^}]*)\]`)
+var passedDescriptorsPattern = regexp.MustCompile(`cmsg_type=SCM_RIGHTS, cmsg_data=(\[.*?\])\}`)
 
 // receiveMessage models recvfrom, recvmsg and recvmmsg.
 func (m *model) receiveMessage(t *thread, c *call) {
-	m.receiveBytes(t, c, c.getDescriptor(0), c.hasAnyFlag("MSG_PEEK"))
+	m.receiveBytes(t, c.getDescriptor(0), c.getTransferLength(), c.hasAnyFlag("MSG_PEEK"))
 	for _, match := range passedDescriptorsPattern.FindAllStringSubmatch(c.getArgument(1), -1) {
-		for _, text := range splitList(match[1]) {
-			delete(t.descriptors, int(c.parseInteger(text)))
+		for _, d := range c.listDescriptors(match[1]) {
+			t.setDescriptor(c, d.number, &openDescription{target: d.target, isWritable: true, isReceived: true})
 		}
 	}
 }
 
-// closeStream models close and shutdown by a process that has written to the stream.
-func (m *model) closeStream(t *thread, c *call) {
-	if s := m.findStream(c.getDescriptor(0), true); t.process.writtenStreams[s] {
+// isSplicingIntoPipe reports whether a vmsplice writes to its pipe instead of reading from it.
+func (c *call) isSplicingIntoPipe() bool {
+	description := c.getDescriptor(0).description
+	return description == nil || description.isWritable
+}
+
+func (m *model) spliceIntoPipe(t *thread, c *call) {
+	if c.isSplicingIntoPipe() {
+		m.sendBuffer(t, c)
+	}
+}
+
+func (m *model) spliceFromPipe(t *thread, c *call) {
+	if !c.isSplicingIntoPipe() {
+		m.receiveBytes(t, c.getDescriptor(0), c.getResult(), false)
+	}
+}
+
+// closeStream lets the reader of what target sends observe the end of the data.
+func (m *model) closeStream(t *thread, target string) {
+	if protocol := getProtocol(target); protocol != "" {
+		m.releaseChannel(t, protocolChannel(protocol))
+	}
+	if s := m.findStream(target, true); s != nil {
+		if s.closeClock == nil {
+			s.closeClock = m.timeline.newClock()
+		}
 		s.closeClock.mergeClock(t.process.clock)
+	}
+}
+
+func (m *model) shutDownSocket(t *thread, c *call) {
+	if !c.hasFlag(1, "SHUT_RD") {
+		m.closeStream(t, c.getDescriptor(0).target)
 	}
 }

@@ -1,0 +1,34 @@
+package strace
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestSynchronizationOrdersProcesses(t *testing.T) {
+	requirePrograms(t, "cc")
+	programPath := filepath.Join(t.TempDir(), "synchronize")
+	if output, err := exec.Command("cc", "-w", "-o", programPath, "testdata/synchronize.c").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for expected, mechanisms := range map[string]string{
+		"": "sleep other-name other-lock other-eventfd unread-tcp unread-late-accept",
+		"x<y": `bound-tcp wildcard-tcp late-accept connect udp fifo fifo-open eventfd vmsplice pipe-close poll select flock flock-exit
+			record-lock access untraced-name removed-name size content listing inotify signal semaphore shared-memory`,
+	} {
+		for mechanism := range strings.FieldsSeq(mechanisms) {
+			t.Run(mechanism, func(t *testing.T) {
+				t.Parallel()
+				recorded, err := recordCommand(t, "", []string{programPath, mechanism})
+				if err != nil {
+					t.Fatal(err)
+				}
+				if actual := strings.Join(listOrderedPairs(t, recorded), " "); actual != expected {
+					t.Errorf("ordered pairs %q, expected %q", actual, expected)
+				}
+			})
+		}
+	}
+}
