@@ -1,15 +1,12 @@
 package oracle
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"lakemoor.example/crashcut/checkpoint"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -17,159 +14,181 @@ import (
 // checkpointPhase has one task per checkpoint directory, keyed by its path.
 const checkpointPhase = "oracle-checkpoints"
 
-// savedStep holds the calls of all ranks for one step in one directory.
-type savedStep struct {
-	number int64
-	// ranks is indexed by rank.
-	ranks []savedData
-	// started and returned are met if the call of any rank has.
-	started, returned condition
-	// superseded is met if a later step has returned.
-	superseded condition
-}
-
-// savedData is one rank's call.
-type savedData struct {
-	call    *trace.Call
-	getBlob func() *fsview.Blob
-}
-
-// checkpointDirectory holds the steps of one directory, in the order in which they were saved.
-type checkpointDirectory struct {
-	path  string
-	steps []*savedStep
-	// anyReturned is met if a step has returned.
-	anyReturned condition
-}
-
-func (h *history) buildCheckpointPhases() []task.Phase {
-	directories := h.indexCheckpoints()
+func (h *history) buildCheckpointPhases(directories map[string]*checkpointDirectory) []task.Phase {
 	if len(directories) == 0 {
 		return nil
 	}
-	return []task.Phase{{Name: checkpointPhase, Layer: task.Checkpoint, Keys: slices.Sorted(maps.Keys(directories)), Run: func(context task.Context, key string) error {
-		return wrapError(judge{history: h, context: context}.checkRestore(directories[key]), damageRestoreFailed, key)
-	}}}
+	run := func(context task.Context, key string) error {
+		return wrapError(judge{history: h, context: context}.checkDirectory(directories[key]), damageRestoreFailed, key)
+	}
+	return []task.Phase{{Name: checkpointPhase, Layer: task.Checkpoint, Keys: slices.Sorted(maps.Keys(directories)), Run: run}}
 }
 
-func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
-	directories := map[string]*checkpointDirectory{}
-	for index := range h.trace.Calls {
-		call := &h.trace.Calls[index]
-		if call.Name != "checkpoint" {
-			continue
-		}
-		if directories[call.Path] == nil {
-			directories[call.Path] = &checkpointDirectory{path: call.Path}
-		}
-		directories[call.Path].addCall(call)
-	}
-	for _, directory := range directories {
-		for _, step := range slices.Backward(directory.steps) {
-			step.started.events, step.returned.events = h.keepEarliest(step.started.events), h.keepEarliest(step.returned.events)
-			step.superseded = directory.anyReturned
-			directory.anyReturned = h.uniteConditions(step.returned, step.superseded)
-		}
-	}
-	return directories
-}
-
-// addCall adds a rank's call to the step that it belongs to. The call is collective, so a rank
-// cannot begin a step before all ranks have begun the previous one.
-func (d *checkpointDirectory) addCall(call *trace.Call) {
-	rank := max(int(call.Rank), 0)
-	var step *savedStep
-	if len(d.steps) > 0 {
-		step = d.steps[len(d.steps)-1]
-	}
-	if step == nil || step.number != call.Offset || step.returned.isAlwaysMet || rank < len(step.ranks) && step.ranks[rank].call != nil {
-		step = &savedStep{number: call.Offset}
-		d.steps = append(d.steps, step)
-	}
-	for len(step.ranks) <= rank {
-		step.ranks = append(step.ranks, savedData{})
-	}
-	// The data of a trace is immutable, so the blob can share its memory.
-	step.ranks[rank] = savedData{call, sync.OnceValue(func() *fsview.Blob { return fsview.NewBlob(viewString(call.Data)) })}
-	if call.Begin == trace.None {
-		step.started.isAlwaysMet, step.returned.isAlwaysMet = true, true
-		return
-	}
-	step.started.events, step.returned.events = append(step.started.events, call.Begin), append(step.returned.events, call.End)
-}
-
-// checkRestore requires that the library restores a step that had started and is no older than the
-// last that had returned, or no step if none had returned.
-func (j judge) checkRestore(directory *checkpointDirectory) error {
+// checkDirectory requires that each rank restores one legal step, and that the library retains the steps before it.
+func (j judge) checkDirectory(directory *checkpointDirectory) error {
+	h := j.history
 	j.context.SetSource(j.getSource(directory.steps[0].ranks[0].call))
-	restored, err := checkpoint.FindLatest(stripefs.NewLocalClient(j.context), directory.path)
+	latest, err := checkpoint.FindLatest(stripefs.NewLocalClient(j.context), directory.path)
 	if err != nil {
 		return err
 	}
-	const expected = "the last step that had returned, or a later one"
-	if restored == nil {
-		if hasReturned, err := j.isMet(&directory.anyReturned); !hasReturned || err != nil {
+	step := directory.steps[0]
+	if latest != nil {
+		if step, err = j.findStartedStep(directory, latest); err != nil {
 			return err
 		}
-		return newFailure(damageCheckpointLost, directory.path, expected, "no step")
 	}
-	// A number repeats only if the program removed the checkpoint in between.
-	for _, step := range slices.Backward(directory.steps) {
-		if step.number != restored.Number {
-			continue
-		}
-		hasStarted, err := j.isMet(&step.started)
-		if err != nil {
-			return err
-		}
-		if !hasStarted {
-			continue
-		}
-		isSuperseded, err := j.isMet(&step.superseded)
-		if err != nil {
-			return err
-		}
-		if isSuperseded {
-			return newFailure(damageCheckpointLost, directory.path, expected, fmt.Sprint("the older step ", step.number))
-		}
-		return j.checkStep(directory, step, restored)
+	j.context.ForEach(len(step.ranks), func(context task.Context, rank int) error {
+		return wrapError(judge{history: h, context: context}.checkRestore(directory, latest, rank), damageRestoreFailed, directory.path)
+	})
+	if latest == nil {
+		return nil
 	}
-	return newFailure(damageCheckpointCorrupt, directory.path, "a step that had started", fmt.Sprint("step ", restored.Number))
+	return j.checkRetention(directory, step)
 }
 
-func (j judge) checkStep(directory *checkpointDirectory, step *savedStep, restored *checkpoint.Step) error {
-	if len(restored.Sizes) != len(step.ranks) {
-		return newFailure(damageCheckpointCorrupt, directory.path, fmt.Sprintf("%d ranks in step %d", len(step.ranks), step.number), fmt.Sprint(len(restored.Sizes), " ranks"))
-	}
-	h := j.history
-	j.context.ForEach(len(step.ranks), func(context task.Context, rank int) error {
-		v, extent, saved := h.newView(context), restored.GetExtent(directory.path, rank), step.ranks[rank]
-		mismatch, err := compareRestoredData(v, directory.path, rank, extent, saved)
-		if mismatch == "" || err != nil {
-			return wrapError(err, damageRestoreFailed, extent.Path)
+// findStartedStep returns the calls that saved a step which the library has returned.
+func (j judge) findStartedStep(directory *checkpointDirectory, found *checkpoint.Step) (*savedStep, error) {
+	// A number repeats only if the program removed the checkpoint in between.
+	for _, step := range slices.Backward(directory.steps) {
+		if step.number != found.Number {
+			continue
 		}
-		description := fmt.Sprintf("the %d bytes that rank %d saved in step %d", len(saved.call.Data), rank, step.number)
-		return v.NewMismatchFailure(damageCheckpointCorrupt, extent.Path, extent.Offset, saved.getBlob(), description, mismatch)
-	})
+		switch hasStarted, err := j.isMet(&step.started); {
+		case hasStarted && len(found.Sizes) != len(step.ranks):
+			expected := fmt.Sprintf("%d ranks in step %d", len(step.ranks), step.number)
+			return nil, newFailure(damageCheckpointCorrupt, directory.path, expected, fmt.Sprint(len(found.Sizes), " ranks"))
+		case hasStarted || err != nil:
+			return step, err
+		}
+	}
+	return nil, newFailure(damageCheckpointCorrupt, directory.path, "a step that had started", fmt.Sprint("step ", found.Number))
+}
+
+func describeStep(step *checkpoint.Step) string {
+	if step == nil {
+		return "no step"
+	}
+	return fmt.Sprint("step ", step.Number)
+}
+
+// checkRestore requires that Restore gives a rank its bytes of a step that had started and is no older
+// than the last durable one, or no step if none is durable. latest is the result of FindLatest.
+func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.Step, rank int) error {
+	var restored *checkpoint.Step
+	read := rankRead{judge: j, directory: directory.path, rank: rank, damage: damageCheckpointCorrupt, function: checkpoint.Restore}
+	read.readData = func(client *stripefs.Client) (data []byte, err error) {
+		restored, data, err = checkpoint.Restore(client, directory.path, rank)
+		return data, err
+	}
+	if latest != nil {
+		step, err := j.findStartedStep(directory, latest)
+		if err != nil {
+			return err
+		}
+		if err := read.predictFailure(latest, step); err != nil {
+			return err
+		}
+	}
+	data, err := read.readData(stripefs.NewLocalClient(j.context))
+	if err != nil {
+		return read.describeError(err, damageRestoreFailed)
+	}
+	step, err := j.checkAge(directory, restored)
+	if err != nil {
+		return err
+	}
+	if own := describeStep(restored); own != describeStep(latest) {
+		// Restore may fall back by itself, if it does so on every rank. Each such rank tests the next.
+		nextRank := (rank + 1) % len(cmp.Or(step, directory.steps[0]).ranks)
+		if next, _, err := checkpoint.Restore(stripefs.NewLocalClient(j.context), directory.path, nextRank); err == nil && describeStep(next) != own {
+			return newFailure(damageCheckpointCorrupt, directory.path, "one step on all ranks", own+" and "+describeStep(next))
+		}
+		read.extent, read.mismatch, read.isIntact = checkpoint.Extent{}, "", false
+	}
+	if step == nil {
+		return nil
+	}
+	return read.compareData(data, step)
+}
+
+// checkAge returns the calls of the restored step, which may be nil, unless a later step was durable.
+func (j judge) checkAge(directory *checkpointDirectory, restored *checkpoint.Step) (step *savedStep, err error) {
+	superseded, found := &directory.anyDurable, "no step"
+	if restored != nil {
+		if step, err = j.findStartedStep(directory, restored); err != nil {
+			return nil, err
+		}
+		superseded, found = &step.superseded, fmt.Sprint("the older step ", step.number)
+	}
+	if isLost, err := j.isMet(superseded); !isLost || err != nil {
+		return step, err
+	}
+	return nil, newFailure(damageCheckpointLost, directory.path, "the last step that was durable, or a later one", found)
+}
+
+// checkRetention requires that the library lists the steps that keep covers before latest, and that
+// every durable step which it lists is readable.
+func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep) error {
+	h := j.history
+	listed, err := checkpoint.ListSteps(stripefs.NewLocalClient(j.context), directory.path)
+	if err != nil {
+		return err
+	}
+	for index := range listed {
+		found := &listed[index]
+		if found.Number >= latest.number {
+			continue
+		}
+		step, err := j.findStartedStep(directory, found)
+		if err != nil {
+			return err
+		}
+		if isDurable, err := j.isMet(&step.durable); err != nil {
+			return err
+		} else if isDurable {
+			j.context.ForEach(len(step.ranks), func(context task.Context, rank int) error {
+				return judge{history: h, context: context}.checkListedStep(directory.path, found, step, rank)
+			})
+		}
+	}
+	for _, step := range latest.retained {
+		// A pending step that is listed after latest counts against keep.
+		isDisplaced := len(listed) >= latest.keep && latest.isPending
+		if !isDisplaced && !slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number }) {
+			expected := fmt.Sprintf("step %d, because step %d was saved with keep=%d", step.number, latest.number, latest.keep)
+			return newFailure(damageRetainedStepLost, directory.path, expected, "a list without it")
+		}
+	}
 	return nil
 }
 
-// compareRestoredData returns "" if the library restores the saved data of a rank. It compares the
-// extent sector by sector first, because Restore reads it at once and has a result per combination
-// of lost sectors.
-func compareRestoredData(v fsview.View, directory string, rank int, extent checkpoint.Extent, saved savedData) (mismatch string, err error) {
-	if extent.Length != int64(len(saved.call.Data)) {
-		return fmt.Sprintf("a length of %d bytes", extent.Length), nil
+// stepReader is a checkpoint.Step of a library that can restore any step which it lists.
+type stepReader interface {
+	ReadData(client *stripefs.Client, directory string, rank int) ([]byte, error)
+}
+
+// checkListedStep requires that a step before the latest gives a rank its bytes. Without stepReader it
+// reads the extent, whose content is known only if the library stored the bytes verbatim.
+func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *savedStep, rank int) error {
+	read := rankRead{judge: j, directory: directory, rank: rank, damage: damageRetainedStepLost, function: checkpoint.ReadExtent}
+	reader, hasReader := any(found).(stepReader)
+	read.readData = func(client *stripefs.Client) ([]byte, error) {
+		if hasReader {
+			return reader.ReadData(client, directory, rank)
+		}
+		return checkpoint.ReadExtent(client, found.GetExtent(directory, rank))
 	}
-	if mismatch, err := v.CompareData(extent.Path, extent.Offset, saved.getBlob()); mismatch != "" || err != nil {
-		return mismatch, err
+	// Restore has read an intact extent in the states in which the step was the latest.
+	if err := read.predictFailure(found, step); err != nil || read.isIntact && !hasReader {
+		return err
 	}
-	step, data, err := checkpoint.Restore(stripefs.NewLocalClient(v.Context), directory, rank)
-	if err == nil && (step == nil || step.Number != saved.call.Offset) {
-		return "another step, or none, for this rank", nil
+	data, err := read.readData(stripefs.NewLocalClient(j.context))
+	if err != nil {
+		return read.describeError(err, damageRetainedStepLost)
 	}
-	if err != nil || bytes.Equal(data, saved.call.Data) {
-		return "", err
+	if !hasReader && !step.ranks[rank].isVerbatim {
+		return nil
 	}
-	return fsview.MismatchContent, nil
+	return read.compareData(data, step)
 }

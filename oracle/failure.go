@@ -25,6 +25,7 @@ const (
 	damageRestoreFailed     = "restore failed"
 	damageCheckpointLost    = "checkpoint lost"
 	damageCheckpointCorrupt = "checkpoint corrupt"
+	damageRetainedStepLost  = "retained step lost"
 )
 
 // newFailure returns a failure whose message is "FILE: expected EXPECTED, found RECOVERED".

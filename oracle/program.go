@@ -38,6 +38,6 @@ func BuildProgram(t *trace.Trace, contractName string) (task.Program, error) {
 	}
 	return task.Program{
 		Recovery: stripefs.GetRecoveryPhases(),
-		Oracle:   slices.Concat(h.buildContractPhases(), h.buildCheckpointPhases(), scriptPhases, []task.Phase{h.buildNewFilePhase()}),
+		Oracle:   slices.Concat(h.buildContractPhases(), h.buildCheckpointPhases(h.indexCheckpoints()), scriptPhases, []task.Phase{h.buildNewFilePhase()}),
 	}, nil
 }

@@ -1,0 +1,39 @@
+package checkpoint
+
+import (
+	"path"
+
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/stripefs"
+)
+
+// The names of the traced calls by which the library states its promises. They make no I/O. Path is
+// the checkpoint directory.
+const (
+	// OptionsCall has the layout in NewPath, and Options.Keep in Offset.
+	OptionsCall = "checkpoint_options"
+	// PendingCall and DurableCall have the step in Offset.
+	PendingCall = "checkpoint_pending"
+	DurableCall = "checkpoint_durable"
+)
+
+// DeclarePending states, on any rank inside Save, that the return of Save does not make step durable.
+// Until DeclareDurable, a restart may restore the step before it instead.
+func DeclarePending(session *stripefs.Session, directory string, step int64) {
+	_ = session.TraceCall(record.Call{Name: PendingCall, Path: path.Clean(directory), Offset: step}, skipCall)
+}
+
+// DeclareDurable states, on any rank, that a pending step has become durable for all ranks.
+func DeclareDurable(session *stripefs.Session, directory string, step int64) {
+	_ = session.TraceCall(record.Call{Name: DurableCall, Path: path.Clean(directory), Offset: step}, skipCall)
+}
+
+// declareOptions states the retention that the caller of Save has asked for.
+func declareOptions(session *stripefs.Session, options Options) {
+	if session.GetRank() == 0 {
+		details := record.Call{Name: OptionsCall, Path: options.Directory, NewPath: string(options.Layout), Offset: int64(options.Keep)}
+		_ = session.TraceCall(details, skipCall)
+	}
+}
+
+func skipCall(*record.Call) error { return nil }
