@@ -4,71 +4,44 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/blobstore"
-	"lakemoor.example/crashcut/internal/client"
-	"lakemoor.example/crashcut/internal/coalesce"
+	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/credentials"
 )
 
-const uploadAttemptCount = 10
-
-// developer submits as "crashcut submit" does: each job after its blobs, with concurrent jobs in one request.
+// developer is one user of the cluster.
 type developer struct {
-	client *client.Client
-	blobs  *blobstore.Client
-	queue  *coalesce.Queue[api.Submission, api.SubmitResult]
-	// uploadBuild uploads the developer's only build, once.
-	uploadBuild func() error
+	*submit.Connection
+	submitter *submit.Submitter
 }
 
-func newDeveloper(ctx context.Context, authority *credentials.Authority, name string, target build) (*developer, error) {
+func newDeveloper(ctx context.Context, authority *credentials.Authority, name string) (*developer, error) {
 	credential, err := authority.Issue(credentials.Developer, name)
 	if err != nil {
 		return nil, err
 	}
-	d := &developer{client: client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator)), blobs: blobstore.NewClient(credential)}
-	d.queue = d.client.NewSubmissionQueue(ctx, "")
-	d.uploadBuild = sync.OnceValue(func() error { return d.uploadBlob(ctx, target.content) })
-	return d, nil
-}
-
-func (d *developer) closeClients() {
-	d.client.Close()
-	d.blobs.Close()
-}
-
-func (d *developer) uploadBlob(ctx context.Context, content []byte) (err error) {
-	for range uploadAttemptCount {
-		if _, err = d.blobs.UploadBytes(ctx, content); !errors.Is(err, blobstore.ErrUnavailable) || ctx.Err() != nil {
-			break
-		}
-		time.Sleep(500 * time.Millisecond)
-	}
-	return err
+	connection := submit.NewConnection(credential)
+	return &developer{connection, connection.NewSubmitter(ctx, "")}, nil
 }
 
 // submitJob waits as long as a refusal asks, and returns the job's ID.
 func (d *developer) submitJob(ctx context.Context, planned plannedJob) (string, error) {
-	if err := errors.Join(d.uploadBuild(), d.uploadBlob(ctx, planned.content)); err != nil {
-		return "", fmt.Errorf("%s: %w", planned.submission.Name, err)
-	}
+	trace, target := submit.Blob{Content: planned.content}, submit.Blob{Content: planned.build.content}
 	for {
-		result, err := d.queue.ProcessItem(ctx, planned.submission)
+		results, err := d.submitter.SubmitJobs(ctx, trace, target, planned.submission)
 		switch {
 		case err != nil:
-			return "", err
-		case result.Error == nil:
-			return result.JobID, nil
-		case result.Error.Code != api.Refused:
-			return "", result.Error
+			return "", fmt.Errorf("%s: %w", planned.submission.Name, err)
+		case results[0].Error == nil:
+			return results[0].JobID, nil
+		case results[0].Error.Code != api.Refused:
+			return "", results[0].Error
 		}
-		time.Sleep(result.Error.RetryAfter)
+		time.Sleep(results[0].Error.RetryAfter)
 	}
 }
 
@@ -83,7 +56,7 @@ type finishedJob struct {
 func (d *developer) runJobs(ctx context.Context, jobs []plannedJob) ([]finishedJob, error) {
 	finished, jobIDs := make([]finishedJob, len(jobs)), make([]string, len(jobs))
 	group, submitting := errgroup.WithContext(ctx)
-	group.SetLimit(client.SubmissionWindow)
+	group.SetLimit(submit.WindowSize)
 	for index, planned := range jobs {
 		group.Go(func() (err error) {
 			startedAt := time.Now()
@@ -99,13 +72,13 @@ func (d *developer) runJobs(ctx context.Context, jobs []plannedJob) ([]finishedJ
 	for index, id := range jobIDs {
 		indexes[id] = index
 	}
-	err := d.client.WaitForJobs(ctx, jobIDs, func(current api.Job) {
+	err := d.WaitForJobs(ctx, jobIDs, func(current api.Job) {
 		entry := &finished[indexes[current.Report.JobID]]
 		entry.job, entry.finishedAt = current, time.Now()
 	})
 	if ctx.Err() != nil {
 		// The jobs of an interrupted run would distort the next one.
-		_, cancelError := d.client.Cancel(context.WithoutCancel(ctx), api.JobSelection{JobIDs: jobIDs})
+		_, cancelError := d.Cancel(context.WithoutCancel(ctx), api.JobSelection{JobIDs: jobIDs})
 		err = errors.Join(err, cancelError)
 	}
 	return finished, err

@@ -157,11 +157,11 @@ func measureLatency(ctx context.Context, b *benchmark, traces []traceFile, inter
 // every pair of a trace and a build has been used.
 func (b *benchmark) runSmallJobs(ctx, running context.Context, traces []traceFile, builds []build, interval time.Duration) (finished []finishedJob, err error) {
 	developers := make([]*developer, len(builds))
-	for index, target := range builds {
-		if developers[index], err = newDeveloper(ctx, b.authority, "bench-small-"+rand.Text()[:6], target); err != nil {
+	for index := range builds {
+		if developers[index], err = newDeveloper(ctx, b.authority, "bench-small-"+rand.Text()[:6]); err != nil {
 			return nil, err
 		}
-		defer developers[index].closeClients()
+		defer developers[index].Close()
 	}
 	var mutex sync.Mutex
 	var group errgroup.Group

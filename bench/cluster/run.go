@@ -92,10 +92,10 @@ func (b *benchmark) runBatch(ctx context.Context, traces []traceFile, copyCount 
 	}
 	developers, runName := make([]*developer, len(plan)), rand.Text()[:6]
 	for index, jobs := range plan {
-		if developers[index], err = newDeveloper(ctx, b.authority, fmt.Sprintf("bench-%s-%d", runName, index), jobs[0].build); err != nil {
+		if developers[index], err = newDeveloper(ctx, b.authority, fmt.Sprintf("bench-%s-%d", runName, index)); err != nil {
 			return nil, err
 		}
-		defer developers[index].closeClients()
+		defer developers[index].Close()
 		for _, planned := range jobs {
 			m.uploadBytes += len(planned.content)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/local"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -35,16 +36,15 @@ func newCheckCommand() *cobra.Command {
 				return err
 			}
 			defer output.endRun()
-			host, err := openMachine(cacheDirectory, confinement)
+			host, err := openMachine(local.Config{CacheDirectory: cacheDirectory, UnitTimeout: unitTimeout}, confinement)
 			if err != nil {
 				return err
 			}
 			defer host.Close()
-			host.runner.Timeout = unitTimeout
 			sources, failures := inputs.listSources(command, arguments)
 			output.addErrors(failures...)
 			output.startProgress(len(sources), true)
-			host.exploreSources(output, newPreparer(inputs, options, host.scratch.Path, output), sources, inputs.parallelism)
+			host.exploreSources(output, newPreparer(inputs, options, host.GetScratchDirectory(), output), sources, inputs.parallelism)
 			// After an interrupt, the findings so far are still reported.
 			return output.writeReports(context.WithoutCancel(command.Context()), host.getOrigin(inputs.targetPath))
 		},
@@ -54,7 +54,7 @@ func newCheckCommand() *cobra.Command {
 	confinement.addFlags(command)
 	reporting.addFlags(command)
 	reporting.addWaitingFlags(command)
-	command.Flags().DurationVar(&unitTimeout, "unit-timeout", defaultLocalUnitTimeout, "retry a work unit that runs longer than `DURATION` (0: never)")
+	command.Flags().DurationVar(&unitTimeout, "unit-timeout", local.DefaultUnitTimeout, "retry a work unit that runs longer than `DURATION` (0: never)")
 	// The cache makes a repeated or resumed check skip its finished units. It is off because it grows
 	// without bound and makes timings warm; turn it on together with --timeout, or for repeated
 	// batches. See journal/local-runs.md.

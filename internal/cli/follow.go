@@ -17,7 +17,7 @@ func (c *connection) readBaseline(ctx context.Context, output *reporter) error {
 	if output.flags.baselineBatch == "" {
 		return nil
 	}
-	list, err := c.client.GetJobs(ctx, api.JobQuery{JobSelection: api.JobSelection{Batch: output.flags.baselineBatch}})
+	list, err := c.GetJobs(ctx, api.JobQuery{JobSelection: api.JobSelection{Batch: output.flags.baselineBatch}})
 	if err != nil {
 		return fmt.Errorf("--baseline-batch: %w", err)
 	}
@@ -44,10 +44,10 @@ func (c *connection) followJobs(ctx context.Context, output *reporter) error {
 			output.observeJob(index, current)
 		}
 	}
-	err := c.client.WaitForJobs(output.runContext, jobIDs, observe)
+	err := c.WaitForJobs(output.runContext, jobIDs, observe)
 	if cause := context.Cause(output.runContext); err != nil && errors.Is(cause, errStopped) {
 		var list api.JobList
-		if list, err = c.client.Stop(ctx, api.JobSelection{JobIDs: jobIDs}, cause.Error()); err == nil {
+		if list, err = c.Stop(ctx, api.JobSelection{JobIDs: jobIDs}, cause.Error()); err == nil {
 			for _, current := range list.Jobs {
 				observe(current)
 			}

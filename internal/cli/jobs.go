@@ -58,7 +58,7 @@ func newJobCommand(use, short string, isSelectionOptional bool, run func(*jobCom
 
 func newStatusCommand() *cobra.Command {
 	c := newJobCommand("status [JOB...]", "List jobs with their status and progress", true, func(c *jobCommand, cluster *connection, _ *reporter) error {
-		list, err := cluster.client.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection, OmitFindings: !c.reporting.isJSON})
+		list, err := cluster.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection, OmitFindings: !c.reporting.isJSON})
 		if err != nil {
 			return err
 		}
@@ -70,7 +70,7 @@ func newStatusCommand() *cobra.Command {
 
 func newCancelCommand() *cobra.Command {
 	c := newJobCommand("cancel JOB...", "Stop jobs; their findings and counts so far are kept", false, func(c *jobCommand, cluster *connection, _ *reporter) error {
-		list, err := cluster.client.Cancel(c.Context(), c.selection)
+		list, err := cluster.Cancel(c.Context(), c.selection)
 		if err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func newCancelCommand() *cobra.Command {
 
 func newReportCommand() *cobra.Command {
 	c := newJobCommand("report JOB...", "Report jobs as they are now", false, func(c *jobCommand, cluster *connection, output *reporter) error {
-		list, err := cluster.client.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection})
+		list, err := cluster.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection})
 		if err != nil {
 			return err
 		}
@@ -94,7 +94,7 @@ func newReportCommand() *cobra.Command {
 
 func newWaitCommand() *cobra.Command {
 	c := newJobCommand("wait JOB...", "Follow jobs until they end, and report them", false, func(c *jobCommand, cluster *connection, output *reporter) error {
-		list, err := cluster.client.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection})
+		list, err := cluster.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection})
 		if err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func newWaitCommand() *cobra.Command {
 func newResumeCommand() *cobra.Command {
 	var isDetached bool
 	c := newJobCommand("resume JOB...", "Continue incomplete or cancelled jobs, and report them", false, func(c *jobCommand, cluster *connection, output *reporter) error {
-		list, err := cluster.client.Resume(c.Context(), c.selection)
+		list, err := cluster.Resume(c.Context(), c.selection)
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func newNodesCommand() *cobra.Command {
 				return err
 			}
 			defer cluster.Close()
-			nodes, err := cluster.client.ListNodes(command.Context())
+			nodes, err := cluster.ListNodes(command.Context())
 			if err != nil {
 				return err
 			}
@@ -97,7 +97,7 @@ share of the blobs. Run it before each step of a rolling restart or replacement.
 				return err
 			}
 			defer cluster.Close()
-			return waitUntilRedundant(command, cluster.client, timeout)
+			return waitUntilRedundant(command, cluster.Client, timeout)
 		},
 	}
 	addConfigFlag(command)
@@ -152,12 +152,12 @@ func newDrainCommand(name, description string, isDraining bool) *cobra.Command {
 			}
 			defer cluster.Close()
 			for _, workerName := range workerNames {
-				if err := cluster.client.DrainWorker(command.Context(), api.DrainRequest{WorkerName: workerName, IsDraining: isDraining}); err != nil {
+				if err := cluster.DrainWorker(command.Context(), api.DrainRequest{WorkerName: workerName, IsDraining: isDraining}); err != nil {
 					return err
 				}
 			}
 			if isDraining {
-				return cluster.client.WaitUntilDrained(command.Context(), workerNames)
+				return cluster.WaitUntilDrained(command.Context(), workerNames)
 			}
 			return nil
 		},
@@ -195,7 +195,7 @@ It needs an operator's credential.`,
 				return err
 			}
 			defer cluster.Close()
-			return cluster.client.RevokeCredentials(command.Context(), request)
+			return cluster.RevokeCredentials(command.Context(), request)
 		},
 	}
 	addConfigFlag(command)

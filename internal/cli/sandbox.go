@@ -24,18 +24,25 @@ func (f *sandboxFlags) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isDisabled, "disable-sandbox", false, "run checkers and fetched targets with your own privileges")
 }
 
-// newConfinement returns nil limits if the sandbox is disabled. requireSupport tests the machine on its first call.
-func (f sandboxFlags) newConfinement(scratchDirectory string) (limits *sandbox.Limits, requireSupport func() error, err error) {
+// getLimits returns nil if the sandbox is disabled.
+func (f sandboxFlags) getLimits() (_ *sandbox.Limits, err error) {
 	if f.isDisabled {
-		return nil, func() error { return nil }, nil
+		return nil, nil
 	}
 	absolutePaths := make([]string, len(f.readablePaths))
 	for index, path := range f.readablePaths {
 		if absolutePaths[index], err = filepath.Abs(path); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	limits = new(sandbox.NewLocalLimits(absolutePaths))
+	return new(sandbox.NewLocalLimits(absolutePaths)), nil
+}
+
+// newConfinement returns the result of getLimits. requireSupport tests the machine on its first call.
+func (f sandboxFlags) newConfinement(scratchDirectory string) (limits *sandbox.Limits, requireSupport func() error, err error) {
+	if limits, err = f.getLimits(); limits == nil {
+		return nil, func() error { return nil }, err
+	}
 	return limits, sync.OnceValue(func() error {
 		return wrapServiceError(sandbox.CheckSupport(context.Background(), *limits, scratchDirectory))
 	}), nil

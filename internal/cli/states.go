@@ -14,13 +14,12 @@ import (
 
 	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/execution"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/listing"
+	"lakemoor.example/crashcut/internal/local"
 	"lakemoor.example/crashcut/internal/render"
 	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/sharedtable"
 	"lakemoor.example/crashcut/internal/tally"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/internal/witness"
@@ -89,7 +88,7 @@ func (c *statesCommand) listStates(argument string) (err error) {
 	if err := c.validateFlags(); err != nil {
 		return err
 	}
-	if c.host, err = openMachine("", c.confinement); err != nil {
+	if c.host, err = openMachine(local.Config{UnitTimeout: local.DefaultUnitTimeout}, c.confinement); err != nil {
 		return err
 	}
 	defer c.host.Close()
@@ -117,7 +116,7 @@ func (c *statesCommand) listInput(path string) error {
 		return err
 	}
 	output.startProgress(1, true)
-	c.host.exploreSources(output, newPreparer(c.inputs, c.options, c.host.scratch.Path, output), sources, c.inputs.parallelism)
+	c.host.exploreSources(output, newPreparer(c.inputs, c.options, c.host.GetScratchDirectory(), output), sources, c.inputs.parallelism)
 	output.endRun()
 	if output.status != exitPassed {
 		return withExitStatus(output.status, nil)
@@ -130,7 +129,7 @@ func (c *statesCommand) listInput(path string) error {
 
 // listClusterJob downloads the trace and the artifacts of a job, and lists its states on this machine.
 func (c *statesCommand) listClusterJob(cluster *connection, jobID string) error {
-	list, err := cluster.client.GetJobs(c.Context(), api.JobQuery{JobSelection: api.JobSelection{JobIDs: []string{jobID}}})
+	list, err := cluster.GetJobs(c.Context(), api.JobQuery{JobSelection: api.JobSelection{JobIDs: []string{jobID}}})
 	if err != nil {
 		return err
 	}
@@ -152,7 +151,7 @@ func (c *statesCommand) listClusterJob(cluster *connection, jobID string) error 
 	for _, hash := range hashes {
 		path, err := cluster.GetBlobPath(c.Context(), hash)
 		if err == nil {
-			_, err = c.host.blobs.AddFile(path)
+			_, err = c.host.Blobs.AddFile(path)
 		}
 		if err != nil {
 			return withExitStatus(exitError, err)
@@ -186,7 +185,7 @@ func (c *statesCommand) addTarget(hash job.Hash) error {
 		err = target.RequireHash(hash.String())
 	}
 	if err == nil {
-		_, err = c.host.blobs.AddFile(target.Path)
+		_, err = c.host.Blobs.AddFile(target.Path)
 	}
 	return err
 }
@@ -214,8 +213,7 @@ func (c *statesCommand) listJob(current api.Job) error {
 	if listed.Graph, err = listing.ReadGraph(tracePath, listed.IsExplicit); err != nil {
 		return err
 	}
-	runner := execution.Runner{Blobs: c.host.blobs, Table: sharedtable.NewMemory(localTableBytes), ScratchRoot: c.host.scratch.Path}
-	environment, err := runner.NewEnvironment()
+	environment, err := c.host.NewEnvironment()
 	if err != nil {
 		return err
 	}

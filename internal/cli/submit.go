@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/client"
-	"lakemoor.example/crashcut/internal/coalesce"
+	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/render"
 	"lakemoor.example/crashcut/internal/report"
 )
 
@@ -38,15 +39,17 @@ func newSubmitCommand() *cobra.Command {
 				return err
 			}
 			return runWithCluster(command, reporting, func(cluster *connection, output *reporter) error {
-				directory, err := cluster.getDirectory()
+				directory, err := cluster.GetScratchDirectory()
 				if err != nil {
 					return err
 				}
 				sources, failures := inputs.listSources(command, arguments)
 				output.addErrors(failures...)
 				output.startProgress(len(sources), !isDetached)
-				s := submitter{cluster: cluster, output: output, batch: batch, preparer: newPreparer(inputs, options, directory, output),
-					queue: cluster.client.NewSubmissionQueue(command.Context(), batch)}
+				s := sourceSubmitter{
+					Submitter: cluster.NewSubmitter(command.Context(), batch),
+					output:    output, batch: batch, preparer: newPreparer(inputs, options, directory, output),
+				}
 				s.submitSources(sources, inputs.parallelism, isDetached)
 				if !isDetached {
 					return cluster.reportJobs(command.Context(), output, inputs.targetPath, true)
@@ -76,21 +79,21 @@ func addDetachFlag(command *cobra.Command, isDetached *bool) {
 	}
 }
 
-// submitter uploads and submits each source as soon as its trace exists.
-type submitter struct {
-	cluster  *connection
+// sourceSubmitter submits each source as soon as its trace exists, and reports the outcome.
+type sourceSubmitter struct {
+	*submit.Submitter
 	output   *reporter
 	preparer input.Preparer
 	batch    string
-	queue    *coalesce.Queue[api.Submission, api.SubmitResult]
+	// existingCount is the number of sources whose job an earlier command had submitted.
+	existingCount atomic.Int64
 }
 
 // submitSources prints, if printsIDs, each job ID once the sources before it have their results.
-func (s submitter) submitSources(sources []input.Source, parallelism int, printsIDs bool) {
+func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int, printsIDs bool) {
 	// After one source has found the service unreachable, the others need not wait for their own timeouts.
 	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
 	defer abortUploads(nil)
-	upload := newOncePerHash(func(hash job.Hash, path string) error { return s.cluster.uploadFile(uploadContext, hash, path) })
 	results := make([]chan string, len(sources))
 	for index := range results {
 		results[index] = make(chan string, 1)
@@ -116,7 +119,7 @@ func (s submitter) submitSources(sources []input.Source, parallelism int, prints
 		results[index] <- submitted.Report.JobID
 	}
 	var submissions errgroup.Group
-	submissions.SetLimit(client.SubmissionWindow)
+	submissions.SetLimit(submit.WindowSize)
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
 		prepared, err := s.preparer.Prepare(uploadContext, source)
 		if err == nil {
@@ -127,40 +130,29 @@ func (s submitter) submitSources(sources []input.Source, parallelism int, prints
 			return
 		}
 		submissions.Go(func() error {
-			submitted, err := s.submitJob(uploadContext, source.Name, prepared, upload)
+			submitted, err := s.submitJob(uploadContext, source.Name, prepared)
 			reportResult(index, source, submitted, err)
 			return nil
 		})
 	})
 	_ = submissions.Wait() // No function returns an error.
+	if count := int(s.existingCount.Load()); count > 0 {
+		fmt.Fprintf(s.output, "crashcut: the batch %q already had %s of this submission; no second job was made\n",
+			s.batch, render.FormatQuantity(count, "job"))
+	}
 }
 
 // submitJob uploads the files of prepared under uploadContext, and submits it.
-func (s submitter) submitJob(uploadContext context.Context, name string, prepared input.Job, upload func(job.Hash, string) error) (api.Job, error) {
-	spec := prepared.Spec
-	for attempt := 1; ; attempt++ {
-		// No job can start without the target, so the traces do not compete with it.
-		var err error
-		if prepared.TargetPath != "" {
-			err = upload(spec.Target, prepared.TargetPath)
-		}
-		if err == nil {
-			err = upload(spec.Trace, prepared.TracePath)
-		}
-		if err != nil {
-			return api.Job{}, err
-		}
-		// --timeout and --fail-fast do not end this wait, so that they leave no job whose ID is unknown.
-		result, err := s.queue.ProcessItem(context.Background(), api.Submission{Name: name, Spec: spec, Cost: prepared.Cost})
-		switch {
-		case err != nil:
-			return api.Job{}, err
-		case result.Error == nil:
-			return api.Job{Report: report.Report{Name: name, JobID: result.JobID, Status: report.Queued}, Spec: spec, Batch: s.batch}, nil
-		case result.Error.Code != api.MissingBlob || attempt > 1:
-			return api.Job{}, result.Error
-		}
-		// A storage node lost a blob between its upload and the submission.
-		upload = func(hash job.Hash, path string) error { return s.cluster.uploadFile(uploadContext, hash, path) }
+func (s *sourceSubmitter) submitJob(uploadContext context.Context, name string, prepared input.Job) (api.Job, error) {
+	results, err := s.SubmitJobs(uploadContext, submit.Blob{Path: prepared.TracePath}, submit.Blob{Path: prepared.TargetPath},
+		api.Submission{Name: name, Spec: prepared.Spec, Cost: prepared.Cost})
+	switch {
+	case err != nil:
+		return api.Job{}, err
+	case results[0].Error != nil:
+		return api.Job{}, results[0].Error
+	case results[0].IsExisting:
+		s.existingCount.Add(1)
 	}
+	return api.Job{Report: report.Report{Name: name, JobID: results[0].JobID, Status: report.Queued}, Spec: prepared.Spec, Batch: s.batch}, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/local"
 	"lakemoor.example/crashcut/internal/render"
 	"lakemoor.example/crashcut/internal/report"
 	"lakemoor.example/crashcut/internal/trace"
@@ -57,12 +58,12 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		return err
 	}
 	defer output.endRun()
-	host, err := openMachine("", flags.confinement)
+	host, err := openMachine(local.Config{UnitTimeout: local.DefaultUnitTimeout}, flags.confinement)
 	if err != nil {
 		return err
 	}
 	defer host.Close()
-	tracePath := filepath.Join(host.scratch.Path, "witness"+input.TraceExtension)
+	tracePath := filepath.Join(host.GetScratchDirectory(), "witness"+input.TraceExtension)
 	stored, err := witness.ReadFile(path, tracePath)
 	if err != nil {
 		return input.NameFile(path, err)
@@ -71,7 +72,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	if err != nil {
 		return input.NameFile(path, err)
 	}
-	source, disks, err := input.ExtractWorkload(recorded, filepath.Join(host.scratch.Path, "workload"))
+	source, disks, err := input.ExtractWorkload(recorded, filepath.Join(host.GetScratchDirectory(), "workload"))
 	if err != nil {
 		return input.NameFile(path, err)
 	}
@@ -85,7 +86,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	options.StateBudget = cmp.Or(flags.budgets.StateBudget, options.StateBudget)
 
 	output.startProgress(1, true)
-	preparer := newPreparer(inputFlags{targetPath: flags.targetPath, disks: disks}, options, host.scratch.Path, output)
+	preparer := newPreparer(inputFlags{targetPath: flags.targetPath, disks: disks}, options, host.GetScratchDirectory(), output)
 	host.exploreSources(output, preparer, []input.Source{source}, runtime.GOMAXPROCS(0))
 	result := output.writeReports(context.WithoutCancel(command.Context()), host.getOrigin(flags.targetPath))
 	if jobReport := output.getJobs()[0].Report; jobReport.Status != "" {

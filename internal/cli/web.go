@@ -31,14 +31,14 @@ func newWebCommand() *cobra.Command {
 			}
 			defer cluster.Close()
 			// This call fails early for a wrong credential, and learns the current coordinators.
-			if _, err := cluster.client.ListPeers(command.Context()); err != nil {
+			if _, err := cluster.ListPeers(command.Context()); err != nil {
 				return err
 			}
 			listener, err := (&net.ListenConfig{}).Listen(command.Context(), "tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
 			if err != nil {
 				return err
 			}
-			proxy := &web.Proxy{Token: rand.Text(), Client: cluster.credential.NewHTTPClient(credentials.Coordinator), Coordinators: cluster.client.GetCoordinators()}
+			proxy := &web.Proxy{Token: rand.Text(), Client: cluster.Credential.NewHTTPClient(credentials.Coordinator), Coordinators: cluster.GetCoordinators()}
 			server := &http.Server{Handler: proxy, ReadHeaderTimeout: 10 * time.Second}
 			defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()
 			fmt.Fprintf(command.OutOrStdout(), "http://%s/%s/\n", listener.Addr(), proxy.Token)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/coalesce"
 )
 
 const (
@@ -16,10 +15,6 @@ const (
 	progressInterval        = 50 * time.Millisecond
 	progressIntervalPerJob  = 500 * time.Microsecond
 	maximumProgressInterval = 500 * time.Millisecond
-	// SubmissionWindow is the number of jobs that a submitter keeps in upload or submission, so that they
-	// share requests. It does not depend on the cores, because these jobs wait for the network. A
-	// larger window only lengthens the queue at the storage nodes; see journal/blob-distribution.md.
-	SubmissionWindow = 64
 )
 
 // Submit creates jobs whose blobs have been uploaded, and returns one result per submission. batch may
@@ -31,16 +26,12 @@ func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Sub
 		if err != nil {
 			return nil, err
 		}
+		if len(response.Results) != len(chunk) {
+			return nil, api.NewError(api.Unavailable, "the coordinator answered %d of %d submissions", len(response.Results), len(chunk))
+		}
 		results = append(results, response.Results...)
 	}
 	return results, nil
-}
-
-// NewSubmissionQueue returns a queue that merges concurrent submissions into calls of Submit with ctx and batch.
-func (c *Client) NewSubmissionQueue(ctx context.Context, batch string) *coalesce.Queue[api.Submission, api.SubmitResult] {
-	return coalesce.NewQueue(api.MaximumSubmissionCount, func(submissions []api.Submission) ([]api.SubmitResult, error) {
-		return c.Submit(ctx, batch, submissions)
-	})
 }
 
 // GetJobs reads jobs, or waits for them to change.

@@ -24,7 +24,7 @@ var (
 	model       = listInternal("taskrules namerules pattern trace causality persistence image")
 	exploration = listInternal("guard statespace branch lazydisk explore protocol finding explain checker explicit tally")
 	cluster     = listInternal("coalesce credentials api client node rendezvous blobstore sharedtable ledger scheduler replication " +
-		"sandbox execution coordinator worker storage supervisor")
+		"sandbox execution coordinator worker storage supervisor cluster/submit")
 	commands = listInternal("analysis listing strace input local witness triage render web cli")
 
 	testSupport = listInternal("testutil graphtest reference differential trace/tracetest persistence/conformance")

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/blobstore"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/witness"
 	"lakemoor.example/crashcut/test/fault/history"
@@ -92,10 +91,7 @@ func (l *Load) DownloadBlobs(ctx context.Context, hashes []job.Hash) {
 	downloads.SetLimit(parallelism)
 	for _, hash := range hashes {
 		downloads.Go(func() error {
-			content, err := l.operator.blobs.DownloadBytes(ctx, hash)
-			for errors.Is(err, blobstore.ErrUnavailable) && Sleep(ctx, retryDelay) {
-				content, err = l.operator.blobs.DownloadBytes(ctx, hash)
-			}
+			content, err := l.operator.DownloadBytes(ctx, hash)
 			download := history.Download{Blob: hash.String()}
 			switch {
 			case ctx.Err() != nil:

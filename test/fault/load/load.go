@@ -16,8 +16,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/analysis"
-	"lakemoor.example/crashcut/internal/blobstore"
-	"lakemoor.example/crashcut/internal/client"
+	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/credentials"
 	"lakemoor.example/crashcut/internal/job"
 )
@@ -89,13 +88,11 @@ type build struct {
 }
 
 type developer struct {
+	*submit.Connection
 	name           string
-	credential     *credentials.Credential
 	credentialPath string
 	// batch is empty if the developer's submissions are idempotent only by their request key.
-	batch  string
-	client *client.Client
-	blobs  *blobstore.Client
+	batch string
 }
 
 // Start begins the load. The caller must call Close.
@@ -140,8 +137,7 @@ func (l *Load) Close() {
 	l.submitters.Wait()
 	l.observers.Wait()
 	for _, d := range l.clients {
-		d.client.Close()
-		d.blobs.Close()
+		d.Close()
 	}
 	for _, b := range l.builds {
 		_ = os.Remove(b.path) // It is only scratch space.
@@ -161,10 +157,10 @@ func (l *Load) createDeveloper(name string) (*developer, error) {
 
 func (l *Load) connect(credential *credentials.Credential, fileName string) (*developer, error) {
 	d := &developer{
-		name: credential.GetIdentity().Name, credential: credential, credentialPath: filepath.Join(l.config.Directory, l.prefix+fileName+".json"),
-		client: client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator)), blobs: blobstore.NewClient(credential),
+		name: credential.GetIdentity().Name, credentialPath: filepath.Join(l.config.Directory, l.prefix+fileName+".json"),
+		Connection: submit.NewConnection(credential),
 	}
-	d.client.RetryTimeout = retryTimeout
+	d.RetryTimeout = retryTimeout
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.clients = append(l.clients, d)

@@ -21,7 +21,7 @@ const (
 
 // observeCoordinators reads jobs directly from every coordinator that has ever been a member.
 func (l *Load) observeCoordinators(d *developer) {
-	httpClient := api.NewHTTPClient(d.credential.NewClientTLS(credentials.Coordinator))
+	httpClient := api.NewHTTPClient(d.Credential.NewClientTLS(credentials.Coordinator))
 	defer httpClient.CloseIdleConnections()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -34,8 +34,8 @@ func (l *Load) observeCoordinators(d *developer) {
 	}
 	var addresses []string
 	for Sleep(l.ctx, observationInterval) {
-		startCall(func(ctx context.Context) { _, _ = l.operator.client.ListPeers(ctx) }) // It updates GetCoordinators.
-		addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, l.operator.client.GetCoordinators()))))
+		startCall(func(ctx context.Context) { _, _ = l.operator.ListPeers(ctx) }) // It updates GetCoordinators.
+		addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, l.operator.GetCoordinators()))))
 		for _, address := range addresses {
 			startCall(func(ctx context.Context) { _ = l.readCoordinator(ctx, d, httpClient, address, l.selectSubmissions()) }) // The error is recorded.
 		}
@@ -52,11 +52,11 @@ func (l *Load) readCoordinator(ctx context.Context, d *developer, httpClient *ht
 
 // ReadAllJobs returns when each coordinator has listed all jobs.
 func (l *Load) ReadAllJobs(ctx context.Context) error {
-	peers, err := l.operator.client.ListPeers(ctx)
+	peers, err := l.operator.ListPeers(ctx)
 	if err != nil {
 		return err
 	}
-	httpClient := api.NewHTTPClient(l.operator.credential.NewClientTLS(credentials.Coordinator))
+	httpClient := api.NewHTTPClient(l.operator.Credential.NewClientTLS(credentials.Coordinator))
 	defer httpClient.CloseIdleConnections()
 	for _, address := range peers.Coordinators {
 		for {

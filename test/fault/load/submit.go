@@ -3,16 +3,14 @@ package load
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
 	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/test/fault/history"
@@ -22,8 +20,6 @@ const (
 	pollWait = 10 * time.Second
 	// overloadFactor is the ratio of a burst's jobs to the admission limit.
 	overloadFactor = 10
-	// diskRetryDelay is the retry time that the command line gives a refused upload.
-	diskRetryDelay = 10 * time.Minute
 	// floodJobCount is the number of jobs that SubmitFlood queues before the probe.
 	floodJobCount = 4
 )
@@ -64,41 +60,13 @@ func (l *Load) planCurrentJobs(w workload, jobCount int) (p plan, isValid bool) 
 	return p, err == nil
 }
 
-// uploadBlobs retries as the command line does.
-func (d *developer) uploadBlobs(ctx context.Context, p plan) error {
-	for {
-		_, err := d.blobs.UploadBytes(ctx, p.trace)
-		if err == nil {
-			err = d.blobs.UploadHashedFile(ctx, p.build.path, p.build.hash)
-		}
-		switch {
-		case errors.Is(err, blobstore.ErrDiskFull):
-			return &api.Error{Code: api.Refused, Message: err.Error(), RetryAfter: diskRetryDelay}
-		case errors.Is(err, blobstore.ErrForbidden):
-			return api.NewError(api.Forbidden, "%v", err)
-		case err == nil || !Sleep(ctx, retryDelay):
-			return err
-		}
-	}
-}
-
 // submitPlan makes one request, and returns the indexes of the submissions that were acknowledged.
 func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledged []int32) {
 	if l.config.HasUpgrade {
 		return l.recordSubmissions(l.runSubmitCommand(ctx, d, d.batch, true, p))
 	}
 	start := time.Now()
-	var results []api.SubmitResult
-	var err error
-	// The command line also uploads once more if a storage node has lost a blob since the upload.
-	for range 2 {
-		if err = d.uploadBlobs(ctx, p); err == nil {
-			results, err = d.client.Submit(ctx, d.batch, p.submissions)
-		}
-		if err != nil || slices.ContainsFunc(results, func(r api.SubmitResult) bool { return r.Error == nil || r.Error.Code != api.MissingBlob }) {
-			break
-		}
-	}
+	results, err := d.NewSubmitter(ctx, d.batch).SubmitJobs(ctx, submit.Blob{Content: p.trace}, submit.Blob{Path: p.build.path}, p.submissions...)
 	if err != nil && ctx.Err() != nil {
 		return nil // The run has been aborted.
 	}
@@ -161,7 +129,7 @@ func (l *Load) runJob(ctx context.Context, d *developer, w workload) {
 func (l *Load) followJob(ctx context.Context, d *developer, submission int32, unitCount int64) *api.Job {
 	read := history.Read{Developer: d.name, Submissions: []int32{submission}}
 	for {
-		list, err := l.readJobs(ctx, read, pollWait, d.client.GetJobs)
+		list, err := l.readJobs(ctx, read, pollWait, d.GetJobs)
 		if err != nil || len(list.Jobs) > 0 && list.Jobs[0].IsFinal() {
 			return nil
 		} else if len(list.Jobs) > 0 && list.Jobs[0].CommittedUnitCount >= unitCount {
@@ -244,7 +212,7 @@ func (l *Load) StopFaultyJobs(ctx context.Context) error {
 	h, _ := l.GetHistory()
 	for _, submission := range h.Submissions {
 		if submission.HasFaultyTarget && submission.JobID != "" {
-			if _, err := l.developers[0].client.Stop(ctx, api.JobSelection{JobIDs: []string{submission.JobID}}, "the run has ended"); err != nil {
+			if _, err := l.developers[0].Stop(ctx, api.JobSelection{JobIDs: []string{submission.JobID}}, "the run has ended"); err != nil {
 				return err
 			}
 		}
@@ -261,7 +229,7 @@ func (l *Load) RevokeDeveloper(ctx context.Context) error {
 	}
 	l.runJob(ctx, d, l.smallest)
 	revocation := history.Revocation{Interval: history.Interval{Start: time.Now()}, Developer: d.name}
-	if err := l.operator.client.RevokeCredentials(ctx, api.RevokeRequest{Keys: []string{api.GetNameKey(d.name)}}); err != nil {
+	if err := l.operator.RevokeCredentials(ctx, api.RevokeRequest{Keys: []string{api.GetNameKey(d.name)}}); err != nil {
 		return err
 	}
 	revocation.End = time.Now()

@@ -1,0 +1,74 @@
+package submit
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/coalesce"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+// WindowSize is the number of jobs that a caller should keep in upload or submission, so that they share
+// requests. It does not depend on the cores, because these jobs wait for the network. A larger window only
+// lengthens the queue at the storage nodes; see journal/blob-distribution.md.
+const WindowSize = 64
+
+// Submitter submits each job once its blobs are stored. It uploads each blob once, and merges concurrent
+// submissions into one request. It is safe for concurrent use.
+type Submitter struct {
+	connection *Connection
+	queue      *coalesce.Queue[[]api.Submission, []api.SubmitResult]
+	// uploads maps the hash of a blob to the func() error that uploads it once.
+	uploads sync.Map
+}
+
+// NewSubmitter returns a submitter of jobs with the batch name batch, which may be empty. ctx limits its requests.
+func (c *Connection) NewSubmitter(ctx context.Context, batch string) *Submitter {
+	submitGroups := func(groups [][]api.Submission) (groupedResults [][]api.SubmitResult, err error) {
+		results, err := c.Submit(ctx, batch, slices.Concat(groups...))
+		if err != nil {
+			return nil, err
+		}
+		for _, group := range groups {
+			groupedResults, results = append(groupedResults, results[:len(group)]), results[len(group):]
+		}
+		return groupedResults, nil
+	}
+	return &Submitter{connection: c, queue: coalesce.NewQueue(api.MaximumSubmissionCount, submitGroups)}
+}
+
+// SubmitJobs returns one result for each of submissions, which is not empty. All their specs name trace, and
+// target or no target. The end of uploadContext ends only the uploads, so that it leaves no job whose ID is unknown.
+func (s *Submitter) SubmitJobs(uploadContext context.Context, trace, target Blob, submissions ...api.Submission) ([]api.SubmitResult, error) {
+	spec := submissions[0].Spec
+	for isRetry := false; ; isRetry = true {
+		// No job can start without the target, so the traces do not compete with it.
+		if err := s.uploadOnce(uploadContext, spec.Target, target); err != nil {
+			return nil, err
+		}
+		if err := s.uploadOnce(uploadContext, spec.Trace, trace); err != nil {
+			return nil, err
+		}
+		results, err := s.queue.ProcessItem(context.Background(), submissions)
+		if err != nil || isRetry || !slices.ContainsFunc(results, isBlobMissing) {
+			return results, err
+		}
+		// A storage node lost a blob between its upload and the submission.
+		s.uploads.Delete(spec.Target)
+		s.uploads.Delete(spec.Trace)
+	}
+}
+
+func isBlobMissing(result api.SubmitResult) bool {
+	return result.Error != nil && result.Error.Code == api.MissingBlob
+}
+
+func (s *Submitter) uploadOnce(ctx context.Context, hash job.Hash, blob Blob) error {
+	if hash.IsZero() {
+		return nil
+	}
+	upload, _ := s.uploads.LoadOrStore(hash, sync.OnceValue(func() error { return s.connection.uploadBlob(ctx, hash, blob) }))
+	return upload.(func() error)()
+}
