@@ -247,7 +247,7 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 		return job.Result{}, err
 	}
 	u.closeAuditor()
-	return tally.Start(u.ctx, u.graph, convertClasses(explanation, precount), u.spec, u.environment)
+	return tally.StartCounting(u.ctx, u.graph, convertClasses(explanation, precount), u.spec, u.environment)
 }
 
 func convertClasses(explanation *explain.Explanation, precount tally.Precount) tally.Classes {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"lakemoor.example/crashcut/internal/explain"
 	"lakemoor.example/crashcut/internal/explicit"
@@ -88,7 +89,7 @@ func (s stateClasses) classifyState(state persistence.Set) (int, reference.Verdi
 	if err != nil || term == s.space.GetTermCount(len(s.categories)) {
 		return len(s.categories), reference.Passed, err
 	}
-	category := s.space.GetGuardIndex(term)
+	category := sort.Search(len(s.categories), func(index int) bool { return s.space.GetTermCount(index+1) > term })
 	if s.categories[category].Limit != nil {
 		return category, reference.Unexplorable, nil
 	}
@@ -147,7 +148,7 @@ func (c *testCase) compareClassEngine(runBudget int64) error {
 	remaining := int64(len(c.states))
 	for category := range classes.categories {
 		remaining -= counts[category]
-		count := classes.space.Count(statespace.Selection{TermCount: classes.space.GetTermCount(category + 1)}, &statespace.Meter{})
+		count := classes.space.Count(statespace.Selection{TermCount: classes.space.GetTermCount(category + 1)}, &statespace.WorkBudget{})
 		if !count.IsInt64() || count.Int64() != remaining {
 			return fmt.Errorf("statespace counts %s states outside the first %d categories, expected %d", count, category+1, remaining)
 		}

@@ -138,7 +138,7 @@ func (s *sample) visitHolePrefixes(top persistence.Node, holeCount int, visit fu
 func (s *sample) countStratum(top persistence.Node, holeCount int, workLimit int64) (size int64, isWhole bool) {
 	isWhole = true
 	s.visitHolePrefixes(top, holeCount, func(_, candidates persistence.Set) bool {
-		size += candidates.CountNodes()
+		size += int64(candidates.CountNodes())
 		s.work += int64(len(candidates))
 		isWhole = holeCount == 1 || s.work < workLimit
 		return isWhole
@@ -175,7 +175,7 @@ func (s *sample) visitStratum(part stratum, yield func(persistence.Set) bool) bo
 	result := s.graph.NewSet()
 	proceed, index, rank, selectedRank := true, part.First, int64(0), part.getRank(part.First)
 	s.visitHolePrefixes(part.Top, part.HoleCount, func(state, candidates persistence.Set) bool {
-		if candidateCount := candidates.CountNodes(); rank+candidateCount <= selectedRank {
+		if candidateCount := int64(candidates.CountNodes()); rank+candidateCount <= selectedRank {
 			rank += candidateCount
 			return true
 		}

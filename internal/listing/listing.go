@@ -68,7 +68,7 @@ func (j Job) List(ctx context.Context, request Request, emit func(Entry) error) 
 		return nil
 	}
 	var emitErr error
-	visitClass := func(class tally.Class) bool {
+	visitClass := func(class tally.StateRange) bool {
 		entry := Entry{Verdict: request.Verdict, FindingID: class.Category.FindingID, Reason: class.Category.Reason, Source: class.Category.Source}
 		position, step := new(big.Int).Sub(request.Offset, class.First), big.NewInt(1)
 		if request.ListsClasses {
@@ -99,7 +99,7 @@ func (j Job) List(ctx context.Context, request Request, emit func(Entry) error) 
 	return emitErr
 }
 
-func (j Job) visitTalliedClasses(ctx context.Context, request Request, visit func(tally.Class) bool) error {
+func (j Job) visitTalliedClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
 	classes, err := j.readClasses(ctx)
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func (j Job) readClasses(ctx context.Context) (tally.Classes, error) {
 
 // visitExplicitClasses judges the job's states again. Each is a class of its own, and the states past the
 // state budget are one class after them.
-func (j Job) visitExplicitClasses(ctx context.Context, request Request, visit func(tally.Class) bool) error {
+func (j Job) visitExplicitClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
 	unjudged := statespace.NewSpace(j.Graph, nil, nil).NewList(statespace.Selection{})
 	next, one, continues := new(big.Int), big.NewInt(1), true
 	err := explicit.VisitJudgedStates(ctx, j.Graph, j.Spec, j.Environment, func(judged explicit.JudgedState) bool {
@@ -143,7 +143,7 @@ func (j Job) visitExplicitClasses(ctx context.Context, request Request, visit fu
 			return true
 		}
 		if next.Cmp(request.Offset) >= 0 {
-			continues = visit(tally.Class{Category: category, First: next, Count: one, GetCrash: func(*big.Int) persistence.Set { return judged.GetCrash() }})
+			continues = visit(tally.StateRange{Category: category, First: next, Count: one, GetCrash: func(*big.Int) persistence.Set { return judged.GetCrash() }})
 		}
 		next.Add(next, one)
 		return continues
@@ -153,7 +153,7 @@ func (j Job) visitExplicitClasses(ctx context.Context, request Request, visit fu
 		return err
 	}
 	entry := j.Summary.Unexplorable[index]
-	visit(tally.Class{
+	visit(tally.StateRange{
 		Category: tally.Category{Reason: entry.Reason, Source: entry.Source}, First: next, Count: entry.States.ToInt(),
 		GetCrash: func(position *big.Int) persistence.Set {
 			crash := unjudged.GetState(position)

@@ -6,8 +6,8 @@ import (
 	"strconv"
 )
 
-// leaf is a count that is not finished: that of a sparse problem under assignments, or of a dense subproblem.
-type leaf struct {
+// deferredCount is a count that is not finished: that of a sparse problem under assignments, or of a dense subproblem.
+type deferredCount struct {
 	variable    string
 	sparse      *problem
 	assignments []assignment
@@ -19,18 +19,18 @@ type leaf struct {
 }
 
 // getSize estimates the number of undecided modules or elements.
-func (l *leaf) getSize() int {
-	if l.sparse != nil {
-		return l.sparse.moduleCount >> len(l.assignments)
+func (d *deferredCount) getSize() int {
+	if d.sparse != nil {
+		return d.sparse.moduleCount >> len(d.assignments)
 	}
-	return l.dense.countElements()
+	return d.dense.countElements()
 }
 
-// addLeaf defers a count, and returns its variable.
-func (s *solver) addLeaf(l leaf) Monomial {
-	l.variable = s.newName()
-	s.leaves = append(s.leaves, &l)
-	return newVariable(l.variable)
+// addDeferred defers a count, and returns its variable.
+func (s *solver) addDeferred(d deferredCount) Monomial {
+	d.variable = s.newName()
+	s.deferred = append(s.deferred, &d)
+	return newVariable(d.variable)
 }
 
 func (s *solver) newName() string {
@@ -61,29 +61,29 @@ type Batch struct{ solver *solver }
 func (s *Space) NewBatch(variables []string, selections []Selection) *Batch {
 	solver := s.newSolver(nil)
 	for index, selection := range selections {
-		solver.leaves = append(solver.leaves, &leaf{variable: variables[index], sparse: s.getProblem(selection), assignments: selection.Region.getAssignments()})
+		solver.deferred = append(solver.deferred, &deferredCount{variable: variables[index], sparse: s.getProblem(selection), assignments: selection.Region.getAssignments()})
 	}
-	// followSeparators wins soon or never, so it gets a third of the first attempt, and a ninth of all others.
+	// Where followSeparators finishes at all, it needs little work. So it gets a third of the first slice, and a ninth of later ones.
 	solver.namePrefix, solver.separatorShift = variables[0], 1
 	return &Batch{solver}
 }
 
 // IsFinished reports whether no count remains.
-func (b *Batch) IsFinished() bool { return len(b.solver.leaves) == 0 }
+func (b *Batch) IsFinished() bool { return len(b.solver.deferred) == 0 }
 
-// Count works until meter is exhausted. It returns equations that define the variables of the counts that it
+// Count works until budget is exhausted. It returns equations that define the variables of the counts that it
 // removed by constants, and by the variables of the counts that it added.
-func (b *Batch) Count(meter *Meter) []Equation {
+func (b *Batch) Count(budget *WorkBudget) []Equation {
 	s := b.solver
-	leaves := s.leaves
-	s.meter, s.leaves, s.equations = meter, nil, nil
-	for index, l := range leaves {
-		if index > 0 && meter.isExhausted() {
-			s.leaves = append(s.leaves, l)
+	deferred := s.deferred
+	s.budget, s.deferred, s.equations = budget, nil, nil
+	for index, d := range deferred {
+		if index > 0 && budget.isExhausted() {
+			s.deferred = append(s.deferred, d)
 			continue
 		}
-		count := s.countLeaf(l)
-		s.equations = append(s.equations, Equation{l.variable, []Monomial{count}})
+		count := s.resumeCount(d)
+		s.equations = append(s.equations, Equation{d.variable, []Monomial{count}})
 	}
 	return s.equations
 }
@@ -91,9 +91,9 @@ func (b *Batch) Count(meter *Meter) []Equation {
 const (
 	// A subproblem is hard if it has had over 1/hardShare of the work on the count that contains it.
 	hardShare = 8
-	// leavesPerRange is the number of the heaviest leaves that a range should hold, so that errors in the weights cancel.
-	leavesPerRange = 4
-	// weightExponent is the power of its size that estimates the work of a leaf.
+	// countsPerRange is the number of the heaviest deferred counts that a range should hold, so that errors in the weights cancel.
+	countsPerRange = 4
+	// weightExponent is the power of its size that estimates the work of a deferred count.
 	weightExponent = 4
 )
 
@@ -101,24 +101,24 @@ const (
 // and the ends of at most rangeCount ranges of similar weight that partition the counts which remain.
 //
 // It first follows the path on which the count stopped, because the hard part is often a small one at the end of
-// hundreds of uneven branches. The leaves stay in depth-first order, so those of one range share many subproblems.
-func (b *Batch) Split(rangeCount int, workLimit int64, meter *Meter) (equations []Equation, ends []int) {
+// hundreds of uneven branches. The deferred counts stay in depth-first order, so those of one range share many subproblems.
+func (b *Batch) Split(rangeCount int, workLimit int64, budget *WorkBudget) (equations []Equation, ends []int) {
 	s := b.solver
-	s.meter, s.equations, meter.Limit = meter, nil, 0
-	leafVariables := map[hashKey]string{}
-	hardWork := max(4*s.probeWork, s.leaves[0].spentWork/hardShare)
-	for end := meter.Work + workLimit; meter.Work < end; {
-		index := slices.IndexFunc(s.leaves, func(l *leaf) bool { return l.spentWork > hardWork })
+	s.budget, s.equations, budget.Limit = budget, nil, 0
+	variables := map[hashKey]string{}
+	hardWork := max(4*s.probeWork, s.deferred[0].spentWork/hardShare)
+	for end := budget.Work + workLimit; budget.Work < end; {
+		index := slices.IndexFunc(s.deferred, func(d *deferredCount) bool { return d.spentWork > hardWork })
 		if index < 0 {
-			weights, totalWeight := s.weighLeaves()
-			if index = s.findHeaviestLeaf(weights); index < 0 || weights[index]*rangeCount*leavesPerRange <= totalWeight {
+			weights, totalWeight := s.weighDeferred()
+			if index = s.findHeaviestDeferred(weights); index < 0 || weights[index]*rangeCount*countsPerRange <= totalWeight {
 				break
 			}
 		}
-		s.branchLeaf(index, leafVariables)
+		s.branchDeferred(index, variables)
 	}
 	// Size predicts work poorly, so half of the weight is divided evenly.
-	weights, totalWeight := s.weighLeaves()
+	weights, totalWeight := s.weighDeferred()
 	sum, meanWeight := 0, totalWeight/max(1, len(weights))
 	for index, weight := range weights {
 		// A range ends where the sum is nearest to a multiple of a range's share.
@@ -130,29 +130,29 @@ func (b *Batch) Split(rangeCount int, workLimit int64, meter *Meter) (equations 
 	return s.equations, ends
 }
 
-// branchLeaf replaces a leaf by an equation and the leaves of its branches.
-func (s *solver) branchLeaf(index int, leafVariables map[hashKey]string) {
-	l, later := s.leaves[index], slices.Clone(s.leaves[index+1:])
-	s.leaves = s.leaves[:index]
+// branchDeferred replaces a deferred count by an equation and the deferred counts of its branches.
+func (s *solver) branchDeferred(index int, variables map[hashKey]string) {
+	d, later := s.deferred[index], slices.Clone(s.deferred[index+1:])
+	s.deferred = s.deferred[:index]
 	var monomials []Monomial
-	if l.sparse == nil {
-		dense, pivot := s.prepareBranches(l.dense, l.dense.countElements())
+	if d.sparse == nil {
+		dense, pivot := s.prepareBranches(d.dense, d.dense.countElements())
 		for _, value := range [2]bool{true, false} {
-			monomials = append(monomials, s.deferBranch(dense, &pivot, value, leafVariables))
+			monomials = append(monomials, s.deferBranch(dense, &pivot, value, variables))
 		}
 	} else {
-		s.meter.Limit = 1 // Each call below this one adds a leaf.
-		monomials = []Monomial{s.countLeaf(l)}
-		s.meter.Limit = 0
+		s.budget.Limit = 1 // Each call below this one adds a deferred count.
+		monomials = []Monomial{s.resumeCount(d)}
+		s.budget.Limit = 0
 	}
-	s.equations, s.leaves = append(s.equations, Equation{l.variable, monomials}), append(s.leaves, later...)
+	s.equations, s.deferred = append(s.equations, Equation{d.variable, monomials}), append(s.deferred, later...)
 }
 
-// weighLeaves estimates the relative work of each leaf.
-func (s *solver) weighLeaves() (weights []int, totalWeight int) {
+// weighDeferred estimates the relative work of each deferred count.
+func (s *solver) weighDeferred() (weights []int, totalWeight int) {
 	maxSize := 1
-	for _, l := range s.leaves {
-		weights = append(weights, l.getSize())
+	for _, d := range s.deferred {
+		weights = append(weights, d.getSize())
 		maxSize = max(maxSize, weights[len(weights)-1])
 	}
 	for index, size := range weights {
@@ -162,43 +162,43 @@ func (s *solver) weighLeaves() (weights []int, totalWeight int) {
 		}
 		totalWeight += weights[index]
 	}
-	s.meter.Work += int64(100 * len(s.leaves))
+	s.budget.addWork(weighCountCost, len(s.deferred), 0)
 	return weights, totalWeight
 }
 
-// findHeaviestLeaf returns the index of the heaviest leaf that can be branched on, or -1. A small sparse leaf is left
+// findHeaviestDeferred returns the index of the heaviest deferred count that can be branched on, or -1. A small sparse deferred count is left
 // to the process that builds its dense form.
-func (s *solver) findHeaviestLeaf(weights []int) int {
+func (s *solver) findHeaviestDeferred(weights []int) int {
 	best := -1
-	for index, l := range s.leaves {
-		if (best < 0 || weights[index] > weights[best]) && (l.sparse == nil || l.sparse.moduleCount > s.maxDenseSize) {
+	for index, d := range s.deferred {
+		if (best < 0 || weights[index] > weights[best]) && (d.sparse == nil || d.sparse.moduleCount > s.maxDenseSize) {
 			best = index
 		}
 	}
 	return best
 }
 
-func (s *solver) countLeaf(l *leaf) Monomial {
+func (s *solver) resumeCount(d *deferredCount) Monomial {
 	switch {
-	case l.sparse == nil:
-		l.dense.poset.terms, l.dense.poset.separators = l.dense.terms, nil
-		return s.countDenseLeaf(l.dense)
-	case l.isConnected:
-		return s.countConnected(l.sparse)
+	case d.sparse == nil:
+		d.dense.poset.terms, d.dense.poset.separators = d.dense.terms, nil
+		return s.countOrDeferDense(d.dense)
+	case d.isConnected:
+		return s.countConnected(d.sparse)
 	default:
-		return s.countAssigned(l.sparse, l.assignments)
+		return s.countAssigned(d.sparse, d.assignments)
 	}
 }
 
-// deferBranch is countBranch in which a component that takes more than probeWork becomes a leaf, unless
-// leafVariables shows that it already is one.
-func (s *solver) deferBranch(dense subproblem, pivot *literal, value bool, leafVariables map[hashKey]string) (count Monomial) {
+// deferBranch is countBranch in which a component that takes more than probeWork becomes a deferred count, unless
+// variables shows that it already is one.
+func (s *solver) deferBranch(dense subproblem, pivot *literal, value bool, variables map[hashKey]string) (count Monomial) {
 	s.deferComponent = func(component subproblem, key hashKey) {
-		if leafVariables[key] == "" {
+		if variables[key] == "" {
 			spentWork := s.unfinishedWork[key]
-			leafVariables[key] = s.addLeaf(leaf{dense: component.cloneSubproblem(s.meter), spentWork: spentWork}).Variables[0]
+			variables[key] = s.addDeferred(deferredCount{dense: component.cloneSubproblem(s.budget), spentWork: spentWork}).Variables[0]
 		}
-		count.Variables = append(count.Variables, leafVariables[key])
+		count.Variables = append(count.Variables, variables[key])
 	}
 	defer func() { s.deferComponent = nil }()
 	count.Coefficient = new(big.Int).Set(s.countBranch(dense, pivot, value, 0))

@@ -21,25 +21,25 @@ type batchRunner struct {
 }
 
 func (r *batchRunner) finishBatch(batch *Batch) {
-	meter := Meter{Limit: 1 + r.random.Int64N(r.maxSliceWork)}
-	if r.equations = append(r.equations, batch.Count(&meter)...); batch.IsFinished() {
+	budget := WorkBudget{Limit: 1 + r.random.Int64N(r.maxSliceWork)}
+	if r.equations = append(r.equations, batch.Count(&budget)...); batch.IsFinished() {
 		return
 	}
 	rangeCount := 2 + r.random.IntN(5)
-	equations, ends := batch.Split(rangeCount, 1+r.random.Int64N(r.maxSliceWork), &meter)
+	equations, ends := batch.Split(rangeCount, 1+r.random.Int64N(r.maxSliceWork), &budget)
 	if r.equations = append(r.equations, equations...); batch.IsFinished() {
 		return
 	}
 	data, first := batch.Encode(), 0
-	if len(ends) > rangeCount || ends[len(ends)-1] != len(batch.solver.leaves) || !bytes.Equal(data, batch.Encode()) {
-		r.t.Fatalf("%d counts split into at most %d ranges end at %v, or have two encodings", len(batch.solver.leaves), rangeCount, ends)
+	if len(ends) > rangeCount || ends[len(ends)-1] != len(batch.solver.deferred) || !bytes.Equal(data, batch.Encode()) {
+		r.t.Fatalf("%d counts split into at most %d ranges end at %v, or have two encodings", len(batch.solver.deferred), rangeCount, ends)
 	}
 	for _, end := range ends {
 		part, err := DecodeBatch(data, first, end)
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		if first = end; part.solver.leaves[0].sparse == nil {
+		if first = end; part.solver.deferred[0].sparse == nil {
 			r.denseCount++
 		} else {
 			r.sparseCount++
@@ -79,7 +79,7 @@ func TestSplitBatchesOfLargeGraphsMatchOneCount(t *testing.T) {
 		g, terms := generateBand(random)
 		space := NewSpace(g, g, []guard.Guard{g.newOr(terms...)})
 		selection := Selection{TermCount: space.GetTermCount(1)}
-		var whole Meter
+		var whole WorkBudget
 		expected := space.Count(selection, &whole)
 		r := &batchRunner{t: t, random: random, maxSliceWork: whole.Work / 2}
 		r.finishBatch(space.NewBatch([]string{"passed"}, []Selection{selection}))
@@ -108,7 +108,7 @@ func TestEachStrategyMatchesEnumeration(t *testing.T) {
 			return slices.ContainsFunc(c.guards, func(g guard.Guard) bool { return c.graph.evaluateGuard(g, state) })
 		})
 		for each := range strategyCount {
-			s := c.space.newSolver(new(Meter))
+			s := c.space.newSolver(new(WorkBudget))
 			s.strategy, s.firstTurnWork = each, 1<<60
 			checkCount(t, fmt.Sprint("strategy ", each), s.countAssigned(c.space.base, nil).getConstant(), len(passed))
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/bitset"
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/persistence"
 )
@@ -55,12 +56,12 @@ type formulaTable struct {
 	byKey      map[hashKey]formula
 	translated map[guard.Guard]formula
 	expansions map[hashKey]formula
-	work       int64 // In the units of a Meter.
+	budget     *WorkBudget
 }
 
-func newFormulaTable(graph Graph, source Formulas) *formulaTable {
+func newFormulaTable(graph Graph, source Formulas, budget *WorkBudget) *formulaTable {
 	return &formulaTable{
-		graph: graph, source: source, entries: make([]formulaEntry, 1),
+		graph: graph, source: source, budget: budget, entries: make([]formulaEntry, 1),
 		byKey: map[hashKey]formula{}, translated: map[guard.Guard]formula{}, expansions: map[hashKey]formula{},
 	}
 }
@@ -162,7 +163,7 @@ func (t *formulaTable) conjoinOperands(operands []formula) formula {
 // internConjunction returns the conjunction of operands that flatten returned.
 func (t *formulaTable) internConjunction(operands []formula) formula {
 	var size int32
-	t.work += int64(300 + 60*len(operands))
+	t.budget.addWork(internFormulaCost, 1, len(operands))
 	for index, operand := range operands {
 		if operand == falseFormula || index > 0 && operand == operands[index-1].negateFormula() {
 			return falseFormula
@@ -243,7 +244,7 @@ func (t *formulaTable) findFactorGroups(operands []formula) (groups [][]occurren
 			occurrences = append(occurrences, occurrence{key.subtractKey(operand.getKey()), index, operand})
 		}
 	}
-	t.work += int64(40 * len(occurrences))
+	t.budget.addWork(factorOperandCost, len(occurrences), 0)
 	occurrences = removeUniqueKeys(occurrences)
 	slices.SortFunc(occurrences, func(a, b occurrence) int {
 		if a.key.low != b.key.low {
@@ -266,13 +267,13 @@ func (t *formulaTable) findFactorGroups(operands []formula) (groups [][]occurren
 // removeUniqueKeys removes most occurrences whose key no other has, which is far cheaper than sorting them.
 func removeUniqueKeys(occurrences []occurrence) []occurrence {
 	bitCount := 16 * len(occurrences)
-	isSeen, isRepeated := newBitset(bitCount), newBitset(bitCount)
+	isSeen, isRepeated := bitset.NewSet[int](bitCount), bitset.NewSet[int](bitCount)
 	getBit := func(o occurrence) int { return int(o.key.low % uint64(bitCount)) }
 	for _, o := range occurrences {
-		if isSeen.containsBit(getBit(o)) {
-			isRepeated.addBit(getBit(o))
+		if isSeen.Contains(getBit(o)) {
+			isRepeated.Add(getBit(o))
 		}
-		isSeen.addBit(getBit(o))
+		isSeen.Add(getBit(o))
 	}
-	return slices.DeleteFunc(occurrences, func(o occurrence) bool { return !isRepeated.containsBit(getBit(o)) })
+	return slices.DeleteFunc(occurrences, func(o occurrence) bool { return !isRepeated.Contains(getBit(o)) })
 }

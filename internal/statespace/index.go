@@ -2,8 +2,8 @@ package statespace
 
 import (
 	"math/big"
-	"slices"
 
+	"lakemoor.example/crashcut/internal/bitset"
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
@@ -33,7 +33,7 @@ type sumNode struct {
 
 // NewIndex returns the index of selection. It counts without a budget.
 func (s *Space) NewIndex(selection Selection) *Index {
-	x := &Index{solver: s.newSolver(new(Meter)), nodeCount: s.nodeCount}
+	x := &Index{solver: s.newSolver(new(WorkBudget)), nodeCount: s.nodeCount}
 	x.root = x.newProductNode(s.getProblem(selection), selection.Region.getAssignments())
 	return x
 }
@@ -67,7 +67,7 @@ func (x *Index) GetCount() *big.Int { return new(big.Int).Set(x.root.count) }
 
 // GetState returns the persist nodes of the state with the index, which must be below the count.
 func (x *Index) GetState(index *big.Int) persistence.Set {
-	state := persistence.Set(newBitset(x.nodeCount))
+	state := bitset.NewSet[persistence.Node](x.nodeCount)
 	x.addState(x.root, state, new(big.Int).Set(index))
 	return state
 }
@@ -93,25 +93,4 @@ func (x *Index) addState(node *productNode, state persistence.Set, index *big.In
 			digit.Sub(digit, branch.count)
 		}
 	}
-}
-
-// GetIndex is the inverse of GetState. The selection must contain state.
-func (x *Index) GetIndex(state persistence.Set) *big.Int { return x.rankState(x.root, state) }
-
-func (x *Index) rankState(node *productNode, state persistence.Set) *big.Int {
-	index := new(big.Int)
-	for _, component := range slices.Backward(node.components) {
-		x.expandNode(component)
-		position := slices.Index(component.problem.getValues(component.pivot), component.problem.getValue(component.pivot, state))
-		index.Mul(index, component.count).Add(index, x.rankState(component.branches[position], state))
-		for _, branch := range component.branches[:position] {
-			index.Add(index, branch.count)
-		}
-	}
-	for _, f := range slices.Backward(node.fixed) {
-		if first, count := f.module.getRange(f.value); count != one {
-			index.Mul(index, count).Add(index, f.module.getIndex(state)).Sub(index, first)
-		}
-	}
-	return index
 }

@@ -77,7 +77,7 @@ func countByFrontier(g *testGraph, terms []guard.Guard) *big.Int {
 					return
 				}
 			}
-			if bitset(state[:]).removeAll(finished[:]); next[state] == nil {
+			if indexSet(state[:]).Subtract(finished[:]); next[state] == nil {
 				next[state] = new(big.Int)
 			}
 			next[state].Add(next[state], count)
@@ -165,12 +165,13 @@ func TestLargeCountsMatchAFrontierSweep(t *testing.T) {
 		}
 		selection := Selection{TermCount: space.GetTermCount(1)}
 		expected := countByFrontier(g, terms)
-		if actual := space.Count(selection, new(Meter)); actual.Cmp(expected) != 0 {
+		if actual := space.Count(selection, new(WorkBudget)); actual.Cmp(expected) != 0 {
 			t.Fatalf("seed %d: %v states passed, expected %v", seed, actual, expected)
 		}
 		index, position := space.NewIndex(selection), new(big.Int).Div(expected, big.NewInt(3))
-		if state := index.GetState(position); index.GetIndex(state).Cmp(position) != 0 || g.evaluateGuard(g.newOr(terms...), state) {
-			t.Fatalf("seed %d: state %v has another index, or failed", seed, position)
+		state, next := index.GetState(position), index.GetState(new(big.Int).Add(position, one))
+		if _, err := space.FindTerm(state); err != nil || slices.Equal(state, next) || g.evaluateGuard(g.newOr(terms...), state) {
+			t.Fatalf("seed %d: state %v equals the next, failed, or is unreachable: %v", seed, position, err)
 		}
 	}
 }
@@ -202,7 +203,7 @@ func TestTermsPerSectorAreFactored(t *testing.T) {
 		t.Errorf("the space has %d terms and %d modules, expected 1 and 2", space.GetTermCount(1), space.base.moduleCount)
 	}
 	expected := new(big.Int).Lsh(one, 300)
-	if actual := space.Count(Selection{TermCount: 1}, new(Meter)); actual.Cmp(expected.Add(expected, one)) != 0 {
+	if actual := space.Count(Selection{TermCount: 1}, new(WorkBudget)); actual.Cmp(expected.Add(expected, one)) != 0 {
 		t.Errorf("%v states passed, expected %v", actual, expected)
 	}
 }
@@ -223,10 +224,10 @@ func TestOverwrittenSectorsAreFolded(t *testing.T) {
 		}
 	}
 	space := NewSpace(g, g, nil)
-	if folded := space.base.foldColumns(new(Meter)); folded == nil || folded.moduleCount != 2*writeCount {
+	if folded := space.base.foldColumns(new(WorkBudget)); folded == nil || folded.moduleCount != 2*writeCount {
 		t.Errorf("the columns fold to %+v, expected %d modules", folded, 2*writeCount)
 	}
-	if actual := space.Count(Selection{}, new(Meter)); actual.Cmp(expected) != 0 {
+	if actual := space.Count(Selection{}, new(WorkBudget)); actual.Cmp(expected) != 0 {
 		t.Errorf("the total is %v, expected %v", actual, expected)
 	}
 }
@@ -235,16 +236,16 @@ func TestMeterIsDeterministicAndStopsACount(t *testing.T) {
 	t.Parallel()
 	g, terms := generateBand(rand.New(rand.NewPCG(1, 2)))
 	guards := []guard.Guard{g.newOr(terms...)}
-	countPassed := func(meter *Meter) *big.Int {
+	countPassed := func(budget *WorkBudget) *big.Int {
 		space := NewSpace(g, g, guards)
-		return space.Count(Selection{TermCount: space.GetTermCount(1)}, meter)
+		return space.Count(Selection{TermCount: space.GetTermCount(1)}, budget)
 	}
-	var first, second Meter
+	var first, second WorkBudget
 	countPassed(&first)
 	if countPassed(&second); first != second || first.SubproblemCount == 0 {
 		t.Errorf("two counts measured %+v and %+v", first, second)
 	}
-	if count := countPassed(&Meter{Limit: first.Work / 2}); count != nil {
+	if count := countPassed(&WorkBudget{Limit: first.Work / 2}); count != nil {
 		t.Errorf("half of the work gave the count %v", count)
 	}
 }
@@ -260,7 +261,7 @@ func TestRepeatedPathLiteralsBecomeOneCube(t *testing.T) {
 	}
 	space := NewSpace(g, g, []guard.Guard{g.newAnd(header, isComplete.Not())})
 	expected := new(big.Int).Lsh(one, sectorCount)
-	if actual := space.Count(Selection{TermCount: space.GetTermCount(1)}, new(Meter)); space.base.moduleCount != 2 || actual.Cmp(expected.Add(expected, one)) != 0 {
+	if actual := space.Count(Selection{TermCount: space.GetTermCount(1)}, new(WorkBudget)); space.base.moduleCount != 2 || actual.Cmp(expected.Add(expected, one)) != 0 {
 		t.Errorf("%d modules have %v states that passed, expected 2 and %v", space.base.moduleCount, actual, expected)
 	}
 }
@@ -281,9 +282,9 @@ func TestFormulasPerSectorAreExpandedOnTruncates(t *testing.T) {
 	}
 	hasNoZeros := g.newOr(isZero...).Not()
 	space := NewSpace(g, g, []guard.Guard{hasNoZeros})
-	if folded := space.base.foldColumns(new(Meter)); folded == nil || folded.moduleCount > 4 {
+	if folded := space.base.foldColumns(new(WorkBudget)); folded == nil || folded.moduleCount > 4 {
 		t.Errorf("%d modules fold to %+v, expected at most 4", space.base.moduleCount, folded)
 	}
 	passed := slices.DeleteFunc(g.enumerateStates(1<<12), func(state persistence.Set) bool { return g.evaluateGuard(hasNoZeros, state) })
-	checkCount(t, "passed", space.Count(Selection{TermCount: space.GetTermCount(1)}, new(Meter)), len(passed))
+	checkCount(t, "passed", space.Count(Selection{TermCount: space.GetTermCount(1)}, new(WorkBudget)), len(passed))
 }

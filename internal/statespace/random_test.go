@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/bitset"
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/persistence"
 )
@@ -11,8 +12,8 @@ import (
 // testGraph is an arbitrary DAG with formulas over it that are not simplified in any way.
 type testGraph struct {
 	predecessors [][]persistence.Node
-	servers      []int32  // -1 for an event.
-	below        []bitset // Reflexive.
+	servers      []int32    // -1 for an event.
+	below        []indexSet // Reflexive.
 	literals     []persistence.Node
 	operands     [][]guard.Guard
 }
@@ -30,7 +31,7 @@ func (g *testGraph) GetPredecessors(node persistence.Node) []persistence.Node {
 }
 func (g *testGraph) IsPersist(node persistence.Node) bool   { return g.servers[node] >= 0 }
 func (g *testGraph) GetProcess(node persistence.Node) int32 { return g.servers[node] }
-func (g *testGraph) Precedes(a, b persistence.Node) bool    { return g.below[b].containsBit(int(a)) }
+func (g *testGraph) Precedes(a, b persistence.Node) bool    { return g.below[b].Contains(int(a)) }
 
 func (g *testGraph) GetLiteral(f guard.Guard) (node persistence.Node, isIn, isLiteral bool) {
 	return g.literals[f>>1], f&1 == 0, g.literals[f>>1] >= 0
@@ -41,10 +42,10 @@ func (g *testGraph) GetOperands(f guard.Guard) (operands []guard.Guard, isNegate
 }
 
 func (g *testGraph) addNode(server int32, predecessors ...persistence.Node) persistence.Node {
-	below := newBitset(maxTestNodeCount)
-	below.addBit(len(g.servers))
+	below := bitset.NewSet[int](maxTestNodeCount)
+	below.Add(len(g.servers))
 	for _, predecessor := range predecessors {
-		below.addAll(g.below[predecessor])
+		below.AddAll(g.below[predecessor])
 	}
 	g.servers, g.below = append(g.servers, server), append(g.below, below)
 	g.predecessors = append(g.predecessors, slices.Clone(predecessors))
@@ -92,7 +93,7 @@ func (g *testGraph) evaluateGuard(f guard.Guard, state persistence.Set) bool {
 
 // enumerateStates returns all states, or nil if there are more than limit.
 func (g *testGraph) enumerateStates(limit int) (states []persistence.Set) {
-	state := persistence.Set(newBitset(g.GetNodeCount()))
+	state := persistence.Set(bitset.NewSet[int](g.GetNodeCount()))
 	isPossible := make([]bool, g.GetNodeCount())
 	var visit func(node persistence.Node)
 	visit = func(node persistence.Node) {

@@ -1,8 +1,3 @@
-// Package statespace counts, ranks and lists the crash states of a persistence graph exactly.
-//
-// A state is a down-closed set of persist nodes. The graph and the formulas over it are first reduced
-// in a sparse form, in which interchangeable nodes merge into modules. Each component that is small
-// enough is then counted in a dense form. docs/counting.md describes the method.
 package statespace
 
 import (
@@ -10,13 +5,14 @@ import (
 	"math/big"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/bitset"
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
 // CountStates returns the number of crash states of graph.
 func CountStates(graph Graph) *big.Int {
-	return NewSpace(graph, nil, nil).Count(Selection{}, new(Meter))
+	return NewSpace(graph, nil, nil).Count(Selection{}, new(WorkBudget))
 }
 
 // Space is the states of a graph, with an ordered list of terms whose disjunction is that of some
@@ -35,16 +31,17 @@ type Space struct {
 // form, "event is in" means that every persist node below the event is in, and "event is out" that every
 // persist node above it is out.
 func NewSpace(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
-	table := newFormulaTable(graph, formulas)
+	budget := new(WorkBudget)
+	table := newFormulaTable(graph, formulas, budget)
 	space := &Space{limits: defaultLimits, nodeCount: table.graph.GetNodeCount()}
 	var terms []formula
 	for _, g := range guards {
 		terms = append(terms, table.listTerms(table.translateGuard(g))...)
 		space.guardEnds = append(space.guardEnds, len(terms))
 	}
-	meter := Meter{Work: int64(60*space.nodeCount) + table.work}
-	space.base = loadProblem(table, terms).compressProblem(&meter)
-	space.LoadWork = meter.Work
+	budget.addWork(loadNodeCost, space.nodeCount, 0)
+	space.base = loadProblem(table, terms).compressProblem(budget)
+	space.LoadWork = budget.Work
 	return space
 }
 
@@ -54,12 +51,6 @@ func (s *Space) GetTermCount(guardCount int) int {
 		return 0
 	}
 	return s.guardEnds[guardCount-1]
-}
-
-// GetGuardIndex returns the index of the guard that a term belongs to.
-func (s *Space) GetGuardIndex(term int) int {
-	index, _ := slices.BinarySearch(s.guardEnds, term+1)
-	return index
 }
 
 // Region is a set of states, as a list of decisions. It has a meaning only in the Space that made it, or
@@ -111,11 +102,11 @@ func (s *Space) getProblem(selection Selection) *problem {
 	return &p
 }
 
-func (s *Space) newSolver(meter *Meter) *solver { return newSolver(s.limits, meter) }
+func (s *Space) newSolver(budget *WorkBudget) *solver { return newSolver(s.limits, budget) }
 
-// Count returns the number of states of selection, or nil if that takes meter past its limit.
-func (s *Space) Count(selection Selection, meter *Meter) *big.Int {
-	if count := s.newSolver(meter).countAssigned(s.getProblem(selection), selection.Region.getAssignments()).getConstant(); count != nil {
+// Count returns the number of states of selection, or nil if that takes budget past its limit.
+func (s *Space) Count(selection Selection, budget *WorkBudget) *big.Int {
+	if count := s.newSolver(budget).countAssigned(s.getProblem(selection), selection.Region.getAssignments()).getConstant(); count != nil {
 		return new(big.Int).Set(count)
 	}
 	return nil
@@ -123,12 +114,12 @@ func (s *Space) Count(selection Selection, meter *Meter) *big.Int {
 
 // Split partitions the region of selection into two or three in which the selection is easier to count. It
 // returns nil if the region decides the selection.
-func (s *Space) Split(selection Selection, meter *Meter) (regions []Region) {
-	_, remainder := s.getProblem(selection).applyAssignments(selection.Region.getAssignments(), meter)
+func (s *Space) Split(selection Selection, budget *WorkBudget) (regions []Region) {
+	_, remainder := s.getProblem(selection).applyAssignments(selection.Region.getAssignments(), budget)
 	if remainder == nil || remainder.moduleCount == 0 {
 		return nil
 	}
-	vertex := remainder.origins[s.newSolver(meter).selectVertex(remainder)]
+	vertex := remainder.origins[s.newSolver(budget).selectVertex(remainder)]
 	for _, value := range s.base.getValues(vertex) {
 		regions = append(regions, slices.Concat(selection.Region, newRegion([]assignment{{vertex, value}})))
 	}
@@ -145,7 +136,7 @@ func (s *Space) Contains(region Region, state persistence.Set) bool {
 // FindTerm returns the index of the first term that state satisfies, or the number of terms if there is
 // none. It returns an error if the persist nodes of state are not a crash state.
 func (s *Space) FindTerm(state persistence.Set) (int, error) {
-	if len(state) != getWordCount(s.nodeCount) {
+	if len(state) != bitset.GetWordCount(s.nodeCount) {
 		return 0, fmt.Errorf("state has %d words, but the graph has %d nodes", len(state), s.nodeCount)
 	}
 	c := newConditioner(s.base, nil)

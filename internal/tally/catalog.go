@@ -35,8 +35,8 @@ func (c Category) GetVerdict() Verdict {
 	}
 }
 
-// Class is a nonempty set of states of one category that have consecutive indexes.
-type Class struct {
+// StateRange is a nonempty set of states of one category that have consecutive indexes.
+type StateRange struct {
 	Category Category
 	// First is the index of the first state among all states of the verdict.
 	First, Count *big.Int
@@ -71,7 +71,7 @@ func buildCatalog(ctx context.Context, graph *persistence.Graph, classes Classes
 
 // countRegion returns the number of states of region that satisfy none of the first termCount terms, with no budget.
 func (t *tallier) countRegion(region statespace.Region, termCount int) *big.Int {
-	return t.space.Count(statespace.Selection{Region: region, TermCount: termCount}, new(statespace.Meter))
+	return t.space.Count(statespace.Selection{Region: region, TermCount: termCount}, new(statespace.WorkBudget))
 }
 
 // GetStates returns the number of states of each verdict.
@@ -83,8 +83,8 @@ func (c *Catalog) GetStates() report.States {
 
 // ListClasses yields disjoint classes of the states of verdict in index order, starting with the one
 // that holds the state with the index offset.
-func (c *Catalog) ListClasses(verdict Verdict, offset *big.Int) iter.Seq[Class] {
-	return func(yield func(Class) bool) {
+func (c *Catalog) ListClasses(verdict Verdict, offset *big.Int) iter.Seq[StateRange] {
+	return func(yield func(StateRange) bool) {
 		l := &lister{tallier: c.tallier, offset: offset, next: new(big.Int), yield: yield}
 		for index, category := range c.tallier.Categories {
 			for _, p := range c.parts {
@@ -106,7 +106,7 @@ type lister struct {
 	*tallier
 	offset *big.Int
 	next   *big.Int // The index of the next state.
-	yield  func(Class) bool
+	yield  func(StateRange) bool
 }
 
 // skipStates advances past count states, and returns true, unless one of them is to be listed.
@@ -119,7 +119,7 @@ func (l *lister) skipStates(count *big.Int) bool {
 	return true
 }
 
-func (l *lister) listClass(class Class) bool {
+func (l *lister) listClass(class StateRange) bool {
 	if l.skipStates(class.Count) {
 		return true
 	}
@@ -127,8 +127,8 @@ func (l *lister) listClass(class Class) bool {
 	return l.yield(class)
 }
 
-func (l *lister) newClass(category int, count *big.Int, getState func(*big.Int) persistence.Set) Class {
-	return Class{Category: l.Categories[category], Count: count, GetCrash: func(position *big.Int) persistence.Set {
+func (l *lister) newClass(category int, count *big.Int, getState func(*big.Int) persistence.Set) StateRange {
+	return StateRange{Category: l.Categories[category], Count: count, GetCrash: func(position *big.Int) persistence.Set {
 		return findCut(l.table, l.guards[category], getState(position))
 	}}
 }
@@ -166,7 +166,7 @@ func (l *lister) listCategory(p *part, category int) bool {
 // listRemainder lists the states of p that satisfy no counted term.
 func (l *lister) listRemainder(p *part, verdict Verdict) bool {
 	states := l.space.NewList(statespace.Selection{Region: p.Region, TermCount: p.TermCount})
-	remainder := Class{Count: p.getRemainder(), GetCrash: func(position *big.Int) persistence.Set {
+	remainder := StateRange{Count: p.getRemainder(), GetCrash: func(position *big.Int) persistence.Set {
 		return findCut(l.table, guard.True, states.GetState(position))
 	}}
 	if !l.isComplete(p) {

@@ -47,11 +47,11 @@ type split struct {
 }
 
 // splitBatch adds to equations those of the split. The split is empty if it has finished the batch.
-func splitBatch(batch *statespace.Batch, rangeCount int, p policy, meter *statespace.Meter, equations *[]statespace.Equation) split {
+func splitBatch(batch *statespace.Batch, rangeCount int, p policy, workBudget *statespace.WorkBudget, equations *[]statespace.Equation) split {
 	if batch.IsFinished() {
 		return split{}
 	}
-	added, ends := batch.Split(rangeCount, p.splitWork, meter)
+	added, ends := batch.Split(rangeCount, p.splitWork, workBudget)
 	if *equations = append(*equations, added...); batch.IsFinished() {
 		return split{}
 	}
@@ -89,11 +89,11 @@ func (u *unitRun) runCountTask(task countTask) error {
 		return inputError{fmt.Errorf("blob %s: %w", task.Batch, err)}
 	}
 	u.policy = u.policy.scaleToBudget(task.Budget)
-	if u.meter.Limit = min(task.Budget, u.policy.sliceWork); task.WasTried {
-		u.meter.Limit = u.policy.splitWork
+	if u.workBudget.Limit = min(task.Budget, u.policy.sliceWork); task.WasTried {
+		u.workBudget.Limit = u.policy.splitWork
 	}
-	output := progress{Equations: batch.Count(&u.meter)}
-	childCount := max(task.ChildCount, int(min(maxChildCount, (task.Budget-u.meter.Work-u.policy.splitWork)/u.policy.sliceWork)))
+	output := progress{Equations: batch.Count(&u.workBudget)}
+	childCount := max(task.ChildCount, int(min(maxChildCount, (task.Budget-u.workBudget.Work-u.policy.splitWork)/u.policy.sliceWork)))
 	if task.WasTried {
 		childCount = max(childCount, 2)
 	}
@@ -103,16 +103,16 @@ func (u *unitRun) runCountTask(task countTask) error {
 	} else if err := u.passOnBatch(batch, childCount, task.Budget, &output); err != nil {
 		return err
 	}
-	if output.Spent = u.meter.Work; task.Budget == noLimit {
-		output.Spent = -u.meter.Work
+	if output.Spent = u.workBudget.Work; task.Budget == noLimit {
+		output.Spent = -u.workBudget.Work
 	}
 	return u.storeProgress(output)
 }
 
 func (u *unitRun) passOnBatch(batch *statespace.Batch, childCount int, budget int64, output *progress) error {
-	children, err := u.storeSplit(splitBatch(batch, childCount, u.policy, &u.meter, &output.Equations))
+	children, err := u.storeSplit(splitBatch(batch, childCount, u.policy, &u.workBudget, &output.Equations))
 	for _, child := range children {
-		switch share := (budget - u.meter.Work) / int64(len(children)); {
+		switch share := (budget - u.workBudget.Work) / int64(len(children)); {
 		case budget == noLimit:
 			u.addCountUnit(child, noLimit)
 		case share >= u.policy.sliceWork/2:

@@ -55,13 +55,13 @@ func (u *unitRun) startCounts(t *tallier, state *jobState) error {
 		variables, selections = append(variables, getVariable(termCount)), append(selections, statespace.Selection{TermCount: termCount})
 	}
 	batch := t.space.NewBatch(variables, selections)
-	u.meter.Limit = max(1, min(state.Budget, u.policy.sliceWork))
-	state.Equations = append(state.Equations, batch.Count(&u.meter)...)
-	if state.Spent = u.meter.Work; state.Spent >= state.Budget {
+	u.workBudget.Limit = max(1, min(state.Budget, u.policy.sliceWork))
+	state.Equations = append(state.Equations, batch.Count(&u.workBudget)...)
+	if state.Spent = u.workBudget.Work; state.Spent >= state.Budget {
 		return nil
 	}
-	tasks, err := u.storeSplit(splitBatch(batch, maxChildCount, u.policy, &u.meter, &state.Equations))
-	state.Spent = u.meter.Work
+	tasks, err := u.storeSplit(splitBatch(batch, maxChildCount, u.policy, &u.workBudget, &state.Equations))
+	state.Spent = u.workBudget.Work
 	for _, task := range tasks {
 		task.ChildCount = secondChildCount
 		u.addCountUnit(task, max(1, min(u.policy.sliceWork, (state.Budget-state.Spent)/int64(len(tasks)))))

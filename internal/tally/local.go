@@ -12,7 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
-// memoryBlobs is a blobStore for the units of one process.
+// memoryBlobs is a unitBlobs for the units of one process.
 type memoryBlobs struct{ contents sync.Map }
 
 func (b *memoryBlobs) getBlob(hash job.Hash) ([]byte, error) {

@@ -39,13 +39,13 @@ const (
 	maxRegionCount = 6
 )
 
-// ampleSliceCount is the budget, in slices, from which a task is part of a count that has no bound on its rounds.
-const ampleSliceCount = 100
+// largeSliceCount is the budget, in slices, from which a task is part of a count that has no bound on its rounds.
+const largeSliceCount = 100
 
 // scaleToBudget returns the policy of a task with the budget. Each split loses a cache, so a task whose budget is
-// ample takes longer slices, and splits more evenly.
+// large takes longer slices, and splits more evenly.
 func (p policy) scaleToBudget(budget int64) policy {
-	if budget >= ampleSliceCount*p.sliceWork {
+	if budget >= largeSliceCount*p.sliceWork {
 		p.sliceWork, p.splitWork = 2*p.sliceWork, 5*p.splitWork
 	}
 	return p

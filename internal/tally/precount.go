@@ -16,7 +16,7 @@ type Precount struct {
 	Remainder split                 `cbor:"remainder" json:"-"`
 }
 
-// PrecountTotal does the work on the total of graph that Start would otherwise do. It also returns the number of
+// PrecountTotal does the work on the total of graph that StartCounting would otherwise do. It also returns the number of
 // subproblems.
 func PrecountTotal(graph *persistence.Graph) (Precount, int64) {
 	return precountTotal(graph, defaultPolicy)
@@ -24,13 +24,13 @@ func PrecountTotal(graph *persistence.Graph) (Precount, int64) {
 
 func precountTotal(graph *persistence.Graph, p policy) (Precount, int64) {
 	batch := statespace.NewSpace(graph, nil, nil).NewBatch([]string{getVariable(0)}, []statespace.Selection{{}})
-	meter := statespace.Meter{Limit: p.sliceWork}
-	precount := Precount{Equations: batch.Count(&meter)}
-	precount.Remainder = splitBatch(batch, maxChildCount, p, &meter, &precount.Equations)
+	workBudget := statespace.WorkBudget{Limit: p.sliceWork}
+	precount := Precount{Equations: batch.Count(&workBudget)}
+	precount.Remainder = splitBatch(batch, maxChildCount, p, &workBudget, &precount.Equations)
 	if total := statespace.SolveEquations(precount.Equations, getVariable(0))[0]; total != nil {
 		precount = Precount{Total: total}
 	}
-	return precount, meter.SubproblemCount
+	return precount, workBudget.SubproblemCount
 }
 
 // completePrecount returns precount, or computes it if it is the zero value.
@@ -38,7 +38,7 @@ func (u *unitRun) completePrecount(graph *persistence.Graph, precount Precount) 
 	if precount.Total == nil && precount.Equations == nil {
 		var subproblemCount int64
 		precount, subproblemCount = precountTotal(graph, u.policy)
-		u.meter.SubproblemCount += subproblemCount
+		u.workBudget.SubproblemCount += subproblemCount
 	}
 	return precount
 }

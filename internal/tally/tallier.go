@@ -62,11 +62,11 @@ func (t *tallier) newRegionPart(region statespace.Region, termCount int, counts 
 }
 
 // addCounts adds the counts for a part with termCount terms, and reports whether workLimit sufficed.
-func (t *tallier) addCounts(region statespace.Region, termCount int, counts map[int]*big.Int, workLimit int64, meter *statespace.Meter) bool {
-	meter.Limit = meter.Work + workLimit
+func (t *tallier) addCounts(region statespace.Region, termCount int, counts map[int]*big.Int, workLimit int64, workBudget *statespace.WorkBudget) bool {
+	workBudget.Limit = workBudget.Work + workLimit
 	for _, count := range t.listTermCounts(termCount) {
-		if counts[count] == nil && meter.Work < meter.Limit {
-			counts[count] = t.space.Count(statespace.Selection{Region: region, TermCount: count}, meter)
+		if counts[count] == nil && workBudget.Work < workBudget.Limit {
+			counts[count] = t.space.Count(statespace.Selection{Region: region, TermCount: count}, workBudget)
 		}
 		if counts[count] == nil {
 			return false

@@ -9,9 +9,9 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 )
 
-// Start counts as many states as about a second permits, and returns units for the rest. The job must have no other
+// StartCounting counts as many states as about a second permits, and returns units for the rest. The job must have no other
 // unit. If there are categories, it stores classes as the artifact ClassesArtifact.
-func Start(ctx context.Context, graph *persistence.Graph, classes Classes, spec job.Spec, environment job.Environment) (job.Result, error) {
+func StartCounting(ctx context.Context, graph *persistence.Graph, classes Classes, spec job.Spec, environment job.Environment) (job.Result, error) {
 	u := &unitRun{blobs: environmentBlobs{ctx, environment}, policy: defaultPolicy}
 	return u.finishRun(u.runRoot(graph, classes, getBudget(spec.Options)))
 }
@@ -37,7 +37,7 @@ func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int6
 	return u.startJob(t, classes.Precount, classesHash, budget)
 }
 
-// NewHandler returns the handler of the units that Start returns, and of their descendants.
+// NewHandler returns the handler of the units that StartCounting returns, and of their descendants.
 func NewHandler() job.Handler { return unitKind.NewHandler(executeUnit) }
 
 func executeUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, p payload) (job.Result, error) {

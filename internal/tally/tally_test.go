@@ -278,7 +278,7 @@ func TestExecuteContinuesStartDeterministically(t *testing.T) {
 		var err error
 		spec.Trace, err = environment.PutBlob(t.Context(), traceData)
 		requireNoError(t, err)
-		result, err := Start(t.Context(), graph, classes, spec, environment)
+		result, err := StartCounting(t.Context(), graph, classes, spec, environment)
 		requireNoError(t, err)
 		summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) {
 			return job.DispatchUnit(t.Context(), spec, unit, environment, NewHandler())
@@ -296,9 +296,9 @@ func TestExecuteContinuesStartDeterministically(t *testing.T) {
 func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
 	t.Parallel()
 	graph, _ := readLargeVector(t)
-	var meter statespace.Meter
-	total := statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &meter)
-	p := policy{sliceWork: meter.Work / 3, splitWork: meter.Work / 20, probeWork: meter.Work, prefixWork: 10 * meter.Work}
+	var workBudget statespace.WorkBudget
+	total := statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &workBudget)
+	p := policy{sliceWork: workBudget.Work / 3, splitWork: workBudget.Work / 20, probeWork: workBudget.Work, prefixWork: 10 * workBudget.Work}
 	precount, _ := precountTotal(graph, p)
 	if precount.Total != nil {
 		t.Fatal("a third of the work finished the total")
@@ -312,7 +312,7 @@ func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
 		var encodings []string
 		for seed, each := range []Precount{{}, {}, precount} {
 			f.classes.Precount = each
-			summary, _ := f.runUnits(t, uint64(seed), p, 40*meter.Work)
+			summary, _ := f.runUnits(t, uint64(seed), p, 40*workBudget.Work)
 			requireNoError(t, summary.States.Validate())
 			encodings = append(encodings, encodeSummary(t, summary))
 		}
@@ -332,7 +332,7 @@ func TestBadInputEndsTheJob(t *testing.T) {
 		"does not satisfy its guard": {Guards: never, Categories: []Category{{FindingID: "a", Witness: graph.NewSet()}}},
 		"state has 9 words":          {Guards: never, Categories: []Category{{FindingID: "a", Witness: make(persistence.Set, 9)}}},
 	} {
-		if result, err := Start(t.Context(), graph, classes, job.Spec{}, newEnvironment(t)); err != nil || !strings.Contains(result.Error, expected) {
+		if result, err := StartCounting(t.Context(), graph, classes, job.Spec{}, newEnvironment(t)); err != nil || !strings.Contains(result.Error, expected) {
 			t.Errorf("the errors are %q and %v, expected %q", result.Error, err, expected)
 		}
 	}

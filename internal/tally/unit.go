@@ -28,8 +28,8 @@ type payload struct {
 	State   job.Hash    `json:"state,omitzero"`
 }
 
-// blobStore is the part of a job.Environment that the units of the tally use.
-type blobStore interface {
+// unitBlobs is the part of a job.Environment that the units of the tally use.
+type unitBlobs interface {
 	getBlob(hash job.Hash) ([]byte, error)
 	putBlob(data []byte) (job.Hash, error)
 }
@@ -52,10 +52,10 @@ type inputError struct{ error }
 
 // unitRun is the execution of one unit.
 type unitRun struct {
-	blobs       blobStore
+	blobs       unitBlobs
 	policy      policy
 	loadTallier func(classesHash job.Hash) (*tallier, error)
-	meter       statespace.Meter
+	workBudget  statespace.WorkBudget
 	result      job.Result
 	// parts holds the regions that the verdicts are of, in the last unit of a job.
 	parts []part
@@ -90,7 +90,7 @@ func (u *unitRun) finishRun(err error) (job.Result, error) {
 	} else if err != nil {
 		return job.Result{}, err
 	}
-	u.result.Summary.Statistics.SubproblemCount = u.meter.SubproblemCount
+	u.result.Summary.Statistics.SubproblemCount = u.workBudget.SubproblemCount
 	return u.result, nil
 }
 

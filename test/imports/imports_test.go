@@ -20,7 +20,7 @@ const (
 
 // The layers. A package of internal/ may import only those that come before it in this order.
 var (
-	shared      = listInternal("version codec heap durable report job")
+	shared      = listInternal("version bitset codec heap durable report job")
 	model       = listInternal("taskrules namerules pattern trace causality persistence image")
 	exploration = listInternal("guard statespace branch lazydisk explore protocol finding explain checker explicit tally")
 	cluster     = listInternal("coalesce credentials api client node rendezvous blobstore sharedtable ledger scheduler replication " +

@@ -105,18 +105,3 @@ func (m *module) addState(state persistence.Set, index *big.Int) {
 		part.addState(state, digit)
 	}
 }
-
-// getIndex is the inverse of addState.
-func (m *module) getIndex(state persistence.Set) *big.Int {
-	index := new(big.Int)
-	if m.isBinary() && state.Contains(m.node) {
-		return one
-	}
-	for _, part := range slices.Backward(m.parts) {
-		if !m.isSeries {
-			index.Mul(index, part.count)
-		}
-		index.Add(index, part.getIndex(state))
-	}
-	return index
-}

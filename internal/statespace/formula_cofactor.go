@@ -87,7 +87,7 @@ func (t *formulaTable) listUsers(operands []formula) map[formula][]int {
 	var addUser func(f formula, index int)
 	addUser = func(f formula, index int) {
 		entry := t.getEntry(f)
-		t.work += 60
+		t.budget.addWork(visitFormulaCost, 1, 0)
 		if list := users[f&^1]; entry.kind == persistIn && (len(list) == 0 || list[len(list)-1] != index) {
 			users[f&^1] = append(list, index)
 		}

@@ -48,11 +48,11 @@ func (p *problem) forbidFullBelow(vertex int32) *problem {
 
 // selectVertex returns the vertex to split on. p must have a module.
 //
-// Where every node lives about as long as the problem, no module has much both above and below it, and the
-// best one splits off almost nothing. An event in the middle then halves the problem.
+// A module with few modules above or below it decides little in one of its branches. If the syncs come late, that holds
+// for every module. An event with a large share of the modules on each side is then the better vertex.
 func (s *solver) selectVertex(p *problem) int32 {
-	sample := p.buildClosure((p.moduleCount+s.maxSampleSize-1)/s.maxSampleSize, s.meter)
-	dense := newSubproblem(sample.poset, slices.DeleteFunc(sample.buildTerms(s.meter), func(t *term) bool { return t == trueTerm }))
+	sample := p.buildClosure((p.moduleCount+s.maxSampleSize-1)/s.maxSampleSize, s.budget)
+	dense := newSubproblem(sample.poset, slices.DeleteFunc(sample.buildTerms(s.budget), func(t *term) bool { return t == trueTerm }))
 	best := int32(slices.Index(sample.indexes, int32(s.selectPivot(dense).index)))
 	upCount, downCount := dense.poset.countRelated(int(sample.indexes[best]), dense.lower)
 	size := len(dense.poset.elements)

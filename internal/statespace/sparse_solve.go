@@ -21,19 +21,19 @@ type limits struct {
 
 var defaultLimits = limits{maxDenseSize: 8192, maxSampleSize: 1024, maxFinalSize: 256, firstTurnWork: 20_000_000, probeWork: 50_000}
 
-// solver counts sparse problems. Once its meter is exhausted, it defers each count as a leaf, and returns
+// solver counts sparse problems. Once its budget is exhausted, it defers each count, and returns
 // polynomials in the variables of those.
 type solver struct {
 	*counter
-	leaves    []*leaf
+	deferred  []*deferredCount
 	equations []Equation
 	// The names of new variables are namePrefix, a period and a number.
 	namePrefix string
 	nameCount  int
 }
 
-func newSolver(l limits, meter *Meter) *solver {
-	return &solver{counter: &counter{limits: l, separatorShift: 3, meter: meter, unfinishedWork: map[hashKey]int64{}}}
+func newSolver(l limits, budget *WorkBudget) *solver {
+	return &solver{counter: &counter{limits: l, separatorShift: 3, budget: budget, unfinishedWork: map[hashKey]int64{}}}
 }
 
 // factorization is a set of states that is the product of independent factors.
@@ -44,12 +44,12 @@ type factorization struct {
 
 // factorizeProblem returns the states of p under the assignments, or nil if it finds that there are none.
 func (s *solver) factorizeProblem(p *problem, assignments []assignment) *factorization {
-	fixed, remainder := p.applyAssignments(assignments, s.meter)
+	fixed, remainder := p.applyAssignments(assignments, s.budget)
 	if remainder == nil {
 		return nil
 	}
-	remainder = remainder.compressProblem(s.meter)
-	s.meter.Work += 4 * remainder.getWork()
+	remainder = remainder.compressProblem(s.budget)
+	s.budget.addPasses(componentPassCount, remainder)
 	result := &factorization{fixed: fixed}
 	for _, component := range remainder.splitComponents() {
 		if component.moduleCount == 1 && len(component.roots) == 0 {
@@ -74,8 +74,8 @@ func (s *solver) countAssigned(p *problem, assignments []assignment) Monomial {
 	total := newConstant(factors.countFixed())
 	for _, component := range factors.components {
 		var count Monomial
-		if s.meter.isExhausted() {
-			count = s.addLeaf(leaf{sparse: component, isConnected: true})
+		if s.budget.isExhausted() {
+			count = s.addDeferred(deferredCount{sparse: component, isConnected: true})
 		} else {
 			count = s.countConnected(component)
 		}
@@ -85,10 +85,10 @@ func (s *solver) countAssigned(p *problem, assignments []assignment) Monomial {
 	return total
 }
 
-// countOrDefer is countAssigned unless the meter is exhausted.
+// countOrDefer is countAssigned unless the budget is exhausted.
 func (s *solver) countOrDefer(p *problem, assignments []assignment) Monomial {
-	if s.meter.isExhausted() {
-		return s.addLeaf(leaf{sparse: p, assignments: assignments})
+	if s.budget.isExhausted() {
+		return s.addDeferred(deferredCount{sparse: p, assignments: assignments})
 	}
 	return s.countAssigned(p, assignments)
 }
@@ -121,13 +121,13 @@ func (f *factorization) countFixed() *big.Int {
 
 // countConnected returns the number of states of a component.
 func (s *solver) countConnected(p *problem) Monomial {
-	if folded := p.foldColumns(s.meter); folded != nil {
+	if folded := p.foldColumns(s.budget); folded != nil {
 		return s.countOrDefer(folded, nil)
 	}
 	if p.moduleCount <= s.maxDenseSize {
 		return s.countDense(p)
 	}
-	s.meter.SubproblemCount++
+	s.budget.SubproblemCount++
 	vertex := s.selectVertex(p)
 	var counts []Monomial
 	for _, value := range p.getValues(vertex) {
@@ -137,17 +137,17 @@ func (s *solver) countConnected(p *problem) Monomial {
 }
 
 func (s *solver) countDense(p *problem) Monomial {
-	closure := p.buildClosure(1, s.meter)
-	dense := newSubproblem(closure.poset, closure.poset.learnOrder(closure.buildTerms(s.meter), s.meter))
+	closure := p.buildClosure(1, s.budget)
+	dense := newSubproblem(closure.poset, closure.poset.learnOrder(closure.buildTerms(s.budget), s.budget))
 	if slices.Contains(dense.terms, trueTerm) {
 		return newConstant(zero)
 	}
 	s.cache.clearCounts() // Keys are unique only among the descendants of one poset.
 	clear(s.unfinishedWork)
-	return s.countDenseLeaf(compactSubproblem(dense, s.meter))
+	return s.countOrDeferDense(compactSubproblem(dense, s.budget))
 }
 
-func (s *solver) countDenseLeaf(dense subproblem) Monomial {
+func (s *solver) countOrDeferDense(dense subproblem) Monomial {
 	if count := s.countSubproblem(dense); count != nil {
 		return newConstant(count)
 	}

@@ -61,11 +61,11 @@ func TestFoldedCountsMatchEnumeration(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		g, failed := generateOverwrites(rand.New(rand.NewPCG(seed, 4)))
 		space := NewSpace(g, g, []guard.Guard{failed})
-		if space.base.foldColumns(new(Meter)) != nil {
+		if space.base.foldColumns(new(WorkBudget)) != nil {
 			foldedCount++
 		}
 		passed := slices.DeleteFunc(g.enumerateStates(1000), func(state persistence.Set) bool { return g.evaluateGuard(failed, state) })
-		if checkCount(t, "passed", space.Count(Selection{TermCount: space.GetTermCount(1)}, new(Meter)), len(passed)); t.Failed() {
+		if checkCount(t, "passed", space.Count(Selection{TermCount: space.GetTermCount(1)}, new(WorkBudget)), len(passed)); t.Failed() {
 			t.Fatalf("failed with seed %d", seed)
 		}
 	}

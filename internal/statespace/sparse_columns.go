@@ -25,8 +25,8 @@ type columnFinder struct {
 // foldColumns replaces each set of equal columns by one, whose module j stands for the states in which
 // layer j is the last that is nonempty in any column. That module is full only if all columns end exactly
 // with layer j. The result has the same count as p, but not the same states. It is nil if nothing folds.
-func (p *problem) foldColumns(meter *Meter) *problem {
-	meter.Work += 3 * p.getWork()
+func (p *problem) foldColumns(budget *WorkBudget) *problem {
+	budget.addPasses(foldPassCount, p)
 	f := &columnFinder{problem: p, successors: p.predecessors.transposeEdges()}
 	f.linkLayers()
 	f.indexTerms()

@@ -36,18 +36,18 @@ func (c *counter) selectPivot(s subproblem) literal {
 	p := s.poset
 	wordMark, scoreMark := c.wordArena.top, c.scoreArena.top
 	defer func() { c.wordArena.top, c.scoreArena.top = wordMark, scoreMark }()
-	present, remote := bitset(c.wordArena.allocateSlice(p.wordCount)), bitset(c.wordArena.allocateSlice(p.wordCount))
+	present, remote := indexSet(c.wordArena.allocateSlice(p.wordCount)), indexSet(c.wordArena.allocateSlice(p.wordCount))
 	copy(present, s.lower)
-	present.addAll(s.upper)
+	present.AddAll(s.upper)
 	bonuses := termBonuses{counter: c, poset: p, present: present}
 	if len(s.terms) > 0 {
 		bonuses.addTerms(s.terms)
 	}
-	best, bestScore := literal{index: present.findFirst()}, 0
-	scoreElements := func(candidates, counted bitset, threshold, factor int) {
+	best, bestScore := literal{index: present.FindFirst()}, 0
+	scoreElements := func(candidates, counted indexSet, threshold, factor int) {
 		for i, word := range candidates {
 			word &= present[i]
-			c.meter.Work += int64(bits.OnesCount64(word) * (8 + 2*p.wordCount))
+			c.budget.addWork(scorePivotCost, bits.OnesCount64(word), p.wordCount)
 			for ; word != 0; word &= word - 1 {
 				index := i<<6 + bits.TrailingZeros64(word)
 				upGain, downGain := p.countRelated(index, counted)
@@ -61,12 +61,12 @@ func (c *counter) selectPivot(s subproblem) literal {
 		}
 	}
 	for _, server := range p.servers {
-		if server.hasIntersection(present) {
+		if server.HasIntersection(present) {
 			copy(remote, present)
-			if remote.removeAll(server); bonuses.up != nil || remote.findFirst() >= 0 {
+			if remote.Subtract(server); bonuses.up != nil || remote.FindFirst() >= 0 {
 				factor := 1
 				if bonuses.up != nil {
-					factor += serverBiasScale / (serverBiasOffset + int(p.elements[server.findFirst()].server))
+					factor += serverBiasScale / (serverBiasOffset + int(p.elements[server.FindFirst()].server))
 				}
 				scoreElements(server, remote, balanceThreshold, factor)
 			}
@@ -75,14 +75,14 @@ func (c *counter) selectPivot(s subproblem) literal {
 	if bestScore == 0 {
 		scoreElements(present, present, 1, 1)
 	}
-	if !s.lower.containsBit(best.index) || !s.upper.containsBit(best.index) {
-		best.isFull = s.upper.containsBit(best.index)
+	if !s.lower.Contains(best.index) || !s.upper.Contains(best.index) {
+		best.isFull = s.upper.Contains(best.index)
 	}
 	return best
 }
 
 // countRelated returns how many elements of set are above and below an element.
-func (p *poset) countRelated(index int, set bitset) (upCount, downCount int) {
+func (p *poset) countRelated(index int, set indexSet) (upCount, downCount int) {
 	up, down := p.getUp(index)[:len(set)], p.getDown(index)[:len(set)]
 	for i, word := range set {
 		upCount += bits.OnesCount64(word & up[i])
@@ -95,7 +95,7 @@ func (p *poset) countRelated(index int, set bitset) (upCount, downCount int) {
 type termBonuses struct {
 	*counter
 	poset            *poset
-	present, closure bitset
+	present, closure indexSet
 	up, down         []int32
 }
 
@@ -104,7 +104,7 @@ func (b *termBonuses) addTerms(roots []*term) {
 	b.closure = b.wordArena.allocateSlice(b.poset.wordCount)
 	b.stamp++
 	for _, t := range roots {
-		b.addTerm(t, t.support.countBits())
+		b.addTerm(t, t.support.CountNodes())
 	}
 }
 
@@ -115,7 +115,7 @@ func (b *termBonuses) addTerm(t *term, rootSize int) {
 		return
 	}
 	t.stamp = b.stamp
-	b.meter.Work += int64(20 + 2*b.poset.wordCount)
+	b.budget.addWork(scoreTermCost, 1, b.poset.wordCount)
 	if t.literalCount == 0 {
 		for _, child := range t.children {
 			b.addTerm(child, rootSize)
@@ -130,38 +130,40 @@ func (b *termBonuses) addTerm(t *term, rootSize int) {
 	b.addToClosure(b.up, t.empty, b.poset.addDownClosure, satisfied)
 }
 
-func (b *termBonuses) addToClosure(bonuses []int32, set bitset, addClosure func(destination, set bitset), bonus int32) {
-	literalCount := set.countBits()
+func (b *termBonuses) addToClosure(bonuses []int32, set indexSet, addClosure func(destination, set indexSet), bonus int32) {
+	literalCount := set.CountNodes()
 	if bonus == 0 || literalCount == 0 {
 		return
 	}
 	clear(b.closure)
 	addClosure(b.closure, set)
-	b.closure.retainAll(b.present)
-	for index := range b.closure.iterateBits {
+	b.closure.Intersect(b.present)
+	for index := range b.closure.GetNodes() {
 		bonuses[index] += bonus
 	}
-	b.meter.Work += int64(20 + 6*len(set) + literalCount*(8+len(set)) + b.closure.countBits()*3/2)
+	b.budget.addWork(scoreClosureCost, 1, len(set))
+	b.budget.addWork(searchRowCost, literalCount, len(set))
+	b.budget.addWork(addBonusPairCost, b.closure.CountNodes()/2, 0)
 }
 
 // addDownClosure adds set and all elements below it to a down-closed destination.
-func (p *poset) addDownClosure(destination, set bitset) {
+func (p *poset) addDownClosure(destination, set indexSet) {
 	for i := len(set) - 1; i >= 0; i-- {
 		for word := set[i] &^ destination[i]; word != 0; word &^= destination[i] {
 			index := i<<6 + bits.Len64(word) - 1
-			destination.addBit(index)
-			destination.addAll(p.getDown(index))
+			destination.Add(index)
+			destination.AddAll(p.getDown(index))
 		}
 	}
 }
 
 // addUpClosure adds set and all elements above it to an up-closed destination.
-func (p *poset) addUpClosure(destination, set bitset) {
+func (p *poset) addUpClosure(destination, set indexSet) {
 	for i := range set {
 		for word := set[i] &^ destination[i]; word != 0; word &^= destination[i] {
 			index := i<<6 + bits.TrailingZeros64(word)
-			destination.addBit(index)
-			destination.addAll(p.getUp(index))
+			destination.Add(index)
+			destination.AddAll(p.getUp(index))
 		}
 	}
 }

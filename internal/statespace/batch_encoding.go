@@ -15,13 +15,13 @@ const maxSavedCacheBytes = 512 << 10
 
 // Each problem and poset of a batch is encoded by itself, so that a process decodes only those of its range.
 type batchRecord struct {
-	Leaves     []leafRecord
+	Counts     []deferredRecord `cbor:"Leaves"`
 	Structures [][]byte
 	Cache      []cacheRecord
 	Limits     [5]int64
 }
 
-type leafRecord struct {
+type deferredRecord struct {
 	Variable  string
 	Structure int
 	// Of a sparse problem:
@@ -81,22 +81,22 @@ func newKey(words [2]uint64) hashKey { return hashKey{words[0], words[1]} }
 func (b *Batch) Encode() []byte {
 	s := b.solver
 	record := batchRecord{Limits: [5]int64{int64(s.maxDenseSize), int64(s.maxSampleSize), int64(s.maxFinalSize), s.firstTurnWork, s.probeWork}}
-	if s.leaves[0].sparse == nil {
+	if s.deferred[0].sparse == nil {
 		record.Cache = s.cache.listBestEntries()
 	}
 	indexes := map[any]int{}
-	for _, l := range s.leaves {
-		var structure interface{ newRecord() any } = l.sparse
-		encoded := leafRecord{Variable: l.variable, Assignments: newRegion(l.assignments), IsConnected: l.isConnected}
-		if l.sparse == nil {
-			structure, encoded.Lower, encoded.Upper = l.dense.poset, l.dense.lower, l.dense.upper
-			encoded.Terms, encoded.Roots = encodeTerms(l.dense.terms)
+	for _, d := range s.deferred {
+		var structure interface{ newRecord() any } = d.sparse
+		encoded := deferredRecord{Variable: d.variable, Assignments: newRegion(d.assignments), IsConnected: d.isConnected}
+		if d.sparse == nil {
+			structure, encoded.Lower, encoded.Upper = d.dense.poset, d.dense.lower, d.dense.upper
+			encoded.Terms, encoded.Roots = encodeTerms(d.dense.terms)
 		}
 		if _, exists := indexes[structure]; !exists {
 			indexes[structure], record.Structures = len(record.Structures), append(record.Structures, codec.MustMarshal(structure.newRecord()))
 		}
 		encoded.Structure = indexes[structure]
-		record.Leaves = append(record.Leaves, encoded)
+		record.Counts = append(record.Counts, encoded)
 	}
 	return codec.MustMarshal(record)
 }
@@ -107,28 +107,28 @@ func DecodeBatch(data []byte, first, end int) (*Batch, error) {
 	if err := codec.Unmarshal(data, &record); err != nil {
 		return nil, fmt.Errorf("invalid batch of counts: %w", err)
 	}
-	if first < 0 || first >= end || end > len(record.Leaves) {
-		return nil, fmt.Errorf("a batch of %d counts has no range from %d to %d", len(record.Leaves), first, end)
+	if first < 0 || first >= end || end > len(record.Counts) {
+		return nil, fmt.Errorf("a batch of %d counts has no range from %d to %d", len(record.Counts), first, end)
 	}
 	s := newSolver(limits{int(record.Limits[0]), int(record.Limits[1]), int(record.Limits[2]), record.Limits[3], record.Limits[4]}, nil)
-	s.namePrefix = record.Leaves[first].Variable
+	s.namePrefix = record.Counts[first].Variable
 	s.cache.clearCounts()
 	for _, entry := range record.Cache {
 		s.cache.putCount(newKey(entry.Key), entry.Count, entry.Cost)
 	}
-	decoded := make([]leaf, len(record.Structures))
-	for _, encoded := range record.Leaves[first:end] {
-		l, err := encoded.decodeLeaf(record.Structures[encoded.Structure], &decoded[encoded.Structure])
+	decoded := make([]deferredCount, len(record.Structures))
+	for _, encoded := range record.Counts[first:end] {
+		d, err := encoded.decodeCount(record.Structures[encoded.Structure], &decoded[encoded.Structure])
 		if err != nil {
 			return nil, fmt.Errorf("invalid count %s in a batch: %w", encoded.Variable, err)
 		}
-		s.leaves = append(s.leaves, l)
+		s.deferred = append(s.deferred, d)
 	}
 	return &Batch{s}, nil
 }
 
-// decodeLeaf takes the problem or poset from shared, into which it first decodes structure if shared has none.
-func (r *leafRecord) decodeLeaf(structure []byte, shared *leaf) (*leaf, error) {
+// decodeCount takes the problem or poset from shared, into which it first decodes structure if shared has none.
+func (r *deferredRecord) decodeCount(structure []byte, shared *deferredCount) (*deferredCount, error) {
 	switch {
 	case shared.sparse != nil || shared.dense.poset != nil:
 	case r.Lower == nil:
@@ -144,11 +144,11 @@ func (r *leafRecord) decodeLeaf(structure []byte, shared *leaf) (*leaf, error) {
 		}
 		shared.dense.poset = record.buildPoset()
 	}
-	l := &leaf{variable: r.Variable, sparse: shared.sparse, assignments: r.Assignments.getAssignments(), isConnected: r.IsConnected}
+	d := &deferredCount{variable: r.Variable, sparse: shared.sparse, assignments: r.Assignments.getAssignments(), isConnected: r.IsConnected}
 	if p := shared.dense.poset; p != nil {
-		l.dense = subproblem{p, r.Lower, r.Upper, p.decodeTerms(r.Terms, r.Roots)}
+		d.dense = subproblem{p, r.Lower, r.Upper, p.decodeTerms(r.Terms, r.Roots)}
 	}
-	return l, nil
+	return d, nil
 }
 
 // listBestEntries returns the entries that have saved the most work, counting their own as saved once.
@@ -201,7 +201,7 @@ func (r *problemRecord) buildProblem() *problem {
 }
 
 func (p *poset) newRecord() any {
-	covers := p.listCovers(new(Meter))
+	covers := p.listCovers(new(WorkBudget))
 	record := posetRecord{Ends: covers.ends, Targets: covers.targets, Order: p.sortTopologically()}
 	for _, e := range p.elements {
 		record.Elements = append(record.Elements, elementRecord{
@@ -222,14 +222,14 @@ func (r *posetRecord) buildPoset() *poset {
 	p, covers := newPoset(elements), adjacency{r.Ends, r.Targets}
 	for _, index := range r.Order {
 		for _, below := range covers.getNeighbors(index) {
-			p.getDown(int(index)).addAll(p.getDown(int(below)))
-			p.getDown(int(index)).addBit(int(below))
+			p.getDown(int(index)).AddAll(p.getDown(int(below)))
+			p.getDown(int(index)).Add(int(below))
 		}
 	}
 	for _, index := range slices.Backward(r.Order) {
 		for _, below := range covers.getNeighbors(index) {
-			p.getUp(int(below)).addAll(p.getUp(int(index)))
-			p.getUp(int(below)).addBit(int(index))
+			p.getUp(int(below)).AddAll(p.getUp(int(index)))
+			p.getUp(int(below)).Add(int(index))
 		}
 	}
 	return p
@@ -245,7 +245,7 @@ func encodeTerms(roots []*term) (records []termRecord, rootIndexes []int32) {
 	}
 	for index, t := range listTerms(roots) {
 		indexes[t] = int32(index)
-		records = append(records, termRecord{Full: t.full.listBits(), Empty: t.empty.listBits(), Children: getIndexes(t.children)})
+		records = append(records, termRecord{Full: listIndexes(t.full), Empty: listIndexes(t.empty), Children: getIndexes(t.children)})
 	}
 	return records, getIndexes(roots)
 }
@@ -261,10 +261,10 @@ func (p *poset) decodeTerms(records []termRecord, rootIndexes []int32) []*term {
 	for index, record := range records {
 		t := p.newTerm()
 		for _, element := range record.Full {
-			t.full.addBit(int(element))
+			t.full.Add(int(element))
 		}
 		for _, element := range record.Empty {
-			t.empty.addBit(int(element))
+			t.empty.Add(int(element))
 		}
 		t.children = getTerms(record.Children)
 		t.hashLiterals(p)
@@ -274,8 +274,8 @@ func (p *poset) decodeTerms(records []termRecord, rootIndexes []int32) []*term {
 }
 
 // cloneSubproblem returns a copy of s that outlives the recursion whose arenas hold s.
-func (s subproblem) cloneSubproblem(meter *Meter) subproblem {
+func (s subproblem) cloneSubproblem(budget *WorkBudget) subproblem {
 	records, roots := encodeTerms(s.terms)
-	meter.Work += int64(len(records) * (400 + 10*s.poset.wordCount))
+	budget.addWork(cloneTermCost, len(records), s.poset.wordCount)
 	return subproblem{s.poset, slices.Clone(s.lower), slices.Clone(s.upper), s.poset.decodeTerms(records, roots)}
 }

@@ -17,7 +17,7 @@ func (t *formulaTable) absorbSiblings(operands []formula) []formula {
 		if !operand.isNegated() || len(nested) == 0 {
 			continue
 		}
-		t.work += int64(10 * len(nested))
+		t.budget.addWork(absorbOperandCost, len(nested), 0)
 		isImplied := slices.ContainsFunc(nested, hasNegation)
 		if !isImplied && !slices.ContainsFunc(nested, hasOperand) {
 			continue

@@ -8,12 +8,12 @@ import (
 // branch is a subproblem to which assignments are being applied. Its product collects their weights.
 type branch struct {
 	subproblem
-	isFull, isEmpty, changed bitset // The assignments since the branch was opened.
+	isFull, isEmpty, changed indexSet // The assignments since the branch was opened.
 	product                  product
 }
 
 // fixElements makes the elements of set full or empty. Their closure must be in set or be assigned.
-func (b *branch) fixElements(set bitset, isFull bool) {
+func (b *branch) fixElements(set indexSet, isFull bool) {
 	assigned, weighted := b.isEmpty, b.poset.hasEmptyWeight
 	if isFull {
 		assigned, weighted = b.isFull, b.poset.hasFullWeight
@@ -45,28 +45,28 @@ type literal struct {
 // assignLiteral gives a value to an undecided literal, and to all literals that the order then implies.
 func (b *branch) assignLiteral(l literal, value bool) {
 	p := b.poset
-	if value || p.binary.containsBit(l.index) {
+	if value || p.binary.Contains(l.index) {
 		isFull := l.isFull == value
-		b.lower.removeBit(l.index)
-		b.upper.removeBit(l.index)
+		b.lower.Remove(l.index)
+		b.upper.Remove(l.index)
 		if e := p.elements[l.index]; isFull {
-			b.isFull.addBit(l.index)
+			b.isFull.Add(l.index)
 			b.product.multiplyWeight(&e.full)
 		} else {
-			b.isEmpty.addBit(l.index)
+			b.isEmpty.Add(l.index)
 			b.product.multiplyWeight(&e.empty)
 		}
 	} else {
 		if l.isFull {
-			b.upper.removeBit(l.index)
+			b.upper.Remove(l.index)
 		} else {
-			b.lower.removeBit(l.index)
+			b.lower.Remove(l.index)
 		}
-		if !b.lower.containsBit(l.index) && !b.upper.containsBit(l.index) {
+		if !b.lower.Contains(l.index) && !b.upper.Contains(l.index) {
 			b.product.multiplyWeight(&p.elements[l.index].partial)
 		}
 	}
-	b.changed.addBit(l.index)
+	b.changed.Add(l.index)
 	if l.isFull == value {
 		b.fixElements(p.getDown(l.index), true)
 	} else {
@@ -76,17 +76,17 @@ func (b *branch) assignLiteral(l literal, value bool) {
 
 // assignLiterals makes the literals of t true. It returns false on a conflict.
 func (b *branch) assignLiterals(t *term) bool {
-	for index := range t.full.iterateBits {
-		if b.upper.containsBit(index) {
+	for index := range t.full.GetNodes() {
+		if b.upper.Contains(index) {
 			b.assignLiteral(literal{index, true}, true)
-		} else if !b.isFull.containsBit(index) {
+		} else if !b.isFull.Contains(index) {
 			return false
 		}
 	}
-	for index := range t.empty.iterateBits {
-		if b.lower.containsBit(index) {
+	for index := range t.empty.GetNodes() {
+		if b.lower.Contains(index) {
 			b.assignLiteral(literal{index, false}, true)
-		} else if !b.isEmpty.containsBit(index) {
+		} else if !b.isEmpty.Contains(index) {
 			return false
 		}
 	}
@@ -99,7 +99,7 @@ func (c *counter) propagateBranch(b *branch) bool {
 	for hasAssigned := true; hasAssigned; {
 		hasAssigned = false
 		c.stamp++
-		c.meter.Work += int64(len(b.terms) * (2 + b.poset.wordCount))
+		c.budget.addWork(scanTermCost, len(b.terms), b.poset.wordCount)
 		retainedCount := 0
 		for i := 0; i < len(b.terms); i++ {
 			switch t := c.rewriteTerm(b, b.terms[i]); {
@@ -113,12 +113,12 @@ func (c *counter) propagateBranch(b *branch) bool {
 					return false
 				}
 				b.terms = append(b.terms, required.children...)
-				c.meter.Work += int64(required.literalCount * b.poset.wordCount)
+				c.budget.addWork(rowCost, required.literalCount, b.poset.wordCount)
 			case t.literalCount == 1 && len(t.children) == 0:
-				if index := t.full.findFirst(); index >= 0 {
+				if index := t.full.FindFirst(); index >= 0 {
 					b.assignLiteral(literal{index, true}, false)
 				} else {
-					b.assignLiteral(literal{t.empty.findFirst(), false}, false)
+					b.assignLiteral(literal{t.empty.FindFirst(), false}, false)
 				}
 			default:
 				b.terms[retainedCount] = t
@@ -135,7 +135,7 @@ func (c *counter) propagateBranch(b *branch) bool {
 
 // rewriteTerm returns what remains of t under the assignments of b.
 func (c *counter) rewriteTerm(b *branch, t *term) *term {
-	if !t.support.hasIntersection(b.changed) {
+	if !t.support.HasIntersection(b.changed) {
 		return t
 	}
 	if t.stamp != c.stamp {
@@ -150,7 +150,7 @@ func (c *counter) buildRewrittenTerm(b *branch, t *term) *term {
 			return falseTerm
 		}
 	}
-	c.meter.Work += int64(40 + (4+4*len(t.children))*b.poset.wordCount)
+	c.budget.addWork(rewriteTermCost, 1, (1+len(t.children))*b.poset.wordCount)
 	start := len(c.childStack)
 	defer func() { c.childStack = c.childStack[:start] }()
 	for _, child := range t.children {
@@ -190,8 +190,8 @@ func (t *term) removeDoubleNegations(p *poset) {
 		}
 		hasChanged = true
 		required := t.children[i].children[0]
-		t.full.addAll(required.full)
-		t.empty.addAll(required.empty)
+		t.full.AddAll(required.full)
+		t.empty.AddAll(required.empty)
 		t.children = slices.Delete(t.children, i, i+1)
 		for _, child := range required.children {
 			if !slices.Contains(t.children, child) {

@@ -9,58 +9,59 @@ import (
 // compactor merges the interchangeable elements of a subproblem.
 type compactor struct {
 	poset    *poset
-	present  bitset
+	present  indexSet
 	elements []*element
 	// representatives[i] is the element into which i was merged, or i.
 	representatives []int32
 	// Each membership is a hash of the set of terms that have that literal of the element.
 	fullMemberships, emptyMemberships []hashKey
 	candidates                        [2][]uint64
-	scratch                           bitset
+	scratch                           indexSet
 }
 
 // compactSubproblem returns an equivalent of s over a new poset that holds only what is undecided in s,
 // with interchangeable elements merged.
-func compactSubproblem(s subproblem, meter *Meter) subproblem {
+func compactSubproblem(s subproblem, budget *WorkBudget) subproblem {
 	p, size := s.poset, len(s.poset.elements)
 	m := &compactor{
 		poset: p, present: slices.Clone(s.lower), elements: make([]*element, size), representatives: make([]int32, size), scratch: p.newSet(),
 	}
-	m.present.addAll(s.upper)
-	for index := range m.present.iterateBits {
+	m.present.AddAll(s.upper)
+	for index := range m.present.GetNodes() {
 		m.elements[index], m.representatives[index] = s.getElement(index), int32(index)
 	}
 	m.fullMemberships, m.emptyMemberships = make([]hashKey, size), make([]hashKey, size)
 	original := slices.Clone(m.present)
 	allTerms := listTerms(s.terms)
 	for _, t := range allTerms {
-		for index := range t.full.iterateBits {
+		for index := range t.full.GetNodes() {
 			m.fullMemberships[index] = m.fullMemberships[index].addKey(t.key)
 		}
-		for index := range t.empty.iterateBits {
+		for index := range t.empty.GetNodes() {
 			m.emptyMemberships[index] = m.emptyMemberships[index].addKey(t.key)
 		}
-		meter.Work += int64(400 + 20*t.literalCount + 8*p.wordCount)
+		budget.addWork(renumberTermCost, 1, p.wordCount)
+		budget.addWork(renumberLiteralCost, t.literalCount, 0)
 	}
 	// A round that merges less than a quarter of the elements leaves little for the next.
-	for previous, remaining := math.MaxInt32, original.countBits(); remaining < previous-previous/4; {
-		meter.Work += int64(remaining * (400 + 14*p.wordCount))
+	for previous, remaining := math.MaxInt32, original.CountNodes(); remaining < previous-previous/4; {
+		budget.addWork(mergeElementCost, remaining, p.wordCount)
 		m.mergeElements()
 		m.absorbLeaves()
-		previous, remaining = remaining, m.present.countBits()
+		previous, remaining = remaining, m.present.CountNodes()
 	}
-	meter.Work += int64(m.present.countBits() * (200 + 8*p.wordCount))
+	budget.addWork(renumberElementCost, m.present.CountNodes(), p.wordCount)
 	newIndexes := make([]int32, size)
 	var elements []*element
-	for index := range m.present.iterateBits {
+	for index := range m.present.GetNodes() {
 		newIndexes[index] = int32(len(elements))
 		elements = append(elements, m.elements[index])
 	}
-	for index := range original.iterateBits {
+	for index := range original.GetNodes() {
 		newIndexes[index] = newIndexes[m.findRepresentative(index)]
 	}
 	compact, renumber := newPoset(elements), newProjection(m.present)
-	for index := range m.present.iterateBits {
+	for index := range m.present.GetNodes() {
 		renumber.projectSet(compact.getUp(int(newIndexes[index])), p.getUp(index))
 		renumber.projectSet(compact.getDown(int(newIndexes[index])), p.getDown(index))
 	}
@@ -96,11 +97,11 @@ func renumberTerms(p *poset, roots, allTerms []*term, newIndexes []int32) []*ter
 	}
 	for _, t := range allTerms {
 		copied := p.newTerm()
-		for index := range t.full.iterateBits {
-			copied.full.addBit(int(newIndexes[index]))
+		for index := range t.full.GetNodes() {
+			copied.full.Add(int(newIndexes[index]))
 		}
-		for index := range t.empty.iterateBits {
-			copied.empty.addBit(int(newIndexes[index]))
+		for index := range t.empty.GetNodes() {
+			copied.empty.Add(int(newIndexes[index]))
 		}
 		copied.children = getCopies(t.children)
 		copied.hashLiterals(p)
@@ -119,7 +120,7 @@ func (m *compactor) findRepresentative(index int) int {
 
 func (m *compactor) absorbElement(target, source int, merged *element) {
 	m.elements[target], m.representatives[source] = merged, int32(target)
-	m.present.removeBit(source)
+	m.present.Remove(source)
 }
 
 // A candidate packs a hash of the elements that are comparable to one element, the number of those below
@@ -142,7 +143,7 @@ func (m *compactor) mergeElements() {
 		high, low := bits.Mul64(word^0xa0761d6478bd642f, 0xe7037ed1a0b428db+uint64(wordIndex)*0x9e3779b97f4a7c16)
 		return high ^ low
 	}
-	for index := range m.present.iterateBits {
+	for index := range m.present.GetNodes() {
 		up, down := p.getUp(index)[:len(m.present)], p.getDown(index)[:len(m.present)]
 		var hash uint64
 		downCount := 0
@@ -165,7 +166,7 @@ func (m *compactor) mergeCandidates(candidates []uint64, tryMerge func(target, s
 	target := -1
 	for i, candidate := range candidates {
 		index := int(candidate & (1<<candidateIndexBits - 1))
-		if !m.present.containsBit(index) {
+		if !m.present.Contains(index) {
 			target = -1
 		} else if target < 0 || (candidates[i-1]^candidate)>>candidateHashShift != 0 || !tryMerge(target, index) {
 			target = index
@@ -177,27 +178,27 @@ func (m *compactor) mergeCandidates(candidates []uint64, tryMerge func(target, s
 // reduction into that neighbor.
 func (m *compactor) absorbLeaves() {
 	p := m.poset
-	for index := range m.present.iterateBits {
+	for index := range m.present.GetNodes() {
 		if m.fullMemberships[index] != (hashKey{}) || m.emptyMemberships[index] != (hashKey{}) {
 			continue
 		}
-		isMaximal := !p.getUp(index).hasIntersection(m.present)
+		isMaximal := !p.getUp(index).HasIntersection(m.present)
 		getRow := p.getDown
 		if !isMaximal {
-			if getRow = p.getUp; p.getDown(index).hasIntersection(m.present) {
+			if getRow = p.getUp; p.getDown(index).HasIntersection(m.present) {
 				continue
 			}
 		}
 		copy(m.scratch, getRow(index))
-		m.scratch.retainAll(m.present)
-		neighbor := m.scratch.findFirst()
+		m.scratch.Intersect(m.present)
+		neighbor := m.scratch.FindFirst()
 		if isMaximal {
-			neighbor = m.scratch.findLast()
+			neighbor = m.scratch.FindLast()
 		}
 		if neighbor < 0 {
 			continue
 		}
-		if m.scratch.removeBit(neighbor); getRow(neighbor).containsAll(m.scratch) {
+		if m.scratch.Remove(neighbor); m.scratch.IsSubsetOf(getRow(neighbor)) {
 			m.absorbElement(neighbor, index, mergeLeaf(m.elements[neighbor], m.elements[index], isMaximal))
 		}
 	}
@@ -206,10 +207,10 @@ func (m *compactor) absorbLeaves() {
 // haveEqualRelations reports whether a and b relate in the same way to each other present element.
 func (m *compactor) haveEqualRelations(a, b int) bool {
 	p := m.poset
-	m.present.removeBit(a)
-	m.present.removeBit(b)
-	defer m.present.addBit(a)
-	defer m.present.addBit(b)
+	m.present.Remove(a)
+	m.present.Remove(b)
+	defer m.present.Add(a)
+	defer m.present.Add(b)
 	upA, upB, downA, downB := p.getUp(a), p.getUp(b), p.getDown(a), p.getDown(b)
 	for i, word := range m.present {
 		if word&((upA[i]^upB[i])|(downA[i]^downB[i])) != 0 {
@@ -221,7 +222,7 @@ func (m *compactor) haveEqualRelations(a, b int) bool {
 
 func (m *compactor) tryParallel(a, b int) bool {
 	if m.fullMemberships[a] != m.fullMemberships[b] || m.emptyMemberships[a] != m.emptyMemberships[b] ||
-		m.poset.getUp(a).containsBit(b) || m.poset.getDown(a).containsBit(b) || !m.haveEqualRelations(a, b) {
+		m.poset.getUp(a).Contains(b) || m.poset.getDown(a).Contains(b) || !m.haveEqualRelations(a, b) {
 		return false
 	}
 	m.absorbElement(a, b, mergeParallel(m.elements[a], m.elements[b]))
@@ -230,7 +231,7 @@ func (m *compactor) tryParallel(a, b int) bool {
 
 func (m *compactor) trySeries(lower, upper int) bool {
 	if m.fullMemberships[lower] != (hashKey{}) || m.emptyMemberships[upper] != (hashKey{}) ||
-		!m.poset.getUp(lower).containsBit(upper) || !m.haveEqualRelations(lower, upper) {
+		!m.poset.getUp(lower).Contains(upper) || !m.haveEqualRelations(lower, upper) {
 		return false
 	}
 	m.fullMemberships[lower] = m.fullMemberships[upper]

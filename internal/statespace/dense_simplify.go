@@ -11,19 +11,19 @@ func (p *poset) minimizeLiterals(t *term) {
 		for word := t.full[i]; word != 0; word &= t.full[i] {
 			bit := bits.Len64(word) - 1
 			word &^= 1 << bit
-			t.full.removeAll(p.getDown(i<<6 + bit))
+			t.full.Subtract(p.getDown(i<<6 + bit))
 		}
 	}
 	for i := range t.empty {
 		for word := t.empty[i]; word != 0; word &= (word - 1) & t.empty[i] {
-			t.empty.removeAll(p.getUp(i<<6 + bits.TrailingZeros64(word)))
+			t.empty.Subtract(p.getUp(i<<6 + bits.TrailingZeros64(word)))
 		}
 	}
 }
 
 // simplifyTerm finishes a new term whose children may be constants. It removes from each child what the
 // literals of t decide.
-func (p *poset) simplifyTerm(t *term, meter *Meter) *term {
+func (p *poset) simplifyTerm(t *term, budget *WorkBudget) *term {
 	isFull, isEmpty := p.newSet(), p.newSet()
 	for {
 		if slices.Contains(t.children, trueTerm) {
@@ -33,10 +33,12 @@ func (p *poset) simplifyTerm(t *term, meter *Meter) *term {
 		t.removeDoubleNegations(p)
 		p.minimizeLiterals(t)
 		t.hashLiterals(p)
-		meter.Work += int64(500 + 10*t.literalCount + (20+2*t.literalCount+8*len(t.children))*p.wordCount)
+		budget.addWork(simplifyTermCost, 1, p.wordCount)
+		budget.addWork(simplifyLiteralCost, t.literalCount, p.wordCount)
+		budget.addWork(simplifyChildCost, len(t.children), p.wordCount)
 		p.addDownClosure(isFull, t.full)
 		p.addUpClosure(isEmpty, t.empty)
-		if isFull.hasIntersection(isEmpty) {
+		if isFull.HasIntersection(isEmpty) {
 			return falseTerm
 		}
 		hasChanged := false
@@ -51,16 +53,16 @@ func (p *poset) simplifyTerm(t *term, meter *Meter) *term {
 }
 
 // restrictLiterals returns t without those of its own literals that the two sets decide.
-func (p *poset) restrictLiterals(t *term, isFull, isEmpty bitset) *term {
-	if t.full.hasIntersection(isEmpty) || t.empty.hasIntersection(isFull) {
+func (p *poset) restrictLiterals(t *term, isFull, isEmpty indexSet) *term {
+	if t.full.HasIntersection(isEmpty) || t.empty.HasIntersection(isFull) {
 		return falseTerm
 	}
-	if !t.full.hasIntersection(isFull) && !t.empty.hasIntersection(isEmpty) {
+	if !t.full.HasIntersection(isFull) && !t.empty.HasIntersection(isEmpty) {
 		return t
 	}
 	restricted := p.newTerm()
-	restricted.full.addDifference(t.full, isFull)
-	restricted.empty.addDifference(t.empty, isEmpty)
+	restricted.full.AddDifference(t.full, isFull)
+	restricted.empty.AddDifference(t.empty, isEmpty)
 	restricted.children = t.children
 	restricted.hashLiterals(p)
 	return restricted.finishTerm()
@@ -68,7 +70,7 @@ func (p *poset) restrictLiterals(t *term, isFull, isEmpty bitset) *term {
 
 // restrictDescendants removes from the terms below t, at every depth, what the literals of t decide. The
 // class engine repeats a path's literals at each level of a formula, which hides that it is a plain cube.
-func (p *poset) restrictDescendants(t *term, meter *Meter) {
+func (p *poset) restrictDescendants(t *term, budget *WorkBudget) {
 	isFull, isEmpty := p.newSet(), p.newSet()
 	p.addDownClosure(isFull, t.full)
 	p.addUpClosure(isEmpty, t.empty)
@@ -76,19 +78,19 @@ func (p *poset) restrictDescendants(t *term, meter *Meter) {
 	var restrictChildren func(children []*term) []*term
 	restrictChildren = func(children []*term) []*term {
 		children = slices.Clone(children)
-		meter.Work += int64(2 * len(children) * p.wordCount)
+		budget.addWork(rowPairCost, len(children), p.wordCount)
 		for index, child := range children {
-			if len(child.children) == 0 || !child.support.hasIntersection(isFull) && !child.support.hasIntersection(isEmpty) {
+			if len(child.children) == 0 || !child.support.HasIntersection(isFull) && !child.support.HasIntersection(isEmpty) {
 				children[index] = p.restrictLiterals(child, isFull, isEmpty)
 				continue
 			}
 			if results[child] == nil {
 				copied := p.newTerm()
-				copied.full.addDifference(child.full, isFull)
-				copied.empty.addDifference(child.empty, isEmpty)
-				if results[child] = falseTerm; !child.full.hasIntersection(isEmpty) && !child.empty.hasIntersection(isFull) {
+				copied.full.AddDifference(child.full, isFull)
+				copied.empty.AddDifference(child.empty, isEmpty)
+				if results[child] = falseTerm; !child.full.HasIntersection(isEmpty) && !child.empty.HasIntersection(isFull) {
 					copied.children = restrictChildren(child.children)
-					results[child] = p.simplifyTerm(copied, meter)
+					results[child] = p.simplifyTerm(copied, budget)
 				}
 			}
 			children[index] = results[child]

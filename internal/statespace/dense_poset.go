@@ -3,6 +3,8 @@ package statespace
 import (
 	"math/bits"
 	"slices"
+
+	"lakemoor.example/crashcut/internal/bitset"
 )
 
 // poset is the dense form of a counting problem: the transitive closure of the order as bit matrices.
@@ -15,8 +17,8 @@ type poset struct {
 	// keys holds the keys of each element when it is unrestricted, nonempty and not full.
 	keys [][3]hashKey
 	// hasEmptyWeight and hasFullWeight hold the elements for which that weight is not 1.
-	binary, hasEmptyWeight, hasFullWeight bitset
-	servers                               []bitset // The elements of each server that has any.
+	binary, hasEmptyWeight, hasFullWeight indexSet
+	servers                               []indexSet // The elements of each server that has any.
 	// terms are those of the largest subproblem. separators is computed from them on first use.
 	terms      []*term
 	separators [][]int32
@@ -25,22 +27,22 @@ type poset struct {
 // newPoset returns a poset in which no two elements are ordered.
 func newPoset(elements []*element) *poset {
 	size := len(elements)
-	p := &poset{elements: elements, wordCount: getWordCount(size), keys: make([][3]hashKey, size)}
+	p := &poset{elements: elements, wordCount: bitset.GetWordCount(size), keys: make([][3]hashKey, size)}
 	p.rows = make([]uint64, 2*size*p.wordCount)
 	p.binary, p.hasEmptyWeight, p.hasFullWeight = p.newSet(), p.newSet(), p.newSet()
 	serverIndexes := map[int32]int{}
 	for index, e := range elements {
 		p.keys[index][0] = e.key
 		if e.isBinary() {
-			p.binary.addBit(index)
+			p.binary.Add(index)
 		} else {
 			p.keys[index][1], p.keys[index][2] = e.getNonemptyKey(), e.getNotFullKey()
 		}
 		if !e.empty.isOne() {
-			p.hasEmptyWeight.addBit(index)
+			p.hasEmptyWeight.Add(index)
 		}
 		if !e.full.isOne() {
-			p.hasFullWeight.addBit(index)
+			p.hasFullWeight.Add(index)
 		}
 		serverIndex, exists := serverIndexes[e.server]
 		if !exists {
@@ -48,18 +50,18 @@ func newPoset(elements []*element) *poset {
 			serverIndexes[e.server] = serverIndex
 			p.servers = append(p.servers, p.newSet())
 		}
-		p.servers[serverIndex].addBit(index)
+		p.servers[serverIndex].Add(index)
 	}
 	return p
 }
 
-func (p *poset) newSet() bitset { return make(bitset, p.wordCount) }
+func (p *poset) newSet() indexSet { return make(indexSet, p.wordCount) }
 
-func (p *poset) getUp(index int) bitset {
+func (p *poset) getUp(index int) indexSet {
 	return p.rows[2*index*p.wordCount:][:p.wordCount]
 }
 
-func (p *poset) getDown(index int) bitset {
+func (p *poset) getDown(index int) indexSet {
 	return p.rows[(2*index+1)*p.wordCount:][:p.wordCount]
 }
 
@@ -68,7 +70,7 @@ func (p *poset) getDown(index int) bitset {
 // and in upper while it is undecided whether it is full. A binary element is in both or in neither.
 type subproblem struct {
 	poset        *poset
-	lower, upper bitset
+	lower, upper indexSet
 	terms        []*term
 }
 
@@ -76,7 +78,7 @@ func newSubproblem(p *poset, terms []*term) subproblem {
 	all := p.newSet()
 	p.terms = slices.Clone(terms)
 	for index := range p.elements {
-		all.addBit(index)
+		all.Add(index)
 	}
 	return subproblem{poset: p, lower: all, upper: all, terms: terms}
 }
@@ -92,9 +94,9 @@ func (s *subproblem) countElements() (count int) {
 // getElement returns an element of s with its restriction applied.
 func (s *subproblem) getElement(index int) *element {
 	switch e := s.poset.elements[index]; {
-	case !s.lower.containsBit(index):
+	case !s.lower.Contains(index):
 		return e.getNonempty()
-	case !s.upper.containsBit(index):
+	case !s.upper.Contains(index):
 		return e.getNotFull()
 	default:
 		return e
@@ -104,8 +106,8 @@ func (s *subproblem) getElement(index int) *element {
 // term is a conjunction: all elements of full are full, all of empty are empty, and no child is true.
 // Terms are immutable apart from the memo of the last rewrite, and may be shared.
 type term struct {
-	full, empty  bitset
-	support      bitset // The elements of the term and of its descendants.
+	full, empty  indexSet
+	support      indexSet // The elements of the term and of its descendants.
 	children     []*term
 	literalCount int
 	literalKey   hashKey
@@ -119,22 +121,22 @@ var falseTerm, trueTerm = new(term), new(term)
 
 func (p *poset) newTerm() *term {
 	t := new(term)
-	t.setStorage(make(bitset, 3*p.wordCount))
+	t.setStorage(make(indexSet, 3*p.wordCount))
 	return t
 }
 
-func (t *term) setStorage(words bitset) {
+func (t *term) setStorage(words indexSet) {
 	length := len(words) / 3
 	t.full, t.empty, t.support = words[:length], words[length:2*length], words[2*length:]
 }
 
 // hashLiterals sets literalCount and literalKey from full and empty.
 func (t *term) hashLiterals(p *poset) {
-	t.literalCount, t.literalKey = t.full.countBits()+t.empty.countBits(), hashKey{}
-	for index := range t.full.iterateBits {
+	t.literalCount, t.literalKey = t.full.CountNodes()+t.empty.CountNodes(), hashKey{}
+	for index := range t.full.GetNodes() {
 		t.literalKey = t.literalKey.addKey(p.elements[index].fullKey)
 	}
-	for index := range t.empty.iterateBits {
+	for index := range t.empty.GetNodes() {
 		t.literalKey = t.literalKey.addKey(p.elements[index].emptyKey)
 	}
 }
@@ -145,10 +147,10 @@ func (t *term) finishTerm() *term {
 		return trueTerm
 	}
 	copy(t.support, t.full)
-	t.support.addAll(t.empty)
+	t.support.AddAll(t.empty)
 	key := t.literalKey
 	for _, child := range t.children {
-		t.support.addAll(child.support)
+		t.support.AddAll(child.support)
 		key = key.addKey(child.key)
 	}
 	t.key = key.deriveKey(2)

@@ -78,10 +78,10 @@ func newConditioner(p *problem, assignments []assignment) *conditioner {
 
 // applyAssignments applies the assignments and what they imply. It returns the modules that this decides
 // and the problem over the others, which is nil if there is no such state.
-func (p *problem) applyAssignments(assignments []assignment, meter *Meter) ([]fixedModule, *problem) {
+func (p *problem) applyAssignments(assignments []assignment, budget *WorkBudget) ([]fixedModule, *problem) {
 	c := newConditioner(p, assignments)
 	for round := 0; ; round++ {
-		meter.Work += 2 * p.getWork()
+		budget.addPasses(propagatePassCount, p)
 		if !c.closeValues() {
 			return nil, nil
 		}
@@ -99,7 +99,7 @@ func (p *problem) applyAssignments(assignments []assignment, meter *Meter) ([]fi
 			fixed = append(fixed, fixedModule{p.modules[vertex], value})
 		}
 	}
-	meter.Work += 3 * p.getWork()
+	budget.addPasses(remainderPassCount, p)
 	return fixed, c.buildRemainder()
 }
 

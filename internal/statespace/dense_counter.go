@@ -6,22 +6,11 @@ import (
 	"math/bits"
 )
 
-// Meter measures logical work, which is a deterministic function of the input. A unit of work takes
-// about a nanosecond.
-type Meter struct {
-	// Limit, if positive, is the value of Work past which a count is abandoned.
-	Limit           int64
-	Work            int64
-	SubproblemCount int64
-}
-
-func (m *Meter) isExhausted() bool { return m.Limit > 0 && m.Work > m.Limit }
-
 // counter counts the states of posets by branching on a pivot, multiplying the counts of independent
 // components, and caching those.
 type counter struct {
 	limits
-	meter    *Meter
+	budget   *WorkBudget
 	strategy strategy
 	// The turns of followSeparators are shorter by separatorShift bits.
 	separatorShift int
@@ -29,7 +18,7 @@ type counter struct {
 	unfinishedWork map[hashKey]int64
 	// deferComponent, if not nil, receives each outermost component that takes more than probeWork, which then counts as 1.
 	deferComponent func(s subproblem, key hashKey)
-	turnEnd        int64 // The value of meter.Work at which the strategy changes.
+	turnEnd        int64 // The value of budget.Work at which the strategy changes.
 	cache          countCache
 	frames         []*frame // One per recursion depth.
 	wordArena      arena[uint64]
@@ -46,18 +35,18 @@ type frame struct {
 	sum big.Int
 }
 
-// countSubproblem returns the number of states of s, or nil if the meter is exhausted. The strategies take
+// countSubproblem returns the number of states of s, or nil if the budget is exhausted. The strategies take
 // turns of growing length. The cache keeps what each has finished, so a turn continues the last one.
 func (c *counter) countSubproblem(s subproblem) *big.Int {
 	defer func(first strategy) { c.strategy = first }(c.strategy)
 	for turnWork := c.firstTurnWork; ; {
-		if c.turnEnd = c.meter.Work + turnWork>>(c.separatorShift*int(c.strategy)); len(s.terms) == 0 {
+		if c.turnEnd = c.budget.Work + turnWork>>(c.separatorShift*int(c.strategy)); len(s.terms) == 0 {
 			c.turnEnd = math.MaxInt64
 		}
 		if count := c.countBranch(s, nil, false, 0); count != nil {
 			return new(big.Int).Set(count)
 		}
-		if c.meter.isExhausted() {
+		if c.budget.isExhausted() {
 			return nil
 		}
 		if c.strategy = (c.strategy + 1) % strategyCount; c.strategy == maximizeGain {
@@ -74,7 +63,7 @@ func (c *counter) getFrame(depth int) *frame {
 }
 
 // countBranch counts the states of s in which pivot, unless it is nil, has the value. The result is
-// valid until the next call with the same depth, and is nil if the meter is exhausted.
+// valid until the next call with the same depth, and is nil if the budget is exhausted.
 func (c *counter) countBranch(s subproblem, pivot *literal, value bool, depth int) *big.Int {
 	wordMark, termMark, childMark := c.wordArena.top, c.termArena.top, c.childArena.top
 	defer func() { c.wordArena.top, c.termArena.top, c.childArena.top = wordMark, termMark, childMark }()
@@ -98,33 +87,33 @@ func (c *counter) countBranch(s subproblem, pivot *literal, value bool, depth in
 }
 
 // multiplyComponents multiplies the product of b by the count of each connected component of b.
-// It returns false if the meter is exhausted.
+// It returns false if the budget is exhausted.
 func (c *counter) multiplyComponents(b *branch, depth int) bool {
 	p, n := b.poset, b.poset.wordCount
 	words := c.wordArena.allocateSlice(5 * n)
-	unvisited, members, constrained := bitset(words[:n]), bitset(words[n:2*n]), bitset(words[2*n:3*n])
+	unvisited, members, constrained := indexSet(words[:n]), indexSet(words[n:2*n]), indexSet(words[2*n:3*n])
 	component := subproblem{poset: p, lower: words[3*n : 4*n], upper: words[4*n:]}
 	copy(unvisited, b.lower)
-	unvisited.addAll(b.upper)
+	unvisited.AddAll(b.upper)
 	for _, t := range b.terms {
-		constrained.addAll(t.support)
+		constrained.AddAll(t.support)
 	}
 	terms := b.terms
 	for i := range unvisited {
 		for unvisited[i] != 0 {
 			first := i<<6 + bits.TrailingZeros64(unvisited[i])
-			unvisited.removeBit(first)
-			c.meter.Work += int64(20 + n - i)
-			if !constrained.containsBit(first) && !p.isRelated(first, unvisited, i) {
+			unvisited.Remove(first)
+			c.budget.addWork(startComponentCost, 1, n-i)
+			if !constrained.Contains(first) && !p.isRelated(first, unvisited, i) {
 				b.product.multiplyWeight(&b.getElement(first).total)
 				continue
 			}
 			clear(members)
-			members.addBit(first)
+			members.Add(first)
 			c.pending = append(c.pending[:0], int32(first))
 			c.collectRelated(p, members, unvisited)
 			termCount := 0
-			if members.hasIntersection(constrained) {
+			if members.HasIntersection(constrained) {
 				termCount = c.collectConstrained(p, members, unvisited, terms)
 			}
 			component.terms, terms = terms[:termCount], terms[termCount:]
@@ -135,14 +124,14 @@ func (c *counter) multiplyComponents(b *branch, depth int) bool {
 			if b.product.multiplyBy(count); count.Sign() == 0 {
 				return true
 			}
-			c.meter.Work += int64(len(count.Bits()) * (2 + len(b.product.large.Bits())/2))
+			c.budget.addWork(multiplyWordCost, len(count.Bits()), len(b.product.large.Bits())/2)
 		}
 	}
 	return true
 }
 
 // isRelated reports whether an element is above or below any of set, which is 0 before firstWord.
-func (p *poset) isRelated(index int, set bitset, firstWord int) bool {
+func (p *poset) isRelated(index int, set indexSet, firstWord int) bool {
 	set = set[firstWord:]
 	up, down := p.getUp(index)[firstWord:][:len(set)], p.getDown(index)[firstWord:][:len(set)]
 	for i, word := range set {
@@ -155,8 +144,8 @@ func (p *poset) isRelated(index int, set bitset, firstWord int) bool {
 
 // collectRelated moves the elements that the order connects to c.pending from unvisited to members. While
 // few elements are pending, it reads their rows. After that it reads the rows of the unvisited ones.
-func (c *counter) collectRelated(p *poset, members, unvisited bitset) {
-	pending, unvisitedCount, rowCount := c.pending, unvisited.countBits(), 0
+func (c *counter) collectRelated(p *poset, members, unvisited indexSet) {
+	pending, unvisitedCount, rowCount := c.pending, unvisited.CountNodes(), 0
 	for next := 0; next < len(pending) && unvisitedCount > 0; {
 		if 2*(len(pending)-next) <= unvisitedCount {
 			previousCount := len(pending)
@@ -172,17 +161,17 @@ func (c *counter) collectRelated(p *poset, members, unvisited bitset) {
 			continue
 		}
 		pending, next, rowCount = pending[:0], 0, rowCount+unvisitedCount
-		for index := range unvisited.iterateBits {
+		for index := range unvisited.GetNodes() {
 			if p.isRelated(index, members, 0) {
-				unvisited.removeBit(index)
-				members.addBit(index)
+				unvisited.Remove(index)
+				members.Add(index)
 				pending = append(pending, int32(index))
 			}
 		}
 		unvisitedCount -= len(pending)
 	}
 	c.pending = pending[:0]
-	c.meter.Work += int64(rowCount * (8 + p.wordCount))
+	c.budget.addWork(searchRowCost, rowCount, p.wordCount)
 }
 
 func appendElements(list []int32, wordIndex int, word uint64) []int32 {
@@ -194,12 +183,12 @@ func appendElements(list []int32, wordIndex int, word uint64) []int32 {
 
 // collectConstrained extends members over the terms that mention them. It moves those to the front of
 // terms, and returns their number.
-func (c *counter) collectConstrained(p *poset, members, unvisited bitset, terms []*term) (termCount int) {
+func (c *counter) collectConstrained(p *poset, members, unvisited indexSet, terms []*term) (termCount int) {
 	for {
-		c.meter.Work += int64((len(terms) - termCount) * (2 + p.wordCount))
+		c.budget.addWork(scanTermCost, len(terms)-termCount, p.wordCount)
 		for index := termCount; index < len(terms); index++ {
 			t := terms[index]
-			if !t.support.hasIntersection(members) {
+			if !t.support.HasIntersection(members) {
 				continue
 			}
 			terms[index], terms[termCount] = terms[termCount], t
@@ -220,7 +209,7 @@ func (c *counter) collectConstrained(p *poset, members, unvisited bitset, terms 
 }
 
 // getComponentCount returns the cached or new count of the members of b. It fills in the sets of s.
-func (c *counter) getComponentCount(b *branch, members bitset, s subproblem, depth int) *big.Int {
+func (c *counter) getComponentCount(b *branch, members indexSet, s subproblem, depth int) *big.Int {
 	var key hashKey
 	size := 0
 	for i, word := range members {
@@ -236,20 +225,20 @@ func (c *counter) getComponentCount(b *branch, members bitset, s subproblem, dep
 	for _, t := range s.terms {
 		key = key.addKey(t.key)
 	}
-	c.meter.Work += int64(80 + 4*size + 4*len(members))
+	c.budget.addWork(cacheLookupCost, 1, size+len(members))
 	if count := c.cache.getCount(key); count != nil {
 		return count
 	}
-	start, canDefer := c.meter.Work, depth == 0 && c.deferComponent != nil
+	start, canDefer := c.budget.Work, depth == 0 && c.deferComponent != nil
 	if canDefer {
 		c.turnEnd = start + c.probeWork
 	}
 	count := c.countComponent(s, size, depth+1)
 	if count != nil {
-		c.cache.putCount(key, count, uint32(min((c.meter.Work-start)/costUnit, maxCost)))
+		c.cache.putCount(key, count, uint32(min((c.budget.Work-start)/costUnit, maxCost)))
 		return count
 	}
-	if c.unfinishedWork[key] += c.meter.Work - start; canDefer {
+	if c.unfinishedWork[key] += c.budget.Work - start; canDefer {
 		c.deferComponent(s, key)
 		return one
 	}
@@ -258,10 +247,10 @@ func (c *counter) getComponentCount(b *branch, members bitset, s subproblem, dep
 
 // countComponent counts a connected subproblem of size elements by branching.
 func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
-	if c.meter.Limit > 0 && 8*c.wordArena.top.length+termBytes*c.termArena.top.length > maxStackBytes {
-		c.meter.Work = max(c.meter.Work, c.meter.Limit+1)
+	if c.budget.Limit > 0 && 8*c.wordArena.top.length+termBytes*c.termArena.top.length > maxStackBytes {
+		c.budget.Work = max(c.budget.Work, c.budget.Limit+1)
 	}
-	if c.meter.isExhausted() || c.meter.Work > c.turnEnd {
+	if c.budget.isExhausted() || c.budget.Work > c.turnEnd {
 		return nil
 	}
 	s, pivot := c.prepareBranches(s, size)
@@ -278,10 +267,10 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 
 // prepareBranches returns the pivot of a connected subproblem of size elements, and the form of s that it refers to.
 func (c *counter) prepareBranches(s subproblem, size int) (subproblem, literal) {
-	c.meter.SubproblemCount++
-	c.meter.Work += 300
+	c.budget.SubproblemCount++
+	c.budget.addWork(subproblemCost, 1, 0)
 	if len(s.poset.elements) > c.maxFinalSize && 100*size <= compactionPercentages[c.strategy]*len(s.poset.elements) {
-		s = compactSubproblem(s, c.meter)
+		s = compactSubproblem(s, c.budget)
 	}
 	return s, c.selectPivot(s)
 }

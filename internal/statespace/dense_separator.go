@@ -4,10 +4,12 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"lakemoor.example/crashcut/internal/bitset"
 )
 
 // listCovers returns the elements directly below each element.
-func (p *poset) listCovers(meter *Meter) (covers adjacency) {
+func (p *poset) listCovers(budget *WorkBudget) (covers adjacency) {
 	row := p.newSet()
 	for index := range p.elements {
 		copy(row, p.getDown(index))
@@ -15,11 +17,11 @@ func (p *poset) listCovers(meter *Meter) (covers adjacency) {
 			for word := row[i]; word != 0; word &= row[i] {
 				bit := bits.Len64(word) - 1
 				word &^= 1 << bit
-				row.removeAll(p.getDown(i<<6 + bit))
-				meter.Work += int64(4 + p.wordCount)
+				row.Subtract(p.getDown(i<<6 + bit))
+				budget.addWork(findCoverCost, 1, p.wordCount)
 			}
 		}
-		covers.targets = append(covers.targets, row.listBits()...)
+		covers.targets = append(covers.targets, listIndexes(row)...)
 		covers.ends = append(covers.ends, int32(len(covers.targets)))
 	}
 	return covers
@@ -29,7 +31,7 @@ func (p *poset) listCovers(meter *Meter) (covers adjacency) {
 func (p *poset) sortTopologically() []int32 {
 	order, downCounts := make([]int32, len(p.elements)), make([]int, len(p.elements))
 	for index := range order {
-		order[index], downCounts[index] = int32(index), p.getDown(index).countBits()
+		order[index], downCounts[index] = int32(index), p.getDown(index).CountNodes()
 	}
 	slices.SortStableFunc(order, func(a, b int32) int { return downCounts[a] - downCounts[b] })
 	return order
@@ -66,41 +68,41 @@ func (p *poset) partitionChains(covers *adjacency) (chains [][]int32, chainOf []
 type chainGraph struct {
 	// chains holds only the elements that such an edge or term has.
 	chains    [][]int32
-	neighbors []bitset
+	neighbors []indexSet
 }
 
-func (p *poset) buildChainGraph(meter *Meter) *chainGraph {
-	covers := p.listCovers(meter)
+func (p *poset) buildChainGraph(budget *WorkBudget) *chainGraph {
+	covers := p.listCovers(budget)
 	chains, chainOf := p.partitionChains(&covers)
 	g, isConnector := &chainGraph{chains: chains}, p.newSet()
 	for range chains {
-		g.neighbors = append(g.neighbors, newBitset(len(chains)))
+		g.neighbors = append(g.neighbors, bitset.NewSet[int](len(chains)))
 	}
 	for index := range int32(len(p.elements)) {
 		for _, below := range covers.getNeighbors(index) {
 			if a, b := int(chainOf[index]), int(chainOf[below]); a != b {
-				g.neighbors[a].addBit(b)
-				g.neighbors[b].addBit(a)
-				isConnector.addBit(int(index))
-				isConnector.addBit(int(below))
+				g.neighbors[a].Add(b)
+				g.neighbors[b].Add(a)
+				isConnector.Add(int(index))
+				isConnector.Add(int(below))
 			}
 		}
 	}
-	clique := newBitset(len(chains))
+	clique := bitset.NewSet[int](len(chains))
 	for _, t := range p.terms {
 		clear(clique)
-		isConnector.addAll(t.support)
-		for index := range t.support.iterateBits {
-			clique.addBit(int(chainOf[index]))
+		isConnector.AddAll(t.support)
+		for index := range t.support.GetNodes() {
+			clique.Add(int(chainOf[index]))
 		}
-		for chain := range clique.iterateBits {
-			g.neighbors[chain].addAll(clique)
-			g.neighbors[chain].removeBit(chain)
-			meter.Work += int64(10 + len(clique))
+		for chain := range clique.GetNodes() {
+			g.neighbors[chain].AddAll(clique)
+			g.neighbors[chain].Remove(chain)
+			budget.addWork(connectChainCost, 1, len(clique))
 		}
 	}
 	for index, chain := range chains {
-		chains[index] = slices.DeleteFunc(chain, func(element int32) bool { return !isConnector.containsBit(int(element)) })
+		chains[index] = slices.DeleteFunc(chain, func(element int32) bool { return !isConnector.Contains(int(element)) })
 	}
 	return g
 }
@@ -113,35 +115,35 @@ func getLogarithm(value int) int {
 
 // orderChains returns the chains in the reverse of a greedy elimination order, in which the next chain is the one
 // that has the fewest combined positions with its neighbors. The first chains then separate the others.
-func (g *chainGraph) orderChains(meter *Meter) [][]int32 {
+func (g *chainGraph) orderChains(budget *WorkBudget) [][]int32 {
 	order, weights := make([][]int32, len(g.chains)), make([]int, len(g.chains))
 	for index, chain := range g.chains {
 		weights[index] = getLogarithm(len(chain) + 1)
 	}
 	scores := slices.Clone(weights)
 	for chain, neighbors := range g.neighbors {
-		for other := range neighbors.iterateBits {
+		for other := range neighbors.GetNodes() {
 			scores[chain] += weights[other]
 		}
 	}
 	for position := range slices.Backward(order) {
 		best := slices.Index(scores, slices.Min(scores))
 		order[position], scores[best] = g.chains[best], math.MaxInt
-		for other := range g.neighbors[best].iterateBits {
+		for other := range g.neighbors[best].GetNodes() {
 			target := g.neighbors[other]
-			target.addBit(other)
+			target.Add(other)
 			for i, word := range g.neighbors[best] {
 				for word &^= target[i]; word != 0; word &= word - 1 {
 					scores[other] += weights[i<<6+bits.TrailingZeros64(word)]
 				}
 			}
-			target.addAll(g.neighbors[best])
-			target.removeBit(other)
-			target.removeBit(best)
+			target.AddAll(g.neighbors[best])
+			target.Remove(other)
+			target.Remove(best)
 			scores[other] -= weights[best]
-			meter.Work += int64(10 + 2*len(target))
+			budget.addWork(connectChainCost, 1, 2*len(target))
 		}
-		meter.Work += int64(len(scores) + 200)
+		budget.addWork(eliminateChainCost, 1, len(scores))
 	}
 	return order
 }
@@ -150,16 +152,16 @@ func (g *chainGraph) orderChains(meter *Meter) [][]int32 {
 func (c *counter) selectSeparatorPivot(s subproblem) (pivot literal, exists bool) {
 	p := s.poset
 	if p.separators == nil {
-		p.separators = p.buildChainGraph(c.meter).orderChains(c.meter)
+		p.separators = p.buildChainGraph(c.budget).orderChains(c.budget)
 	}
 	literals := c.pending[:0] // Twice the element, plus 1 for "is full".
 	for _, chain := range p.separators {
-		c.meter.Work += int64(2 + len(chain))
+		c.budget.addWork(scanChainCost, 1, len(chain))
 		for _, index := range chain {
-			if s.upper.containsBit(int(index)) {
+			if s.upper.Contains(int(index)) {
 				literals = append(literals, 2*index+1)
 			}
-			if s.lower.containsBit(int(index)) && !p.binary.containsBit(int(index)) {
+			if s.lower.Contains(int(index)) && !p.binary.Contains(int(index)) {
 				literals = append(literals, 2*index)
 			}
 		}

@@ -8,18 +8,18 @@ import (
 // learnOrder moves what it can from the terms of a new subproblem into its order, and returns the other
 // terms. A term "x is full and some of R is not" says that x can be full only above R. As edges, such
 // constraints cost nothing per subproblem, guide the choice of pivots, and let elements merge.
-func (p *poset) learnOrder(terms []*term, meter *Meter) []*term {
+func (p *poset) learnOrder(terms []*term, budget *WorkBudget) []*term {
 	// "x and not y implies R" becomes "x implies R" once y implies R, and y is usually later than x.
 	terms = slices.Clone(terms)
-	slices.SortStableFunc(terms, func(a, b *term) int { return cmp.Compare(b.full.findLast(), a.full.findLast()) })
+	slices.SortStableFunc(terms, func(a, b *term) int { return cmp.Compare(b.full.FindLast(), a.full.FindLast()) })
 	for hasLearned := true; hasLearned; {
 		hasLearned = false
 		var remaining []*term
 		for _, t := range terms {
-			if t = p.reviseTerm(t, meter); t == falseTerm {
+			if t = p.reviseTerm(t, budget); t == falseTerm {
 				continue
 			}
-			if t != trueTerm && p.convertTerm(t, meter) {
+			if t != trueTerm && p.convertTerm(t, budget) {
 				hasLearned = true
 			} else {
 				remaining = append(remaining, t)
@@ -31,7 +31,7 @@ func (p *poset) learnOrder(terms []*term, meter *Meter) []*term {
 }
 
 // reviseTerm simplifies t under the current order.
-func (p *poset) reviseTerm(t *term, meter *Meter) *term {
+func (p *poset) reviseTerm(t *term, budget *WorkBudget) *term {
 	if t == trueTerm {
 		return t
 	}
@@ -44,45 +44,46 @@ func (p *poset) reviseTerm(t *term, meter *Meter) *term {
 		if len(child.children) > 0 {
 			continue
 		}
-		meter.Work += int64((2 + t.literalCount) * p.wordCount)
-		if child.empty.findFirst() < 0 {
-			for index := range t.empty.iterateBits {
-				if p.getDown(index).containsAll(child.full) {
-					revised.empty.removeBit(index)
+		budget.addWork(rowPairCost, 1, p.wordCount)
+		budget.addWork(rowCost, t.literalCount, p.wordCount)
+		if child.empty.FindFirst() < 0 {
+			for index := range t.empty.GetNodes() {
+				if child.full.IsSubsetOf(p.getDown(index)) {
+					revised.empty.Remove(index)
 				}
 			}
-		} else if child.full.findFirst() < 0 {
-			for index := range t.full.iterateBits {
-				if p.getUp(index).containsAll(child.empty) {
-					revised.full.removeBit(index)
+		} else if child.full.FindFirst() < 0 {
+			for index := range t.full.GetNodes() {
+				if child.empty.IsSubsetOf(p.getUp(index)) {
+					revised.full.Remove(index)
 				}
 			}
 		}
 	}
 	p.minimizeLiterals(revised)
-	p.restrictDescendants(revised, meter)
-	return p.simplifyTerm(revised, meter)
+	p.restrictDescendants(revised, budget)
+	return p.simplifyTerm(revised, budget)
 }
 
 // convertTerm adds edges that exclude exactly the states of t, and reports whether there are such edges.
 // That is so if t says that some element of one set is nonempty and some element of another is not full.
-func (p *poset) convertTerm(t *term, meter *Meter) bool {
-	if t.literalCount+len(t.children) != 2 || !p.binary.containsAll(t.full) || !p.binary.containsAll(t.empty) {
+func (p *poset) convertTerm(t *term, budget *WorkBudget) bool {
+	if t.literalCount+len(t.children) != 2 || !t.full.IsSubsetOf(p.binary) || !t.empty.IsSubsetOf(p.binary) {
 		return false
 	}
 	upperSet, lowerSet := t.full, t.empty
 	for _, child := range t.children {
-		switch hasFull, hasEmpty := child.full.findFirst() >= 0, child.empty.findFirst() >= 0; {
+		switch hasFull, hasEmpty := child.full.FindFirst() >= 0, child.empty.FindFirst() >= 0; {
 		case len(child.children) > 0 || hasFull && hasEmpty:
 			return false
 		case hasFull:
 			lowerSet = child.full
-			if t.empty.findFirst() >= 0 {
+			if t.empty.FindFirst() >= 0 {
 				return false
 			}
 		default:
 			upperSet = child.empty
-			if t.full.findFirst() >= 0 {
+			if t.full.FindFirst() >= 0 {
 				return false
 			}
 		}
@@ -90,21 +91,22 @@ func (p *poset) convertTerm(t *term, meter *Meter) bool {
 	above, below := p.newSet(), p.newSet()
 	p.addUpClosure(above, upperSet)
 	p.addDownClosure(below, lowerSet)
-	if above.findFirst() < 0 || below.findFirst() < 0 || above.hasIntersection(below) {
+	if above.FindFirst() < 0 || below.FindFirst() < 0 || above.HasIntersection(below) {
 		return false
 	}
 	// Only the rows of the elements that are not yet related to all of the other set change.
 	newAbove, newBelow := p.newSet(), p.newSet()
-	for index := range upperSet.iterateBits {
-		newBelow.addDifference(below, p.getDown(index))
+	for index := range upperSet.GetNodes() {
+		newBelow.AddDifference(below, p.getDown(index))
 	}
-	for index := range newBelow.iterateBits {
-		newAbove.addDifference(above, p.getUp(index))
-		p.getUp(index).addAll(above)
+	for index := range newBelow.GetNodes() {
+		newAbove.AddDifference(above, p.getUp(index))
+		p.getUp(index).AddAll(above)
 	}
-	for index := range newAbove.iterateBits {
-		p.getDown(index).addAll(below)
+	for index := range newAbove.GetNodes() {
+		p.getDown(index).AddAll(below)
 	}
-	meter.Work += int64((4 + t.support.countBits() + newAbove.countBits() + 2*newBelow.countBits()) * p.wordCount)
+	budget.addWork(rowCost, t.support.CountNodes()+newAbove.CountNodes(), p.wordCount)
+	budget.addWork(rowPairCost, 2+newBelow.CountNodes(), p.wordCount)
 	return true
 }

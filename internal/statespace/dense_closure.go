@@ -9,15 +9,15 @@ type closure struct {
 	// indexes holds the element of each vertex, or noVertex.
 	indexes []int32
 	// termSets holds the elements below or above the vertices of terms.
-	termSets map[int32]bitset
+	termSets map[int32]indexSet
 	// relatedCounts holds the numbers of elements below and above each auxiliary vertex.
 	relatedCounts [][2]int32
 }
 
 // buildClosure returns the closure of p. If stride is above 1, only every stride-th module becomes an
 // element, and the result merely resembles p.
-func (p *problem) buildClosure(stride int, meter *Meter) *closure {
-	b := &closure{problem: p, indexes: make([]int32, len(p.modules)), termSets: map[int32]bitset{}, relatedCounts: make([][2]int32, len(p.modules))}
+func (p *problem) buildClosure(stride int, budget *WorkBudget) *closure {
+	b := &closure{problem: p, indexes: make([]int32, len(p.modules)), termSets: map[int32]indexSet{}, relatedCounts: make([][2]int32, len(p.modules))}
 	var elements []*element
 	position := 0
 	for vertex, m := range p.modules {
@@ -33,7 +33,9 @@ func (p *problem) buildClosure(stride int, meter *Meter) *closure {
 	isTermVertex := p.findTermVertices()
 	b.fillRows(&p.predecessors, &successors, isTermVertex, 0)
 	b.fillRows(&successors, &p.predecessors, isTermVertex, 1)
-	meter.Work += 4*p.getWork() + int64(400*len(elements)+2*(len(p.modules)+len(successors.targets))*b.poset.wordCount)
+	budget.addPasses(closurePassCount, p)
+	budget.addWork(newElementCost, len(elements), 0)
+	budget.addWork(rowPairCost, len(p.modules)+len(successors.targets), b.poset.wordCount)
 	return b
 }
 
@@ -50,14 +52,14 @@ func (m *module) newElement() *element {
 // all its outputs have read it.
 func (b *closure) fillRows(inputs, outputs *adjacency, isTermVertex []bool, direction int) {
 	vertexCount := b.getVertexCount()
-	rows, readerCounts := make([]bitset, vertexCount), make([]int32, vertexCount)
-	var spareRows []bitset
+	rows, readerCounts := make([]indexSet, vertexCount), make([]int32, vertexCount)
+	var spareRows []indexSet
 	for position := range vertexCount {
 		vertex, getRow := position, b.poset.getDown
 		if direction == 1 {
 			vertex, getRow = vertexCount-1-position, b.poset.getUp
 		}
-		var row bitset
+		var row indexSet
 		switch {
 		case b.indexes[vertex] != noVertex:
 			row = getRow(int(b.indexes[vertex]))
@@ -69,15 +71,15 @@ func (b *closure) fillRows(inputs, outputs *adjacency, isTermVertex []bool, dire
 		}
 		rows[vertex], readerCounts[vertex] = row, int32(len(outputs.getNeighbors(vertex)))
 		for _, input := range inputs.getNeighbors(vertex) {
-			row.addAll(rows[input])
+			row.AddAll(rows[input])
 			if b.indexes[input] != noVertex {
-				row.addBit(int(b.indexes[input]))
+				row.Add(int(b.indexes[input]))
 			} else if readerCounts[input]--; readerCounts[input] == 0 {
 				spareRows = append(spareRows, rows[input])
 			}
 		}
 		if b.modules[vertex] == nil {
-			b.relatedCounts[vertex][direction] = int32(row.countBits())
+			b.relatedCounts[vertex][direction] = int32(row.CountNodes())
 		}
 		if isTermVertex[vertex] && readerCounts[vertex] == 0 {
 			b.termSets[vertex] = row
@@ -86,7 +88,7 @@ func (b *closure) fillRows(inputs, outputs *adjacency, isTermVertex []bool, dire
 }
 
 // buildTerms returns the dense forms of the roots.
-func (b *closure) buildTerms(meter *Meter) []*term {
+func (b *closure) buildTerms(budget *WorkBudget) []*term {
 	terms := make([]*term, len(b.terms))
 	getTerms := func(indexes []int32) (result []*term) {
 		for _, index := range indexes {
@@ -100,7 +102,7 @@ func (b *closure) buildTerms(meter *Meter) []*term {
 		copy(t.empty, b.termSets[source.empty])
 		b.poset.minimizeLiterals(t)
 		t.children = getTerms(source.children)
-		terms[index] = b.poset.simplifyTerm(t, meter)
+		terms[index] = b.poset.simplifyTerm(t, budget)
 	}
 	return slices.DeleteFunc(getTerms(b.roots), func(t *term) bool { return t == falseTerm })
 }

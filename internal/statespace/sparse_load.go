@@ -175,7 +175,7 @@ func (p *problem) addGraph(graph Graph, sourcesBelow map[persistence.Node][]int3
 	vertices := make([]int32, nodeCount)
 	firstVertex := p.getVertexCount()
 	origins := make([]persistence.Node, 0, nodeCount) // The node that added each vertex from firstVertex on.
-	var leaves []module
+	var singles []module
 	var predecessors []int32
 	for node := range persistence.Node(nodeCount) {
 		direct := graph.GetPredecessors(node)
@@ -197,14 +197,14 @@ func (p *problem) addGraph(graph Graph, sourcesBelow map[persistence.Node][]int3
 			}
 		}
 		predecessors = append(predecessors, sourcesBelow[node]...)
-		var leaf *module
+		var single *module
 		switch {
 		case graph.IsPersist(node):
-			if len(leaves) == 0 {
-				leaves = make([]module, min(1024, nodeCount-int(node)))
+			if len(singles) == 0 {
+				singles = make([]module, min(1024, nodeCount-int(node)))
 			}
-			leaf, leaves = &leaves[0], leaves[1:]
-			leaf.node, leaf.server, leaf.count = node, graph.GetProcess(node), two
+			single, singles = &singles[0], singles[1:]
+			single.node, single.server, single.count = node, graph.GetProcess(node), two
 		case len(predecessors) == 0:
 			vertices[node] = noVertex
 			continue
@@ -212,7 +212,7 @@ func (p *problem) addGraph(graph Graph, sourcesBelow map[persistence.Node][]int3
 			vertices[node] = predecessors[0]
 			continue
 		}
-		vertices[node], origins = p.addVertex(leaf, predecessors), append(origins, node)
+		vertices[node], origins = p.addVertex(single, predecessors), append(origins, node)
 	}
 	return vertices
 }

@@ -43,7 +43,7 @@ type problem struct {
 	predecessors adjacency
 	terms        []sparseTerm // Children precede their parents.
 	roots        []int32
-	// origins holds, in the result of condition, the vertex that each had before.
+	// origins holds, in the result of applyAssignments, the vertex that each had before.
 	origins []int32
 }
 
@@ -56,11 +56,6 @@ type sparseTerm struct {
 }
 
 func (p *problem) getVertexCount() int32 { return int32(len(p.modules)) }
-
-// getWork returns the work of one pass over p.
-func (p *problem) getWork() int64 {
-	return int64(200 + 10*len(p.modules) + 4*len(p.predecessors.targets) + 20*len(p.terms))
-}
 
 func newProblem(vertexCapacity, edgeCapacity int) *problem {
 	return &problem{

@@ -4,11 +4,11 @@ import "slices"
 
 // compressProblem returns an equivalent problem with fewer vertices and the same terms. It takes linear time,
 // because it compares only the direct neighbors of vertices.
-func (p *problem) compressProblem(meter *Meter) *problem {
+func (p *problem) compressProblem(budget *WorkBudget) *problem {
 	for {
-		meter.Work += 2 * p.getWork()
+		budget.addPasses(contractPassCount, p)
 		p = p.contractAuxiliaries()
-		meter.Work += 5 * p.getWork()
+		budget.addPasses(mergePassCount, p)
 		previousCount := p.moduleCount
 		if p = p.mergeModules(); p.moduleCount >= previousCount-previousCount/32 {
 			return p
