@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // removeCalls makes the library omit the calls of one name on paths that contain pathPart.

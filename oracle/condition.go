@@ -3,7 +3,7 @@ package oracle
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // condition is a monotone predicate over crashes: the disjunction of its fields.

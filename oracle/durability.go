@@ -3,7 +3,7 @@ package oracle
 import (
 	"sort"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // callsByRank holds traced calls. Each rank's calls are in program order.

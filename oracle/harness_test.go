@@ -8,9 +8,9 @@ import (
 	"lakemoor.example/crashcut/internal/explore"
 	"lakemoor.example/crashcut/internal/guard"
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/oracle"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/workload"
 )
 

@@ -5,15 +5,14 @@ import (
 	"path"
 	"sync/atomic"
 
-	"lakemoor.example/crashcut/internal/causality"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // history indexes the client calls of a trace by the objects and names that they change. It does
 // not change after buildHistory returns, apart from memoized pure functions.
 type history struct {
 	trace    *trace.Trace
-	order    trace.Order
+	order    *trace.Order
 	contract contract
 	// sectorSize is the smallest unit in which a server can tear a write.
 	sectorSize int64
@@ -109,7 +108,7 @@ func buildHistory(t *trace.Trace, selected contract, rootID uint64) (*history, e
 	order := t.Order
 	if order == nil {
 		var err error
-		if order, err = causality.Build(t); err != nil {
+		if order, err = trace.BuildOrder(t); err != nil {
 			return nil, err
 		}
 	}

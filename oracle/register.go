@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // register is one value that updates overwrite: a range of bytes, a bound on a size or a directory

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/pattern"
 	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/stripefstest"
 	"lakemoor.example/crashcut/workload"

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/workload"
 )
 

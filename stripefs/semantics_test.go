@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/pattern"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/stripefstest"
 	"lakemoor.example/crashcut/workload"

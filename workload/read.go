@@ -6,8 +6,8 @@ import (
 
 	"go.starlark.net/starlark"
 
-	"lakemoor.example/crashcut/internal/pattern"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/stripefs"
 )

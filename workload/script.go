@@ -9,9 +9,9 @@ import (
 
 	"go.starlark.net/starlark"
 
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // Script is a workload whose top level has run.

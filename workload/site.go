@@ -3,7 +3,7 @@ package workload
 import (
 	"go.starlark.net/starlark"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // maximumFrameCount limits the frames of a site, so that a deep recursion gives few distinct sites.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 func recordFiles(ctx context.Context, files map[string]string, seed uint64) (*trace.Trace, error) {

@@ -8,10 +8,10 @@ import (
 
 	"lakemoor.example/crashcut/internal/heap"
 	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/pattern"
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
 )
 

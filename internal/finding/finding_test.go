@@ -86,7 +86,7 @@ func (b *traceBuilder) addSave(rank, parent int32, function, file string) saveEv
 
 func (b *traceBuilder) buildGraph(t *testing.T) *persistence.Graph {
 	t.Helper()
-	if err := b.Validate(); err != nil {
+	if err := trace.Validate(&b.Trace); err != nil {
 		t.Fatal(err)
 	}
 	g, err := persistence.Build(&b.Trace)

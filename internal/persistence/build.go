@@ -3,7 +3,6 @@ package persistence
 import (
 	"fmt"
 
-	"lakemoor.example/crashcut/internal/causality"
 	"lakemoor.example/crashcut/internal/trace"
 )
 
@@ -19,7 +18,7 @@ const (
 // Build returns the graph of a trace whose indexes are in range, as trace.Trace.Validate checks.
 // The graph shares payload memory with t.
 func Build(t *trace.Trace) (*Graph, error) {
-	order, err := causality.Build(t)
+	order, err := trace.BuildOrder(t)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +39,7 @@ func Build(t *trace.Trace) (*Graph, error) {
 }
 
 // splitAndOrder returns the splitter whose graph has all nodes and edges. See reuse.go for the second pass.
-func splitAndOrder(t *trace.Trace, order *causality.Order, models []*model) (*splitter, error) {
+func splitAndOrder(t *trace.Trace, order *trace.Order, models []*model) (*splitter, error) {
 	runPass := func(reuses []reuse) (*splitter, error) {
 		s, err := splitCalls(&Graph{Trace: t, Order: order}, models, reuses)
 		if err != nil {

@@ -6,7 +6,6 @@ package persistence
 import (
 	"math"
 
-	"lakemoor.example/crashcut/internal/causality"
 	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 )
@@ -68,7 +67,7 @@ type InodeState struct {
 // It is immutable, and safe for concurrent use.
 type Graph struct {
 	Trace *trace.Trace
-	Order *causality.Order
+	Order *trace.Order
 
 	nodes []nodeRecord
 	// eventNodes has one more element than Trace.Events: the node count.

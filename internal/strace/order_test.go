@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/causality"
 	"lakemoor.example/crashcut/internal/trace"
 )
 
@@ -45,7 +44,7 @@ func init() {
 // listOrderedPairs returns "x<y" for each two directories on different servers that happens-before orders.
 func listOrderedPairs(t *testing.T, recorded *trace.Trace) []string {
 	t.Helper()
-	order, err := causality.Build(recorded)
+	order, err := trace.BuildOrder(recorded)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -93,7 +93,7 @@ func Record(ctx context.Context, options Options) (*trace.Trace, error) {
 	}
 	t.Events, t.Sites = m.timeline.listEvents(), m.sites
 	relocateLinks(t, roots)
-	if err := t.Validate(); err != nil {
+	if err := trace.Validate(t); err != nil {
 		return nil, err
 	}
 	if err := verifyTrace(t, roots, options.Exclusions, filepath.Join(scratchDirectory, "image")); err != nil {
@@ -139,7 +139,7 @@ func (o Options) prepareTrace() (*trace.Trace, []string, error) {
 		roots, t.Servers, t.Processes = append(roots, root), append(t.Servers, server.Server), append(t.Processes, server.Name)
 	}
 	t.Processes = append(t.Processes, outputProcess)
-	if err := t.Validate(); err != nil {
+	if err := trace.Validate(t); err != nil {
 		return nil, nil, err
 	}
 	_, err := persistence.Build(t) // It checks the names of the models.

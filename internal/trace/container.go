@@ -43,7 +43,7 @@ type Header struct {
 	IsVersion1 bool
 }
 
-func (t *Trace) getHeader() Header {
+func getHeader(t *Trace) Header {
 	return Header{
 		Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls),
 		IsVersion1: t.IsVersion1,
@@ -60,7 +60,7 @@ var getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
 
 // Encode validates t and returns its binary form. Equal traces give equal bytes.
 func Encode(t *Trace) ([]byte, error) {
-	if err := t.Validate(); err != nil {
+	if err := Validate(t); err != nil {
 		return nil, err
 	}
 	var records writer
@@ -71,7 +71,7 @@ func Encode(t *Trace) ([]byte, error) {
 	if len(records.data) > MaxRecordBytes {
 		return nil, fmt.Errorf("%d bytes of records exceed the limit of %d", len(records.data), MaxRecordBytes)
 	}
-	return encodeContainer(t.getHeader(), records.data, literals)
+	return encodeContainer(getHeader(t), records.data, literals)
 }
 
 func encodeContainer(header Header, records, literals []byte) ([]byte, error) {
@@ -157,13 +157,13 @@ func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, erro
 	}
 	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1}
 	decodeRecords(records, payloads, t)
-	if len(records.data) > 0 || t.getHeader() != header {
+	if len(records.data) > 0 || getHeader(t) != header {
 		records.setError(errors.New("the records do not match the header"))
 	}
 	if err := records.getError(); err != nil {
 		return nil, err
 	}
-	if err := t.Validate(); err != nil {
+	if err := Validate(t); err != nil {
 		return nil, err
 	}
 	return t, nil

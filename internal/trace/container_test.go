@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/pattern"
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 var update = flag.Bool("update", false, "write the golden trace of the current format version if it is missing")
@@ -24,9 +24,9 @@ func newSampleTrace() *Trace {
 	mixed := slices.Concat([]byte("header"), data[3:5000], []byte("trailer"))
 	text := slices.Concat(bytes.Repeat([]byte("text"), 999), bytes.Repeat([]byte("more"), 1001))
 	t := &Trace{
-		Servers:   []Server{{"meta0", "ext4-journal", 512}, {"storage é", "posix", 4096}},
+		Servers:   []Server{{Name: "meta0", Model: "ext4-journal", SectorSize: 512}, {Name: "storage é", Model: "posix", SectorSize: 4096}},
 		Processes: []string{"meta0", "storage é", "rank0"},
-		Sites:     []Site{{"run", "sample.star", 7, ""}, {"main.write", "server.go", 120, ""}},
+		Sites:     []Site{{Function: "run", File: "sample.star", Line: 7, Callers: ""}, {Function: "main.write", File: "server.go", Line: 120, Callers: ""}},
 		Calls: []Call{
 			{Name: "create", Parent: None, Begin: None, End: None, Path: "/f", FileID: 1 << 63, DirectoryID: 1, Created: true},
 			{Name: "checkpoint", Rank: 3, Parent: None, Site: 1, End: 14, Offset: 5, Data: data},
@@ -98,7 +98,7 @@ func TestFileRoundTrips(t *testing.T) {
 		t.Error("overlapping payloads do not share memory")
 	}
 	withoutData, err := ReadFileWithoutData(path)
-	for payload := range original.getPayloads() {
+	for payload := range getPayloads(original) {
 		*payload = append([]byte(nil), make([]byte, len(*payload))...)
 	}
 	if err != nil || !reflect.DeepEqual(withoutData, original) {
@@ -107,7 +107,7 @@ func TestFileRoundTrips(t *testing.T) {
 }
 
 func newWriteTrace(payloads [][]byte) *Trace {
-	t := &Trace{Servers: []Server{{"s", DefaultModel, PageSize}}, Processes: []string{"s"}, Setup: []Event{{Op: Create, Path: "/a", Call: None, Site: None}}}
+	t := &Trace{Servers: []Server{{Name: "s", Model: DefaultModel, SectorSize: PageSize}}, Processes: []string{"s"}, Setup: []Event{{Op: Create, Path: "/a", Call: None, Site: None}}}
 	for _, payload := range payloads {
 		t.Events = append(t.Events, Event{Op: Write, Path: "/a", Call: None, Site: None, Data: payload})
 	}
@@ -199,7 +199,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, records, literals []byte) {
 		const payloadLimit = 1 << 20
 		(&reader{data: records}).readSection(payloadLimit)
-		content, err := encodeContainer(sample.getHeader(), records, literals)
+		content, err := encodeContainer(getHeader(sample), records, literals)
 		if err != nil {
 			t.Fatal(err)
 		}

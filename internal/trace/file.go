@@ -46,7 +46,7 @@ func ReadHeader(path string) (Header, error) {
 		if err != nil {
 			return Header{}, err
 		}
-		return t.getHeader(), nil
+		return getHeader(t), nil
 	}
 	content, err := readContent(path)
 	if err != nil {

@@ -7,19 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 // MaxLineBytes limits one line of a JSON Lines trace.
 const MaxLineBytes = 1 << 30
-
-// DefaultModel is the persistence model of a server that names none.
-const DefaultModel = "ext4-ordered"
 
 const jsonFormat, jsonVersion = "crashcut-trace", 1
 
@@ -151,7 +149,7 @@ func (p *jsonParser) parseHeader(text []byte) error {
 		p.processIndexes[server.Name] = int32(len(p.trace.Servers))
 		p.trace.Servers, p.trace.Processes = append(p.trace.Servers, server), append(p.trace.Processes, server.Name)
 	}
-	return p.trace.validateProcesses()
+	return validateProcesses(p.trace)
 }
 
 // internValue returns the index of key, and appends value to list if key is new.
@@ -212,9 +210,13 @@ func (p *jsonParser) parseEvent(text []byte) error {
 	if line.Op == nil {
 		return errors.New("the event lacks the field \"op\"")
 	}
-	op := Op(max(0, slices.Index(opNames[:], *line.Op)))
-	if !op.isValid() || op == CallBegin || op == CallEnd {
-		return fmt.Errorf("op %.60q is not one of %s, %v", *line.Op, strings.Join(opNames[Create:Mark+1], ", "), Symlink)
+	op := sdktrace.ParseOp(*line.Op)
+	if !op.IsValid() || op == CallBegin || op == CallEnd {
+		var names []string
+		for known := Create; known <= Mark; known++ {
+			names = append(names, known.String())
+		}
+		return fmt.Errorf("op %.60q is not one of %s, %v", *line.Op, strings.Join(names, ", "), Symlink)
 	}
 	event, missing := line.convertFields(op)
 	switch {
@@ -269,7 +271,7 @@ func (p *jsonParser) sortAndValidate() error {
 		sorted[position] = t.Events[index]
 	}
 	t.Events = sorted
-	p.line, err = p.headerLine, t.Validate()
+	p.line, err = p.headerLine, Validate(t)
 	if !errors.As(err, &eventError) {
 		return err
 	}

@@ -21,7 +21,7 @@ const jsonSample = jsonHeaderLine + `{"process": "s0", "setup": true, "op": "cre
 
 func TestJSONLinesAcceptsCommonEncodings(t *testing.T) {
 	expected := &Trace{
-		Servers: []Server{{"s0", DefaultModel, PageSize}}, Processes: []string{"s0", "client0"}, Sites: []Site{{"f", "f.c", 4, ""}},
+		Servers: []Server{{Name: "s0", Model: DefaultModel, SectorSize: PageSize}}, Processes: []string{"s0", "client0"}, Sites: []Site{{Function: "f", File: "f.c", Line: 4}},
 		Setup: []Event{{Op: Create, Path: "/é a", Call: None, Site: None}},
 		Events: []Event{
 			{Op: Send, Process: 1, Call: None, Site: None},

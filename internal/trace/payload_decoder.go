@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"lakemoor.example/crashcut/internal/heap"
-	"lakemoor.example/crashcut/internal/pattern"
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 // payloadDecoder rebuilds payloads. One that has a single segment shares the memory of its source.
@@ -24,7 +24,7 @@ func (d *payloadDecoder) decodePayloads(r *reader, t *Trace) {
 	if d.needsData {
 		t.Patterns = d.generateExtents(r, extents)
 	}
-	for payload := range t.getPayloads() {
+	for payload := range getPayloads(t) {
 		var segments []segment
 		codeSegments(r, &segments)
 		length := 0

@@ -9,7 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lakemoor.example/crashcut/internal/pattern"
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 // A payload is the data of a call or of a Write event. It is stored as a list of segments, each a
@@ -57,7 +57,7 @@ func codeSegments(c coder, segments *[]segment) {
 
 // getPayloads yields each payload with the index of the call that probably contains it, or None.
 // The payload of call i is the i-th.
-func (t *Trace) getPayloads() iter.Seq2[*[]byte, int32] {
+func getPayloads(t *Trace) iter.Seq2[*[]byte, int32] {
 	return func(yield func(*[]byte, int32) bool) {
 		for index := range t.Calls {
 			if !yield(&t.Calls[index].Data, t.Calls[index].Parent) {
@@ -87,7 +87,7 @@ type payloadEncoder struct {
 // encodePayloads writes the extents and the segments of all payloads, and returns the literal section.
 func encodePayloads(w *writer, t *Trace) ([]byte, error) {
 	encoder := payloadEncoder{indexByHash: map[uint64]int{}}
-	for payload, call := range t.getPayloads() {
+	for payload, call := range getPayloads(t) {
 		var segments []segment
 		if offset, isFound := findInCall(t, call, *payload); isFound {
 			segments = []segment{{source: payloadSource, index: int(call), offset: offset, length: len(*payload)}}

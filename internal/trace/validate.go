@@ -8,98 +8,28 @@ import (
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
-// PageSize is the size of a page of the page cache, and the largest sector size.
-const PageSize = 4096
-
-// The limits of a trace.
-const (
-	MinSectorSize   = 512
-	MaxProcessCount = 1 << 16
-	// MaxEventCount limits each of Setup, Events, Calls and Sites.
-	MaxEventCount = 1 << 22
-	// MaxFileSize limits the size of a file on a traced disk.
-	MaxFileSize = 1 << 40
-)
-
-// EventError reports an invalid event.
-type EventError struct {
-	// Index refers to Trace.Setup if IsSetup, and otherwise to Trace.Events.
-	Index   int
-	IsSetup bool
-	Err     error
-}
-
-func (e *EventError) Error() string {
-	if e.IsSetup {
-		return fmt.Sprintf("setup event %d: %v", e.Index, e.Err)
-	}
-	return fmt.Sprintf("event %d: %v", e.Index, e.Err)
-}
-
-func (e *EventError) Unwrap() error { return e.Err }
-
-// MatchMessages returns, for each event, the index of the Send that it receives, or None.
-func MatchMessages(events []Event) ([]int32, error) {
-	// A message's state is unsent, received, or one more than the index of its Send.
-	const unsent, received = 0, -1
-	sends := make([]int32, len(events))
-	// The recorder and the parser number messages from 0, but the format permits any number.
-	denseStates, sparseStates := make([]int32, len(events)), map[int32]*int32{}
-	for index := range events {
-		event := &events[index]
-		sends[index] = None
-		if event.Op != Send && event.Op != Receive {
-			continue
-		}
-		var state *int32
-		if uint(event.Message) < uint(len(denseStates)) {
-			state = &denseStates[event.Message]
-		} else if state = sparseStates[event.Message]; state == nil {
-			state = new(int32)
-			sparseStates[event.Message] = state
-		}
-		var problem string
-		switch {
-		case event.Op == Send && *state != unsent:
-			problem = "is sent twice"
-		case event.Op == Send:
-			*state = int32(index) + 1
-		case *state == unsent:
-			problem = "is received without an earlier send: it is unmatched or cyclic"
-		case *state == received:
-			problem = "is received twice"
-		default:
-			sends[index], *state = *state-1, received
-		}
-		if problem != "" {
-			return nil, &EventError{Index: index, Err: fmt.Errorf("message %d %s", event.Message, problem)}
-		}
-	}
-	return sends, nil
-}
-
 // Validate checks the limits, that every index is in range, that Events is a linear extension of
 // happens-before, and that every disk call succeeds. An error about an event is an *EventError.
-func (t *Trace) Validate() error {
+func Validate(t *Trace) error {
 	if count := max(len(t.Setup), len(t.Events), len(t.Calls), len(t.Sites)); count > MaxEventCount {
 		return fmt.Errorf("%d events, calls or sites exceed the limit of %d", count, MaxEventCount)
 	}
-	if err := t.validateProcesses(); err != nil {
+	if err := validateProcesses(t); err != nil {
 		return err
 	}
 	namespace := NewNamespace(len(t.Servers))
 	for index := range t.Setup {
-		if err := t.validateEvent(&t.Setup[index], namespace); err != nil {
+		if err := validateEvent(t, &t.Setup[index], namespace); err != nil {
 			return &EventError{Index: index, IsSetup: true, Err: err}
 		}
 	}
 	for index := range t.Events {
-		if err := t.validateEvent(&t.Events[index], namespace); err != nil {
+		if err := validateEvent(t, &t.Events[index], namespace); err != nil {
 			return &EventError{Index: index, Err: err}
 		}
 	}
 	for index := range t.Calls {
-		if err := t.validateCall(index); err != nil {
+		if err := validateCall(t, index); err != nil {
 			return fmt.Errorf("call %d: %w", index, err)
 		}
 	}
@@ -107,7 +37,7 @@ func (t *Trace) Validate() error {
 	return err
 }
 
-func (t *Trace) validateProcesses() error {
+func validateProcesses(t *Trace) error {
 	if len(t.Processes) > MaxProcessCount {
 		return fmt.Errorf("%d processes exceed the limit of %d", len(t.Processes), MaxProcessCount)
 	}
@@ -147,8 +77,8 @@ func checkRange(offset int64, length int) error {
 	return nil
 }
 
-func (t *Trace) validateEvent(event *Event, namespace *Namespace) error {
-	if !event.Op.isValid() {
+func validateEvent(t *Trace, event *Event, namespace *Namespace) error {
+	if !event.Op.IsValid() {
 		return fmt.Errorf("op %d is unknown", event.Op)
 	}
 	if event.Process < 0 || int(event.Process) >= len(t.Processes) {
@@ -182,7 +112,7 @@ func isValidString(text string, maxLength int) bool {
 	return text != "" && len(text) <= maxLength && strings.IndexByte(text, 0) < 0
 }
 
-func (t *Trace) validateCall(index int) error {
+func validateCall(t *Trace, index int) error {
 	call := &t.Calls[index]
 	if call.Begin > call.End || (call.Begin == None) != (call.End == None) {
 		return fmt.Errorf("begin %d and end %d are not a range of events", call.Begin, call.End)

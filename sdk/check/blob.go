@@ -5,8 +5,8 @@ import (
 	"sync"
 	"unsafe"
 
-	"lakemoor.example/crashcut/internal/pattern"
 	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 // blobStore memoizes pure functions of data, so that a check that runs once per branch neither

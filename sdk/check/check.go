@@ -8,10 +8,10 @@ import (
 
 	"go.starlark.net/starlark"
 
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 const (

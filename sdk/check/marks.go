@@ -3,8 +3,8 @@ package check
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // mark is the condition that io.mark has run with one label.

@@ -7,9 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/causality"
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -97,7 +96,7 @@ func TestOnlyAllGatherOrdersRanks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	order, err := causality.Build(recorded)
+	order, err := trace.BuildOrder(recorded)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 

@@ -38,7 +38,7 @@ func verifyDisks(t *Trace, endpoints []Endpoint) error {
 			return fmt.Errorf("server %s: %w", endpoint.Name, err)
 		}
 	}
-	if err := t.Validate(); err != nil {
+	if err := trace.Validate(t); err != nil {
 		return fmt.Errorf("the recorded trace is invalid: %w", err)
 	}
 	rebuiltDisks, err := buildFinalDisks(t)

@@ -19,7 +19,7 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // Script is a main file and the files that it loads, after their top levels have run.

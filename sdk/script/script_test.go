@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 func requireLoadResult(t *testing.T, source, expected string) {

@@ -9,8 +9,8 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/terminal"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // maximumStepCount limits the interpreter steps of one thread. It is a variable so that a test can lower it.

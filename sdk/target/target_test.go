@@ -8,9 +8,9 @@ import (
 	"lakemoor.example/crashcut/internal/persistence"
 	"lakemoor.example/crashcut/internal/protocol"
 	"lakemoor.example/crashcut/internal/testutil"
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/internal/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // callWithoutDescriptors runs call while this process can open no file.

@@ -10,8 +10,8 @@ import (
 	"cmp"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // Layer names the part of the storage stack whose contract a task checks.

@@ -1,20 +1,19 @@
-package causality_test
+package trace_test
 
 import (
 	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/causality"
-	"lakemoor.example/crashcut/internal/trace"
 	"lakemoor.example/crashcut/internal/trace/tracetest"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 func TestHappensBeforeMatchesTransitiveClosure(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		recorded := tracetest.Generate(random, tracetest.Options{Servers: tracetest.DrawServers(random, 3, []string{trace.DefaultModel}), ClientCount: 3, EventCount: 80})
-		order, err := causality.Build(recorded)
+		order, err := trace.BuildOrder(recorded)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -43,7 +42,7 @@ func TestBuildRejectsInvalidMessages(t *testing.T) {
 		"event 1: message 0 is sent twice":                       {send, send},
 		"event 2: message 0 is received twice":                   {send, receive, receive},
 	} {
-		_, err := causality.Build(&trace.Trace{Processes: []string{"a", "b"}, Events: events})
+		_, err := trace.BuildOrder(&trace.Trace{Processes: []string{"a", "b"}, Events: events})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}

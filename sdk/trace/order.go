@@ -1,11 +1,6 @@
-// Package causality orders the events of a trace by happens-before.
-package causality
+package trace
 
-import (
-	"fmt"
-
-	"lakemoor.example/crashcut/internal/trace"
-)
+import "fmt"
 
 // MaxClockEntries limits the product of a trace's receives and processes. An entry takes 4 bytes.
 const MaxClockEntries = 1 << 28
@@ -23,19 +18,19 @@ type eventRecord struct {
 	process, position int32
 	// clockOffset indexes Order.clocks.
 	clockOffset int32
-	// send is the matching Send of a Receive, and otherwise trace.None.
+	// send is the matching Send of a Receive, and otherwise None.
 	send int32
 }
 
-// Build computes the order. It returns an error if t.Events is not a linear extension of it.
-func Build(t *trace.Trace) (*Order, error) {
-	sends, err := trace.MatchMessages(t.Events)
+// BuildOrder computes the order. It returns an error if t.Events is not a linear extension of it.
+func BuildOrder(t *Trace) (*Order, error) {
+	sends, err := MatchMessages(t.Events)
 	if err != nil {
 		return nil, err
 	}
 	processCount, clockCount := len(t.Processes), 1
 	for _, send := range sends {
-		if send != trace.None {
+		if send != None {
 			clockCount++
 		}
 	}
@@ -49,7 +44,7 @@ func Build(t *trace.Trace) (*Order, error) {
 		byProcess:    make([][]int32, processCount),
 	}
 	for process := range order.clocks {
-		order.clocks[process] = trace.None
+		order.clocks[process] = None
 	}
 	clockOffsets := make([]int32, processCount)
 	for index, send := range sends {
@@ -57,7 +52,7 @@ func Build(t *trace.Trace) (*Order, error) {
 		if process < 0 || int(process) >= processCount {
 			return nil, fmt.Errorf("event %d: process %d is not below the process count %d", index, process, processCount)
 		}
-		if send != trace.None {
+		if send != None {
 			clockOffsets[process] = order.appendClock(clockOffsets[process], send)
 		}
 		order.events[index] = eventRecord{process, int32(len(order.byProcess[process])), clockOffsets[process], send}
@@ -88,7 +83,7 @@ func (o *Order) HappensBefore(a, b int32) bool {
 	return a <= o.clocks[record.clockOffset+process]
 }
 
-// GetClock returns, for each other process, its last event that happens before event, or trace.None.
+// GetClock returns, for each other process, its last event that happens before event, or None.
 // The element of event's own process is at most event. The caller must not modify the result.
 func (o *Order) GetClock(event int32) []int32 {
 	offset := int(o.events[event].clockOffset)
@@ -101,14 +96,14 @@ func (o *Order) GetEvents(process int32) []int32 { return o.byProcess[process] }
 // GetPosition returns the index of event in GetEvents of its process.
 func (o *Order) GetPosition(event int32) int32 { return o.events[event].position }
 
-// GetPrevious returns the preceding event of the same process, or trace.None.
+// GetPrevious returns the preceding event of the same process, or None.
 func (o *Order) GetPrevious(event int32) int32 {
 	record := o.events[event]
 	if record.position == 0 {
-		return trace.None
+		return None
 	}
 	return o.byProcess[record.process][record.position-1]
 }
 
-// GetSend returns the Send that event receives, or trace.None if event is no Receive.
+// GetSend returns the Send that event receives, or None if event is no Receive.
 func (o *Order) GetSend(event int32) int32 { return o.events[event].send }

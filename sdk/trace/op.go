@@ -1,6 +1,9 @@
 package trace
 
-import "strconv"
+import (
+	"slices"
+	"strconv"
+)
 
 // opNames are the values of "op" in JSON Lines.
 var opNames = [...]string{
@@ -10,10 +13,14 @@ var opNames = [...]string{
 	CallEnd: "call_end", Symlink: "symlink",
 }
 
-func (op Op) isValid() bool { return op >= Create && int(op) < len(opNames) }
+// ParseOp is the inverse of Op.String. The result is not valid if name is unknown.
+func ParseOp(name string) Op { return Op(max(0, slices.Index(opNames[:], name))) }
+
+// IsValid reports whether op is one of the constants.
+func (op Op) IsValid() bool { return op >= Create && int(op) < len(opNames) }
 
 func (op Op) String() string {
-	if !op.isValid() {
+	if !op.IsValid() {
 		return "op" + strconv.Itoa(int(op))
 	}
 	return opNames[op]
