@@ -90,7 +90,8 @@ func planJob(source *traceFile, name string, target build, jobOptions job.Option
 // of the builds. The copies of a trace get different builds. As in "crashcut submit", the largest file is first.
 func planBatch(traces []traceFile, builds []build, developerCount, copyCount int, jobOptions job.Options) ([][]plannedJob, error) {
 	if copyCount < 1 || copyCount > len(builds) || developerCount%len(builds) != 0 {
-		return nil, fmt.Errorf("%d builds must divide %d developers, and be at least as many as the %d copies", len(builds), developerCount, copyCount)
+		return nil, fmt.Errorf("%d builds must divide %d developers, and be at least as many as the %d copies", len(builds),
+			developerCount, copyCount)
 	}
 	jobs := make([][]plannedJob, developerCount)
 	for index := range traces {

@@ -57,9 +57,16 @@ func measureDuplicates(ctx context.Context, b *benchmark, traces []traceFile) (v
 		const keys = "crashcut_table_keys_total/"
 		distinctCount = cmp.Or(distinctCount, m.getWorkerIncrease("crashcut_table_inserted_keys_total"))
 		replayCount := float64(m.sumStatistics().ReplayCount)
-		b.printLine("  table: %.0f hits, %.0f misses, %.0f unanswered, %.0f stores dropped, %.0f evicted", m.getWorkerIncrease(keys+"hit"), m.getWorkerIncrease(keys+"miss"),
-			m.getWorkerIncrease(keys+"unanswered"), m.getWorkerIncrease(keys+"store_dropped"), m.getWorkerIncrease("crashcut_table_evicted_keys_total"))
-		b.printLine("duplicates: table %s: %.0f replays of %.0f distinct images, %.2f%% duplicates", setting, replayCount, distinctCount, 100*(1-distinctCount/replayCount))
+		b.printLine(
+			"  table: %.0f hits, %.0f misses, %.0f unanswered, %.0f stores dropped, %.0f evicted",
+			m.getWorkerIncrease(keys+"hit"),
+			m.getWorkerIncrease(keys+"miss"),
+			m.getWorkerIncrease(keys+"unanswered"),
+			m.getWorkerIncrease(keys+"store_dropped"),
+			m.getWorkerIncrease("crashcut_table_evicted_keys_total"),
+		)
+		b.printLine("duplicates: table %s: %.0f replays of %.0f distinct images, %.2f%% duplicates", setting, replayCount,
+			distinctCount, 100*(1-distinctCount/replayCount))
 	}
 	return violations
 }
@@ -89,8 +96,10 @@ func measureEfficiency(ctx context.Context, b *benchmark, traces []traceFile, wo
 		jobsPerSlot := float64(len(m.jobs)) / float64(m.slotCount)
 		throughput, busyThroughput := jobsPerSlot/m.wallSeconds, jobsPerSlot/m.getReportTime(99)
 		firstThroughput, firstBusyThroughput = cmp.Or(firstThroughput, throughput), cmp.Or(firstBusyThroughput, busyThroughput)
-		b.printLine("efficiency: %d workers against %d: %.0f%% to the last report (%.3f jobs per slot-second), %.0f%% to 99%% of the reports (%.3f)",
-			m.workerCount, workerCounts[0], 100*throughput/firstThroughput, throughput, 100*busyThroughput/firstBusyThroughput, busyThroughput)
+		b.printLine(
+			"efficiency: %d workers against %d: %.0f%% to the last report (%.3f jobs per slot-second), %.0f%% to 99%% of the reports (%.3f)",
+			m.workerCount, workerCounts[0], 100*throughput/firstThroughput, throughput, 100*busyThroughput/firstBusyThroughput,
+			busyThroughput)
 	}
 	return violations
 }
@@ -139,23 +148,41 @@ func measureLatency(ctx context.Context, b *benchmark, traces []traceFile, inter
 			if latencies = append(latencies, latency.Seconds()); latency <= latencyGoal {
 				timelyCount++
 			} else if len(latencies)-timelyCount <= 10 {
-				b.printLine("  slow small job %s: began after %.1f s, took %.1f s to submit and %.1f s in all, %.1f core-seconds", finished.job.Report.Name,
-					finished.startedAt.Sub(m.startedAt).Seconds(), finished.submittedAt.Sub(finished.startedAt).Seconds(), latency.Seconds(), finished.job.Report.Statistics.CPUSeconds)
+				b.printLine(
+					"  slow small job %s: began after %.1f s, took %.1f s to submit and %.1f s in all, %.1f core-seconds",
+					finished.job.Report.Name,
+					finished.startedAt.Sub(m.startedAt).Seconds(),
+					finished.submittedAt.Sub(finished.startedAt).Seconds(),
+					latency.Seconds(),
+					finished.job.Report.Statistics.CPUSeconds,
+				)
 			}
 		}
 	}
 	if len(latencies) == 0 {
 		return errors.New("the batch ended before the first small job")
 	}
-	b.printLine("latency: %d small jobs, %.1f%% within %s; median %.2f s, 99th percentile %.2f s, maximum %.2f s", len(latencies),
-		100*float64(timelyCount)/float64(len(latencies)), latencyGoal, getPercentile(latencies, 50), getPercentile(latencies, 99), slices.Max(latencies))
-	b.printLine("  beyond a job's own core-seconds: median %.2f s, 99th percentile %.2f s", getPercentile(overheads, 50), getPercentile(overheads, 99))
+	b.printLine(
+		"latency: %d small jobs, %.1f%% within %s; median %.2f s, 99th percentile %.2f s, maximum %.2f s",
+		len(latencies),
+		100*float64(timelyCount)/float64(
+			len(latencies),
+		),
+		latencyGoal,
+		getPercentile(latencies, 50),
+		getPercentile(latencies, 99),
+		slices.Max(latencies),
+	)
+	b.printLine("  beyond a job's own core-seconds: median %.2f s, 99th percentile %.2f s", getPercentile(overheads, 50),
+		getPercentile(overheads, 99))
 	return verdictChecker{}.checkJobs(b, slices.Concat(m.jobs, smallJobs), true)
 }
 
 // runSmallJobs starts one job per interval, without waiting for earlier ones, until running ends or
 // every pair of a trace and a build has been used.
-func (b *benchmark) runSmallJobs(ctx, running context.Context, traces []traceFile, builds []build, interval time.Duration) (finished []finishedJob, err error) {
+func (b *benchmark) runSmallJobs(
+	ctx, running context.Context, traces []traceFile, builds []build, interval time.Duration,
+) (finished []finishedJob, err error) {
 	developers := make([]*developer, len(builds))
 	for index := range builds {
 		if developers[index], err = newDeveloper(ctx, b.authority, "bench-small-"+rand.Text()[:6]); err != nil {

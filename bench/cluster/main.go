@@ -48,23 +48,29 @@ so no cache or earlier result helps it.`,
 	flags.StringVar(&shared.engine, "engine", "", "the jobs' engine (default: that of crashcut)")
 	flags.Int64Var(&shared.stateBudget, "state-budget", 0, "the jobs' state budget (default: that of crashcut)")
 	flags.Int64Var(&shared.tallyBudget, "tally-budget", 0, "the jobs' tally budget (default: that of crashcut)")
-	flags.StringVar(&shared.faultCommand, "fault-command", "", "shell `COMMAND` that kills the worker named $1 at the address $2; runs for 1% of the workers per minute")
+	flags.StringVar(&shared.faultCommand, "fault-command", "",
+		"shell `COMMAND` that kills the worker named $1 at the address $2; runs for 1% of the workers per minute")
 	flags.BoolVar(&shared.isTimelinePrinted, "timeline", false, "print the number of leases and the coordinators' load for each second")
 	cobra.CheckErr(root.MarkPersistentFlagRequired("authority"))
 	cobra.CheckErr(root.MarkPersistentFlagRequired("target"))
 
 	addCommand := func(use, summary string, run func(context.Context, *benchmark, []traceFile) error) *cobra.Command {
-		command := &cobra.Command{Use: use, Short: summary, Args: cobra.MinimumNArgs(1), RunE: func(command *cobra.Command, paths []string) error {
-			traces, err := readTraces(paths)
-			if err != nil {
-				return err
-			}
-			b, err := openBenchmark(shared, command.OutOrStdout())
-			if err != nil {
-				return err
-			}
-			return run(command.Context(), b, traces)
-		}}
+		command := &cobra.Command{
+			Use:   use,
+			Short: summary,
+			Args:  cobra.MinimumNArgs(1),
+			RunE: func(command *cobra.Command, paths []string) error {
+				traces, err := readTraces(paths)
+				if err != nil {
+					return err
+				}
+				b, err := openBenchmark(shared, command.OutOrStdout())
+				if err != nil {
+					return err
+				}
+				return run(command.Context(), b, traces)
+			},
+		}
 		root.AddCommand(command)
 		return command
 	}

@@ -74,14 +74,24 @@ func (b *benchmark) printMeasurement(m *measurement) {
 	for _, finished := range m.jobs {
 		lastSubmission = max(lastSubmission, finished.submittedAt.Sub(m.startedAt))
 	}
-	b.printLine("%d jobs (%.0f MB of traces) from %d developers on %d workers with %d slots: %.1f s", len(m.jobs), float64(m.uploadBytes)/megabyte, m.developerCount, m.workerCount, m.slotCount, m.wallSeconds)
-	b.printLine("  all submitted after %.1f s; 50%% reported after %.1f s, 99%% after %.1f s", lastSubmission.Seconds(), m.getReportTime(50), m.getReportTime(99))
-	b.printLine("  %d units, %.0f core-seconds, %.0f%% of the slots' time", statistics.UnitCount, statistics.CPUSeconds, 100*statistics.CPUSeconds/m.wallSeconds/float64(m.slotCount))
+	b.printLine("%d jobs (%.0f MB of traces) from %d developers on %d workers with %d slots: %.1f s", len(m.jobs),
+		float64(m.uploadBytes)/megabyte, m.developerCount, m.workerCount, m.slotCount, m.wallSeconds)
+	b.printLine("  all submitted after %.1f s; 50%% reported after %.1f s, 99%% after %.1f s", lastSubmission.Seconds(),
+		m.getReportTime(50), m.getReportTime(99))
+	b.printLine("  %d units, %.0f core-seconds, %.0f%% of the slots' time", statistics.UnitCount, statistics.CPUSeconds,
+		100*statistics.CPUSeconds/m.wallSeconds/float64(m.slotCount))
 	const unitSeconds = "crashcut_worker_unit_seconds/"
-	b.printLine("  slot-seconds: %.0f committed (%.0f waiting for blobs), %.0f discarded, %.0f failed", m.getWorkerIncrease(unitSeconds+"committed"),
-		m.getWorkerIncrease("crashcut_worker_blob_wait_seconds_total"), m.getWorkerIncrease(unitSeconds+"duplicate")+m.getWorkerIncrease(unitSeconds+"obsolete"), m.getWorkerIncrease(unitSeconds+"failed"))
-	b.printLine("  blobs: %.0f MB from storage nodes, %.0f MB from workers, %.0f failed transfers between workers", m.getWorkerIncrease("crashcut_blob_cache_storage_bytes_total")/megabyte,
-		m.getWorkerIncrease("crashcut_blob_cache_peer_bytes_total")/megabyte, m.getWorkerIncrease("crashcut_blob_cache_peer_failures_total"))
+	b.printLine(
+		"  slot-seconds: %.0f committed (%.0f waiting for blobs), %.0f discarded, %.0f failed",
+		m.getWorkerIncrease(unitSeconds+"committed"),
+		m.getWorkerIncrease("crashcut_worker_blob_wait_seconds_total"),
+		m.getWorkerIncrease(unitSeconds+"duplicate")+m.getWorkerIncrease(unitSeconds+"obsolete"),
+		m.getWorkerIncrease(unitSeconds+"failed"),
+	)
+	b.printLine("  blobs: %.0f MB from storage nodes, %.0f MB from workers, %.0f failed transfers between workers",
+		m.getWorkerIncrease("crashcut_blob_cache_storage_bytes_total")/megabyte,
+		m.getWorkerIncrease("crashcut_blob_cache_peer_bytes_total")/megabyte,
+		m.getWorkerIncrease("crashcut_blob_cache_peer_failures_total"))
 	lostWorkerCount := 0
 	for address, before := range m.workersBefore {
 		if m.workersAfter[address].values[startMetric] != before.values[startMetric] {
@@ -94,8 +104,14 @@ func (b *benchmark) printMeasurement(m *measurement) {
 	slowest := slices.SortedFunc(slices.Values(m.jobs), func(x, y finishedJob) int { return y.finishedAt.Compare(x.finishedAt) })
 	for _, finished := range slowest[:min(len(slowest), slowestJobCount)] {
 		statistics := finished.job.Report.Statistics
-		b.printLine("  late job %s: submitted after %.1f s, reported after %.1f s, %d units, %.1f core-seconds", finished.job.Report.Name,
-			finished.submittedAt.Sub(m.startedAt).Seconds(), finished.finishedAt.Sub(m.startedAt).Seconds(), statistics.UnitCount, statistics.CPUSeconds)
+		b.printLine(
+			"  late job %s: submitted after %.1f s, reported after %.1f s, %d units, %.1f core-seconds",
+			finished.job.Report.Name,
+			finished.submittedAt.Sub(m.startedAt).Seconds(),
+			finished.finishedAt.Sub(m.startedAt).Seconds(),
+			statistics.UnitCount,
+			statistics.CPUSeconds,
+		)
 	}
 	if b.isTimelinePrinted {
 		b.printTimeline(m)
@@ -113,8 +129,9 @@ func (b *benchmark) printCoordinators(m *measurement) {
 		cpuSeconds, peakCores := m.getCoordinatorRate(address, cpuMetric)
 		received, peakReceived := m.getCoordinatorRate(address, receivedMetric)
 		sent, peakSent := m.getCoordinatorRate(address, sentMetric)
-		b.printLine("  %s %s: %.2f cores (peak %.2f), %.0f MB of memory, received %.0f MB (peak %.0f MB/s), sent %.0f MB (peak %.0f MB/s)", role, address,
-			cpuSeconds/m.wallSeconds, peakCores, peakMemory/megabyte, received/megabyte, peakReceived/megabyte, sent/megabyte, peakSent/megabyte)
+		b.printLine("  %s %s: %.2f cores (peak %.2f), %.0f MB of memory, received %.0f MB (peak %.0f MB/s), sent %.0f MB (peak %.0f MB/s)",
+			role, address, cpuSeconds/m.wallSeconds, peakCores, peakMemory/megabyte, received/megabyte, peakReceived/megabyte,
+			sent/megabyte, peakSent/megabyte)
 	}
 }
 
@@ -122,8 +139,9 @@ func (b *benchmark) printTimeline(m *measurement) {
 	for index, samples := range m.coordinatorTimeline[1:] {
 		for address, current := range samples {
 			if previous := m.coordinatorTimeline[index][address]; current.values[coordinatorPrefix+"is_leader"] == 1 {
-				b.printLine("  %5.1f s: %4.0f workers, %4.0f leases, %6.0f pending, %5.0f commits, leader %.2f core-seconds", current.takenAt.Sub(m.startedAt).Seconds(),
-					current.values[coordinatorPrefix+"workers"], current.values[coordinatorPrefix+"leases"], current.values[coordinatorPrefix+"pending_units"],
+				b.printLine("  %5.1f s: %4.0f workers, %4.0f leases, %6.0f pending, %5.0f commits, leader %.2f core-seconds",
+					current.takenAt.Sub(m.startedAt).Seconds(), current.values[coordinatorPrefix+"workers"],
+					current.values[coordinatorPrefix+"leases"], current.values[coordinatorPrefix+"pending_units"],
 					getIncrease(previous, current, coordinatorPrefix+"committed_units_total"), getIncrease(previous, current, cpuMetric))
 			}
 		}

@@ -39,8 +39,13 @@ func openBenchmark(shared options, output io.Writer) (*benchmark, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &benchmark{options: shared, output: output, operator: client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator)),
-		coordinatorClient: credential.NewHTTPClient(credentials.Coordinator), workerClient: credential.NewHTTPClient(credentials.Worker)}
+	b := &benchmark{
+		options:           shared,
+		output:            output,
+		operator:          client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator)),
+		coordinatorClient: credential.NewHTTPClient(credentials.Coordinator),
+		workerClient:      credential.NewHTTPClient(credentials.Worker),
+	}
 	if b.authority, err = credentials.ReadAuthority(shared.authorityPath); err != nil {
 		return nil, err
 	}
@@ -77,7 +82,9 @@ type measurement struct {
 
 // runBatch submits copyCount copies of the traces and waits for all reports. If alongside is not nil, it
 // runs concurrently, with a context that ends with the batch.
-func (b *benchmark) runBatch(ctx context.Context, traces []traceFile, copyCount int, jobOptions job.Options, alongside func(context.Context) error) (*measurement, error) {
+func (b *benchmark) runBatch(
+	ctx context.Context, traces []traceFile, copyCount int, jobOptions job.Options, alongside func(context.Context) error,
+) (*measurement, error) {
 	plan, err := planBatch(traces, createBuilds(b.target, b.buildCount), b.developerCount, copyCount, jobOptions)
 	if err != nil {
 		return nil, err
@@ -113,7 +120,14 @@ func (b *benchmark) runBatch(ctx context.Context, traces []traceFile, copyCount 
 }
 
 // runPlan is the timed part of runBatch.
-func (b *benchmark) runPlan(ctx context.Context, m *measurement, developers []*developer, plan [][]plannedJob, workers []api.Worker, alongside func(context.Context) error) error {
+func (b *benchmark) runPlan(
+	ctx context.Context,
+	m *measurement,
+	developers []*developer,
+	plan [][]plannedJob,
+	workers []api.Worker,
+	alongside func(context.Context) error,
+) error {
 	background, ctx := errgroup.WithContext(ctx)
 	running, endRun := context.WithCancel(ctx)
 	defer endRun()

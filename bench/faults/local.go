@@ -38,7 +38,8 @@ func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the night, and of the order and the victims of the faults")
 	flags.IntVar(&o.Count, "count", 300, "number of workloads for the class engine")
 	flags.IntVar(&o.coreCount, "cores", min(runtime.GOMAXPROCS(0), 8), "number of cores to use, and of workers")
-	flags.StringVar(&o.releaseDirectory, "programs", "", "use the crashcut and stripefs in `DIR`, such as an earlier release's, instead of building them")
+	flags.StringVar(&o.releaseDirectory, "programs", "",
+		"use the crashcut and stripefs in `DIR`, such as an earlier release's, instead of building them")
 }
 
 func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*load.Night, error) {

@@ -67,7 +67,8 @@ for its jobs. An interrupt ends the run, and still writes the history.`,
 	flags.StringVar(&outputPath, "output", historyName, "`FILE` that receives the history")
 	flags.DurationVar(&duration, "duration", 5*time.Minute, "how long new jobs are submitted")
 	flags.IntVar(&config.DeveloperCount, "developers", 40, "number of developers")
-	flags.IntVar(&config.ActiveJobLimit, "maximum-active-jobs", 0, "the coordinators' limit; if given, ten times as many jobs are submitted halfway")
+	flags.IntVar(&config.ActiveJobLimit, "maximum-active-jobs", 0,
+		"the coordinators' limit; if given, ten times as many jobs are submitted halfway")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the order of the workloads")
 	return command
 }

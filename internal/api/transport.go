@@ -148,5 +148,10 @@ func ReadBody(reader io.Reader, announcedLength int64) ([]byte, error) {
 // NewHTTPClient returns a client for control traffic. Its timeouts are short, so that a caller soon
 // leaves a dead coordinator.
 func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
-	return credentials.Timeouts{Dial: 2 * time.Second, Silence: 3 * time.Second, Ping: 5 * time.Second, Idle: time.Minute}.NewHTTPClient(tlsConfig)
+	return credentials.Timeouts{
+		Dial:     2 * time.Second,
+		ReadIdle: 3 * time.Second,
+		Ping:     5 * time.Second,
+		Idle:     time.Minute,
+	}.NewHTTPClient(tlsConfig)
 }

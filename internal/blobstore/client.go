@@ -22,8 +22,8 @@ import (
 
 const (
 	nodeListLifetime = time.Minute
-	// suspicionPeriod is how long a node that did not answer is tried last.
-	suspicionPeriod = 10 * time.Second
+	// backoffPeriod is how long a node that did not answer is tried last.
+	backoffPeriod = 10 * time.Second
 )
 
 // Client uploads and downloads blobs. It is safe for concurrent use. An operation tries every storage
@@ -123,7 +123,8 @@ func (c *Client) fetchNodes() ([]string, error) {
 			kind = ErrForbidden
 		}
 	}
-	return nil, fmt.Errorf("%w: no coordinator lists the storage nodes: %v", kind, failure) //nolint:errorlint // Only kind classifies the error.
+	return nil, fmt.Errorf("%w: no coordinator lists the storage nodes: %v", kind,
+		failure) //nolint:errorlint // Only kind classifies the error.
 }
 
 // ListLiveBlobs returns the blobs that the ledger names, from the first of coordinators that answers.
@@ -154,13 +155,13 @@ func (c *Client) sendExchange(ctx context.Context, request exchange) error {
 		delete(c.failedAt, request.address)
 		c.answeredAt[request.address] = time.Now()
 	} else if ctx.Err() == nil {
-		c.suspectSilentNode(request.address, time.Now())
+		c.demoteUnresponsiveNode(request.address, time.Now())
 	}
 	return err
 }
 
-// suspectSilentNode ranks a node last, unless it has answered any request after the time since.
-func (c *Client) suspectSilentNode(address string, since time.Time) {
+// demoteUnresponsiveNode ranks a node last, unless it has answered any request after the time since.
+func (c *Client) demoteUnresponsiveNode(address string, since time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.answeredAt[address].After(since) {
@@ -168,7 +169,7 @@ func (c *Client) suspectSilentNode(address string, since time.Time) {
 	}
 }
 
-// rankNodes returns all storage nodes in the rendezvous order of hash, with the suspected ones last.
+// rankNodes returns all storage nodes in the rendezvous order of hash, with the demoted ones last.
 func (c *Client) rankNodes(ctx context.Context, hash job.Hash) ([]string, error) {
 	nodes, err := c.getNodes(ctx)
 	if err != nil {
@@ -176,15 +177,15 @@ func (c *Client) rankNodes(ctx context.Context, hash job.Hash) ([]string, error)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var responsive, suspected []string
+	var responsive, demoted []string
 	for _, node := range rendezvous.RankNodes(hash, nodes) {
-		if failedAt, hasFailed := c.failedAt[node]; hasFailed && time.Since(failedAt) < suspicionPeriod {
-			suspected = append(suspected, node)
+		if failedAt, hasFailed := c.failedAt[node]; hasFailed && time.Since(failedAt) < backoffPeriod {
+			demoted = append(demoted, node)
 		} else {
 			responsive = append(responsive, node)
 		}
 	}
-	return slices.Concat(responsive, suspected), nil
+	return slices.Concat(responsive, demoted), nil
 }
 
 type reply[T any] struct {

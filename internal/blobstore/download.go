@@ -39,7 +39,9 @@ func (c *Client) downloadBlob(ctx context.Context, hash job.Hash, receive func(e
 
 // downloadOrRedirect is downloadBlob for a worker: if peerAddress is not empty, a storage node may answer
 // with sourcesHeader instead of the blob.
-func (c *Client) downloadOrRedirect(ctx context.Context, hash job.Hash, peerAddress string, receive func(http.Header, io.Reader) error) error {
+func (c *Client) downloadOrRedirect(
+	ctx context.Context, hash job.Hash, peerAddress string, receive func(http.Header, io.Reader) error,
+) error {
 	nodes, err := c.rankNodes(ctx, hash)
 	if err != nil {
 		return err
@@ -58,7 +60,8 @@ func (c *Client) downloadOrRedirect(ctx context.Context, hash job.Hash, peerAddr
 				continue
 			case errors.Is(err, ErrCorrupt):
 				// The node's periodic scrub finds the corruption if this request is lost.
-				_ = c.sendExchange(ctx, exchange{method: http.MethodPost, address: node, path: getBlobPath(hash) + verifySuffix, timeout: responseTimeout})
+				_ = c.sendExchange(ctx,
+					exchange{method: http.MethodPost, address: node, path: getBlobPath(hash) + verifySuffix, timeout: responseTimeout})
 			}
 			failures = append(failures, err)
 		}

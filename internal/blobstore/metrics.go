@@ -20,10 +20,13 @@ func newServiceMetrics(registerer prometheus.Registerer, store *store, repair *r
 		copyCount, _ := store.getUsage()
 		return float64(copyCount)
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "crashcut_blob_stored_bytes", Help: "Size of the blob copies on this node."}, func() float64 {
-		_, byteCount := store.getUsage()
-		return float64(byteCount)
-	})
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "crashcut_blob_stored_bytes", Help: "Size of the blob copies on this node."},
+		func() float64 {
+			_, byteCount := store.getUsage()
+			return float64(byteCount)
+		},
+	)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "crashcut_blob_missing_copies",
 		Help: "Live blobs that this node owns and lacks. At least 1 until its first scan has finished."}, repair.getMissingGauge)
 	return serviceMetrics{

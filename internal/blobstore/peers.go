@@ -80,6 +80,7 @@ func (c *Cache) handleDownload(writer http.ResponseWriter, request *http.Request
 		return fmt.Errorf("%w: %s", ErrNotFound, hash)
 	}
 	writer.Header().Set("Content-Type", encodedContentType)
-	c.metrics.sentBytes.Add(float64(entry.encoded.sendStream(request.Context(), writer, http.NewResponseController(writer).Flush, entry.loaded)))
+	c.metrics.sentBytes.Add(
+		float64(entry.encoded.sendStream(request.Context(), writer, http.NewResponseController(writer).Flush, entry.loaded)))
 	return nil
 }

@@ -44,7 +44,8 @@ func (c *Client) getProbeQueue(address string) *coalesce.Queue[probe, bool] {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.probeQueues[address] == nil {
-		c.probeQueues[address] = coalesce.NewQueue(maximumProbeCount, func(probes []probe) ([]bool, error) { return c.sendProbes(address, probes) })
+		c.probeQueues[address] = coalesce.NewQueue(maximumProbeCount,
+			func(probes []probe) ([]bool, error) { return c.sendProbes(address, probes) })
 	}
 	return c.probeQueues[address]
 }
@@ -69,7 +70,7 @@ func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err
 		time.AfterFunc(responseTimeout, cancel)
 	}()
 	sentAt := time.Now()
-	defer time.AfterFunc(responseTimeout, func() { c.suspectSilentNode(address, sentAt) }).Stop()
+	defer time.AfterFunc(responseTimeout, func() { c.demoteUnresponsiveNode(address, sentAt) }).Stop()
 	err = c.sendExchange(ctx, exchange{method: http.MethodPost, address: address, path: retainPath, timeout: slowTimeout,
 		body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))),
 		receive: func(_ http.Header, response io.Reader) error {
@@ -80,7 +81,7 @@ func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err
 }
 
 // probeCopies sends request to the blob's owners and reports whether enough of them have the blob. If not,
-// it also returns the nodes that answered. It asks further nodes instead of owners that are silent, and
+// it also returns the nodes that answered. It asks further nodes instead of owners that are unresponsive, and
 // waits until enough nodes have answered to hold the copies: a transfer would only slow a busy node more.
 func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool, responsive []string, err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -106,7 +107,7 @@ func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool
 		}
 		return err
 	}
-	// The period exceeds the time after which sendProbes suspects a node.
+	// The period exceeds the time after which sendProbes demotes a node.
 	ticks, hasTicked := time.Tick(responseTimeout+responseTimeout/10), false
 	for err = askOwners(); err == nil && pendingCount > 0 && copyCount < requiredCount; {
 		// A failure is an answer too: a retired node or a revoked credential must not prolong the wait.

@@ -43,12 +43,17 @@ func TestInvalidProbeDoesNotAffectTheOthersOfItsRequest(t *testing.T) {
 	if err := encodeBlob(&encoded, bytes.NewReader(content)); err != nil {
 		t.Fatal(err)
 	}
-	probes := []probe{{Hash: job.Hash{1}, Encoded: encoded.Bytes()}, {Hash: job.HashBytes(content), Encoded: encoded.Bytes()}, {Hash: job.Hash{2}}}
+	probes := []probe{
+		{Hash: job.Hash{1}, Encoded: encoded.Bytes()},
+		{Hash: job.HashBytes(content), Encoded: encoded.Bytes()},
+		{Hash: job.Hash{2}},
+	}
 	hasCopy := testutil.RequireValue(client.sendProbes(node.address, probes))(t)
 	if copyCount, _ := node.store.getUsage(); !slices.Equal(hasCopy, []bool{false, true, false}) || copyCount != 1 {
 		t.Errorf("the answers are %v and the node has %d copies, expected only the second blob", hasCopy, copyCount)
 	}
-	if _, err := client.sendProbes(node.address, make([]probe, maximumProbeCount+1)); err == nil || !strings.Contains(err.Error(), "limit is") {
+	if _, err := client.sendProbes(node.address, make([]probe, maximumProbeCount+1)); err == nil ||
+		!strings.Contains(err.Error(), "limit is") {
 		t.Errorf("too many probes gave the error %v", err)
 	}
 }

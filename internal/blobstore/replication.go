@@ -59,7 +59,7 @@ func (s *Service) fetchCopy(ctx context.Context, hash job.Hash) error {
 }
 
 // replicateBlob sends the local copy to the blob's other owners, and to the next node in rendezvous order
-// for each owner that fails or is silent. It returns when the blob is durable; the remaining transfer continues.
+// for each owner that fails or is unresponsive. It returns when the blob is durable; the remaining transfer continues.
 func (s *Service) replicateBlob(ctx context.Context, hash job.Hash) error {
 	nodes, err := s.client.rankNodes(ctx, hash)
 	if err != nil {
@@ -72,7 +72,7 @@ func (s *Service) replicateBlob(ctx context.Context, hash job.Hash) error {
 	candidates := slices.DeleteFunc(nodes, func(node string) bool { return node == s.config.Address })
 	results := make(chan error, len(candidates))
 	pendingCount, pendingLimit := 0, targetCopyCount-1
-	silenceTimeout := responseTimeout + getTransferTime(s.store.getCopySize(hash))
+	hedgeDelay := responseTimeout + getTransferTime(s.store.getCopySize(hash))
 	var failures []error
 	for {
 		for ; pendingCount < pendingLimit && len(candidates) > 0 && missingCount > 0; pendingCount++ {
@@ -89,7 +89,7 @@ func (s *Service) replicateBlob(ctx context.Context, hash job.Hash) error {
 		select {
 		case <-ctx.Done():
 			return errors.Join(ErrUnavailable, ctx.Err())
-		case <-time.After(silenceTimeout):
+		case <-time.After(hedgeDelay):
 			pendingLimit++
 		case err := <-results:
 			pendingCount--

@@ -197,7 +197,9 @@ func TestBlobsSpreadOverAllNodesAndAnEmptyDiskIsRefilled(t *testing.T) {
 			t.Errorf("the node has %d of %d blobs after the repair, and had %d", count, len(cluster.liveBlobs), expectedCount)
 		}
 	}
-	if hashes := testutil.RequireValue(cluster.nodes[5].client.ListLiveBlobs(t.Context(), cluster.authority.Coordinators))(t); !slices.Equal(hashes, cluster.liveBlobs) {
+	if hashes := testutil.RequireValue(cluster.nodes[5].client.ListLiveBlobs(t.Context(), cluster.authority.Coordinators))(
+		t,
+	); !slices.Equal(hashes, cluster.liveBlobs) {
 		t.Error("ListLiveBlobs differs from GetLiveBlobs")
 	}
 }

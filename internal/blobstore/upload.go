@@ -86,10 +86,10 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash job.Hash, content *io
 	}
 	defer release()
 	// The nodes that have just answered come first, in rendezvous order to spread the load.
-	isSilent := func(node string) bool { return !slices.Contains(responsive, node) }
-	isResponsive := func(node string) bool { return !isSilent(node) }
+	isUnresponsive := func(node string) bool { return !slices.Contains(responsive, node) }
+	isResponsive := func(node string) bool { return !isUnresponsive(node) }
 	var failures []error
-	for _, node := range slices.Concat(slices.DeleteFunc(slices.Clone(nodes), isSilent), slices.DeleteFunc(nodes, isResponsive)) {
+	for _, node := range slices.Concat(slices.DeleteFunc(slices.Clone(nodes), isUnresponsive), slices.DeleteFunc(nodes, isResponsive)) {
 		err := c.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash), body: encoded,
 			timeout: getWriteTimeout(encoded.Size())})
 		if err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrForbidden) || ctx.Err() != nil {

@@ -19,11 +19,11 @@ const (
 	DefaultRetryTimeout = 30 * time.Second
 	// attemptTimeout bounds one attempt, beyond the time that a long poll asks for.
 	attemptTimeout = 20 * time.Second
-	// silenceTimeout is how long the current coordinator may answer no call before the client asks
+	// leaderResponseTimeout is how long the current coordinator may answer no call before the client asks
 	// the others who leads. It exceeds api.HeartbeatInterval, so healthy workers never ask.
-	silenceTimeout = 1200 * time.Millisecond
-	probeInterval  = 300 * time.Millisecond
-	probeTimeout   = 2 * time.Second
+	leaderResponseTimeout = 1200 * time.Millisecond
+	probeInterval         = 300 * time.Millisecond
+	probeTimeout          = 2 * time.Second
 	// The delay before a retry grows by retryDelayStep. Its maximum lets a worker announce its units to
 	// a new leader long before they are granted again.
 	retryDelayStep    = 25 * time.Millisecond
@@ -93,7 +93,13 @@ func (c *Client) setRoute(address string) {
 }
 
 // callMethod retries method until it has a definite answer. wait is the duration of a long poll.
-func callMethod[Request, Response any](ctx context.Context, c *Client, method api.Method[Request, Response], request Request, wait time.Duration) (Response, error) {
+func callMethod[Request, Response any](
+	ctx context.Context,
+	c *Client,
+	method api.Method[Request, Response],
+	request Request,
+	wait time.Duration,
+) (Response, error) {
 	var firstFailureAt time.Time
 	for attemptCount := 1; ; attemptCount++ {
 		c.mutex.Lock()
@@ -102,7 +108,7 @@ func callMethod[Request, Response any](ctx context.Context, c *Client, method ap
 
 		attemptContext, cancel := context.WithTimeout(ctx, wait+attemptTimeout)
 		stopAborting := context.AfterFunc(current.ctx, cancel)
-		c.watchSilence(attemptContext, current)
+		c.probeWhileUnresponsive(attemptContext, current)
 		response, err := method.Call(attemptContext, c.httpClient, current.address, request)
 		stopAborting()
 		cancel()
@@ -118,7 +124,8 @@ func callMethod[Request, Response any](ctx context.Context, c *Client, method ap
 		}
 		failure := api.ToError(err)
 		if isCertificateError(err) {
-			return response, api.NewError(api.Forbidden, "coordinator %s: the credentials belong to another cluster or have expired: %v", current.address, err)
+			return response, api.NewError(api.Forbidden,
+				"coordinator %s: the credentials belong to another cluster or have expired: %v", current.address, err)
 		}
 		if failure.Code != api.Unavailable && failure.Code != api.NotLeader {
 			return response, err
@@ -126,7 +133,8 @@ func callMethod[Request, Response any](ctx context.Context, c *Client, method ap
 		if attemptCount == 1 {
 			firstFailureAt = time.Now()
 		} else if time.Since(firstFailureAt) > c.RetryTimeout {
-			return response, api.NewError(api.Unavailable, "no coordinator of %v served %s within %s; last error: %v", c.GetCoordinators(), method.Name, c.RetryTimeout, err)
+			return response, api.NewError(api.Unavailable, "no coordinator of %v served %s within %s; last error: %v",
+				c.GetCoordinators(), method.Name, c.RetryTimeout, err)
 		}
 		c.leaveRoute(current, failure.Leader)
 		select {

@@ -25,14 +25,14 @@ func (c *Client) leaveRoute(failed *route, leader string) {
 	}
 }
 
-// watchSilence probes for another leader whenever current has been silent, until attempt ends.
-func (c *Client) watchSilence(attempt context.Context, current *route) {
+// probeWhileUnresponsive probes for another leader whenever current has been unresponsive, until attempt ends.
+func (c *Client) probeWhileUnresponsive(attempt context.Context, current *route) {
 	time.AfterFunc(probeInterval, func() {
 		if attempt.Err() != nil {
 			return
 		}
 		c.mutex.Lock()
-		if time.Since(current.answeredAt) > silenceTimeout && time.Since(c.probedAt) >= probeInterval {
+		if time.Since(current.answeredAt) > leaderResponseTimeout && time.Since(c.probedAt) >= probeInterval {
 			c.probedAt = time.Now()
 			for _, address := range c.addresses {
 				if !c.isProbing[address] {
@@ -42,7 +42,7 @@ func (c *Client) watchSilence(attempt context.Context, current *route) {
 			}
 		}
 		c.mutex.Unlock()
-		c.watchSilence(attempt, current)
+		c.probeWhileUnresponsive(attempt, current)
 	})
 }
 

@@ -22,7 +22,8 @@ const (
 func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Submission) ([]api.SubmitResult, error) {
 	var results []api.SubmitResult
 	for chunk := range slices.Chunk(submissions, api.MaximumSubmissionCount) {
-		response, err := callMethod(ctx, c, api.Submit, api.SubmitRequest{Batch: batch, RequestKey: rand.Text(), Session: c.session, Submissions: chunk}, 0)
+		response, err := callMethod(ctx, c, api.Submit,
+			api.SubmitRequest{Batch: batch, RequestKey: rand.Text(), Session: c.session, Submissions: chunk}, 0)
 		if err != nil {
 			return nil, err
 		}

@@ -180,7 +180,8 @@ func (c *testCluster) newSubmissions(jobCount, firstLeafCount int) (submissions 
 	trace := c.uploadBlob("trace")
 	for index := range jobCount {
 		leafCount := int64(firstLeafCount + index)
-		submissions = append(submissions, api.Submission{Name: fmt.Sprint("job-", leafCount), Spec: newSyntheticSpec(trace, leafCount, 4, 100), Cost: leafCount})
+		submissions = append(submissions,
+			api.Submission{Name: fmt.Sprint("job-", leafCount), Spec: newSyntheticSpec(trace, leafCount, 4, 100), Cost: leafCount})
 	}
 	return submissions
 }
@@ -229,7 +230,10 @@ func (c *testCluster) startWorkers(workerCount int, beforeUnit func(api.Grant)) 
 	ctx, cancel := context.WithCancel(c.ctx)
 	for index := range workerCount {
 		name := fmt.Sprint("worker-", index)
-		w := &testWorker{client: c.newClient(credential), state: api.WorkerState{Name: name, Address: name + ".invalid:1", SlotCount: 1, IsInventory: true}}
+		w := &testWorker{
+			client: c.newClient(credential),
+			state:  api.WorkerState{Name: name, Address: name + ".invalid:1", SlotCount: 1, IsInventory: true},
+		}
 		w.client.RetryTimeout = testTimeout
 		group.Go(func() { w.runUnits(ctx, beforeUnit) })
 		group.Go(func() {
@@ -272,7 +276,8 @@ func (w *testWorker) runUnits(ctx context.Context, beforeUnit func(api.Grant)) {
 			if beforeUnit != nil {
 				beforeUnit(grant)
 			}
-			_, _ = w.client.CompleteUnit(ctx, api.CompleteRequest{WorkerName: w.getState().Name, ID: grant.ID, Result: executeSyntheticUnit(grant.Spec, grant.Unit)})
+			_, _ = w.client.CompleteUnit(ctx,
+				api.CompleteRequest{WorkerName: w.getState().Name, ID: grant.ID, Result: executeSyntheticUnit(grant.Spec, grant.Unit)})
 			w.setRunning()
 		}
 	}

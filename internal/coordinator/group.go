@@ -120,7 +120,8 @@ func (s *Server) chooseSlot(members []replication.Member) (replication.State, er
 	}
 	slot := slices.Index(addresses, s.config.ReplacedAddress)
 	if slot < 0 {
-		return replication.State{}, fmt.Errorf("address %s is not one of the coordinators %v, and does not replace one of them", s.config.Address, addresses)
+		return replication.State{}, fmt.Errorf("address %s is not one of the coordinators %v, and does not replace one of them",
+			s.config.Address, addresses)
 	}
 	s.config.Logger.Info("replacing a coordinator", "replaced_address", s.config.ReplacedAddress)
 	members[slot] = replication.Member{Generation: members[slot].Generation + 1, Address: s.config.Address}

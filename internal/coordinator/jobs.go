@@ -51,7 +51,8 @@ func (s *Server) submitJobs(ctx context.Context, request api.SubmitRequest) (api
 		}
 		s.metrics.submissions.WithLabelValues(code).Inc()
 	}
-	s.config.Logger.Info("jobs submitted", "developer", developer, "batch", request.Batch, "accepted_count", acceptedCount, "rejected_count", len(effect.Submitted)-acceptedCount)
+	s.config.Logger.Info("jobs submitted", "developer", developer, "batch", request.Batch, "accepted_count", acceptedCount,
+		"rejected_count", len(effect.Submitted)-acceptedCount)
 	return api.SubmitResponse{Results: effect.Submitted}, nil
 }
 
@@ -78,7 +79,8 @@ func (s *Server) checkSubmissions(ctx context.Context, submissions []api.Submiss
 		case submission.Spec.Trace.IsZero():
 			rejections[index] = api.NewError(api.Invalid, "job %.100q names no trace", submission.Name)
 		case max(len(submission.Name), len(options.Engine), len(options.Contract)) > api.MaximumNameLength:
-			rejections[index] = api.NewError(api.Invalid, "the name or an option of job %.100q is longer than %d bytes", submission.Name, api.MaximumNameLength)
+			rejections[index] = api.NewError(api.Invalid, "the name or an option of job %.100q is longer than %d bytes",
+				submission.Name, api.MaximumNameLength)
 		case errors.Is(err, blobstore.ErrDiskFull):
 			rejections[index] = &api.Error{Code: api.Refused, Message: err.Error(), RetryAfter: diskRetryDelay}
 		case errors.Is(err, blobstore.ErrNotFound):
@@ -163,7 +165,8 @@ func (s *Server) controlJobs(ctx context.Context, request api.ControlRequest, st
 	case len(request.JobIDs) == 0 && request.Batch == "":
 		return api.JobList{}, api.NewError(api.Invalid, "the request names no job and no batch")
 	case request.RequestKey == "" || max(len(request.RequestKey), len(request.Reason)) > api.MaximumNameLength:
-		return api.JobList{}, api.NewError(api.Invalid, "the request key is empty, or it or the reason is longer than %d bytes", api.MaximumNameLength)
+		return api.JobList{}, api.NewError(api.Invalid, "the request key is empty, or it or the reason is longer than %d bytes",
+			api.MaximumNameLength)
 	}
 	caller := getCaller(ctx)
 	effect, err := s.proposeCommand(ctx, ledger.Command{Control: &ledger.Control{

@@ -44,7 +44,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 func (s *Server) advanceScheduler(ctx context.Context, elapsed time.Duration) {
 	var commands []ledger.Command
 	_ = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error { // A follower has nothing to do.
-		commands = current.Advance(elapsed)
+		commands = current.AdvanceClock(elapsed)
 		return nil
 	})
 	for _, command := range commands {
@@ -84,7 +84,8 @@ func (s *Server) logUnreachablePeers(ctx context.Context, _ time.Duration) {
 	status := s.getStatus()
 	for _, member := range status.Members {
 		if member.State == replication.Unreachable {
-			s.config.Logger.Warn("coordinator is unreachable; start it, or start a replacement with --replace", "peer", member.Address, "has_leader", status.Leader != "")
+			s.config.Logger.Warn("coordinator is unreachable; start it, or start a replacement with --replace", "peer", member.Address,
+				"has_leader", status.Leader != "")
 		}
 	}
 }

@@ -29,8 +29,9 @@ func newMetrics(s *Server) *metrics {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
 	}
 	return &metrics{
-		registry:         registry,
-		requests:         factory.NewCounterVec(describe("requests_total", "Authorized requests, by method and result."), []string{"method", "result"}),
+		registry: registry,
+		requests: factory.NewCounterVec(describe("requests_total", "Authorized requests, by method and result."),
+			[]string{"method", "result"}),
 		submissions:      factory.NewCounterVec(describe("submissions_total", "Submitted jobs, by result."), []string{"result"}),
 		committedUnits:   factory.NewCounter(describe("committed_units_total", "Unit results that this coordinator committed as the leader.")),
 		discardedResults: factory.NewCounter(describe("discarded_results_total", "Results that arrived for a unit that was not pending.")),
@@ -52,7 +53,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	// Nothing is sent under the machine's lock.
 	var collected []prometheus.Metric
 	add := func(kind prometheus.ValueType, name, help string, value int64, labels prometheus.Labels) {
-		collected = append(collected, prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), kind, float64(value)))
+		collected = append(collected,
+			prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), kind, float64(value)))
 	}
 	addGauge := func(name, help string, value int) { add(prometheus.GaugeValue, name, help, int64(value), nil) }
 	addCounter := func(name, help string, value int64) { add(prometheus.CounterValue, name+"_total", help, value, nil) }
@@ -62,7 +64,14 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("applied_index", "The last log entry that has been applied.", int(status.AppliedIndex))
 	jobCounts := readLedger(c.server.machine, func(state *ledger.Ledger) map[report.Status]int64 {
 		addGauge("pending_units", "Pending units of the unfinished jobs.", state.GetPendingUnitCount())
-		counts := map[report.Status]int64{report.Queued: 0, report.Running: 0, report.Complete: 0, report.Incomplete: 0, report.Cancelled: 0, report.Error: 0}
+		counts := map[report.Status]int64{
+			report.Queued:     0,
+			report.Running:    0,
+			report.Complete:   0,
+			report.Incomplete: 0,
+			report.Cancelled:  0,
+			report.Error:      0,
+		}
 		for _, record := range state.Jobs {
 			counts[record.Status]++
 		}

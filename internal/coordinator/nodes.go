@@ -93,7 +93,8 @@ func (s *Server) drainWorker(ctx context.Context, request api.DrainRequest) (api
 		_, err = s.proposeCommand(ctx, ledger.Command{Drain: &request})
 	}
 	if err == nil {
-		s.config.Logger.Info("worker drain changed", "worker", request.WorkerName, "is_draining", request.IsDraining, "operator", getCaller(ctx).Name)
+		s.config.Logger.Info("worker drain changed", "worker", request.WorkerName, "is_draining", request.IsDraining,
+			"operator", getCaller(ctx).Name)
 	}
 	return api.Empty{}, err
 }
@@ -109,10 +110,12 @@ func (s *Server) revokeCredentials(ctx context.Context, request api.RevokeReques
 	// Either would leave nobody who can administer the cluster.
 	caller := getCaller(ctx)
 	if api.IsRevoked(keys, caller) {
-		return api.Empty{}, api.NewError(api.Invalid, "operator %q may not revoke the credential of this request; use another operator's", caller.Name)
+		return api.Empty{}, api.NewError(api.Invalid,
+			"operator %q may not revoke the credential of this request; use another operator's", caller.Name)
 	}
 	if api.IsRevoked(keys, s.config.Credential.GetIdentity()) {
-		return api.Empty{}, api.NewError(api.Invalid, "the leader %s uses this credential; restart the coordinators with another one first", s.config.Address)
+		return api.Empty{}, api.NewError(api.Invalid,
+			"the leader %s uses this credential; restart the coordinators with another one first", s.config.Address)
 	}
 	_, err := s.proposeCommand(ctx, ledger.Command{Revoke: &request})
 	if err == nil {

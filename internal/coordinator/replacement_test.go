@@ -65,7 +65,8 @@ func TestNodeThatCannotFetchItsShareIsNotReady(t *testing.T) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	nodes, err := c.operator.WaitUntilRedundant(ctx, func(pending []api.StorageNode) {
-		if len(pending) == 1 && pending[0].State == api.NodeCatchingUp && strings.Contains(pending[0].Blobs.String(), "1 missing: blob storage is full") {
+		if len(pending) == 1 && pending[0].State == api.NodeCatchingUp &&
+			strings.Contains(pending[0].Blobs.String(), "1 missing: blob storage is full") {
 			cancel()
 		}
 	})

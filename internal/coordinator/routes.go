@@ -68,16 +68,25 @@ func (s *Server) newHandler() http.Handler {
 	return mux
 }
 
-func addMethod[Request, Response any](s *Server, mux *http.ServeMux, method api.Method[Request, Response], policy access, serve func(context.Context, Request) (Response, error)) {
-	mux.Handle("POST "+method.GetPath(), s.authorizeRequests(policy, method.NewHandler(func(ctx context.Context, request Request) (Response, error) {
-		response, err := serve(ctx, request)
-		code := "ok"
-		if err != nil {
-			code = string(api.ToError(err).Code)
-		}
-		s.metrics.requests.WithLabelValues(method.Name, code).Inc()
-		return response, err
-	})))
+func addMethod[Request, Response any](
+	s *Server,
+	mux *http.ServeMux,
+	method api.Method[Request, Response],
+	policy access,
+	serve func(context.Context, Request) (Response, error),
+) {
+	mux.Handle(
+		"POST "+method.GetPath(),
+		s.authorizeRequests(policy, method.NewHandler(func(ctx context.Context, request Request) (Response, error) {
+			response, err := serve(ctx, request)
+			code := "ok"
+			if err != nil {
+				code = string(api.ToError(err).Code)
+			}
+			s.metrics.requests.WithLabelValues(method.Name, code).Inc()
+			return response, err
+		})),
+	)
 }
 
 func ignoreRequest[Response any](serve func(context.Context) (Response, error)) func(context.Context, api.Empty) (Response, error) {
@@ -114,7 +123,8 @@ func (s *Server) checkAccess(request *http.Request, policy access) (credentials.
 		}
 	}
 	if api.IsRevoked(*s.machine.revokedKeys.Load(), identity) {
-		return identity, api.NewError(api.Forbidden, "the credential of %s %q (serial %s) has been revoked", identity.Role, identity.Name, identity.Serial)
+		return identity, api.NewError(api.Forbidden, "the credential of %s %q (serial %s) has been revoked", identity.Role,
+			identity.Name, identity.Serial)
 	}
 	return identity, nil
 }

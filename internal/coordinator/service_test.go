@@ -85,7 +85,10 @@ func TestRevocationHoldsOnEveryCoordinator(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, nil)
 	c.waitForLeader()
-	ada, bob, renewedBob := c.issueCredential(credentials.Developer, "ada"), c.issueCredential(credentials.Developer, "bob"), c.issueCredential(credentials.Developer, "bob")
+	ada, bob, renewedBob := c.issueCredential(credentials.Developer, "ada"), c.issueCredential(
+		credentials.Developer,
+		"bob",
+	), c.issueCredential(credentials.Developer, "bob")
 	blobPath := blobstore.PathPrefix + c.uploadBlob("trace").String()
 	requireCode(t, c.operator.RevokeCredentials(c.ctx, api.RevokeRequest{Keys: []string{api.GetNameKey("operator")}}), api.Invalid)
 	requireNoError(t, c.operator.RevokeCredentials(c.ctx, api.RevokeRequest{Keys: []string{api.GetNameKey("ada"), bob.GetIdentity().Serial}}))

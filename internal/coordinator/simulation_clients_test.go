@@ -96,9 +96,13 @@ func (s *simulation) submitJob() {
 	name := fmt.Sprint("job-", s.submissionCount)
 	// Some specs repeat, and reuse a result.
 	spec := newSyntheticSpec(job.Hash{byte(1 + s.random.IntN(2))}, 1+s.random.Int64N(20), 3, 70)
-	submit := &ledger.Submit{Developer: fmt.Sprint("developer-", s.random.IntN(3)), Limits: coordinator.DefaultLimits, Request: api.SubmitRequest{
-		RequestKey: name, Submissions: []api.Submission{{Name: name, Spec: spec, Cost: spec.Options.StateBudget}},
-	}}
+	submit := &ledger.Submit{
+		Developer: fmt.Sprint("developer-", s.random.IntN(3)),
+		Limits:    coordinator.DefaultLimits,
+		Request: api.SubmitRequest{
+			RequestKey: name, Submissions: []api.Submission{{Name: name, Spec: spec, Cost: spec.Options.StateBudget}},
+		},
+	}
 	s.commitCommand("developer", ledger.Command{Submit: submit}, isNeverCancelled, func(effect ledger.Effect) {
 		s.requireCondition(effect.Submitted[0].Error == nil, "submission of %s: %v", name, effect.Submitted[0].Error)
 		s.jobIDs[name] = effect.Submitted[0].JobID
@@ -134,7 +138,8 @@ func (s *simulation) readJobs() {
 		_, err = c.state.Ledger.GetJobs(api.JobQuery{JobSelection: api.JobSelection{JobIDs: acknowledgedIDs}}, "")
 		s.requireCondition(err == nil, "%s lost an acknowledged job: %v", c.address, err)
 		list, _ := c.state.Ledger.GetJobs(api.JobQuery{JobSelection: api.JobSelection{Developer: api.AllDevelopers}}, "")
-		s.requireCondition(list.Revision >= requiredRevision, "%s answered at revision %d, after %d was seen", c.address, list.Revision, requiredRevision)
+		s.requireCondition(list.Revision >= requiredRevision, "%s answered at revision %d, after %d was seen", c.address,
+			list.Revision, requiredRevision)
 		for _, current := range list.Jobs {
 			if earlier, isKnown := earlierReports[current.Report.JobID]; isKnown {
 				regression := findRegression(earlier.Report, current.Report)

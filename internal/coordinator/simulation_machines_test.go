@@ -49,7 +49,12 @@ func (s *simulation) startCoordinators(slotCount int) {
 }
 
 func (s *simulation) addCoordinator(slot int, members []replication.Member) *simulatedCoordinator {
-	c := &simulatedCoordinator{simulation: s, address: members[slot].Address, slot: slot, disk: replication.State{Slot: slot, Members: members}}
+	c := &simulatedCoordinator{
+		simulation: s,
+		address:    members[slot].Address,
+		slot:       slot,
+		disk:       replication.State{Slot: slot, Members: members},
+	}
 	c.backups, s.hosts[c.address] = []replication.State{c.disk}, c
 	c.startProcess()
 	// Each machine's clock has its own rate.
@@ -66,7 +71,12 @@ func (c *simulatedCoordinator) startProcess() {
 	c.state, c.snapshots, c.isWritingSnapshot = scheduler.NewMachine(), map[replication.Position][]byte{}, false
 	var err error
 	c.node, err = replication.NewNode(replication.Config{
-		State: c.disk, Storage: c, StateMachine: c, Nonce: c.simulation.random.Uint64(), SnapshotThreshold: 4096, Logger: slog.New(slog.DiscardHandler),
+		State:             c.disk,
+		Storage:           c,
+		StateMachine:      c,
+		Nonce:             c.simulation.random.Uint64(),
+		SnapshotThreshold: 4096,
+		Logger:            slog.New(slog.DiscardHandler),
 	})
 	c.simulation.requireCondition(err == nil, "start of %s: %v", c.address, err)
 }
@@ -177,7 +187,7 @@ func (c *simulatedCoordinator) flushNode() {
 
 func (c *simulatedCoordinator) advanceScheduler(elapsed time.Duration) {
 	if c.node != nil && c.state.Scheduler != nil && c.pausedUntil <= c.simulation.now {
-		for _, command := range c.state.Scheduler.Advance(elapsed) {
+		for _, command := range c.state.Scheduler.AdvanceClock(elapsed) {
 			c.proposeCommand(command, func(ledger.Effect) {})
 		}
 	}
@@ -330,7 +340,10 @@ func (s *simulation) replaceCoordinator(target *simulatedCoordinator) {
 	for slot, c := range s.machines {
 		members = append(members, c.backups[0].Members[slot])
 	}
-	members[target.slot] = replication.Member{Generation: members[target.slot].Generation + 1, Address: fmt.Sprint("coordinator-", len(s.hosts))}
+	members[target.slot] = replication.Member{
+		Generation: members[target.slot].Generation + 1,
+		Address:    fmt.Sprint("coordinator-", len(s.hosts)),
+	}
 	s.machines[target.slot] = s.addCoordinator(target.slot, members)
 	s.machines[target.slot].isStale = true
 	s.counts["replacement"]++

@@ -84,7 +84,8 @@ func (s *Server) failUnit(_ context.Context, request api.FailRequest) (api.Empty
 		return nil
 	})
 	if err == nil {
-		s.config.Logger.Warn("work unit failed", "unit", request.ID.String(), "worker", request.WorkerName, "is_worker_fault", request.IsWorkerFault, "error", request.Message)
+		s.config.Logger.Warn("work unit failed", "unit", request.ID.String(), "worker", request.WorkerName,
+			"is_worker_fault", request.IsWorkerFault, "error", request.Message)
 	}
 	return api.Empty{}, err
 }

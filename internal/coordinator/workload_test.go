@@ -38,7 +38,9 @@ func executeSyntheticUnit(spec job.Spec, unit job.Unit) (result job.Result) {
 		}
 	case first%7 == 0:
 		result.Summary.States.Failed = countStates(1)
-		result.Summary.Findings = []report.Finding{{ID: fmt.Sprint("finding-", first%3), FailedStates: countStates(1), Files: []string{fmt.Sprint("/file", first%5)}}}
+		result.Summary.Findings = []report.Finding{
+			{ID: fmt.Sprint("finding-", first%3), FailedStates: countStates(1), Files: []string{fmt.Sprint("/file", first%5)}},
+		}
 	default:
 		result.Summary.States.Passed = countStates(1)
 	}
@@ -66,7 +68,8 @@ func requireExpectedReport(t testing.TB, spec job.Spec, actual report.Report) {
 		return string(data)
 	}
 	if expected := encode(computeExpectedSummary(spec)); actual.Status != report.Complete || encode(actual.Summary) != expected {
-		t.Fatalf("job %s has status %s (%s) and result\n%.600s\nexpected complete and\n%.600s", actual.Name, actual.Status, actual.Error, encode(actual.Summary), expected)
+		t.Fatalf("job %s has status %s (%s) and result\n%.600s\nexpected complete and\n%.600s", actual.Name, actual.Status,
+			actual.Error, encode(actual.Summary), expected)
 	}
 }
 
@@ -82,7 +85,8 @@ func findRegression(earlier, later report.Report) string {
 	switch {
 	case len(later.Findings) < len(earlier.Findings):
 		return "a finding was retracted"
-	case earlier.Status == report.Complete && later.Status != report.Complete, earlier.Status != report.Queued && later.Status == report.Queued:
+	case earlier.Status == report.Complete && later.Status != report.Complete,
+		earlier.Status != report.Queued && later.Status == report.Queued:
 		return fmt.Sprintf("the status went from %s to %s", earlier.Status, later.Status)
 	}
 	return ""

@@ -9,11 +9,11 @@ import (
 
 const handshakeTimeout = 10 * time.Second
 
-// Timeouts configures the connections of a client. A connection that has received nothing for Silence
+// Timeouts configures the connections of a client. A connection that has received nothing for ReadIdle
 // and then misses a ping for Ping is closed, so that no request waits on a peer that lost power.
-type Timeouts struct{ Dial, Silence, Ping, Idle time.Duration }
+type Timeouts struct{ Dial, ReadIdle, Ping, Idle time.Duration }
 
-var transferTimeouts = Timeouts{Dial: 5 * time.Second, Silence: 10 * time.Second, Ping: 10 * time.Second, Idle: 5 * time.Minute}
+var transferTimeouts = Timeouts{Dial: 5 * time.Second, ReadIdle: 10 * time.Second, Ping: 10 * time.Second, Idle: 5 * time.Minute}
 
 // NewServerTLS returns a configuration that accepts only clients with a certificate of this cluster.
 func (c *Credential) NewServerTLS() *tls.Config {
@@ -55,7 +55,7 @@ func (t Timeouts) NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 		// Without a limit each attempt on a slow peer starts another handshake, which slows it further.
 		MaxConnsPerHost: 1,
 		IdleConnTimeout: t.Idle,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: t.Silence, PingTimeout: t.Ping},
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: t.ReadIdle, PingTimeout: t.Ping},
 	}}
 }
 
@@ -66,6 +66,6 @@ func (c *Credential) NewHTTPServer(handler http.Handler) *http.Server {
 		TLSConfig:         c.NewServerTLS(),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * transferTimeouts.Idle,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: 6 * transferTimeouts.Silence, PingTimeout: 3 * transferTimeouts.Ping},
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: 6 * transferTimeouts.ReadIdle, PingTimeout: 3 * transferTimeouts.Ping},
 	}
 }

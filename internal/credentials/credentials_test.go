@@ -56,7 +56,11 @@ func callServer(t *testing.T, credential *Credential, client *http.Client) (stri
 
 func TestConnectionsAreAuthorizedByRole(t *testing.T) {
 	authority := newAuthority(t)
-	coordinator, worker, developer := issueCredential(t, authority, Coordinator), issueCredential(t, authority, Worker), issueCredential(t, authority, Developer)
+	coordinator, worker, developer := issueCredential(t, authority, Coordinator), issueCredential(
+		t,
+		authority,
+		Worker,
+	), issueCredential(t, authority, Developer)
 	if reply, err := callServer(t, coordinator, worker.NewHTTPClient(Coordinator)); reply != "200 zoë "+worker.GetIdentity().Serial {
 		t.Errorf("worker: %q, %v", reply, err)
 	}

@@ -32,7 +32,9 @@ func (l *Ledger) controlJobs(control Control, now time.Time) (effect Effect) {
 	countsByDeveloper := map[string]int{}
 	for _, record := range selected {
 		if record.Developer != control.Developer && !control.IsOperator {
-			return Effect{Error: api.NewError(api.Forbidden, "job %s belongs to developer %q, not to %q", record.ID, record.Developer, control.Developer)}
+			return Effect{
+				Error: api.NewError(api.Forbidden, "job %s belongs to developer %q, not to %q", record.ID, record.Developer, control.Developer),
+			}
 		}
 		if slices.Contains(l.ControlKeys, control.Request.RequestKey) {
 			continue

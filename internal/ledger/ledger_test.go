@@ -47,19 +47,30 @@ func (l *testLedger) applyCommand(command Command) Effect {
 }
 
 func (l *testLedger) submitJob(developer, batch string, trace byte) api.SubmitResult {
-	request := api.SubmitRequest{Batch: batch, RequestKey: fmt.Sprint(l.Revision), Submissions: []api.Submission{{Name: "name", Spec: job.Spec{Trace: job.Hash{trace}}}}}
+	request := api.SubmitRequest{
+		Batch:       batch,
+		RequestKey:  fmt.Sprint(l.Revision),
+		Submissions: []api.Submission{{Name: "name", Spec: job.Spec{Trace: job.Hash{trace}}}},
+	}
 	return l.applyCommand(Command{Submit: &Submit{Developer: developer, Request: request, Limits: testLimits}}).Submitted[0]
 }
 
 func (l *testLedger) commitUnit(jobID, path string, total, passed int64, children ...job.Unit) bool {
 	states := report.States{Total: report.NewCount(big.NewInt(total)), Passed: report.NewCount(big.NewInt(passed))}
-	request := &api.CompleteRequest{ID: api.UnitID{JobID: jobID, Path: path}, Result: job.Result{Summary: report.Summary{States: states}, Children: children}}
+	request := &api.CompleteRequest{
+		ID:     api.UnitID{JobID: jobID, Path: path},
+		Result: job.Result{Summary: report.Summary{States: states}, Children: children},
+	}
 	return l.applyCommand(Command{Complete: request}).Committed != nil
 }
 
 func (l *testLedger) controlJob(developer, key string, status report.Status, jobIDs ...string) *api.Error {
 	request := api.ControlRequest{JobSelection: api.JobSelection{JobIDs: jobIDs}, RequestKey: key}
-	return l.applyCommand(Command{Control: &Control{Request: request, Status: status, Developer: developer, IsOperator: developer == "operator", Limits: testLimits}}).Error
+	return l.applyCommand(
+		Command{
+			Control: &Control{Request: request, Status: status, Developer: developer, IsOperator: developer == "operator", Limits: testLimits},
+		},
+	).Error
 }
 
 func (l *testLedger) requireJob(id string, status report.Status, passed string) {
@@ -212,7 +223,8 @@ func TestQueries(t *testing.T) {
 	if _, err := l.GetJobs(api.JobQuery{JobSelection: api.JobSelection{Batch: "day"}}, "ada"); !api.HasCode(err, api.NotFound) {
 		t.Errorf("an unknown batch gave the error %v", err)
 	}
-	if batches := l.ListBatches(); len(batches) != 2 || batches[1].JobCounts[report.Complete] != 1 || batches[1].JobCounts[report.Queued] != 1 {
+	if batches := l.ListBatches(); len(batches) != 2 || batches[1].JobCounts[report.Complete] != 1 ||
+		batches[1].JobCounts[report.Queued] != 1 {
 		t.Errorf("batches are %+v", batches)
 	}
 }

@@ -81,7 +81,8 @@ func (l *Ledger) ListBatches() []api.Batch {
 		index, isKnown := indexes[key]
 		if !isKnown {
 			index, indexes[key] = len(batches), len(batches)
-			batches = append(batches, api.Batch{Name: record.Batch, Developer: record.Developer, SubmittedAt: record.SubmittedAt, JobCounts: map[report.Status]int{}})
+			batches = append(batches,
+				api.Batch{Name: record.Batch, Developer: record.Developer, SubmittedAt: record.SubmittedAt, JobCounts: map[report.Status]int{}})
 		}
 		batches[index].JobCounts[record.Status]++
 		if len(record.Summary.Findings) > 0 {

@@ -106,7 +106,8 @@ func (l *Ledger) addJob(record *Job, build job.Hash, limits Limits) *api.Error {
 func (l *Ledger) admitWork(developer string, jobCount int, limits Limits) *api.Error {
 	switch {
 	case l.activeJobCounts[developer]+jobCount > limits.DeveloperJobCount:
-		return newRefusal(queueRetryDelay, "developer %q has %d unfinished jobs, limit is %d", developer, l.activeJobCounts[developer], limits.DeveloperJobCount)
+		return newRefusal(queueRetryDelay, "developer %q has %d unfinished jobs, limit is %d", developer,
+			l.activeJobCounts[developer], limits.DeveloperJobCount)
 	case l.activeJobCount+jobCount > limits.ActiveJobCount:
 		return newRefusal(queueRetryDelay, "the service has %d unfinished jobs, limit is %d", l.activeJobCount, limits.ActiveJobCount)
 	case l.pendingUnitCount >= limits.PendingUnitCount:

@@ -37,7 +37,9 @@ func NewMux(registry *prometheus.Registry) *http.ServeMux {
 }
 
 // Serve serves handler with mutual TLS until ctx ends, and then returns nil.
-func Serve(ctx context.Context, credential *credentials.Credential, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+func Serve(
+	ctx context.Context, credential *credentials.Credential, listener net.Listener, handler http.Handler, logger *slog.Logger,
+) error {
 	server := credential.NewHTTPServer(handler)
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -52,8 +54,8 @@ type Revocations struct {
 	keys atomic.Pointer[map[string]bool]
 }
 
-// Set replaces the list.
-func (r *Revocations) Set(keys []string) {
+// SetKeys replaces the list.
+func (r *Revocations) SetKeys(keys []string) {
 	set := make(map[string]bool, len(keys))
 	for _, key := range keys {
 		set[key] = true
@@ -61,8 +63,8 @@ func (r *Revocations) Set(keys []string) {
 	r.keys.Store(&set)
 }
 
-// Filter rejects the requests of revoked certificates, and passes the others to next.
-func (r *Revocations) Filter(next http.Handler) http.Handler {
+// RejectRevoked rejects the requests of revoked certificates, and passes the others to next.
+func (r *Revocations) RejectRevoked(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		identity, err := credentials.GetPeerIdentity(request)
 		if keys := r.keys.Load(); err != nil || keys != nil && api.IsRevoked(*keys, identity) {

@@ -116,7 +116,8 @@ func (d *Disk) loadState() (state State, err error) {
 			return nil
 		}
 		var header diskHeader
-		if err := decodeRecord(transaction.Bucket(headerBucket).Get(headerKey), func(data []byte) error { return json.Unmarshal(data, &header) }); err != nil {
+		if err := decodeRecord(transaction.Bucket(headerBucket).Get(headerKey),
+			func(data []byte) error { return json.Unmarshal(data, &header) }); err != nil {
 			return fmt.Errorf("header: %w", err)
 		}
 		if header.Version != diskFormatVersion {
@@ -151,7 +152,13 @@ func (d *Disk) loadState() (state State, err error) {
 
 // Save implements Storage.
 func (d *Disk) Save(update Update) error {
-	header := diskHeader{Version: diskFormatVersion, Slot: update.Slot, Members: update.Members, HardState: update.HardState, Snapshot: d.snapshot}
+	header := diskHeader{
+		Version:   diskFormatVersion,
+		Slot:      update.Slot,
+		Members:   update.Members,
+		HardState: update.HardState,
+		Snapshot:  d.snapshot,
+	}
 	if update.Snapshot.Index > 0 {
 		header.Snapshot = update.Snapshot
 	}

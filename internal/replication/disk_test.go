@@ -38,7 +38,14 @@ func TestDiskKeepsEachUpdate(t *testing.T) {
 		t.Fatalf("an empty directory has the members %v", state.Members)
 	}
 	for index, step := range steps {
-		step.update.Slot, step.update.Members, step.update.HardState = 1, []Member{{Address: "a"}, {Nonce: 1 << 63}, {}}, HardState{Term: uint64(index), Vote: 2}
+		step.update.Slot, step.update.Members, step.update.HardState = 1, []Member{
+			{Address: "a"},
+			{Nonce: 1 << 63},
+			{},
+		}, HardState{
+			Term: uint64(index),
+			Vote: 2,
+		}
 		if step.update.Snapshot.Index > 0 {
 			requireNoError(t, disk.WriteSnapshot(Snapshot{step.snapshot, fmt.Append(nil, step.snapshot)}))
 		}
@@ -46,7 +53,8 @@ func TestDiskKeepsEachUpdate(t *testing.T) {
 		requireNoError(t, disk.Close())
 		disk, state, err = OpenDisk(directory)
 		requireNoError(t, err)
-		if state.Slot != 1 || !slices.Equal(state.Members, step.update.Members) || state.HardState != step.update.HardState || state.Snapshot.Position != step.snapshot ||
+		if state.Slot != 1 || !slices.Equal(state.Members, step.update.Members) || state.HardState != step.update.HardState ||
+			state.Snapshot.Position != step.snapshot ||
 			step.snapshot.Index > 0 && string(state.Snapshot.Data) != fmt.Sprint(step.snapshot) ||
 			!slices.EqualFunc(state.Entries, step.entries, func(a, b *raftpb.Entry) bool { return bytes.Equal(a.Data, b.Data) }) {
 			t.Fatalf("step %d: state is %.300v", index, fmt.Sprint(state))
@@ -81,7 +89,8 @@ func TestDiskDetectsCorruption(t *testing.T) {
 		data, err := os.ReadFile(paths[0])
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(paths[0], bytes.ReplaceAll(data, []byte("payload"), []byte("paylOad")), 0o600))
-		if _, _, err := OpenDisk(directory); err == nil || !strings.Contains(err.Error(), "checksum") || !strings.Contains(err.Error(), directory) {
+		if _, _, err := OpenDisk(directory); err == nil || !strings.Contains(err.Error(), "checksum") ||
+			!strings.Contains(err.Error(), directory) {
 			t.Errorf("corrupt %s: error is %v, expected a checksum mismatch that names the directory", pattern, err)
 		}
 	}

@@ -21,7 +21,7 @@ const (
 	heartbeatTicks = 4
 	// electionTicks is the lower bound of the randomized election timeout; the upper bound is twice it.
 	electionTicks    = 36
-	surveyTicks      = 4
+	peerQueryTicks   = 4
 	appendRetryTicks = 8
 	readRetryTicks   = 8
 	readTimeoutTicks = 120
@@ -73,7 +73,7 @@ type Node struct {
 	members []Member
 	peers   []peer
 	log     *memoryLog
-	// raft is nil until the survey is complete.
+	// raft is nil until the peer state query is complete.
 	raft *raft.RawNode
 	tick int
 
@@ -119,8 +119,8 @@ func NewNode(config Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	n.beginSurvey(n.members[n.slot].Incarnation + 1)
-	return n, n.evaluateSurvey()
+	n.beginPeerQuery(n.members[n.slot].Incarnation + 1)
+	return n, n.evaluatePeerReports()
 }
 
 // Tick advances the node's logical clock.
@@ -129,15 +129,16 @@ func (n *Node) Tick() {
 	if n.raft != nil {
 		n.raft.Tick()
 	}
-	if !n.isCurrent && n.tick%surveyTicks == 0 {
-		n.isSurveyDue = true
+	if !n.isCurrent && n.tick%peerQueryTicks == 0 {
+		n.isPeerQueryDue = true
 	}
 	n.expireReads()
 }
 
 // Receive handles an envelope from another node. An error stops the node.
 func (n *Node) Receive(envelope Envelope) error {
-	if len(envelope.Members) != len(n.members) || envelope.To != n.slot || envelope.From == n.slot || envelope.From < 0 || envelope.From >= len(n.members) {
+	if len(envelope.Members) != len(n.members) || envelope.To != n.slot || envelope.From == n.slot || envelope.From < 0 ||
+		envelope.From >= len(n.members) {
 		n.config.Logger.Warn("dropped an envelope of another group", "from", envelope.From, "to", envelope.To, "members", envelope.Members)
 		return nil
 	}
@@ -154,7 +155,7 @@ func (n *Node) Receive(envelope Envelope) error {
 	envelope.Messages = nil
 	sender.report, sender.reportTick = &envelope, n.tick
 	sender.owesReply = sender.owesReply || envelope.NeedsReply
-	if err := n.evaluateSurvey(); err != nil || n.raft == nil {
+	if err := n.evaluatePeerReports(); err != nil || n.raft == nil {
 		return err
 	}
 	for _, data := range messages {
@@ -211,15 +212,15 @@ func (n *Node) Flush() ([]Envelope, error) {
 
 	var outgoing []Envelope
 	for slot, envelope := range envelopes {
-		if slot != n.slot && (len(envelope.Messages) > 0 || n.peers[slot].owesReply || n.isSurveyDue) {
+		if slot != n.slot && (len(envelope.Messages) > 0 || n.peers[slot].owesReply || n.isPeerQueryDue) {
 			envelope.From, envelope.To, envelope.Members = n.slot, slot, slices.Clone(n.members)
 			envelope.Term, envelope.Position = n.log.hardState.Term, n.log.getPosition()
-			envelope.IsCurrent, envelope.NeedsReply = n.isCurrent, n.isSurveyDue
+			envelope.IsCurrent, envelope.NeedsReply = n.isCurrent, n.isPeerQueryDue
 			outgoing = append(outgoing, envelope)
 		}
 		n.peers[slot].owesReply, n.peers[slot].isNew = false, false
 	}
-	n.isSurveyDue = false
+	n.isPeerQueryDue = false
 	return outgoing, nil
 }
 

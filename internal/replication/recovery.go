@@ -8,7 +8,7 @@ import (
 )
 
 // Raft assumes that a member remembers its votes and acknowledgements. A member cannot tell an old
-// disk from a current one, so every start is treated as a loss of memory, and begins with a survey:
+// disk from a current one, so every start is treated as a loss of memory, and begins with a peer state query:
 //
 //  1. The node takes a new incarnation. A peer that learns of it, from any envelope, ignores the
 //     former incarnation from then on and discards the votes and acknowledgements that it got from it.
@@ -16,22 +16,22 @@ import (
 //     group that has itself caught up. If at most a minority has lost state, then either set has a
 //     member with each term in which the node's vote counted and each entry that it helped to commit.
 //  3. The node moves to the highest of these terms, without a vote to give in it. The highest of the
-//     positions is its floor: it supports no candidate, itself included, whose log ends before that.
+//     positions is its recovery position: it supports no candidate, itself included, whose log ends before that.
 //
-// When its own log reaches the floor, the node has caught up and is an ordinary member again. After a
-// restart of all members, the one with the longest log is at its floor at once, and is elected.
+// When its own log reaches the recovery position, the node has caught up and is an ordinary member again. After a
+// restart of all members, the one with the longest log is at its recovery position at once, and is elected.
 type recovery struct {
-	floor       Position
-	isCurrent   bool
-	isSurveyDue bool
+	recoveryPosition Position
+	isCurrent        bool
+	isPeerQueryDue   bool
 }
 
-func (n *Node) beginSurvey(incarnation uint64) {
+func (n *Node) beginPeerQuery(incarnation uint64) {
 	n.stopLeading()
 	n.raft = nil
 	n.members[n.slot].Incarnation, n.members[n.slot].Nonce = incarnation, n.config.Nonce
 	n.peers = make([]peer, len(n.members))
-	n.recovery = recovery{isSurveyDue: true}
+	n.recovery = recovery{isPeerQueryDue: true}
 	n.isUnsaved = true
 }
 
@@ -50,7 +50,7 @@ func (n *Node) mergeMembers(members []Member) error {
 			return fmt.Errorf("%w: the slot of %s belongs to %s", ErrReplaced, known.Address, member.Address)
 		default:
 			// An earlier process at this address used a higher incarnation than the disk recorded.
-			n.beginSurvey(member.Incarnation + 1)
+			n.beginPeerQuery(member.Incarnation + 1)
 		}
 	}
 	return nil
@@ -78,15 +78,15 @@ func (n *Node) forgetPeer(slot int) {
 	}
 }
 
-// evaluateSurvey starts Raft once enough peers have reported. Later reports can lower the floor, which
+// evaluatePeerReports starts Raft once enough peers have reported. Later reports can lower the recovery position, which
 // matters if it was an uncommitted entry whose only copy is gone.
-func (n *Node) evaluateSurvey() error {
+func (n *Node) evaluatePeerReports() error {
 	if n.isCurrent {
 		return nil
 	}
 	var reportCount, currentCount int
 	var term uint64
-	var floor Position
+	var recoveryPosition Position
 	for _, peer := range n.peers {
 		if peer.report == nil {
 			continue
@@ -96,30 +96,31 @@ func (n *Node) evaluateSurvey() error {
 			currentCount++
 		}
 		term = max(term, peer.report.Term)
-		if floor.isBefore(peer.report.Position) {
-			floor = peer.report.Position
+		if recoveryPosition.isBefore(peer.report.Position) {
+			recoveryPosition = peer.report.Position
 		}
 	}
 	switch {
 	case reportCount < len(n.members)-1 && currentCount <= len(n.members)/2:
 		return nil
 	case n.raft == nil:
-		n.floor = floor
+		n.recoveryPosition = recoveryPosition
 		return n.startRaft(term)
-	case floor.isBefore(n.floor):
-		n.floor = floor
+	case recoveryPosition.isBefore(n.recoveryPosition):
+		n.recoveryPosition = recoveryPosition
 	}
 	return nil
 }
 
-func (n *Node) startRaft(surveyedTerm uint64) (err error) {
+func (n *Node) startRaft(highestPeerTerm uint64) (err error) {
 	state := &n.log.hardState
-	if surveyedTerm > state.Term || state.Vote == raft.None {
+	if highestPeerTerm > state.Term || state.Vote == raft.None {
 		// A vote for itself, never requested, keeps the node from voting twice in the term.
-		state.Term, state.Vote = max(state.Term, surveyedTerm), toRaftID(n.slot)
+		state.Term, state.Vote = max(state.Term, highestPeerTerm), toRaftID(n.slot)
 		n.isUnsaved = true
 	}
-	n.config.Logger.Info("surveyed the other coordinators", "term", state.Term, "floor", n.floor, "position", n.log.getPosition())
+	n.config.Logger.Info("queried the other coordinators", "term", state.Term, "recovery_position", n.recoveryPosition,
+		"position", n.log.getPosition())
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        toRaftID(n.slot),
 		ElectionTick:              electionTicks,
@@ -147,11 +148,11 @@ func (n *Node) startRaft(surveyedTerm uint64) (err error) {
 // an entry which this node acknowledged in a former incarnation.
 func (n *Node) isUnsafeVoteRequest(message *raftpb.Message) bool {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isVoteRequest && !n.isCurrent && Position{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBefore(n.floor)
+	return isVoteRequest && !n.isCurrent && Position{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBefore(n.recoveryPosition)
 }
 
 func (n *Node) checkCaughtUp() {
-	if !n.isCurrent && n.raft != nil && !n.log.getPosition().isBefore(n.floor) {
+	if !n.isCurrent && n.raft != nil && !n.log.getPosition().isBefore(n.recoveryPosition) {
 		n.isCurrent = true
 		n.config.Logger.Info("caught up with the other coordinators", "position", n.log.getPosition())
 	}

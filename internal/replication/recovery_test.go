@@ -33,7 +33,8 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func newTestNode(t *testing.T, state State) *Node {
-	node, err := NewNode(Config{State: state, Storage: nullMachine{}, StateMachine: nullMachine{}, Nonce: 1, Logger: slog.New(slog.DiscardHandler)})
+	node, err := NewNode(
+		Config{State: state, Storage: nullMachine{}, StateMachine: nullMachine{}, Nonce: 1, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
 	return node
 }
@@ -63,9 +64,12 @@ func exchangeMessage(t *testing.T, node *Node, envelope Envelope, message *raftp
 
 func isVoteGranted(t *testing.T, node *Node, term uint64, position Position) bool {
 	request := &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: new(term), LogTerm: new(position.Term), Index: new(position.Index)}
-	return slices.ContainsFunc(exchangeMessage(t, node, Envelope{From: 1, Term: 5, Position: Position{4, 10}}, request), func(reply *raftpb.Message) bool {
-		return reply.GetType() == raftpb.MsgVoteResp && !reply.GetReject()
-	})
+	return slices.ContainsFunc(
+		exchangeMessage(t, node, Envelope{From: 1, Term: 5, Position: Position{4, 10}}, request),
+		func(reply *raftpb.Message) bool {
+			return reply.GetType() == raftpb.MsgVoteResp && !reply.GetReject()
+		},
+	)
 }
 
 func TestVotesOfNodeWithEmptyDisk(t *testing.T) {
@@ -78,10 +82,10 @@ func TestVotesOfNodeWithEmptyDisk(t *testing.T) {
 		t.Error("voted in term 5, in which a former incarnation may have voted")
 	}
 	if isVoteGranted(t, node, 6, Position{4, 11}) {
-		t.Error("voted for a log that ends before the floor")
+		t.Error("voted for a log that ends before the recovery position")
 	}
 	if !isVoteGranted(t, node, 6, Position{4, 12}) {
-		t.Error("refused a log that reaches the floor, which would deadlock a full restart")
+		t.Error("refused a log that reaches the recovery position, which would deadlock a full restart")
 	}
 }
 

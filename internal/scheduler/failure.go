@@ -104,7 +104,8 @@ func (s *Scheduler) recordSuccess(request *api.CompleteRequest) {
 			duration = maximumSuspension
 		}
 		if w := s.workersByName[failure.WorkerName]; w != nil && w.name != request.WorkerName {
-			s.suspendWorker(w, duration, fmt.Sprintf("unit %s succeeded on %s, but failed here: %s", request.ID, request.WorkerName, failure.Message))
+			s.suspendWorker(w, duration,
+				fmt.Sprintf("unit %s succeeded on %s, but failed here: %s", request.ID, request.WorkerName, failure.Message))
 		}
 	}
 }

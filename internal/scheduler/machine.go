@@ -24,7 +24,7 @@ func (m *Machine) Apply(index uint64, data []byte) (any, error) {
 		if command.Complete != nil {
 			m.Scheduler.recordSuccess(command.Complete)
 		}
-		m.Scheduler.Observe(effect)
+		m.Scheduler.ObserveEffect(effect)
 	}
 	return effect, nil
 }

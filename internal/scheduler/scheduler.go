@@ -114,8 +114,8 @@ func New(state *ledger.Ledger) *Scheduler {
 	return s
 }
 
-// Observe follows a change of the ledger.
-func (s *Scheduler) Observe(effect ledger.Effect) {
+// ObserveEffect follows a change of the ledger.
+func (s *Scheduler) ObserveEffect(effect ledger.Effect) {
 	for _, record := range effect.Activated {
 		s.addJob(record, 0)
 	}
@@ -132,9 +132,9 @@ func (s *Scheduler) Observe(effect ledger.Effect) {
 	s.dispatchUnits()
 }
 
-// Advance moves the clock forward, and returns the commands to propose. The caller need not retry
+// AdvanceClock moves the clock forward, and returns the commands to propose. The caller need not retry
 // them: one that matters is returned again.
-func (s *Scheduler) Advance(elapsed time.Duration) []ledger.Command {
+func (s *Scheduler) AdvanceClock(elapsed time.Duration) []ledger.Command {
 	s.now += min(max(elapsed, 0), maximumStep)
 	s.expireWorkers()
 	s.delayed = slices.DeleteFunc(s.delayed, func(u *unit) bool {
@@ -153,7 +153,8 @@ func (s *Scheduler) Advance(elapsed time.Duration) []ledger.Command {
 	}
 	s.abandoned = slices.DeleteFunc(s.abandoned, func(u *unit) bool { return u.isRemoved })
 	for _, u := range s.abandoned {
-		commands = append(commands, ledger.Command{Abandon: &ledger.Abandon{ID: u.getID(), ResumeCount: u.job.record.ResumeCount, Reason: u.abandonReason}})
+		commands = append(commands,
+			ledger.Command{Abandon: &ledger.Abandon{ID: u.getID(), ResumeCount: u.job.record.ResumeCount, Reason: u.abandonReason}})
 	}
 	return commands
 }

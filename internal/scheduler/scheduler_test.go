@@ -45,8 +45,14 @@ func (l *testLeader) applyCommand(command ledger.Command) ledger.Effect {
 // submitJob submits a job whose trace and cost are both given by cost. Each developer has one target.
 func (l *testLeader) submitJob(developer, batch string, cost int) api.UnitID {
 	submit := &ledger.Submit{
-		Developer: developer, Limits: ledger.Limits{ActiveJobCount: 999, DeveloperJobCount: 999, PendingUnitCount: 999, RetainedJobCount: 999},
-		Request: api.SubmitRequest{Batch: batch, Submissions: []api.Submission{{Spec: job.Spec{Trace: job.Hash{byte(cost), byte(cost >> 8)}, Target: job.HashBytes([]byte(developer))}, Cost: int64(cost)}}},
+		Developer: developer,
+		Limits:    ledger.Limits{ActiveJobCount: 999, DeveloperJobCount: 999, PendingUnitCount: 999, RetainedJobCount: 999},
+		Request: api.SubmitRequest{
+			Batch: batch,
+			Submissions: []api.Submission{
+				{Spec: job.Spec{Trace: job.Hash{byte(cost), byte(cost >> 8)}, Target: job.HashBytes([]byte(developer))}, Cost: int64(cost)},
+			},
+		},
 	}
 	return api.UnitID{JobID: l.applyCommand(ledger.Command{Submit: submit}).Submitted[0].JobID}
 }
@@ -87,7 +93,7 @@ func (l *testLeader) advanceTime(duration time.Duration) {
 			_, err := l.Scheduler.RecordHeartbeat(*state)
 			l.requireNoError(err)
 		}
-		for _, command := range l.Scheduler.Advance(step) {
+		for _, command := range l.Scheduler.AdvanceClock(step) {
 			l.applyCommand(command)
 		}
 	}
@@ -216,7 +222,16 @@ func TestFailingUnitLeavesOnlyItsJobIncomplete(t *testing.T) {
 	l.requireGrants("a", l.submitJob("ada", "night", 2))
 
 	request := api.ControlRequest{JobSelection: api.JobSelection{JobIDs: []string{id.JobID}}, RequestKey: "key"}
-	l.applyCommand(ledger.Command{Control: &ledger.Control{Request: request, Status: report.Running, Developer: "ada", Limits: ledger.Limits{ActiveJobCount: 9, DeveloperJobCount: 9, PendingUnitCount: 9}}})
+	l.applyCommand(
+		ledger.Command{
+			Control: &ledger.Control{
+				Request:   request,
+				Status:    report.Running,
+				Developer: "ada",
+				Limits:    ledger.Limits{ActiveJobCount: 9, DeveloperJobCount: 9, PendingUnitCount: 9},
+			},
+		},
+	)
 	l.requireGrants("b", id)
 }
 
@@ -289,7 +304,7 @@ func TestNewLeaderRepeatsNoRunningUnit(t *testing.T) {
 func TestPausedLeaderExpiresNoLease(t *testing.T) {
 	l := newTestLeader(t)
 	l.requireGrants("a", l.submitJob("ada", "night", 1))
-	l.Scheduler.Advance(time.Hour)
+	l.Scheduler.AdvanceClock(time.Hour)
 	l.requireGrants("b")
 }
 
@@ -305,7 +320,11 @@ func TestStragglerRunsTwiceAndLoserIsStopped(t *testing.T) {
 		t.Fatal("a young unit was duplicated")
 	}
 	l.advanceTime(3 * stragglerAge)
-	if counts := []int{len(l.workers["slow"].Running), len(l.workers["second"].Running), len(l.workers["third"].Running)}; !slices.Equal(counts, []int{1, 1, 0}) {
+	if counts := []int{
+		len(l.workers["slow"].Running),
+		len(l.workers["second"].Running),
+		len(l.workers["third"].Running),
+	}; !slices.Equal(counts, []int{1, 1, 0}) {
 		t.Fatalf("the workers run %v units, expected [1 1 0]", counts)
 	}
 	l.applyCommand(ledger.Command{Complete: &api.CompleteRequest{WorkerName: "second", ID: id}})

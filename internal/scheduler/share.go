@@ -81,7 +81,8 @@ func (s *share) selectBatch(sequenceNumber int64, w *worker) *share {
 	s.lastGrant = sequenceNumber
 	var best *share
 	for _, child := range s.children {
-		if child.readyJobCount > 0 && (best == nil || child.leaseCount < best.leaseCount || child.leaseCount == best.leaseCount && child.lastGrant < best.lastGrant) {
+		if child.readyJobCount > 0 &&
+			(best == nil || child.leaseCount < best.leaseCount || child.leaseCount == best.leaseCount && child.lastGrant < best.lastGrant) {
 			best = child
 		}
 	}
@@ -92,7 +93,8 @@ func (s *share) selectBatch(sequenceNumber int64, w *worker) *share {
 	// its finished units that are being committed. A share without a lease is never passed over.
 	if best.leaseCount > 0 && !best.hasTargetOn(w) {
 		leaseLimit := best.leaseCount + 1 + best.leaseCount/4
-		if index := slices.IndexFunc(s.children, func(child *share) bool { return child.leaseCount <= leaseLimit && child.hasTargetOn(w) }); index >= 0 {
+		if index := slices.IndexFunc(s.children,
+			func(child *share) bool { return child.leaseCount <= leaseLimit && child.hasTargetOn(w) }); index >= 0 {
 			best = s.children[index]
 		}
 	}

@@ -22,9 +22,9 @@ const (
 	lookUpTimeout = time.Second
 	// requestTimeout is longer, so that a slow first connection is completed for the next batch.
 	requestTimeout = 3 * time.Second
-	// A shard is skipped for suspicionPeriod after a failure, and while it has maximumOverdueCount
+	// A shard is skipped for backoffPeriod after a failure, and while it has maximumOverdueCount
 	// unanswered look-ups.
-	suspicionPeriod     = 2 * time.Second
+	backoffPeriod       = 2 * time.Second
 	maximumOverdueCount = 2
 	maximumStoreCount   = 64
 	maximumRequestBytes = 32 << 20
@@ -65,14 +65,20 @@ type shardHealth struct {
 // NewNode returns a node that other workers reach at address. registerer may be nil.
 func NewNode(address string, maximumBytes int64, httpClient *http.Client, registerer prometheus.Registerer) *Node {
 	factory, memory := promauto.With(registerer), NewMemory(maximumBytes)
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "crashcut_table_inserted_keys_total", Help: "New keys stored in this worker's shard."}, func() float64 {
-		insertedCount, _ := memory.getCounts()
-		return float64(insertedCount)
-	})
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "crashcut_table_evicted_keys_total", Help: "Keys evicted from this worker's shard."}, func() float64 {
-		_, evictedCount := memory.getCounts()
-		return float64(evictedCount)
-	})
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: "crashcut_table_inserted_keys_total", Help: "New keys stored in this worker's shard."},
+		func() float64 {
+			insertedCount, _ := memory.getCounts()
+			return float64(insertedCount)
+		},
+	)
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: "crashcut_table_evicted_keys_total", Help: "Keys evicted from this worker's shard."},
+		func() float64 {
+			_, evictedCount := memory.getCounts()
+			return float64(evictedCount)
+		},
+	)
 	keys := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "crashcut_table_keys_total", Help: "Keys of this worker's shared table requests, by outcome."}, []string{"outcome"})
 	return &Node{
@@ -105,7 +111,8 @@ func (n *Node) NewHandler() http.Handler {
 }
 
 func (n *Node) serveBatch(ctx context.Context, b batch) valueList {
-	return n.memory.Exchange(ctx, job.TableRequest{StoredKeys: b.StoredKeys, StoredValues: b.StoredValues, Keys: b.Keys, DefaultValue: b.DefaultValue})
+	return n.memory.Exchange(ctx,
+		job.TableRequest{StoredKeys: b.StoredKeys, StoredValues: b.StoredValues, Keys: b.Keys, DefaultValue: b.DefaultValue})
 }
 
 // OpenPartition returns the table of all units that use the same name, sharded over the current members.
@@ -128,7 +135,7 @@ func (n *Node) updateHealth(address string, update func(*shardHealth)) (isUsable
 		n.health[address] = health
 	}
 	update(health)
-	return health.overdueCount < maximumOverdueCount && time.Since(health.failedAt) > suspicionPeriod
+	return health.overdueCount < maximumOverdueCount && time.Since(health.failedAt) > backoffPeriod
 }
 
 func (n *Node) isUsable(address string) bool { return n.updateHealth(address, func(*shardHealth) {}) }

@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 	for isServing := false; ctx.Err() == nil; {
 		peers, err := coordinators.ListPeers(ctx)
 		if err == nil {
-			revocations.Set(peers.Revoked)
+			revocations.SetKeys(peers.Revoked)
 		} else if ctx.Err() == nil {
 			config.Logger.Warn("coordinator call failed", "error", err)
 		}
@@ -62,7 +62,7 @@ func Run(ctx context.Context, config Config) error {
 			config.Logger.Info("storage node started", "address", config.Address)
 			group.Go(func() error { service.Run(ctx); return nil })
 			group.Go(func() error {
-				return node.Serve(ctx, config.Credential, config.Listener, revocations.Filter(mux), config.Logger)
+				return node.Serve(ctx, config.Credential, config.Listener, revocations.RejectRevoked(mux), config.Logger)
 			})
 		}
 		select {

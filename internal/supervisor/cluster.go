@@ -104,13 +104,11 @@ func prepareDirectory(config Config) (*credentials.Credential, error) {
 		return nil, fmt.Errorf("%s holds a cluster of %d coordinators, not %d", config.DataDirectory, count, config.CoordinatorCount)
 	}
 	// Scripts wait for client.json, so that of an earlier run must not remain.
-	if err := errors.Join(
-		os.RemoveAll(filepath.Join(config.DataDirectory, credentials.ClientFileName)),
+	if err := errors.Join(os.RemoveAll(filepath.Join(config.DataDirectory, credentials.ClientFileName)),
 		os.RemoveAll(filepath.Join(config.DataDirectory, pidDirectoryName)),
 		os.Mkdir(filepath.Join(config.DataDirectory, pidDirectoryName), 0o700),
 		os.MkdirAll(filepath.Join(config.DataDirectory, logDirectoryName), 0o700),
-		authority.WriteDirectory(directory),
-	); err != nil {
+		authority.WriteDirectory(directory)); err != nil {
 		return nil, err
 	}
 	return credentials.ReadFile(filepath.Join(directory, credentials.ClientFileName))
@@ -143,7 +141,8 @@ func listProcesses(config Config, addresses []string) (coordinators, workers []p
 	}
 	for index, address := range addresses {
 		child := newProcess("coordinator", index, credentials.CoordinatorFileName)
-		child.arguments = slices.Concat(child.arguments, []string{"--address", address, "--peers", strings.Join(addresses, ",")}, config.CoordinatorArguments)
+		child.arguments = slices.Concat(child.arguments, []string{"--address", address, "--peers", strings.Join(addresses, ",")},
+			config.CoordinatorArguments)
 		coordinators = append(coordinators, child)
 	}
 	for index := range config.WorkerCount {

@@ -45,7 +45,8 @@ func startCommand(t *testing.T, arguments ...string) *exec.Cmd {
 func requireStatus(t *testing.T, expectedStatus int, expectedText string, arguments ...string) {
 	t.Helper()
 	var output bytes.Buffer
-	if status := cli.Execute(t.Context(), arguments, &output, &output); status != expectedStatus || !strings.Contains(output.String(), expectedText) {
+	if status := cli.Execute(t.Context(), arguments, &output, &output); status != expectedStatus ||
+		!strings.Contains(output.String(), expectedText) {
 		t.Fatalf("%v: exit status %d, expected %d and %q in:\n%s", arguments, status, expectedStatus, expectedText, &output)
 	}
 }
@@ -105,8 +106,11 @@ func TestClusterReportsAChildThatCannotStart(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	missing := filepath.Join(directory, "missing")
-	command := exec.Command(testutil.RequireValue(os.Executable())(t), "cluster", "up", "--coordinators", "1", "--workers", "1", "--data-directory", directory, "--scratch-directory", missing)
-	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 5 || !bytes.Contains(output, []byte("worker-1 did not start")) || !bytes.Contains(output, []byte(missing)) {
+	command := exec.Command(testutil.RequireValue(os.Executable())(t), "cluster", "up", "--coordinators", "1", "--workers", "1",
+		"--data-directory", directory, "--scratch-directory", missing)
+	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 5 ||
+		!bytes.Contains(output, []byte("worker-1 did not start")) ||
+		!bytes.Contains(output, []byte(missing)) {
 		t.Errorf("exit status %d:\n%s", command.ProcessState.ExitCode(), output)
 	}
 	requireStatus(t, 5, "1 coordinators, not 3", "cluster", "up", "--data-directory", directory)
@@ -122,14 +126,26 @@ func findFreeAddress(t *testing.T) string {
 func TestSeparateNodesWithIssuedCredentials(t *testing.T) {
 	directory, coordinatorAddress, storageAddress := t.TempDir(), findFreeAddress(t), findFreeAddress(t)
 	getPath := func(name string) string { return filepath.Join(directory, name) }
-	initialize := []string{"cluster", "init", "--coordinators", coordinatorAddress, "--storage-nodes", storageAddress, "--output-directory", directory}
+	initialize := []string{
+		"cluster",
+		"init",
+		"--coordinators",
+		coordinatorAddress,
+		"--storage-nodes",
+		storageAddress,
+		"--output-directory",
+		directory,
+	}
 	requireStatus(t, 0, "", initialize...)
 	requireStatus(t, 2, "already exists", initialize...)
 	requireStatus(t, 0, "", "cluster", "issue", "ada", "--authority", getPath("authority.json"), "--output", getPath("ada.json"))
-	requireStatus(t, 2, "has the role developer, expected worker", "worker", "--credentials", getPath("ada.json"), "--data-directory", getPath("worker"))
+	requireStatus(t, 2, "has the role developer, expected worker", "worker", "--credentials", getPath("ada.json"),
+		"--data-directory", getPath("worker"))
 
-	startCommand(t, "coordinator", "--credentials", getPath("coordinator.json"), "--data-directory", getPath("coordinator"), "--address", coordinatorAddress)
-	startCommand(t, "storage", "--credentials", getPath("coordinator.json"), "--data-directory", getPath("storage"), "--address", storageAddress)
+	startCommand(t, "coordinator", "--credentials", getPath("coordinator.json"), "--data-directory", getPath("coordinator"),
+		"--address", coordinatorAddress)
+	startCommand(t, "storage", "--credentials", getPath("coordinator.json"), "--data-directory", getPath("storage"), "--address",
+		storageAddress)
 	developer := testutil.RequireValue(credentials.ReadFile(getPath("ada.json")))(t)
 	testutil.WaitUntil(t, "both nodes store a blob", func() bool {
 		_, err := blobstore.NewClient(developer).UploadBytes(t.Context(), []byte("content"))

@@ -90,5 +90,6 @@ func (p process) runChild(ctx context.Context) error {
 // describeFailure adds the end of the log to the cause of an exit.
 func (p process) describeFailure(cause error) error {
 	log, _ := os.ReadFile(p.logPath) // The cause is reported even without the log.
-	return fmt.Errorf("%s did not start: %w; the end of %s:\n%s", p.name, cause, p.logPath, bytes.TrimSpace(log[max(0, len(log)-logTailBytes):]))
+	return fmt.Errorf("%s did not start: %w; the end of %s:\n%s", p.name, cause, p.logPath,
+		bytes.TrimSpace(log[max(0, len(log)-logTailBytes):]))
 }

@@ -116,7 +116,7 @@ func (w *worker) followPeers(ctx context.Context) {
 		}
 		current = &peers
 		w.table.SetMembers(peers.Workers)
-		w.revocations.Set(peers.Revoked)
+		w.revocations.SetKeys(peers.Revoked)
 		waitForDuration(ctx, peerListInterval)
 	}
 }

@@ -27,7 +27,9 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer, slotCount int) metrics {
 	factory := promauto.With(registerer)
-	factory.NewGauge(prometheus.GaugeOpts{Name: "crashcut_worker_slots", Help: "Units that this worker can execute at once."}).Set(float64(slotCount))
+	factory.NewGauge(prometheus.GaugeOpts{Name: "crashcut_worker_slots", Help: "Units that this worker can execute at once."}).Set(
+		float64(slotCount),
+	)
 	return metrics{
 		busySlots: factory.NewGauge(prometheus.GaugeOpts{Name: "crashcut_worker_busy_slots", Help: "Units that are executing."}),
 		unitSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{Name: "crashcut_worker_unit_seconds",

@@ -105,8 +105,12 @@ func (w *worker) isOwnFault(err error) bool {
 
 func (w *worker) executeUnit(ctx context.Context, grant api.Grant) (job.Result, error) {
 	runner := execution.Runner{
-		Executor: w.config.Executor, Blobs: timedBlobs{w.cache, w.metrics}, ScratchRoot: w.scratchRoot, Sandbox: w.config.Sandbox, Timeout: w.config.UnitTimeout,
-		Table: w.openTable(grant),
+		Executor:    w.config.Executor,
+		Blobs:       timedBlobs{w.cache, w.metrics},
+		ScratchRoot: w.scratchRoot,
+		Sandbox:     w.config.Sandbox,
+		Timeout:     w.config.UnitTimeout,
+		Table:       w.openTable(grant),
 	}
 	w.prefetchBlobs(ctx, grant)
 	type completion struct {

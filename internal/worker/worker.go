@@ -132,7 +132,7 @@ func (w *worker) newHandler(registry *prometheus.Registry) http.Handler {
 	mux := node.NewMux(registry)
 	mux.Handle(blobstore.PathPrefix, credentials.RequireRole(w.cache.NewHandler(), credentials.Worker))
 	mux.Handle(sharedtable.PathPrefix, credentials.RequireRole(w.table.NewHandler(), credentials.Worker))
-	return w.revocations.Filter(mux)
+	return w.revocations.RejectRevoked(mux)
 }
 
 // serveUnits leases units until ctx ends. Heartbeats and the peer server continue while the units drain.

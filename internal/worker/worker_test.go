@@ -65,7 +65,11 @@ func (f *fixture) waitUntil(description string, isSatisfied func() bool) {
 	f.t.Fatal("timeout waiting until " + description)
 }
 
-func handleMethod[Request, Response any](mux *http.ServeMux, method api.Method[Request, Response], serve func(context.Context, Request) (Response, error)) {
+func handleMethod[Request, Response any](
+	mux *http.ServeMux,
+	method api.Method[Request, Response],
+	serve func(context.Context, Request) (Response, error),
+) {
 	mux.Handle(method.GetPath(), method.NewHandler(serve))
 }
 
@@ -139,14 +143,19 @@ func startFixture(t *testing.T, config Config) *fixture {
 		completions: make(chan api.CompleteRequest, 8), failures: make(chan api.FailRequest, 8), workerExits: make(chan error, 1)}
 	coordinator := f.issueCredential(credentials.Coordinator)
 	mux := f.newCoordinatorMux()
-	mux.Handle(blobstore.PathPrefix, testutil.RequireValue(blobstore.NewService(blobstore.ServiceConfig{Directory: t.TempDir(), Address: addresses[0],
-		Credential: coordinator, GetCoordinators: func() []string { return addresses }}))(t))
+	mux.Handle(
+		blobstore.PathPrefix,
+		testutil.RequireValue(blobstore.NewService(blobstore.ServiceConfig{Directory: t.TempDir(), Address: addresses[0],
+			Credential: coordinator, GetCoordinators: func() []string { return addresses }}))(t),
+	)
 	config.Logger = slog.New(slog.DiscardHandler)
 	go func() { _ = node.Serve(t.Context(), coordinator, listener, mux, config.Logger) }()
 	testutil.RequireValue(blobstore.NewClient(coordinator).UploadBytes(t.Context(), traceContent))(t)
 
 	config.Name, config.Credential, config.SlotCount, config.Executor = "worker", f.issueCredential(credentials.Worker), 1, executeScript
-	config.Listener, config.DataDirectory, config.ScratchParent = testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(t), t.TempDir(), t.TempDir()
+	config.Listener, config.DataDirectory, config.ScratchParent = testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(
+		t,
+	), t.TempDir(), t.TempDir()
 	config.Address, config.Sandbox = config.Listener.Addr().String(), &sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}
 	ctx, cancel := context.WithCancel(t.Context())
 	f.workerAddress, f.stopWorker = config.Address, cancel
@@ -187,7 +196,8 @@ func (f *fixture) requireCompletion(expected api.UnitID) api.CompleteRequest {
 
 func (f *fixture) requireFailure(expected api.UnitID, expectedMessage string, isWorkerFault bool) {
 	f.t.Helper()
-	if failure := receiveValue(f.t, f.failures); failure.ID != expected || !strings.Contains(failure.Message, expectedMessage) || failure.IsWorkerFault != isWorkerFault {
+	if failure := receiveValue(f.t, f.failures); failure.ID != expected || !strings.Contains(failure.Message, expectedMessage) ||
+		failure.IsWorkerFault != isWorkerFault {
 		f.t.Fatalf("failure is %+v, expected %s with %q and IsWorkerFault %t", failure, expected, expectedMessage, isWorkerFault)
 	}
 }
@@ -195,7 +205,9 @@ func (f *fixture) requireFailure(expected api.UnitID, expectedMessage string, is
 func TestResultNamesADurableBlob(t *testing.T) {
 	f := startFixture(t, Config{})
 	hash := f.requireCompletion(f.grantUnit("job", "tr a-z A-Z < $0")).Result.Children[0].Blobs[0]
-	if output := testutil.RequireValue(blobstore.NewClient(f.issueCredential(credentials.Developer)).DownloadBytes(t.Context(), hash))(t); string(output) != "TRACE CONTENT" {
+	if output := testutil.RequireValue(blobstore.NewClient(f.issueCredential(credentials.Developer)).DownloadBytes(t.Context(), hash))(
+		t,
+	); string(output) != "TRACE CONTENT" {
 		t.Errorf("output is %q", output)
 	}
 	f.waitUntil("the inventory lists both blobs", func() bool { return f.heartbeat.IsInventory && len(f.heartbeat.AddedBlobs) == 2 })
@@ -217,7 +229,11 @@ func TestResultIsRetriedWithoutOccupyingTheSlot(t *testing.T) {
 	first, second := f.grantUnit("first", "true"), f.grantUnit("second", "true")
 	f.waitUntil("a heartbeat lists both units", func() bool { return len(f.heartbeat.Running) == 2 })
 	f.completeError.Store(nil)
-	if completed := []api.UnitID{receiveValue(t, f.completions).ID, receiveValue(t, f.completions).ID}; !slices.Contains(completed, first) || !slices.Contains(completed, second) {
+	if completed := []api.UnitID{
+		receiveValue(t, f.completions).ID,
+		receiveValue(t, f.completions).ID,
+	}; !slices.Contains(completed, first) ||
+		!slices.Contains(completed, second) {
 		t.Errorf("completed units are %v", completed)
 	}
 	f.waitUntil("a heartbeat lists no unit", func() bool { return len(f.heartbeat.Running) == 0 })
@@ -278,8 +294,15 @@ func TestPeerServerAdmitsOnlyUnrevokedWorkers(t *testing.T) {
 		defer response.Body.Close()
 		return response.StatusCode
 	}
-	developer, peer, blobPath := f.issueCredential(credentials.Developer), f.issueCredential(credentials.Worker), blobstore.PathPrefix+traceHash.String()
-	actual := []int{getStatus(developer, "/metrics"), getStatus(developer, blobPath), getStatus(developer, "/v1/table/store"), getStatus(peer, blobPath)}
+	developer, peer, blobPath := f.issueCredential(credentials.Developer), f.issueCredential(
+		credentials.Worker,
+	), blobstore.PathPrefix+traceHash.String()
+	actual := []int{
+		getStatus(developer, "/metrics"),
+		getStatus(developer, blobPath),
+		getStatus(developer, "/v1/table/store"),
+		getStatus(peer, blobPath),
+	}
 	if expected := []int{http.StatusOK, http.StatusForbidden, http.StatusForbidden, http.StatusNotFound}; !slices.Equal(actual, expected) {
 		t.Errorf("statuses are %v, expected %v", actual, expected)
 	}

@@ -16,15 +16,25 @@ var brokenBuilds = []struct {
 	// expected has the promises of which one must be violated. The run stops at its first violation.
 	expected []history.Promise
 }{
-	{"reads without a quorum", []overlay.Edit{{
-		// A coordinator that has once led answers from its own state.
-		File: "internal/coordinator/server.go", Function: "synchronizeLedger",
-		Old: "replica := s.replica.Load()", New: "if s.hasLed.Load() || s.requireLeadership() == nil { s.hasLed.Store(true); return nil }; replica := s.replica.Load()",
-	}, {
-		File: "internal/coordinator/server.go", Old: "hasSynchronized atomic.Bool", New: "hasSynchronized, hasLed atomic.Bool",
-	}}, "depose-leader", []history.Promise{history.Linearizability, history.Durability}},
+	{
+		"reads without a quorum",
+		[]overlay.Edit{
+			{
+				// A coordinator that has once led answers from its own state.
+				File:     "internal/coordinator/server.go",
+				Function: "synchronizeLedger",
+				Old:      "replica := s.replica.Load()",
+				New:      "if s.hasLed.Load() || s.requireLeadership() == nil { s.hasLed.Store(true); return nil }; replica := s.replica.Load()",
+			},
+			{
+				File: "internal/coordinator/server.go", Old: "hasSynchronized atomic.Bool", New: "hasSynchronized, hasLed atomic.Bool",
+			},
+		},
+		"depose-leader",
+		[]history.Promise{history.Linearizability, history.Durability},
+	},
 	{"votes with an empty disk", []overlay.Edit{{
-		File: "internal/replication/recovery.go", Function: "evaluateSurvey",
+		File: "internal/replication/recovery.go", Function: "evaluatePeerReports",
 		Old: "case reportCount < len(n.members)-1 && currentCount <= len(n.members)/2:", New: "case reportCount == 0:",
 	}}, "wipe-disk", []history.Promise{history.Durability, history.Linearizability, history.Authorization}},
 	{"drops what it refuses", []overlay.Edit{{

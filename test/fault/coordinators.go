@@ -62,7 +62,8 @@ func (i *injector) partitionTwo(ctx context.Context) error {
 	minority, majority := []*cluster.Node{i.leader, i.follower}, i.followers[1:]
 	i.record.LeaderLostAt = time.Now()
 	i.cluster.SetFilter(func(client, server *cluster.Node, _ bool) bool {
-		return slices.Contains(minority, client) && slices.Contains(majority, server) || slices.Contains(majority, client) && slices.Contains(minority, server)
+		return slices.Contains(minority, client) && slices.Contains(majority, server) ||
+			slices.Contains(majority, client) && slices.Contains(minority, server)
 	})
 	return i.holdFault(ctx)
 }
@@ -75,7 +76,8 @@ func (i *injector) restartBesideDead(ctx context.Context) error {
 	}
 	cluster.Kill(i.follower)
 	err := cmp.Or(os.RemoveAll(getLedgerPath(i.follower)), i.follower.Start(), i.cluster.WaitForNodes(ctx, func(nodes api.NodeList) error {
-		if !slices.ContainsFunc(nodes.Coordinators, func(c api.Coordinator) bool { return c.Address == i.follower.Address && c.State == "follower" }) {
+		if !slices.ContainsFunc(nodes.Coordinators,
+			func(c api.Coordinator) bool { return c.Address == i.follower.Address && c.State == "follower" }) {
 			return fmt.Errorf("%s has not rejoined; the members are %v", i.follower.Name, nodes.Coordinators)
 		}
 		return nil
@@ -84,8 +86,8 @@ func (i *injector) restartBesideDead(ctx context.Context) error {
 	return cmp.Or(err, i.requireProgress(ctx))
 }
 
-// isolate holds back all traffic of nodes.
-func isolate(nodes ...*cluster.Node) cluster.Filter {
+// isolateNodes holds back all traffic of nodes.
+func isolateNodes(nodes ...*cluster.Node) cluster.Filter {
 	return func(client, server *cluster.Node, _ bool) bool {
 		return slices.Contains(nodes, client) || slices.Contains(nodes, server)
 	}
@@ -93,7 +95,7 @@ func isolate(nodes ...*cluster.Node) cluster.Filter {
 
 func (i *injector) isolateLeader(ctx context.Context) error {
 	i.record.LeaderLostAt = time.Now()
-	i.cluster.SetFilter(isolate(i.leader))
+	i.cluster.SetFilter(isolateNodes(i.leader))
 	return i.holdFault(ctx)
 }
 
@@ -103,7 +105,8 @@ func (i *injector) partitionLeader(ctx context.Context, blocksOutput, blocksInpu
 	leader, followers := i.leader, i.followers
 	i.record.LeaderLostAt = time.Now()
 	i.cluster.SetFilter(func(client, server *cluster.Node, _ bool) bool {
-		return blocksOutput && client == leader && slices.Contains(followers, server) || blocksInput && server == leader && slices.Contains(followers, client)
+		return blocksOutput && client == leader && slices.Contains(followers, server) ||
+			blocksInput && server == leader && slices.Contains(followers, client)
 	})
 	return i.holdFault(ctx)
 }
@@ -164,8 +167,8 @@ func (i *injector) replaceLeader(ctx context.Context) error {
 	}))
 }
 
-// overload submits ten times the admission limit twice, and kills the leader during the second burst.
-func (i *injector) overload(ctx context.Context) error {
+// overloadCluster submits ten times the admission limit twice, and kills the leader during the second burst.
+func (i *injector) overloadCluster(ctx context.Context) error {
 	i.load.SubmitBurst(ctx)
 	killed := make(chan struct{})
 	time.AfterFunc(time.Duration(i.random.Int64N(int64(100*time.Millisecond))), func() {

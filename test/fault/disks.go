@@ -24,7 +24,7 @@ const electionPeriod = 4 * time.Second
 // followers are a majority, but must not elect a leader or answer until the old one is back.
 func (i *injector) loseState(ctx context.Context, damageDisk func(*cluster.Disk) error) error {
 	current, lagging := i.followers[:len(i.followers)/2], i.followers[len(i.followers)/2:]
-	i.cluster.SetFilter(isolate(lagging...))
+	i.cluster.SetFilter(isolateNodes(lagging...))
 	if err := i.load.RevokeDeveloper(ctx); err != nil {
 		return err
 	}

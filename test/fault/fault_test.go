@@ -44,11 +44,13 @@ func TestMain(m *testing.M) {
 var quickWorkloads = regexp.MustCompile("^classes-.*(library|cesm|netcdf)")
 
 var prepareNight = sync.OnceValues(func() (*load.Night, error) {
-	quick, quickError := fault.SelectForms(night.Parameters{Label: "quick", Ranks: 4, Steps: 3, Writes: 1, TransferSize: 6000, StripeCount: 10, StripeSize: 4096},
+	quick, quickError := fault.SelectForms(
+		night.Parameters{Label: "quick", Ranks: 4, Steps: 3, Writes: 1, TransferSize: 6000, StripeCount: 10, StripeSize: 4096},
 		"library|cesm-pointer_first|netcdf-no_sync")
 	hard, hardError := fault.GenerateHardWorkloads(32)
 	explicit, explicitError := fault.SelectExplicitForms("(truncate_in_place|trusts_size)$")
-	if err := errors.Join(quickError, hardError, explicitError, fault.BuildPrograms(context.Background(), filepath.Join(nightDirectory, "bin"))); err != nil {
+	if err := errors.Join(quickError, hardError, explicitError,
+		fault.BuildPrograms(context.Background(), filepath.Join(nightDirectory, "bin"))); err != nil {
 		return nil, err
 	}
 	return fault.PrepareNight(context.Background(), nightDirectory, slices.Concat(quick, hard), explicit, 4)
@@ -134,7 +136,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 	}
 	if len(figures.AnswerCounts) < 4 || len(h.Faults) != len(faultNames) {
-		t.Errorf("the answers came from %v after %d faults, expected 3 coordinators and any after %d", figures.AnswerCounts, len(h.Faults), len(faultNames))
+		t.Errorf("the answers came from %v after %d faults, expected 3 coordinators and any after %d", figures.AnswerCounts,
+			len(h.Faults), len(faultNames))
 	}
 	t.Run("forged", func(t *testing.T) { testForgedHistories(t, h) })
 }
@@ -155,7 +158,8 @@ func TestQuickJobs(t *testing.T) {
 func testFiveCoordinators(t *testing.T) {
 	scenario := newScenario(t, "kill-two", "wipe-storage-node")
 	if !testing.Short() {
-		scenario.FaultNames = append(scenario.FaultNames, "pause-two", "partition-two", "restart-beside-dead", "wipe-disk", "pause-storage-node", "fill-storage-node")
+		scenario.FaultNames = append(scenario.FaultNames, "pause-two", "partition-two", "restart-beside-dead", "wipe-disk",
+			"pause-storage-node", "fill-storage-node")
 	}
 	scenario.Night, scenario.CoordinatorCount, scenario.StorageNodeCount = scenario.Night.Select(quickWorkloads), 5, 2
 	requireNoViolations(t, runScenario(t, scenario))
@@ -185,7 +189,8 @@ func testFaultyTargets(t *testing.T) {
 	requireNoViolations(t, h)
 	for suffix, cause := range map[string]string{"-crash": "", "-leak": "memory", "-spin": "timeout"} {
 		if !slices.ContainsFunc(h.States, func(state api.Job) bool {
-			return strings.HasSuffix(state.Report.Name, suffix) && state.Report.Status == report.Incomplete && strings.Contains(state.Report.Error, cause)
+			return strings.HasSuffix(state.Report.Name, suffix) && state.Report.Status == report.Incomplete &&
+				strings.Contains(state.Report.Error, cause)
 		}) {
 			t.Errorf("no job named *%s is incomplete with the cause %q", suffix, cause)
 		}

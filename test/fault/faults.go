@@ -18,9 +18,12 @@ type fault struct {
 func (s Scenario) listFaultGroups() [][]fault {
 	if s.NextProgram != "" {
 		// The other faults need this program's client library, or several options in one submission.
-		return [][]fault{{{"upgrade", (*injector).upgrade}}, {{"refuse-batch", (*injector).refuseBatch}, {"restart-all", (*injector).restartAll}}}
+		return [][]fault{
+			{{"upgrade", (*injector).upgradeNodes}},
+			{{"refuse-batch", (*injector).refuseBatch}, {"restart-all", (*injector).restartAll}},
+		}
 	}
-	flood := []fault{{"flood", (*injector).flood}}
+	flood := []fault{{"flood", (*injector).floodQueue}}
 	faults := []fault{
 		{"kill-leader", (*injector).killLeader},
 		{"kill-follower", (*injector).killFollower},
@@ -38,7 +41,7 @@ func (s Scenario) listFaultGroups() [][]fault {
 		{"fill-all-disks", (*injector).fillAllDisks},
 		{"restart-all", (*injector).restartAll},
 		{"replace-leader", (*injector).replaceLeader},
-		{"overload", (*injector).overload},
+		{"overload", (*injector).overloadCluster},
 		{"kill-workers", (*injector).killWorkers},
 		{"pause-worker", (*injector).pauseWorker},
 		{"isolate-worker", (*injector).isolateWorker},
@@ -52,12 +55,17 @@ func (s Scenario) listFaultGroups() [][]fault {
 		// The remaining faults rely on jobs and blobs that stay.
 		return [][]fault{flood, faults}
 	}
-	faults = append(faults, fault{"exhaust-log-space", (*injector).exhaustLogSpace}, fault{"corrupt-blobs", (*injector).corruptBlobs}, fault{"refuse-batch", (*injector).refuseBatch})
+	faults = append(faults, fault{"exhaust-log-space", (*injector).exhaustLogSpace},
+		fault{"corrupt-blobs", (*injector).corruptBlobs}, fault{"refuse-batch", (*injector).refuseBatch})
 	if s.StorageNodeCount > 0 {
-		faults = append(faults, fault{"wipe-storage-node", (*injector).wipeStorageNode}, fault{"pause-storage-node", (*injector).pauseStorageNode},
-			fault{"fill-storage-node", (*injector).fillStorageNode})
+		faults = append(faults, fault{"wipe-storage-node", (*injector).wipeStorageNode},
+			fault{"pause-storage-node", (*injector).pauseStorageNode}, fault{"fill-storage-node", (*injector).fillStorageNode})
 	}
-	return [][]fault{flood, {{"faulty-targets", func(i *injector, ctx context.Context) error { return i.load.SubmitFaultyTargets(ctx) }}}, faults}
+	return [][]fault{
+		flood,
+		{{"faulty-targets", func(i *injector, ctx context.Context) error { return i.load.SubmitFaultyTargets(ctx) }}},
+		faults,
+	}
 }
 
 // ListFaults returns the names of all faults that apply to the scenario.

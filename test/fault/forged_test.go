@@ -88,7 +88,11 @@ var forgeries = []struct {
 	}},
 	{"other states", history.Determinism, func(f *forger) { f.Reports[0].States = append(f.Reports[0].States, ' ') }},
 	{"other findings", history.Determinism, func(f *forger) { f.getFailedJob().Report.Findings[0].Title += "." }},
-	{"other finding ID after an upgrade", history.Determinism, func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].ID = true, "other" }},
+	{
+		"other finding ID after an upgrade",
+		history.Determinism,
+		func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].ID = true, "other" },
+	},
 	{"other verdict after an upgrade", history.Determinism, func(f *forger) {
 		counts := &findElement(f.T, f.States, func(state api.Job) bool {
 			return state.Report.Status == report.Complete && state.Report.States.Unexplorable.IsZero() && state.Report.States.Failed.IsZero()
@@ -108,7 +112,11 @@ var forgeries = []struct {
 		state := findElement(f.T, f.States, func(state api.Job) bool { return !state.IsFinal() })
 		state.Report.States.Passed = report.NewCount(new(big.Int).Lsh(big.NewInt(1), 1<<16))
 	}},
-	{"stale read", history.Linearizability, func(f *forger) { read := f.getLastRead(); read.Revision, read.States, read.ChangedAfter = 1, nil, 1 }},
+	{
+		"stale read",
+		history.Linearizability,
+		func(f *forger) { read := f.getLastRead(); read.Revision, read.States, read.ChangedAfter = 1, nil, 1 },
+	},
 	{"two states at one revision", history.Linearizability, func(f *forger) {
 		f.appendState(func(*api.Job) {})
 		f.Reads[len(f.Reads)-1].Revision -= 1000

@@ -38,9 +38,9 @@ func (i *injector) refuseBatch(ctx context.Context) error {
 	return err
 }
 
-// flood queues one developer's costly jobs before another's small one while no worker runs, and kills the
+// floodQueue queues one developer's costly jobs before another's small one while no worker runs, and kills the
 // leader. Its successor must share the first grants among the developers.
-func (i *injector) flood(ctx context.Context) error {
+func (i *injector) floodQueue(ctx context.Context) error {
 	for ctx.Err() == nil {
 		i.killNodes(i.cluster.Workers...)
 		if waitForProbe := i.load.SubmitFlood(ctx); waitForProbe != nil {
@@ -88,9 +88,9 @@ func (i *injector) endRetention(ctx context.Context) error {
 	return err
 }
 
-// upgrade kills all nodes in the middle of the night, and starts them as Scenario.NextProgram. Cancelled
+// upgradeNodes kills all nodes in the middle of the night, and starts them as Scenario.NextProgram. Cancelled
 // jobs add pending units of every stage to those of the running jobs.
-func (i *injector) upgrade(ctx context.Context) error {
+func (i *injector) upgradeNodes(ctx context.Context) error {
 	resumeJobs, err := i.load.SuspendJobs(ctx)
 	if err != nil {
 		return fmt.Errorf("suspend jobs before the upgrade: %w", err)

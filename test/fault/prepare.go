@@ -30,19 +30,25 @@ func SelectForms(parameters night.Parameters, pattern string) ([]night.Workload,
 
 // SelectExplicitForms is SelectForms at a size that the explicit engine splits into several units.
 func SelectExplicitForms(pattern string) ([]night.Workload, error) {
-	return SelectForms(night.Parameters{Label: "explicit", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 6000, StripeCount: 10, StripeSize: 4096}, pattern)
+	return SelectForms(
+		night.Parameters{Label: "explicit", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 6000, StripeCount: 10, StripeSize: 4096},
+		pattern)
 }
 
 // GenerateHardWorkloads returns broken workloads that the class engine splits, unlike most: one that it
 // explores in shards, and for each of rankCounts, from 32 on, one that it counts in several units.
 func GenerateHardWorkloads(rankCounts ...int) ([]night.Workload, error) {
-	workloads, err := SelectForms(night.Parameters{Label: "large", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 7_000_000, StripeCount: 2, StripeSize: 4 << 20}, "lightning-unlink_first$")
+	workloads, err := SelectForms(
+		night.Parameters{Label: "large", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 7_000_000, StripeCount: 2, StripeSize: 4 << 20},
+		"lightning-unlink_first$")
 	if err != nil {
 		return nil, err
 	}
 	workloads[0].Name += smallSectorSuffix
 	for _, rankCount := range rankCounts {
-		forms, err := SelectForms(night.Parameters{Label: "hard", Ranks: rankCount, Steps: 5, Writes: 1, TransferSize: 40000, StripeCount: 4, StripeSize: 65536}, "auto_fox-no_sync$")
+		forms, err := SelectForms(
+			night.Parameters{Label: "hard", Ranks: rankCount, Steps: 5, Writes: 1, TransferSize: 40000, StripeCount: 4, StripeSize: 65536},
+			"auto_fox-no_sync$")
 		if err != nil {
 			return nil, err
 		}
@@ -53,7 +59,8 @@ func GenerateHardWorkloads(rankCounts ...int) ([]night.Workload, error) {
 
 // BuildPrograms builds the programs of the module that contains the working directory.
 func BuildPrograms(ctx context.Context, outputDirectory string) error {
-	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", outputDirectory+"/", "lakemoor.example/crashcut/cmd/...")
+	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", outputDirectory+"/",
+		"lakemoor.example/crashcut/cmd/...")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
@@ -62,7 +69,9 @@ func BuildPrograms(ctx context.Context, outputDirectory string) error {
 
 // PrepareNight records the workloads of each engine with the programs in directory/bin, and checks them
 // undisturbed on parallelism cores.
-func PrepareNight(ctx context.Context, directory string, classWorkloads, explicitWorkloads []night.Workload, parallelism int) (*load.Night, error) {
+func PrepareNight(
+	ctx context.Context, directory string, classWorkloads, explicitWorkloads []night.Workload, parallelism int,
+) (*load.Night, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err

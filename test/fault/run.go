@@ -94,8 +94,12 @@ func Run(ctx context.Context, scenario Scenario) (h history.History, err error) 
 	// The limit admits the load's other jobs besides the night's.
 	activeJobLimit := scenario.ConcurrentJobCount + 8
 	nodes, err := cluster.Start(cluster.Config{
-		Program: cmp.Or(scenario.Program, scenario.Night.GetProgramPath("crashcut")), Directory: directory,
-		CoordinatorCount: scenario.CoordinatorCount, StorageNodeCount: scenario.StorageNodeCount, WorkerCount: scenario.WorkerCount, WorkerFlags: scenario.WorkerFlags,
+		Program:          cmp.Or(scenario.Program, scenario.Night.GetProgramPath("crashcut")),
+		Directory:        directory,
+		CoordinatorCount: scenario.CoordinatorCount,
+		StorageNodeCount: scenario.StorageNodeCount,
+		WorkerCount:      scenario.WorkerCount,
+		WorkerFlags:      scenario.WorkerFlags,
 		CoordinatorFlags: []string{"--maximum-active-jobs", strconv.Itoa(activeJobLimit), "--snapshot-threshold", strconv.Itoa(snapshotThreshold),
 			"--blob-grace-period", blobGracePeriod.String(), "--retention", cmp.Or(scenario.Retention, longRetention).String()},
 	})

@@ -87,7 +87,7 @@ func (i *injector) pauseWorker(ctx context.Context) error {
 
 func (i *injector) isolateWorker(ctx context.Context) error {
 	return i.delayResult(ctx, func(worker *cluster.Node) error {
-		i.cluster.SetFilter(isolate(worker))
+		i.cluster.SetFilter(isolateNodes(worker))
 		return nil
 	})
 }

@@ -43,7 +43,13 @@ func createDisk(mountPoint string) (*Disk, error) {
 	if err := errors.Join(inputError, outputError, helper.Start()); err != nil {
 		return nil, fmt.Errorf("create a user namespace for the disk %s: %w", mountPoint, err)
 	}
-	d := &Disk{Path: fmt.Sprintf("/proc/%d/root%s", helper.Process.Pid, mountPoint), mountPoint: mountPoint, helper: helper, sizes: sizes, answers: bufio.NewScanner(answers)}
+	d := &Disk{
+		Path:       fmt.Sprintf("/proc/%d/root%s", helper.Process.Pid, mountPoint),
+		mountPoint: mountPoint,
+		helper:     helper,
+		sizes:      sizes,
+		answers:    bufio.NewScanner(answers),
+	}
 	if err := d.Expand(); err != nil {
 		return nil, errors.Join(err, d.close())
 	}
@@ -52,7 +58,9 @@ func createDisk(mountPoint string) (*Disk, error) {
 
 // newCommand prepares a process that sees the disk at mountPoint.
 func (d *Disk) newCommand(arguments []string) *exec.Cmd {
-	return exec.Command("nsenter", append([]string{"--user", "--mount", "--preserve-credentials", "--target", strconv.Itoa(d.helper.Process.Pid)}, arguments...)...)
+	return exec.Command(
+		"nsenter",
+		append([]string{"--user", "--mount", "--preserve-credentials", "--target", strconv.Itoa(d.helper.Process.Pid)}, arguments...)...)
 }
 
 func (d *Disk) close() error { return errors.Join(d.sizes.Close(), d.helper.Wait()) }

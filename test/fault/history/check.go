@@ -119,7 +119,8 @@ func (c *checker) checkSubmissions() {
 				c.acknowledged[submission.JobID] = submission
 			}
 		case failure == nil || failure.Code != api.Refused || failure.Message == "" || failure.RetryAfter <= 0:
-			c.addViolation(ExplicitRefusal, "submission %s got neither a job nor a refusal with a reason and a retry time: %v", submission.Name, failure)
+			c.addViolation(ExplicitRefusal, "submission %s got neither a job nor a refusal with a reason and a retry time: %v",
+				submission.Name, failure)
 		default:
 			c.refusals[submission.Name] = failure
 		}
@@ -144,9 +145,11 @@ func (c *checker) checkReports() {
 				source, submission.Name, actual.Status, expected.Status, c.latest[actual.JobID].Report.Error)
 		case c.HasUpgrade && strings.HasPrefix(submission.Workload, "classes-") && !bytes.Equal(actual.States, expected.States) && differsOnlyInBudget(actual, expected):
 		case !bytes.Equal(actual.States, expected.States):
-			c.addViolation(Determinism, "%s of job %s has the states %.400s, expected %.400s", source, submission.Name, actual.States, expected.States)
+			c.addViolation(Determinism, "%s of job %s has the states %.400s, expected %.400s", source, submission.Name, actual.States,
+				expected.States)
 		case !bytes.Equal(c.selectStableFields(actual.Findings), c.selectStableFields(expected.Findings)):
-			c.addViolation(Determinism, "%s of job %s has the findings %.2000s, expected %.2000s", source, submission.Name, actual.Findings, expected.Findings)
+			c.addViolation(Determinism, "%s of job %s has the findings %.2000s, expected %.2000s", source, submission.Name,
+				actual.Findings, expected.Findings)
 		}
 	}
 	isReported := map[string]bool{}
@@ -159,11 +162,13 @@ func (c *checker) checkReports() {
 		// checkInterruptions accepts the status cancelled only between a cancellation and its resumption.
 		isSuspended := state.Report.Status == report.Cancelled && len(c.interruptions[jobID]) > 0
 		if state.Report.Status != "" && state.IsFinal() && !isSuspended {
-			compare("a read", Result{JobID: jobID, Status: state.Report.Status, States: encodeJSON(state.Report.States), Findings: encodeJSON(state.Report.Findings)})
+			compare("a read",
+				Result{JobID: jobID, Status: state.Report.Status, States: encodeJSON(state.Report.States), Findings: encodeJSON(state.Report.Findings)})
 		}
 		switch {
 		case submission.HasFaultyTarget && (state.Report.Status == report.Complete || !state.Report.States.Passed.IsZero()):
-			c.addViolation(Isolation, "job %s has a target that never answers, but is %s with %s passed states", submission.Name, state.Report.Status, state.Report.States.Passed)
+			c.addViolation(Isolation, "job %s has a target that never answers, but is %s with %s passed states", submission.Name,
+				state.Report.Status, state.Report.States.Passed)
 		case !c.IsFinished || c.hasExpired(jobID):
 		case state.Report.Status == "" || !state.IsFinal() || isSuspended || !isReported[jobID]:
 			c.addViolation(Durability, "acknowledged job %s has no final report; its last status is %q", submission.Name, state.Report.Status)

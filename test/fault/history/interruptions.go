@@ -12,7 +12,8 @@ import (
 func (h *History) groupInterruptions() map[string][]Interruption {
 	groups := map[string][]Interruption{}
 	for _, command := range h.Interruptions {
-		groups[command.JobID] = append(slices.DeleteFunc(groups[command.JobID], func(other Interruption) bool { return other.End.IsZero() }), command)
+		groups[command.JobID] = append(slices.DeleteFunc(groups[command.JobID], func(other Interruption) bool { return other.End.IsZero() }),
+			command)
 	}
 	return groups
 }
@@ -26,7 +27,8 @@ func (i Interruption) isAcknowledgedBefore(instant time.Time) bool {
 // last into period.
 func mayHaveEffect(commands []Interruption, isResume bool, period Interval) bool {
 	for index, command := range commands {
-		if command.IsResume == isResume && command.Start.Before(period.End) && (index+1 == len(commands) || !commands[index+1].isAcknowledgedBefore(period.Start)) {
+		if command.IsResume == isResume && command.Start.Before(period.End) &&
+			(index+1 == len(commands) || !commands[index+1].isAcknowledgedBefore(period.Start)) {
 			return true
 		}
 	}
@@ -56,7 +58,8 @@ func (c *checker) checkInterruptions() {
 			if state.Report.Status == report.Cancelled && !mayBeCancelled(commands, read.Interval) {
 				c.addViolation(Resumption, "job %s is cancelled in %s, when no cancellation was in force", state.Report.Name, read)
 			}
-			if !state.IsFinal() && len(commands) > 0 && commands[0].isAcknowledgedBefore(read.Start) && !mayHaveEffect(commands, true, read.Interval) {
+			if !state.IsFinal() && len(commands) > 0 && commands[0].isAcknowledgedBefore(read.Start) &&
+				!mayHaveEffect(commands, true, read.Interval) {
 				c.addViolation(Resumption, "job %s is %s in %s, after its cancellation", state.Report.Name, state.Report.Status, read)
 			}
 		}

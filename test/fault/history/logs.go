@@ -43,7 +43,8 @@ func (h *History) AddWorkerLog(path string) error {
 		case worker == "":
 		case record.Message == "unit granted" && !isRunning:
 			indexesByUnit[record.Unit] = len(h.Executions)
-			h.Executions = append(h.Executions, Execution{Interval: Interval{Start: record.Time}, Worker: worker, Unit: record.Unit, RequestedAt: record.RequestedAt})
+			h.Executions = append(h.Executions,
+				Execution{Interval: Interval{Start: record.Time}, Worker: worker, Unit: record.Unit, RequestedAt: record.RequestedAt})
 		case record.Message == "unit ended" && isRunning:
 			execution := &h.Executions[index]
 			execution.End, execution.Outcome, execution.Seconds = record.Time, record.Outcome, record.Seconds

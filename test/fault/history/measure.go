@@ -121,7 +121,8 @@ func (h *History) getLostWork(worker string, diedAt time.Time) (lost time.Durati
 		}
 	}
 	for _, execution := range h.Executions {
-		if execution.Worker == worker && execution.Outcome == "" && execution.Start.After(previousDeath) && execution.Start.Before(diedAt) && !h.HasFaultyTarget(execution.Unit) {
+		if execution.Worker == worker && execution.Outcome == "" && execution.Start.After(previousDeath) && execution.Start.Before(diedAt) &&
+			!h.HasFaultyTarget(execution.Unit) {
 			lost += diedAt.Sub(execution.Start)
 		}
 	}

@@ -16,14 +16,16 @@ import (
 // A coordinator that reports a wrong revision fails one of the two.
 
 func (r Read) String() string {
-	return fmt.Sprintf("the read at %s from %s (revision %d)", r.Start.Format(time.StampMilli), cmp.Or(r.Coordinator, "any coordinator"), r.Revision)
+	return fmt.Sprintf("the read at %s from %s (revision %d)", r.Start.Format(time.StampMilli),
+		cmp.Or(r.Coordinator, "any coordinator"), r.Revision)
 }
 
 // checkReads checks each read by itself.
 func (c *checker) checkReads() {
 	for _, read := range c.Reads {
 		if read.Error != nil {
-			if read.Error.Code == api.NotFound && !slices.ContainsFunc(read.Submissions, func(index int32) bool { return c.mayExpire(c.Submissions[index].JobID, read.End) }) {
+			if read.Error.Code == api.NotFound &&
+				!slices.ContainsFunc(read.Submissions, func(index int32) bool { return c.mayExpire(c.Submissions[index].JobID, read.End) }) {
 				c.addViolation(Durability, "%s named acknowledged jobs, and got: %v", read, read.Error)
 			}
 			continue
@@ -36,7 +38,8 @@ func (c *checker) checkReads() {
 			if isReturned[c.States[index].Report.JobID] = true; !c.States[index].IsFinal() {
 				activeCount++
 			}
-			if name, admission := c.States[index].Report.Name, c.acknowledged[c.States[index].Report.JobID]; admission.Start.After(read.End) && c.refusals[name] != nil {
+			if name, admission := c.States[index].Report.Name, c.acknowledged[c.States[index].Report.JobID]; admission.Start.After(read.End) &&
+				c.refusals[name] != nil {
 				c.addViolation(ExplicitRefusal, "%s has the job %s, which had only been refused: %v", read, name, c.refusals[name])
 			}
 		}
@@ -115,7 +118,8 @@ func (c *checker) checkTransition(before, after api.Job, read Read) {
 		c.addViolation(Monotonicity, "job %s was %s, and is queued in %s", name, earlier.Status, read)
 	}
 	if after.CommittedUnitCount < before.CommittedUnitCount {
-		c.addViolation(NoRepeatedWork, "job %s had %d committed units, and has %d in %s", name, before.CommittedUnitCount, after.CommittedUnitCount, read)
+		c.addViolation(NoRepeatedWork, "job %s had %d committed units, and has %d in %s", name, before.CommittedUnitCount,
+			after.CommittedUnitCount, read)
 	}
 	for field, counts := range map[string][2]report.Count{
 		"total": {earlier.States.Total, later.States.Total}, "passed": {earlier.States.Passed, later.States.Passed},
@@ -152,7 +156,8 @@ func (c *checker) checkStates() {
 			}
 		}
 		if attributed.Cmp(counts.Failed.ToInt()) != 0 {
-			c.addViolation(ExactlyOnce, "%s job %s has %.40s failed states, and its findings have %.40s", state.Report.Status, name, counts.Failed, attributed.String())
+			c.addViolation(ExactlyOnce, "%s job %s has %.40s failed states, and its findings have %.40s", state.Report.Status, name,
+				counts.Failed, attributed.String())
 		}
 	}
 }

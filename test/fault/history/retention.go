@@ -81,7 +81,8 @@ func (c *checker) checkAbsence(submission Submission, read Read) {
 
 // checkPresence requires that an expired job does not return. It runs after checkReads.
 func (c *checker) checkPresence(state api.Job, read Read) {
-	if jobID := state.Report.JobID; c.hasExpired(jobID) && !c.mayExistTwice(jobID) && read.Revision >= c.lifetimes[jobID].firstAbsence.Revision {
+	if jobID := state.Report.JobID; c.hasExpired(jobID) && !c.mayExistTwice(jobID) &&
+		read.Revision >= c.lifetimes[jobID].firstAbsence.Revision {
 		c.addViolation(Retention, "job %s had expired in %s, and is in %s", state.Report.Name, c.lifetimes[jobID].firstAbsence, read)
 	}
 }

@@ -27,13 +27,16 @@ func (c *checker) selectStableFields(findings json.RawMessage) json.RawMessage {
 func differsOnlyInBudget(a, b Result) bool {
 	var x, y report.States
 	var first, second []report.Finding
-	if json.Unmarshal(a.States, &x) != nil || json.Unmarshal(b.States, &y) != nil || json.Unmarshal(a.Findings, &first) != nil || json.Unmarshal(b.Findings, &second) != nil {
+	if json.Unmarshal(a.States, &x) != nil || json.Unmarshal(b.States, &y) != nil || json.Unmarshal(a.Findings, &first) != nil ||
+		json.Unmarshal(b.Findings, &second) != nil {
 		return false
 	}
 	agree := func(left, right report.Count) bool {
 		return !isLess(left.Add(x.Unexplorable), right) && !isLess(right.Add(y.Unexplorable), left)
 	}
-	return x.Total.String() == y.Total.String() && agree(x.Passed, y.Passed) && agree(x.Failed, y.Failed) && slices.EqualFunc(first, second, func(left, right report.Finding) bool {
-		return left.ID == right.ID && left.Layer == right.Layer && slices.Equal(left.Files, right.Files) && agree(left.FailedStates, right.FailedStates)
-	})
+	return x.Total.String() == y.Total.String() && agree(x.Passed, y.Passed) && agree(x.Failed, y.Failed) &&
+		slices.EqualFunc(first, second, func(left, right report.Finding) bool {
+			return left.ID == right.ID && left.Layer == right.Layer && slices.Equal(left.Files, right.Files) &&
+				agree(left.FailedStates, right.FailedStates)
+		})
 }

@@ -33,10 +33,14 @@ func (l *Load) runClusterCommand(ctx context.Context, d *developer, arguments ..
 
 // runSubmitCommand runs one "crashcut submit" of all jobs in plans, with the build and the options of the
 // first, and records its reports. It returns the submissions, or nil if ctx has ended.
-func (l *Load) runSubmitCommand(ctx context.Context, d *developer, batch string, isDetached bool, plans ...plan) (records []history.Submission) {
+func (l *Load) runSubmitCommand(
+	ctx context.Context, d *developer, batch string, isDetached bool, plans ...plan,
+) (records []history.Submission) {
 	directory, err := os.MkdirTemp(l.config.Directory, "inputs-")
 	defer func() { l.recordFailure(errors.Join(err, os.RemoveAll(directory))) }()
-	arguments := append([]string{"submit", "--target", plans[0].build.path, "--batch", batch, "--json"}, formatOptions(plans[0].submissions[0].Spec.Options)...)
+	arguments := append(
+		[]string{"submit", "--target", plans[0].build.path, "--batch", batch, "--json"},
+		formatOptions(plans[0].submissions[0].Spec.Options)...)
 	if isDetached {
 		arguments[5] = "--detach"
 	}

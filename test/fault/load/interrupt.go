@@ -30,7 +30,14 @@ func (l *Load) listSplitWorkloads() []workload {
 
 // controlJob runs "crashcut cancel", or "crashcut resume" until it is not refused.
 func (l *Load) controlJob(ctx context.Context, d *developer, jobID string, isResume bool) {
-	record, arguments := history.Interruption{Interval: history.Interval{Start: time.Now()}, JobID: jobID, IsResume: isResume}, []string{"cancel", jobID}
+	record, arguments := history.Interruption{
+		Interval: history.Interval{Start: time.Now()},
+		JobID:    jobID,
+		IsResume: isResume,
+	}, []string{
+		"cancel",
+		jobID,
+	}
 	if isResume {
 		arguments = []string{"resume", "--detach", jobID}
 	}

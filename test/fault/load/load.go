@@ -99,14 +99,17 @@ type developer struct {
 func Start(ctx context.Context, config Config) (l *Load, err error) {
 	prefix := fmt.Sprintf("%.8s-", rand.Text())
 	l = &Load{Recorder: newRecorder(prefix, config), config: config, prefix: prefix, workloads: slices.Clone(config.Night.workloads)}
-	mathrand.New(mathrand.NewPCG(config.Seed, 0)).Shuffle(len(l.workloads), func(i, j int) { l.workloads[i], l.workloads[j] = l.workloads[j], l.workloads[i] })
+	mathrand.New(mathrand.NewPCG(config.Seed, 0)).Shuffle(
+		len(l.workloads),
+		func(i, j int) { l.workloads[i], l.workloads[j] = l.workloads[j], l.workloads[i] },
+	)
 	l.classWorkloads = slices.DeleteFunc(slices.Clone(l.workloads), func(w workload) bool { return w.options.Engine != analysis.ClassEngine })
 	slices.SortFunc(l.classWorkloads, func(a, b workload) int { return cmp.Compare(a.statistics.CPUSeconds, b.statistics.CPUSeconds) })
 	l.smallest = l.classWorkloads[0]
 	if l.target, err = os.ReadFile(config.Night.GetProgramPath("stripefs")); err != nil {
 		return nil, err
 	}
-	if l.operator, err = l.connect(config.Operator, "operator"); err != nil {
+	if l.operator, err = l.connectDeveloper(config.Operator, "operator"); err != nil {
 		return nil, err
 	}
 	for index := range config.DeveloperCount + 3 {
@@ -146,16 +149,16 @@ func (l *Load) Close() {
 
 func (l *Load) createDeveloper(name string) (*developer, error) {
 	if l.config.Authority == nil {
-		return l.connect(l.config.Operator, name)
+		return l.connectDeveloper(l.config.Operator, name)
 	}
 	credential, err := l.config.Authority.Issue(credentials.Developer, l.prefix+name)
 	if err != nil {
 		return nil, err
 	}
-	return l.connect(credential, name)
+	return l.connectDeveloper(credential, name)
 }
 
-func (l *Load) connect(credential *credentials.Credential, fileName string) (*developer, error) {
+func (l *Load) connectDeveloper(credential *credentials.Credential, fileName string) (*developer, error) {
 	d := &developer{
 		name: credential.GetIdentity().Name, credentialPath: filepath.Join(l.config.Directory, l.prefix+fileName+".json"),
 		Connection: submit.NewConnection(credential),

@@ -115,7 +115,11 @@ func (n *Night) RecordWorkloads(ctx context.Context, engine, scriptDirectory str
 // CheckWorkloads checks the traces of engine on this machine.
 func (n *Night) CheckWorkloads(ctx context.Context, engine string, parallelism int) error {
 	traceDirectory := filepath.Join(n.Directory, engine)
-	output := n.runCommand(ctx, append([]string{"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism)}, formatOptions(optionsByEngine[engine])...)...)
+	output := n.runCommand(
+		ctx,
+		append(
+			[]string{"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism)},
+			formatOptions(optionsByEngine[engine])...)...)
 	if !slices.Contains([]int{0, 1, 3}, output.exitStatus) {
 		return fmt.Errorf("crashcut check %s: %s", traceDirectory, output)
 	}
@@ -155,7 +159,11 @@ func (n *Night) readWorkloads(engine string) error {
 		if result.Status != report.Complete {
 			return fmt.Errorf("%s: %s has the status %s, expected %s", path, result.Name, result.Status, report.Complete)
 		}
-		w := workload{name: engine + "-" + result.Name, tracePath: filepath.Join(n.Directory, engine, result.Name+input.TraceExtension), options: optionsByEngine[engine]}
+		w := workload{
+			name:      engine + "-" + result.Name,
+			tracePath: filepath.Join(n.Directory, engine, result.Name+input.TraceExtension),
+			options:   optionsByEngine[engine],
+		}
 		header, err := trace.ReadHeader(w.tracePath)
 		if err != nil {
 			return err

@@ -37,7 +37,8 @@ func (l *Load) observeCoordinators(d *developer) {
 		startCall(func(ctx context.Context) { _, _ = l.operator.ListPeers(ctx) }) // It updates GetCoordinators.
 		addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, l.operator.GetCoordinators()))))
 		for _, address := range addresses {
-			startCall(func(ctx context.Context) { _ = l.readCoordinator(ctx, d, httpClient, address, l.selectSubmissions()) }) // The error is recorded.
+			startCall(
+				func(ctx context.Context) { _ = l.readCoordinator(ctx, d, httpClient, address, l.selectSubmissions()) }) // The error is recorded.
 		}
 	}
 }

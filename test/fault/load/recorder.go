@@ -40,8 +40,17 @@ type Recorder struct {
 
 func newRecorder(prefix string, config Config) *Recorder {
 	return &Recorder{
-		prefix: prefix, history: history.History{References: config.Night.References, ActiveJobLimit: config.ActiveJobLimit, Retention: config.Retention, HasUpgrade: config.HasUpgrade},
-		stateIndexes: map[job.Hash]int32{}, unfinished: map[string]int32{}, isFinal: map[string]bool{}, isExpired: map[string]bool{},
+		prefix: prefix,
+		history: history.History{
+			References:     config.Night.References,
+			ActiveJobLimit: config.ActiveJobLimit,
+			Retention:      config.Retention,
+			HasUpgrade:     config.HasUpgrade,
+		},
+		stateIndexes: map[job.Hash]int32{},
+		unfinished:   map[string]int32{},
+		isFinal:      map[string]bool{},
+		isExpired:    map[string]bool{},
 	}
 }
 
@@ -132,7 +141,9 @@ func (r *Recorder) getUnfinishedCount() int {
 }
 
 // readJobs sends the query that read describes through getJobs, and records the outcome.
-func (r *Recorder) readJobs(ctx context.Context, read history.Read, wait time.Duration, getJobs func(context.Context, api.JobQuery) (api.JobList, error)) (api.JobList, error) {
+func (r *Recorder) readJobs(
+	ctx context.Context, read history.Read, wait time.Duration, getJobs func(context.Context, api.JobQuery) (api.JobList, error),
+) (api.JobList, error) {
 	query := api.JobQuery{JobSelection: api.JobSelection{Developer: api.AllDevelopers}, ChangedAfter: read.ChangedAfter, Wait: wait}
 	h, _ := r.GetHistory()
 	for _, index := range read.Submissions {

@@ -66,7 +66,11 @@ func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledg
 		return l.recordSubmissions(l.runSubmitCommand(ctx, d, d.batch, true, p))
 	}
 	start := time.Now()
-	results, err := d.NewSubmitter(ctx, d.batch).SubmitJobs(ctx, submit.Blob{Content: p.trace}, submit.Blob{Path: p.build.path}, p.submissions...)
+	results, err := d.NewSubmitter(ctx, d.batch).SubmitJobs(
+		ctx,
+		submit.Blob{Content: p.trace},
+		submit.Blob{Path: p.build.path},
+		p.submissions...)
 	if err != nil && ctx.Err() != nil {
 		return nil // The run has been aborted.
 	}
