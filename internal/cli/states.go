@@ -25,12 +25,6 @@ import (
 	"lakemoor.example/crashcut/internal/witness"
 )
 
-// maximumIndexNameLength is the number of digits of an index up to which a file name holds them all.
-const maximumIndexNameLength = 40
-
-// slowListSubproblemCount is the size of a tally that takes seconds to repeat.
-const slowListSubproblemCount = 100_000
-
 // statesCommand lists the states of one job.
 type statesCommand struct {
 	*cobra.Command
@@ -140,13 +134,9 @@ func (c *statesCommand) listClusterJob(cluster *connection, jobID string) error 
 	if err := requireComplete(current.Report); err != nil {
 		return err
 	}
-	hashes := []job.Hash{current.Spec.Trace}
-	if text, exists := current.Report.Artifacts[tally.ClassesArtifact]; exists {
-		hash, err := job.ParseHash(text)
-		if err != nil {
-			return err
-		}
-		hashes = append(hashes, hash)
+	hashes, err := listing.ListBlobs(current.Spec, current.Report.Summary)
+	if err != nil {
+		return err
 	}
 	for _, hash := range hashes {
 		path, err := cluster.GetBlobPath(c.Context(), hash)
@@ -210,19 +200,18 @@ func (c *statesCommand) listJob(current api.Job) error {
 			return err
 		}
 	}
-	if listed.Graph, err = listing.ReadGraph(tracePath, listed.IsExplicit); err != nil {
-		return err
-	}
 	environment, err := c.host.NewEnvironment()
 	if err != nil {
 		return err
 	}
 	defer environment.Close()
-	listed.Environment = environment
+	if err := listed.Open(c.Context(), environment); err != nil {
+		return err
+	}
 	if !c.isJSON {
 		fmt.Fprintf(c.OutOrStdout(), "%s: %s %s states\n", render.EscapeText(current.Report.Name), render.FormatCount(listed.GetCount(c.request.Verdict)), c.verdict)
 	}
-	if listed.IsExplicit || current.Report.Statistics.SubproblemCount > slowListSubproblemCount {
+	if listed.IsSlow() {
 		fmt.Fprintln(c.ErrOrStderr(), "crashcut: repeating the job's count on this machine to number its states")
 	}
 	return listed.List(c.Context(), c.request, func(entry listing.Entry) error {
@@ -250,11 +239,7 @@ func (c *statesCommand) writeWitness(current api.Job, entry listing.Entry, trace
 	}
 	// The orderings and the damage of a reported finding describe its own witness, not this state.
 	finding := report.Finding{Crash: &entry.Crash}
-	index := entry.Index.String()
-	if len(index) > maximumIndexNameLength {
-		index = render.FormatCount(entry.Index) + "-" + job.HashBytes([]byte(index)).String()[:16]
-	}
-	path := filepath.Join(c.witnessDirectory, witness.GetFileName(current.Report.Name, c.verdict+"-"+index))
+	path := filepath.Join(c.witnessDirectory, witness.GetFileName(current.Report.Name, entry.FormatName()))
 	return path, witness.WriteFile(path, witness.Witness{Name: current.Report.Name, Spec: current.Spec, Finding: finding}, tracePath)
 }
 

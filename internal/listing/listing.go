@@ -38,6 +38,18 @@ type Entry struct {
 	Crash     report.Crash  `json:"crash"`
 }
 
+// maxNameDigitCount is the number of digits of an index up to which a name holds them all.
+const maxNameDigitCount = 40
+
+// FormatName returns a name for the files of the entry. A long index is shortened to its magnitude and its hash.
+func (e Entry) FormatName() string {
+	index := e.Index.String()
+	if len(index) > maxNameDigitCount {
+		index = fmt.Sprintf("%s.%se%d-%.16s", index[:1], index[1:3], len(index)-1, job.HashBytes([]byte(index)))
+	}
+	return string(e.Verdict) + "-" + index
+}
+
 // Job is a complete job.
 type Job struct {
 	Spec    job.Spec
@@ -48,22 +60,51 @@ type Job struct {
 	IsExplicit  bool
 }
 
-// ReadGraph returns the graph of a Job. Only the explicit engine needs the data that was written.
-func ReadGraph(tracePath string, isExplicit bool) (*persistence.Graph, error) {
-	if !isExplicit {
-		return persistence.ReadGraphWithoutData(tracePath)
+// slowSubproblemCount is the size of a tally that takes seconds to repeat.
+const slowSubproblemCount = 100_000
+
+// getClassesHash returns the zero hash for a job without the artifact, in which every state passed.
+func getClassesHash(summary report.Summary) (hash job.Hash, err error) {
+	if text, exists := summary.Artifacts[tally.ClassesArtifact]; exists {
+		err = hash.UnmarshalText([]byte(text))
 	}
-	return persistence.ReadGraph(tracePath)
+	return hash, err
+}
+
+// ListBlobs returns the blobs that a listing reads, apart from the target.
+func ListBlobs(spec job.Spec, summary report.Summary) ([]job.Hash, error) {
+	classesHash, err := getClassesHash(summary)
+	return slices.DeleteFunc([]job.Hash{spec.Trace, classesHash}, job.Hash.IsZero), err
+}
+
+// Open sets the Environment and the Graph. Only the explicit engine needs the data that was written.
+func (j *Job) Open(ctx context.Context, environment job.Environment) error {
+	tracePath, err := environment.GetBlobPath(ctx, j.Spec.Trace)
+	if err != nil {
+		return err
+	}
+	readGraph := persistence.ReadGraphWithoutData
+	if j.IsExplicit {
+		readGraph = persistence.ReadGraph
+	}
+	j.Environment = environment
+	j.Graph, err = readGraph(tracePath)
+	return err
+}
+
+// IsSlow reports whether List takes seconds or more before its first entry.
+func (j *Job) IsSlow() bool {
+	return j.IsExplicit || j.Summary.Statistics.SubproblemCount > slowSubproblemCount
 }
 
 // GetCount returns the reported number of states with the verdict.
-func (j Job) GetCount(verdict tally.Verdict) report.Count {
+func (j *Job) GetCount(verdict tally.Verdict) report.Count {
 	states := j.Summary.States
 	return map[tally.Verdict]report.Count{tally.Passed: states.Passed, tally.Failed: states.Failed, tally.Unexplorable: states.Unexplorable}[verdict]
 }
 
 // List passes the entries of request to emit in index order. It stops at the first error of emit.
-func (j Job) List(ctx context.Context, request Request, emit func(Entry) error) error {
+func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error) error {
 	if request.Limit <= 0 || request.Offset.Cmp(j.GetCount(request.Verdict).ToInt()) >= 0 {
 		return nil
 	}
@@ -99,8 +140,12 @@ func (j Job) List(ctx context.Context, request Request, emit func(Entry) error) 
 	return emitErr
 }
 
-func (j Job) visitTalliedClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
-	classes, err := j.readClasses(ctx)
+func (j *Job) visitTalliedClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
+	classesHash, err := getClassesHash(j.Summary)
+	if err != nil {
+		return err
+	}
+	classes, err := tally.LoadClasses(ctx, j.Environment, classesHash)
 	if err != nil {
 		return err
 	}
@@ -115,20 +160,9 @@ func (j Job) visitTalliedClasses(ctx context.Context, request Request, visit fun
 	return nil
 }
 
-// readClasses returns no categories for a job without the artifact, in which every state passed.
-func (j Job) readClasses(ctx context.Context) (tally.Classes, error) {
-	var hash job.Hash
-	if text, exists := j.Summary.Artifacts[tally.ClassesArtifact]; exists {
-		if err := hash.UnmarshalText([]byte(text)); err != nil {
-			return tally.Classes{}, err
-		}
-	}
-	return tally.LoadClasses(ctx, j.Environment, hash)
-}
-
 // visitExplicitClasses judges the job's states again. Each is a class of its own, and the states past the
 // state budget are one class after them.
-func (j Job) visitExplicitClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
+func (j *Job) visitExplicitClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
 	unjudged := statespace.NewSpace(j.Graph, nil, nil).NewList(statespace.Selection{})
 	next, one, continues := new(big.Int), big.NewInt(1), true
 	err := explicit.VisitJudgedStates(ctx, j.Graph, j.Spec, j.Environment, func(judged explicit.JudgedState) bool {
