@@ -1,0 +1,260 @@
+package checksum
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+)
+
+// Change is one step in the history of the data: what a process kill at Time leaves.
+type Change struct {
+	Time int32
+	// Piece is an index, or Length for a change of the length.
+	Piece int
+	// Value is the piece's variant from Time on or, for Length, the number of pieces.
+	Value int
+}
+
+// Length is the Change.Piece that sets how many leading pieces the data consists of.
+const Length = -1
+
+const (
+	// ordinalVersionLimit bounds the versions that consist of the i-th variant of every piece.
+	ordinalVersionLimit = 64
+	// hashedByteLimit bounds the bytes that SHA-256 hashes for the versions that are not principal.
+	hashedByteLimit = 256 << 20
+)
+
+// Mixtures is the contents that crashes can leave of some data. A version is a mixture that is likely to
+// be a preimage, because the data has held it or its writers have aimed at it. It is not safe for concurrent use.
+type Mixtures struct {
+	algorithm Algorithm
+	pieces    [][]string
+	// ends[i] is the length of the first i pieces, and pieceCounts lists the possible i in ascending order.
+	ends, pieceCounts []int
+	history           []Change
+	// principalVersions are the complete ones: those that precede an overwrite, and the ordinal ones.
+	principalVersions [][]int
+	// versions maps a checksum to the versions that have it.
+	versions map[Sum][]versionReference
+
+	// For a CRC, terms[i][v] is the remainder of variant v of piece i, times unshifts[i+1]. unshifts[i] is
+	// x^(-8 ends[i]), so a term does not depend on what follows its piece.
+	terms    [][]uint32
+	unshifts []uint32
+}
+
+// versionReference is variants, or if that is nil the result of the first changeCount changes.
+type versionReference struct {
+	variants    []int
+	changeCount int
+}
+
+// NewMixtures indexes the data whose piece i is one of pieces[i], which are distinct and of one length
+// above 0. The data consists of the first n pieces for some n in pieceCounts, which is ascending. Before
+// the first change in history, which NewMixtures sorts, it has all pieces in their first variant.
+func NewMixtures(algorithm Algorithm, pieces [][]string, pieceCounts []int, history []Change) *Mixtures {
+	slices.SortStableFunc(history, func(a, b Change) int { return cmp.Compare(a.Time, b.Time) })
+	m := &Mixtures{
+		algorithm: algorithm, pieces: pieces, ends: make([]int, len(pieces)+1), pieceCounts: pieceCounts,
+		history: history, versions: map[Sum][]versionReference{},
+	}
+	for index, variants := range pieces {
+		m.ends[index+1] = m.ends[index] + len(variants[0])
+	}
+	m.selectPrincipalVersions()
+	if algorithm == SHA256 {
+		m.hashVersions()
+	} else {
+		m.computeTerms()
+		m.sumVersions()
+	}
+	return m
+}
+
+// iterateHistory yields the number of changes so far and the variants, after each distinct time. The
+// variants are valid until the next iteration.
+func (m *Mixtures) iterateHistory() iter.Seq2[int, []int] {
+	return func(yield func(int, []int) bool) {
+		variants, pieceCount := make([]int, len(m.pieces)), len(m.pieces)
+		for index, change := range m.history {
+			if change.Piece == Length {
+				pieceCount = change.Value
+			} else {
+				variants[change.Piece] = change.Value
+			}
+			if (index+1 == len(m.history) || m.history[index+1].Time != change.Time) && !yield(index+1, variants[:pieceCount]) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Mixtures) selectPrincipalVersions() {
+	// An epoch ends before the data shrinks, or before a piece changes for the second time in it.
+	variants, pieceCount := make([]int, len(m.pieces)), 0
+	epoch, changeEpochs := 1, make([]int, len(m.pieces))
+	sequences, longestSequence := make([][]int, len(m.pieces)), 0
+	if len(m.pieceCounts) == 1 {
+		pieceCount = m.pieceCounts[0]
+	}
+	endsEpoch := func(change Change) bool {
+		return change.Piece == Length && change.Value < pieceCount || change.Piece != Length && changeEpochs[change.Piece] == epoch
+	}
+	timeEnd := 0
+	for index, change := range m.history {
+		if index == timeEnd {
+			for timeEnd < len(m.history) && m.history[timeEnd].Time == change.Time {
+				timeEnd++
+			}
+			if slices.ContainsFunc(m.history[index:timeEnd], endsEpoch) {
+				m.principalVersions = append(m.principalVersions, slices.Clone(variants[:pieceCount]))
+				epoch++
+			}
+		}
+		if change.Piece == Length {
+			pieceCount = change.Value
+			continue
+		}
+		variants[change.Piece], changeEpochs[change.Piece] = change.Value, epoch
+		sequences[change.Piece] = append(sequences[change.Piece], change.Value)
+		longestSequence = max(longestSequence, len(sequences[change.Piece]))
+	}
+	m.principalVersions = append(m.principalVersions, variants[:pieceCount])
+	// Writers that do not wait for each other may never all be at the same step.
+	for ordinal := 1; ordinal < min(longestSequence-1, ordinalVersionLimit); ordinal++ {
+		version := make([]int, len(m.pieces))
+		for index, sequence := range sequences {
+			if len(sequence) > 0 {
+				version[index] = sequence[min(ordinal, len(sequence)-1)]
+			}
+		}
+		m.principalVersions = append(m.principalVersions, version)
+	}
+}
+
+func (m *Mixtures) hashVersions() {
+	for _, variants := range m.principalVersions {
+		m.versions[m.algorithm.ComputeSum(m.getContent(variants)...)] = []versionReference{{variants: variants}}
+	}
+	state, hashedCount, remainingBytes, previousCount := m.algorithm.newHash(), 0, hashedByteLimit+m.ends[len(m.pieces)], 0
+	for changeCount, variants := range m.iterateHistory() {
+		isHashed := func(change Change) bool { return change.Piece != Length && change.Piece < hashedCount }
+		if len(variants) < hashedCount || slices.ContainsFunc(m.history[previousCount:changeCount], isHashed) {
+			state.Reset()
+			hashedCount = 0
+		}
+		remainingBytes -= m.ends[len(variants)] - m.ends[hashedCount]
+		if remainingBytes < 0 {
+			return
+		}
+		for ; hashedCount < len(variants); hashedCount++ {
+			state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
+		}
+		m.versions[Sum(state.Sum(nil))], previousCount = []versionReference{{changeCount: changeCount}}, changeCount
+	}
+}
+
+func (m *Mixtures) computeTerms() {
+	r := m.algorithm.getRing()
+	m.terms, m.unshifts = make([][]uint32, len(m.pieces)), append(make([]uint32, 0, len(m.pieces)+1), polynomialOne)
+	var stepLength int
+	var step uint32
+	for index, variants := range m.pieces {
+		if len(variants[0]) != stepLength {
+			stepLength, step = len(variants[0]), r.raisePolynomial(r.byteUnshift, len(variants[0]))
+		}
+		m.unshifts = append(m.unshifts, r.multiplyPolynomials(m.unshifts[index], step))
+		for _, variant := range variants {
+			m.terms[index] = append(m.terms[index], m.computeTerm(index, variant))
+		}
+	}
+}
+
+func (m *Mixtures) computeTerm(piece int, data string) uint32 {
+	r := m.algorithm.getRing()
+	return r.multiplyPolynomials(r.computeRemainder(data), m.unshifts[piece+1])
+}
+
+// convertToSum returns the CRC of pieceCount pieces whose terms add up to parity.
+func (m *Mixtures) convertToSum(parity uint32, pieceCount int) Sum {
+	r := m.algorithm.getRing()
+	return NewCRCSum(^r.multiplyPolynomials(^parity, r.raisePolynomial(r.byteShift, m.ends[pieceCount])))
+}
+
+// convertToParity is the inverse of convertToSum.
+func (m *Mixtures) convertToParity(sum Sum, pieceCount int) uint32 {
+	return ^m.algorithm.getRing().multiplyPolynomials(^sum.GetCRC(), m.unshifts[pieceCount])
+}
+
+func (m *Mixtures) sumVersions() {
+	for _, variants := range m.principalVersions {
+		var parity uint32
+		for index, variant := range variants {
+			parity ^= m.terms[index][variant]
+		}
+		sum := m.convertToSum(parity, len(variants))
+		m.versions[sum] = append(m.versions[sum], versionReference{variants: variants})
+	}
+	// parity is the exclusive or of summedTerms, which has one element per piece of the current version.
+	var parity uint32
+	var summedTerms []uint32
+	previousCount := 0
+	for changeCount, variants := range m.iterateHistory() {
+		hasChanged := previousCount == 0 || len(variants) != len(summedTerms)
+		for _, change := range m.history[previousCount:changeCount] {
+			if index := change.Piece; index != Length && index < len(summedTerms) {
+				term := m.terms[index][change.Value]
+				parity, summedTerms[index], hasChanged = parity^summedTerms[index]^term, term, true
+			}
+		}
+		for index := len(summedTerms); index < len(variants); index++ {
+			summedTerms = append(summedTerms, m.terms[index][variants[index]])
+			parity ^= summedTerms[index]
+		}
+		for _, term := range summedTerms[len(variants):] {
+			parity ^= term
+		}
+		summedTerms, previousCount = summedTerms[:len(variants)], changeCount
+		if hasChanged {
+			sum := m.convertToSum(parity, len(variants))
+			m.versions[sum] = append(m.versions[sum], versionReference{changeCount: changeCount})
+		}
+	}
+}
+
+func (m *Mixtures) getContent(variants []int) Content {
+	content := make(Content, len(variants))
+	for index, variant := range variants {
+		content[index] = m.pieces[index][variant]
+	}
+	return content
+}
+
+// ListVersionSums returns the checksums of the versions, sorted.
+func (m *Mixtures) ListVersionSums() []Sum { return slices.Sorted(maps.Keys(m.versions)) }
+
+// FindVersions returns the versions that have the checksum sum.
+func (m *Mixtures) FindVersions(sum Sum) (contents []Content) {
+	references := m.versions[sum]
+	for ; len(references) > 0 && references[0].variants != nil; references = references[1:] {
+		contents = append(contents, m.getContent(references[0].variants))
+	}
+	for changeCount, variants := range m.iterateHistory() {
+		if len(references) == 0 {
+			break
+		}
+		if changeCount == references[0].changeCount {
+			contents, references = append(contents, m.getContent(variants)), references[1:]
+		}
+	}
+	return contents
+}
+
+// HasLength reports whether some mixture consists of length bytes.
+func (m *Mixtures) HasLength(length int) bool {
+	pieceCount, isBoundary := slices.BinarySearch(m.ends, length)
+	_, isPossible := slices.BinarySearch(m.pieceCounts, pieceCount)
+	return isBoundary && isPossible
+}
