@@ -54,6 +54,7 @@ func TestAcceptanceCoversOnlyWhatWasAccepted(t *testing.T) {
 	for _, replacements := range [][]string{
 		{"True", "False"},
 		{"/scratch", "/history"},
+		{"True", "False", `io.expect(path, 0, "hello")`, `io.holds(path, 0, "hello") or io.exists("/") and fail("damaged")`},
 	} {
 		w.writeHelperScript("other.star", replacements...)
 		w.requireSubstrings(w.runCommand(1, "check", "other.star", "--accepted-risks", "risks.txt").stderr, "0123456789ab")

@@ -16,17 +16,27 @@ import (
 // maximumOrderings limits the orderings of one finding.
 const maximumOrderings = 4
 
-// cause is a finding under construction.
-type cause struct {
-	failure   task.Failure
-	witness   persistence.Set
-	orderings []finding.Cause
-	guards    []guard.Guard
-	files     []string
+// example is a failing crash with its cause.
+type example struct {
+	finding.Example
+	failure task.Failure
 }
 
-func (c *cause) buildFinding(graph *persistence.Graph) *report.Finding {
-	result := finding.Build(graph, c.failure, c.witness, c.orderings)
+// cause is a finding under construction.
+type cause struct {
+	// examples[0] is the witness. No two examples name the same lines.
+	examples []example
+	guards   []guard.Guard
+	files    []string
+}
+
+func (c *cause) buildFinding(graph *persistence.Graph, id string) *report.Finding {
+	var examples []finding.Example
+	for _, x := range c.examples {
+		examples = append(examples, x.Example)
+	}
+	result := finding.BuildFromExamples(graph, c.examples[0].failure, examples)
+	result.ID = id
 	result.Files = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.files))), func(file string) bool { return file == "" })
 	return &result
 }
@@ -68,27 +78,18 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 		if !found {
 			witness, ordering, _ = e.findOrdering(class, fails)
 		}
-		id := finding.GetID(e.graph, *leaf.Failure, ordering)
-		c := e.causes[id]
-		if c == nil {
-			c = &cause{failure: e.findFailure(leaves, leaf, witness), witness: witness}
-			e.causes[id] = c
-			// The witness must satisfy the cause's guard even if shrinking moved it into another group's leaf, or an unexplored one.
-			if isWitnessed := func(l explore.Leaf) bool { return e.table.Evaluate(l.Guard, witness) }; !slices.ContainsFunc(group.leaves, isWitnessed) {
-				if index := slices.IndexFunc(leaves, isWitnessed); index >= 0 {
-					c.guards, c.files = append(c.guards, leaves[index].Guard), append(c.files, leaves[index].Failure.File)
-				} else {
-					c.guards = append(c.guards, e.table.NewSingleton(witness))
-				}
+		c := e.addWitness(leaves, group.leaves, finding.Example{Witness: witness, Cause: ordering})
+		// The states of the leaf that have other causes are counted under those.
+		others := e.explainRemainder(c, leaves, leaf, ordering, class, fails)
+		var members []guard.Guard
+		for index, member := range group.leaves {
+			members = append(members, member.Guard)
+			if index == group.earliest && !e.table.Evaluate(others, c.examples[0].Witness) {
+				member.Guard = e.table.And(member.Guard, others.Not())
 			}
-		}
-		e.addOrdering(c, ordering)
-		e.addRemainingOrderings(c, ordering, class, fails)
-		first := len(c.guards)
-		for _, member := range group.leaves {
 			c.guards, c.files = append(c.guards, member.Guard), append(c.files, member.Failure.File)
 		}
-		explained = e.table.Or(explained, e.table.Or(c.guards[first:]...))
+		explained = e.table.Or(explained, e.table.Or(members...))
 	}
 	return e.table.Or(all...)
 }
@@ -153,55 +154,127 @@ func (e *explainer) compareLosses(a, b guard.Guard) int {
 	return cmp.Compare(getCost(a), getCost(b))
 }
 
-// findFailure returns the failure, with the damage of leaf, that witness ends in.
-func (e *explainer) findFailure(leaves []explore.Leaf, leaf explore.Leaf, witness persistence.Set) task.Failure {
-	for _, other := range leaves {
-		if other.Failure.Damage == leaf.Failure.Damage && e.table.Evaluate(other.Guard, witness) {
-			return *other.Failure
+// addWitness adds found to the cause with its ID, which it creates if necessary, and returns that cause.
+// The caller adds the guards of members, which are some of leaves and have one damage.
+func (e *explainer) addWitness(leaves, members []explore.Leaf, found finding.Example) *cause {
+	added := example{found, *members[0].Failure}
+	isWitnessed := func(leaf explore.Leaf) bool {
+		return leaf.Failure.Damage == added.failure.Damage && e.table.Evaluate(leaf.Guard, found.Witness)
+	}
+	index := slices.IndexFunc(leaves, isWitnessed)
+	if index >= 0 {
+		added.failure = *leaves[index].Failure
+	}
+	id := finding.GetID(e.graph, added.failure, found.Cause)
+	if e.causes[id] == nil {
+		e.causes[id] = &cause{}
+	}
+	c := e.causes[id]
+	e.addExample(c, added)
+	// The witness must satisfy the cause's guard even if shrinking moved it into another group's leaf, or an unexplored one.
+	if slices.Equal(c.examples[0].Witness, found.Witness) && !slices.ContainsFunc(members, isWitnessed) {
+		if index >= 0 {
+			c.guards, c.files = append(c.guards, leaves[index].Guard), append(c.files, added.failure.File)
+		} else {
+			c.guards = append(c.guards, e.table.NewSingleton(found.Witness))
 		}
 	}
-	return *leaf.Failure
+	return c
 }
 
-// addOrdering appends ordering to c, unless c is full or names the same lines already.
-func (e *explainer) addOrdering(c *cause, ordering finding.Cause) bool {
-	layer := c.failure.Layer
-	isSame := func(other finding.Cause) bool {
-		return other.Kind == ordering.Kind && finding.GetMissingSync(e.graph, layer, other.First) == finding.GetMissingSync(e.graph, layer, ordering.First) &&
-			finding.GetSites(e.graph, layer, other.Second) == finding.GetSites(e.graph, layer, ordering.Second)
+// addExample appends added to c, unless c is full or names the same lines already, and reports whether it did.
+// A process kill replaces a witness that needs a power loss.
+func (e *explainer) addExample(c *cause, added example) bool {
+	g, layer := e.graph, added.failure.Layer
+	isSame := func(other example) bool {
+		a, b := other.Cause, added.Cause
+		return a.Kind == b.Kind && finding.GetMissingSync(g, layer, a.First) == finding.GetMissingSync(g, layer, b.First) &&
+			finding.GetSites(g, layer, a.Second) == finding.GetSites(g, layer, b.Second)
 	}
-	if len(c.orderings) == maximumOrderings || slices.ContainsFunc(c.orderings, isSame) {
-		return false
+	isNew := len(c.examples) < maximumOrderings && !slices.ContainsFunc(c.examples, isSame)
+	if len(c.examples) > 0 && finding.IsProcessKill(g, added.Witness) && !finding.IsProcessKill(g, c.examples[0].Witness) {
+		c.examples = append([]example{added}, slices.DeleteFunc(c.examples, isSame)...)
+		c.examples = c.examples[:min(len(c.examples), maximumOrderings)]
+	} else if isNew {
+		c.examples = append(c.examples, added)
 	}
-	c.orderings = append(c.orderings, ordering)
-	return true
+	return isNew
 }
 
-// addRemainingOrderings checks that the edges of ordering remove class. While a part remains, it
-// adds that part's ordering to c.
-func (e *explainer) addRemainingOrderings(c *cause, ordering finding.Cause, class, fails guard.Guard) {
-	layer := c.failure.Layer
-	// The fix of an atomicity covers everything that its two lines can lose.
-	var coveredSites []finding.Sites
-	for ordering.First != finding.NoNode && ordering.Second != finding.NoNode {
+// explainRemainder checks that the edges of ordering remove class, which is that of leaf. While a part
+// remains, it adds that part's ordering to c. One failure of a check can come from unrelated mistakes, so
+// an application's ordering with another ID becomes a cause of its own. It returns the guards of those.
+func (e *explainer) explainRemainder(c *cause, leaves []explore.Leaf, leaf explore.Leaf, ordering finding.Cause, class, fails guard.Guard) guard.Guard {
+	g, layer, others, remaining := e.graph, leaf.Failure.Layer, guard.False, fails
+	var atomicNodes []persistence.Node
+	for range 2 * maximumOrderings {
 		before, after := ordering.First, ordering.Second
+		if before == finding.NoNode || after == finding.NoNode {
+			break
+		}
 		if ordering.Kind == report.Atomicity {
-			before, after = after, before
-			coveredSites = append(coveredSites, finding.GetSites(e.graph, layer, before), finding.GetSites(e.graph, layer, after))
+			before, after, atomicNodes = after, before, append(atomicNodes, before, after)
 		}
 		edges := e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
-		class, fails = e.table.And(class, edges), e.table.And(fails, edges)
-		var found bool
-		if _, ordering, found = e.findOrdering(class, fails); !found {
-			return
+		class, remaining = e.table.And(class, edges), e.table.And(remaining, edges)
+		crash, _, isFound := e.findOrdering(class, remaining)
+		if !isFound {
+			break
 		}
-		// Recovery, which is the fix of an atomicity in the file system, can remove any loss.
-		isCovered := len(coveredSites) > 0 && (layer == task.Filesystem || ordering.Kind == report.Atomicity ||
-			slices.Contains(coveredSites, finding.GetSites(e.graph, layer, ordering.First)))
-		if isCovered || !e.addOrdering(c, ordering) {
-			return
+		// The edges can force a loss that the failure does not need, so the crash is shrunk again without them.
+		var found finding.Example
+		found.Witness, found.Cause = finding.Explain(g, crash, func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
+		if ordering = found.Cause; e.isRemovedWithAtomicity(layer, atomicNodes, ordering) {
+			break
+		}
+		if layer == task.Application && !e.sharesFile(atomicNodes, ordering.First) && e.causes[finding.GetID(g, *leaf.Failure, ordering)] != c {
+			part := explore.Leaf{Guard: e.table.And(leaf.Guard, e.buildCauseGuard(found)), Failure: leaf.Failure}
+			other := e.addWitness(leaves, []explore.Leaf{part}, found)
+			other.guards, other.files = append(other.guards, part.Guard), append(other.files, leaf.Failure.File)
+			others = e.table.Or(others, part.Guard)
+		} else if !e.table.Evaluate(leaf.Guard, found.Witness) && finding.IsProcessKill(g, found.Witness) {
+			break // A process kill in another leaf is explained with that leaf.
+		} else if !e.addExample(c, example{found, *leaf.Failure}) {
+			break
 		}
 	}
+	return others
+}
+
+// isRemovedWithAtomicity reports whether the fix of the atomicities between atomicNodes also removes ordering.
+// That fix covers everything that their lines can lose. In the file system it is recovery, which can remove any loss.
+func (e *explainer) isRemovedWithAtomicity(layer task.Layer, atomicNodes []persistence.Node, ordering finding.Cause) bool {
+	isCovered := func(node persistence.Node) bool {
+		return slices.ContainsFunc(atomicNodes, func(other persistence.Node) bool {
+			return finding.GetSites(e.graph, layer, other) == finding.GetSites(e.graph, layer, node)
+		})
+	}
+	return len(atomicNodes) > 0 && (layer == task.Filesystem || isCovered(ordering.First) ||
+		ordering.Kind == report.Atomicity && (layer != task.Application || isCovered(ordering.Second) || e.sharesFile(atomicNodes, ordering.First)))
+}
+
+// sharesFile reports whether the client call of node acts on the same file as that of one of others.
+func (e *explainer) sharesFile(others []persistence.Node, node persistence.Node) bool {
+	call := finding.GetCall(e.graph, task.Application, node)
+	return call != nil && slices.ContainsFunc(others, func(other persistence.Node) bool {
+		otherCall := finding.GetCall(e.graph, task.Application, other)
+		return otherCall != nil && otherCall.FileID == call.FileID
+	})
+}
+
+// buildCauseGuard returns the guard of the crashes that agree with the witness on the two nodes of its cause.
+func (e *explainer) buildCauseGuard(x finding.Example) guard.Guard {
+	result := guard.True
+	for _, node := range []persistence.Node{x.Cause.First, x.Cause.Second} {
+		switch {
+		case node == finding.NoNode:
+		case x.Witness.Contains(node):
+			result = e.table.And(result, e.table.NewLiteral(node))
+		default:
+			result = e.table.And(result, e.table.NewLiteral(node).Not())
+		}
+	}
+	return result
 }
 
 // buildEdges returns the guard of the states that the fix of an ordering leaves. A sync covers

@@ -88,7 +88,7 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 	var roots []guard.Guard
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		c := e.causes[id]
-		explanation.Categories = append(explanation.Categories, Category{Finding: c.buildFinding(e.graph), Witness: c.witness})
+		explanation.Categories = append(explanation.Categories, Category{Finding: c.buildFinding(e.graph, id), Witness: c.examples[0].Witness})
 		roots = append(roots, table.ProjectOntoStates(table.Or(c.guards...)))
 	}
 	unexplored := guard.False

@@ -16,7 +16,7 @@ func (e *explainer) mergeCauses() {
 	var candidates []finding.Candidate
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		c := e.causes[id]
-		candidates = append(candidates, finding.Candidate{ID: id, Layer: c.failure.Layer, Cause: c.orderings[0]})
+		candidates = append(candidates, finding.Candidate{ID: id, Layer: c.examples[0].failure.Layer, Cause: c.examples[0].Cause})
 	}
 	findingIDs := finding.GroupCandidates(e.graph, candidates)
 	for _, candidate := range candidates {
@@ -25,8 +25,8 @@ func (e *explainer) mergeCauses() {
 			continue
 		}
 		primary.guards, primary.files = append(primary.guards, c.guards...), append(primary.files, c.files...)
-		for _, ordering := range c.orderings {
-			e.addOrdering(primary, ordering)
+		for _, added := range c.examples {
+			e.addExample(primary, added)
 		}
 		delete(e.causes, candidate.ID)
 	}

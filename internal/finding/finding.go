@@ -10,13 +10,29 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// Build returns the finding, without FailedStates, for a witness that ends in failure.
-// causes must not be empty; causes[0] gives the ID and the title. The fix covers all causes.
+// Example is a failing crash with its cause.
+type Example struct {
+	Witness persistence.Set
+	Cause   Cause
+}
+
+// Build is BuildFromExamples for causes that all have one witness.
 func Build(g *persistence.Graph, failure task.Failure, witness persistence.Set, causes []Cause) report.Finding {
-	primary := resolveCause(g, failure.Layer, causes[0])
+	var examples []Example
+	for _, cause := range causes {
+		examples = append(examples, Example{witness, cause})
+	}
+	return BuildFromExamples(g, failure, examples)
+}
+
+// BuildFromExamples returns a finding without FailedStates. examples[0] ends in failure, and gives the ID,
+// the title and the witness. The fix covers all examples.
+func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Example) report.Finding {
+	witness := examples[0].Witness
+	primary := resolveCause(g, failure.Layer, examples[0].Cause)
 	crash := g.EncodeCrash(witness)
 	result := report.Finding{
-		ID:             GetID(g, failure, causes[0]),
+		ID:             GetID(g, failure, examples[0].Cause),
 		Layer:          string(failure.Layer),
 		Title:          formatTitle(failure.Damage, primary),
 		CrashedServers: ListCrashedServers(g.Trace, crash),
@@ -31,17 +47,37 @@ func Build(g *persistence.Graph, failure task.Failure, witness persistence.Set, 
 		result.Files = []string{file}
 	}
 	var orderings []ordering
-	for _, cause := range causes {
-		o := resolveCause(g, failure.Layer, cause)
+	for index, example := range examples {
+		o := resolveCause(g, failure.Layer, example.Cause)
 		entry := report.Ordering{Kind: o.kind, First: o.first.Operation, Second: o.second.Operation}
-		if !slices.Contains(result.Orderings, entry) {
+		if index > 0 && !showsCause(g, witness, example) {
+			entry.Crash = new(g.EncodeCrash(example.Witness))
+			entry.CrashedServers = ListCrashedServers(g.Trace, *entry.Crash)
+		}
+		isSame := func(other report.Ordering) bool {
+			return other.Kind == entry.Kind && other.First == entry.First && other.Second == entry.Second
+		}
+		if !slices.ContainsFunc(result.Orderings, isSame) {
 			result.Orderings, orderings = append(result.Orderings, entry), append(orderings, o)
 		}
 	}
-	if result.Fix = formatFixes(orderings); isSiteAtFault(failure, causes[0]) {
+	if result.Fix = formatFixes(orderings); isSiteAtFault(failure, examples[0].Cause) {
 		AttributeToSite(&result, failure)
 	}
 	return result
+}
+
+// showsCause reports whether both nodes of the example's cause have the same status in crash as in its witness.
+func showsCause(g *persistence.Graph, crash persistence.Set, example Example) bool {
+	return !slices.ContainsFunc([]persistence.Node{example.Cause.First, example.Cause.Second}, func(node persistence.Node) bool {
+		return node != NoNode &&
+			(crash.Contains(node) != example.Witness.Contains(node) || isLost(g, crash, node) != isLost(g, example.Witness, node))
+	})
+}
+
+// IsProcessKill reports whether crash loses nothing that it executed.
+func IsProcessKill(g *persistence.Graph, crash persistence.Set) bool {
+	return len(listLostNodes(g, crash)) == 0
 }
 
 // getDamagedPath returns the latest known path of the first side that is a disk call.

@@ -1,7 +1,9 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/report"
@@ -116,13 +118,9 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	add("Damage", strings.TrimSpace(finding.Message))
 	add(ExpectedLabel, finding.Expected)
 	add(RecoveredLabel, finding.Recovered)
-	if len(finding.CrashedServers) == 0 {
-		add("Crash", "a process kill is enough; no server has to lose power")
-	} else {
-		add("Crash", "power loss on "+strings.Join(finding.CrashedServers, ", "))
-	}
+	add("Crash", describeCrash(finding.CrashedServers))
 	for _, ordering := range finding.Orderings {
-		add("Cause", describeOrdering(ordering))
+		add("Cause", describeOrdering(ordering, cmp.Or(ordering.Crash, finding.Crash)))
 	}
 	add("Fix", finding.Fix)
 	if !finding.FailedStates.IsZero() {
@@ -141,7 +139,15 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	return fields
 }
 
-func describeOrdering(ordering report.Ordering) string {
+func describeCrash(crashedServers []string) string {
+	if len(crashedServers) == 0 {
+		return "a process kill is enough; no server has to lose power"
+	}
+	return "power loss on " + strings.Join(crashedServers, ", ")
+}
+
+// describeOrdering names each side by its status in crash, which may be nil.
+func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
 	firstRole, secondRole, requirement := "first", "second", "both must persist, or neither"
 	switch ordering.Kind {
 	case report.Order:
@@ -150,8 +156,16 @@ func describeOrdering(ordering report.Ordering) string {
 		firstRole, secondRole, requirement = "lost", "returned", "the lost operation must persist before the other returns"
 	case report.Atomicity:
 	}
-	return fmt.Sprintf("%s: %s\n%s\n%s", ordering.Kind, requirement,
+	isFirst := func(lost report.LostRange) bool { return lost.Event == ordering.First.Event }
+	if ordering.Kind == report.Durability && crash != nil && !slices.ContainsFunc(crash.Lost, isFirst) {
+		firstRole, requirement = "pending", "the pending operation must run and persist before the other returns"
+	}
+	text := fmt.Sprintf("%s: %s\n%s\n%s", ordering.Kind, requirement,
 		describeOperation(firstRole, ordering.First), describeOperation(secondRole, ordering.Second))
+	if ordering.Crash != nil {
+		text += "\nin another crash than the witness: " + describeCrash(ordering.CrashedServers)
+	}
+	return text
 }
 
 func describeOperation(role string, operation report.Operation) string {

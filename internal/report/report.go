@@ -114,6 +114,10 @@ type Ordering struct {
 	Kind   OrderingKind `json:"kind"`
 	First  Operation    `json:"first"`
 	Second Operation    `json:"second"`
+	// Crash is a failing crash that shows the ordering, and CrashedServers lose power in it. Both are
+	// nil if the finding's witness shows the ordering.
+	Crash          *Crash   `json:"crash,omitempty"`
+	CrashedServers []string `json:"crashed_servers,omitempty"`
 }
 
 // Operation is one side of an ordering.
