@@ -37,13 +37,13 @@ func TestCompareBatches(t *testing.T) {
 		addUnexplorable(newReport("limited", report.Complete), "run budget"), addUnexplorable(newReport("tally", report.Complete), report.TallyBudgetReason),
 	}
 	expected := []Cause{
-		{ID: "new", Change: New, Jobs: []string{"b"}},
-		{ID: "known", Change: Known, Jobs: []string{"a", "b"}},
-		{ID: "partly", Change: Unverified, Reason: "the job missing is missing", Jobs: []string{"a", "missing"}},
-		{ID: "limited", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"limited"}},
-		{ID: "stopped", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"stopped"}},
-		{ID: "fixed", Change: Fixed, Jobs: []string{"a"}},
-		{ID: "tally", Change: Fixed, Jobs: []string{"tally"}},
+		{ID: "new", Layer: "application", Change: New, Jobs: []string{"b"}},
+		{ID: "known", Layer: "application", Change: Known, Jobs: []string{"a", "b"}},
+		{ID: "partly", Layer: "application", Change: Unverified, Reason: "the job missing is missing", Jobs: []string{"a", "missing"}},
+		{ID: "limited", Layer: "application", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"limited"}},
+		{ID: "stopped", Layer: "application", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"stopped"}},
+		{ID: "fixed", Layer: "application", Change: Fixed, Jobs: []string{"a"}},
+		{ID: "tally", Layer: "application", Change: Fixed, Jobs: []string{"tally"}},
 	}
 	if actual := CompareBatches(earlier, current); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("causes = %+v\nexpected %+v", actual, expected)
