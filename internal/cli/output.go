@@ -27,7 +27,7 @@ import (
 // witnessParallelism is the number of jobs whose witnesses are written at once.
 const witnessParallelism = 8
 
-var verdictStatuses = map[triage.Verdict]exitStatus{
+var conclusionStatuses = map[triage.Conclusion]exitStatus{
 	triage.Passed: exitPassed, triage.Accepted: exitPassed, triage.Failed: exitFailed, triage.Unknown: exitIncomplete, triage.Error: exitError,
 }
 
@@ -49,7 +49,7 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	}}
 	for _, current := range jobs {
 		batch.Reports = append(batch.Reports, current.Report)
-		r.status = combineStatuses(r.status, verdictStatuses[r.risks.GetVerdict(current.Report)])
+		r.status = combineStatuses(r.status, conclusionStatuses[r.risks.GetConclusion(current.Report)])
 	}
 	if batch.Causes = triage.GroupCauses(batch.Reports); r.baseline != nil {
 		batch.Causes = triage.CompareBatches(r.baseline, batch.Reports)

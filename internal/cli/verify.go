@@ -109,7 +109,7 @@ func describeVerification(expected report.Finding, earlier report.Summary, curre
 	switch {
 	case slices.ContainsFunc(current.Findings, func(finding report.Finding) bool { return finding.ID == expected.ID }):
 		return "still failing: " + subject + " is present", exitFailed
-	case risks.GetVerdict(current) == triage.Failed:
+	case risks.GetConclusion(current) == triage.Failed:
 		return "still failing: " + subject + " was not found, but states fail for another cause", exitFailed
 	case reason != "":
 		return "inconclusive: " + subject + " was not found, but " + reason, exitIncomplete

@@ -186,16 +186,16 @@ func formatCall(name, path, source string) string {
 	return EscapeText(name)
 }
 
-// DescribeVerdicts returns the number of jobs with each verdict.
-func (b Batch) DescribeVerdicts() string {
-	counts := map[triage.Verdict]int{}
+// DescribeConclusions returns the number of jobs with each conclusion.
+func (b Batch) DescribeConclusions() string {
+	counts := map[triage.Conclusion]int{}
 	for _, jobReport := range b.Reports {
-		counts[b.Risks.GetVerdict(jobReport)]++
+		counts[b.Risks.GetConclusion(jobReport)]++
 	}
 	var parts []string
-	for _, verdict := range []triage.Verdict{triage.Passed, triage.Failed, triage.Accepted, triage.Unknown, triage.Error} {
-		if counts[verdict] > 0 {
-			parts = append(parts, fmt.Sprintf("%d %s", counts[verdict], verdict))
+	for _, conclusion := range []triage.Conclusion{triage.Passed, triage.Failed, triage.Accepted, triage.Unknown, triage.Error} {
+		if counts[conclusion] > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", counts[conclusion], conclusion))
 		}
 	}
 	return FormatQuantity(len(b.Reports), "job") + ": " + strings.Join(parts, ", ")

@@ -42,10 +42,10 @@ func WriteJUnit(output io.Writer, batch Batch) error {
 	suite := junitSuite{Name: "crashcut", Tests: len(batch.Reports)}
 	names := assignCaseNames(batch.Reports)
 	for index, jobReport := range batch.Reports {
-		verdict := batch.Risks.GetVerdict(jobReport)
+		conclusion := batch.Risks.GetConclusion(jobReport)
 		testCase := junitCase{Name: names[index], ClassName: "crashcut", Time: float64(int64(jobReport.Statistics.CPUSeconds*1000)) / 1000}
-		problem := &junitProblem{Message: DescribeJob(jobReport), Type: string(verdict), Text: formatJob(batch, jobReport)}
-		switch verdict {
+		problem := &junitProblem{Message: DescribeJob(jobReport), Type: string(conclusion), Text: formatJob(batch, jobReport)}
+		switch conclusion {
 		case triage.Failed:
 			testCase.Failure = problem
 			suite.Failures++

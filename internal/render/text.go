@@ -20,7 +20,7 @@ const (
 	styleYellow = "1;33"
 )
 
-var verdictStyles = map[triage.Verdict]string{
+var conclusionStyles = map[triage.Conclusion]string{
 	triage.Passed: styleGreen, triage.Failed: styleRed, triage.Error: styleRed, triage.Unknown: styleYellow, triage.Accepted: styleYellow,
 }
 
@@ -36,7 +36,7 @@ func WriteText(output io.Writer, batch Batch, hasColor bool) error {
 	w := textWriter{batch: batch, hasColor: hasColor}
 	var others []report.Report
 	for _, jobReport := range batch.Reports {
-		if batch.Risks.GetVerdict(jobReport) == triage.Passed {
+		if batch.Risks.GetConclusion(jobReport) == triage.Passed {
 			w.writeJob(jobReport)
 		} else {
 			others = append(others, jobReport)
@@ -82,8 +82,8 @@ func (w *textWriter) applyStyle(style, text string) string {
 }
 
 func (w *textWriter) writeJob(jobReport report.Report) {
-	verdict := w.batch.Risks.GetVerdict(jobReport)
-	fmt.Fprintf(w, "%s %s: %s\n", w.applyStyle(verdictStyles[verdict], strings.ToUpper(string(verdict))), EscapeText(jobReport.Name), DescribeJob(jobReport))
+	conclusion := w.batch.Risks.GetConclusion(jobReport)
+	fmt.Fprintf(w, "%s %s: %s\n", w.applyStyle(conclusionStyles[conclusion], strings.ToUpper(string(conclusion))), EscapeText(jobReport.Name), DescribeJob(jobReport))
 	w.WriteString(FormatFields(DescribeReuse(jobReport)))
 	w.WriteString(FormatFields(DescribeLimits(jobReport)))
 	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
@@ -101,7 +101,7 @@ func (w *textWriter) writeHeading(findingID, layer, title string) {
 
 func (w *textWriter) writeSummary() {
 	w.startParagraph()
-	fmt.Fprintln(w, w.applyStyle(styleBold, w.batch.DescribeVerdicts()))
+	fmt.Fprintln(w, w.applyStyle(styleBold, w.batch.DescribeConclusions()))
 	for _, cause := range w.batch.Causes {
 		w.writeHeading(cause.ID, cause.Layer, cause.Title)
 		fmt.Fprintf(w, "      %s\n", EscapeText(DescribeJobs(cause)))

@@ -6,24 +6,24 @@ import (
 	"lakemoor.example/crashcut/internal/report"
 )
 
-// Verdict is the overall result of one job.
-type Verdict string
+// Conclusion is the overall result of one job.
+type Conclusion string
 
-// The verdicts. A job has the first that applies.
+// The conclusions. A job has the first that applies.
 const (
-	// Error is the verdict of a job with the status error.
-	Error Verdict = "error"
+	// Error is the conclusion of a job with the status error.
+	Error Conclusion = "error"
 	// Failed means that a finding is not an accepted risk.
-	Failed Verdict = "failed"
+	Failed Conclusion = "failed"
 	// Unknown means that the job is not complete or has unexplorable states.
-	Unknown Verdict = "unknown"
+	Unknown Conclusion = "unknown"
 	// Accepted means that every finding is an accepted risk.
-	Accepted Verdict = "accepted"
-	Passed   Verdict = "passed"
+	Accepted Conclusion = "accepted"
+	Passed   Conclusion = "passed"
 )
 
-// GetVerdict returns the verdict of a job under the accepted risks.
-func (r Risks) GetVerdict(jobReport report.Report) Verdict {
+// GetConclusion returns the conclusion of a job under the accepted risks.
+func (r Risks) GetConclusion(jobReport report.Report) Conclusion {
 	hasFindings := len(jobReport.Findings) > 0
 	switch {
 	case jobReport.Status == report.Error:

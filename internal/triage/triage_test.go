@@ -82,11 +82,11 @@ func TestExplainMissingEvidence(t *testing.T) {
 	}
 }
 
-func TestGetVerdict(t *testing.T) {
+func TestGetConclusion(t *testing.T) {
 	risks := Risks{"accepted": {}, "expired": {IsExpired: true}}
 	for _, testCase := range []struct {
 		report   report.Report
-		expected Verdict
+		expected Conclusion
 	}{
 		{newReport("clean", report.Complete), Passed},
 		{newReport("accepted", report.Complete, "accepted"), Accepted},
@@ -98,8 +98,8 @@ func TestGetVerdict(t *testing.T) {
 		{newReport("failed and cancelled", report.Cancelled, "other"), Failed},
 		{newReport("error", report.Error, "other"), Error},
 	} {
-		if actual := risks.GetVerdict(testCase.report); actual != testCase.expected {
-			t.Errorf("%s: verdict = %s, expected %s", testCase.report.Name, actual, testCase.expected)
+		if actual := risks.GetConclusion(testCase.report); actual != testCase.expected {
+			t.Errorf("%s: conclusion = %s, expected %s", testCase.report.Name, actual, testCase.expected)
 		}
 	}
 }

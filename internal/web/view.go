@@ -26,12 +26,12 @@ type causeView struct {
 
 type jobRow struct {
 	// Key selects the job's view: its ID on a coordinator, and its index in a file.
-	Key     string         `json:"key"`
-	ID      string         `json:"id"`
-	Name    string         `json:"name"`
-	Status  report.Status  `json:"status"`
-	Verdict triage.Verdict `json:"verdict"`
-	Summary string         `json:"summary"`
+	Key     string            `json:"key"`
+	ID      string            `json:"id"`
+	Name    string            `json:"name"`
+	Status  report.Status     `json:"status"`
+	Verdict triage.Conclusion `json:"verdict"`
+	Summary string            `json:"summary"`
 	// Progress is the share of the states that have been processed.
 	Progress   float64  `json:"progress"`
 	FindingIDs []string `json:"finding_ids"`
@@ -57,7 +57,7 @@ type findingView struct {
 
 func newJobRow(batch render.Batch, key string, jobReport report.Report) jobRow {
 	row := jobRow{
-		Key: key, ID: jobReport.JobID, Name: jobReport.Name, Status: jobReport.Status, Verdict: batch.Risks.GetVerdict(jobReport),
+		Key: key, ID: jobReport.JobID, Name: jobReport.Name, Status: jobReport.Status, Verdict: batch.Risks.GetConclusion(jobReport),
 		Summary: render.DescribeJob(jobReport), Progress: render.GetFraction(jobReport.States.GetJudged(), jobReport.States.Total),
 	}
 	for _, finding := range jobReport.Findings {
@@ -67,14 +67,14 @@ func newJobRow(batch render.Batch, key string, jobReport report.Report) jobRow {
 }
 
 func newBatchView(batch render.Batch, getKey func(index int) string) batchView {
-	view := batchView{Summary: batch.DescribeVerdicts()}
+	view := batchView{Summary: batch.DescribeConclusions()}
 	for _, cause := range batch.Causes {
 		view.Causes = append(view.Causes, causeView{cause, batch.GetTags(cause.ID, cause.Layer)})
 	}
 	for index, jobReport := range batch.Reports {
 		view.Jobs = append(view.Jobs, newJobRow(batch, getKey(index), jobReport))
 	}
-	order := []triage.Verdict{triage.Error, triage.Failed, triage.Unknown, triage.Accepted, triage.Passed}
+	order := []triage.Conclusion{triage.Error, triage.Failed, triage.Unknown, triage.Accepted, triage.Passed}
 	slices.SortStableFunc(view.Jobs, func(a, b jobRow) int { return slices.Index(order, a.Verdict) - slices.Index(order, b.Verdict) })
 	return view
 }
