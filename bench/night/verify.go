@@ -84,7 +84,7 @@ func verifyReport(workload Workload, jobReport report.Report) error {
 	switch {
 	case jobReport.Status != report.Complete:
 		return fmt.Errorf("status is %s: %s", jobReport.Status, jobReport.Error)
-	case states.Total.IsZero() || states.GetJudged().String() != states.Total.String():
+	case states.Total.IsZero() || states.GetReportedCount().String() != states.Total.String():
 		return errors.New("passed, failed and unexplorable do not add up to a positive total")
 	case failed.String() != states.Failed.String():
 		return errors.New("the findings' failed_states do not add up to failed")

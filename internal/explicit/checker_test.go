@@ -106,7 +106,7 @@ func TestCheckerWithoutVerdictPassesNothing(t *testing.T) {
 	}
 	g.Trace.Checker = []byte("#!/bin/sh\n./missing-program\n")
 	result, err := newCheckerRunner(t, g).Execute(t.Context(), job.Spec{}, job.Unit{})
-	if err != nil || !strings.Contains(result.Error, "missing-program") || !result.Summary.States.GetJudged().IsZero() {
+	if err != nil || !strings.Contains(result.Error, "missing-program") || !result.Summary.States.GetReportedCount().IsZero() {
 		t.Errorf("a checker that cannot run gives %+v and %v, expected a job error", result, err)
 	}
 }

@@ -85,7 +85,7 @@ func TestEachStateHasTheVerdictOfItsWorstCut(t *testing.T) {
 func checkSummary(t *testing.T, testJob testJob, result testResult) {
 	t.Helper()
 	states := result.summary.States
-	if states.GetJudged().String() != states.Total.String() {
+	if states.GetReportedCount().String() != states.Total.String() {
 		t.Fatalf("the verdicts %+v do not add up to the total", states)
 	}
 	var failedCount report.Count

@@ -11,7 +11,7 @@ import (
 const scanStepCount = 32
 
 // Explain shrinks a failing crash to a witness with an early crash point, few lost operations and a
-// minimal set of servers that lose any, and returns the witness and its cause. fails judges a
+// minimal set of servers that lose any, and returns the witness and its cause. fails evaluates a
 // down-closed set, must be true for crash, and is called a few dozen times plus O(log n) times per
 // necessary loss. Explain modifies neither crash nor a set that it has passed to fails.
 func Explain(g *persistence.Graph, crash persistence.Set, fails func(persistence.Set) bool) (persistence.Set, Cause) {

@@ -29,11 +29,11 @@ func formatFix(o ordering) string {
 	first, second := o.first.describeSide(o.layer), o.second.describeSide(o.layer)
 	switch {
 	case o.first.event == nil && o.second.event == nil:
-		return "The failure needs no crash: it occurs on the initial and the final disks. Correct " + o.getJudgedCode() + " or the setup."
+		return "The failure needs no crash: it occurs on the initial and the final disks. Correct " + o.describeRestartCode() + " or the setup."
 	case o.first.event == nil:
 		return fmt.Sprintf("The initial disks fail until %s. Make recovery accept them, or move that call to the setup.", second)
 	case o.second.event == nil && o.kind == report.Atomicity:
-		return fmt.Sprintf("The failure starts with %s and remains when nothing is lost, so no sync removes it. Correct that call or %s.", first, o.getJudgedCode())
+		return fmt.Sprintf("The failure starts with %s and remains when nothing is lost, so no sync removes it. Correct that call or %s.", first, o.describeRestartCode())
 	case o.kind == report.Atomicity && o.layer == task.Filesystem:
 		return formatRecoveryFix(o)
 	case o.kind == report.Atomicity:
@@ -42,8 +42,8 @@ func formatFix(o ordering) string {
 	return formatSyncFix(o)
 }
 
-// getJudgedCode names the code of the layer that runs after a crash.
-func (o ordering) getJudgedCode() string {
+// describeRestartCode names the code of the layer that runs after a crash.
+func (o ordering) describeRestartCode() string {
 	switch o.layer {
 	case task.Filesystem:
 		return "recovery"

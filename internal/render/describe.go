@@ -46,7 +46,7 @@ func DescribeJob(jobReport report.Report) string {
 	switch total := FormatCount(states.Total); {
 	case states.Total.IsZero():
 	case jobReport.Status != report.Complete:
-		parts = append(parts, fmt.Sprintf("%s of %s crash states processed", FormatShare(states.GetJudged(), states.Total), total))
+		parts = append(parts, fmt.Sprintf("%s of %s crash states processed", FormatShare(states.GetReportedCount(), states.Total), total))
 	case !states.Failed.IsZero():
 		parts = append(parts, fmt.Sprintf("%s of %s crash states fail (%s)", formatFailedCount(jobReport, states.Failed), total, FormatShare(states.Failed, states.Total)))
 	case states.Unexplorable.IsZero() && total == "1":

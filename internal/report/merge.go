@@ -37,12 +37,12 @@ func (s States) Add(other States) States {
 	}
 }
 
-// GetJudged returns the number of states that have been reported with any verdict.
-func (s States) GetJudged() Count { return s.Passed.Add(s.Failed).Add(s.Unexplorable) }
+// GetReportedCount returns the number of states that have been reported with any verdict.
+func (s States) GetReportedCount() Count { return s.Passed.Add(s.Failed).Add(s.Unexplorable) }
 
 // Validate returns an error unless every state has exactly one verdict, as in a complete job.
 func (s States) Validate() error {
-	if s.GetJudged().ToInt().Cmp(s.Total.ToInt()) != 0 {
+	if s.GetReportedCount().ToInt().Cmp(s.Total.ToInt()) != 0 {
 		return errors.New("the passed, failed and unexplorable states of all units do not add up to the total")
 	}
 	return nil

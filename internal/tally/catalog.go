@@ -77,7 +77,7 @@ func (t *tallier) countRegion(region statespace.Region, termCount int) *big.Int 
 // GetStates returns the number of states of each verdict.
 func (c *Catalog) GetStates() report.States {
 	states := c.tallier.summarizeParts(c.parts, new(big.Int)).States
-	states.Total = states.GetJudged()
+	states.Total = states.GetReportedCount()
 	return states
 }
 

@@ -283,7 +283,7 @@ func TestExecuteContinuesStartDeterministically(t *testing.T) {
 		summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) {
 			return job.DispatchUnit(t.Context(), spec, unit, environment, NewHandler())
 		})
-		if states := summary.States; len(payloads) < 2 || states.Total.IsZero() || states.Total.String() != states.GetJudged().String() || summary.Artifacts[ClassesArtifact] == "" {
+		if states := summary.States; len(payloads) < 2 || states.Total.IsZero() || states.Total.String() != states.GetReportedCount().String() || summary.Artifacts[ClassesArtifact] == "" {
 			t.Fatalf("%d units report %s", len(payloads), encodeSummary(t, summary))
 		}
 		encodings = append(encodings, encodeSummary(t, summary)+fmt.Sprint(result.Children))

@@ -58,7 +58,7 @@ type findingView struct {
 func newJobRow(batch render.Batch, key string, jobReport report.Report) jobRow {
 	row := jobRow{
 		Key: key, ID: jobReport.JobID, Name: jobReport.Name, Status: jobReport.Status, Verdict: batch.Risks.GetConclusion(jobReport),
-		Summary: render.DescribeJob(jobReport), Progress: render.GetFraction(jobReport.States.GetJudged(), jobReport.States.Total),
+		Summary: render.DescribeJob(jobReport), Progress: render.GetFraction(jobReport.States.GetReportedCount(), jobReport.States.Total),
 	}
 	for _, finding := range jobReport.Findings {
 		row.FindingIDs = append(row.FindingIDs, finding.ID)
