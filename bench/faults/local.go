@@ -17,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/bench/night"
 	"lakemoor.example/crashcut/test/fault"
 	"lakemoor.example/crashcut/test/fault/load"
+	"lakemoor.example/crashcut/test/release"
 )
 
 const (
@@ -100,6 +101,12 @@ func newLocalCommand() *cobra.Command {
 			}
 			scenario.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			fmt.Fprintln(command.OutOrStdout(), "The logs and the history are written to", scenario.Directory)
+			if upgrades && nightDirectory == "" && options.releaseDirectory == "" {
+				options.releaseDirectory = filepath.Join(scenario.Directory, "release")
+				if err := release.BuildPrograms(command.Context(), options.releaseDirectory); err != nil {
+					return err
+				}
+			}
 			if nightDirectory == "" {
 				scenario.Night, err = options.prepareNight(command.Context(), filepath.Join(scenario.Directory, "night"))
 			} else {

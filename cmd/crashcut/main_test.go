@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -39,8 +40,10 @@ func TestMain(m *testing.M) {
 // workspace is a working directory with a copy of testdata in its subdirectory "in".
 type workspace struct {
 	*testing.T
-	directory   string
-	environment []string
+	directory string
+	// programDirectory, if not empty, replaces binaryDirectory.
+	programDirectory string
+	environment      []string
 }
 
 type output struct{ stdout, stderr string }
@@ -91,7 +94,7 @@ func (w *workspace) writeLongWorkload() []string {
 }
 
 func (w *workspace) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(filepath.Join(binaryDirectory, "crashcut"), arguments...)
+	command := exec.Command(filepath.Join(cmp.Or(w.programDirectory, binaryDirectory), "crashcut"), arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // A test timeout leaves no process behind.
 	command.Dir, command.Env = w.directory, append(os.Environ(), w.environment...)
 	return command
