@@ -217,13 +217,16 @@ func (e *explainer) explainRemainder(c *cause, leaves []explore.Leaf, leaf explo
 		}
 		edges := e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
 		class, remaining = e.table.And(class, edges), e.table.And(remaining, edges)
-		crash, _, isFound := e.findOrdering(class, remaining)
+		crash, next, isFound := e.findOrdering(class, remaining)
 		if !isFound {
 			break
 		}
-		// The edges can force a loss that the failure does not need, so the crash is shrunk again without them.
-		var found finding.Example
-		found.Witness, found.Cause = finding.Explain(g, crash, func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
+		// The edges can force a loss that the failure does not need, so the crash is shrunk again without them,
+		// unless that would lead back to an atomicity.
+		found := finding.Example{Witness: crash, Cause: next}
+		if len(atomicNodes) == 0 {
+			found.Witness, found.Cause = finding.Explain(g, crash, func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
+		}
 		if ordering = found.Cause; e.isRemovedWithAtomicity(layer, atomicNodes, ordering) {
 			break
 		}
