@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/checkpoint"
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/stripefstest"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 const directory = "/model/checkpoints"

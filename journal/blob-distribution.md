@@ -61,7 +61,7 @@ blobs of every result; the causes were not separated. One job costs 13 requests:
 copies, the submission, and three probes each for its trace and its target.
 
 ## Batching
-Concurrent submissions, probes and directory syncs now go through one kind of queue (`internal/coalesce`): a batch starts at
+Concurrent submissions, probes and directory syncs now go through one kind of queue (`internal/cluster/coalesce`): a batch starts at
 once when none is running, so a lone job waits for nothing. A blob of up to 256 KiB travels with its probe, to all three owners.
 
 | 16 developers, time to the last acknowledgement | before | after |

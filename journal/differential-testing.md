@@ -8,7 +8,7 @@ errors that cancel. Every state needs a verdict from something too simple to be 
 
 ## Design
 
-`internal/reference` shares only the trace types and the concrete task runner with the engines. Its
+`test/reference` shares only the trace types and the concrete task runner with the engines. Its
 orderings are a predicate on two micro-operations, its cuts are a list, and its disk is a map. It
 gives the expected state count of all 200 small vectors. Its one optimization is that cuts which
 answer all of a run's questions alike share that run: there are 59 cuts per state.
@@ -49,7 +49,7 @@ test for data beyond the size needed 343 workloads, and a rename that counted as
 its two directory syncs needed 494.
 
 Random workloads are a poor way to find a given mutant: in 20 of 66 mutant builds, 50 to 300 of them
-reached no failing state of the file system or the library. `mutants/` has directed workloads for that.
+reached no failing state of the file system or the library. `test/mutants/` has directed workloads for that.
 
 ## Weak points
 

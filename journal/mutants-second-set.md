@@ -2,10 +2,10 @@
 
 ## Problem
 The first mutants follow the traps that the engine and the oracle were designed around, so they
-cannot show what both overlook. `mutants/second.go` has 24 more, written by a model that had read
+cannot show what both overlook. `test/mutants/second.go` has 24 more, written by a model that had read
 stripefs, the checkpoint library and the manual, but not the engines, the oracle or the first set.
 Each had its expected layer before any run. All ran on the same 27 workloads: the 23 correct forms
-of `bench/night` and the four in `mutants/workloads/second/`, with seed 0.
+of `bench/night` and the four in `test/mutants/workloads/second/`, with seed 0.
 
 ## First try: 16 of 24
 All 16 were reported at the expected layer. They include a recovery that uses a goroutine, one that
@@ -14,7 +14,7 @@ server, 512-byte sectors or racing ranks. The other 8 passed every workload:
 
 | mutants | verdict | cause | change |
 | --- | --- | --- | --- |
-| `read-repeats-first-row`, `read-fast-path-ignores-alignment`, `read-passes-the-end`, `listing-has-one-page`, `path-lookup-drops-leading-dot` | blind spot | to keep choices from multiplying, the oracle read single sectors and entries. It never ran the client's code for long reads, the end of a file, listings or paths | `oracle/read_path.go` |
+| `read-repeats-first-row`, `read-fast-path-ignores-alignment`, `read-passes-the-end`, `listing-has-one-page`, `path-lookup-drops-leading-dot` | blind spot | to keep choices from multiplying, the oracle read single sectors and entries. It never ran the client's code for long reads, the end of a file, listings or paths | `stripefs/oracle/read_path.go` |
 | `restore-rejects-empty-rank` | blind spot | the oracle compared the data that `Restore` returned, but not its step | it compares both |
 | `shared-file-synced-by-rank-0` | harmless in that schedule | every write reached its server before rank 0's sync did | none: `--seeds 12` finds it in 7 schedules |
 | `write-ignores-racing-truncate` | harmless | the contract holds per byte, and a racing truncate explains zeros. 12 schedules pass | none: it is expected to pass |

@@ -79,7 +79,7 @@ contradiction, the crash is unexplorable. `TestCausalOracleMatchesSurvivorSearch
 | a violation of only this contract | 730,130 | 0 | 729,864 | 266 |
 | no violation | 5,234,202 | 5,233,151 | 0 | 1,051 |
 
-The 40 scripts in `examples/` and `mutants/` and 27 generated workloads keep their exit status, and none
+The 40 scripts in `examples/` and `test/mutants/` and 27 generated workloads keep their exit status, and none
 reports the new limit. `write_ahead_log.star` fails in 269 of 384 states instead of 237.
 
 The cost is in the class engine, on workloads that fail anyway. With `-j 1 --tally-budget 300` on a loaded

@@ -6,7 +6,7 @@ models are specified. `ext4-writeback`, `btrfs` and `posix` had to be designed, 
 to the engines.
 
 ## Decision
-A model is a row of flags in `internal/persistence/model.go`. All models express themselves through
+A model is a row of flags in `internal/model/persistence/model.go`. All models express themselves through
 the same five effects, so the lazy disk, the image builder and the counter know none of them. The
 graph keeps few edges; a test compares its closure with the rules applied to every pair of nodes.
 

@@ -15,7 +15,7 @@ is old.
 | Withhold all votes after a start until a leader appears. | Deadlocks a full restart. |
 | Rejoin under a new ID (etcd's remedy). | Needs detection, and a quorum for the membership change. |
 | Wait for a timeout, then trust the disk. | A clock assumption; loses the job above if A stays down long enough. |
-| **Survey the peers at every start.** | Chosen. Described in `internal/replication/recovery.go`. |
+| **Survey the peers at every start.** | Chosen. Described in `internal/cluster/replication/recovery.go`. |
 | The survey, plus a logged promise by the survivors to exclude a long-dead member. | Would let one of the two survivors restart. Not built: it is a second membership protocol. |
 
 The survey costs availability in one case: one of three is dead and another restarts. That cannot be avoided,

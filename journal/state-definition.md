@@ -28,7 +28,7 @@ the third needs a sparse clock, and ancestors that the first two cases cover are
 make every query constant time. Instead a query loops over the processes that have an upper bound,
 which halves the memory for clocks.
 
-`go test -run '^$' -bench . ./internal/persistence`, one run on a shared AMD EPYC, random traces:
+`go test -run '^$' -bench . ./internal/model/persistence`, one run on a shared AMD EPYC, random traces:
 
 | operation | size | time |
 | --- | --- | --- |

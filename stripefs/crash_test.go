@@ -9,11 +9,11 @@ import (
 	"syscall"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/stripefstest"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 var workloadCount = flag.Int("workloads", 12, "number of random workloads per model in TestRacingCallsKeepTheContract")

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 var updateGolden = flag.Bool("update", false, "rewrite the golden files")

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/stripefstest"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 type diskList []disk.Disk

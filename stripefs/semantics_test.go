@@ -17,7 +17,7 @@ import (
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/stripefstest"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 // compareTrees returns an error unless a directory of stripefs equals the local directory root+name.

@@ -12,9 +12,10 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // traceFile is a recorded trace in memory.
@@ -60,14 +61,14 @@ func readTraces(paths []string) (traces []traceFile, err error) {
 // build is the target with a trailer, which changes its hash and not its behavior.
 type build struct {
 	content []byte
-	hash    job.Hash
+	hash    digest.Hash
 }
 
 func createBuilds(target []byte, count int) []build {
 	builds := make([]build, count)
 	for index := range builds {
 		content := slices.Concat(target, []byte(rand.Text()))
-		builds[index] = build{content, job.HashBytes(content)}
+		builds[index] = build{content, digest.HashBytes(content)}
 	}
 	return builds
 }
@@ -82,7 +83,7 @@ type plannedJob struct {
 
 func planJob(source *traceFile, name string, target build, jobOptions job.Options) (plannedJob, error) {
 	content, err := trace.ReplaceTarget(source.content, target.hash.String())
-	spec := job.Spec{Trace: job.HashBytes(content), Target: target.hash, Options: jobOptions}
+	spec := job.Spec{Trace: digest.HashBytes(content), Target: target.hash, Options: jobOptions}
 	return plannedJob{source, target, content, api.Submission{Name: name, Spec: spec, Cost: int64(source.header.EventCount)}}, err
 }
 

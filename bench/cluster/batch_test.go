@@ -3,8 +3,9 @@ package main
 import (
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 func TestEveryPlannedJobHasADistinctValidTrace(t *testing.T) {
@@ -24,7 +25,7 @@ func TestEveryPlannedJobHasADistinctValidTrace(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	hashes := map[job.Hash]bool{}
+	hashes := map[digest.Hash]bool{}
 	for _, jobs := range plan {
 		for _, planned := range jobs {
 			decoded, err := trace.Decode(planned.content)

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/submit"
-	"lakemoor.example/crashcut/internal/credentials"
 )
 
 // developer is one user of the cluster.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 const (
@@ -155,7 +155,7 @@ func getPercentile(values []float64, percent int) float64 {
 
 // verdictChecker requires that every job is complete, and that all jobs of one trace, in all batches
 // that it sees, have the same states and findings.
-type verdictChecker map[string]job.Hash
+type verdictChecker map[string]digest.Hash
 
 // checkJobs also compares the verdicts with the manifests if usesManifest is set. It prints a digest of
 // the results, which is equal for equal traces on every cluster.
@@ -170,7 +170,7 @@ func (digests verdictChecker) checkJobs(b *benchmark, jobs []finishedJob, usesMa
 		if err != nil {
 			return err
 		}
-		digest := job.HashBytes(encoded)
+		digest := digest.HashBytes(encoded)
 		if digests[finished.source.path] = cmp.Or(digests[finished.source.path], digest); digests[finished.source.path] != digest {
 			violations = append(violations, jobReport.Name+": the result differs from another run of the same trace")
 		}
@@ -190,11 +190,11 @@ func (digests verdictChecker) checkJobs(b *benchmark, jobs []finishedJob, usesMa
 	}
 	violations = append(violations, night.Verify(manifest, reports).Violations...)
 	var all []byte
-	for _, digest := range slices.SortedFunc(maps.Values(digests), func(x, y job.Hash) int { return slices.Compare(x[:], y[:]) }) {
+	for _, digest := range slices.SortedFunc(maps.Values(digests), func(x, y digest.Hash) int { return slices.Compare(x[:], y[:]) }) {
 		all = append(all, digest[:]...)
 	}
 	b.printLine("  verdicts: %d checked against a manifest, %d violations, %d jobs with unexplorable states, %d reused results, digest %.12s",
-		len(reports), len(violations), unexplorableCount, reusedCount, job.HashBytes(all))
+		len(reports), len(violations), unexplorableCount, reusedCount, digest.HashBytes(all))
 	for _, violation := range violations[:min(len(violations), 10)] {
 		b.printLine("  violation: %.300s", violation)
 	}

@@ -18,10 +18,11 @@ import (
 	"sync"
 	"time"
 
-	"lakemoor.example/crashcut/internal/analysis"
-	"lakemoor.example/crashcut/internal/execution"
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 var (
@@ -60,7 +61,7 @@ func exitOnError(err error) {
 	}
 }
 
-func (m *measurement) putFile(path string) job.Hash {
+func (m *measurement) putFile(path string) digest.Hash {
 	data, err := os.ReadFile(path)
 	exitOnError(err)
 	hash, err := m.runner.Blobs.Put(context.Background(), data)
@@ -89,7 +90,7 @@ func measureTrace(path string) {
 	share := new(big.Float).Quo(new(big.Float).SetInt(untallied), new(big.Float).SetInt(m.summary.States.Total.ToInt()))
 	fmt.Printf("%s: %d units, %.2f s in all, longest %.2f s, critical path %.2f s, wall %.2f s, over the budget %.2g, counts %.8s\n",
 		filepath.Base(path), len(m.durations), m.summary.Statistics.CPUSeconds, slices.Max(m.durations), m.criticalPath,
-		time.Since(start).Seconds(), share, job.HashBytes(fmt.Append(nil, m.summary.States)))
+		time.Since(start).Seconds(), share, digest.HashBytes(fmt.Append(nil, m.summary.States)))
 }
 
 // runUnit runs a unit that could start at readyTime if there were a worker for each, and then its descendants.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/credentials"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/test/fault/load"
 )
 

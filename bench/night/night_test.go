@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 func generateNight(t *testing.T, options Options) []Workload {

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/witness"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/witness"
 )
 
 // minimumExploredPercent is the share of a night's jobs that must have no unexplorable state.

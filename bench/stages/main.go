@@ -15,17 +15,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lakemoor.example/crashcut/internal/explain"
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/guard"
-	"lakemoor.example/crashcut/internal/heap"
-	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/statespace"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/oracle"
+	"lakemoor.example/crashcut/internal/base/heap"
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/count/statespace"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/stripefs/oracle"
 )
 
 var stageNames = [...]string{"decode", "graph", "program", "explore", "explain", "audit", "total"}

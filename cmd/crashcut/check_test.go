@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 func TestFindingIsReportedReplayedAndVerified(t *testing.T) {

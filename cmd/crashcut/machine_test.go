@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"lakemoor.example/crashcut/internal/durable"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/testutil"
+	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // unsyncedEvents has one state of two in which the file lacks what was reported as saved.

@@ -15,8 +15,8 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/testutil"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // binaryDirectory holds crashcut, stripefs, and otherTargetName, which is stripefs with another hash.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // TestEveryFormOfEveryPattern is what makes a night's manifest trustworthy.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/listing"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/count/listing"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 type listedState struct {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 func TestSubmitReportsWhatCheckReports(t *testing.T) {

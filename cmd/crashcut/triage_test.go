@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // sharedHelperScript publishes two files through one helper, and syncs only /restart.

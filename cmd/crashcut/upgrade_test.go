@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/submit"
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/release"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 // jobUsage is the syntax of the arguments of loadJob.

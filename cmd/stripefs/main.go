@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/version"
-	"lakemoor.example/crashcut/oracle"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/sdk/target"
+	"lakemoor.example/crashcut/stripefs/oracle"
 )
 
 // exitFailure is the exit status of every error, and crashcut's status for bad usage or input.

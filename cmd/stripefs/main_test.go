@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/testutil"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/stripefstest"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const (
@@ -76,7 +76,7 @@ func TestProcessesRecordTheSameTraceAsOneProcess(t *testing.T) {
 	requireNoError(t, err)
 	recorded, err := workload.Record(t.Context(), script, workload.Options{MetadataModel: "unordered", StorageModel: "posix", SectorSize: 512, Seed: 7})
 	requireNoError(t, err)
-	targetHash, err := job.HashFile(stripefsPath)
+	targetHash, err := digest.HashFile(stripefsPath)
 	requireNoError(t, err)
 	recorded.Target = targetHash.String()
 	expected, err := trace.Encode(recorded)

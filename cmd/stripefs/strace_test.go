@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 var (

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/testutil"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestMain(m *testing.M) {

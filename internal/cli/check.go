@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/local"
+	"lakemoor.example/crashcut/internal/job/local"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/sandbox"
-	"lakemoor.example/crashcut/internal/supervisor"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/supervisor"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/result/render"
 )
 
 func newClusterCommand() *cobra.Command {

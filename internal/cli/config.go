@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/client"
+	"lakemoor.example/crashcut/internal/cluster/client"
 )
 
 const configVariable = "CRASHCUT_CONFIG"

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/submit"
-	"lakemoor.example/crashcut/internal/credentials"
 )
 
 // connection is a client of the cluster that --config names.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/blobstore"
-	"lakemoor.example/crashcut/internal/coordinator"
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/node"
-	"lakemoor.example/crashcut/internal/web"
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/coordinator"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/node"
+	"lakemoor.example/crashcut/internal/result/web"
 )
 
 func newCoordinatorCommand() *cobra.Command {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/statespace"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 const defaultImageStateLimit = 10_000_000

@@ -8,7 +8,7 @@ import (
 	"io"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/sdk/terminal"
 )
 

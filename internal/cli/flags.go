@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // maximumSeedCount bounds --seeds.

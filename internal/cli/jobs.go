@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/render"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/render"
 )
 
 // runWithCluster calls run with the command's cluster and reporter, and closes both.

@@ -3,13 +3,13 @@ package cli
 import (
 	"errors"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/execution"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/local"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/job/local"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // machine connects a local.Machine to a reporter.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/credentials"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
 
 // nodeOptions are the flags that the commands for one node have in common.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/client"
-	"lakemoor.example/crashcut/internal/render"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/client"
+	"lakemoor.example/crashcut/internal/result/render"
 )
 
 func newNodesCommand() *cobra.Command {

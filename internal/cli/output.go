@@ -15,13 +15,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/durable"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/triage"
-	"lakemoor.example/crashcut/internal/web"
-	"lakemoor.example/crashcut/internal/witness"
+	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+	"lakemoor.example/crashcut/internal/result/web"
+	"lakemoor.example/crashcut/internal/result/witness"
 )
 
 // witnessParallelism is the number of jobs whose witnesses are written at once.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/triage"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
 )
 
 // reportFlags are the flags of the commands that print reports.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/version"
+	"lakemoor.example/crashcut/internal/base/version"
 )
 
 // Execute runs the command that arguments name and returns its exit status. Cancelling ctx

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/sandbox"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // sandboxFlags confine the code that arrives in a trace or a witness: a checker, or a target from the cluster.

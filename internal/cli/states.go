@@ -12,17 +12,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/analysis"
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/count/listing"
+	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/listing"
-	"lakemoor.example/crashcut/internal/local"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/tally"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/internal/witness"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/job/local"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/witness"
 )
 
 // statesCommand lists the states of one job.
@@ -166,7 +166,7 @@ func requireComplete(jobReport report.Report) error {
 }
 
 // addTarget makes the job's target available. As in replay, it is the user's own file, never a download.
-func (c *statesCommand) addTarget(hash job.Hash) error {
+func (c *statesCommand) addTarget(hash digest.Hash) error {
 	if _, err := c.host.GetBlobPath(c.Context(), hash); err == nil || hash.IsZero() {
 		return nil
 	}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/node"
-	"lakemoor.example/crashcut/internal/storage"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/node"
+	"lakemoor.example/crashcut/internal/cluster/storage"
 )
 
 func newStorageCommand() *cobra.Command {

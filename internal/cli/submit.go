@@ -11,12 +11,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -123,7 +123,7 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
 		prepared, err := s.preparer.Prepare(uploadContext, source)
 		if err == nil {
-			prepared.Spec.Trace, err = job.HashFile(prepared.TracePath)
+			prepared.Spec.Trace, err = digest.HashFile(prepared.TracePath)
 		}
 		if err != nil {
 			reportResult(index, source, api.Job{}, err)

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/checker"
+	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/strace"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/input/strace"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 const checkerHelp = `The checker is stored in the trace, and is called as FILE IMAGE_DIRECTORY STDOUT_FILE, with a

@@ -10,14 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/local"
-	"lakemoor.example/crashcut/internal/render"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/internal/triage"
-	"lakemoor.example/crashcut/internal/witness"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/job/local"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+	"lakemoor.example/crashcut/internal/result/witness"
 )
 
 type verifyFlags struct {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/web"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/result/web"
 )
 
 func newWebCommand() *cobra.Command {

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"lakemoor.example/crashcut/internal/analysis"
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/node"
-	"lakemoor.example/crashcut/internal/sandbox"
-	"lakemoor.example/crashcut/internal/worker"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/node"
+	"lakemoor.example/crashcut/internal/cluster/worker"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // workerOptions are the flags of the worker command that "cluster up" has too.
@@ -101,7 +101,7 @@ func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOpti
 	if config.Listener, config.Address, err = nodeFlags.openListener(); err != nil {
 		return err
 	}
-	config.Name = cmp.Or(config.Name, fmt.Sprintf("%s-%.6s", hostName, job.HashBytes([]byte(config.DataDirectory))))
+	config.Name = cmp.Or(config.Name, fmt.Sprintf("%s-%.6s", hostName, digest.HashBytes([]byte(config.DataDirectory))))
 	config.Executor, config.Logger = analysis.ExecuteUnit, nodeFlags.newLogger(command)
 	config.SlotCount, config.UnitTimeout = options.slotCount, options.unitTimeout
 	config.CacheBytes, config.ScratchParent = options.cacheMebibytes<<20, options.scratchParent

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/checker"
-	"lakemoor.example/crashcut/internal/execution"
+	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/internal/trace/tracetest"
+	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 const replaceChecker = `#!/bin/sh

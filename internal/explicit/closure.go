@@ -3,7 +3,7 @@ package explicit
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 // closures caches, per node, the micro-operations below and above it. Callers must not modify the sets.

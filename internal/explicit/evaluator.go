@@ -6,11 +6,12 @@ import (
 	"iter"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/finding"
-	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -38,7 +39,7 @@ type Evaluator struct {
 	sharing
 
 	// indexes maps the key of each image that has been seen to its index in images.
-	indexes map[job.Hash]int32
+	indexes map[digest.Hash]int32
 	images  []imageRecord
 	// judgedCount is the number of leading images that have an outcome.
 	judgedCount int
@@ -48,7 +49,7 @@ type Evaluator struct {
 
 // imageRecord is one distinct input of the judge.
 type imageRecord struct {
-	key job.Hash
+	key digest.Hash
 	// probe is an example of the image until the outcome is known.
 	probe   persistence.Set
 	outcome *outcome
@@ -63,7 +64,7 @@ func NewEvaluator(g *persistence.Graph, judge Judge, options job.Options) *Evalu
 		judge:    judge,
 		builder:  image.NewBuilder(g),
 		limits:   getLimits(g, options),
-		indexes:  map[job.Hash]int32{},
+		indexes:  map[digest.Hash]int32{},
 	}
 }
 
@@ -83,7 +84,7 @@ func (e *Evaluator) shareOutcomes(spec job.Spec, table job.Table) {
 	if !spec.Options.DisableSharedTable {
 		e.table = table
 		// The trace's hash covers its checker.
-		e.keyPrefix = job.HashBytes(fmt.Appendf(nil, "%s %s %s %s", explore.OutcomeFormat, spec.Trace, spec.Target, spec.Options.Contract))
+		e.keyPrefix = digest.HashBytes(fmt.Appendf(nil, "%s %s %s %s", explore.OutcomeFormat, spec.Trace, spec.Target, spec.Options.Contract))
 	}
 }
 
@@ -117,7 +118,7 @@ func (e *Evaluator) JudgeStates(ctx context.Context, states []persistence.Set) (
 func (e *Evaluator) getImageIndex(probe persistence.Set) int32 {
 	key := e.builder.Hash(probe)
 	if e.keyBuffer = e.judge.AppendInput(append(e.keyBuffer[:0], key[:]...), probe); len(e.keyBuffer) > len(key) {
-		key = job.HashBytes(e.keyBuffer)
+		key = digest.HashBytes(e.keyBuffer)
 	}
 	index, exists := e.indexes[key]
 	if !exists {

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/finding"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 

@@ -13,11 +13,11 @@ import (
 	"math/big"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/statespace"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 

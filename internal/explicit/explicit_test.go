@@ -7,15 +7,16 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/finding"
-	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/internal/reference"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/test/reference"
 )
 
 // listReferenceCrashes returns, for each state of the naive reference, the sets of all cuts that permit it.
@@ -130,7 +131,7 @@ func TestOutcomesAreNotSharedBetweenSpecs(t *testing.T) {
 	testJob := newTestJob(drawGraph(t, 1, 50, 100))
 	testJob.table = newLossyTable(1)
 	expected := testJob.runUnits(t).summary.Statistics.ReplayCount
-	for _, spec := range []job.Spec{{Trace: job.Hash{1}}, {Target: job.Hash{1}}, {Options: job.Options{Contract: "strict"}}} {
+	for _, spec := range []job.Spec{{Trace: digest.Hash{1}}, {Target: digest.Hash{1}}, {Options: job.Options{Contract: "strict"}}} {
 		testJob.spec = spec
 		if actual := testJob.runUnits(t).summary.Statistics.ReplayCount; actual != expected {
 			t.Errorf("spec %+v: %d replays, expected %d", spec, actual, expected)

@@ -8,17 +8,18 @@ import (
 	"testing"
 	"time"
 
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/internal/reference"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/statespace"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/internal/trace/tracetest"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/test/reference"
 )
 
 // randomJudge gives each image a pseudo-random outcome that depends on the cut.
@@ -81,13 +82,13 @@ func (j *randomJudge) Replay(_ context.Context, crash persistence.Set, _ string)
 // lossyTable keeps the given share of the stored values.
 type lossyTable struct {
 	mutex     sync.Mutex
-	values    map[job.Hash][]byte
+	values    map[digest.Hash][]byte
 	keptShare float64
 	random    *rand.Rand
 }
 
 func newLossyTable(keptShare float64) *lossyTable {
-	return &lossyTable{values: map[job.Hash][]byte{}, keptShare: keptShare, random: rand.New(rand.NewPCG(1, 2))}
+	return &lossyTable{values: map[digest.Hash][]byte{}, keptShare: keptShare, random: rand.New(rand.NewPCG(1, 2))}
 }
 
 func (t *lossyTable) Exchange(_ context.Context, request job.TableRequest) (values [][]byte) {

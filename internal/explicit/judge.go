@@ -3,11 +3,11 @@ package explicit
 import (
 	"context"
 
-	"lakemoor.example/crashcut/internal/explore"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 

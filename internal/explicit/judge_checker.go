@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/checker"
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 // maxBisectionCount bounds the work of one split.

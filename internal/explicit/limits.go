@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 const (

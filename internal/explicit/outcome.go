@@ -3,9 +3,9 @@ package explicit
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/finding"
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/sdk/task"
 )
 

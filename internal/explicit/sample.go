@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 // levelWork bounds the work of planning one level of a sample, in operations on one word or node.

@@ -3,7 +3,7 @@ package explicit
 import (
 	"testing"
 
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 func listStateKeys(g *persistence.Graph) map[string]bool {

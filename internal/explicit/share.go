@@ -8,9 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 // claimValue is in the shared table while some unit judges the image. It is not a valid outcome.
@@ -34,7 +35,7 @@ const (
 type sharing struct {
 	// table is nil if outcomes are not shared. keyPrefix makes its keys specific to the job.
 	table     job.Table
-	keyPrefix job.Hash
+	keyPrefix digest.Hash
 	// unstored holds the images that were judged since the last request.
 	unstored []*imageRecord
 	hints    hints
@@ -152,13 +153,13 @@ func (e *Evaluator) takeRequest(requested []*imageRecord, defaultValue []byte) j
 	return request
 }
 
-func (e *Evaluator) getTableKey(imageKey job.Hash) (key job.Hash) {
+func (e *Evaluator) getTableKey(imageKey digest.Hash) (key digest.Hash) {
 	subtle.XORBytes(key[:], e.keyPrefix[:], imageKey[:]) // Both are cryptographic hashes, of inputs that differ.
 	return key
 }
 
-func (e *Evaluator) getTableKeys(records []*imageRecord) []job.Hash {
-	keys := make([]job.Hash, len(records))
+func (e *Evaluator) getTableKeys(records []*imageRecord) []digest.Hash {
+	keys := make([]digest.Hash, len(records))
 	for index, record := range records {
 		keys[index] = e.getTableKey(record.key)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 )
 
@@ -12,15 +13,15 @@ import (
 const maxHintCount = 1024
 
 // hintListKey stands for an image key under which the shared table lists the images that shrinkers last needed.
-var hintListKey = job.HashBytes([]byte("hint list"))
+var hintListKey = digest.HashBytes([]byte("hint list"))
 
 // hints serve the shrinker, which needs one image at a time, so that no other work overlaps its look-ups. The
 // shrinkers of a job converge on the same images, so two requests for those of earlier units replace dozens.
 type hints struct {
 	// outcomes is nil until the list has been fetched.
-	outcomes map[job.Hash]*outcome
+	outcomes map[digest.Hash]*outcome
 	// fetchedKeys is the list that earlier units left, and usedKeys holds this unit's images.
-	fetchedKeys, usedKeys []job.Hash
+	fetchedKeys, usedKeys []digest.Hash
 }
 
 // lookUpSingleImage sets the outcome of record and returns true if that is known or quick to fetch.
@@ -43,11 +44,11 @@ func (e *Evaluator) lookUpSingleImage(ctx context.Context, record *imageRecord) 
 
 func (e *Evaluator) fetchHints(ctx context.Context) {
 	h := &e.hints
-	h.outcomes = map[job.Hash]*outcome{}
-	list := e.table.Exchange(ctx, job.TableRequest{Keys: []job.Hash{e.getTableKey(hintListKey)}})[0]
+	h.outcomes = map[digest.Hash]*outcome{}
+	list := e.table.Exchange(ctx, job.TableRequest{Keys: []digest.Hash{e.getTableKey(hintListKey)}})[0]
 	var request job.TableRequest
-	for ; len(list) >= len(job.Hash{}); list = list[len(job.Hash{}):] {
-		h.fetchedKeys, request.Keys = append(h.fetchedKeys, job.Hash(list)), append(request.Keys, e.getTableKey(job.Hash(list)))
+	for ; len(list) >= len(digest.Hash{}); list = list[len(digest.Hash{}):] {
+		h.fetchedKeys, request.Keys = append(h.fetchedKeys, digest.Hash(list)), append(request.Keys, e.getTableKey(digest.Hash(list)))
 	}
 	for index, value := range e.table.Exchange(ctx, request) {
 		h.outcomes[h.fetchedKeys[index]] = e.outcomes.decodeOutcome(value)
@@ -60,11 +61,11 @@ func (e *Evaluator) storeHints(ctx context.Context) {
 		return
 	}
 	var list []byte
-	isListed := map[job.Hash]bool{}
+	isListed := map[digest.Hash]bool{}
 	for _, key := range slices.Concat(e.hints.usedKeys, e.hints.fetchedKeys) {
 		if !isListed[key] && len(isListed) < maxHintCount {
 			isListed[key], list = true, append(list, key[:]...)
 		}
 	}
-	e.table.Exchange(ctx, job.TableRequest{StoredKeys: []job.Hash{e.getTableKey(hintListKey)}, StoredValues: [][]byte{list}})
+	e.table.Exchange(ctx, job.TableRequest{StoredKeys: []digest.Hash{e.getTableKey(hintListKey)}, StoredValues: [][]byte{list}})
 }

@@ -8,10 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/image"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 // The tests in this file run on the fake clock of package synctest.
@@ -51,7 +52,7 @@ func drawDistinctStates(t *testing.T, count int) (*persistence.Graph, []persiste
 	t.Helper()
 	for seed := uint64(0); ; seed++ {
 		g := drawGraph(t, seed, 2000, 20000)
-		builder, isSeen := image.NewBuilder(g), map[job.Hash]bool{}
+		builder, isSeen := image.NewBuilder(g), map[digest.Hash]bool{}
 		var states []persistence.Set
 		for state := range g.EnumerateStates() {
 			if hash := builder.Hash(state); !isSeen[hash] {

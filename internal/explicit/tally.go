@@ -7,9 +7,9 @@ import (
 	"math/big"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/finding"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 

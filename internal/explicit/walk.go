@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/persistence"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 // decision puts one micro-operation in or out.

@@ -1,7 +1,7 @@
 package input
 
 import (
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // The cost of a job is in events. It only orders jobs; see journal/night-speed.md for the weights.

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 func estimateWriteCost(t *testing.T, length int) int64 {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // metadataServerPrefix starts the names of the target's metadata servers.

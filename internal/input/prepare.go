@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // Preparer makes jobs of sources. It is safe for concurrent use.

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/terminal"
 )
 

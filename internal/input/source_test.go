@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 func writeFiles(t *testing.T, files map[string]string) {

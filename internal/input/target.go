@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/base/digest"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 type Target struct {
 	// Path is absolute.
 	Path string
-	Hash job.Hash
+	Hash digest.Hash
 	// IsFetched marks a build that came from the cluster. It runs only in a sandbox.
 	IsFetched bool
 }
@@ -46,7 +46,7 @@ func FindTarget(path string) (Target, error) {
 		err = errors.New("not an executable file")
 	}
 	if err == nil {
-		target.Hash, err = job.HashFile(path)
+		target.Hash, err = digest.HashFile(path)
 	}
 	if err != nil {
 		return Target{}, fmt.Errorf("target %w", NameFile(path, err))

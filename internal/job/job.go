@@ -8,15 +8,16 @@ import (
 	"os/exec"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // Spec determines a job's final states and findings.
 type Spec struct {
-	Trace Hash `json:"trace"`
+	Trace digest.Hash `json:"trace"`
 	// Target is zero for a trace that carries a checker.
-	Target  Hash    `json:"target"`
-	Options Options `json:"options"`
+	Target  digest.Hash `json:"target"`
+	Options Options     `json:"options"`
 	// HasChecker is set if the trace carries a checker in addition to Target.
 	HasChecker bool `json:"has_checker,omitempty"`
 }
@@ -47,7 +48,7 @@ type Unit struct {
 	// Payload is opaque to the cluster, and small.
 	Payload []byte `json:"payload,omitempty"`
 	// Blobs are read by the unit in addition to the trace and the target.
-	Blobs []Hash `json:"blobs,omitempty"`
+	Blobs []digest.Hash `json:"blobs,omitempty"`
 }
 
 // Result is a deterministic function of a Spec and a Unit, apart from Summary.Statistics.
@@ -58,14 +59,14 @@ type Result struct {
 	Children []Unit `json:"children,omitempty"`
 	// Join, if not nil, is a unit that waits until the job has no other. Its Blobs then also hold the
 	// Outputs of all units that finished meanwhile, sorted. A job has one waiting unit at most.
-	Join    *Unit  `json:"join,omitempty"`
-	Outputs []Hash `json:"outputs,omitempty"`
+	Join    *Unit         `json:"join,omitempty"`
+	Outputs []digest.Hash `json:"outputs,omitempty"`
 	// Error, if not empty, ends the job with the status error after Summary is added.
 	Error string `json:"error,omitempty"`
 }
 
 // ListBlobs returns each blob that the result names, once.
-func (r Result) ListBlobs() []Hash {
+func (r Result) ListBlobs() []digest.Hash {
 	hashes := slices.Clone(r.Outputs)
 	for _, child := range r.Children {
 		hashes = append(hashes, child.Blobs...)
@@ -74,11 +75,11 @@ func (r Result) ListBlobs() []Hash {
 		hashes = append(hashes, r.Join.Blobs...)
 	}
 	for _, text := range r.Summary.Artifacts {
-		if hash, err := ParseHash(text); err == nil {
+		if hash, err := digest.ParseHash(text); err == nil {
 			hashes = append(hashes, hash)
 		}
 	}
-	slices.SortFunc(hashes, func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(hashes, func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)
 }
 
@@ -89,9 +90,9 @@ type Executor func(ctx context.Context, spec Spec, unit Unit, environment Enviro
 // Environment is what a worker, or a local run, provides to one execution of one unit.
 type Environment interface {
 	// GetBlobPath returns a local, verified, read-only, executable file that holds the blob.
-	GetBlobPath(ctx context.Context, hash Hash) (string, error)
+	GetBlobPath(ctx context.Context, hash digest.Hash) (string, error)
 	// PutBlob stores data durably, so that the result may name it.
-	PutBlob(ctx context.Context, data []byte) (Hash, error)
+	PutBlob(ctx context.Context, data []byte) (digest.Hash, error)
 	// GetScratchDirectory returns an empty directory that is removed after the execution.
 	GetScratchDirectory() string
 	// NewCommand prepares a process for submitted code. It can read the files from GetBlobPath and
@@ -110,10 +111,10 @@ type Table interface {
 // TableRequest combines stores and look-ups, so that a batch of work costs one round trip.
 type TableRequest struct {
 	// StoredValues[i] is set for StoredKeys[i], before any look-up.
-	StoredKeys   []Hash
+	StoredKeys   []digest.Hash
 	StoredValues [][]byte
 	// Keys are looked up. A key without a value atomically receives DefaultValue, unless that is empty,
 	// so that one of several concurrent requests gets nil and the others get DefaultValue.
-	Keys         []Hash
+	Keys         []digest.Hash
 	DefaultValue []byte
 }

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // Advance applies a committed result to a job that has pendingCount other units pending and the
@@ -21,7 +22,7 @@ func Advance(waiting *Unit, result Result, pendingCount int) (pending []Unit, st
 	if pendingCount+len(result.Children) > 0 {
 		return result.Children, &join
 	}
-	slices.SortFunc(join.Blobs, func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(join.Blobs, func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return []Unit{join}, nil
 }
 

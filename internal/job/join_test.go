@@ -3,10 +3,12 @@ package job
 import (
 	"reflect"
 	"testing"
+
+	"lakemoor.example/crashcut/internal/base/digest"
 )
 
 func TestJoinRunsLastWithAllOutputsInAnyOrder(t *testing.T) {
-	for _, outputs := range [][]Hash{{{1}, {2}}, {{2}, {1}}} {
+	for _, outputs := range [][]digest.Hash{{{1}, {2}}, {{2}, {1}}} {
 		pending, waiting := Advance(nil, Result{Children: make([]Unit, 2), Join: &Unit{Payload: []byte("j")}}, 0)
 		if len(pending) != 2 || waiting == nil {
 			t.Fatalf("after the split: pending %v, waiting %v", pending, waiting)
@@ -15,7 +17,7 @@ func TestJoinRunsLastWithAllOutputsInAnyOrder(t *testing.T) {
 			t.Fatalf("%v became pending before the last child finished", pending)
 		}
 		pending, waiting = Advance(waiting, Result{Outputs: outputs[1:]}, 0)
-		if expected := []Unit{{Payload: []byte("j"), Blobs: []Hash{{1}, {2}}}}; !reflect.DeepEqual(pending, expected) || waiting != nil {
+		if expected := []Unit{{Payload: []byte("j"), Blobs: []digest.Hash{{1}, {2}}}}; !reflect.DeepEqual(pending, expected) || waiting != nil {
 			t.Errorf("pending %v, waiting %v; expected %v and nothing", pending, waiting, expected)
 		}
 	}

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/codec"
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
 )
 
 // payloadVersion covers the arguments of all kinds, and the blobs that their units exchange.
@@ -24,9 +25,9 @@ type taggedPayload struct {
 type Kind[Arguments any] string
 
 // NewUnit returns a unit of the kind that may read blobs, of which it omits zero hashes.
-func (k Kind[Arguments]) NewUnit(arguments Arguments, blobs ...Hash) Unit {
+func (k Kind[Arguments]) NewUnit(arguments Arguments, blobs ...digest.Hash) Unit {
 	payload := taggedPayload{Version: payloadVersion, Kind: string(k), Arguments: codec.MustMarshal(arguments)}
-	return Unit{Payload: codec.MustMarshal(payload), Blobs: slices.DeleteFunc(slices.Clone(blobs), Hash.IsZero)}
+	return Unit{Payload: codec.MustMarshal(payload), Blobs: slices.DeleteFunc(slices.Clone(blobs), digest.Hash.IsZero)}
 }
 
 // DecodeArguments is the inverse of NewUnit.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/codec"
+	"lakemoor.example/crashcut/internal/base/codec"
 )
 
 func TestDispatchDecodesCurrentAndMigratedPayloads(t *testing.T) {

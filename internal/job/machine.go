@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"sync"
 	"syscall"
+
+	"lakemoor.example/crashcut/internal/base/digest"
 )
 
 // The errors of an Executor whose cause is the machine. None of them may become a verdict.
@@ -37,7 +39,7 @@ func CheckScratchSpace(directory string) error {
 	return nil
 }
 
-var getBuildHash = sync.OnceValues(func() (Hash, error) { return HashFile("/proc/self/exe") })
+var getBuildHash = sync.OnceValues(func() (digest.Hash, error) { return digest.HashFile("/proc/self/exe") })
 
 // GetBuildHash returns the hash of the running program. A result depends on it as it does on its Spec.
-func GetBuildHash() (Hash, error) { return getBuildHash() }
+func GetBuildHash() (digest.Hash, error) { return getBuildHash() }

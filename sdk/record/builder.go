@@ -3,7 +3,7 @@ package record
 import (
 	"fmt"
 
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // traceBuilder appends events and calls to a trace.

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"syscall"
 
-	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 

@@ -1,8 +1,8 @@
 package record
 
 import (
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // ExecutablePath names the running build, even if a newer one has replaced its file.
@@ -10,7 +10,7 @@ const ExecutablePath = "/proc/self/exe"
 
 // WriteTrace writes a trace file that names the running executable as its target.
 func WriteTrace(path string, recorded *Trace) error {
-	targetHash, err := job.HashFile(ExecutablePath)
+	targetHash, err := digest.HashFile(ExecutablePath)
 	if err != nil {
 		return err
 	}

@@ -9,14 +9,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/guard"
-	"lakemoor.example/crashcut/internal/heap"
-	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/internal/trace"
-	"lakemoor.example/crashcut/internal/version"
+	"lakemoor.example/crashcut/internal/base/heap"
+	"lakemoor.example/crashcut/internal/base/version"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )

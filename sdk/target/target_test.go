@@ -5,12 +5,12 @@ import (
 	"syscall"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/internal/protocol"
-	"lakemoor.example/crashcut/internal/testutil"
-	"lakemoor.example/crashcut/internal/trace/tracetest"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // callWithoutDescriptors runs call while this process can open no file.

@@ -1,8 +1,8 @@
 package target
 
 import (
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/guard"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
 )
 
 // validateOracle returns the first error of task.Phase.Validate for a whole exploration. If this process

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/taskrules"
+	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/sdk/disk"
 )
 

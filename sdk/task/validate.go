@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/taskrules"
+	"lakemoor.example/crashcut/internal/base/taskrules"
 )
 
 // The damage of a task that returns an error other than a *Failure, and of one that panics.

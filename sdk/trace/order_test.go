@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/trace/tracetest"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 

@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"lakemoor.example/crashcut/internal/codec"
+	"lakemoor.example/crashcut/internal/base/codec"
 )
 
 // MaximumMessageSize limits one message, in bytes.

@@ -6,16 +6,16 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/explain"
-	"lakemoor.example/crashcut/internal/explore"
-	"lakemoor.example/crashcut/internal/guard"
-	"lakemoor.example/crashcut/internal/image"
-	"lakemoor.example/crashcut/internal/persistence"
-	"lakemoor.example/crashcut/oracle"
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
-	"lakemoor.example/crashcut/workload"
+	"lakemoor.example/crashcut/stripefs/oracle"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 // Program is a parallel program. Setup may be nil.

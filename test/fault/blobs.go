@@ -10,15 +10,15 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/rendezvous"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/rendezvous"
 	"lakemoor.example/crashcut/test/fault/cluster"
 )
 
 // copyCount is the documented number of copies of a blob.
 const copyCount = 3
 
-func (i *injector) getCopyPath(node *cluster.Node, hash job.Hash) string {
+func (i *injector) getCopyPath(node *cluster.Node, hash digest.Hash) string {
 	if slices.Contains(i.cluster.StorageNodes, node) {
 		return filepath.Join(node.Disk.Path, "v1", hash.String())
 	}
@@ -26,7 +26,7 @@ func (i *injector) getCopyPath(node *cluster.Node, hash job.Hash) string {
 }
 
 // listOwners returns the nodes that must have a blob, in the order in which readers try them.
-func (i *injector) listOwners(hash job.Hash) (owners []*cluster.Node) {
+func (i *injector) listOwners(hash digest.Hash) (owners []*cluster.Node) {
 	nodes := map[string]*cluster.Node{}
 	for _, node := range i.cluster.ListBlobNodes() {
 		nodes[node.Address] = node
@@ -59,7 +59,7 @@ func (i *injector) corruptBlobs(ctx context.Context) error {
 	if err := i.waitForCopies(ctx); err != nil {
 		return err
 	}
-	paths, damaged := map[job.Hash]string{}, map[job.Hash][]byte{}
+	paths, damaged := map[digest.Hash]string{}, map[digest.Hash][]byte{}
 	for _, hash := range hashes {
 		path := i.getCopyPath(i.listOwners(hash)[0], hash)
 		content, err := os.ReadFile(path)
@@ -81,7 +81,7 @@ func (i *injector) corruptBlobs(ctx context.Context) error {
 	// A reader avoids a node for a while after it did not answer, so one download may not meet the damage.
 	return cmp.Or(worker.Start(), cluster.WaitUntil(ctx, func() error {
 		i.load.DownloadBlobs(ctx, hashes)
-		hashes = slices.DeleteFunc(hashes, func(hash job.Hash) bool {
+		hashes = slices.DeleteFunc(hashes, func(hash digest.Hash) bool {
 			content, _ := os.ReadFile(paths[hash]) // A copy that has been removed is awaited by recoverCluster.
 			return !bytes.Equal(content, damaged[hash])
 		})

@@ -4,8 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lakemoor.example/crashcut/mutants/overlay"
 	"lakemoor.example/crashcut/test/fault/history"
+	"lakemoor.example/crashcut/test/mutants/overlay"
 )
 
 // brokenBuilds are defects of the coordinator that only a fault reveals.
@@ -21,24 +21,24 @@ var brokenBuilds = []struct {
 		[]overlay.Edit{
 			{
 				// A coordinator that has once led answers from its own state.
-				File:     "internal/coordinator/server.go",
+				File:     "internal/cluster/coordinator/server.go",
 				Function: "synchronizeLedger",
 				Old:      "replica := s.replica.Load()",
 				New:      "if s.hasLed.Load() || s.requireLeadership() == nil { s.hasLed.Store(true); return nil }; replica := s.replica.Load()",
 			},
 			{
-				File: "internal/coordinator/server.go", Old: "hasSynchronized atomic.Bool", New: "hasSynchronized, hasLed atomic.Bool",
+				File: "internal/cluster/coordinator/server.go", Old: "hasSynchronized atomic.Bool", New: "hasSynchronized, hasLed atomic.Bool",
 			},
 		},
 		"depose-leader",
 		[]history.Promise{history.Linearizability, history.Durability},
 	},
 	{"votes with an empty disk", []overlay.Edit{{
-		File: "internal/replication/recovery.go", Function: "evaluatePeerReports",
+		File: "internal/cluster/replication/recovery.go", Function: "evaluatePeerReports",
 		Old: "case reportCount < len(n.members)-1 && currentCount <= len(n.members)/2:", New: "case reportCount == 0:",
 	}}, "wipe-disk", []history.Promise{history.Durability, history.Linearizability, history.Authorization}},
 	{"drops what it refuses", []overlay.Edit{{
-		File: "internal/ledger/submit.go", Function: "addJob", Old: "return refusal", New: "return nil",
+		File: "internal/cluster/ledger/submit.go", Function: "addJob", Old: "return refusal", New: "return nil",
 	}}, "overload", []history.Promise{history.Durability}},
 }
 

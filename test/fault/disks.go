@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"lakemoor.example/crashcut/internal/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/test/fault/cluster"
 	"lakemoor.example/crashcut/test/fault/history"
 	"lakemoor.example/crashcut/test/fault/load"

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/analysis"
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/fault"
 	"lakemoor.example/crashcut/test/fault/history"
 	"lakemoor.example/crashcut/test/fault/load"

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/fault/history"
 )
 

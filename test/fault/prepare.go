@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/analysis"
+	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/test/fault/load"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/test/fault/cluster"
 	"lakemoor.example/crashcut/test/fault/history"
 	"lakemoor.example/crashcut/test/fault/load"

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/blobstore"
-	"lakemoor.example/crashcut/internal/client"
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/execution"
-	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/client"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/job/execution"
 )
 
 const (
@@ -70,7 +70,7 @@ func (c *Connection) GetScratchDirectory() (path string, err error) {
 }
 
 // GetBlobPath returns a file that holds the blob until Close.
-func (c *Connection) GetBlobPath(ctx context.Context, hash job.Hash) (string, error) {
+func (c *Connection) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
 	if path, exists := c.blobPaths.Load(hash); exists {
 		return path.(string), nil
 	}
@@ -87,7 +87,7 @@ func (c *Connection) GetBlobPath(ctx context.Context, hash job.Hash) (string, er
 }
 
 // DownloadBytes returns the content of a blob from the storage nodes.
-func (c *Connection) DownloadBytes(ctx context.Context, hash job.Hash) (content []byte, err error) {
+func (c *Connection) DownloadBytes(ctx context.Context, hash digest.Hash) (content []byte, err error) {
 	err = c.retryTransfer(ctx, func() (err error) {
 		content, err = c.blobs.DownloadBytes(ctx, hash)
 		return err
@@ -101,7 +101,7 @@ type Blob struct {
 	Content []byte
 }
 
-func (c *Connection) uploadBlob(ctx context.Context, hash job.Hash, blob Blob) error {
+func (c *Connection) uploadBlob(ctx context.Context, hash digest.Hash, blob Blob) error {
 	err := c.retryTransfer(ctx, func() error {
 		if blob.Path != "" {
 			return c.blobs.UploadHashedFile(ctx, blob.Path, hash)

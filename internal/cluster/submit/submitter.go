@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/coalesce"
-	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/coalesce"
 )
 
 // WindowSize is the number of jobs that a caller should keep in upload or submission, so that they share
@@ -65,7 +65,7 @@ func isBlobMissing(result api.SubmitResult) bool {
 	return result.Error != nil && result.Error.Code == api.MissingBlob
 }
 
-func (s *Submitter) uploadOnce(ctx context.Context, hash job.Hash, blob Blob) error {
+func (s *Submitter) uploadOnce(ctx context.Context, hash digest.Hash, blob Blob) error {
 	if hash.IsZero() {
 		return nil
 	}

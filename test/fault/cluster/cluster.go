@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/client"
-	"lakemoor.example/crashcut/internal/credentials"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/client"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // Promise names a row of the table in docs/fault-testing.md.

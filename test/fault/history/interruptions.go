@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // groupInterruptions returns the commands on each job in order, without the records that a later one

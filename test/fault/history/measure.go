@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // replyDelay is the time after a leader's loss in which its last replies may still reach the workers' logs.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // Together, checkRealTimeOrder and checkProgress show that no client sees a job go backwards, whichever

@@ -3,7 +3,7 @@ package history
 import (
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
 // lifetime bounds the existence of an acknowledged job under History.Retention.

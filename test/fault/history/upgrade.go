@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // selectStableFields returns the part of a list of findings that must equal the reference. Another release may

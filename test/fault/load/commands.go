@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/test/fault/history"
 )

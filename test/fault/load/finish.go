@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/witness"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/result/witness"
 	"lakemoor.example/crashcut/test/fault/history"
 )
 
@@ -68,16 +68,16 @@ func (l *Load) collectReports() error {
 }
 
 // ListBlobs returns the traces, targets and artifacts of the jobs that have been read and have not expired.
-func (l *Load) ListBlobs() []job.Hash {
+func (l *Load) ListBlobs() []digest.Hash {
 	h, _ := l.GetHistory()
-	hashes := map[job.Hash]bool{}
+	hashes := map[digest.Hash]bool{}
 	for _, state := range h.States {
 		if l.IsExpired(state.Report.JobID) {
 			continue
 		}
 		hashes[state.Spec.Trace], hashes[state.Spec.Target] = true, true
 		for _, text := range state.Report.Artifacts {
-			hash, err := job.ParseHash(text)
+			hash, err := digest.ParseHash(text)
 			l.recordFailure(err)
 			hashes[hash] = true
 		}
@@ -86,7 +86,7 @@ func (l *Load) ListBlobs() []job.Hash {
 }
 
 // DownloadBlobs records whether the service returns the right content for each blob.
-func (l *Load) DownloadBlobs(ctx context.Context, hashes []job.Hash) {
+func (l *Load) DownloadBlobs(ctx context.Context, hashes []digest.Hash) {
 	var downloads errgroup.Group
 	downloads.SetLimit(parallelism)
 	for _, hash := range hashes {
@@ -98,7 +98,7 @@ func (l *Load) DownloadBlobs(ctx context.Context, hashes []job.Hash) {
 				return nil
 			case err != nil:
 				download.Error = err.Error()
-			case job.HashBytes(content) != hash:
+			case digest.HashBytes(content) != hash:
 				download.Error = "the content has another hash"
 			}
 			l.Append(func(h *history.History) { h.Downloads = append(h.Downloads, download) })

@@ -15,10 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lakemoor.example/crashcut/internal/analysis"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/submit"
-	"lakemoor.example/crashcut/internal/credentials"
-	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/analysis"
 )
 
 const (
@@ -83,7 +83,7 @@ type Load struct {
 // build is a target. Those made from the night's differ from it by a trailer, which has no effect.
 type build struct {
 	path      string
-	hash      job.Hash
+	hash      digest.Hash
 	createdAt time.Time
 }
 
@@ -199,7 +199,7 @@ func (l *Load) addBuild() error {
 }
 
 func (l *Load) writeBuild(content []byte) (build, error) {
-	hash := job.HashBytes(content)
+	hash := digest.HashBytes(content)
 	b := build{path: filepath.Join(l.config.Directory, hash.String()), hash: hash, createdAt: time.Now()}
 	return b, os.WriteFile(b.path, content, 0o755)
 }

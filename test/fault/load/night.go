@@ -14,11 +14,11 @@ import (
 	"strconv"
 	"syscall"
 
-	"lakemoor.example/crashcut/internal/analysis"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/report"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/fault/history"
 )
 

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
-	"lakemoor.example/crashcut/internal/codec"
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/fault/history"
 )
 
@@ -28,7 +28,7 @@ type Recorder struct {
 	history history.History
 	// failure has the errors of the load itself, which are no violations.
 	failure      error
-	stateIndexes map[job.Hash]int32
+	stateIndexes map[digest.Hash]int32
 	// acknowledged has the indexes of the submissions that have a job, in order.
 	acknowledged []int32
 	// unfinished maps the ID of an acknowledged job that no read has seen final to its submission.
@@ -47,7 +47,7 @@ func newRecorder(prefix string, config Config) *Recorder {
 			Retention:      config.Retention,
 			HasUpgrade:     config.HasUpgrade,
 		},
-		stateIndexes: map[job.Hash]int32{},
+		stateIndexes: map[digest.Hash]int32{},
 		unfinished:   map[string]int32{},
 		isFinal:      map[string]bool{},
 		isExpired:    map[string]bool{},
@@ -157,10 +157,10 @@ func (r *Recorder) readJobs(
 	}
 	// The cluster may have the jobs of other users.
 	list.Jobs = slices.DeleteFunc(list.Jobs, func(state api.Job) bool { return !strings.HasPrefix(state.Report.Name, r.prefix) })
-	hashes := make([]job.Hash, len(list.Jobs))
+	hashes := make([]digest.Hash, len(list.Jobs))
 	for index, state := range list.Jobs {
 		encoded, _ := codec.Marshal(state) // It has just been decoded.
-		hashes[index] = job.HashBytes(encoded)
+		hashes[index] = digest.HashBytes(encoded)
 	}
 
 	r.mutex.Lock()

@@ -9,10 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"lakemoor.example/crashcut/internal/api"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/trace"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/test/fault/history"
 )
 
@@ -45,7 +46,7 @@ func (l *Load) planJobs(w workload, b build, jobCount int) (plan, error) {
 	for range jobCount {
 		serial := l.serial.Add(1)
 		p.submissions = append(p.submissions, api.Submission{Name: fmt.Sprintf("%s%d-%s", l.prefix, serial, w.name), Cost: w.cost,
-			Spec: job.Spec{Trace: job.HashBytes(p.trace), Target: b.hash, Options: w.getOptions(serial)}})
+			Spec: job.Spec{Trace: digest.HashBytes(p.trace), Target: b.hash, Options: w.getOptions(serial)}})
 	}
 	return p, err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/report"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 func main() {

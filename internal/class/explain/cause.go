@@ -1,0 +1,301 @@
+package explain
+
+import (
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// maximumOrderings limits the orderings of one finding.
+const maximumOrderings = 4
+
+// example is a failing crash with its cause.
+type example struct {
+	finding.Example
+	failure task.Failure
+}
+
+// cause is a finding under construction.
+type cause struct {
+	// examples[0] is the witness. No two examples name the same lines.
+	examples []example
+	guards   []guard.Guard
+	files    []string
+}
+
+func (c *cause) buildFinding(graph *persistence.Graph, id string) *report.Finding {
+	var examples []finding.Example
+	for _, x := range c.examples {
+		examples = append(examples, x.Example)
+	}
+	result := finding.BuildFromExamples(graph, c.examples[0].failure, examples)
+	result.ID = id
+	result.Files = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.files))), func(file string) bool { return file == "" })
+	return &result
+}
+
+// signature is equal for leaves that are copies of each other at other ranks, steps or sectors.
+// Shrinking a witness takes time linear in the trace, so only one leaf per signature is explained.
+type signature struct {
+	damage          string
+	isKill          bool
+	inSite, outSite finding.Sites
+}
+
+type leafGroup struct {
+	leaves []explore.Leaf
+	// earliest is the index of the leaf whose class can occur first, at the node position.
+	earliest int
+	position persistence.Node
+}
+
+// explainLevel assigns to a cause each leaf that is satisfiable outside lower, and returns their union.
+func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard.Guard {
+	groups := e.groupLeaves(leaves, lower)
+	var all []guard.Guard
+	byDamage := map[string][]guard.Guard{}
+	for _, group := range groups {
+		for _, leaf := range group.leaves {
+			all, byDamage[leaf.Failure.Damage] = append(all, leaf.Guard), append(byDamage[leaf.Failure.Damage], leaf.Guard)
+		}
+	}
+	explained := guard.False
+	for _, group := range groups {
+		leaf := group.leaves[group.earliest]
+		class := e.table.And(leaf.Guard, lower.Not())
+		// Shrinking may cross into any leaf with the same damage: that is how a short file and a
+		// missing one lead to the same early pointer.
+		fails := e.table.And(e.selectFailure(*leaf.Failure, e.table.Or(byDamage[leaf.Failure.Damage]...)), lower.Not())
+		// A witness outside the causes found so far does not shrink to one of them by coincidence.
+		witness, ordering, found := e.findOrdering(e.table.And(class, explained.Not()), fails)
+		if !found {
+			witness, ordering, _ = e.findOrdering(class, fails)
+		}
+		c := e.addWitness(leaves, group.leaves, finding.Example{Witness: witness, Cause: ordering})
+		// The states of the leaf that have other causes are counted under those.
+		others := e.explainRemainder(c, leaves, leaf, ordering, class, fails)
+		var members []guard.Guard
+		for index, member := range group.leaves {
+			members = append(members, member.Guard)
+			if index == group.earliest && !e.table.Evaluate(others, c.examples[0].Witness) {
+				member.Guard = e.table.And(member.Guard, others.Not())
+			}
+			c.guards, c.files = append(c.guards, member.Guard), append(c.files, member.Failure.File)
+		}
+		explained = e.table.Or(explained, e.table.Or(members...))
+	}
+	return e.table.Or(all...)
+}
+
+// groupLeaves drops the leaves that lower covers, and returns the others by signature, earliest first.
+func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*leafGroup {
+	var groups []*leafGroup
+	bySignature := map[signature]*leafGroup{}
+	for _, leaf := range leaves {
+		cube, isKill, answer := e.findCube(e.table.And(leaf.Guard, lower.Not()))
+		if answer == guard.Unknown {
+			limit := task.LimitError{Reason: undecidedReason, Source: leaf.Failure.Damage}
+			e.limits[limit] = append(e.limits[limit], leaf.Guard)
+		}
+		if answer != guard.Satisfiable {
+			continue
+		}
+		position := slices.Max(append(cube.In, finding.NoNode))
+		outNode := finding.NoNode
+		if len(cube.Out) > 0 {
+			outNode = slices.Min(cube.Out)
+		}
+		layer := leaf.Failure.Layer
+		key := signature{leaf.Failure.Damage, isKill, finding.GetSites(e.graph, layer, position), finding.GetSites(e.graph, layer, outNode)}
+		group := bySignature[key]
+		if group == nil {
+			group = &leafGroup{position: position}
+			bySignature[key], groups = group, append(groups, group)
+		}
+		if position < group.position {
+			group.earliest, group.position = len(group.leaves), position
+		}
+		group.leaves = append(group.leaves, leaf)
+	}
+	slices.SortStableFunc(groups, func(a, b *leafGroup) int { return cmp.Compare(a.position, b.position) })
+	return groups
+}
+
+// findOrdering shrinks a member of class, within fails, to a witness and its cause.
+func (e *explainer) findOrdering(class, fails guard.Guard) (witness persistence.Set, ordering finding.Cause, found bool) {
+	e.solver.CompareLiterals = e.compareLosses
+	cube, _, answer := e.findCube(class)
+	if e.solver.CompareLiterals = nil; answer == guard.Unknown {
+		cube, _, answer = e.findCube(class)
+	}
+	if answer != guard.Satisfiable {
+		return nil, ordering, false
+	}
+	witness, ordering = finding.Explain(e.graph, buildCrash(e.graph, cube), func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
+	return witness, ordering, true
+}
+
+// compareLosses makes the solver prefer to lose a sector, which takes no other operation with it.
+func (e *explainer) compareLosses(a, b guard.Guard) int {
+	getCost := func(f guard.Guard) int {
+		node, isIn, isLiteral := e.table.GetLiteral(f)
+		if isLiteral && !isIn && e.graph.IsPersist(node) && e.graph.GetEffects(node)[0].Kind == persistence.SetSector {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Compare(getCost(a), getCost(b))
+}
+
+// addWitness adds found to the cause with its ID, which it creates if necessary, and returns that cause.
+// The caller adds the guards of members, which are some of leaves and have one damage.
+func (e *explainer) addWitness(leaves, members []explore.Leaf, found finding.Example) *cause {
+	added := example{found, *members[0].Failure}
+	isWitnessed := func(leaf explore.Leaf) bool {
+		return leaf.Failure.Damage == added.failure.Damage && e.table.Evaluate(leaf.Guard, found.Witness)
+	}
+	index := slices.IndexFunc(leaves, isWitnessed)
+	if index >= 0 {
+		added.failure = *leaves[index].Failure
+	}
+	id := finding.GetID(e.graph, added.failure, found.Cause)
+	if e.causes[id] == nil {
+		e.causes[id] = &cause{}
+	}
+	c := e.causes[id]
+	e.addExample(c, added)
+	// The witness must satisfy the cause's guard even if shrinking moved it into another group's leaf, or an unexplored one.
+	if slices.Equal(c.examples[0].Witness, found.Witness) && !slices.ContainsFunc(members, isWitnessed) {
+		if index >= 0 {
+			c.guards, c.files = append(c.guards, leaves[index].Guard), append(c.files, added.failure.File)
+		} else {
+			c.guards = append(c.guards, e.table.NewSingleton(found.Witness))
+		}
+	}
+	return c
+}
+
+// addExample appends added to c, unless c is full or names the same lines already, and reports whether it did.
+// A process kill replaces a witness that needs a power loss.
+func (e *explainer) addExample(c *cause, added example) bool {
+	g, layer := e.graph, added.failure.Layer
+	isSame := func(other example) bool {
+		a, b := other.Cause, added.Cause
+		return a.Kind == b.Kind && finding.GetMissingSync(g, layer, a.First) == finding.GetMissingSync(g, layer, b.First) &&
+			finding.GetSites(g, layer, a.Second) == finding.GetSites(g, layer, b.Second)
+	}
+	isNew := len(c.examples) < maximumOrderings && !slices.ContainsFunc(c.examples, isSame)
+	if len(c.examples) > 0 && finding.IsProcessKill(g, added.Witness) && !finding.IsProcessKill(g, c.examples[0].Witness) {
+		c.examples = append([]example{added}, slices.DeleteFunc(c.examples, isSame)...)
+		c.examples = c.examples[:min(len(c.examples), maximumOrderings)]
+	} else if isNew {
+		c.examples = append(c.examples, added)
+	}
+	return isNew
+}
+
+// explainRemainder checks that the edges of ordering remove class, which is that of leaf. While a part
+// remains, it adds that part's ordering to c. One failure of a check can come from unrelated mistakes, so
+// an application's ordering with another ID becomes a cause of its own. It returns the guards of those.
+func (e *explainer) explainRemainder(c *cause, leaves []explore.Leaf, leaf explore.Leaf, ordering finding.Cause, class, fails guard.Guard) guard.Guard {
+	g, layer, others, remaining := e.graph, leaf.Failure.Layer, guard.False, fails
+	var atomicNodes []persistence.Node
+	for range 2 * maximumOrderings {
+		before, after := ordering.First, ordering.Second
+		if before == finding.NoNode || after == finding.NoNode {
+			break
+		}
+		if ordering.Kind == report.Atomicity {
+			before, after, atomicNodes = after, before, append(atomicNodes, before, after)
+		}
+		edges := e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
+		class, remaining = e.table.And(class, edges), e.table.And(remaining, edges)
+		crash, next, isFound := e.findOrdering(class, remaining)
+		if !isFound {
+			break
+		}
+		// The edges can force a loss that the failure does not need, so the crash is shrunk again without them,
+		// unless that would lead back to an atomicity.
+		found := finding.Example{Witness: crash, Cause: next}
+		if len(atomicNodes) == 0 {
+			found.Witness, found.Cause = finding.Explain(g, crash, func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
+		}
+		if ordering = found.Cause; e.isRemovedWithAtomicity(layer, atomicNodes, ordering) {
+			break
+		}
+		if layer == task.Application && !e.sharesFile(atomicNodes, ordering.First) && e.causes[finding.GetID(g, *leaf.Failure, ordering)] != c {
+			part := explore.Leaf{Guard: e.table.And(leaf.Guard, e.buildCauseGuard(found)), Failure: leaf.Failure}
+			other := e.addWitness(leaves, []explore.Leaf{part}, found)
+			other.guards, other.files = append(other.guards, part.Guard), append(other.files, leaf.Failure.File)
+			others = e.table.Or(others, part.Guard)
+		} else if !e.table.Evaluate(leaf.Guard, found.Witness) && finding.IsProcessKill(g, found.Witness) {
+			break // A process kill in another leaf is explained with that leaf.
+		} else if !e.addExample(c, example{found, *leaf.Failure}) {
+			break
+		}
+	}
+	return others
+}
+
+// isRemovedWithAtomicity reports whether the fix of the atomicities between atomicNodes also removes ordering.
+// That fix covers everything that their lines can lose. In the file system it is recovery, which can remove any loss.
+func (e *explainer) isRemovedWithAtomicity(layer task.Layer, atomicNodes []persistence.Node, ordering finding.Cause) bool {
+	isCovered := func(node persistence.Node) bool {
+		return slices.ContainsFunc(atomicNodes, func(other persistence.Node) bool {
+			return finding.GetSites(e.graph, layer, other) == finding.GetSites(e.graph, layer, node)
+		})
+	}
+	return len(atomicNodes) > 0 && (layer == task.Filesystem || isCovered(ordering.First) ||
+		ordering.Kind == report.Atomicity && (layer != task.Application || isCovered(ordering.Second) || e.sharesFile(atomicNodes, ordering.First)))
+}
+
+// sharesFile reports whether the client call of node acts on the same file as that of one of others.
+func (e *explainer) sharesFile(others []persistence.Node, node persistence.Node) bool {
+	call := finding.GetCall(e.graph, task.Application, node)
+	return call != nil && slices.ContainsFunc(others, func(other persistence.Node) bool {
+		otherCall := finding.GetCall(e.graph, task.Application, other)
+		return otherCall != nil && otherCall.FileID == call.FileID
+	})
+}
+
+// buildCauseGuard returns the guard of the crashes that agree with the witness on the two nodes of its cause.
+func (e *explainer) buildCauseGuard(x finding.Example) guard.Guard {
+	result := guard.True
+	for _, node := range []persistence.Node{x.Cause.First, x.Cause.Second} {
+		switch {
+		case node == finding.NoNode:
+		case x.Witness.Contains(node):
+			result = e.table.And(result, e.table.NewLiteral(node))
+		default:
+			result = e.table.And(result, e.table.NewLiteral(node).Not())
+		}
+	}
+	return result
+}
+
+// buildEdges returns the guard of the states that the fix of an ordering leaves. A sync covers
+// all that the line of before did earlier, and precedes all that the line of after did in its call.
+// Only the micro-operations that class depends on are included.
+func (e *explainer) buildEdges(layer task.Layer, before, after persistence.Node, class guard.Guard) guard.Guard {
+	g := e.graph
+	earlier, later := []guard.Guard{e.table.NewLiteral(before)}, []guard.Guard{e.table.NewLiteral(after)}
+	beforeSites, afterSites, deadline := finding.GetSites(e.graph, layer, before), finding.GetSites(e.graph, layer, after), g.GetEvent(max(before, after))
+	getCall := func(node persistence.Node) int32 { return g.Trace.Events[g.GetEvent(node)].Call }
+	e.table.VisitLiterals(class, func(node persistence.Node, isIn bool) {
+		switch {
+		case !g.IsPersist(node):
+		case isIn && getCall(node) != trace.None && getCall(node) == getCall(after) && finding.GetSites(e.graph, layer, node) == afterSites:
+			later = append(later, e.table.NewLiteral(node))
+		case !isIn && finding.GetSites(e.graph, layer, node) == beforeSites && g.Order.HappensBefore(g.GetEvent(node), deadline):
+			earlier = append(earlier, e.table.NewLiteral(node))
+		}
+	})
+	return e.table.Or(e.table.Or(later...).Not(), e.table.And(earlier...))
+}

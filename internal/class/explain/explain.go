@@ -1,0 +1,148 @@
+// Package explain groups the class engine's leaves by cause, gives each cause a witness, and selects
+// the pairs on which the audit tests the classes.
+package explain
+
+import (
+	"maps"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// solverStepBudget bounds the search for one witness.
+const solverStepBudget = 20_000_000
+
+// undecidedReason is the reason for a failing class of which no member was found and none was ruled out.
+const undecidedReason = "no witness was found for a class that may fail (solver budget)"
+
+// Explanation gives every state a verdict.
+type Explanation struct {
+	// Guards has one root per category, over states.
+	Guards guard.Exported
+	// Categories lists the findings by ID, then the reasons for unexplorable states.
+	Categories []Category
+	// IsOverReplayBudget means that shrinking ran out of whole images, so a witness may not be minimal.
+	IsOverReplayBudget bool
+
+	table              *guard.Table
+	failed, unexplored guard.Guard
+}
+
+// Category is a finding or a reason for unexplorable states. Exactly one of Finding and Limit is set.
+type Category struct {
+	Finding *report.Finding
+	Limit   *task.LimitError
+	Witness persistence.Set
+}
+
+// PredictVerdict reports whether a (cut, state) pair fails according to the classes, and whether it was explored.
+func (e *Explanation) PredictVerdict(pair persistence.Set) (fails, isExplored bool) {
+	return e.table.Evaluate(e.failed, pair), !e.table.Evaluate(e.unexplored, pair)
+}
+
+// explainer holds the state of one Explain call.
+type explainer struct {
+	table  *guard.Table
+	graph  *persistence.Graph
+	solver *guard.Solver
+	images *imageEvaluator
+	// assumeNoLoss restricts a guard to process kills, in which a micro-operation persists if it was executed.
+	assumeNoLoss func(guard.Guard) guard.Guard
+
+	causes map[string]*cause
+	limits map[task.LimitError][]guard.Guard
+}
+
+// Explain turns the result of explore.FindClasses into categories of states.
+func Explain(table *guard.Table, result explore.Result) *Explanation {
+	return explainLeaves(table, result, &imageEvaluator{unexplored: guard.False})
+}
+
+func explainLeaves(table *guard.Table, result explore.Result, images *imageEvaluator) *Explanation {
+	e := &explainer{
+		table: table, graph: table.GetGraph(), solver: table.NewSolver(), images: images,
+		causes: map[string]*cause{}, limits: map[task.LimitError][]guard.Guard{},
+	}
+	e.assumeNoLoss = table.NewSubstitution(func(node persistence.Node) guard.Guard {
+		return table.NewLiteral(e.graph.GetEventNode(e.graph.GetEvent(node)))
+	})
+	levels := make([][]explore.Leaf, 1+task.LayerCount)
+	for _, leaf := range result.Leaves {
+		if leaf.Limit != nil {
+			e.limits[*leaf.Limit] = append(e.limits[*leaf.Limit], leaf.Guard)
+		} else {
+			levels[getLevel(leaf)] = append(levels[getLevel(leaf)], leaf)
+		}
+	}
+	failed := guard.False
+	for _, leaves := range levels {
+		failed = table.Or(failed, e.explainLevel(leaves, failed))
+	}
+	e.mergeCauses()
+
+	explanation := &Explanation{table: table}
+	var roots []guard.Guard
+	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
+		c := e.causes[id]
+		explanation.Categories = append(explanation.Categories, Category{Finding: c.buildFinding(e.graph, id), Witness: c.examples[0].Witness})
+		roots = append(roots, table.ProjectOntoStates(table.Or(c.guards...)))
+	}
+	unexplored := guard.False
+	for _, limit := range slices.SortedFunc(maps.Keys(e.limits), task.CompareLimits) {
+		condition := table.Or(e.limits[limit]...)
+		unexplored = table.Or(unexplored, condition)
+		// A failure takes precedence, so a limit that only failing pairs reach has no state and needs no projection.
+		if e.solver.Solve(table.And(condition, failed.Not()), solverStepBudget, nil) != guard.Unsatisfiable {
+			explanation.Categories = append(explanation.Categories, Category{Limit: &limit})
+			roots = append(roots, table.ProjectOntoStates(condition))
+		}
+	}
+	explanation.Guards, explanation.failed, explanation.unexplored = table.Export(roots), failed, unexplored
+	return explanation
+}
+
+// getLevel orders failures: recovery, then each layer from the lowest. A leaf is only a finding
+// where no lower level fails, because a broken lower layer explains everything above it.
+func getLevel(leaf explore.Leaf) int {
+	if leaf.IsRecovery {
+		return 0
+	}
+	return 1 + max(0, leaf.Failure.Layer.GetIndex())
+}
+
+// findCube returns literals that imply f, for a process kill if one satisfies f.
+func (e *explainer) findCube(f guard.Guard) (cube guard.Cube, isKill bool, answer guard.Answer) {
+	if e.solver.Solve(e.assumeNoLoss(f), solverStepBudget, &cube) == guard.Satisfiable {
+		return cube, true, guard.Satisfiable
+	}
+	answer = e.solver.Solve(f, solverStepBudget, &cube)
+	return cube, false, answer
+}
+
+// buildCrash returns the member of cube with the smallest cut and, for that cut, the fewest losses.
+func buildCrash(graph *persistence.Graph, cube guard.Cube) persistence.Set {
+	crash, excluded := graph.NewSet(), graph.NewSet()
+	for _, node := range cube.In {
+		crash.Add(node)
+	}
+	for _, node := range cube.Out {
+		excluded.Add(node)
+	}
+	graph.CloseDownward(crash)
+	graph.CloseUpward(excluded)
+	for event := range int32(len(graph.Trace.Events)) {
+		if !crash.Contains(graph.GetEventNode(event)) {
+			continue
+		}
+		for node, end := graph.GetPersistNodes(event); node < end; node++ {
+			if !excluded.Contains(node) {
+				crash.Add(node)
+			}
+		}
+	}
+	return crash
+}

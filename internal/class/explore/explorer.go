@@ -1,0 +1,278 @@
+package explore
+
+import (
+	"fmt"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/base/taskrules"
+	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/class/lazydisk"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// mode is what the disks of an explorer hold.
+type mode uint8
+
+const (
+	// imageMode runs on one concrete image. A task branches only on the cut, and its writes take effect at once.
+	imageMode mode = iota
+	// classMode runs on lazy disks, which hold all images. A task's writes are buffered until it ends.
+	classMode
+)
+
+// explorer runs one program, and is the task.Context of all its tasks.
+type explorer struct {
+	engine *branch.Engine
+	table  *guard.Table
+	phases []task.Phase
+	rules  taskrules.State
+	disks  []disk.Observed
+	mode   mode
+	// lazyDisks are the inner disks of classMode.
+	lazyDisks []*lazydisk.Disk
+	options   Options
+	budget    budget
+
+	// spawned holds the keys of each phase's next round, with the conditions under which they run.
+	// A key may occur several times. idleTasks is the empty storage of an earlier round.
+	spawned   [][]pendingTask
+	idleTasks []pendingTask
+	// taskSpawns holds the current task's spawns, with paths that are relative to its condition.
+	taskSpawns branch.PathUnions[spawn]
+	sets       map[scratchKey]*branch.Register[bool]
+	maxima     map[scratchKey]*branch.Maximum
+	// usedTables holds the names of the scratch tables that were used since takeUsedTables.
+	usedTables   []string
+	queries      queryCache
+	latestEvents eventList
+	// hasExecuted is Domain.HasExecuted.
+	hasExecuted func(event int32) bool
+
+	// taskHash identifies the current task. isExclusive means that no other shard does its current work.
+	taskHash    uint64
+	isExclusive bool
+	// condition is the class of the current task, and recovered the pairs whose recovery has not exceeded a limit so far.
+	condition, recovered guard.Guard
+	// taskLeaves holds the current task's results, relative to its condition. idleLeaves is the empty storage of a ForEach.
+	taskLeaves, idleLeaves leafCollector
+	scope                  scope
+	// programDigest hashes the calls of the last run of every function.
+	programDigest uint64
+	// cost counts runs, queries and the pages that queries return.
+	cost     int64
+	sampler  pathSampler
+	coverage coverageSet
+	result   Result
+}
+
+type spawn struct {
+	phaseIndex int
+	key        string
+}
+
+type pendingTask struct {
+	key         string
+	condition   guard.Guard
+	isExclusive bool
+}
+
+type scratchKey struct{ table, key string }
+
+// FindClasses runs program on lazy disks. The only error is branch.ErrNondeterministic, with the task that deviated.
+func FindClasses(table *guard.Table, program task.Program, options Options) (Result, error) {
+	return FindClassesWithin(table, program, options, Domain{})
+}
+
+// Domain restricts an exploration. Its zero value is all pairs.
+type Domain struct {
+	// Condition selects the pairs to explore. Every leaf implies it.
+	Condition guard.Guard
+	// HasExecuted, if set, answers HasExecutedAny in place of the cut.
+	HasExecuted func(event int32) bool
+}
+
+// FindClassesWithin is FindClasses for the pairs of domain.
+func FindClassesWithin(table *guard.Table, program task.Program, options Options, domain Domain) (Result, error) {
+	engine := branch.NewEngine(table)
+	lazyDisks := lazydisk.NewDisks(engine)
+	disks := make([]disk.Disk, len(lazyDisks))
+	for index, lazyDisk := range lazyDisks {
+		disks[index] = lazyDisk
+	}
+	x := newExplorer(engine, program, disks, options.RunBudget)
+	x.mode, x.lazyDisks, x.options = classMode, lazyDisks, options
+	x.recovered, x.hasExecuted = domain.Condition, domain.HasExecuted
+	err := x.runProgram()
+	x.result.Coverage = x.coverage.values
+	return x.result, err
+}
+
+func newExplorer(engine *branch.Engine, program task.Program, disks []disk.Disk, runBudget int64) *explorer {
+	x := &explorer{
+		engine: engine, table: engine.Table, budget: newBudget(runBudget),
+		phases: slices.Concat(program.Recovery, program.Oracle), rules: taskrules.State{RecoveryCount: len(program.Recovery)},
+		disks: make([]disk.Observed, len(disks)), recovered: guard.True,
+		sets: map[scratchKey]*branch.Register[bool]{}, maxima: map[scratchKey]*branch.Maximum{},
+	}
+	x.spawned = make([][]pendingTask, len(x.phases))
+	for _, phase := range x.phases {
+		x.rules.PhaseNames = append(x.rules.PhaseNames, phase.Name)
+	}
+	for index := range disks {
+		x.disks[index] = disk.Observed{Inner: disks[index], Observe: func(call disk.Call) { x.observeCall(index, call) }}
+	}
+	return x
+}
+
+// restartProgram prepares another run of the program on concrete disks, and keeps only storage of the last.
+func (x *explorer) restartProgram(disks []disk.Disk) {
+	*x = explorer{
+		engine: x.engine, table: x.table, budget: x.budget, phases: x.phases, rules: x.rules,
+		disks: x.disks, recovered: guard.True, sets: x.sets, maxima: x.maxima, spawned: x.spawned, idleTasks: x.idleTasks,
+		taskSpawns: x.taskSpawns, taskLeaves: x.taskLeaves, idleLeaves: x.idleLeaves, coverage: x.coverage,
+		queries: x.queries, latestEvents: x.latestEvents, result: Result{Leaves: x.result.Leaves[:0]},
+	}
+	clear(x.budget.shifts)
+	clear(x.sets)
+	clear(x.maxima)
+	clear(x.queries.errors)
+	x.queries.shared.clearResults()
+	for index := range x.spawned {
+		x.spawned[index] = x.spawned[index][:0]
+	}
+	for index := range disks {
+		x.disks[index].Inner = disks[index]
+	}
+}
+
+func (x *explorer) getPhase() *task.Phase { return &x.phases[x.rules.PhaseIndex] }
+
+func (x *explorer) runProgram() error { return x.runPhases(0, len(x.phases)) }
+
+func (x *explorer) runPhases(first, end int) error {
+	for x.rules.PhaseIndex = first; x.rules.PhaseIndex < end && x.result.Split == 0; x.rules.PhaseIndex++ {
+		if x.mode == imageMode && x.rules.PhaseIndex == x.rules.RecoveryCount {
+			x.queries.shared.clearResults() // A result from recovery would hide a read from usedTables.
+		}
+		if err := x.runPhase(); err != nil {
+			return err
+		}
+		x.result.SampledPaths = x.sampler.appendSamples(x.result.SampledPaths)
+	}
+	return nil
+}
+
+func (x *explorer) runPhase() error {
+	phase := x.getPhase()
+	x.rules.IsIndependent, x.rules.AllowsWrites = phase.IsIndependent, phase.AllowsWrites
+	for _, key := range phase.Keys {
+		x.addTask(spawn{x.rules.PhaseIndex, key}, guard.True, false)
+	}
+	taskCount := 0
+	for round := 0; len(x.spawned[x.rules.PhaseIndex]) > 0; round++ {
+		tasks := x.mergeTasks(x.spawned[x.rules.PhaseIndex])
+		x.spawned[x.rules.PhaseIndex], taskCount = x.idleTasks, taskCount+len(tasks)
+		x.idleTasks = tasks[:0]
+		progress := x.getProgress(0)
+		for index, pending := range tasks {
+			key := pending.key
+			x.condition = x.table.And(x.table.Simplify(pending.condition), x.recovered)
+			x.taskHash, x.isExclusive = xxh3.HashString(key), pending.isExclusive
+			if !taskrules.ExceedsPhaseLimit(round, taskCount) {
+				x.runTask(key)
+			} else {
+				x.addLeaf(Leaf{Guard: guard.True, Limit: &task.LimitError{Reason: taskrules.PhaseLimitReason, Source: x.getPhaseSource()}})
+			}
+			if x.engine.Err != nil {
+				return fmt.Errorf("task %.80q of phase %q (%s): %w", key, phase.Name, x.getPhaseSource(), x.engine.Err)
+			}
+			if x.result.Split = x.planSplit(&progress, index+1, len(tasks)); x.result.Split != 0 {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// getPhaseSource returns the line of the current phase's function.
+func (x *explorer) getPhaseSource() string {
+	function := runtime.FuncForPC(reflect.ValueOf(x.getPhase().Run).Pointer())
+	file, line := function.FileLine(function.Entry())
+	return fmt.Sprintf("%s:%d", shortenPath(file), line)
+}
+
+func (x *explorer) addTask(s spawn, condition guard.Guard, isExclusive bool) {
+	x.spawned[s.phaseIndex] = append(x.spawned[s.phaseIndex], pendingTask{s.key, condition, isExclusive})
+}
+
+// mergeTasks sorts tasks by key and joins those with equal keys, in place.
+func (x *explorer) mergeTasks(tasks []pendingTask) []pendingTask {
+	slices.SortStableFunc(tasks, func(a, b pendingTask) int { return strings.Compare(a.key, b.key) })
+	merged := tasks[:0]
+	for len(tasks) > 0 {
+		first, count := tasks[0], 1
+		for count < len(tasks) && tasks[count].key == first.key {
+			count++
+		}
+		if count > 1 {
+			var union guard.Accumulator
+			for _, pending := range tasks[:count] {
+				union.Append(x.table, pending.condition)
+				first.isExclusive = first.isExclusive || pending.isExclusive
+			}
+			first.condition = union.GetUnion(x.table)
+		}
+		merged, tasks = append(merged, first), tasks[count:]
+	}
+	return merged
+}
+
+// runTask explores one task under x.condition, and then publishes its writes, spawns and leaves.
+func (x *explorer) runTask(key string) {
+	phase := x.getPhase()
+	x.engine.RunWithAssumption(x.condition, func() {
+		x.exploreFunction(scope{checksRepeat: true}, func() error { return phase.Run(x, key) }, func(runIndex int, path branch.Path, err error) {
+			x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), x.mode == classMode)
+		})
+	})
+	if x.engine.CommitWrites(x.condition) && x.mode == imageMode {
+		x.queries.shared.clearResults()
+	}
+	x.taskSpawns.Drain(x.table, func(s spawn, paths guard.Guard) {
+		isOwned, isExclusive := x.ownsTask(s)
+		if !isOwned {
+			return
+		}
+		if condition := x.table.Intersect(x.condition, paths); condition != guard.False {
+			x.addTask(s, condition, isExclusive)
+		}
+	})
+	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
+		x.addLeaf(leaf)
+	}
+}
+
+func (x *explorer) describeError(err error) Leaf {
+	failure, limit := x.getPhase().DescribeError(err)
+	return Leaf{Failure: failure, Limit: limit}
+}
+
+// addLeaf records a leaf whose guard is relative to x.condition.
+func (x *explorer) addLeaf(leaf Leaf) {
+	leaf.Guard, leaf.IsRecovery = x.table.Intersect(x.condition, leaf.Guard), x.rules.IsInRecovery()
+	if leaf.Guard == guard.False {
+		return
+	}
+	x.result.Leaves = append(x.result.Leaves, leaf)
+	// After a failed recovery task the pair fails anyway, so later tasks need not avoid its class.
+	if leaf.IsRecovery && leaf.Guard == guard.True || leaf.Limit != nil && (leaf.IsRecovery || x.getPhase().IsPrerequisite) {
+		x.recovered = x.table.And(x.recovered, leaf.Guard.Not())
+	}
+}

@@ -1,0 +1,125 @@
+package explore
+
+import (
+	"path"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/base/taskrules"
+	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// scope is the state of the exploration of one function: a task, a query or a ForEach index.
+type scope struct {
+	source string
+	kind   taskrules.FunctionKind
+	// checksRepeat makes the first run execute twice, to expose hidden state.
+	checksRepeat bool
+	// inlinesElements makes EvaluateElement part of the function. hasMergedElement means that it was not.
+	inlinesElements, hasMergedElement bool
+	// onSuccess, if set, is called after each run that returns nil.
+	onSuccess func(runIndex int)
+
+	runIndex, callCount int
+	spending
+}
+
+// abort carries a panic or a limit out of a query, whose caller may not handle it as an error.
+type abort struct{ error }
+
+// exploreFunction runs function on every path, and calls onError for each that ends in an error
+// and for those that the budget leaves unexplored.
+func (x *explorer) exploreFunction(initial scope, function func() error, onError func(runIndex int, path branch.Path, err error)) {
+	outer := x.scope
+	x.scope = initial
+	defer x.rules.LeaveFunction(x.rules.EnterFunction(initial.kind))
+	var err error
+	run := func() {
+		x.scope.source, x.scope.callCount, x.scope.sourceDepth, x.scope.widest = initial.source, 0, 0, sourceSpan{}
+		if initial.kind == taskrules.Task {
+			x.queries.writeCount = 0
+		}
+		err = callProtected(function)
+	}
+	x.engine.ExplorePaths(run, func() {
+		if err != nil {
+			onError(x.scope.runIndex, x.engine.GetPath(), err)
+		} else if initial.onSuccess != nil {
+			initial.onSuccess(x.scope.runIndex)
+		}
+		x.finishRun(run)
+		x.scope.runIndex++
+		if remaining := x.chargeRun(); remaining != guard.False {
+			onError(x.scope.runIndex, branch.Path{remaining}, x.newLimit(runBudgetReason, x.scope.widest.source))
+		}
+	})
+	x.scope = outer
+}
+
+// finishRun keeps the writes of the run that has just ended, and repeats it if the scope asks for that.
+func (x *explorer) finishRun(run func()) {
+	x.result.RunCount++
+	x.cost++
+	x.programDigest = x.programDigest*0x100000001b3 ^ x.engine.GetDigest()
+	if x.scope.kind == taskrules.Task && x.engine.HasWrites() {
+		x.engine.EndRun(x.scope.runIndex, x.engine.GetPathGuard())
+	}
+	// A concrete image cannot take back writes, so JudgeImage repeats whole programs instead.
+	if x.mode == imageMode {
+		return
+	}
+	if x.sampler.countRun() {
+		x.sampler.addSample(x.table.And(x.condition, x.engine.GetPathGuard()))
+	}
+	if x.scope.checksRepeat && x.scope.runIndex == 0 {
+		x.engine.RepeatRun(run)
+		if x.scope.kind == taskrules.Task {
+			x.engine.EndRun(0, guard.False)
+		}
+	}
+}
+
+func callProtected(function func() error) (err error) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case abort:
+			err = value
+		default:
+			err = abort{&taskrules.PanicError{Value: value}}
+		}
+	}()
+	return function()
+}
+
+func (a abort) Unwrap() error { return a.error }
+
+func (x *explorer) newLimit(reason, source string) abort {
+	if source == "" {
+		source = x.getPhaseSource()
+	}
+	return abort{&task.LimitError{Reason: reason, Source: source}}
+}
+
+// shortenPath keeps the package directory and the file name, which do not depend on the build.
+func shortenPath(file string) string {
+	return strings.TrimPrefix(file, path.Dir(path.Dir(file))+"/")
+}
+
+// observeCall charges a disk call, and adds it to what a re-execution must repeat.
+func (x *explorer) observeCall(server int, call disk.Call) {
+	if call.IsWrite {
+		x.rules.CheckDiskWrite()
+		x.beginWrite()
+	}
+	seed := uint64(call.Offset)<<24 ^ uint64(call.Length)<<12 ^ uint64(server)<<4 ^ uint64(len(call.Method))
+	x.engine.RecordCall(xxh3.HashString(call.Path) + seed + 3*xxh3.HashString(call.Argument))
+	x.scope.work += 1 + int64(call.Length/pageSize)
+	if x.scope.callCount++; x.scope.callCount > taskrules.MaximumDiskCalls {
+		panic(x.newLimit(taskrules.DiskCallLimitReason, x.scope.source))
+	}
+}

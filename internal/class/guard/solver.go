@@ -1,0 +1,324 @@
+package guard
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// Answer is the result of a satisfiability search.
+type Answer uint8
+
+// The answers. Unknown means that the step budget ran out.
+const (
+	Unsatisfiable Answer = iota
+	Satisfiable
+	Unknown
+	// restart unwinds the search after a clause was promoted.
+	restart
+)
+
+// Cube is a conjunction of literals.
+type Cube struct{ In, Out []persistence.Node }
+
+// Solver holds a stack of assumptions, and decides whether some down-closed set satisfies them.
+//
+// Literals go into a persistence.Class, which closes them under the graph's order. Disjunctions
+// stay pending until a search picks an operand of each. A disjunction that fails below choices
+// that did not introduce it is promoted and the search restarts, so that independent choices are
+// not enumerated on its account.
+type Solver struct {
+	table          *Table
+	class          *persistence.Class
+	getValue       func(persistence.Node) truth
+	literals       []Guard
+	cells          []cell
+	pendingClauses pendingClauses
+
+	// CompareLiterals, if set, orders the operands that Solve tries; smaller ones come first.
+	CompareLiterals func(a, b Guard) int
+
+	promoted       map[Guard]bool
+	promotedBase   []Guard // Promoted clauses that were assumed before the search.
+	candidates     []Guard
+	remainingSteps int
+	model          *Cube
+}
+
+// cell is an element of a persistent list of disjunctions. Index 0 ends a list.
+type cell struct {
+	clause Guard
+	next   int32
+	depth  int32 // Number of choices made when the clause was assumed; -1 before the search.
+}
+
+type pendingClauses struct{ promoted, ordinary int32 }
+
+// Mark is a position in a Solver's stack of assumptions.
+type Mark struct {
+	class, literalCount, cellCount int
+	pendingClauses                 pendingClauses
+}
+
+// NewSolver returns a solver with no assumptions.
+func (t *Table) NewSolver() *Solver {
+	s := &Solver{table: t, class: t.graph.NewClass(), cells: make([]cell, 1), promoted: map[Guard]bool{}}
+	s.getValue = func(node persistence.Node) truth {
+		switch s.class.GetValue(node) {
+		case persistence.In:
+			return truthTrue
+		case persistence.Out:
+			return truthFalse
+		default:
+			return truthUnknown
+		}
+	}
+	return s
+}
+
+// GetMark returns the current position.
+func (s *Solver) GetMark() Mark {
+	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), s.pendingClauses}
+}
+
+// Undo retracts the assumptions made since mark.
+func (s *Solver) Undo(mark Mark) {
+	s.class.Undo(mark.class)
+	s.literals, s.cells, s.pendingClauses = s.literals[:mark.literalCount], s.cells[:mark.cellCount], mark.pendingClauses
+}
+
+// Assume adds f without searching. If it returns false, the assumptions are contradictory and the
+// caller must undo them.
+func (s *Solver) Assume(f Guard) bool { return s.assumeFormula(f, -1) }
+
+func (s *Solver) assumeFormula(f Guard, depth int32) bool {
+	s.remainingSteps--
+	if node, isIn, isLiteral := s.table.GetLiteral(f); isLiteral {
+		s.literals = append(s.literals, f)
+		if isIn {
+			return s.class.Include(node)
+		}
+		return s.class.Exclude(node)
+	}
+	operands, isDisjunction := s.table.GetOperands(f)
+	if isDisjunction {
+		head := &s.pendingClauses.ordinary
+		if depth >= 0 && len(s.promoted) > 0 && s.promoted[f] {
+			head = &s.pendingClauses.promoted
+		}
+		s.cells = append(s.cells, cell{f, *head, depth})
+		*head = int32(len(s.cells) - 1)
+		return f != False
+	}
+	for _, operand := range slices.Backward(operands) {
+		if !s.assumeFormula(operand, depth) {
+			return false
+		}
+	}
+	return true
+}
+
+// AppendPossible appends the indexes of the guards that the assumptions may permit, given that the
+// guards partition all sets. An index is omitted only on proof, within stepBudget steps each.
+func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int) []int32 {
+	start := len(indexes)
+	s.table.values.startEpoch(len(s.table.terms))
+	for index, f := range guards {
+		switch s.table.evaluateTerm(f, s.getValue) {
+		case truthTrue:
+			return append(indexes[:start], int32(index))
+		case truthUnknown:
+			indexes = append(indexes, int32(index))
+		default:
+		}
+	}
+	possible := indexes[:start]
+	for position, index := range indexes[start:] {
+		// The last guard holds if no other can, and an undecided literal can unless disjunctions are waiting.
+		isOnly := len(possible) == start && start+position == len(indexes)-1
+		isFreeLiteral := s.pendingClauses == (pendingClauses{}) && s.table.terms[guards[index]>>1].node != noNode
+		if isOnly || isFreeLiteral || s.Solve(guards[index], stepBudget, nil) != Unsatisfiable {
+			possible = append(possible, index)
+		}
+	}
+	return possible
+}
+
+// restrictSizeLimit is the size above which Restrict leaves a formula unchanged.
+const restrictSizeLimit = 1 << 14
+
+// Restrict returns a formula that is equivalent to f under the assumptions, without the literals
+// that they decide.
+func (s *Solver) Restrict(f Guard) Guard {
+	if s.table.terms[f>>1].size > restrictSizeLimit {
+		return f
+	}
+	return s.restrictTerm(f)
+}
+
+func (s *Solver) restrictTerm(f Guard) Guard {
+	if node := s.table.terms[f>>1].node; node != noNode {
+		if value := s.getValue(node); value != truthUnknown {
+			return False.copySign(Guard(value)).copySign(f)
+		}
+		return f
+	}
+	var buffer [flattenLimit]Guard
+	restricted := buffer[:0]
+	operands, _ := s.table.GetOperands(f)
+	for _, operand := range operands {
+		if operand = s.restrictTerm(operand); operand == False {
+			return False.copySign(f)
+		} else if operand != True {
+			restricted = append(restricted, operand)
+		}
+	}
+	if slices.Equal(restricted, operands) {
+		return f
+	}
+	return s.table.And(restricted...).copySign(f)
+}
+
+// Solve decides f together with the assumptions, which it leaves unchanged. If the answer is
+// Satisfiable and model is not nil, model receives a cube that implies both.
+//
+// The search gets a few steps, which decide nearly all formulas. The rest go to the CDCL solver.
+func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
+	if answer := s.searchFormula(f, min(stepBudget, searchStepLimit), model); answer != Unknown {
+		return answer
+	}
+	if s.table.cdclSolver == nil {
+		s.table.cdclSolver = newCDCLSolver(s.table)
+	}
+	mark := s.GetMark()
+	defer s.Undo(mark)
+	s.Assume(f) // It succeeded in the search.
+	assumptions := slices.Clone(s.literals)
+	for _, waiting := range s.cells[1:] {
+		assumptions = append(assumptions, waiting.clause)
+	}
+	cdclStepBudget := min(stepBudget, cdclStepLimit/cdclStepsPerStep) * cdclStepsPerStep
+	return s.table.cdclSolver.solveAssumptions(assumptions, cdclStepBudget, s.CompareLiterals, model)
+}
+
+const (
+	// searchStepLimit is the number of steps after which the CDCL solver takes over.
+	searchStepLimit = 2000
+	// A step of the search evaluates a whole operand, and one of the CDCL solver visits one clause.
+	cdclStepsPerStep = 1000
+	cdclStepLimit    = 200_000_000
+)
+
+func (s *Solver) searchFormula(f Guard, stepBudget int, model *Cube) Answer {
+	s.remainingSteps, s.model, s.promotedBase = stepBudget, model, s.promotedBase[:0]
+	if len(s.promoted) > 0 {
+		s.promoted = map[Guard]bool{}
+	}
+	mark := s.GetMark()
+	answer := Unsatisfiable
+	if s.Assume(f) {
+		for answer = restart; answer == restart; {
+			attempt := s.GetMark()
+			for _, clause := range s.promotedBase {
+				s.assumeFormula(clause, 0)
+			}
+			answer = s.satisfyPendingClauses(0)
+			s.Undo(attempt)
+		}
+	}
+	s.Undo(mark)
+	return answer
+}
+
+// satisfyPendingClauses satisfies the waiting clauses, after depth choices. The caller undoes its assumptions.
+func (s *Solver) satisfyPendingClauses(depth int32) Answer {
+	for s.pendingClauses != (pendingClauses{}) {
+		head := &s.pendingClauses.promoted
+		if *head == 0 {
+			head = &s.pendingClauses.ordinary
+		}
+		current := s.cells[*head]
+		*head = current.next
+		if s.remainingSteps -= int(s.table.terms[current.clause>>1].count); s.remainingSteps < 0 {
+			return Unknown
+		}
+		start := len(s.candidates)
+		if s.appendCandidates(current.clause) {
+			s.candidates = s.candidates[:start]
+			continue
+		}
+		answer := Unsatisfiable
+		if len(s.candidates) == start+1 {
+			only := s.candidates[start]
+			if s.candidates = s.candidates[:start]; s.assumeFormula(only, depth) {
+				continue
+			}
+		} else {
+			answer = s.tryCandidates(start, depth)
+			s.candidates = s.candidates[:start]
+		}
+		if answer == Unsatisfiable && max(current.depth, 0) < depth && !s.promoted[current.clause] {
+			s.promoted[current.clause] = true
+			if current.depth < 0 {
+				s.promotedBase = append(s.promotedBase, current.clause)
+			}
+			return restart
+		}
+		return answer
+	}
+	s.table.storeCube(s.literals, s.model)
+	return Satisfiable
+}
+
+// appendCandidates pushes the operands of clause that are not known to be false. It returns true,
+// early, if one is known to be true.
+func (s *Solver) appendCandidates(clause Guard) bool {
+	operands, _ := s.table.GetOperands(clause)
+	s.table.values.startEpoch(len(s.table.terms))
+	defer func(before int) { s.remainingSteps -= s.table.values.stepCount - before }(s.table.values.stepCount)
+	for _, operand := range operands {
+		switch s.table.evaluateTerm(operand.Not(), s.getValue) {
+		case truthTrue:
+			return true
+		case truthUnknown:
+			s.candidates = append(s.candidates, operand.Not())
+		default:
+		}
+	}
+	return false
+}
+
+func (s *Solver) tryCandidates(start int, depth int32) Answer {
+	end := len(s.candidates)
+	if s.CompareLiterals != nil {
+		slices.SortStableFunc(s.candidates[start:end], s.CompareLiterals)
+	}
+	for index := start; index < end; index++ {
+		candidate, mark := s.candidates[index], s.GetMark()
+		if s.assumeFormula(candidate, depth+1) {
+			if answer := s.satisfyPendingClauses(depth + 1); answer != Unsatisfiable {
+				return answer
+			}
+		}
+		s.Undo(mark)
+		if _, _, isLiteral := s.table.GetLiteral(candidate); isLiteral && !s.assumeFormula(candidate.Not(), depth) {
+			break
+		}
+	}
+	return Unsatisfiable
+}
+
+// storeCube sets model, unless it is nil, to the literals among formulas.
+func (t *Table) storeCube(formulas []Guard, model *Cube) {
+	if model == nil {
+		return
+	}
+	*model = Cube{}
+	for _, f := range formulas {
+		if node, isIn, isLiteral := t.GetLiteral(f); isLiteral && isIn {
+			model.In = append(model.In, node)
+		} else if isLiteral {
+			model.Out = append(model.Out, node)
+		}
+	}
+}

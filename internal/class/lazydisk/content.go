@@ -1,0 +1,208 @@
+package lazydisk
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// extent is the bytes [start, end) of a file.
+type extent struct{ start, end int64 }
+
+// clipSize returns how many bytes of the extent a file of the given size has.
+func (x extent) clipSize(size int64) int64 { return min(max(size, x.start), x.end) - x.start }
+
+// content is the size and the bytes of a file: those of the crashed image, then the tasks' edits.
+type content struct {
+	sectorSize int64
+	initial    string
+	// sizes is a chain in the graph (every model orders the size changes of an inode). Each element
+	// of descents is the index of a size below its predecessor.
+	sizes    []assignment[int64]
+	descents []int
+	// sectors is sorted by offset, and then by rank.
+	sectors  []sectorWrite
+	zeroings []assignment[int64]
+
+	editLog
+}
+
+type sectorWrite struct {
+	offset int64
+	rank   persistence.Node
+	assignment[string]
+}
+
+// resolver derives the values of extents. It keeps the storage of intermediate results, of which a
+// trace has several per sector.
+type resolver struct {
+	engine          *branch.Engine
+	table           *guard.Table
+	lengthCases     branch.Cases[int64]
+	byteCases       branch.Cases[string]
+	lengths         branch.Variable[int64]
+	bytes           branch.Variable[string]
+	lengthChanges   []assignment[int64]
+	byteAssignments []assignment[string]
+}
+
+func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
+	switch effect.Kind {
+	case persistence.SetSize:
+		if count := len(c.sizes); count > 0 && effect.Offset < c.sizes[count-1].value {
+			c.descents = append(c.descents, count)
+		}
+		c.sizes = append(c.sizes, assignment[int64]{node, effect.Offset})
+	case persistence.SetSector:
+		c.sectors = append(c.sectors, sectorWrite{effect.Offset, effect.Rank, assignment[string]{node, viewString(effect.Data)}})
+	default:
+		c.zeroings = append(c.zeroings, assignment[int64]{node, effect.Offset})
+	}
+}
+
+// sortSectors follows the last addEffect.
+func (c *content) sortSectors() {
+	slices.SortFunc(c.sectors, func(a, b sectorWrite) int {
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.rank, b.rank))
+	})
+}
+
+// resolveLength sets lengthCases to how many bytes of x the crashed image has, after layers.
+func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
+	initial := x.clipSize(int64(len(c.initial)))
+	changes, current, start := r.lengthChanges[:0], initial, 0
+	// Between two descents the sizes are sorted, so a binary search skips equal lengths.
+	for index := 0; index <= len(c.descents); index++ {
+		end := len(c.sizes)
+		if index < len(c.descents) {
+			end = c.descents[index]
+		}
+		for start < end {
+			if length := x.clipSize(c.sizes[start].value); length != current {
+				changes, current = append(changes, assignment[int64]{c.sizes[start].node, length}), length
+			}
+			if current == x.end-x.start {
+				start = end
+			}
+			start += sort.Search(end-start, func(offset int) bool { return x.clipSize(c.sizes[start+offset].value) != current })
+		}
+	}
+	r.lengthChanges = changes
+	r.lengthCases.Clear()
+	addAssignments(r.table, &r.lengthCases, initial, changes)
+	for _, layer := range layers {
+		applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
+	}
+}
+
+// resolveStoredBytes sets byteCases to the bytes that the crashed image stores for x, whatever its
+// size. x is inside one sector.
+func (r *resolver) resolveStoredBytes(c *content, x extent) {
+	sectorStart, length := x.start-x.start%c.sectorSize, x.end-x.start
+	assignments := r.byteAssignments[:0]
+	index := sort.Search(len(c.sectors), func(index int) bool { return c.sectors[index].offset >= sectorStart })
+	zeroings := c.zeroings
+	addZeroings := func(end persistence.Node) {
+		for ; len(zeroings) > 0 && zeroings[0].node < end; zeroings = zeroings[1:] {
+			// Zeroing changes nothing before the sector's first data.
+			if zeroings[0].value <= sectorStart && (x.start < int64(len(c.initial)) || len(assignments) > 0) {
+				assignments = append(assignments, assignment[string]{zeroings[0].node, zeros[:length]})
+			}
+		}
+	}
+	for ; index < len(c.sectors) && c.sectors[index].offset == sectorStart; index++ {
+		write := &c.sectors[index]
+		addZeroings(write.rank)
+		assignments = append(assignments, assignment[string]{write.node, slicePadded(write.value, x.start-sectorStart, length)})
+	}
+	addZeroings(persistence.MaxNodeCount)
+	r.byteAssignments = assignments
+	r.byteCases.Clear()
+	addAssignments(r.table, &r.byteCases, slicePadded(c.initial, x.start, length), assignments)
+}
+
+// zeros is as long as the largest sector.
+var zeros = strings.Repeat("\x00", 4096)
+
+// slicePadded returns length bytes of data from offset, with zeros beyond its end.
+func slicePadded(data string, offset, length int64) string {
+	switch {
+	case offset+length <= int64(len(data)):
+		return data[offset : offset+length]
+	case offset >= int64(len(data)):
+		return zeros[:length]
+	}
+	return data[offset:] + zeros[:offset+length-int64(len(data))]
+}
+
+// resolveBytes returns the result of reading x, which is inside one sector, before the current task.
+func (r *resolver) resolveBytes(c *content, x extent) *branch.Variable[string] {
+	// Trims only need the length, where they merge before they multiply with the stored bytes.
+	trimCount := 0
+	for trimCount < len(c.layers) && c.layers[trimCount].isTrimOnly {
+		trimCount++
+	}
+	r.resolveLength(c, x, c.layers[:trimCount])
+	lengths := r.lengthCases.BuildInto(r.table, &r.lengths)
+	r.resolveStoredBytes(c, x)
+	stored, cases := r.byteCases.BuildInto(r.table, &r.bytes), &r.byteCases
+	cases.Clear()
+	for length, hasLength := range lengths.VisitCases {
+		if length == 0 {
+			cases.Add("", hasLength)
+			continue
+		}
+		for data, hasData := range stored.VisitCases {
+			cases.Add(data[:length], r.table.And(hasLength, hasData))
+		}
+	}
+	for _, layer := range c.layers[trimCount:] {
+		applyLayer(r.table, cases, &r.bytes, layer, x, editBytes)
+	}
+	return cases.Build(r.table)
+}
+
+// wholeFile is the extent whose length is the size.
+var wholeFile = extent{0, 1 << 62}
+
+func (r *resolver) getSize(c *content) int64 {
+	r.engine.RecordRead(&c.version)
+	if c.size == nil {
+		r.resolveLength(c, wholeFile, c.layers)
+		c.size = r.lengthCases.Build(r.table)
+	}
+	return editLength(c.size.Read(r.engine), c.local, wholeFile)
+}
+
+// getBytes returns the cached result of resolveBytes.
+func (r *resolver) getBytes(c *content, x extent) *branch.Variable[string] {
+	if c.latestBytes == nil || c.latestExtent != x {
+		if c.latestExtent, c.latestBytes = x, c.extents[x]; c.latestBytes == nil {
+			if c.extents == nil {
+				c.extents = map[extent]*branch.Variable[string]{}
+			}
+			c.latestBytes = r.resolveBytes(c, x)
+			c.extents[x] = c.latestBytes
+		}
+	}
+	return c.latestBytes
+}
+
+// readAt reads one sector at a time, so that each sector is a separate decision.
+func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
+	r.engine.RecordRead(&c.version)
+	position, end := offset, offset+int64(len(buffer))
+	for position < end {
+		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
+		position += int64(copy(buffer[position-offset:], editBytes(r.getBytes(c, x).Read(r.engine), c.local, x)))
+		if position < x.end {
+			break
+		}
+	}
+	return int(position - offset)
+}

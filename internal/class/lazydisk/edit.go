@@ -1,0 +1,147 @@
+package lazydisk
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/guard"
+)
+
+// edit changes a file without reading it. A trim limits the size to offset. Any other edit writes
+// data, which may be empty, at offset, and extends the file to its end.
+type edit struct {
+	isTrim bool
+	offset int64
+	data   string
+}
+
+// editLength returns how many bytes of x a file has after edits, given how many it had before.
+func editLength(length int64, edits []edit, x extent) int64 {
+	for _, e := range edits {
+		if e.isTrim {
+			length = min(length, x.clipSize(e.offset))
+		} else {
+			length = max(length, x.clipSize(e.offset+int64(len(e.data))))
+		}
+	}
+	return length
+}
+
+// editBytes returns the bytes of x after edits, given those before. x is inside one sector.
+func editBytes(data string, edits []edit, x extent) string {
+	for index, e := range edits {
+		data = slicePadded(data, 0, editLength(int64(len(data)), edits[index:index+1], x))
+		if from, to := x.clipSize(e.offset), x.clipSize(e.offset+int64(len(e.data))); from < to {
+			data = data[:from] + e.data[x.start+from-e.offset:x.start+to-e.offset] + data[to:]
+		}
+	}
+	return data
+}
+
+// editGroup is the edits that a task makes to a file where condition holds.
+type editGroup struct {
+	edits     []edit
+	condition guard.Guard
+}
+
+// editLayer is all that one task does to a file. Its groups have disjoint conditions.
+type editLayer struct {
+	groups []editGroup
+	// unions[i] is the union of the conditions of groups[:i].
+	unions []guard.Guard
+	// isTrimOnly means that each group is one trim. The groups are then sorted by offset.
+	isTrimOnly bool
+}
+
+// applyLayer replaces cases, the value of x before layer, by its value after layer, given the effect
+// of edits on it. It overwrites before.
+func applyLayer[T comparable](
+	table *guard.Table, cases *branch.Cases[T], before *branch.Variable[T], layer *editLayer, x extent, applyEdits func(T, []edit, extent) T,
+) {
+	groups, edited := layer.groups, layer.unions[len(layer.groups)]
+	if layer.isTrimOnly {
+		// Recovery can trim a file to thousands of sizes. All those before x act alike, and those after it not at all.
+		first := sort.Search(len(groups), func(index int) bool { return groups[index].edits[0].offset > x.start })
+		end := sort.Search(len(groups), func(index int) bool { return groups[index].edits[0].offset >= x.end })
+		if end == 0 {
+			return
+		}
+		var buffer [4]editGroup
+		groups, edited = append(append(buffer[:0], editGroup{groups[0].edits, layer.unions[first]}), groups[first:end]...), layer.unions[end]
+	}
+	cases.BuildInto(table, before)
+	cases.Clear()
+	for value, hasValue := range before.VisitCases {
+		cases.Add(value, table.And(hasValue, edited.Not()))
+		for _, group := range slices.Backward(groups) {
+			if group.condition != guard.False {
+				cases.Add(applyEdits(value, group.edits, x), table.And(hasValue, group.condition))
+			}
+		}
+	}
+}
+
+// editLog is the branch.Location of a file's content.
+type editLog struct {
+	version branch.Version
+	layers  []*editLayer
+	// size and extents cache what the layers give.
+	size    *branch.Variable[int64]
+	extents map[extent]*branch.Variable[string]
+	// latestBytes is nil or the element of extents for latestExtent, which the next run usually reads again.
+	latestExtent extent
+	latestBytes  *branch.Variable[string]
+
+	// local is the current run's edits. pending holds the task's finished runs, keyed as in sequences.
+	local     []edit
+	pending   branch.Cases[string]
+	sequences map[string][]edit
+}
+
+func (l *editLog) addEdits(engine *branch.Engine, edits ...edit) {
+	if len(l.local) == 0 {
+		engine.RegisterWrite(l, &l.version)
+	}
+	l.local = append(l.local, edits...)
+}
+
+// EndRun implements branch.Location.
+func (l *editLog) EndRun(runIndex int, path guard.Guard) {
+	var key []byte
+	for _, e := range l.local {
+		key = fmt.Appendf(key, "%t %d %d %s", e.isTrim, e.offset, len(e.data), e.data)
+	}
+	if l.sequences == nil {
+		l.sequences = map[string][]edit{}
+	}
+	l.sequences[string(key)], l.local = l.local, nil
+	l.pending.AddAt(runIndex, string(key), path)
+}
+
+// Commit implements branch.Location.
+func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
+	keys, guards := l.pending.Merge(table)
+	sequences := l.sequences
+	l.pending, l.sequences = branch.Cases[string]{}, nil
+	if len(keys) == 0 {
+		return
+	}
+	layer := &editLayer{isTrimOnly: true, unions: []guard.Guard{guard.False}}
+	for index, key := range keys {
+		edits := sequences[key]
+		layer.groups = append(layer.groups, editGroup{edits, guards[index]})
+		layer.isTrimOnly = layer.isTrimOnly && len(edits) == 1 && edits[0].isTrim
+	}
+	slices.SortStableFunc(layer.groups, func(a, b editGroup) int { return cmp.Compare(a.edits[0].offset, b.edits[0].offset) })
+	union := guard.False
+	for index := range layer.groups {
+		group := &layer.groups[index]
+		union = table.Union(union, group.condition)
+		group.condition = table.And(condition, group.condition)
+		layer.unions = append(layer.unions, table.And(condition, union))
+	}
+	l.layers, l.size, l.extents, l.latestBytes = append(l.layers, layer), nil, nil, nil
+}

@@ -1,0 +1,127 @@
+package api
+
+import (
+	"time"
+
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// The methods that developers call.
+var (
+	Submit      = Method[SubmitRequest, SubmitResponse]{Name: "submit"}
+	GetJobs     = Method[JobQuery, JobList]{Name: "get-jobs"}
+	ListBatches = Method[Empty, []Batch]{Name: "list-batches"}
+	Cancel      = Method[ControlRequest, JobList]{Name: "cancel"}
+	Stop        = Method[ControlRequest, JobList]{Name: "stop"}
+	Resume      = Method[ControlRequest, JobList]{Name: "resume"}
+)
+
+// Limits of one request.
+const (
+	MaximumSubmissionCount = 4096
+	MaximumNameLength      = 1024
+	MaximumWait            = 30 * time.Second
+)
+
+// SubmitRequest submits jobs whose blobs have been uploaded.
+type SubmitRequest struct {
+	// Batch makes the request idempotent by developer, batch, name and spec.
+	Batch string `json:"batch,omitempty"`
+	// RequestKey takes the role of an empty Batch, so that a retry makes no second job.
+	RequestKey string `json:"request_key"`
+	// Session takes the role of an empty Batch in scheduling: a developer's share is split evenly among
+	// their batches and sessions.
+	Session     string       `json:"session,omitempty"`
+	Submissions []Submission `json:"submissions"`
+}
+
+// Submission is one job to create.
+type Submission struct {
+	Name string   `json:"name"`
+	Spec job.Spec `json:"spec"`
+	// Cost estimates the work in any unit that is the same for all jobs, such as bytes of trace.
+	// A developer's most costly jobs start first.
+	Cost int64 `json:"cost"`
+}
+
+// SubmitResponse has one result per submission, in order.
+type SubmitResponse struct {
+	Results []SubmitResult `json:"results"`
+}
+
+// SubmitResult has either the ID of a durable job or the reason why there is none.
+type SubmitResult struct {
+	JobID string `json:"job_id,omitempty"`
+	// IsExisting means that an earlier session has submitted the job under the same batch name.
+	IsExisting bool `json:"is_existing,omitempty"`
+	// Error has the code Refused, MissingBlob or Invalid.
+	Error *Error `json:"error,omitempty"`
+}
+
+// JobSelection names jobs: those in JobIDs, followed by those of Batch. If both are empty it names all
+// of the developer's jobs, which only GetJobs accepts.
+type JobSelection struct {
+	JobIDs []string `json:"job_ids,omitempty"`
+	Batch  string   `json:"batch,omitempty"`
+	// Developer owns Batch. The default is the caller; AllDevelopers matches every owner.
+	Developer string `json:"developer,omitempty"`
+}
+
+// AllDevelopers is the wildcard for JobSelection.Developer.
+const AllDevelopers = "*"
+
+// ControlRequest cancels, stops or resumes jobs.
+type ControlRequest struct {
+	JobSelection
+	// RequestKey keeps a delayed duplicate of the request from undoing a later request.
+	RequestKey string `json:"request_key"`
+	// Reason becomes the Report.Error of a stopped job.
+	Reason string `json:"reason,omitempty"`
+}
+
+// JobQuery reads jobs. An unknown job ID or batch is a NotFound error.
+type JobQuery struct {
+	JobSelection
+	// ChangedAfter omits the jobs that have not changed since the JobList with this Revision.
+	ChangedAfter uint64 `json:"changed_after,omitempty"`
+	// Wait is how long the coordinator holds back an empty answer, at most MaximumWait.
+	Wait time.Duration `json:"wait,omitempty"`
+	// OmitFindings leaves Report.Findings empty. Job.FindingCount is still set.
+	OmitFindings bool `json:"omit_findings,omitempty"`
+}
+
+// JobList is a linearizable view of some jobs.
+type JobList struct {
+	// Revision is the ledger's log index. It is comparable between coordinators.
+	Revision uint64 `json:"revision"`
+	Jobs     []Job  `json:"jobs"`
+}
+
+// Job is the committed state of a job.
+type Job struct {
+	Report      report.Report `json:"report"`
+	Spec        job.Spec      `json:"spec"`
+	Developer   string        `json:"developer"`
+	Batch       string        `json:"batch,omitempty"`
+	SubmittedAt time.Time     `json:"submitted_at"`
+	// FinishedAt is zero until the status is final.
+	FinishedAt         time.Time `json:"finished_at,omitzero"`
+	FindingCount       int       `json:"finding_count"`
+	CommittedUnitCount int64     `json:"committed_unit_count"`
+	PendingUnitCount   int       `json:"pending_unit_count"`
+}
+
+// IsFinal reports whether the job changes no further unless it is resumed.
+func (j Job) IsFinal() bool { return j.Report.Status.IsFinal() }
+
+// Batch summarizes the jobs that one developer submitted under one batch name. The jobs without a
+// batch are listed under the empty name.
+type Batch struct {
+	Name        string                `json:"name"`
+	Developer   string                `json:"developer"`
+	SubmittedAt time.Time             `json:"submitted_at"`
+	JobCounts   map[report.Status]int `json:"job_counts"`
+	// FailedJobCount is the number of jobs with a finding.
+	FailedJobCount int `json:"failed_job_count"`
+}

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+// The methods that workers call.
+var (
+	Lease     = Method[LeaseRequest, LeaseResponse]{Name: "lease"}
+	Heartbeat = Method[WorkerState, HeartbeatResponse]{Name: "heartbeat"}
+	Complete  = Method[CompleteRequest, CompleteResponse]{Name: "complete"}
+	Fail      = Method[FailRequest, Empty]{Name: "fail"}
+)
+
+// HeartbeatInterval is the period of a worker's heartbeats, whether it is busy or idle.
+const HeartbeatInterval = time.Second
+
+// UnitID identifies a unit by its job and its path in the split tree.
+type UnitID struct {
+	JobID string `json:"job_id"`
+	// Path is empty for the root unit. A child appends "/" and its index to its parent's path.
+	Path string `json:"path"`
+}
+
+func (id UnitID) String() string { return id.JobID + id.Path }
+
+// WorkerState is a worker's description of itself. It is all that a new leader needs to know of it.
+type WorkerState struct {
+	// Name is unique in the cluster and stays the same across restarts.
+	Name string `json:"name"`
+	// Incarnation is a random number that is drawn when the worker process starts.
+	Incarnation uint64 `json:"incarnation"`
+	// Address is the host and port on which the worker serves its peers.
+	Address   string `json:"address"`
+	SlotCount int    `json:"slot_count"`
+	// Fault, if not empty, is why the worker can execute no unit now.
+	Fault string `json:"fault,omitempty"`
+	// Running lists each unit from its grant until its Complete or Fail call returns.
+	Running []UnitID `json:"running,omitempty"`
+	// AddedBlobs and RemovedBlobs are the changes of the worker's cache since its last successful
+	// heartbeat. After HeartbeatResponse.NeedsInventory, AddedBlobs is the whole cache and
+	// IsInventory is set.
+	AddedBlobs   []digest.Hash `json:"added_blobs,omitempty"`
+	RemovedBlobs []digest.Hash `json:"removed_blobs,omitempty"`
+	IsInventory  bool          `json:"is_inventory,omitempty"`
+}
+
+// LeaseRequest asks for units. A worker has at most one in flight, and takes Running after it has
+// registered the grants of the previous one: the leader releases the leases that are not listed.
+type LeaseRequest struct {
+	Worker WorkerState `json:"worker"`
+	// UnitCount is the number of free slots.
+	UnitCount int `json:"unit_count"`
+	// Wait is how long the leader holds back an empty answer, at most MaximumWait.
+	Wait time.Duration `json:"wait"`
+}
+
+// LeaseResponse has at most LeaseRequest.UnitCount grants.
+type LeaseResponse struct {
+	Grants []Grant `json:"grants,omitempty"`
+}
+
+// Grant is a leased unit. The lease lasts while heartbeats list it.
+type Grant struct {
+	ID   UnitID   `json:"id"`
+	Spec job.Spec `json:"spec"`
+	Unit job.Unit `json:"unit"`
+}
+
+// HeartbeatResponse carries the leader's instructions to a worker.
+type HeartbeatResponse struct {
+	// Obsolete lists running units whose result is no longer needed. The worker stops them without
+	// calling Fail.
+	Obsolete       []UnitID `json:"obsolete,omitempty"`
+	NeedsInventory bool     `json:"needs_inventory,omitempty"`
+	// PeerVersion changes whenever the result of ListPeers does.
+	PeerVersion uint64 `json:"peer_version"`
+}
+
+// CompleteRequest commits the result of a unit. It needs no lease. A result that names a blob which is
+// gone is rejected with MissingBlob.
+type CompleteRequest struct {
+	WorkerName string     `json:"worker_name"`
+	ID         UnitID     `json:"id"`
+	Result     job.Result `json:"result"`
+	// Build is the hash of the worker's program.
+	Build digest.Hash `json:"build,omitzero"`
+}
+
+// CompleteResponse reports the outcome of the compare-and-swap.
+type CompleteResponse struct {
+	// IsApplied is false if the unit was not pending, for example because it was committed before.
+	IsApplied bool `json:"is_applied"`
+}
+
+// FailRequest returns a unit without a result.
+type FailRequest struct {
+	WorkerName string `json:"worker_name"`
+	ID         UnitID `json:"id"`
+	Message    string `json:"message"`
+	// IsWorkerFault means that the cause is not the unit: a shutdown, a full disk, an unreachable
+	// peer. Such a failure does not count toward the unit's retry limit.
+	IsWorkerFault bool `json:"is_worker_fault,omitempty"`
+	// IsProgramMissing means that the cause is job.ErrMissingProgram, which another worker may not have.
+	IsProgramMissing bool `json:"is_program_missing,omitempty"`
+}

@@ -1,0 +1,232 @@
+package blobstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+)
+
+const encodedSuffix = ".zst"
+
+// CacheConfig configures the blob cache of one worker.
+type CacheConfig struct {
+	// Directory is emptied when the cache is created.
+	Directory string
+	// MaximumBytes bounds the files of the cache, except while the blobs in use alone exceed it.
+	MaximumBytes int64
+	Credential   *credentials.Credential
+	// PeerAddress is where other workers reach this cache's handler.
+	PeerAddress string
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Cache keeps the most recently used blobs as local files, and serves them to other workers.
+type Cache struct {
+	config     CacheConfig
+	client     *Client
+	peerClient *http.Client
+	metrics    cacheMetrics
+
+	mutex     sync.Mutex
+	entries   map[digest.Hash]*cacheEntry
+	byteCount int64
+}
+
+type cacheEntry struct {
+	// loaded is closed when the files exist or err is set. A failed entry leaves Cache.entries.
+	loaded chan struct{}
+	err    error
+	// encoded has the blob as it was received, unless it is smaller than minimumSharedBytes.
+	encoded *relay
+	// info describes the content file as it was written. It is nil until then.
+	info       fs.FileInfo
+	byteCount  int64
+	userCount  int
+	usedAt     time.Time
+	verifiedAt time.Time
+}
+
+// NewCache creates an empty cache.
+func NewCache(config CacheConfig) (*Cache, error) {
+	if err := errors.Join(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o700)); err != nil {
+		return nil, err
+	}
+	return &Cache{config: config, client: NewClient(config.Credential), peerClient: config.Credential.NewHTTPClient(credentials.Worker),
+		metrics: newCacheMetrics(config.Registerer), entries: map[digest.Hash]*cacheEntry{}}, nil
+}
+
+// KeepConnected is Client.KeepConnected.
+func (c *Cache) KeepConnected(ctx context.Context) { c.client.KeepConnected(ctx) }
+
+// Close closes the idle connections.
+func (c *Cache) Close() {
+	c.client.Close()
+	c.peerClient.CloseIdleConnections()
+}
+
+func (c *Cache) getPath(hash digest.Hash) string {
+	return filepath.Join(c.config.Directory, hash.String())
+}
+
+// Acquire returns a verified, read-only, executable file that holds the blob until release is called.
+func (c *Cache) Acquire(ctx context.Context, hash digest.Hash) (path string, release func(), err error) {
+	for {
+		// Other callers and other workers may wait for the download, so it outlives ctx.
+		entry, err := c.acquireEntry(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
+		if err != nil {
+			return "", nil, err
+		}
+		if c.verifyEntry(hash, entry) {
+			return c.getPath(hash), func() { c.releaseEntry(entry) }, nil
+		}
+		c.releaseEntry(entry)
+	}
+}
+
+// Put stores data durably on the storage nodes, and keeps it for the units that follow.
+func (c *Cache) Put(ctx context.Context, data []byte) (digest.Hash, error) {
+	hash, err := c.client.UploadBytes(ctx, data)
+	if err != nil {
+		return digest.Hash{}, err
+	}
+	entry, err := c.acquireEntry(ctx, hash, func(*relay) error {
+		return durable.WriteExecutable(c.getPath(hash), func(content io.Writer) error {
+			_, err := io.Copy(content, bytes.NewReader(data))
+			return err
+		})
+	})
+	if err == nil { // The blob is durable even if it could not be cached.
+		c.releaseEntry(entry)
+	}
+	return hash, nil
+}
+
+// ListBlobs returns the blobs that are cached or being downloaded.
+func (c *Cache) ListBlobs() map[digest.Hash]bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hashes := make(map[digest.Hash]bool, len(c.entries))
+	for hash := range c.entries {
+		hashes[hash] = true
+	}
+	return hashes
+}
+
+// acquireEntry waits for the entry of hash, which it creates with load if there is none.
+func (c *Cache) acquireEntry(ctx context.Context, hash digest.Hash, load func(*relay) error) (*cacheEntry, error) {
+	c.mutex.Lock()
+	entry := c.entries[hash]
+	if entry == nil {
+		entry = &cacheEntry{loaded: make(chan struct{}), encoded: newRelay(c.getPath(hash) + encodedSuffix)}
+		c.entries[hash] = entry
+		go func() { c.finishLoading(hash, entry, load(entry.encoded)) }()
+	}
+	entry.userCount++
+	c.mutex.Unlock()
+	var err error
+	select {
+	case <-entry.loaded:
+		err = entry.err
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		c.releaseEntry(entry)
+		return nil, err
+	}
+	return entry, nil
+}
+
+func (c *Cache) finishLoading(hash digest.Hash, entry *cacheEntry, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer close(entry.loaded)
+	if err == nil {
+		entry.info, err = os.Stat(c.getPath(hash))
+	}
+	if entry.err = err; err != nil {
+		c.removeLocked(hash)
+		return
+	}
+	encodedByteCount, _ := entry.encoded.getProgress()
+	entry.byteCount, entry.usedAt, entry.verifiedAt = entry.info.Size()+encodedByteCount, time.Now(), time.Now()
+	c.byteCount += entry.byteCount
+	c.evictLocked()
+}
+
+// verifyEntry reports whether the entry's file is intact, and removes the entry if not. It reads the
+// file only if it has changed or has not been read for verificationLifetime.
+func (c *Cache) verifyEntry(hash digest.Hash, entry *cacheEntry) bool {
+	c.mutex.Lock()
+	isRecent := time.Since(entry.verifiedAt) < verificationLifetime
+	c.mutex.Unlock()
+	info, err := os.Stat(c.getPath(hash))
+	if err == nil && isRecent && info.Size() == entry.info.Size() && info.ModTime().Equal(entry.info.ModTime()) {
+		return true
+	}
+	actual, err := digest.HashFile(c.getPath(hash))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && actual == hash {
+		entry.verifiedAt = time.Now()
+		return true
+	}
+	if c.entries[hash] == entry {
+		c.removeLocked(hash)
+	}
+	return false
+}
+
+func (c *Cache) releaseEntry(entry *cacheEntry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry.userCount--
+	entry.usedAt = time.Now()
+	c.evictLocked()
+}
+
+// evictLocked removes the least recently used blobs until a tenth of the cache is free.
+func (c *Cache) evictLocked() {
+	if c.byteCount > c.config.MaximumBytes {
+		c.shrinkLocked(c.config.MaximumBytes / 10 * 9)
+	}
+}
+
+// shrinkLocked removes unused blobs until at most remainingBytes are left.
+func (c *Cache) shrinkLocked(remainingBytes int64) {
+	var unused []digest.Hash
+	for hash, entry := range c.entries {
+		if entry.userCount == 0 && entry.info != nil {
+			unused = append(unused, hash)
+		}
+	}
+	slices.SortFunc(unused, func(a, b digest.Hash) int { return c.entries[a].usedAt.Compare(c.entries[b].usedAt) })
+	for _, hash := range unused {
+		if c.byteCount <= remainingBytes {
+			return
+		}
+		c.removeLocked(hash)
+	}
+}
+
+func (c *Cache) removeLocked(hash digest.Hash) {
+	c.byteCount -= c.entries[hash].byteCount
+	delete(c.entries, hash)
+	// Either file may be absent, and one that remains is replaced by the next download.
+	_, _ = os.Remove(c.getPath(hash)), os.Remove(c.getPath(hash)+encodedSuffix)
+}

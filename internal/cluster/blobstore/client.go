@@ -1,0 +1,207 @@
+package blobstore
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/coalesce"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/rendezvous"
+)
+
+const (
+	nodeListLifetime = time.Minute
+	// backoffPeriod is how long a node that did not answer is tried last.
+	backoffPeriod = 10 * time.Second
+)
+
+// Client uploads and downloads blobs. It is safe for concurrent use. An operation tries every storage
+// node, and leaves later retries to the caller.
+type Client struct {
+	httpClient   *http.Client
+	coordinators []string
+	// getNodes returns the addresses of all storage nodes.
+	getNodes func(context.Context) ([]string, error)
+	uploads  singleflight.Group
+	listings singleflight.Group
+	// uploadSlots bounds the large uploads, each of which holds its compressed blob.
+	uploadSlots *semaphore.Weighted
+
+	mutex         sync.Mutex
+	nodes         []string
+	nodesListedAt time.Time
+	// failedAt has the nodes that have not answered since, and answeredAt each node's latest answer.
+	failedAt, answeredAt map[string]time.Time
+	probeQueues          map[string]*coalesce.Queue[probe, bool]
+}
+
+// NewClient returns a client of the cluster that credential names.
+func NewClient(credential *credentials.Credential) *Client {
+	client := &Client{
+		httpClient:   credential.NewHTTPClient(credentials.Coordinator),
+		coordinators: credential.Coordinators,
+		uploadSlots:  semaphore.NewWeighted(maximumConcurrentBlobs),
+		failedAt:     map[string]time.Time{},
+		answeredAt:   map[string]time.Time{},
+		probeQueues:  map[string]*coalesce.Queue[probe, bool]{},
+	}
+	client.getNodes = client.listNodes
+	return client
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// listNodes returns a list of the storage nodes that is at most nodeListLifetime old.
+func (c *Client) listNodes(ctx context.Context) ([]string, error) {
+	c.mutex.Lock()
+	nodes, isFresh := c.nodes, time.Since(c.nodesListedAt) < nodeListLifetime
+	c.mutex.Unlock()
+	if nodes != nil && isFresh {
+		return nodes, nil
+	}
+	return c.refreshNodes(ctx)
+}
+
+// refreshNodes shares one listing between concurrent callers, so the listing outlives ctx.
+func (c *Client) refreshNodes(ctx context.Context) ([]string, error) {
+	select {
+	case <-ctx.Done():
+		return nil, errors.Join(ErrUnavailable, ctx.Err())
+	case listing := <-c.listings.DoChan("", func() (any, error) { return c.fetchNodes() }):
+		return listing.Val.([]string), listing.Err
+	}
+}
+
+// KeepConnected refreshes the list of storage nodes before it expires, until ctx ends. That also keeps the
+// connections to the coordinators open, so that no transfer waits for a listing or a handshake.
+func (c *Client) KeepConnected(ctx context.Context) {
+	for {
+		_, _ = c.refreshNodes(ctx) // A transfer that needs the list reports the failure.
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(nodeListLifetime / 2):
+		}
+	}
+}
+
+// fetchNodes returns the list of storage nodes from whichever coordinator answers first.
+func (c *Client) fetchNodes() ([]string, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	// The nodes of the previous list include the replacements of dead coordinators.
+	c.mutex.Lock()
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.coordinators, c.nodes))))
+	c.mutex.Unlock()
+	replies := askAll(addresses, func(address string) (nodes []string, err error) {
+		err = c.getJSON(ctx, address, nodesPath, &nodes)
+		return nodes, err
+	})
+	kind := ErrUnavailable
+	var failure error
+	for range addresses {
+		reply := <-replies
+		if failure = reply.err; failure == nil && len(reply.value) > 0 {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.nodes, c.nodesListedAt = reply.value, time.Now()
+			return reply.value, nil
+		}
+		if errors.Is(failure, ErrForbidden) {
+			kind = ErrForbidden
+		}
+	}
+	return nil, fmt.Errorf("%w: no coordinator lists the storage nodes: %v", kind,
+		failure) //nolint:errorlint // Only kind classifies the error.
+}
+
+// ListLiveBlobs returns the blobs that the ledger names, from the first of coordinators that answers.
+func (c *Client) ListLiveBlobs(ctx context.Context, coordinators []string) ([]digest.Hash, error) {
+	failures := []error{ErrUnavailable}
+	for _, address := range coordinators {
+		var hashes []digest.Hash
+		err := c.getJSON(ctx, address, livePath, &hashes)
+		if err == nil {
+			return hashes, nil
+		}
+		failures = append(failures, err)
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c *Client) getJSON(ctx context.Context, address, path string, value any) error {
+	return c.sendExchange(ctx, exchange{method: http.MethodGet, address: address, path: path, timeout: slowTimeout,
+		receive: func(_ http.Header, body io.Reader) error { return json.NewDecoder(body).Decode(value) }})
+}
+
+// sendExchange runs an exchange with a storage node and records whether the node answered.
+func (c *Client) sendExchange(ctx context.Context, request exchange) error {
+	err := request.runExchange(ctx, c.httpClient)
+	if _, isResponse := errors.AsType[*remoteError](err); err == nil || isResponse {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.failedAt, request.address)
+		c.answeredAt[request.address] = time.Now()
+	} else if ctx.Err() == nil {
+		c.demoteUnresponsiveNode(request.address, time.Now())
+	}
+	return err
+}
+
+// demoteUnresponsiveNode ranks a node last, unless it has answered any request after the time since.
+func (c *Client) demoteUnresponsiveNode(address string, since time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.answeredAt[address].After(since) {
+		c.failedAt[address] = time.Now()
+	}
+}
+
+// rankNodes returns all storage nodes in the rendezvous order of hash, with the demoted ones last.
+func (c *Client) rankNodes(ctx context.Context, hash digest.Hash) ([]string, error) {
+	nodes, err := c.getNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var responsive, demoted []string
+	for _, node := range rendezvous.RankNodes(hash, nodes) {
+		if failedAt, hasFailed := c.failedAt[node]; hasFailed && time.Since(failedAt) < backoffPeriod {
+			demoted = append(demoted, node)
+		} else {
+			responsive = append(responsive, node)
+		}
+	}
+	return slices.Concat(responsive, demoted), nil
+}
+
+type reply[T any] struct {
+	address string
+	value   T
+	err     error
+}
+
+// askAll calls ask for all addresses concurrently. The channel receives one reply for each.
+func askAll[T any](addresses []string, ask func(address string) (T, error)) <-chan reply[T] {
+	replies := make(chan reply[T], len(addresses))
+	for _, address := range addresses {
+		go func() {
+			value, err := ask(address)
+			replies <- reply[T]{address, value, err}
+		}()
+	}
+	return replies
+}

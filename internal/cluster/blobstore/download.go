@@ -1,0 +1,71 @@
+package blobstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/durable"
+)
+
+// DownloadBytes returns the verified content of a blob.
+func (c *Client) DownloadBytes(ctx context.Context, hash digest.Hash) ([]byte, error) {
+	var content bytes.Buffer
+	err := c.downloadBlob(ctx, hash, func(encoded io.Reader) error {
+		content.Reset()
+		return decodeBlob(&content, encoded, hash)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return content.Bytes(), nil
+}
+
+// DownloadFile atomically creates an executable file at path with the verified content of a blob.
+func (c *Client) DownloadFile(ctx context.Context, hash digest.Hash, path string) error {
+	return c.downloadBlob(ctx, hash, func(encoded io.Reader) error {
+		return durable.WriteExecutable(path, func(content io.Writer) error { return decodeBlob(content, encoded, hash) })
+	})
+}
+
+// downloadBlob passes the copy of one storage node after another to receive, until it accepts one.
+func (c *Client) downloadBlob(ctx context.Context, hash digest.Hash, receive func(encoded io.Reader) error) error {
+	return c.downloadOrRedirect(ctx, hash, "", func(_ http.Header, body io.Reader) error { return receive(body) })
+}
+
+// downloadOrRedirect is downloadBlob for a worker: if peerAddress is not empty, a storage node may answer
+// with sourcesHeader instead of the blob.
+func (c *Client) downloadOrRedirect(
+	ctx context.Context, hash digest.Hash, peerAddress string, receive func(http.Header, io.Reader) error,
+) error {
+	nodes, err := c.rankNodes(ctx, hash)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, timeout := range []time.Duration{responseTimeout, slowTimeout} {
+		var slowNodes []string
+		for _, node := range nodes {
+			err := c.sendExchange(ctx, exchange{method: http.MethodGet, address: node, path: getBlobPath(hash),
+				peerAddress: peerAddress, timeout: timeout, receive: receive})
+			switch {
+			case err == nil || ctx.Err() != nil:
+				return err
+			case errors.Is(err, errTimeout) && timeout != slowTimeout:
+				slowNodes = append(slowNodes, node)
+				continue
+			case errors.Is(err, ErrCorrupt):
+				// The node's periodic scrub finds the corruption if this request is lost.
+				_ = c.sendExchange(ctx,
+					exchange{method: http.MethodPost, address: node, path: getBlobPath(hash) + verifySuffix, timeout: responseTimeout})
+			}
+			failures = append(failures, err)
+		}
+		nodes = slowNodes
+	}
+	return summarizeErrors(hash, failures)
+}

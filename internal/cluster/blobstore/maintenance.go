@@ -1,0 +1,112 @@
+package blobstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/rendezvous"
+)
+
+const (
+	// scrubPeriod is the time after which a copy is read and verified again.
+	scrubPeriod = 24 * time.Hour
+	// scrubTimeShare bounds scrubbing to this fraction of the maintenance interval.
+	scrubTimeShare = 50
+)
+
+// Run repairs, scrubs and collects this node's copies until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer s.client.Close()
+	for {
+		delay := s.config.MaintenanceInterval
+		if err := s.maintainCopies(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Debug("blob maintenance is postponed", "error", err)
+			delay /= 5
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (s *Service) maintainCopies(ctx context.Context) error {
+	s.tracker.removeExpiredSources()
+	// A blob enters the ledger within the grace period of being retained. So if it was retained
+	// before retainedBefore and the listing that follows omits it, nothing names it.
+	scannedAt := time.Now()
+	retainedBefore := scannedAt.Add(-s.config.GracePeriod)
+	listingContext, cancel := context.WithTimeout(ctx, slowTimeout)
+	defer cancel()
+	hashes, err := s.config.GetLiveBlobs(listingContext)
+	if err != nil {
+		return err
+	}
+	isLive := make(map[digest.Hash]bool, len(hashes))
+	for _, hash := range hashes {
+		if !hash.IsZero() {
+			isLive[hash] = true
+		}
+	}
+	removedCount, err := s.store.collectGarbage(isLive, retainedBefore)
+	s.metrics.collectedCopies.Add(float64(removedCount))
+	if err != nil {
+		s.config.Logger.Error("blob garbage collection failed", "error", err)
+	}
+	s.scrubCopies(hashes)
+	s.repair.finishRound(scannedAt, s.repairCopies(ctx, isLive))
+	return nil
+}
+
+// scrubCopies verifies the next few copies that are due.
+func (s *Service) scrubCopies(hashes []digest.Hash) {
+	deadline := time.Now().Add(s.config.MaintenanceInterval / scrubTimeShare)
+	for range hashes {
+		s.scrubOffset = (s.scrubOffset + 1) % len(hashes)
+		err := s.reportCorruption(s.store.verifyCopy(hashes[s.scrubOffset], scrubPeriod))
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			s.config.Logger.Error("blob verification failed", "error", err)
+		}
+		if time.Now().After(deadline) {
+			return
+		}
+	}
+}
+
+// repairCopies fetches the live blobs that this node owns and lacks. It returns the result of each fetch.
+func (s *Service) repairCopies(ctx context.Context, isLive map[digest.Hash]bool) []error {
+	nodes := s.getNodes()
+	var missing []digest.Hash
+	for hash := range isLive {
+		if !s.store.hasCopy(hash) && slices.Contains(getOwners(rendezvous.RankNodes(hash, nodes)), s.config.Address) {
+			missing = append(missing, hash)
+		}
+	}
+	s.repair.beginRound(len(missing))
+	failures := make([]error, len(missing))
+	var group errgroup.Group
+	group.SetLimit(maximumConcurrentBlobs)
+	for index, hash := range missing {
+		group.Go(func() error {
+			if !s.store.hasCopy(hash) {
+				if err := s.fetchCopy(ctx, hash); err != nil {
+					failures[index] = err
+					return err
+				}
+				s.metrics.repairedCopies.Inc()
+			}
+			s.repair.recordRepair()
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("blob repair is incomplete", "error", err)
+	}
+	return failures
+}

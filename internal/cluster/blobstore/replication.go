@@ -1,0 +1,120 @@
+package blobstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+)
+
+const maximumConcurrentBlobs = 8
+
+// EnsureDurable returns nil once each blob is synced on enough storage nodes to survive the loss of
+// any one, and is safe from garbage collection for the grace period. It ignores zero hashes.
+func (s *Service) EnsureDurable(ctx context.Context, hashes ...digest.Hash) error {
+	var group errgroup.Group
+	group.SetLimit(maximumConcurrentBlobs)
+	for _, hash := range hashes {
+		if !hash.IsZero() {
+			group.Go(func() error { return s.ensureBlobDurable(ctx, hash) })
+		}
+	}
+	return group.Wait()
+}
+
+func (s *Service) ensureBlobDurable(ctx context.Context, hash digest.Hash) error {
+	if isDurable, _, err := s.client.probeCopies(ctx, probe{Hash: hash}); isDurable || err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return errors.Join(ErrUnavailable, ctx.Err())
+	case restoration := <-s.restorations.DoChan(string(hash[:]), func() (any, error) { return nil, s.restoreCopies(context.WithoutCancel(ctx), hash) }):
+		return restoration.Err
+	}
+}
+
+// restoreCopies makes a blob durable from any one copy.
+func (s *Service) restoreCopies(ctx context.Context, hash digest.Hash) error {
+	if s.reportCorruption(s.store.retainCopy(hash)) != nil {
+		if err := s.fetchCopy(ctx, hash); err != nil {
+			return err
+		}
+	}
+	return s.replicateBlob(ctx, hash)
+}
+
+// fetchCopy stores a copy from another storage node.
+func (s *Service) fetchCopy(ctx context.Context, hash digest.Hash) error {
+	if err := s.store.checkFreeSpace(s.config.MinimumFreeBytes / 2); err != nil {
+		return err
+	}
+	return s.client.downloadBlob(ctx, hash, func(encoded io.Reader) error { return s.store.putCopy(hash, encoded) })
+}
+
+// replicateBlob sends the local copy to the blob's other owners, and to the next node in rendezvous order
+// for each owner that fails or is unresponsive. It returns when the blob is durable; the remaining transfer continues.
+func (s *Service) replicateBlob(ctx context.Context, hash digest.Hash) error {
+	nodes, err := s.client.rankNodes(ctx, hash)
+	if err != nil {
+		return err
+	}
+	missingCount := getRequiredCopyCount(nodes)
+	if slices.Contains(nodes, s.config.Address) {
+		missingCount--
+	}
+	candidates := slices.DeleteFunc(nodes, func(node string) bool { return node == s.config.Address })
+	results := make(chan error, len(candidates))
+	pendingCount, pendingLimit := 0, targetCopyCount-1
+	hedgeDelay := responseTimeout + getTransferTime(s.store.getCopySize(hash))
+	var failures []error
+	for {
+		for ; pendingCount < pendingLimit && len(candidates) > 0 && missingCount > 0; pendingCount++ {
+			node := candidates[0]
+			candidates = candidates[1:]
+			go func() { results <- s.sendCopy(context.WithoutCancel(ctx), node, hash) }()
+		}
+		if missingCount == 0 {
+			return nil
+		}
+		if pendingCount == 0 {
+			return summarizeErrors(hash, failures)
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(ErrUnavailable, ctx.Err())
+		case <-time.After(hedgeDelay):
+			pendingLimit++
+		case err := <-results:
+			pendingCount--
+			if err == nil {
+				missingCount--
+			} else {
+				failures = append(failures, err)
+			}
+		}
+	}
+}
+
+func (s *Service) sendCopy(ctx context.Context, node string, hash digest.Hash) error {
+	file, size, err := s.store.openCopy(hash)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	err = s.client.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash) + copySuffix,
+		body: io.NewSectionReader(file, 0, size), timeout: getWriteTimeout(size)})
+	switch {
+	case err == nil:
+		s.metrics.sentBytes.Add(float64(size))
+	case errors.Is(err, ErrCorrupt):
+		_ = s.reportCorruption(s.store.verifyCopy(hash, 0)) // The caller receives err.
+	}
+	return err
+}

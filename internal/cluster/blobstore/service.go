@@ -1,0 +1,195 @@
+package blobstore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+)
+
+// The defaults of ServiceConfig.
+const (
+	DefaultMinimumFreeBytes    = 128 << 20
+	DefaultGracePeriod         = time.Hour
+	DefaultMaintenanceInterval = 5 * time.Second
+)
+
+// ServiceConfig configures the storage of one node.
+type ServiceConfig struct {
+	Directory string
+	// Address is this node's entry in GetCoordinators or in Credential.StorageNodes.
+	Address    string
+	Credential *credentials.Credential
+	// GetCoordinators returns the addresses of the current coordinators.
+	GetCoordinators func() []string
+	// GetLiveBlobs returns every blob that the ledger names, as of a moment after the call began.
+	GetLiveBlobs func(context.Context) ([]digest.Hash, error)
+	// MinimumFreeBytes is the free space below which developers' uploads are refused. Blobs of
+	// accepted jobs may use half of it; the other half is left for the ledger.
+	MinimumFreeBytes int64
+	// GracePeriod is how long a blob that the ledger does not name is kept after its last upload.
+	GracePeriod time.Duration
+	// MaintenanceInterval is the time between rounds of repair and garbage collection.
+	MaintenanceInterval time.Duration
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service is one storage node. It is an http.Handler for PathPrefix.
+type Service struct {
+	config           ServiceConfig
+	store            *store
+	client           *Client
+	tracker          tracker
+	repair           repairStatus
+	mux              *http.ServeMux
+	metrics          serviceMetrics
+	inlineStoreSlots *semaphore.Weighted
+	// restorations merges the concurrent calls of restoreCopies for one blob, such as a target that many jobs name.
+	restorations singleflight.Group
+	// scrubOffset is the position in the live blobs at which the next round of scrubbing starts.
+	scrubOffset int
+}
+
+// NewService opens the store in config.Directory.
+func NewService(config ServiceConfig) (*Service, error) {
+	config.MinimumFreeBytes = cmp.Or(config.MinimumFreeBytes, DefaultMinimumFreeBytes)
+	config.GracePeriod = cmp.Or(config.GracePeriod, DefaultGracePeriod)
+	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, DefaultMaintenanceInterval)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	store, err := openStore(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{config: config, store: store, client: NewClient(config.Credential), mux: http.NewServeMux(),
+		tracker:          tracker{sources: map[digest.Hash][]source{}},
+		inlineStoreSlots: semaphore.NewWeighted(maximumInlineStoreCount)}
+	s.metrics = newServiceMetrics(config.Registerer, store, &s.repair)
+	s.client.getNodes = func(context.Context) ([]string, error) { return s.getNodes(), nil }
+
+	const blobPattern = PathPrefix + "{hash}"
+	s.mux.HandleFunc("GET "+nodesPath, s.handleNodes)
+	s.mux.HandleFunc("GET "+statusPath, s.handleStatus)
+	s.mux.Handle("GET "+livePath, credentials.RequireRole(http.HandlerFunc(s.handleLive), credentials.Coordinator))
+	s.mux.Handle("GET "+blobPattern, handleBlob(s.handleDownload))
+	s.mux.Handle("PUT "+blobPattern, handleBlob(s.handleUpload))
+	s.mux.Handle("PUT "+blobPattern+copySuffix, credentials.RequireRole(handleBlob(s.handleCopy), credentials.Coordinator))
+	s.mux.HandleFunc("POST "+retainPath, s.handleProbes)
+	s.mux.Handle("POST "+blobPattern+verifySuffix, handleBlob(s.handleVerify))
+	return s, nil
+}
+
+func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s.mux.ServeHTTP(writer, request)
+}
+
+// GetClient returns a client that uses this node's credential and its list of storage nodes.
+func (s *Service) GetClient() *Client { return s.client }
+
+// CheckFreeSpace returns ErrDiskFull if this node refuses developers' uploads.
+func (s *Service) CheckFreeSpace() error { return s.store.checkFreeSpace(s.config.MinimumFreeBytes) }
+
+// getNodes returns the distinct addresses of all storage nodes.
+func (s *Service) getNodes() []string {
+	coordinators := s.config.GetCoordinators()
+	if len(coordinators) == 0 {
+		// A coordinator with an empty disk does not know the membership yet.
+		coordinators = s.config.Credential.Coordinators
+	}
+	nodes := slices.Concat(coordinators, s.config.Credential.StorageNodes)
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (s *Service) handleNodes(writer http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(writer).Encode(s.getNodes()) // The client detects a truncated response.
+}
+
+func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
+	hashes, err := s.config.GetLiveBlobs(request.Context())
+	if err != nil {
+		writeError(writer, errors.Join(ErrUnavailable, err))
+		return
+	}
+	_ = json.NewEncoder(writer).Encode(hashes) // The client detects a truncated response.
+}
+
+func getPeerRole(request *http.Request) credentials.Role {
+	identity, _ := credentials.GetPeerIdentity(request) // The zero role has no privileges.
+	return identity.Role
+}
+
+func (s *Service) handleDownload(writer http.ResponseWriter, request *http.Request, hash digest.Hash) error {
+	file, size, err := s.store.openCopy(hash)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if peer := request.Header.Get(peerHeader); peer != "" && size >= minimumSharedBytes && getPeerRole(request) == credentials.Worker {
+		if sources := s.tracker.assignSources(hash, peer); len(sources) > 0 {
+			s.metrics.redirections.Inc()
+			writer.Header().Set(sourcesHeader, strings.Join(sources, " "))
+			writer.WriteHeader(http.StatusMultipleChoices)
+			return nil
+		}
+	}
+	s.metrics.sentBytes.Add(float64(sendEncoded(writer, file, size)))
+	return nil
+}
+
+func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request, hash digest.Hash) error {
+	if err := s.handleCopy(writer, request, hash); err != nil {
+		return err
+	}
+	return s.replicateBlob(request.Context(), hash)
+}
+
+func (s *Service) handleCopy(_ http.ResponseWriter, request *http.Request, hash digest.Hash) error {
+	if request.ContentLength < 0 {
+		return errors.Join(ErrCorrupt, errors.New("the request has no Content-Length"))
+	}
+	return s.storeCopy(getPeerRole(request), hash, request.Body, request.ContentLength)
+}
+
+// storeCopy stores an encoded blob of size bytes, if a sender with that role may use the space.
+func (s *Service) storeCopy(sender credentials.Role, hash digest.Hash, encoded io.Reader, size int64) error {
+	reservedBytes := s.config.MinimumFreeBytes
+	if sender.IsNode() {
+		reservedBytes /= 2
+	}
+	if err := s.store.checkFreeSpace(reservedBytes + min(size, MaximumBlobBytes)); err != nil {
+		return err
+	}
+	if err := s.store.putCopy(hash, encoded); err != nil {
+		return err
+	}
+	s.metrics.receivedBytes.Add(float64(size))
+	return nil
+}
+
+func (s *Service) handleVerify(_ http.ResponseWriter, _ *http.Request, hash digest.Hash) error {
+	return s.reportCorruption(s.store.verifyCopy(hash, 0))
+}
+
+// reportCorruption logs and counts err if it is ErrCorrupt, and returns it.
+func (s *Service) reportCorruption(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		s.metrics.corruptCopies.Inc()
+		s.config.Logger.Warn("removed a corrupt blob copy", "error", err)
+	}
+	return err
+}

@@ -1,0 +1,252 @@
+package blobstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/cluster/coalesce"
+)
+
+const (
+	// The name of the directory of copies is the version of their format.
+	copyDirectoryName      = "v1"
+	temporaryDirectoryName = "incoming"
+	// verificationLifetime is how long retainCopy trusts a copy without reading it again.
+	verificationLifetime = time.Minute
+)
+
+// store holds the durable copies of one storage node.
+type store struct {
+	directory string
+	// directorySyncs makes the names of concurrently stored copies durable with one sync.
+	directorySyncs *coalesce.Queue[struct{}, struct{}]
+
+	mutex sync.Mutex
+	// copies has an entry only for files whose content and name are synced.
+	copies    map[digest.Hash]*copyState
+	byteCount int64
+}
+
+// copyState is volatile and uses the monotonic clock: neither a restart nor a clock jump can shorten
+// a grace period.
+type copyState struct {
+	size       int64
+	retainedAt time.Time
+	verifiedAt time.Time
+}
+
+func openStore(directory string) (*store, error) {
+	s := &store{directory: directory, copies: map[digest.Hash]*copyState{}}
+	copyDirectory, temporaryDirectory := filepath.Join(directory, copyDirectoryName), filepath.Join(directory, temporaryDirectoryName)
+	s.directorySyncs = coalesce.NewQueue(math.MaxInt, func(waiters []struct{}) ([]struct{}, error) {
+		return waiters, durable.SyncDirectory(copyDirectory)
+	})
+	// The previous process may have ended between a rename and the sync of the directory.
+	if err := errors.Join(os.RemoveAll(temporaryDirectory), durable.MakeDirectory(temporaryDirectory),
+		durable.MakeDirectory(copyDirectory), durable.SyncDirectory(copyDirectory)); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(copyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		hash, err := digest.ParseHash(entry.Name())
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", copyDirectory, err)
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		s.copies[hash] = &copyState{size: info.Size(), retainedAt: time.Now()}
+		s.byteCount += info.Size()
+	}
+	return s, nil
+}
+
+func (s *store) getPath(hash digest.Hash) string {
+	return filepath.Join(s.directory, copyDirectoryName, hash.String())
+}
+
+// checkFreeSpace returns ErrDiskFull if fewer than requiredBytes are free.
+func (s *store) checkFreeSpace(requiredBytes int64) error {
+	var status syscall.Statfs_t
+	if err := syscall.Statfs(s.directory, &status); err != nil {
+		return &fs.PathError{Op: "statfs", Path: s.directory, Err: err}
+	}
+	if freeBytes := int64(status.Bavail) * status.Bsize; freeBytes < requiredBytes {
+		return fmt.Errorf("%w: %d bytes are free, %d are required", ErrDiskFull, freeBytes, requiredBytes)
+	}
+	return nil
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// putCopy verifies an encoded blob and stores it durably.
+func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
+	defer func() {
+		if isDiskFull(err) {
+			err = fmt.Errorf("%w: %w", ErrDiskFull, err)
+		}
+	}()
+	file, err := os.CreateTemp(filepath.Join(s.directory, temporaryDirectoryName), "")
+	if err != nil {
+		return err
+	}
+	written := &boundedWriter{writer: file}
+	if err = decodeBlob(io.Discard, io.TeeReader(encoded, written), hash); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = s.installCopy(hash, file.Name())
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	if _, err := s.directorySyncs.ProcessItem(context.Background(), struct{}{}); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.forgetLocked(hash)
+	s.copies[hash] = &copyState{size: written.byteCount, retainedAt: time.Now(), verifiedAt: time.Now()}
+	s.byteCount += written.byteCount
+	return nil
+}
+
+// installCopy renames a verified file into the store. It replaces the state of an earlier copy, so that a
+// concurrent verification or garbage collection of that copy does not remove the new file.
+func (s *store) installCopy(hash digest.Hash, path string) error {
+	s.mutex.Lock()
+	if earlier, exists := s.copies[hash]; exists {
+		defer s.mutex.Unlock()
+		s.copies[hash] = &copyState{size: earlier.size, retainedAt: time.Now()}
+	} else {
+		s.mutex.Unlock() // Nothing removes a file that has no state, and a rename can wait for the disk.
+	}
+	return os.Rename(path, s.getPath(hash))
+}
+
+func (s *store) forgetLocked(hash digest.Hash) {
+	if state, exists := s.copies[hash]; exists {
+		s.byteCount -= state.size
+		delete(s.copies, hash)
+	}
+}
+
+// openCopy returns the encoded blob and its size.
+func (s *store) openCopy(hash digest.Hash) (*os.File, int64, error) {
+	file, size, err := openWithSize(s.getPath(hash))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, fmt.Errorf("%w: %s", ErrNotFound, hash)
+	}
+	return file, size, err
+}
+
+func openWithSize(path string) (*os.File, int64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+// retainCopy restarts the grace period of a copy and returns nil if the copy is intact.
+func (s *store) retainCopy(hash digest.Hash) error {
+	s.mutex.Lock()
+	if state, exists := s.copies[hash]; exists {
+		state.retainedAt = time.Now()
+	}
+	s.mutex.Unlock()
+	return s.verifyCopy(hash, verificationLifetime)
+}
+
+// verifyCopy returns nil if the copy exists and was found intact at most maximumAge ago, or is now.
+// It removes a corrupt copy.
+func (s *store) verifyCopy(hash digest.Hash, maximumAge time.Duration) error {
+	s.mutex.Lock()
+	state, exists := s.copies[hash]
+	isRecent := exists && !state.verifiedAt.IsZero() && time.Since(state.verifiedAt) < maximumAge
+	s.mutex.Unlock()
+	if !exists {
+		return fmt.Errorf("%w: %s", ErrNotFound, hash)
+	}
+	file, size, err := s.openCopy(hash)
+	if err == nil {
+		defer file.Close()
+		if isRecent && size == state.size {
+			return nil
+		}
+		err = decodeBlob(io.Discard, file, hash)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case err == nil:
+		state.verifiedAt = time.Now()
+	case s.copies[hash] != state:
+	case errors.Is(err, ErrNotFound):
+		s.forgetLocked(hash)
+	case errors.Is(err, ErrCorrupt), errors.Is(err, syscall.EIO):
+		s.forgetLocked(hash)
+		return errors.Join(ErrNotFound, err, os.Remove(s.getPath(hash)))
+	}
+	return err
+}
+
+func (s *store) hasCopy(hash digest.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.copies[hash] != nil
+}
+
+// getCopySize returns 0 if there is no copy.
+func (s *store) getCopySize(hash digest.Hash) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.copies[hash]; state != nil {
+		return state.size
+	}
+	return 0
+}
+
+func (s *store) getUsage() (copyCount int, byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.copies), s.byteCount
+}
+
+// collectGarbage removes the copies that are not live and were last retained before retainedBefore.
+func (s *store) collectGarbage(isLive map[digest.Hash]bool, retainedBefore time.Time) (removedCount int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for hash, state := range s.copies {
+		if isLive[hash] || !state.retainedAt.Before(retainedBefore) {
+			continue
+		}
+		if err := os.Remove(s.getPath(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return removedCount, err
+		}
+		s.forgetLocked(hash)
+		removedCount++
+	}
+	return removedCount, nil
+}

@@ -1,0 +1,145 @@
+// Package client calls the coordinators for developers and workers, and follows the leader through
+// failures.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+)
+
+const (
+	// DefaultRetryTimeout is the initial value of Client.RetryTimeout.
+	DefaultRetryTimeout = 30 * time.Second
+	// attemptTimeout bounds one attempt, beyond the time that a long poll asks for.
+	attemptTimeout = 20 * time.Second
+	// leaderResponseTimeout is how long the current coordinator may answer no call before the client asks
+	// the others who leads. It exceeds api.HeartbeatInterval, so healthy workers never ask.
+	leaderResponseTimeout = 1200 * time.Millisecond
+	probeInterval         = 300 * time.Millisecond
+	probeTimeout          = 2 * time.Second
+	// The delay before a retry grows by retryDelayStep. Its maximum lets a worker announce its units to
+	// a new leader long before they are granted again.
+	retryDelayStep    = 25 * time.Millisecond
+	maximumRetryDelay = 300 * time.Millisecond
+)
+
+// Client is safe for concurrent use. Its methods retry until a coordinator gives a definite answer,
+// the context ends, or RetryTimeout has passed since the first failure; the last is an api.Unavailable error.
+type Client struct {
+	// RetryTimeout may be changed before the first call.
+	RetryTimeout time.Duration
+
+	httpClient *http.Client
+	session    string
+
+	mutex     sync.Mutex
+	addresses []string
+	route     *route
+	probedAt  time.Time
+	// isProbing has the addresses with a probe in flight.
+	isProbing map[string]bool
+	// term is the highest term whose leader a probe has named.
+	term uint64
+}
+
+// route is a period during which calls go to one coordinator.
+type route struct {
+	address string
+	// ctx ends when the route is replaced, which aborts the attempts that a paused or cut-off
+	// coordinator would never answer.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// answeredAt is zero until the first answer.
+	answeredAt time.Time
+}
+
+// New returns a client of the cluster that has a coordinator at one of addresses, which is not empty.
+func New(addresses []string, tlsConfig *tls.Config) *Client {
+	c := &Client{
+		RetryTimeout: DefaultRetryTimeout,
+		httpClient:   api.NewHTTPClient(tlsConfig),
+		isProbing:    map[string]bool{},
+		session:      rand.Text(),
+		addresses:    slices.Clone(addresses),
+	}
+	c.setRoute(addresses[0])
+	return c
+}
+
+// Close releases the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// GetCoordinators returns the addresses of the coordinators, as last learned from the cluster.
+func (c *Client) GetCoordinators() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.addresses)
+}
+
+// setRoute requires c.mutex.
+func (c *Client) setRoute(address string) {
+	if c.route != nil {
+		c.route.cancel()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.route = &route{address: address, ctx: ctx, cancel: cancel}
+}
+
+// callMethod retries method until it has a definite answer. wait is the duration of a long poll.
+func callMethod[Request, Response any](
+	ctx context.Context,
+	c *Client,
+	method api.Method[Request, Response],
+	request Request,
+	wait time.Duration,
+) (Response, error) {
+	var firstFailureAt time.Time
+	for attemptCount := 1; ; attemptCount++ {
+		c.mutex.Lock()
+		current := c.route
+		c.mutex.Unlock()
+
+		attemptContext, cancel := context.WithTimeout(ctx, wait+attemptTimeout)
+		stopAborting := context.AfterFunc(current.ctx, cancel)
+		c.probeWhileUnresponsive(attemptContext, current)
+		response, err := method.Call(attemptContext, c.httpClient, current.address, request)
+		stopAborting()
+		cancel()
+
+		if err == nil {
+			c.mutex.Lock()
+			current.answeredAt = time.Now()
+			c.mutex.Unlock()
+			return response, nil
+		}
+		if ctx.Err() != nil {
+			return response, ctx.Err()
+		}
+		failure := api.ToError(err)
+		if isCertificateError(err) {
+			return response, api.NewError(api.Forbidden,
+				"coordinator %s: the credentials belong to another cluster or have expired: %v", current.address, err)
+		}
+		if failure.Code != api.Unavailable && failure.Code != api.NotLeader {
+			return response, err
+		}
+		if attemptCount == 1 {
+			firstFailureAt = time.Now()
+		} else if time.Since(firstFailureAt) > c.RetryTimeout {
+			return response, api.NewError(api.Unavailable, "no coordinator of %v served %s within %s; last error: %v",
+				c.GetCoordinators(), method.Name, c.RetryTimeout, err)
+		}
+		c.leaveRoute(current, failure.Leader)
+		select {
+		case <-ctx.Done():
+		case <-time.After(min(time.Duration(attemptCount-1)*retryDelayStep, maximumRetryDelay)):
+		}
+	}
+}

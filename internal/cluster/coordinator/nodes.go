@@ -1,0 +1,125 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/cluster/replication"
+	"lakemoor.example/crashcut/internal/cluster/scheduler"
+)
+
+const forwardTimeout = 5 * time.Second
+
+func (s *Server) getLeader(context.Context, api.Empty) (api.Leader, error) {
+	status := s.getStatus()
+	return api.Leader{Address: status.Leader, Term: status.Term, Coordinators: status.GetAddresses()}, nil
+}
+
+// getPeerVersion returns a number that changes with each part of a PeerList. The generations and the
+// revocations only grow.
+func (s *Server) getPeerVersion(current *scheduler.Scheduler, committed *ledger.Ledger) uint64 {
+	version := current.GetPeerVersion() + uint64(len(committed.Revoked))
+	for _, member := range s.getStatus().Members {
+		version += member.Generation
+	}
+	return version
+}
+
+func (s *Server) listPeers(context.Context, api.Empty) (peers api.PeerList, err error) {
+	err = s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) error {
+		peers = api.PeerList{
+			Version: s.getPeerVersion(current, committed), Workers: current.ListPeers(),
+			Coordinators: s.getStatus().GetAddresses(), Revoked: committed.ListRevoked(),
+		}
+		return nil
+	})
+	return peers, err
+}
+
+// ListNodes returns the leader's view of the cluster, on any coordinator.
+func (s *Server) ListNodes(ctx context.Context) (api.NodeList, error) {
+	nodes, err := s.listLeaderNodes(ctx, api.Empty{})
+	if err == nil || api.ToError(err).Leader == "" {
+		return nodes, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	return api.ListNodes.Call(ctx, s.httpClient, api.ToError(err).Leader, api.Empty{})
+}
+
+func (s *Server) listLeaderNodes(ctx context.Context, _ api.Empty) (nodes api.NodeList, err error) {
+	err = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
+		nodes.Workers, nodes.LostWorkers = current.ListWorkers(), current.ListLostWorkers()
+		return nil
+	})
+	if err != nil {
+		return nodes, err
+	}
+	// Each node answers for itself, because the replica's view may be of the node's previous process.
+	statuses := s.blobs.CollectStatuses(ctx)
+	for _, member := range s.getStatus().Members {
+		nodes.Coordinators = append(nodes.Coordinators, api.Coordinator{
+			StorageNode: describeNode(member.Address, api.NodeState(member.State), statuses),
+			IsLeader:    member.State == replication.Leading, LogIndex: member.LogIndex,
+		})
+	}
+	for _, address := range s.config.Credential.StorageNodes {
+		nodes.StorageNodes = append(nodes.StorageNodes, describeNode(address, api.NodeReady, statuses))
+	}
+	return nodes, nil
+}
+
+// describeNode gives the node at address the given state only if it holds its share of the blobs.
+func describeNode(address string, state api.NodeState, statuses map[string]api.BlobStatus) api.StorageNode {
+	blobs, hasAnswered := statuses[address]
+	if !hasAnswered {
+		state = api.NodeUnreachable
+	} else if !blobs.IsComplete {
+		state = api.NodeCatchingUp
+	}
+	return api.StorageNode{Address: address, State: state, Blobs: blobs}
+}
+
+func (s *Server) drainWorker(ctx context.Context, request api.DrainRequest) (api.Empty, error) {
+	err := s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) error {
+		if !current.HasWorker(request.WorkerName) && !committed.Draining[request.WorkerName] && request.IsDraining {
+			return api.NewError(api.NotFound, "no live worker is named %.100q", request.WorkerName)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = s.proposeCommand(ctx, ledger.Command{Drain: &request})
+	}
+	if err == nil {
+		s.config.Logger.Info("worker drain changed", "worker", request.WorkerName, "is_draining", request.IsDraining,
+			"operator", getCaller(ctx).Name)
+	}
+	return api.Empty{}, err
+}
+
+func (s *Server) revokeCredentials(ctx context.Context, request api.RevokeRequest) (api.Empty, error) {
+	keys := map[string]bool{}
+	for _, key := range request.Keys {
+		if key == "" || len(key) > api.MaximumNameLength {
+			return api.Empty{}, api.NewError(api.Invalid, "revocation key has %d bytes, expected 1 to %d", len(key), api.MaximumNameLength)
+		}
+		keys[key] = true
+	}
+	// Either would leave nobody who can administer the cluster.
+	caller := getCaller(ctx)
+	if api.IsRevoked(keys, caller) {
+		return api.Empty{}, api.NewError(api.Invalid,
+			"operator %q may not revoke the credential of this request; use another operator's", caller.Name)
+	}
+	if api.IsRevoked(keys, s.config.Credential.GetIdentity()) {
+		return api.Empty{}, api.NewError(api.Invalid,
+			"the leader %s uses this credential; restart the coordinators with another one first", s.config.Address)
+	}
+	_, err := s.proposeCommand(ctx, ledger.Command{Revoke: &request})
+	if err == nil {
+		s.config.Logger.Info("credentials revoked", "keys", request.Keys, "operator", caller.Name)
+	}
+	return api.Empty{}, err
+}

@@ -1,0 +1,256 @@
+// Package coordinator is the server that joins the replicated ledger, the scheduler and the blob store
+// behind the methods of package api.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/cluster/node"
+	"lakemoor.example/crashcut/internal/cluster/replication"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+// The defaults of Config.
+const (
+	DefaultRetention         = 14 * 24 * time.Hour
+	DefaultSnapshotThreshold = 32 << 20
+)
+
+const downloadDirectoryName = "downloads"
+
+// DefaultLimits admits about three times the design load of ten nights.
+var DefaultLimits = ledger.Limits{ActiveJobCount: 10_000, DeveloperJobCount: 5_000, PendingUnitCount: 1_000_000, RetainedJobCount: 50_000}
+
+// Config configures one coordinator. A zero limit or duration means its default.
+type Config struct {
+	// Address is the HOST:PORT at which the other nodes reach this one.
+	Address string
+	// Peers has the addresses of all coordinators. It is used only while DataDirectory is empty.
+	Peers []string
+	// ReplacedAddress, if not empty, is the member whose slot this coordinator takes over.
+	ReplacedAddress string
+	DataDirectory   string
+	Credential      *credentials.Credential
+
+	Limits           ledger.Limits
+	MinimumFreeBytes int64
+	// Retention is how long a final job is kept, and BlobGracePeriod how long a blob that no job names.
+	Retention       time.Duration
+	BlobGracePeriod time.Duration
+	// SnapshotThreshold is replication.Config.SnapshotThreshold.
+	SnapshotThreshold int
+
+	// NewPageHandler, if not nil, returns the handler of the paths outside /v1/ and /metrics.
+	NewPageHandler func(*Server) http.Handler
+	Logger         *slog.Logger
+}
+
+// Server is a running coordinator.
+type Server struct {
+	config     Config
+	httpClient *http.Client
+	machine    *machine
+	blobs      *blobstore.Service
+	metrics    *metrics
+	// build is the hash of this program.
+	build digest.Hash
+	// replica is nil until the coordinator knows its slot.
+	replica atomic.Pointer[replication.Replica]
+	// hasSynchronized means that the ledger has been up to date at least once since the start.
+	hasSynchronized atomic.Bool
+}
+
+// Run serves on listener, which it closes, until ctx ends or the coordinator fails.
+func Run(ctx context.Context, listener net.Listener, config Config) error {
+	defer listener.Close()
+	if role := config.Credential.GetIdentity().Role; role != credentials.Coordinator {
+		return fmt.Errorf("the credential has the role %q, expected %q", role, credentials.Coordinator)
+	}
+	config.setDefaults()
+	disk, state, err := replication.OpenDisk(filepath.Join(config.DataDirectory, "ledger"))
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	if len(state.Members) > 0 && state.Members[state.Slot].Address != config.Address {
+		return fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start a replacement with an empty directory",
+			config.DataDirectory, state.Members[state.Slot].Address, config.Address)
+	}
+	s, err := newServer(config)
+	if err != nil {
+		return err
+	}
+	defer s.httpClient.CloseIdleConnections()
+	defer s.blobs.GetClient().Close()
+	// A coordinator with a disk never answers a peer that it has no membership.
+	if len(state.Members) > 0 {
+		if err := s.createReplica(disk, state); err != nil {
+			return err
+		}
+	}
+
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return node.Serve(groupContext, config.Credential, listener, s.newHandler(), config.Logger)
+	})
+	group.Go(func() error {
+		if len(state.Members) == 0 {
+			state, err := s.discoverGroup(groupContext)
+			if err == nil {
+				err = s.createReplica(disk, state)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		group.Go(func() error { s.blobs.Run(groupContext); return nil })
+		group.Go(func() error { s.runMaintenance(groupContext); return nil })
+		return s.replica.Load().Run(groupContext)
+	})
+	config.Logger.Info("coordinator started", "address", config.Address, "data_directory", config.DataDirectory)
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (c *Config) setDefaults() {
+	c.Limits.ActiveJobCount = cmp.Or(c.Limits.ActiveJobCount, DefaultLimits.ActiveJobCount)
+	c.Limits.DeveloperJobCount = cmp.Or(c.Limits.DeveloperJobCount, DefaultLimits.DeveloperJobCount)
+	c.Limits.PendingUnitCount = cmp.Or(c.Limits.PendingUnitCount, DefaultLimits.PendingUnitCount)
+	c.Limits.RetainedJobCount = cmp.Or(c.Limits.RetainedJobCount, DefaultLimits.RetainedJobCount)
+	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, DefaultSnapshotThreshold)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if len(c.Peers) == 0 {
+		c.Peers = c.Credential.Coordinators
+	}
+}
+
+func newServer(config Config) (s *Server, err error) {
+	downloadDirectory := filepath.Join(config.DataDirectory, downloadDirectoryName)
+	if err := os.MkdirAll(downloadDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	entries, _ := os.ReadDir(downloadDirectory) // The directory itself stays: a full disk could not create it again.
+	for _, entry := range entries {
+		if err := os.RemoveAll(filepath.Join(downloadDirectory, entry.Name())); err != nil {
+			return nil, err
+		}
+	}
+	s = &Server{config: config, httpClient: config.Credential.NewHTTPClient(credentials.Coordinator)}
+	if s.build, err = job.GetBuildHash(); err != nil {
+		return nil, err
+	}
+	s.metrics = newMetrics(s)
+	s.machine = newMachine(config.Logger, s.metrics)
+	s.blobs, err = blobstore.NewService(blobstore.ServiceConfig{
+		Directory:        filepath.Join(config.DataDirectory, "blobs"),
+		Address:          config.Address,
+		Credential:       config.Credential,
+		GetCoordinators:  func() []string { return s.getStatus().GetAddresses() },
+		GetLiveBlobs:     s.getLiveBlobs,
+		MinimumFreeBytes: config.MinimumFreeBytes,
+		GracePeriod:      config.BlobGracePeriod,
+		Logger:           config.Logger,
+		Registerer:       s.metrics.registry,
+	})
+	return s, err
+}
+
+func (s *Server) createReplica(disk *replication.Disk, state replication.State) error {
+	replica, err := replication.NewReplica(replication.Config{
+		State: state, Storage: disk, StateMachine: s.machine, Nonce: rand.Uint64(),
+		SnapshotThreshold: s.config.SnapshotThreshold, Logger: s.config.Logger,
+	}, s.sendEnvelopes)
+	s.replica.Store(replica)
+	return err
+}
+
+// GetBlobPath downloads a blob to a file that is removed when ctx ends.
+func (s *Server) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
+	directory, err := os.MkdirTemp(filepath.Join(s.config.DataDirectory, downloadDirectoryName), "")
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, hash.String())
+	err = s.blobs.GetClient().DownloadFile(ctx, hash, path)
+	context.AfterFunc(ctx, func() { _ = os.RemoveAll(directory) }) // The next start removes whatever is left.
+	return path, err
+}
+
+// getStatus returns the zero Status until the coordinator knows its slot.
+func (s *Server) getStatus() replication.Status {
+	if replica := s.replica.Load(); replica != nil {
+		return replica.GetStatus()
+	}
+	return replication.Status{}
+}
+
+// synchronizeLedger returns when the local ledger has all that was committed before the call.
+func (s *Server) synchronizeLedger(ctx context.Context) error {
+	replica := s.replica.Load()
+	if replica == nil {
+		return errNoMembership
+	}
+	if err := replica.Synchronize(ctx); err != nil {
+		return err
+	}
+	s.hasSynchronized.Store(true)
+	return nil
+}
+
+// proposeCommand commits command, and returns its effect. The caller must not read the effect's
+// *ledger.Job values, which the ledger goes on changing.
+func (s *Server) proposeCommand(ctx context.Context, command ledger.Command) (ledger.Effect, error) {
+	replica := s.replica.Load()
+	if replica == nil {
+		return ledger.Effect{}, errNoMembership
+	}
+	startedAt := time.Now()
+	data, err := command.Encode(startedAt)
+	if err != nil {
+		return ledger.Effect{}, api.NewError(api.Invalid, "encode ledger command: %v", err)
+	}
+	result, err := replica.Propose(ctx, data)
+	if errors.Is(err, replication.ErrNotLeader) {
+		return ledger.Effect{}, s.newRedirection()
+	} else if err != nil {
+		return ledger.Effect{}, err
+	}
+	s.metrics.commitSeconds.Observe(time.Since(startedAt).Seconds())
+	effect := result.(ledger.Effect)
+	if effect.Error != nil {
+		return effect, effect.Error
+	}
+	return effect, nil
+}
+
+func (s *Server) newRedirection() error {
+	return &api.Error{Code: api.NotLeader, Message: "coordinator " + s.config.Address + " is not the leader", Leader: s.getStatus().Leader}
+}
+
+func (s *Server) getLiveBlobs(ctx context.Context) ([]digest.Hash, error) {
+	if err := s.synchronizeLedger(ctx); err != nil {
+		return nil, err
+	}
+	return readLedger(s.machine, (*ledger.Ledger).ListLiveBlobs), nil
+}

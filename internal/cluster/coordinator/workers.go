@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/cluster/scheduler"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+// maximumMessageLength bounds a worker's failure message, which may become a job's error.
+const maximumMessageLength = 4096
+
+func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
+	answers := make(chan []api.Grant, 1)
+	var pending *scheduler.Request
+	err := s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) (err error) {
+		pending, err = current.RequestUnits(request, func(grants []api.Grant) { answers <- grants })
+		return err
+	})
+	if err != nil {
+		return api.LeaseResponse{}, err
+	}
+	select {
+	case grants := <-answers:
+		return api.LeaseResponse{Grants: grants}, nil
+	case <-ctx.Done():
+	case <-time.After(min(request.Wait, api.MaximumWait)):
+	}
+	// A scheduler that has been discarded has answered all its requests.
+	_ = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
+		current.CancelRequest(pending)
+		return nil
+	})
+	return api.LeaseResponse{Grants: <-answers}, nil
+}
+
+func (s *Server) recordHeartbeat(_ context.Context, state api.WorkerState) (response api.HeartbeatResponse, err error) {
+	err = s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) (err error) {
+		response, err = current.RecordHeartbeat(state)
+		response.PeerVersion = s.getPeerVersion(current, committed)
+		return err
+	})
+	return response, err
+}
+
+func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) (api.CompleteResponse, error) {
+	if err := s.ensureResultBlobs(ctx, request.Result); err != nil {
+		return api.CompleteResponse{}, err
+	}
+	// Even a result that looks obsolete goes through the log: a deposed leader cannot tell.
+	effect, err := s.proposeCommand(ctx, ledger.Command{Complete: &request})
+	if err == nil && effect.Committed == nil {
+		s.metrics.discardedResults.Inc()
+	}
+	return api.CompleteResponse{IsApplied: effect.Committed != nil}, err
+}
+
+// ensureResultBlobs keeps the ledger from naming a blob that is gone. Until a result is committed, its
+// blobs are neither repaired nor kept past the grace period, and a worker can be cut off for longer.
+func (s *Server) ensureResultBlobs(ctx context.Context, result job.Result) error {
+	hashes := result.ListBlobs()
+	if len(hashes) == 0 {
+		return nil
+	}
+	if err := s.requireLeadership(); err != nil {
+		return err
+	}
+	err := s.blobs.EnsureDurable(ctx, hashes...)
+	if errors.Is(err, blobstore.ErrNotFound) {
+		return api.NewError(api.MissingBlob, "%v", err)
+	}
+	return err
+}
+
+func (s *Server) failUnit(_ context.Context, request api.FailRequest) (api.Empty, error) {
+	request.Message = request.Message[:min(len(request.Message), maximumMessageLength)]
+	err := s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
+		current.FailUnit(request)
+		return nil
+	})
+	if err == nil {
+		s.config.Logger.Warn("work unit failed", "unit", request.ID.String(), "worker", request.WorkerName,
+			"is_worker_fault", request.IsWorkerFault, "error", request.Message)
+	}
+	return api.Empty{}, err
+}

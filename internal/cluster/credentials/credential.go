@@ -1,0 +1,93 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"lakemoor.example/crashcut/internal/base/durable"
+)
+
+const formatVersion = 1
+
+// Credential is the content of client.json, and of the same file for a node: where the cluster is and
+// how to authenticate to it. Obtain one from Authority.Issue or ReadFile.
+type Credential struct {
+	Version int `json:"version"`
+	// Coordinators holds HOST:PORT addresses.
+	Coordinators []string `json:"coordinators"`
+	// StorageNodes holds the addresses of the nodes that store blobs in addition to the coordinators.
+	StorageNodes []string `json:"storage_nodes,omitempty"`
+	// Authority, Certificate and Key are in PEM format.
+	Authority   string `json:"authority"`
+	Certificate string `json:"certificate"`
+	Key         string `json:"key"`
+
+	identity Identity
+	keyPair  tls.Certificate
+	roots    *x509.CertPool
+}
+
+// ReadFile reads and validates a credential.
+func ReadFile(path string) (*Credential, error) {
+	var credential Credential
+	if err := readVersionedFile(path, &credential, &credential.Version); err != nil {
+		return nil, err
+	}
+	if err := credential.parseCertificates(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(credential.Coordinators) == 0 {
+		return nil, fmt.Errorf("%s: the field \"coordinators\" is empty", path)
+	}
+	return &credential, nil
+}
+
+func (c *Credential) parseCertificates() (err error) {
+	c.roots = x509.NewCertPool()
+	if !c.roots.AppendCertsFromPEM([]byte(c.Authority)) {
+		return errors.New(`the field "authority" holds no PEM certificate`)
+	}
+	if c.keyPair, err = tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key)); err != nil {
+		return err
+	}
+	c.identity, err = parseIdentity(c.keyPair.Leaf)
+	return err
+}
+
+// WriteFile stores the credential atomically and durably, readable by its owner only.
+func (c *Credential) WriteFile(path string) error { return writePrivateFile(path, c) }
+
+// GetIdentity returns the identity that peers see.
+func (c *Credential) GetIdentity() Identity { return c.identity }
+
+func readVersionedFile(path string, value any, version *int) error {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	}
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if *version != formatVersion {
+		return fmt.Errorf("%s: format version is %d, expected %d", path, *version, formatVersion)
+	}
+	return nil
+}
+
+func writePrivateFile(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(data, '\n'))
+}

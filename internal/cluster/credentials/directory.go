@@ -1,0 +1,45 @@
+package credentials
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lakemoor.example/crashcut/internal/base/durable"
+)
+
+// The files of a credential directory.
+const (
+	AuthorityFileName   = "authority.json"
+	CoordinatorFileName = "coordinator.json"
+	WorkerFileName      = "worker.json"
+	ClientFileName      = "client.json"
+)
+
+// WriteDirectory writes those of the files of a credential directory that do not exist yet.
+func (a *Authority) WriteDirectory(directory string) error {
+	if err := durable.MakeDirectory(directory); err != nil {
+		return err
+	}
+	if err := writeIfMissing(filepath.Join(directory, AuthorityFileName), a.WriteFile); err != nil {
+		return err
+	}
+	for fileName, role := range map[string]Role{CoordinatorFileName: Coordinator, WorkerFileName: Worker, ClientFileName: Operator} {
+		credential, err := a.Issue(role, string(role))
+		if err == nil {
+			err = writeIfMissing(filepath.Join(directory, fileName), credential.WriteFile)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeIfMissing(path string, write func(path string) error) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return write(path)
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/cluster/api"
+)
+
+// Command is one log entry. Exactly one of its operations is set. Applying a command again, at once or
+// later, does no harm.
+type Command struct {
+	Version int `json:"version"`
+	// Time is the proposer's clock. It affects only the times that are displayed, and retention.
+	Time time.Time `json:"time"`
+
+	Submit *Submit `json:"submit,omitempty"`
+	// Start has the IDs of queued jobs of which a unit has been leased.
+	Start    []string             `json:"start,omitempty"`
+	Complete *api.CompleteRequest `json:"complete,omitempty"`
+	Abandon  *Abandon             `json:"abandon,omitempty"`
+	Control  *Control             `json:"control,omitempty"`
+	// Expire removes the final jobs that finished before it.
+	Expire *time.Time         `json:"expire,omitempty"`
+	Drain  *api.DrainRequest  `json:"drain,omitempty"`
+	Revoke *api.RevokeRequest `json:"revoke,omitempty"`
+}
+
+// Effect is the effect of a command.
+type Effect struct {
+	// Error is set if the command was rejected as a whole.
+	Error *api.Error
+	// Submitted answers Command.Submit, and Selected answers Command.Control.
+	Submitted []api.SubmitResult
+	Selected  api.JobList
+
+	// Activated has the jobs that were created or resumed with pending units.
+	Activated []*Job
+	// Committed is the unit that Command.Complete removed, and Children has the paths that replace it.
+	Committed *api.UnitID
+	Children  []string
+	// Finished has the jobs that became final.
+	Finished []*Job
+}
+
+// Encode returns the command's form in the log.
+func (c Command) Encode(now time.Time) ([]byte, error) {
+	c.Version, c.Time = formatVersion, now.UTC()
+	return codec.Marshal(c)
+}
+
+// DecodeCommand decodes the result of Command.Encode.
+func DecodeCommand(data []byte) (command Command, err error) {
+	if err := codec.Unmarshal(data, &command); err != nil {
+		return command, fmt.Errorf("decode ledger command: %w", err)
+	}
+	return command, checkFormatVersion("command", command.Version)
+}
+
+// Apply executes the command at the log index revision, which is greater than all earlier ones.
+func (l *Ledger) Apply(revision uint64, command Command) Effect {
+	l.Revision = revision
+	switch {
+	case command.Submit != nil:
+		return l.submitJobs(*command.Submit, command.Time)
+	case command.Start != nil:
+		l.startJobs(command.Start, command.Time)
+	case command.Complete != nil:
+		return l.completeUnit(*command.Complete, command.Time)
+	case command.Abandon != nil:
+		return l.abandonJob(*command.Abandon, command.Time)
+	case command.Control != nil:
+		return l.controlJobs(*command.Control, command.Time)
+	case command.Expire != nil:
+		l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool { return record.isExpired(*command.Expire) })
+		l.buildIndexes()
+	case command.Drain != nil && command.Drain.IsDraining:
+		l.Draining[command.Drain.WorkerName] = true
+	case command.Drain != nil:
+		delete(l.Draining, command.Drain.WorkerName)
+	case command.Revoke != nil:
+		for _, key := range command.Revoke.Keys {
+			l.Revoked[key] = true
+		}
+	}
+	return Effect{}
+}
+
+func (j *Job) isExpired(limit time.Time) bool {
+	return j.Status.IsFinal() && j.FinishedAt.Before(limit)
+}

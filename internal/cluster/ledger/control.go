@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// controlKeyCount is the number of Control commands whose duplicates are recognized.
+const controlKeyCount = 1024
+
+// Control stops or resumes jobs: all of the selection that it applies to, or none.
+type Control struct {
+	Request api.ControlRequest `json:"request"`
+	// Status is Cancelled or Incomplete to stop the jobs that are not final, or Running to resume the
+	// jobs that were stopped.
+	Status report.Status `json:"status"`
+	// Developer must own the jobs, unless IsOperator is set.
+	Developer  string `json:"developer"`
+	IsOperator bool   `json:"is_operator"`
+	Limits     Limits `json:"limits"`
+}
+
+func (l *Ledger) controlJobs(control Control, now time.Time) (effect Effect) {
+	selected, failure := l.selectJobs(control.Request.JobSelection, control.Developer)
+	if failure != nil {
+		return Effect{Error: failure}
+	}
+	var affected []*Job
+	countsByDeveloper := map[string]int{}
+	for _, record := range selected {
+		if record.Developer != control.Developer && !control.IsOperator {
+			return Effect{
+				Error: api.NewError(api.Forbidden, "job %s belongs to developer %q, not to %q", record.ID, record.Developer, control.Developer),
+			}
+		}
+		if slices.Contains(l.ControlKeys, control.Request.RequestKey) {
+			continue
+		}
+		if control.Status != report.Running && !record.Status.IsFinal() {
+			affected = append(affected, record)
+		} else if control.Status == report.Running && (record.Status == report.Cancelled || record.Status == report.Incomplete) {
+			affected = append(affected, record)
+			countsByDeveloper[record.Developer]++
+			limits := control.Limits
+			limits.ActiveJobCount -= len(affected) - countsByDeveloper[record.Developer]
+			if refusal := l.admitWork(record.Developer, countsByDeveloper[record.Developer], limits); refusal != nil {
+				return Effect{Error: refusal}
+			}
+		}
+	}
+
+	for _, record := range affected {
+		l.modifyJob(record, now, func() {
+			record.Status, record.Error = control.Status, control.Request.Reason
+			if control.Status == report.Running {
+				record.ResumeCount++
+			}
+		})
+	}
+	if control.Status == report.Running {
+		effect.Activated = affected
+	} else {
+		effect.Finished = affected
+	}
+	l.ControlKeys = append(l.ControlKeys[max(0, len(l.ControlKeys)+1-controlKeyCount):], control.Request.RequestKey)
+	effect.Selected = l.listJobs(selected, api.JobQuery{})
+	return effect
+}

@@ -1,0 +1,159 @@
+// Package ledger is the replicated state machine of the cluster: jobs, their pending units and their
+// summaries, and the operators' decisions. It is deterministic, and does no I/O.
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// formatVersion is the version of snapshots and of commands. Version 1 lacks only the build hashes. They
+// decode as zero, so its log replays to the same state, and no later submission reuses its results.
+const formatVersion, oldestFormatVersion = 2, 1
+
+func checkFormatVersion(kind string, version int) error {
+	if version < oldestFormatVersion || version > formatVersion {
+		return fmt.Errorf("ledger %s has format version %d, expected %d to %d", kind, version, oldestFormatVersion, formatVersion)
+	}
+	return nil
+}
+
+// resultKey holds all inputs of a hermetic job's result.
+type resultKey struct {
+	spec  job.Spec
+	build digest.Hash
+}
+
+// Job is the ledger's record of a job. Only the ledger modifies it.
+type Job struct {
+	ID        string `json:"id"`
+	Name      string `json:"name"`
+	Developer string `json:"developer"`
+	Batch     string `json:"batch,omitempty"`
+	// Session groups the jobs without a batch that were submitted together.
+	Session     string    `json:"session,omitempty"`
+	Spec        job.Spec  `json:"spec"`
+	Cost        int64     `json:"cost"`
+	SubmittedAt time.Time `json:"submitted_at"`
+	FinishedAt  time.Time `json:"finished_at"`
+	ReusedFrom  string    `json:"reused_from,omitempty"`
+	// Build is the hash of the program that computed all committed units. It is zero if they come from
+	// several builds, or if Spec is not hermetic.
+	Build digest.Hash `json:"build,omitzero"`
+
+	Status  report.Status  `json:"status"`
+	Error   string         `json:"error,omitempty"`
+	Summary report.Summary `json:"summary"`
+	// Pending maps a path to a leaf of the split tree that has no result yet. Summary and Pending
+	// together cover the job exactly once.
+	Pending map[string]job.Unit `json:"pending,omitempty"`
+	// Join is the unit that becomes pending when no other is.
+	Join               *job.Unit `json:"join,omitempty"`
+	CommittedUnitCount int64     `json:"committed_unit_count"`
+	ResumeCount        int       `json:"resume_count,omitempty"`
+	// Revision is the log index of the last change.
+	Revision uint64 `json:"revision"`
+}
+
+// state is the content of a snapshot.
+type state struct {
+	Version  int    `json:"version"`
+	Revision uint64 `json:"revision"`
+	// Jobs is in order of submission.
+	Jobs []*Job `json:"jobs"`
+	// Revoked has the keys of api.RevokeRequest, and Draining has worker names.
+	Revoked  map[string]bool `json:"revoked"`
+	Draining map[string]bool `json:"draining"`
+	// ControlKeys has the request keys of the latest Control commands.
+	ControlKeys []string `json:"control_keys"`
+}
+
+// Ledger is safe for concurrent readers, but not for a reader concurrent with Apply.
+type Ledger struct {
+	state
+
+	// The indexes are functions of state.
+	jobsByID map[string]*Job
+	// completeJobs has a job for each key whose result is known. Of several it has the least ID, which
+	// does not depend on whether the index was built by commands or from a snapshot.
+	completeJobs map[resultKey]*Job
+	// activeJobCounts counts the jobs that are not final, by developer.
+	activeJobCounts  map[string]int
+	activeJobCount   int
+	pendingUnitCount int
+}
+
+// New returns an empty ledger.
+func New() *Ledger {
+	l := &Ledger{state: state{Version: formatVersion, Revoked: map[string]bool{}, Draining: map[string]bool{}}}
+	l.buildIndexes()
+	return l
+}
+
+// Restore decodes the result of Capture.
+func Restore(snapshot []byte) (*Ledger, error) {
+	l := &Ledger{}
+	if err := codec.Unmarshal(snapshot, &l.state); err != nil {
+		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
+	}
+	if err := checkFormatVersion("snapshot", l.Version); err != nil {
+		return nil, err
+	}
+	l.Version = formatVersion
+	l.buildIndexes()
+	return l, nil
+}
+
+// Capture returns a function that encodes the present state. It may run concurrently with Apply.
+func (l *Ledger) Capture() func() ([]byte, error) {
+	captured := l.state
+	captured.Revoked, captured.Draining = maps.Clone(l.Revoked), maps.Clone(l.Draining)
+	captured.ControlKeys = slices.Clone(l.ControlKeys)
+	captured.Jobs = make([]*Job, len(l.Jobs))
+	for index, record := range l.Jobs {
+		clone := *record // Summary.Merge copies on write.
+		clone.Pending = maps.Clone(record.Pending)
+		captured.Jobs[index] = &clone
+	}
+	return func() ([]byte, error) { return codec.Marshal(captured) }
+}
+
+func (l *Ledger) buildIndexes() {
+	l.jobsByID, l.completeJobs, l.activeJobCounts = map[string]*Job{}, map[resultKey]*Job{}, map[string]int{}
+	l.activeJobCount, l.pendingUnitCount = 0, 0
+	for _, record := range l.Jobs {
+		l.jobsByID[record.ID] = record
+		l.indexJob(record, +1)
+	}
+}
+
+// indexJob adds the job to the indexes that depend on its status and its pending units, or with a sign
+// of -1 removes it. A complete job never changes, so it is never removed.
+func (l *Ledger) indexJob(record *Job, sign int) {
+	key := resultKey{record.Spec, record.Build}
+	if !record.Status.IsFinal() {
+		l.activeJobCounts[record.Developer] += sign
+		l.activeJobCount += sign
+		l.pendingUnitCount += sign * len(record.Pending)
+	} else if known := l.completeJobs[key]; record.Status == report.Complete && (known == nil || record.ID < known.ID) {
+		l.completeJobs[key] = record
+	}
+}
+
+// modifyJob runs change, and keeps the indexes, the revision and the finishing time consistent with it.
+func (l *Ledger) modifyJob(record *Job, now time.Time, change func()) {
+	l.indexJob(record, -1)
+	change()
+	record.Revision, record.FinishedAt = l.Revision, time.Time{}
+	if record.Status.IsFinal() {
+		record.FinishedAt = now
+	}
+	l.indexJob(record, +1)
+}

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// GetJobs answers a query from developer. The result stays valid when the ledger changes.
+func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, error) {
+	selected, failure := l.selectJobs(query.JobSelection, developer)
+	if failure != nil {
+		return api.JobList{}, failure
+	}
+	return l.listJobs(selected, query), nil
+}
+
+// selectJobs returns each selected job once.
+func (l *Ledger) selectJobs(selection api.JobSelection, caller string) ([]*Job, *api.Error) {
+	var selected []*Job
+	isSelected := make(map[*Job]bool, len(selection.JobIDs))
+	for _, id := range selection.JobIDs {
+		record := l.jobsByID[id]
+		if record == nil {
+			return nil, api.NewError(api.NotFound, "job %.100q does not exist, or has passed its retention time", id)
+		}
+		if !isSelected[record] {
+			isSelected[record], selected = true, append(selected, record)
+		}
+	}
+	if selection.Batch == "" && len(selection.JobIDs) > 0 {
+		return selected, nil
+	}
+	owner, isFound := cmp.Or(selection.Developer, caller), false
+	for _, record := range l.Jobs {
+		if (selection.Batch == "" || record.Batch == selection.Batch) && (owner == api.AllDevelopers || record.Developer == owner) {
+			isFound = true
+			if !isSelected[record] {
+				selected = append(selected, record)
+			}
+		}
+	}
+	if !isFound && selection.Batch != "" {
+		return nil, api.NewError(api.NotFound, "developer %q has no batch %q", owner, selection.Batch)
+	}
+	return selected, nil
+}
+
+func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
+	list := api.JobList{Revision: l.Revision}
+	for _, record := range records {
+		if record.Revision <= query.ChangedAfter {
+			continue
+		}
+		view := api.Job{
+			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
+				ReusedFrom: record.ReusedFrom, Summary: record.Summary},
+			Spec: record.Spec, Developer: record.Developer, Batch: record.Batch,
+			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
+			FindingCount: len(record.Summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
+		}
+		if query.OmitFindings {
+			view.Report.Findings = nil
+		}
+		list.Jobs = append(list.Jobs, view)
+	}
+	return list
+}
+
+// ListBatches returns the batches of all developers, newest first.
+func (l *Ledger) ListBatches() []api.Batch {
+	var batches []api.Batch
+	indexes := map[[2]string]int{}
+	for _, record := range l.Jobs {
+		key := [2]string{record.Developer, record.Batch}
+		index, isKnown := indexes[key]
+		if !isKnown {
+			index, indexes[key] = len(batches), len(batches)
+			batches = append(batches,
+				api.Batch{Name: record.Batch, Developer: record.Developer, SubmittedAt: record.SubmittedAt, JobCounts: map[report.Status]int{}})
+		}
+		batches[index].JobCounts[record.Status]++
+		if len(record.Summary.Findings) > 0 {
+			batches[index].FailedJobCount++
+		}
+	}
+	slices.Reverse(batches)
+	return batches
+}
+
+// ListLiveBlobs returns the blobs that a retained job may still need, to run, to resume or to replay a witness.
+func (l *Ledger) ListLiveBlobs() []digest.Hash {
+	live := map[digest.Hash]bool{}
+	for _, record := range l.Jobs {
+		live[record.Spec.Trace], live[record.Spec.Target] = true, true
+		for _, text := range record.Summary.Artifacts {
+			if hash, err := digest.ParseHash(text); err == nil {
+				live[hash] = true
+			}
+		}
+		units := slices.Collect(maps.Values(record.Pending))
+		if record.Join != nil {
+			units = append(units, *record.Join)
+		}
+		for _, unit := range units {
+			for _, hash := range unit.Blobs {
+				live[hash] = true
+			}
+		}
+	}
+	delete(live, digest.Hash{})
+	return slices.Collect(maps.Keys(live))
+}
+
+// HasExpiredJobs reports whether Command.Expire with limit would remove a job.
+func (l *Ledger) HasExpiredJobs(limit time.Time) bool {
+	return slices.ContainsFunc(l.Jobs, func(record *Job) bool { return record.isExpired(limit) })
+}
+
+// ListRevoked returns the sorted keys of the revoked credentials.
+func (l *Ledger) ListRevoked() []string { return slices.Sorted(maps.Keys(l.Revoked)) }
+
+// GetPendingUnitCount returns the number of pending units of the jobs that are not final.
+func (l *Ledger) GetPendingUnitCount() int { return l.pendingUnitCount }

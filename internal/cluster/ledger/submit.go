@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+const (
+	jobIDLength = 16
+	// The retry times of refusals: a queue drains in seconds, while retention frees records slowly.
+	queueRetryDelay     = 10 * time.Second
+	retentionRetryDelay = time.Hour
+)
+
+// Limits is the admission policy. It travels in each command, so that replicas with different flags
+// still agree.
+type Limits struct {
+	// ActiveJobCount and DeveloperJobCount limit the queued and running jobs, in all and per developer.
+	ActiveJobCount    int `json:"active_job_count"`
+	DeveloperJobCount int `json:"developer_job_count"`
+	// PendingUnitCount is the backlog of units at which no further job is admitted.
+	PendingUnitCount int `json:"pending_unit_count"`
+	// RetainedJobCount limits all jobs, the final ones included.
+	RetainedJobCount int `json:"retained_job_count"`
+}
+
+// Submit creates jobs.
+type Submit struct {
+	Developer string            `json:"developer"`
+	Request   api.SubmitRequest `json:"request"`
+	Limits    Limits            `json:"limits"`
+	// Build is the hash of the leader's program. Only the results of that build are reused.
+	Build digest.Hash `json:"build,omitzero"`
+	// Rejections has the leader's objections, such as a missing blob or a full disk, by index of
+	// submission. They do not apply to a job that exists.
+	Rejections map[int]*api.Error `json:"rejections,omitempty"`
+}
+
+// getJobID derives the ID from what makes two submissions the same, so that a repetition finds the job.
+func (s Submit) getJobID(index int) string {
+	submission, scope := s.Request.Submissions[index], []any{s.Request.Batch}
+	if s.Request.Batch == "" {
+		scope = []any{s.Request.RequestKey, index}
+	}
+	identity, err := codec.Marshal([]any{s.Developer, scope, submission.Name, submission.Spec})
+	if err != nil {
+		panic(err) // These types always have an encoding.
+	}
+	return digest.HashBytes(identity).String()[:jobIDLength]
+}
+
+func (l *Ledger) submitJobs(submit Submit, now time.Time) (effect Effect) {
+	effect.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
+	for index, submission := range submit.Request.Submissions {
+		id := submit.getJobID(index)
+		rejection := submit.Rejections[index]
+		if existing := l.jobsByID[id]; existing != nil {
+			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
+			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
+				rejection = api.NewError(api.Invalid, "job ID %s of %q collides with another job; use another batch name", id, submission.Name)
+			}
+		} else if rejection == nil {
+			record := &Job{
+				ID: id, Name: submission.Name, Developer: submit.Developer, Batch: submit.Request.Batch, Session: submit.Request.Session,
+				Spec: submission.Spec, Cost: submission.Cost, SubmittedAt: now, Revision: l.Revision,
+			}
+			if rejection = l.addJob(record, submit.Build, submit.Limits); rejection == nil && !record.Status.IsFinal() {
+				effect.Activated = append(effect.Activated, record)
+			}
+		}
+		if effect.Submitted[index].Error = rejection; rejection == nil {
+			effect.Submitted[index].JobID = id
+		}
+	}
+	return effect
+}
+
+// addJob adds a new job, or returns the refusal. A job whose result is known is complete at once.
+func (l *Ledger) addJob(record *Job, build digest.Hash, limits Limits) *api.Error {
+	if len(l.Jobs) >= limits.RetainedJobCount {
+		return newRefusal(retentionRetryDelay, "the service retains %d jobs, limit is %d", len(l.Jobs), limits.RetainedJobCount)
+	}
+	if source := l.completeJobs[resultKey{record.Spec, build}]; source != nil {
+		record.Status, record.FinishedAt, record.ReusedFrom = report.Complete, record.SubmittedAt, cmp.Or(source.ReusedFrom, source.ID)
+		record.Summary, record.Build = source.Summary, source.Build
+		record.Summary.Statistics = report.Statistics{}
+	} else {
+		if refusal := l.admitWork(record.Developer, 1, limits); refusal != nil {
+			return refusal
+		}
+		record.Status, record.Pending = report.Queued, map[string]job.Unit{"": {}}
+	}
+	l.Jobs = append(l.Jobs, record)
+	l.jobsByID[record.ID] = record
+	l.indexJob(record, +1)
+	return nil
+}
+
+// admitWork returns the reason why developer may not have jobCount more active jobs, or nil.
+func (l *Ledger) admitWork(developer string, jobCount int, limits Limits) *api.Error {
+	switch {
+	case l.activeJobCounts[developer]+jobCount > limits.DeveloperJobCount:
+		return newRefusal(queueRetryDelay, "developer %q has %d unfinished jobs, limit is %d", developer,
+			l.activeJobCounts[developer], limits.DeveloperJobCount)
+	case l.activeJobCount+jobCount > limits.ActiveJobCount:
+		return newRefusal(queueRetryDelay, "the service has %d unfinished jobs, limit is %d", l.activeJobCount, limits.ActiveJobCount)
+	case l.pendingUnitCount >= limits.PendingUnitCount:
+		return newRefusal(queueRetryDelay, "the service has %d pending work units, limit is %d", l.pendingUnitCount, limits.PendingUnitCount)
+	}
+	return nil
+}
+
+func newRefusal(retryAfter time.Duration, format string, arguments ...any) *api.Error {
+	return &api.Error{Code: api.Refused, Message: fmt.Sprintf(format, arguments...), RetryAfter: retryAfter}
+}

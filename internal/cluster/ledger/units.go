@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"strconv"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// Abandon leaves a job incomplete because one of its units keeps failing.
+type Abandon struct {
+	ID api.UnitID `json:"id"`
+	// ResumeCount must equal the job's, so that the failures before a resumption do not count after it.
+	ResumeCount int    `json:"resume_count"`
+	Reason      string `json:"reason"`
+}
+
+// IsPending reports whether a result for the unit would be committed.
+func (l *Ledger) IsPending(id api.UnitID) bool {
+	record := l.jobsByID[id.JobID]
+	if record == nil || record.Status.IsFinal() {
+		return false
+	}
+	_, isPending := record.Pending[id.Path]
+	return isPending
+}
+
+func (l *Ledger) startJobs(jobIDs []string, now time.Time) {
+	for _, id := range jobIDs {
+		if record := l.jobsByID[id]; record != nil && record.Status == report.Queued {
+			l.modifyJob(record, now, func() { record.Status = report.Running })
+		}
+	}
+}
+
+// completeUnit is the compare-and-swap that makes each state count once: if the unit is pending, it is
+// replaced by its children and its summary is added. A path never becomes pending a second time.
+func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (effect Effect) {
+	id := request.ID
+	if !l.IsPending(id) {
+		return effect
+	}
+	effect.Committed = &id
+	record := l.jobsByID[id.JobID]
+	l.modifyJob(record, now, func() {
+		if record.CommittedUnitCount == 0 && record.Spec.IsHermetic() {
+			record.Build = request.Build
+		} else if record.Build != request.Build {
+			record.Build = digest.Hash{}
+		}
+		record.CommittedUnitCount++
+		delete(record.Pending, id.Path)
+		transition := job.ApplyResult(&record.Summary, record.Join, request.Result, len(record.Pending))
+		record.Status, record.Error, record.Join = transition.Status, transition.Error, transition.Join
+		for index, child := range transition.Added {
+			path := id.Path + "/" + strconv.Itoa(index)
+			record.Pending[path] = child
+			effect.Children = append(effect.Children, path)
+		}
+		if record.Status.IsFinal() {
+			record.Pending, effect.Finished = nil, []*Job{record}
+		}
+	})
+	return effect
+}
+
+func (l *Ledger) abandonJob(abandon Abandon, now time.Time) Effect {
+	record := l.jobsByID[abandon.ID.JobID]
+	if !l.IsPending(abandon.ID) || record.ResumeCount != abandon.ResumeCount {
+		return Effect{}
+	}
+	l.modifyJob(record, now, func() { record.Status, record.Error = report.Incomplete, abandon.Reason })
+	return Effect{Finished: []*Job{record}}
+}

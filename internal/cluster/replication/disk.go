@@ -1,0 +1,290 @@
+package replication
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"lakemoor.example/crashcut/internal/base/durable"
+)
+
+const (
+	diskFormatVersion = 1
+	logFileName       = "log.db"
+	temporarySuffix   = ".new"
+	snapshotPattern   = "snapshot-%020d"
+	// reserveSize is the space in bytes that is allocated past the end of the log, so that running jobs
+	// still commit after another program has filled the disk.
+	reserveSize = 64 << 20
+)
+
+var (
+	headerBucket = []byte("header")
+	headerKey    = []byte("header")
+	entryBucket  = []byte("entries")
+	crcTable     = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// diskHeader is all of a State but the entries and the snapshot's data.
+type diskHeader struct {
+	Version   int       `json:"version"`
+	Slot      int       `json:"slot"`
+	Members   []Member  `json:"members"`
+	HardState HardState `json:"hard_state"`
+	Snapshot  Position  `json:"snapshot"`
+}
+
+// Disk is a Storage in a directory: a bbolt database, and one file for the snapshot that it names.
+// Every record has a checksum, because bbolt has them only for its meta pages.
+type Disk struct {
+	directory string
+	database  *bbolt.DB
+	snapshot  Position
+	// reservedFrom is the size of the database when space was last reserved.
+	reservedFrom int64
+}
+
+// OpenDisk creates or opens the storage in directory, and returns its content.
+func OpenDisk(directory string) (*Disk, State, error) {
+	if err := durable.MakeDirectory(directory); err != nil {
+		return nil, State{}, err
+	}
+	path := filepath.Join(directory, logFileName)
+	if err := createDatabase(path); err != nil {
+		return nil, State{}, fmt.Errorf("create %s: %w", path, err)
+	}
+	database, err := openDatabase(path)
+	if err != nil {
+		return nil, State{}, fmt.Errorf("open %s, which no other coordinator may use: %w", path, err)
+	}
+	d := &Disk{directory: directory, database: database}
+	state, err := d.loadState()
+	if err != nil {
+		err = fmt.Errorf("read %s: %w; if the other coordinators are intact, remove this directory and start again", directory, err)
+	} else {
+		// bbolt syncs the file, but not its name.
+		err = durable.SyncDirectory(directory)
+	}
+	if err != nil {
+		return nil, State{}, errors.Join(err, database.Close())
+	}
+	d.snapshot = state.Snapshot.Position
+	return d, state, nil
+}
+
+func openDatabase(path string) (*bbolt.DB, error) {
+	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: 5 * time.Second, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
+}
+
+// createDatabase creates path atomically unless it exists. bbolt's own initialization is not atomic: a
+// power loss or a full disk can leave a file that never opens again.
+func createDatabase(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	temporaryPath := path + temporarySuffix
+	if err := os.RemoveAll(temporaryPath); err != nil {
+		return err
+	}
+	database, err := openDatabase(temporaryPath)
+	if err == nil {
+		err = database.Close()
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}
+
+// Close releases the directory.
+func (d *Disk) Close() error { return d.database.Close() }
+
+func (d *Disk) loadState() (state State, err error) {
+	err = d.database.View(func(transaction *bbolt.Tx) error {
+		if transaction.Bucket(headerBucket) == nil {
+			return nil
+		}
+		var header diskHeader
+		if err := decodeRecord(transaction.Bucket(headerBucket).Get(headerKey),
+			func(data []byte) error { return json.Unmarshal(data, &header) }); err != nil {
+			return fmt.Errorf("header: %w", err)
+		}
+		if header.Version != diskFormatVersion {
+			return fmt.Errorf("format version is %d, expected %d", header.Version, diskFormatVersion)
+		}
+		state = State{Slot: header.Slot, Members: header.Members, HardState: header.HardState, Snapshot: Snapshot{Position: header.Snapshot}}
+		return transaction.Bucket(entryBucket).ForEach(func(_, record []byte) error {
+			entry, expectedIndex := &raftpb.Entry{}, header.Snapshot.Index+uint64(len(state.Entries))+1
+			if err := decodeRecord(record, func(data []byte) error { return proto.Unmarshal(data, entry) }); err != nil {
+				return fmt.Errorf("log entry %d: %w", expectedIndex, err)
+			}
+			if entry.GetIndex() != expectedIndex {
+				return fmt.Errorf("log entry %d is missing", expectedIndex)
+			}
+			state.Entries = append(state.Entries, entry)
+			return nil
+		})
+	})
+	if err != nil || state.Snapshot.Position.Index == 0 {
+		return state, err
+	}
+	path := d.getSnapshotPath(state.Snapshot.Position)
+	record, err := os.ReadFile(path)
+	if err != nil {
+		return state, err
+	}
+	if err := decodeRecord(record, func(data []byte) error { state.Snapshot.Data = data; return nil }); err != nil {
+		return state, fmt.Errorf("%s: %w", path, err)
+	}
+	return state, nil
+}
+
+// Save implements Storage.
+func (d *Disk) Save(update Update) error {
+	header := diskHeader{
+		Version:   diskFormatVersion,
+		Slot:      update.Slot,
+		Members:   update.Members,
+		HardState: update.HardState,
+		Snapshot:  d.snapshot,
+	}
+	if update.Snapshot.Index > 0 {
+		header.Snapshot = update.Snapshot
+	}
+	var size int64
+	err := d.database.Update(func(transaction *bbolt.Tx) error {
+		size = transaction.Size()
+		headers, headerError := transaction.CreateBucketIfNotExists(headerBucket)
+		entries, entryError := transaction.CreateBucketIfNotExists(entryBucket)
+		data, encodeError := json.Marshal(header)
+		if err := errors.Join(headerError, entryError, encodeError); err != nil {
+			return err
+		}
+		return errors.Join(headers.Put(headerKey, appendChecksum(data)), updateEntries(entries, update))
+	})
+	if err != nil {
+		return fmt.Errorf("write %s: %w", d.database.Path(), err)
+	}
+	if d.reservedFrom == 0 || size > d.reservedFrom+reserveSize/8 {
+		d.reserveSpace(size)
+	}
+	if header.Snapshot == d.snapshot {
+		return nil
+	}
+	d.snapshot = header.Snapshot
+	return d.removeOldSnapshots()
+}
+
+func updateEntries(bucket *bbolt.Bucket, update Update) error {
+	bucket.FillPercent = 1 // Keys are only appended.
+	const noLimit = ^uint64(0)
+	var err error
+	if update.DiscardsLog {
+		err = deleteEntries(bucket, 0, noLimit)
+	} else if update.Snapshot.Index > 0 {
+		err = deleteEntries(bucket, 0, update.Snapshot.Index)
+	}
+	if err != nil || len(update.Entries) == 0 {
+		return err
+	}
+	if err := deleteEntries(bucket, update.Entries[0].GetIndex(), noLimit); err != nil {
+		return err
+	}
+	for _, entry := range update.Entries {
+		data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(entry)+crc32.Size), entry)
+		if err != nil {
+			return err
+		}
+		if err := bucket.Put(toKey(entry.GetIndex()), appendChecksum(data)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteEntries removes the indexes from first to last inclusive. It collects them first, because a
+// bbolt cursor skips keys after a deletion.
+func deleteEntries(bucket *bbolt.Bucket, first, last uint64) error {
+	var keys [][]byte
+	cursor := bucket.Cursor()
+	for key, _ := cursor.Seek(toKey(first)); key != nil && binary.BigEndian.Uint64(key) <= last; key, _ = cursor.Next() {
+		keys = append(keys, key)
+	}
+	for _, key := range keys {
+		if err := bucket.Delete(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteSnapshot implements Storage. The file needs no atomic rename: nothing reads it before Save names it.
+func (d *Disk) WriteSnapshot(snapshot Snapshot) error {
+	path := d.getSnapshotPath(snapshot.Position)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, dataError := file.Write(snapshot.Data)
+	_, checksumError := file.Write(binary.BigEndian.AppendUint32(nil, crc32.Checksum(snapshot.Data, crcTable)))
+	if err := errors.Join(dataError, checksumError, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return durable.SyncDirectory(d.directory)
+}
+
+func (d *Disk) removeOldSnapshots() error {
+	files, err := os.ReadDir(d.directory)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		var index uint64
+		if _, err := fmt.Sscanf(file.Name(), snapshotPattern, &index); err == nil && index < d.snapshot.Index {
+			if err := os.Remove(filepath.Join(d.directory, file.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// reserveSpace allocates blocks without changing the file's size. bbolt grows the file with ftruncate,
+// which allocates none. If there is no space for a reserve, the log works without one.
+func (d *Disk) reserveSpace(size int64) {
+	d.reservedFrom = size
+	if file, err := os.OpenFile(d.database.Path(), os.O_WRONLY, 0); err == nil {
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, size, reserveSize)
+		_ = file.Close() // Nothing was written.
+	}
+}
+
+func (d *Disk) getSnapshotPath(position Position) string {
+	return filepath.Join(d.directory, fmt.Sprintf(snapshotPattern, position.Index))
+}
+
+func toKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
+
+func appendChecksum(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, crcTable))
+}
+
+// decodeRecord verifies the trailing checksum of record, and passes the rest to decode.
+func decodeRecord(record []byte, decode func([]byte) error) error {
+	length := len(record) - crc32.Size
+	if length < 0 || crc32.Checksum(record[:length], crcTable) != binary.BigEndian.Uint32(record[length:]) {
+		return errors.New("checksum mismatch")
+	}
+	return decode(record[:length])
+}

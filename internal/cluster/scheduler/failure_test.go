@@ -1,0 +1,89 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+func (l *testLeader) reportMissingProgram(name string, id api.UnitID) {
+	l.Scheduler.FailUnit(api.FailRequest{WorkerName: name, ID: id, Message: "sqlite3: not found", IsProgramMissing: true})
+	l.workers[name].Running = nil
+}
+
+func (l *testLeader) requireWorker(name string, state api.NodeState, fault string) {
+	l.t.Helper()
+	workers := append(l.Scheduler.ListWorkers(), l.Scheduler.ListLostWorkers()...)
+	workers = slices.DeleteFunc(workers, func(w api.Worker) bool { return w.Name != name })
+	if len(workers) != 1 || workers[0].State != state || !strings.Contains(workers[0].Fault, fault) {
+		l.t.Fatalf("worker %s is listed as %+v, expected the state %s and the fault %q", name, workers, state, fault)
+	}
+}
+
+func TestFailedUnitWaitsForAnotherWorker(t *testing.T) {
+	l := newTestLeader(t)
+	id := l.submitJob("ada", "night", 9)
+	l.getWorker("busy")
+	l.requireGrants("broken", id)
+	l.failUnit("broken", id, false)
+	l.advanceTime(time.Minute)
+	l.requireGrants("broken", l.submitJob("ada", "night", 1))
+	l.requireGrants("busy", id)
+}
+
+func TestWorkersWithoutTheProgramAreSuspended(t *testing.T) {
+	l := newTestLeader(t)
+	id := l.submitJob("ada", "night", 1)
+	l.getWorker("healthy")
+	l.advanceTime(time.Second)
+	for index := range 2 * maximumFailureCount {
+		l.requireGrants(fmt.Sprint(index), id)
+		l.reportMissingProgram(fmt.Sprint(index), id)
+	}
+	l.requireGrants("healthy", id)
+	l.applyCommand(ledger.Command{Complete: &api.CompleteRequest{WorkerName: "healthy", ID: id}})
+	l.requireWorker("0", api.WorkerSuspended, "sqlite3: not found")
+	l.submitJob("ada", "night", 2)
+	l.requireGrants("0")
+}
+
+func TestProgramThatNoWorkerHasLeavesTheJobIncomplete(t *testing.T) {
+	l := newTestLeader(t)
+	id := l.submitJob("ada", "night", 1)
+	l.getWorker("b")
+	for _, name := range []string{"a", "b", "a", "b"} {
+		l.advanceTime(time.Second)
+		l.requireGrants(name, id)
+		l.reportMissingProgram(name, id)
+	}
+	l.advanceTime(time.Second)
+	l.requireStatus(id, report.Incomplete, "sqlite3: not found")
+	l.requireWorker("a", api.WorkerActive, "")
+}
+
+func TestWorkerGetsNothingWhileItReportsAFault(t *testing.T) {
+	l := newTestLeader(t)
+	id := l.submitJob("ada", "night", 1)
+	l.getWorker("a").Fault = "the scratch directory is full"
+	l.requireGrants("a")
+	l.requireWorker("a", api.WorkerSuspended, "is full")
+	l.getWorker("a").Fault = ""
+	l.advanceTime(time.Second)
+	l.requireGrants("a", id)
+}
+
+func TestLostWorkerIsListedUntilItReturns(t *testing.T) {
+	l := newTestLeader(t)
+	l.requireGrants("a")
+	clear(l.workers)
+	l.advanceTime(time.Minute)
+	l.requireWorker("a", api.WorkerLost, "")
+	l.requireGrants("a")
+	l.requireWorker("a", api.WorkerActive, "")
+}

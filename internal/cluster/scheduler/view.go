@@ -1,0 +1,67 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+)
+
+// A lost worker is listed for one night, and the list is bounded.
+const (
+	lostWorkerRetention    = 16 * time.Hour
+	maximumLostWorkerCount = 1000
+)
+
+// lostWorker is the last view of a worker that has timed out.
+type lostWorker struct {
+	view    api.Worker
+	heardAt time.Duration
+}
+
+func (s *Scheduler) recordLostWorker(w *worker) {
+	view := s.describeWorker(w)
+	view.State = api.WorkerLost
+	s.lostWorkers = append(s.lostWorkers[max(0, len(s.lostWorkers)+1-maximumLostWorkerCount):], lostWorker{view, w.heardAt})
+}
+
+func (s *Scheduler) describeWorker(w *worker) api.Worker {
+	view := api.Worker{
+		Name: w.name, Address: w.address, State: api.WorkerActive, Fault: cmp.Or(w.reportedFault, w.suspensionCause), SlotCount: w.slotCount,
+		Running: []api.UnitID{}, IsDraining: s.ledger.Draining[w.name], BlobCount: len(w.blobs), HeartbeatAge: s.now - w.heardAt,
+	}
+	for _, l := range w.leases {
+		view.Running = append(view.Running, l.unit.getID())
+	}
+	switch {
+	case view.IsDraining && len(view.Running) > 0:
+		view.State = api.WorkerDraining
+	case view.IsDraining:
+		view.State = api.WorkerDrained
+	case s.isSuspended(w):
+		view.State = api.WorkerSuspended
+	}
+	return view
+}
+
+// ListWorkers returns the live workers, sorted by name.
+func (s *Scheduler) ListWorkers() []api.Worker {
+	workers := make([]api.Worker, len(s.workers))
+	for index, w := range s.workers {
+		workers[index] = s.describeWorker(w)
+	}
+	slices.SortFunc(workers, func(a, b api.Worker) int { return strings.Compare(a.Name, b.Name) })
+	return workers
+}
+
+// ListLostWorkers returns the workers that have timed out under this leader and have not returned, newest first.
+func (s *Scheduler) ListLostWorkers() (workers []api.Worker) {
+	for _, lost := range slices.Backward(s.lostWorkers) {
+		if lost.view.HeartbeatAge = s.now - lost.heardAt; lost.view.HeartbeatAge < lostWorkerRetention {
+			workers = append(workers, lost.view)
+		}
+	}
+	return workers
+}

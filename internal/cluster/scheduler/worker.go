@@ -1,0 +1,171 @@
+package scheduler
+
+import (
+	"container/list"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+)
+
+// renewalTimeout is the time after which a lease ends if its worker's heartbeats do not list it. It
+// covers a heartbeat that was sent before the grant arrived.
+const renewalTimeout = 3 * api.HeartbeatInterval
+
+// worker is one process that has been heard from within workerTimeout.
+type worker struct {
+	name, address string
+	incarnation   uint64
+	// formerIncarnation is that of the process of the same name which this one has replaced, or nil.
+	formerIncarnation *uint64
+	slotCount         int
+	heardAt           time.Duration
+
+	leases []*lease
+	// request is the unanswered long poll, and idleElement the worker's element in idleWorkers.
+	request     *Request
+	idleElement *list.Element
+	// suspension doubles with each consecutive fault.
+	suspension, suspendedUntil time.Duration
+	suspensionCause            string
+	// reportedFault is api.WorkerState.Fault of the latest heartbeat.
+	reportedFault string
+
+	blobs        map[digest.Hash]bool
+	hasInventory bool
+}
+
+// RecordHeartbeat renews a worker's leases.
+func (s *Scheduler) RecordHeartbeat(state api.WorkerState) (api.HeartbeatResponse, error) {
+	w, obsolete, err := s.updateWorker(state)
+	if err != nil {
+		return api.HeartbeatResponse{}, err
+	}
+	w.reportedFault = state.Fault
+	s.updateIdleness(w)
+	s.releaseLeases(w, func(l *lease) bool { return s.now-l.renewedAt > renewalTimeout })
+	s.dispatchUnits()
+	return api.HeartbeatResponse{Obsolete: obsolete, NeedsInventory: !w.hasInventory, PeerVersion: s.peerVersion}, nil
+}
+
+// updateWorker registers or refreshes a worker, and returns the units that it runs needlessly.
+func (s *Scheduler) updateWorker(state api.WorkerState) (w *worker, obsolete []api.UnitID, err error) {
+	if w, err = s.registerWorker(state); err != nil {
+		return nil, nil, err
+	}
+	w.heardAt, w.slotCount = s.now, state.SlotCount
+	for _, id := range state.Running {
+		u := s.findUnit(id)
+		if u == nil {
+			obsolete = append(obsolete, id)
+		} else if l := u.findLease(w); l != nil {
+			l.renewedAt = s.now
+		} else if u.failedWorker != w {
+			s.counters.AdoptedLeases++
+			s.addLease(u, w)
+		}
+	}
+
+	if state.IsInventory {
+		s.removeAllHolders(w)
+		w.hasInventory = true
+	}
+	for _, hash := range state.RemovedBlobs {
+		s.removeHolder(hash, w)
+	}
+	for _, hash := range state.AddedBlobs {
+		s.addHolder(hash, w)
+	}
+	return w, obsolete, nil
+}
+
+func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
+	known := s.workersByName[state.Name]
+	if known != nil && known.incarnation == state.Incarnation {
+		return known, nil
+	}
+	w := &worker{name: state.Name, address: state.Address, incarnation: state.Incarnation, reportedFault: state.Fault,
+		blobs: map[digest.Hash]bool{}}
+	if known != nil {
+		if known.formerIncarnation != nil && *known.formerIncarnation == state.Incarnation {
+			return nil, api.NewError(api.Invalid, "worker name %q is in use by another process at %s", state.Name, known.address)
+		}
+		w.formerIncarnation = &known.incarnation
+		s.removeWorker(known, "it restarted")
+	}
+	s.workersByName[w.name], s.workers = w, append(s.workers, w)
+	s.lostWorkers = slices.DeleteFunc(s.lostWorkers, func(lost lostWorker) bool { return lost.view.Name == w.name })
+	s.peerVersion += hashAddress(w.address)
+	return w, nil
+}
+
+func (s *Scheduler) removeWorker(w *worker, cause string) {
+	s.CancelRequest(w.request)
+	for len(w.leases) > 0 {
+		l := w.leases[0]
+		s.removeLease(l)
+		s.recordLoss(l.unit, "worker "+w.name+": "+cause)
+	}
+	s.removeAllHolders(w)
+	delete(s.workersByName, w.name)
+	s.workers = removeElement(s.workers, w)
+	s.peerVersion -= hashAddress(w.address)
+}
+
+func (s *Scheduler) expireWorkers() {
+	var expired []*worker
+	for _, w := range s.workers {
+		if s.now-w.heardAt > workerTimeout {
+			expired = append(expired, w)
+		}
+		s.updateIdleness(w) // A suspension or a drain may have ended.
+	}
+	for _, w := range expired {
+		s.recordLostWorker(w)
+		s.removeWorker(w, "no heartbeat for "+workerTimeout.String())
+	}
+}
+
+// hashAddress returns an address's term of the peer version. The version is a function of the set of
+// workers, so a new leader arrives at the same one.
+func hashAddress(address string) uint64 {
+	hash := digest.HashBytes([]byte(address))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+func (s *Scheduler) addHolder(hash digest.Hash, w *worker) {
+	if !hash.IsZero() && !w.blobs[hash] {
+		w.blobs[hash], s.holders[hash] = true, append(s.holders[hash], w)
+	}
+}
+
+func (s *Scheduler) removeHolder(hash digest.Hash, w *worker) {
+	delete(w.blobs, hash)
+	if s.holders[hash] = removeElement(s.holders[hash], w); len(s.holders[hash]) == 0 {
+		delete(s.holders, hash)
+	}
+}
+
+func (s *Scheduler) removeAllHolders(w *worker) {
+	for hash := range w.blobs {
+		s.removeHolder(hash, w)
+	}
+}
+
+// ListPeers returns the sorted addresses of the workers.
+func (s *Scheduler) ListPeers() []string {
+	addresses := make([]string, len(s.workers))
+	for index, w := range s.workers {
+		addresses[index] = w.address
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// GetPeerVersion returns a hash of the result of ListPeers.
+func (s *Scheduler) GetPeerVersion() uint64 { return s.peerVersion }
+
+// HasWorker reports whether a worker of that name is registered.
+func (s *Scheduler) HasWorker(name string) bool { return s.workersByName[name] != nil }

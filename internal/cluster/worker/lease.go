@@ -1,0 +1,123 @@
+package worker
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+const (
+	leaseWait = 15 * time.Second
+	// heartbeatTimeout bounds the age of the list of running units that a retried heartbeat carries.
+	heartbeatTimeout = 4 * time.Second
+	// peerListInterval bounds the rate of peer list downloads. Without it, a starting cluster of N
+	// workers would download N lists of N addresses every second.
+	peerListInterval = 2 * time.Second
+)
+
+func (w *worker) getState() (state api.WorkerState, freeSlotCount int) {
+	state = api.WorkerState{Name: w.config.Name, Incarnation: w.incarnation, Address: w.config.Address, SlotCount: w.config.SlotCount}
+	if err := job.CheckScratchSpace(w.scratchRoot); err != nil {
+		state.Fault = err.Error()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	state.Running = slices.Collect(maps.Keys(w.running))
+	return state, w.freeSlotCount
+}
+
+// leaseUnits keeps one lease request in flight while a slot is free. The units run until lifetime ends.
+func (w *worker) leaseUnits(ctx, lifetime context.Context) {
+	for ctx.Err() == nil {
+		state, freeSlotCount := w.getState()
+		if freeSlotCount == 0 {
+			select {
+			case <-ctx.Done():
+			case <-w.slotFreed:
+			}
+			continue
+		}
+		requestedAt := time.Now()
+		grants, err := w.client.LeaseUnits(ctx, api.LeaseRequest{Worker: state, UnitCount: freeSlotCount, Wait: leaseWait})
+		if err != nil {
+			w.handleCallError(ctx, "lease", err)
+		}
+		for _, grant := range grants {
+			w.config.Logger.Debug("unit granted", "unit", grant.ID.String(), "requested_at", requestedAt)
+			w.startUnit(lifetime, grant)
+		}
+	}
+}
+
+// sendHeartbeats renews the leases, which also announces them to a new leader, and reports the changes
+// of the blob cache.
+func (w *worker) sendHeartbeats(ctx context.Context) {
+	// reportedBlobs is nil if the leader's copy of the cache's content is unknown.
+	var reportedBlobs map[digest.Hash]bool
+	for hadFault := false; ctx.Err() == nil; {
+		startedAt := time.Now()
+		state, _ := w.getState()
+		if state.Fault != "" && !hadFault {
+			w.config.Logger.Warn("the worker accepts no units", "error", state.Fault)
+		}
+		hadFault = state.Fault != ""
+		cachedBlobs := w.cache.ListBlobs()
+		state.AddedBlobs, state.RemovedBlobs = subtractSet(cachedBlobs, reportedBlobs), subtractSet(reportedBlobs, cachedBlobs)
+		state.IsInventory = reportedBlobs == nil
+		callContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		response, err := w.client.SendHeartbeat(callContext, state)
+		cancel()
+		if reportedBlobs = cachedBlobs; err != nil || response.NeedsInventory {
+			reportedBlobs = nil
+		}
+		if err != nil {
+			w.handleCallError(ctx, "heartbeat", err)
+			continue
+		}
+		w.cancelUnits(response.Obsolete)
+		select {
+		case <-w.peersChanged:
+		default:
+		}
+		w.peersChanged <- response.PeerVersion
+		waitForDuration(ctx, api.HeartbeatInterval-time.Since(startedAt))
+	}
+}
+
+func subtractSet(minuend, subtrahend map[digest.Hash]bool) (difference []digest.Hash) {
+	for hash := range minuend {
+		if !subtrahend[hash] {
+			difference = append(difference, hash)
+		}
+	}
+	return difference
+}
+
+// followPeers downloads the peer list when a heartbeat reports a new version of it.
+func (w *worker) followPeers(ctx context.Context) {
+	var current *api.PeerList
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case version := <-w.peersChanged:
+			if current != nil && current.Version == version {
+				continue
+			}
+		}
+		peers, err := w.client.ListPeers(ctx)
+		if err != nil {
+			w.handleCallError(ctx, "list peers", err)
+			continue
+		}
+		current = &peers
+		w.table.SetMembers(peers.Workers)
+		w.revocations.SetKeys(peers.Revoked)
+		waitForDuration(ctx, peerListInterval)
+	}
+}

@@ -1,0 +1,125 @@
+package tally
+
+import (
+	"bytes"
+	"fmt"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/count/statespace"
+)
+
+// countTask is a range of a stored statespace.Batch. It needs neither the trace nor the classes.
+type countTask struct {
+	Batch digest.Hash `json:"batch"`
+	First int         `json:"first,omitempty"`
+	End   int         `json:"end"`
+	// Budget is the work of the unit and its descendants. It is noLimit for a part of the total.
+	Budget int64 `json:"budget,omitempty"`
+	// ChildCount, if not 0, is the number of tasks into which the unit splits even if Budget does not cover them.
+	ChildCount int `json:"child_count,omitempty"`
+	// WasTried is whether a unit has spent a slice on the task and dropped it, so that the next one splits it early.
+	WasTried bool `json:"was_tried,omitempty"`
+}
+
+// progress is what units pass to the join unit.
+type progress struct {
+	Equations []statespace.Equation
+	// Waiting holds the tasks that need more of the job's budget.
+	Waiting []countTask
+	// Spent is the work that counts against the budget. A job whose total is hard may spend as much again as
+	// that takes, so the work of the total's units is negative.
+	Spent int64
+	// Parts are the tallied regions of a job that seems to be over its budget, and HardRegions the others.
+	Parts       []part
+	HardRegions []regionTask
+}
+
+func (p *progress) addProgress(other progress) {
+	p.Equations, p.Waiting = append(p.Equations, other.Equations...), append(p.Waiting, other.Waiting...)
+	p.Spent, p.Parts = p.Spent+other.Spent, append(p.Parts, other.Parts...)
+	p.HardRegions = append(p.HardRegions, other.HardRegions...)
+}
+
+// split is an encoded batch, and the ends of the ranges into which it is divided.
+type split struct {
+	Batch []byte
+	Ends  []int
+}
+
+// splitBatch adds to equations those of the split. The split is empty if it has finished the batch.
+func splitBatch(batch *statespace.Batch, rangeCount int, p policy, workBudget *statespace.WorkBudget, equations *[]statespace.Equation) split {
+	if batch.IsFinished() {
+		return split{}
+	}
+	added, ends := batch.Split(rangeCount, p.splitWork, workBudget)
+	if *equations = append(*equations, added...); batch.IsFinished() {
+		return split{}
+	}
+	return split{batch.Encode(), ends}
+}
+
+// storeSplit returns a task without a budget for each range of s.
+func (u *unitRun) storeSplit(s split) (tasks []countTask, err error) {
+	if len(s.Ends) == 0 {
+		return nil, nil
+	}
+	hash, err := u.blobs.putBlob(append([]byte(batchHeader), s.Batch...))
+	first := 0
+	for _, end := range s.Ends {
+		tasks, first = append(tasks, countTask{Batch: hash, First: first, End: end}), end
+	}
+	return tasks, err
+}
+
+// addCountUnit adds a child that runs task with the budget.
+func (u *unitRun) addCountUnit(task countTask, budget int64) {
+	task.Budget = budget
+	u.result.Children = append(u.result.Children, unitKind.NewUnit(payload{Count: &task}, task.Batch))
+}
+
+// runCountTask works on task for a slice, and splits the rest. The parts become children if the budget of the
+// task has a slice for each, and otherwise wait for the join unit, which has what other tasks did not spend.
+func (u *unitRun) runCountTask(task countTask) error {
+	data, err := u.blobs.getBlob(task.Batch)
+	if err != nil {
+		return err
+	}
+	batch, err := statespace.DecodeBatch(bytes.TrimPrefix(data, []byte(batchHeader)), task.First, task.End)
+	if err != nil {
+		return inputError{fmt.Errorf("blob %s: %w", task.Batch, err)}
+	}
+	u.policy = u.policy.scaleToBudget(task.Budget)
+	if u.workBudget.Limit = min(task.Budget, u.policy.sliceWork); task.WasTried {
+		u.workBudget.Limit = u.policy.splitWork
+	}
+	output := progress{Equations: batch.Count(&u.workBudget)}
+	childCount := max(task.ChildCount, int(min(maxChildCount, (task.Budget-u.workBudget.Work-u.policy.splitWork)/u.policy.sliceWork)))
+	if task.WasTried {
+		childCount = max(childCount, 2)
+	}
+	if !batch.IsFinished() && childCount < 2 {
+		// Most jobs that get here are far over their budget, so what the task has done is not worth a blob.
+		output = progress{Waiting: []countTask{{Batch: task.Batch, First: task.First, End: task.End, WasTried: true}}}
+	} else if err := u.passOnBatch(batch, childCount, task.Budget, &output); err != nil {
+		return err
+	}
+	if output.Spent = u.workBudget.Work; task.Budget == noLimit {
+		output.Spent = -u.workBudget.Work
+	}
+	return u.storeProgress(output)
+}
+
+func (u *unitRun) passOnBatch(batch *statespace.Batch, childCount int, budget int64, output *progress) error {
+	children, err := u.storeSplit(splitBatch(batch, childCount, u.policy, &u.workBudget, &output.Equations))
+	for _, child := range children {
+		switch share := (budget - u.workBudget.Work) / int64(len(children)); {
+		case budget == noLimit:
+			u.addCountUnit(child, noLimit)
+		case share >= u.policy.sliceWork/2:
+			u.addCountUnit(child, share)
+		default:
+			output.Waiting = append(output.Waiting, child)
+		}
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package tally
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// memoryBlobs is a unitBlobs for the units of one process.
+type memoryBlobs struct{ contents sync.Map }
+
+func (b *memoryBlobs) getBlob(hash digest.Hash) ([]byte, error) {
+	if data, exists := b.contents.Load(hash); exists {
+		return data.([]byte), nil
+	}
+	return nil, fmt.Errorf("no unit has stored blob %s", hash)
+}
+
+func (b *memoryBlobs) putBlob(data []byte) (digest.Hash, error) {
+	hash := digest.HashBytes(data)
+	b.contents.Store(hash, data)
+	return hash, nil
+}
+
+// runLocally runs all units of a job on all cores, and returns the parts that its verdicts are of.
+func (t *tallier) runLocally(ctx context.Context, graph *persistence.Graph, precount Precount, budget int64, p policy) ([]part, error) {
+	blobs := new(memoryBlobs)
+	newRun := func() *unitRun {
+		return &unitRun{blobs: blobs, policy: p, loadTallier: func(digest.Hash) (*tallier, error) { return t, nil }}
+	}
+	runs := []*unitRun{newRun()}
+	err := runs[0].startJob(t, runs[0].completePrecount(graph, precount), digest.Hash{}, budget)
+	var join *job.Unit
+	for err == nil {
+		var units, added []job.Unit
+		for index, run := range runs {
+			added, join = job.Advance(join, run.result, len(units)+len(runs)-1-index)
+			units = append(units, added...)
+		}
+		if len(units) == 0 {
+			return runs[0].parts, nil
+		}
+		runs = make([]*unitRun, len(units))
+		var group errgroup.Group
+		group.SetLimit(runtime.GOMAXPROCS(0))
+		for index, unit := range units {
+			runs[index] = newRun()
+			group.Go(func() error {
+				if err := context.Cause(ctx); err != nil {
+					return err
+				}
+				return runs[index].decodeAndRun(unit)
+			})
+		}
+		err = group.Wait()
+	}
+	return nil, err
+}

@@ -1,0 +1,117 @@
+package tally
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/count/statespace"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+const unitKind job.Kind[payload] = "tally"
+
+// Each blob of the tally's units is one of these lines, followed by CBOR.
+const (
+	batchHeader    = "crashcut-tally-batch\n"
+	progressHeader = "crashcut-tally-progress\n"
+	stateHeader    = "crashcut-tally-state\n"
+)
+
+// payload is a count task, a region task with its classes, or the state of a join unit.
+type payload struct {
+	Count   *countTask  `json:"count,omitempty"`
+	Region  *regionTask `json:"region,omitempty"`
+	Classes digest.Hash `json:"classes,omitzero"`
+	State   digest.Hash `json:"state,omitzero"`
+}
+
+// unitBlobs is the part of a job.Environment that the units of the tally use.
+type unitBlobs interface {
+	getBlob(hash digest.Hash) ([]byte, error)
+	putBlob(data []byte) (digest.Hash, error)
+}
+
+type environmentBlobs struct {
+	ctx         context.Context
+	environment job.Environment
+}
+
+func (b environmentBlobs) getBlob(hash digest.Hash) ([]byte, error) {
+	return job.ReadBlob(b.ctx, b.environment, hash)
+}
+
+func (b environmentBlobs) putBlob(data []byte) (digest.Hash, error) {
+	return b.environment.PutBlob(b.ctx, data)
+}
+
+// inputError is an error that no retry removes.
+type inputError struct{ error }
+
+// unitRun is the execution of one unit.
+type unitRun struct {
+	blobs       unitBlobs
+	policy      policy
+	loadTallier func(classesHash digest.Hash) (*tallier, error)
+	workBudget  statespace.WorkBudget
+	result      job.Result
+	// parts holds the regions that the verdicts are of, in the last unit of a job.
+	parts []part
+}
+
+func (u *unitRun) decodeAndRun(unit job.Unit) error {
+	p, err := unitKind.DecodeArguments(unit)
+	if err != nil {
+		return err
+	}
+	return u.runUnit(p, unit.Blobs)
+}
+
+func (u *unitRun) runUnit(p payload, blobs []digest.Hash) error {
+	switch {
+	case p.Count != nil:
+		return u.runCountTask(*p.Count)
+	case p.Region == nil:
+		return u.runJoin(p.State, blobs)
+	}
+	t, err := u.loadTallier(p.Classes)
+	if err != nil {
+		return err
+	}
+	return u.runRegionTask(t, *p.Region)
+}
+
+// finishRun returns the result of a unit whose work ended with err.
+func (u *unitRun) finishRun(err error) (job.Result, error) {
+	if _, isFinal := errors.AsType[inputError](err); isFinal {
+		return job.Result{Error: err.Error()}, nil
+	} else if err != nil {
+		return job.Result{}, err
+	}
+	u.result.Summary.Statistics.SubproblemCount = u.workBudget.SubproblemCount
+	return u.result, nil
+}
+
+func (u *unitRun) putRecord(header string, record any) (digest.Hash, error) {
+	return u.blobs.putBlob(append([]byte(header), codec.MustMarshal(record)...))
+}
+
+func decodeBlob(data []byte, header string, record any) error {
+	if err := codec.Unmarshal(bytes.TrimPrefix(data, []byte(header)), record); err != nil {
+		return inputError{fmt.Errorf("invalid blob with the header %q: %w", header, err)}
+	}
+	return nil
+}
+
+// storeProgress passes output to the join unit, and makes the job retain the batches that it names.
+func (u *unitRun) storeProgress(output progress) error {
+	hash, err := u.putRecord(progressHeader, output)
+	u.result.Outputs = []digest.Hash{hash}
+	if len(output.Waiting) > 0 {
+		u.result.Outputs = append(u.result.Outputs, output.Waiting[0].Batch)
+	}
+	return err
+}

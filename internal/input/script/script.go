@@ -1,0 +1,93 @@
+// Package script analyzes and edits the source text of a workload, without running it.
+package script
+
+import (
+	"bytes"
+	"strings"
+
+	"go.starlark.net/syntax"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// Script is the parsed source of a workload. It is empty for a trace that was not recorded from a script.
+type Script struct {
+	main  string
+	files map[string]*file
+}
+
+type file struct {
+	name  string
+	tree  *syntax.File
+	lines []string
+}
+
+// ParseWorkload parses the files of workload. It omits a file with a syntax error, which cannot have been recorded.
+func ParseWorkload(workload trace.Workload) *Script {
+	s := &Script{main: workload.Main, files: map[string]*file{}}
+	for name, content := range workload.Files {
+		content, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+		content = bytes.ReplaceAll(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+		if tree, err := (&syntax.FileOptions{}).Parse(name, content, 0); err == nil {
+			s.files[name] = &file{name, tree, strings.Split(string(content), "\n")}
+		}
+	}
+	return s
+}
+
+// ListIdentifiers returns the identifiers of the innermost statement at a line, without keyword
+// arguments and nested statements. Comments, layout and the values of literals do not change the result.
+func (s *Script) ListIdentifiers(fileName string, line int) []string {
+	f := s.files[fileName]
+	if f == nil {
+		return nil
+	}
+	enclosing := listEnclosingStatements(f.tree.Stmts, line)
+	if len(enclosing) == 0 {
+		return nil
+	}
+	var names []string
+	statement := enclosing[len(enclosing)-1]
+	syntax.Walk(statement, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case syntax.Stmt:
+			return node == statement
+		case *syntax.BinaryExpr:
+			return node.Op != syntax.EQ
+		case *syntax.Ident:
+			names = append(names, node.Name)
+		}
+		return true
+	})
+	return names
+}
+
+// listEnclosingStatements returns the statements that contain line, outermost first.
+func listEnclosingStatements(block []syntax.Stmt, line int) []syntax.Stmt {
+	for _, statement := range block {
+		if start, end := statement.Span(); int(start.Line) <= line && line <= int(end.Line) {
+			enclosing := []syntax.Stmt{statement}
+			for _, inner := range listBlocks(statement) {
+				enclosing = append(enclosing, listEnclosingStatements(inner, line)...)
+			}
+			return enclosing
+		}
+	}
+	return nil
+}
+
+func listBlocks(statement syntax.Stmt) [][]syntax.Stmt {
+	switch statement := statement.(type) {
+	case *syntax.DefStmt:
+		return [][]syntax.Stmt{statement.Body}
+	case *syntax.ForStmt:
+		return [][]syntax.Stmt{statement.Body}
+	case *syntax.WhileStmt:
+		return [][]syntax.Stmt{statement.Body}
+	case *syntax.IfStmt:
+		return [][]syntax.Stmt{statement.True, statement.False}
+	}
+	return nil
+}

@@ -1,0 +1,327 @@
+package strace
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// isUserAttribute reports whether an image has the extended attribute. The other namespaces hold
+// permissions and labels.
+func isUserAttribute(name string) bool { return strings.HasPrefix(name, "user.") }
+
+// findArgumentFile returns the traced file that a path or descriptor argument names, or nil.
+func (m *model) findArgumentFile(t *thread, c *call, argument pathArgument) *file {
+	if argument.path == noArgument {
+		if description := m.findDescription(c, c.getDescriptor(argument.directory)); description != nil {
+			return description.file
+		}
+		return nil
+	}
+	if description := t.findDescriptorPath(c, string(c.getBytes(argument.path))); description != nil {
+		return description.file
+	}
+	l := m.locateArgument(t, c, argument, c.name != "lsetxattr" && c.name != "lremovexattr")
+	f := m.findFile(l)
+	if f == nil && l.server != untraced {
+		c.reportUnknownFile(l.path)
+	}
+	return f
+}
+
+func (c *call) reportUnknownFile(filePath string) {
+	c.setError("%s exists, but no traced call created it (does an untraced process change the directory?)", filePath)
+}
+
+// addFileEvent records and applies an event on the inode f.
+func (m *model) addFileEvent(t *thread, c *call, f *file, event trace.Event) {
+	f.applyContentChange(&contentChange{Event: event, call: c})
+	if f.inode == 0 {
+		return
+	}
+	var isLinked bool
+	event.Process = f.server
+	if event.Path, isLinked = m.getPath(f); !isLinked {
+		event.Handle = int32(f.inode)
+		m.timeline.entries[f.removal].event.Handle = event.Handle
+	}
+	m.addEvent(t, c, event)
+}
+
+// openFile returns the handler of an open call. Without flags, it is creat.
+func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
+	return func(m *model, t *thread, c *call) {
+		hasFlag := func(flag string) bool { return c.hasFlag(flagsIndex, flag) && !c.hasFlag(flagsIndex, "O_PATH") }
+		d := c.parseDescriptor(c.result)
+		if d.target == "" {
+			c.setError("strace cannot name the files of a process that is set-user-ID or not dumpable")
+		}
+		description := &openDescription{
+			target: d.target, isReadable: hasFlag("O_RDONLY") || hasFlag("O_RDWR"), isWritable: !c.hasFlag(flagsIndex, "O_RDONLY"),
+			isAppend: hasFlag("O_APPEND"), syncAfter: selectSync(hasFlag("O_SYNC"), hasFlag("O_DSYNC")),
+		}
+		defer t.setDescriptor(c, d.number, description)
+		l := m.locatePath(d.target)
+		if l.server == untraced {
+			if d.isFile() && m.isFIFO(d.target) {
+				m.acquireChannel(t, rendezvousChannel{d.target, !description.isWritable})
+			}
+			return
+		}
+		m.observeServer(t, l.server)
+		f := m.findFile(l)
+		switch reopened := t.findDescriptorPath(c, string(c.getBytes(pathIndex))); {
+		case hasFlag("O_TMPFILE"):
+			f = &file{server: l.server, lastPath: l.path}
+		case reopened != nil:
+			f = reopened.file
+		case f == nil && (flagsIndex == noArgument || hasFlag("O_CREAT")):
+			f = m.addNameEvent(t, c, trace.Event{Op: trace.Create, Process: l.server, Path: l.path})
+		}
+		if f == nil {
+			c.reportUnknownFile(d.target)
+			return
+		}
+		if f.size > 0 && (flagsIndex == noArgument || hasFlag("O_TRUNC")) {
+			m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate})
+		}
+		description.file = f
+	}
+}
+
+func selectSync(isSync, isDataSync bool) trace.Op {
+	switch {
+	case isSync:
+		return trace.Fsync
+	case isDataSync:
+		return trace.Fdatasync
+	}
+	return 0
+}
+
+func (m *model) seekFile(_ *thread, c *call) {
+	if description := m.findAnyDescription(c, c.getDescriptor(0)); description != nil {
+		description.offset = c.getResult()
+	}
+}
+
+// getExplicitOffset returns the offset in an argument, or -1 if the call uses the file position.
+func (c *call) getExplicitOffset(index int) int64 {
+	if index == noArgument || c.getArgument(index) == "NULL" {
+		return -1
+	}
+	return c.getInteger(index)
+}
+
+// advanceOffset returns the offset of a transfer of length bytes, and moves the file position if explicitOffset is -1.
+func (o *openDescription) advanceOffset(explicitOffset, length int64) int64 {
+	if explicitOffset >= 0 {
+		return explicitOffset
+	}
+	o.offset += length
+	return o.offset - length
+}
+
+// readData returns the handler of a read call.
+func readData(offsetIndex int) func(*model, *thread, *call) {
+	return func(m *model, t *thread, c *call) { m.readDescriptor(t, c, c.getDescriptor(0), offsetIndex) }
+}
+
+// readDescriptor models a read from a file or a stream. For a file, it returns its description and the offset of the read.
+func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int) (*openDescription, int64) {
+	description := m.findAnyDescription(c, d)
+	if description == nil || description.file == nil {
+		m.receiveBytes(t, d, c.getResult(), c.name == "tee")
+	}
+	if description == nil {
+		return nil, 0
+	}
+	offset := description.advanceOffset(c.getExplicitOffset(offsetIndex), c.getResult())
+	if f := description.file; f != nil {
+		// Bytes beyond the size come from writes that have not returned.
+		for c.getResult() > 0 && offset+c.getResult() > f.size {
+			if !m.applyPendingCall(func(other *call) bool { return other.isWriteTo(f) }) {
+				break
+			}
+		}
+		f.reads = append(f.reads, fileRead{offset, offset + c.getResult(), m.line})
+		m.observeServer(t, f.server)
+	}
+	return description, offset
+}
+
+func (c *call) isWriteTo(f *file) bool {
+	if !strings.Contains(c.name, "write") {
+		return false
+	}
+	description := c.getDescriptor(0).description
+	return description != nil && description.file == f
+}
+
+// writeFile returns the handler of a write call.
+func writeFile(offsetIndex int) func(*model, *thread, *call) {
+	return func(m *model, t *thread, c *call) {
+		if description := m.findDescription(c, c.getDescriptor(0)); description != nil {
+			m.writeDescription(t, c, description, c.getExplicitOffset(offsetIndex), c.getWrittenBytes())
+		}
+	}
+}
+
+func (m *model) writeDescription(t *thread, c *call, description *openDescription, explicitOffset int64, data []byte) {
+	const flagsIndex = 4 // Of pwritev2.
+	if len(data) == 0 {
+		return
+	}
+	var position any
+	if explicitOffset < 0 {
+		position = description
+	}
+	// On Linux, O_APPEND overrides the offset of pwrite too.
+	if description.isAppend && !c.hasFlag(flagsIndex, "RWF_NOAPPEND") || c.hasFlag(flagsIndex, "RWF_APPEND") {
+		if position = description.file; explicitOffset >= 0 {
+			explicitOffset = description.file.size
+		} else {
+			description.offset = description.file.size
+		}
+	}
+	offset := description.advanceOffset(explicitOffset, int64(len(data)))
+	m.addFileEvent(t, c, description.file, trace.Event{Op: trace.Write, Offset: offset, Data: data})
+	description.file.changes[len(description.file.changes)-1].position = position
+	sync := selectSync(description.syncAfter == trace.Fsync || c.hasFlag(flagsIndex, "RWF_SYNC"),
+		description.syncAfter == trace.Fdatasync || c.hasFlag(flagsIndex, "RWF_DSYNC"))
+	if sync != 0 {
+		// The sync begins after the write has taken effect.
+		m.addFileEvent(t, &call{name: c.name, entryLine: m.line}, description.file, trace.Event{Op: sync, Offset: offset, Length: int64(len(data))})
+	}
+}
+
+// transfer holds the argument indexes of a call that copies between two descriptors.
+type transfer struct{ source, sourceOffset, destination, destinationOffset int }
+
+// copyData returns the handler of copy_file_range, sendfile, splice or tee. strace does not print their data.
+func copyData(arguments transfer) handler {
+	return handler{
+		enter: func(m *model, t *thread, c *call) {
+			if destination := c.getDescriptor(arguments.destination); destination.target != m.outputTarget {
+				m.sendBytes(t, c, destination)
+				c.forwardedStream = m.findStream(c.getDescriptor(arguments.source).target, false)
+			}
+		},
+		exit: func(m *model, t *thread, c *call) {
+			source, destination := c.getDescriptor(arguments.source), c.getDescriptor(arguments.destination)
+			input, offset := m.readDescriptor(t, c, source, arguments.sourceOffset)
+			if c.sentStream != nil {
+				c.sentClock.mergeClock(t.process.clock)
+			}
+			description := m.findDescription(c, destination)
+			if c.getResult() == 0 || description == nil && destination.target != m.outputTarget {
+				return
+			}
+			var data []byte
+			switch {
+			case input != nil && input.file != nil:
+				data = input.file.readRange(offset, c.getResult())
+			case input != nil && !input.isReceived && m.isUnchangedFile(source):
+				data = readUntracedFile(c, source.target, offset)
+			default:
+				c.setError("the data comes from %s, which is neither traced nor an unchanged file that the command opened", source.target)
+			}
+			if description != nil {
+				m.writeDescription(t, c, description, c.getExplicitOffset(arguments.destinationOffset), data)
+			} else {
+				m.addOutput(t, c, data)
+			}
+		},
+	}
+}
+
+// isUnchangedFile reports whether d is a regular file that has not changed since before the command.
+func (m *model) isUnchangedFile(d descriptor) bool {
+	var status unix.Stat_t
+	return !d.isDeleted && unix.Stat(d.target, &status) == nil && status.Mode&unix.S_IFMT == unix.S_IFREG &&
+		time.Unix(status.Ctim.Unix()).Before(m.startTime)
+}
+
+// readUntracedFile returns what c copied from the file at absolutePath.
+func readUntracedFile(c *call, absolutePath string, offset int64) []byte {
+	data := make([]byte, c.getResult())
+	input, err := os.Open(absolutePath)
+	if err == nil {
+		defer input.Close()
+		_, err = input.ReadAt(data, offset)
+	}
+	if err != nil {
+		c.setError("read the copied data from %s: %w", absolutePath, err)
+	}
+	return data
+}
+
+func truncateFile(argument pathArgument) func(*model, *thread, *call) {
+	return func(m *model, t *thread, c *call) {
+		if f := m.findArgumentFile(t, c, argument); f != nil {
+			m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate, Offset: c.getInteger(1)})
+		}
+	}
+}
+
+// allocateFile models fallocate, whose only visible effect is on the size.
+func (m *model) allocateFile(t *thread, c *call) {
+	f, mode := m.findArgumentFile(t, c, firstDescriptor), c.getArgument(1)
+	switch {
+	case f == nil || mode == "FALLOC_FL_KEEP_SIZE":
+	case mode != "0" && mode != "FALLOC_FL_ALLOCATE_RANGE":
+		c.rejectChange(mode, m.getAbsolutePath(f))
+	case c.getInteger(2)+c.getInteger(3) > f.size:
+		m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate, Offset: c.getInteger(2) + c.getInteger(3)})
+	}
+}
+
+func setAttribute(argument pathArgument) func(*model, *thread, *call) {
+	return func(m *model, t *thread, c *call) {
+		name := string(c.getBytes(1))
+		if f := m.findArgumentFile(t, c, argument); f != nil && isUserAttribute(name) {
+			m.addFileEvent(t, c, f, trace.Event{Op: trace.Setxattr, Name: name, Data: c.getBytes(2)})
+		}
+	}
+}
+
+func syncFile(op trace.Op) func(*model, *thread, *call) {
+	return func(m *model, t *thread, c *call) {
+		if f := m.findArgumentFile(t, c, firstDescriptor); f != nil {
+			m.addFileEvent(t, c, f, trace.Event{Op: op})
+		}
+	}
+}
+
+// syncFileSystem models syncfs. A descriptor in a traced directory syncs only that server, because each directory
+// stands for a disk. Any other descriptor syncs the servers whose directories are on its file system.
+func (m *model) syncFileSystem(t *thread, c *call) {
+	d := c.getDescriptor(0)
+	ownServer := slices.IndexFunc(m.roots, func(root string) bool { return isAtOrBelow(root, d.target) })
+	for server, root := range m.roots {
+		if server == ownServer || ownServer == untraced && d.isFile() && getDevice(d.target) == getDevice(root) {
+			m.addEvent(t, c, trace.Event{Op: trace.Syncfs, Process: int32(server)})
+		}
+	}
+}
+
+// getDevice returns the device of the nearest directory at or above absolutePath that still exists.
+func getDevice(absolutePath string) uint64 {
+	var status unix.Stat_t
+	if err := unix.Stat(absolutePath, &status); absolutePath != "/" && (err != nil || status.Mode&unix.S_IFMT != unix.S_IFDIR) {
+		return getDevice(path.Dir(absolutePath))
+	}
+	return status.Dev
+}
+
+func (m *model) syncAllServers(t *thread, c *call) {
+	for server := range int32(len(m.roots)) {
+		m.addEvent(t, c, trace.Event{Op: trace.Syncfs, Process: server})
+	}
+}

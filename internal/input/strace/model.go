@@ -1,0 +1,174 @@
+package strace
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// recording describes one run of a command.
+type recording struct {
+	// roots holds the real absolute path of each server's directory.
+	roots      []string
+	exclusions exclusions
+	// setup builds the directories as they were at startTime.
+	setup            []trace.Event
+	startTime        time.Time
+	workingDirectory string
+	// outputTarget is the descriptor target of the command's standard output.
+	outputTarget string
+}
+
+// model replays the system calls of a log and derives the events of a trace.
+type model struct {
+	*disks
+	timeline *timeline
+	sites    []trace.Site
+	// line is the current line of the log, and err the first error of a call.
+	line int
+	err  error
+	// pendingCalls have begun and have not taken effect.
+	pendingCalls []*call
+	// nameChangeLines holds the line of the latest change to each absolute path.
+	nameChangeLines map[string]int
+
+	threads map[int]*thread
+	// unnamedThreads may have been created by calls with unknownResult, so their IDs are not known.
+	unnamedThreads []*thread
+
+	sockets  *socketPeers
+	streams  map[string]*stream
+	channels map[any]clock
+	// regions is indexed by the original path of a file, or the ID of a System V segment.
+	regions map[string]*sharedRegion
+	// originalPaths, fifos and untracedLinks back getOriginalPath, isFIFO and readLink.
+	originalPaths, untracedLinks map[string]string
+	fifos                        map[string]bool
+}
+
+// logTime is a point in the log. rank orders the points of one line.
+type logTime struct{ line, rank int }
+
+func (t logTime) compareTime(other logTime) int {
+	return cmp.Or(cmp.Compare(t.line, other.line), cmp.Compare(t.rank, other.rank))
+}
+
+// modelCalls returns the model after all calls of the recording.
+func (r *recording) modelCalls(calls []*call) (*model, error) {
+	m, err := r.applyCalls(calls)
+	if err != nil {
+		return nil, err
+	}
+	if hasChanged, err := m.reorderWrites(); err != nil || !hasChanged {
+		return m, err
+	}
+	return r.applyCalls(calls)
+}
+
+// applyCalls models calls in the order of their effectTime.
+func (r *recording) applyCalls(calls []*call) (*model, error) {
+	initialDisks, err := newDisks(r)
+	m := &model{
+		disks: initialDisks, timeline: newTimeline(len(r.roots) + 1), nameChangeLines: map[string]int{},
+		sockets: newSocketPeers(calls), streams: map[string]*stream{}, channels: map[any]clock{}, regions: map[string]*sharedRegion{},
+		originalPaths: map[string]string{}, untracedLinks: map[string]string{}, fifos: map[string]bool{},
+	}
+	if err != nil || len(calls) == 0 {
+		return m, err
+	}
+	const entryRank = math.MinInt
+	type step struct {
+		time logTime
+		call *call
+	}
+	steps := make([]step, 0, 2*len(calls))
+	for _, c := range calls {
+		steps = append(steps, step{logTime{c.entryLine, entryRank}, c}, step{c.effectTime, c})
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return a.time.compareTime(b.time) })
+	m.threads = map[int]*thread{steps[0].call.pid: m.newFirstThread(r.workingDirectory)}
+	for _, s := range steps {
+		if m.line = s.time.line; s.time.rank == entryRank {
+			m.beginCall(s.call)
+		} else {
+			m.finishCall(s.call)
+		}
+		if m.err != nil {
+			return nil, m.err
+		}
+	}
+	return m, nil
+}
+
+// beginCall applies what others can observe of c before it returns.
+func (m *model) beginCall(c *call) {
+	t, h := m.findThread(c.pid), handlers[c.name]
+	if t == nil {
+		if c.name != exitCall { // Otherwise the process made no traced call.
+			m.err = fmt.Errorf("process %d calls %s, but no traced call created it; PID namespaces are not supported", c.pid, c.name)
+		}
+		return
+	}
+	c.thread, c.sentStream = t, nil
+	m.captureDescriptions(t, c)
+	if h.names != nil {
+		c.names = h.names(m, t, c)
+		m.beginNameChange(t, c.names)
+	}
+	if h.enter != nil && c.errno == "" {
+		h.enter(m, t, c)
+	}
+	m.pendingCalls = append(m.pendingCalls, c)
+	m.recordError(c)
+}
+
+// finishCall applies the effect of c, unless it is not pending any more.
+func (m *model) finishCall(c *call) {
+	index := slices.Index(m.pendingCalls, c)
+	if index < 0 {
+		return
+	}
+	m.pendingCalls = slices.Delete(m.pendingCalls, index, index+1)
+	t, h := c.thread, handlers[c.name]
+	if h.names != nil {
+		m.applyPrecedingNameCalls(c)
+		m.acquireNames(t, c.names)
+	}
+	eventCount := len(m.timeline.entries)
+	if c.errno == "" && h.exit != nil {
+		h.exit(m, t, c)
+	} else if c.errno != "" && h.fail != nil {
+		h.fail(m, t, c)
+	}
+	if len(m.timeline.entries) > eventCount {
+		m.releaseNames(t, c.names)
+	}
+	t.process.propagateClock()
+	m.recordError(c)
+}
+
+func (m *model) recordError(c *call) {
+	if c.err != nil && m.err == nil {
+		m.err = fmt.Errorf("%s by %s: %w", c.name, c.thread.process.program, c.err)
+	}
+}
+
+// addEvent records an event that t caused with c.
+func (m *model) addEvent(t *thread, c *call, event trace.Event) {
+	site := trace.Site{Function: t.process.program, File: c.name + " in " + t.process.program}
+	index := slices.Index(m.sites, site)
+	if index < 0 {
+		index, m.sites = len(m.sites), append(m.sites, site)
+	}
+	event.Call, event.Site = trace.None, int32(index)
+	m.timeline.addEvent(timelineEntry{event: event, entryLine: c.entryLine, exitLine: m.line}, t.process.clock)
+}
+
+// observeServer orders what t does next after all that server has executed.
+func (m *model) observeServer(t *thread, server int32) {
+	t.process.clock.mergeClock(m.timeline.clocks[server])
+}

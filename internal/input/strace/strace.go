@@ -1,0 +1,213 @@
+// Package strace records an unmodified program with the system's strace, and models its system
+// calls as the events of a trace.
+package strace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// maxStringLength is the largest buffer of one call that strace prints in full.
+const maxStringLength = 1 << 28
+
+// minimumVersion is the oldest supported strace. It decodes openat2, faccessat2 and close_range.
+var minimumVersion = []int{5, 10}
+
+// Server is a directory that stands for the disk of one server.
+type Server struct {
+	trace.Server
+	Directory string
+}
+
+// Options describes one recording.
+type Options struct {
+	Servers []Server
+	// Exclusions are path.Match patterns of files that neither the trace nor the images have. One
+	// with a slash matches a path from a server's directory, and any other a single name.
+	Exclusions []string
+	// Command is the program and its arguments. It runs in WorkingDirectory, or else in the current one.
+	Command          []string
+	WorkingDirectory string
+	// Stdin, Stdout and Stderr are the command's. Each may be nil.
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+}
+
+// Record runs the command and returns its trace, which has no checker yet. It returns an error if
+// the command fails, if it changes a server's directory in a way that is not modelled, or if the
+// trace does not rebuild the directories.
+func Record(ctx context.Context, options Options) (*trace.Trace, error) {
+	t, roots, err := options.prepareTrace()
+	if err != nil {
+		return nil, err
+	}
+	workingDirectory, err := getRealPath(options.WorkingDirectory)
+	if err != nil {
+		return nil, err
+	}
+	scratchDirectory, err := os.MkdirTemp("", "crashcut-strace-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratchDirectory)
+	if t.Setup, err = takeSnapshot(roots, options.Exclusions); err != nil {
+		return nil, err
+	}
+	r := &recording{roots: roots, exclusions: options.Exclusions, setup: t.Setup, workingDirectory: workingDirectory}
+	if realPath, err := getRealPath(scratchDirectory); err != nil || r.locatePath(realPath).server != untraced {
+		return nil, fmt.Errorf("the temporary directory %s is in a traced directory; set TMPDIR to another", scratchDirectory)
+	}
+
+	logPath := filepath.Join(scratchDirectory, "log")
+	r.startTime = time.Now()
+	if r.outputTarget, err = options.runCommand(ctx, logPath); err != nil {
+		return nil, err
+	}
+	log, err := os.Open(logPath)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	calls, err := parseLog(log)
+	if err != nil {
+		return nil, err
+	}
+	m, err := r.modelCalls(calls)
+	if err != nil {
+		return nil, err
+	}
+	t.Events, t.Sites = m.timeline.listEvents(), m.sites
+	relocateLinks(t, roots)
+	if err := trace.Validate(t); err != nil {
+		return nil, err
+	}
+	if err := verifyTrace(t, roots, options.Exclusions, filepath.Join(scratchDirectory, "image")); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+func getRealPath(name string) (string, error) {
+	absolutePath, err := filepath.Abs(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolutePath)
+}
+
+// prepareTrace checks o, and returns a trace without events and the real path of each server's directory.
+func (o Options) prepareTrace() (*trace.Trace, []string, error) {
+	if len(o.Servers) == 0 || len(o.Command) == 0 {
+		return nil, nil, errors.New("tracing needs at least one server and a command")
+	}
+	for _, pattern := range o.Exclusions {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return nil, nil, fmt.Errorf("exclusion %q: %w", pattern, err)
+		}
+	}
+	t := &trace.Trace{}
+	var roots []string
+	for _, server := range o.Servers {
+		root, err := getRealPath(server.Directory)
+		if err != nil {
+			return nil, nil, fmt.Errorf("server %s: %w", server.Name, err)
+		}
+		if info, err := os.Stat(root); err != nil || !info.IsDir() || root == "/" {
+			return nil, nil, fmt.Errorf("server %s: %s is not a directory below /", server.Name, server.Directory)
+		}
+		for _, other := range roots {
+			_, isInside := getRelativePath(other, root)
+			if _, contains := getRelativePath(root, other); isInside || contains {
+				return nil, nil, fmt.Errorf("server %s: the directories %s and %s overlap", server.Name, root, other)
+			}
+		}
+		roots, t.Servers, t.Processes = append(roots, root), append(t.Servers, server.Server), append(t.Processes, server.Name)
+	}
+	t.Processes = append(t.Processes, outputProcess)
+	if err := trace.Validate(t); err != nil {
+		return nil, nil, err
+	}
+	_, err := persistence.Build(t) // It checks the names of the models.
+	return t, roots, err
+}
+
+// listStraceArguments returns the arguments of strace up to the command.
+func listStraceArguments(logPath string) []string {
+	// "?" suppresses the error for a call that the architecture does not have.
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(handlers)), func(name string) bool { return name == exitCall })
+	return []string{
+		"-f", "-q", "-xx", "-yy", "-s", strconv.Itoa(maxStringLength), "-o", logPath,
+		"-I", "2", // With -o, strace otherwise blocks SIGTERM.
+		"-e", "trace=?" + strings.Join(names, ",?"), "--",
+	}
+}
+
+// runCommand runs the command under strace, and returns the descriptor target of its standard output.
+func (o Options) runCommand(ctx context.Context, logPath string) (string, error) {
+	stracePath, err := findStrace(ctx)
+	if err != nil {
+		return "", err
+	}
+	reader, writer, err := openTerminal()
+	if err != nil {
+		return "", fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
+	}
+	defer reader.Close()
+	command := exec.CommandContext(ctx, stracePath, append(listStraceArguments(logPath), o.Command...)...)
+	command.Dir, command.Stdin, command.Stdout, command.Stderr = o.WorkingDirectory, o.Stdin, writer, o.Stderr
+	command.Env = append(command.Environ(), terminalEnvironment...)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = time.Second
+	if err := errors.Join(command.Start(), writer.Close()); err != nil {
+		return "", err
+	}
+	stdout := o.Stdout
+	if stdout == nil {
+		stdout = io.Discard
+	}
+	stop := context.AfterFunc(ctx, func() { _ = reader.Close() }) // A detached child may keep the terminal open.
+	defer stop()
+	_, copyError := io.Copy(stdout, reader)
+	if errors.Is(copyError, syscall.EIO) {
+		copyError = nil // All processes have closed the terminal.
+	}
+	if err := errors.Join(reader.Close(), command.Wait(), copyError); ctx.Err() != nil {
+		return "", ctx.Err()
+	} else if err != nil {
+		return "", fmt.Errorf("%s failed under strace: %w", o.Command[0], err)
+	}
+	return writer.Name(), nil
+}
+
+// findStrace returns the path of strace, unless it is older than minimumVersion.
+func findStrace(ctx context.Context) (string, error) {
+	command := exec.CommandContext(ctx, "strace", "-V")
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("tracing needs the program strace: %w", err)
+	}
+	version := make([]int, 2)
+	if _, err := fmt.Sscanf(string(output), "strace -- version %d.%d", &version[0], &version[1]); err != nil {
+		return "", fmt.Errorf("%s -V printed no version: %.80q", command.Path, output)
+	}
+	if slices.Compare(version, minimumVersion) < 0 {
+		return "", fmt.Errorf("%s has version %d.%d, which does not know all system calls that change files; expected %d.%d or later",
+			command.Path, version[0], version[1], minimumVersion[0], minimumVersion[1])
+	}
+	return command.Path, nil
+}

@@ -1,0 +1,117 @@
+// Package analysis executes the work units of a job with the engine that the job selects.
+package analysis
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/count/tally"
+	"lakemoor.example/crashcut/internal/explicit"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// The values of job.Options.Engine.
+const (
+	ClassEngine    = "classes"
+	ExplicitEngine = "explicit"
+)
+
+// ExecuteUnit is the job.Executor of every job.
+func ExecuteUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+	runtime.LockOSThread() // The thread's processor time is then the unit's.
+	defer runtime.UnlockOSThread()
+	start := getThreadTime()
+	result, err := dispatchUnit(ctx, spec, unit, environment)
+	result.Summary.Statistics.CPUSeconds += (getThreadTime() - start).Seconds()
+	result.Summary.Statistics.UnitCount = 1
+	return result, err
+}
+
+func getThreadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // It cannot fail for this clock.
+	return time.Duration(now.Nano())
+}
+
+// listHandlers returns a handler for each kind of unit.
+func listHandlers() []job.Handler {
+	return []job.Handler{
+		newClassHandler(shardKind, (*classUnit).executeShard),
+		newClassHandler(totalKind, (*classUnit).executeTotal),
+		newClassHandler(joinKind, (*classUnit).executeJoin),
+		tally.NewHandler(),
+		explicit.NewHandler(executeExplicitUnit),
+	}
+}
+
+func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+	if len(unit.Payload) > 0 {
+		return job.DispatchUnit(ctx, spec, unit, environment, listHandlers()...)
+	}
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return job.Result{}, err
+	}
+	header, err := trace.ReadHeader(tracePath)
+	if err != nil {
+		return describeInputError(err)
+	}
+	engine, err := SelectEngine(header, spec)
+	if err != nil {
+		return describeInputError(err)
+	}
+	spec.Options.Engine = engine
+	return executeRootUnit(ctx, spec, tracePath, environment)
+}
+
+// executeRootUnit runs the first unit of spec.Options.Engine, and adds the job's configuration to its result.
+func executeRootUnit(ctx context.Context, spec job.Spec, tracePath string, environment job.Environment) (result job.Result, err error) {
+	graph, err := graphsWithoutData.getGraph(spec.Trace, tracePath)
+	if err != nil {
+		return describeInputError(err)
+	}
+	if spec.Options.Engine == ClassEngine {
+		result, err = executeClassUnit(ctx, spec, job.Unit{}, environment, (*classUnit).executeRoot)
+	} else {
+		result, err = executeExplicitUnit(ctx, spec, job.Unit{}, environment)
+	}
+	result.Summary.Merge(SummarizeInputs(graph.Trace, spec))
+	return result, err
+}
+
+func executeExplicitUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return job.Result{}, err
+	}
+	graph, err := graphs.getGraph(spec.Trace, tracePath)
+	if err != nil {
+		return describeInputError(err)
+	}
+	return explicit.Execute(ctx, graph, spec, unit, environment)
+}
+
+// SelectEngine returns the engine that runs spec, or the reason why none can. header is that of spec.Trace.
+func SelectEngine(header trace.Header, spec job.Spec) (string, error) {
+	switch engine := spec.Options.Engine; {
+	case engine != "" && engine != ClassEngine && engine != ExplicitEngine:
+		return "", fmt.Errorf("engine %q is neither %q nor %q", engine, ClassEngine, ExplicitEngine)
+	case header.HasChecker && engine == ClassEngine:
+		return "", fmt.Errorf("a trace with a checker needs the engine %q", ExplicitEngine)
+	case header.HasChecker:
+		return ExplicitEngine, nil
+	case header.Target == "":
+		return "", fmt.Errorf("the trace has neither a target nor a checker; %q adds a checker", "crashcut import")
+	case header.Target != spec.Target.String():
+		return "", fmt.Errorf("the trace was recorded by the target %s, not by %s", header.Target, spec.Target)
+	case engine == "":
+		return ClassEngine, nil
+	default:
+		return engine, nil
+	}
+}

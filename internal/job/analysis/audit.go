@@ -1,0 +1,155 @@
+package analysis
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// sample is a (cut, state) pair with the verdict of its whole image.
+type sample struct {
+	Pair    persistence.Set
+	Verdict protocol.ReplayResult
+}
+
+func (u *classUnit) replayImage(request protocol.ReplayRequest) (verdict protocol.ReplayResult, err error) {
+	if u.auditor == nil {
+		if u.auditor, err = u.startTarget(); err != nil {
+			return verdict, err
+		}
+	}
+	u.summary.Statistics.ReplayCount++
+	return u.auditor.Replay(request)
+}
+
+func (u *classUnit) closeAuditor() {
+	if u.auditor != nil {
+		u.closeTarget(u.auditor)
+		u.auditor = nil
+	}
+}
+
+// replaySamples replays each pair in memory.
+func (u *classUnit) replaySamples(pairs []persistence.Set) ([]sample, error) {
+	var samples []sample
+	for _, pair := range pairs {
+		verdict, err := u.replayImage(protocol.ReplayRequest{Set: pair})
+		if err != nil {
+			return nil, err
+		}
+		// One failure and one limit say as much to the audit as thousands.
+		verdict.Failures, verdict.Limits = verdict.Failures[:min(1, len(verdict.Failures))], verdict.Limits[:min(1, len(verdict.Limits))]
+		samples = append(samples, sample{pair, verdict})
+	}
+	return samples, nil
+}
+
+func (u *classUnit) replayOnDisk(witness persistence.Set) (protocol.ReplayResult, error) {
+	return protocol.ReplayInScratch(u.environment.GetScratchDirectory(), func(directory string) (protocol.ReplayResult, error) {
+		return u.replayImage(protocol.ReplayRequest{Set: witness, Directory: directory})
+	})
+}
+
+// causePrecision is the coverage entry for causes that rest on witnesses which may not be minimal.
+const causePrecision report.CoverageKind = "cause_precision"
+
+// explainClasses groups classes by cause, and audits the result.
+func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, samples []sample) (*explain.Explanation, error) {
+	var failingSamples []explain.FailingSample
+	for _, s := range samples {
+		if len(s.Verdict.Failures) > 0 {
+			failingSamples = append(failingSamples, explain.FailingSample{Pair: s.Pair, Failure: s.Verdict.Failures[0]})
+		}
+	}
+	explanation, err := explain.ExplainWithImages(table, classes, failingSamples, func(pair persistence.Set) ([]task.Failure, error) {
+		result, err := u.replayImage(protocol.ReplayRequest{Set: pair})
+		return result.Failures, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if explanation.IsOverReplayBudget {
+		u.summary.AddCoverage(report.CoverageEntry{
+			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
+		})
+	}
+	return explanation, u.auditExplanation(explanation, samples, func(pair persistence.Set) string {
+		isFailing := func(leaf explore.Leaf) bool { return leaf.Failure != nil && table.Evaluate(leaf.Guard, pair) }
+		if index := slices.IndexFunc(classes.Leaves, isFailing); index >= 0 {
+			return classes.Leaves[index].Failure.Message
+		}
+		return "the failure of an earlier replay"
+	})
+}
+
+// auditExplanation replays every witness in real directories, adds the findings that it confirms to
+// the summary, and compares the classes with samples. A disagreement is a *protocol.TargetError.
+// getMessage returns the message with which a pair fails in its class.
+func (u *classUnit) auditExplanation(explanation *explain.Explanation, samples []sample, getMessage func(persistence.Set) string) error {
+	var disagreement error
+	for _, category := range explanation.Categories {
+		if category.Finding == nil {
+			continue
+		}
+		verdict, err := u.replayOnDisk(category.Witness)
+		if err != nil {
+			return err
+		}
+		confirmed := *category.Finding
+		if failure := findFailure(verdict.Failures, confirmed); failure != nil {
+			confirmed.Message, confirmed.Expected, confirmed.Recovered = failure.Message, failure.Expected, failure.Recovered
+			u.summary.Findings = append(u.summary.Findings, confirmed)
+		} else {
+			disagreement = u.describeDisagreement(category.Witness, fmt.Sprintf("fails with %q", confirmed.Message), verdict)
+		}
+	}
+	boundarySamples, err := u.replaySamples(explanation.ListBoundarySamples())
+	if err != nil {
+		return err
+	}
+	for _, s := range slices.Concat(samples, boundarySamples) {
+		switch fails, isExplored := explanation.PredictVerdict(s.Pair); {
+		case !isExplored:
+		case !fails && len(s.Verdict.Failures) > 0:
+			return u.describeDisagreement(s.Pair, "passes", s.Verdict)
+		case fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) == 0:
+			return u.describeDisagreement(s.Pair, fmt.Sprintf("fails with %q", getMessage(s.Pair)), s.Verdict)
+		}
+	}
+	return disagreement
+}
+
+// findFailure returns the failure that best confirms expected, or nil if none is in its layer.
+// Recovery stops at its first failure, so the damage can differ where two of its tasks fail.
+func findFailure(failures []task.Failure, expected report.Finding) *task.Failure {
+	for _, matches := range []func(task.Failure) bool{
+		func(failure task.Failure) bool {
+			return failure.Damage == expected.Damage && failure.Message == expected.Message
+		},
+		func(failure task.Failure) bool { return failure.Damage == expected.Damage },
+		func(failure task.Failure) bool { return string(failure.Layer) == expected.Layer },
+	} {
+		if index := slices.IndexFunc(failures, matches); index >= 0 {
+			return &failures[index]
+		}
+	}
+	return nil
+}
+
+func (u *classUnit) describeDisagreement(set persistence.Set, predicted string, verdict protocol.ReplayResult) error {
+	replayed := "passes"
+	if len(verdict.Failures) > 0 {
+		replayed = fmt.Sprintf("fails with %q", verdict.Failures[0].Message)
+	}
+	crash := u.graph.EncodeCrash(set)
+	return &protocol.TargetError{Message: fmt.Sprintf(
+		"audit failed: the crash with the cut %v and %d lost ranges %s in its class, but %s as a whole image; "+
+			"the target is probably nondeterministic or keeps state in memory between runs", crash.Cut, len(crash.Lost), predicted, replayed)}
+}

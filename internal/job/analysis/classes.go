@@ -1,0 +1,266 @@
+package analysis
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/count/tally"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+const (
+	// shardKind explores one shard, and totalKind starts to count all states beside the shards.
+	shardKind job.Kind[shard]    = "shard"
+	totalKind job.Kind[struct{}] = "total"
+	// joinKind explains and audits the outputs of those, and starts the tally.
+	joinKind job.Kind[struct{}] = "join"
+)
+
+// shardResultHeader precedes the encoding of a shardResult.
+const shardResultHeader = "crashcut-shard\n"
+
+const (
+	// nodesPerShard take about a second to explore and audit. Each shard loads the whole trace and reads some sectors
+	// that others read too, so more than initialShardLimit gain little; see journal/night-speed.md.
+	nodesPerShard     = 70_000
+	initialShardLimit = 8
+	// nodesPerBudget is the part of a trace that gets a shard, and so the full run budget, of its own
+	// once a task has exhausted that budget.
+	nodesPerBudget = 30_000
+	// maximumShardCount limits the shards that a target may ask for because its check is expensive.
+	maximumShardCount = 64
+)
+
+// classUnit is one unit of the class engine before the tally. A small job explores, explains, audits
+// and starts to count in its root unit. A large one explores in shards, and does the rest in a join unit.
+type classUnit struct {
+	ctx                   context.Context
+	spec                  job.Spec
+	environment           job.Environment
+	tracePath, targetPath string
+	graph                 *persistence.Graph
+	// blobs are those that the unit names.
+	blobs []digest.Hash
+	// auditor is the process that replays whole images. It is not the one that explored, so it has
+	// none of the memory that the exploration may have left in the target.
+	auditor *protocol.Client
+	// summary holds the confirmed findings and the statistics.
+	summary report.Summary
+}
+
+// shard is the part of an exploration whose hashes are Index modulo Count.
+type shard struct{ Index, Count int }
+
+// splitShard returns the units that partition s.
+func (s shard) splitShard(partCount int) (units []job.Unit) {
+	for part := range partCount {
+		units = append(units, shardKind.NewUnit(shard{Index: s.Index + part*s.Count, Count: s.Count * partCount}))
+	}
+	return units
+}
+
+// shardResult is the classes of one shard, and the verdicts of whole images to test all classes against.
+type shardResult struct {
+	Shard       shard
+	Exploration explore.ExportedResult
+	Samples     []sample
+	// Precount is the only field in the result of the unit that counts the total.
+	Precount *tally.Precount
+}
+
+// newClassHandler returns the handler that runs the units of kind with a method of classUnit.
+func newClassHandler[T any](kind job.Kind[T], execute func(*classUnit, T) (job.Result, error)) job.Handler {
+	return kind.NewHandler(
+		func(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments T) (job.Result, error) {
+			return executeClassUnit(ctx, spec, unit, environment, func(u *classUnit) (job.Result, error) { return execute(u, arguments) })
+		})
+}
+
+func executeClassUnit(
+	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, execute func(*classUnit) (job.Result, error),
+) (job.Result, error) {
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return job.Result{}, err
+	}
+	u := &classUnit{ctx: ctx, spec: spec, environment: environment, tracePath: tracePath, blobs: unit.Blobs}
+	if u.graph, err = graphsWithoutData.getGraph(spec.Trace, tracePath); err != nil {
+		return describeInputError(err)
+	}
+	result, err := execute(u)
+	u.closeAuditor()
+	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
+		result, err = job.Result{Error: targetError.Message}, nil
+	}
+	result.Summary.Merge(u.summary)
+	return result, err
+}
+
+func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
+	precount, subproblemCount := tally.PrecountTotal(u.graph)
+	u.summary.Statistics.SubproblemCount += subproblemCount
+	return u.storeOutput(shardResult{Precount: &precount})
+}
+
+func (u *classUnit) countShards(nodeCount int) int {
+	return min(u.graph.GetNodeCount()/nodeCount+1, initialShardLimit)
+}
+
+func (u *classUnit) executeRoot() (job.Result, error) {
+	whole := shard{Index: 0, Count: 1}
+	partCount := u.countShards(nodesPerShard)
+	if partCount == 1 {
+		explored, err := u.exploreShard(whole)
+		if err != nil {
+			return job.Result{}, err
+		}
+		if partCount = explored.Exploration.Split; partCount == 0 {
+			return u.joinShards([]shardResult{explored}, tally.Precount{})
+		}
+	}
+	children := slices.Insert(whole.splitShard(partCount), 0, totalKind.NewUnit(struct{}{}))
+	return job.Result{Children: children, Join: new(joinKind.NewUnit(struct{}{}))}, nil
+}
+
+func (u *classUnit) executeShard(s shard) (job.Result, error) {
+	explored, err := u.exploreShard(s)
+	if partCount := explored.Exploration.Split; err != nil || partCount > 0 {
+		return job.Result{Children: s.splitShard(partCount)}, err
+	}
+	return u.storeOutput(explored)
+}
+
+// storeOutput returns the result that passes output to the join unit.
+func (u *classUnit) storeOutput(output shardResult) (job.Result, error) {
+	hash, err := u.environment.PutBlob(u.ctx, append([]byte(shardResultHeader), codec.MustMarshal(output)...))
+	return job.Result{Outputs: []digest.Hash{hash}}, err
+}
+
+// decodeShardResult also reads the output of a unit of payload version 1, which is a gob without a header.
+func decodeShardResult(data []byte, output *shardResult) error {
+	if encoded, hasHeader := bytes.CutPrefix(data, []byte(shardResultHeader)); hasHeader {
+		return codec.Unmarshal(encoded, output)
+	}
+	return gob.NewDecoder(bytes.NewReader(data)).Decode(output)
+}
+
+func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
+	var results []shardResult
+	var precount tally.Precount
+	coverage := new(big.Rat)
+	for _, hash := range u.blobs {
+		encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
+		if err != nil {
+			return job.Result{}, err
+		}
+		var output shardResult
+		if err := decodeShardResult(encoded, &output); err != nil {
+			return job.Result{}, fmt.Errorf("decode the shard in blob %s: %w", hash, err)
+		}
+		if output.Precount != nil {
+			precount = *output.Precount
+			continue
+		}
+		results = append(results, output)
+		coverage.Add(coverage, big.NewRat(1, int64(output.Shard.Count)))
+	}
+	if coverage.Cmp(big.NewRat(1, 1)) != 0 {
+		return job.Result{Error: fmt.Sprintf("the %d shards of the job cover %v of its exploration", len(results), coverage)}, nil
+	}
+	// The hashes of equal results differ between processes, so they do not give a reproducible order.
+	slices.SortFunc(results, func(a, b shardResult) int { return cmp.Compare(a.Shard.Index, b.Shard.Index) })
+	return u.joinShards(results, precount)
+}
+
+func (u *classUnit) startTarget() (client *protocol.Client, err error) {
+	if u.targetPath == "" {
+		if u.targetPath, err = u.environment.GetBlobPath(u.ctx, u.spec.Target); err != nil {
+			return nil, err
+		}
+	}
+	return protocol.Start(u.ctx, u.environment, u.targetPath, u.tracePath, u.spec.Options.Contract)
+}
+
+func (u *classUnit) closeTarget(client *protocol.Client) {
+	client.Close()
+	u.summary.Statistics.CPUSeconds += client.GetCPUSeconds()
+}
+
+func (u *classUnit) exploreShard(s shard) (shardResult, error) {
+	client, err := u.startTarget()
+	if err != nil {
+		return shardResult{}, err
+	}
+	request := explore.Options{RunBudget: u.spec.Options.RunBudget, Shard: s.Index, ShardCount: s.Count}
+	if s.Count <= initialShardLimit {
+		request.MaximumSplit = maximumShardCount / s.Count
+	}
+	exploration, err := client.Explore(request)
+	if u.closeTarget(client); err != nil {
+		return shardResult{}, err
+	}
+	u.summary.Statistics.RunCount += exploration.RunCount
+	if exploration.Split > 1 && exploration.Split <= request.MaximumSplit {
+		return shardResult{Exploration: exploration}, nil
+	}
+	if count := u.countShards(nodesPerBudget); count > s.Count && slices.ContainsFunc(exploration.Leaves, explore.IsOverBudget) {
+		return shardResult{Exploration: explore.ExportedResult{Split: (count + s.Count - 1) / s.Count}}, nil
+	}
+	table := guard.NewTable(u.graph)
+	classes, err := explore.ImportShards(table, exploration)
+	if err != nil {
+		return shardResult{}, &protocol.TargetError{Message: err.Error()}
+	}
+	samples, err := u.replaySamples(explain.SelectSamples(table, classes.SampledPaths, s.Index, s.Count))
+	return shardResult{Shard: s, Exploration: exploration, Samples: samples}, err
+}
+
+// joinShards explains the classes of all shards, audits them with whole images, and then starts to count.
+func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (job.Result, error) {
+	var explorations []explore.ExportedResult
+	var samples []sample
+	for _, explored := range shards {
+		explorations, samples = append(explorations, explored.Exploration), append(samples, explored.Samples...)
+	}
+	graphsWithoutData.removeGraph(u.spec.Trace) // No later unit of the job asks for it.
+	table := guard.NewTable(u.graph)
+	classes, err := explore.ImportShards(table, explorations...)
+	if err != nil {
+		return job.Result{}, &protocol.TargetError{Message: err.Error()}
+	}
+	u.summary.AddCoverage(explore.ConvertCoverage(classes.Coverage)...)
+	explanation, err := u.explainClasses(table, classes, samples)
+	if err != nil {
+		return job.Result{}, err
+	}
+	u.closeAuditor()
+	return tally.StartCounting(u.ctx, u.graph, convertClasses(explanation, precount), u.spec, u.environment)
+}
+
+func convertClasses(explanation *explain.Explanation, precount tally.Precount) tally.Classes {
+	classes := tally.Classes{Guards: explanation.Guards, Precount: precount}
+	for _, category := range explanation.Categories {
+		converted := tally.Category{Witness: category.Witness}
+		if found := category.Finding; found != nil {
+			converted.FindingID, converted.Source = found.ID, found.Orderings[0].First.Source
+		} else {
+			converted.Reason, converted.Source = category.Limit.Reason, category.Limit.Source
+		}
+		classes.Categories = append(classes.Categories, converted)
+	}
+	return classes
+}

@@ -1,0 +1,62 @@
+package analysis
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// SummarizeInputs returns the configuration of a job, and the coverage entries that follow from its trace alone.
+func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summary) {
+	source := script.ParseWorkload(recorded.Workload)
+	configuration := report.Configuration{
+		Engine:       spec.Options.Engine,
+		Models:       map[string]string{},
+		Contract:     spec.Options.Contract,
+		CheckHash:    hashCode(append([]byte(source.FormatReachableCode("check", "restart")), recorded.Checker...)),
+		WorkloadHash: hashCode([]byte(source.FormatReachableCode("ranks", "setup", "run"))),
+	}
+	if configuration.WorkloadHash == "" {
+		configuration.WorkloadHash = digest.HashBytes(formatCalls(recorded)).String()
+	}
+	if spec.Target != (digest.Hash{}) {
+		configuration.Target = spec.Target.String()
+	}
+	for _, server := range recorded.Servers {
+		configuration.Models[server.Name] = server.Model
+		if configuration.SectorSize == 0 || server.SectorSize < configuration.SectorSize {
+			configuration.SectorSize = server.SectorSize
+		}
+	}
+	if summary.Configuration = configuration; configuration.CheckHash == "" {
+		summary.AddCoverage(report.CoverageEntry{Kind: report.NoCheck, Text: "the workload has no check, so only the built-in contracts apply"})
+	}
+	return summary
+}
+
+// hashCode returns the hexadecimal hash of code, or "" if code is empty.
+func hashCode(code []byte) string {
+	if len(code) == 0 {
+		return ""
+	}
+	return digest.HashBytes(code).String()
+}
+
+// formatCalls returns the program's own calls, process by process, so that the schedule does not change the result.
+func formatCalls(recorded *trace.Trace) []byte {
+	byProcess := make([][]byte, len(recorded.Processes))
+	for _, event := range recorded.Events {
+		if len(recorded.Calls) == 0 && event.Op.IsDiskCall() {
+			byProcess[event.Process] = fmt.Appendln(byProcess[event.Process], event.Op, event.Offset)
+		} else if event.Op == trace.CallBegin && recorded.Calls[event.Call].Parent == trace.None {
+			call := &recorded.Calls[event.Call]
+			byProcess[event.Process] = fmt.Appendln(byProcess[event.Process], call.Name, call.Offset)
+		}
+	}
+	return slices.Concat(byProcess...)
+}

@@ -1,0 +1,67 @@
+package analysis
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"lakemoor.example/crashcut/internal/explicit/checker"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// Replay rebuilds the image of crash in imageDirectory/crashed, recovers a copy in
+// imageDirectory/recovered, and returns the oracle's failures. It returns a *task.LimitError if the
+// replay exceeded a limit without failing. targetPath is not used for a trace with a checker. The target or
+// the checker runs in a sandbox unless limits is nil.
+func Replay(
+	ctx context.Context, limits *sandbox.Limits, tracePath, targetPath string, options job.Options, crash report.Crash, imageDirectory string,
+) ([]task.Failure, error) {
+	// The child process has another working directory.
+	tracePath, traceErr := filepath.Abs(tracePath)
+	imageDirectory, imageErr := filepath.Abs(imageDirectory)
+	if err := errors.Join(traceErr, imageErr); err != nil {
+		return nil, err
+	}
+	graph, err := persistence.ReadGraph(tracePath)
+	if err != nil {
+		return nil, err
+	}
+	set, err := graph.DecodeCrash(crash)
+	if err != nil {
+		return nil, err
+	}
+	if err := image.NewBuilder(graph).Build(set).WriteDirectory(filepath.Join(imageDirectory, "crashed")); err != nil {
+		return nil, err
+	}
+	// imageDirectory may hold the user's files, so recovery runs in a new directory below it.
+	scratchDirectory, err := os.MkdirTemp(imageDirectory, "scratch")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratchDirectory)
+	recovered := filepath.Join(scratchDirectory, "recovered")
+	defer func() { _ = os.Rename(recovered, filepath.Join(imageDirectory, "recovered")) }() // A checker may have removed it.
+	launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: scratchDirectory, ReadablePaths: []string{tracePath}}
+	var verdict protocol.ReplayResult
+	if len(graph.Trace.Checker) > 0 {
+		verdict, err = checker.Replay(ctx, launcher, graph, set, recovered)
+	} else {
+		var client *protocol.Client
+		if client, err = protocol.Start(ctx, launcher, targetPath, tracePath, options.Contract); err != nil {
+			return nil, err
+		}
+		defer client.Close()
+		verdict, err = client.Replay(protocol.ReplayRequest{Set: set, Directory: recovered})
+	}
+	if err == nil && len(verdict.Failures) == 0 && len(verdict.Limits) > 0 {
+		err = &verdict.Limits[0]
+	}
+	return verdict.Failures, err
+}

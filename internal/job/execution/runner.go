@@ -1,0 +1,158 @@
+// Package execution runs one work unit in a job.Environment, on a worker or on the developer's machine.
+package execution
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+// ErrEnvironment marks a failure whose cause is the machine or the network, not the unit.
+var ErrEnvironment = errors.New("execution environment")
+
+// ErrTimeout marks a unit that ran longer than Runner.Timeout.
+var ErrTimeout = errors.New("timeout")
+
+// Blobs is where an environment reads and writes blobs.
+type Blobs interface {
+	// Acquire returns a file that holds the blob until release is called.
+	Acquire(ctx context.Context, hash digest.Hash) (path string, release func(), err error)
+	Put(ctx context.Context, data []byte) (digest.Hash, error)
+}
+
+// Runner executes units. It is safe for concurrent use.
+type Runner struct {
+	Executor job.Executor
+	Blobs    Blobs
+	Table    job.Table
+	// ScratchRoot is the absolute path of the parent of the scratch directories.
+	ScratchRoot string
+	// Sandbox is nil if submitted code is trusted.
+	Sandbox *sandbox.Limits
+	// IsTrusted, unless nil, reports whether a blob is a program that runs outside the sandbox.
+	IsTrusted func(digest.Hash) bool
+	// Timeout limits one execution. Zero means no limit.
+	Timeout time.Duration
+}
+
+// Execute runs the executor in a new environment, and turns a panic into an error. It returns no result
+// after a timeout or a cancellation, since the executor may have taken a killed process for a verdict.
+func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (result job.Result, err error) {
+	environment, err := r.NewEnvironment()
+	if err != nil {
+		return job.Result{}, err
+	}
+	// Ending the context kills the processes that the executor left running.
+	ctx, cancel := context.WithCancelCause(ctx)
+	if r.Timeout > 0 {
+		defer time.AfterFunc(r.Timeout, func() { cancel(fmt.Errorf("%w: the unit did not finish in %s", ErrTimeout, r.Timeout)) }).Stop()
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			result, err = job.Result{}, fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+		if cause := context.Cause(ctx); cause != nil {
+			result, err = job.Result{}, cause
+		}
+		cancel(nil)
+		_ = environment.Close() // What remains is removed with the scratch root.
+	}()
+	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
+		return job.Result{}, err
+	}
+	result, err = r.Executor(ctx, spec, unit, environment)
+	// Submitted code may have reported a failed write as a verdict.
+	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
+		return job.Result{}, err
+	}
+	return result, err
+}
+
+// Environment is the job.Environment of one execution.
+type Environment struct {
+	job.Table
+	runner           Runner
+	scratchDirectory string
+
+	mutex        sync.Mutex
+	blobPaths    []string
+	trustedPaths []string
+	releases     []func()
+}
+
+// NewEnvironment creates an environment with an empty scratch directory. The caller must close it.
+func (r Runner) NewEnvironment() (*Environment, error) {
+	directory, err := os.MkdirTemp(r.ScratchRoot, "")
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrEnvironment, err)
+	}
+	return &Environment{Table: r.Table, runner: r, scratchDirectory: directory}, nil
+}
+
+// GetBlobPath implements job.Environment.
+func (e *Environment) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
+	path, release, err := e.runner.Blobs.Acquire(ctx, hash)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", ErrEnvironment, err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.blobPaths, e.releases = append(e.blobPaths, path), append(e.releases, release)
+	if e.runner.IsTrusted != nil && e.runner.IsTrusted(hash) {
+		e.trustedPaths = append(e.trustedPaths, path)
+	}
+	return path, nil
+}
+
+// PutBlob implements job.Environment.
+func (e *Environment) PutBlob(ctx context.Context, data []byte) (digest.Hash, error) {
+	hash, err := e.runner.Blobs.Put(ctx, data)
+	if err != nil {
+		return digest.Hash{}, fmt.Errorf("%w: %w", ErrEnvironment, err)
+	}
+	return hash, nil
+}
+
+// GetScratchDirectory implements job.Environment.
+func (e *Environment) GetScratchDirectory() string { return e.scratchDirectory }
+
+// NewCommand implements job.Environment. The process can read the blobs that were requested before.
+func (e *Environment) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	return e.getLauncher(path).NewCommand(ctx, path, arguments...)
+}
+
+// HidesPath reports whether absolutePath exists on this machine, but not for confined commands.
+func (e *Environment) HidesPath(absolutePath string) bool {
+	return e.getLauncher("").HidesPath(absolutePath)
+}
+
+func (e *Environment) getLauncher(programPath string) sandbox.Launcher {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	launcher := sandbox.Launcher{ScratchDirectory: e.scratchDirectory, ReadablePaths: e.blobPaths}
+	if !slices.Contains(e.trustedPaths, programPath) {
+		launcher.Limits = e.runner.Sandbox
+	}
+	return launcher
+}
+
+// Close releases the blobs and removes the scratch directory.
+func (e *Environment) Close() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, release := range e.releases {
+		release()
+	}
+	e.blobPaths, e.releases = nil, nil
+	return removeTree(e.scratchDirectory)
+}

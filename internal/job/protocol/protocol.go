@@ -1,0 +1,86 @@
+// Package protocol defines the requests that the service sends to a target process, as net/rpc
+// calls over the target's standard input and output.
+package protocol
+
+import (
+	"fmt"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+const (
+	// Subcommand is the argument that makes a target serve this protocol.
+	Subcommand = "crashcut-target"
+	// Version is the version of the protocol and of the node numbering that this build serves.
+	Version = 3
+	// version2 is the oldest version that a Client supports. Stored traces and witnesses name such builds.
+	version2 = 2
+	// serviceName is the net/rpc name of the target's receiver.
+	serviceName = "Target"
+)
+
+// formatHandshake returns the first output of a target that serves version.
+func formatHandshake(version int) string { return fmt.Sprintf("%s %d\n", Subcommand, version) }
+
+// ErrorCode classifies the error of a request.
+type ErrorCode uint8
+
+const (
+	// NoError means that the request succeeded.
+	NoError ErrorCode = iota
+	// DeterministicError comes from the target or its input, and recurs on every retry.
+	DeterministicError
+	// TransientError comes from the machine, such as a full disk. A retry may succeed.
+	TransientError
+)
+
+// Reply is the result of every request. Value is meaningful only with NoError.
+type Reply[T any] struct {
+	Value        T
+	ErrorCode    ErrorCode
+	ErrorMessage string
+}
+
+// Declarations is what a target states about itself in its reply to Open.
+type Declarations struct {
+	// EngineVersion is the version of crashcut whose exploration the target links.
+	EngineVersion string
+}
+
+// OpenRequest selects the trace and the contract of all later requests.
+type OpenRequest struct {
+	TracePath, Contract string
+}
+
+// ReplayRequest asks for the verdict of one (cut, state) pair.
+type ReplayRequest struct {
+	Set persistence.Set
+	// Directory, if not empty, receives the image, which is then recovered in place. Otherwise the
+	// image stays in memory.
+	Directory string
+	// Restart, if not nil, follows the recovery.
+	Restart *report.Restart
+}
+
+// LifecycleRequest asks for the findings of restarts and second crashes.
+type LifecycleRequest struct {
+	// FailedLayer is the lowest layer in which a first crash fails, or empty.
+	FailedLayer task.Layer
+	// FailedSamples are pairs that pass in their class, and fail in a replay.
+	FailedSamples []persistence.Set
+}
+
+// LifecycleResult holds findings whose only known state is that of their witness.
+type LifecycleResult struct {
+	Findings []report.Finding
+	Coverage []report.CoverageEntry
+	RunCount int64
+}
+
+// ReplayResult is the result of a replay. It passes if both lists are empty.
+type ReplayResult struct {
+	Failures []task.Failure
+	Limits   []task.LimitError
+}

@@ -1,0 +1,145 @@
+package image
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/disk"
+)
+
+// sortedMap is a map in key order. The zero Value means absent.
+type sortedMap[Key cmp.Ordered, Value comparable] []keyValue[Key, Value]
+
+type keyValue[Key cmp.Ordered, Value comparable] struct {
+	key   Key
+	value Value
+}
+
+// findKey returns the index of the first key that is at least key.
+func (m sortedMap[Key, Value]) findKey(key Key) (index int, isEqual bool) {
+	// Every disk call comes here, and slices.BinarySearchFunc costs an indirect call and two comparisons per step.
+	for end := len(m); index < end; {
+		if middle := (index + end) / 2; m[middle].key < key {
+			index = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	return index, index < len(m) && m[index].key == key
+}
+
+// linearSearchLimit is the length up to which tests for equality find a name faster than a binary search.
+const linearSearchLimit = 12
+
+func (m sortedMap[Key, Value]) getValue(key Key) (value Value) {
+	if len(m) <= linearSearchLimit {
+		for index := range m {
+			if m[index].key == key {
+				return m[index].value
+			}
+		}
+		return value
+	}
+	if index, isEqual := m.findKey(key); isEqual {
+		return m[index].value
+	}
+	return value
+}
+
+func (m *sortedMap[Key, Value]) setValue(key Key, value Value) {
+	var absent Value
+	switch index, isEqual := m.findKey(key); {
+	case isEqual && value == absent:
+		*m = slices.Delete(*m, index, index+1)
+	case isEqual:
+		(*m)[index].value = value
+	case value != absent:
+		*m = slices.Insert(*m, index, keyValue[Key, Value]{key, value})
+	}
+}
+
+// removeAbsent deletes the elements whose value is zero.
+func (m *sortedMap[Key, Value]) removeAbsent() {
+	var absent Value
+	*m = slices.DeleteFunc(*m, func(element keyValue[Key, Value]) bool { return element.value == absent })
+}
+
+// sector is immutable, apart from the digest that a Builder caches.
+type sector struct {
+	// data has no trailing zeros, and is padded with them.
+	data []byte
+	hash digest.Hash
+}
+
+// newSector returns a sector that shares data, or nil if data is all zeros.
+func newSector(data []byte) *sector {
+	if data = bytes.TrimRight(data, "\x00"); len(data) == 0 {
+		return nil
+	}
+	return &sector{data: data}
+}
+
+// inode is a file, a directory or a symbolic link, whose content is its target.
+type inode struct {
+	kind disk.Kind
+	// isPrivate marks an inode that belongs to one image, and so is mutable.
+	isPrivate  bool
+	size       int64
+	entries    sortedMap[string, persistence.Inode]
+	attributes sortedMap[string, *string]
+	// sectors is keyed by byte offset, and has no data at or after size.
+	sectors sortedMap[int64, *sector]
+}
+
+func (n *inode) cloneInode() *inode {
+	return &inode{kind: n.kind, size: n.size, entries: slices.Clone(n.entries), attributes: slices.Clone(n.attributes), sectors: slices.Clone(n.sectors)}
+}
+
+// setSize discards all bytes at and after size.
+func (n *inode) setSize(size, sectorSize int64) {
+	count, _ := n.sectors.findKey(size)
+	n.size, n.sectors = size, n.sectors[:count]
+	length := size % sectorSize
+	if last := n.sectors.getValue(size - length); last != nil && int64(len(last.data)) > length {
+		n.sectors.setValue(size-length, newSector(last.data[:length]))
+	}
+}
+
+// readData fills buffer with the bytes at offset.
+func (n *inode) readData(buffer []byte, offset, sectorSize int64) {
+	first, _ := n.sectors.findKey(offset - offset%sectorSize)
+	filled := 0
+	for _, element := range n.sectors[first:] {
+		start, data := element.key-offset, element.value.data
+		if start >= int64(len(buffer)) {
+			break
+		}
+		if start < 0 {
+			start, data = 0, data[min(-start, int64(len(data))):]
+		}
+		clear(buffer[filled:start])
+		filled = int(start) + copy(buffer[start:], data)
+	}
+	clear(buffer[filled:])
+}
+
+// writeData copies data to offset, and extends the file if necessary.
+func (n *inode) writeData(data []byte, offset, sectorSize int64) {
+	for len(data) > 0 {
+		start := offset % sectorSize
+		length := min(int64(len(data)), sectorSize-start)
+		var previous []byte
+		if current := n.sectors.getValue(offset - start); current != nil {
+			previous = current.data
+		}
+		content := make([]byte, max(int64(len(previous)), start+length))
+		copy(content, previous)
+		copy(content[start:], data[:length])
+		n.sectors.setValue(offset-start, newSector(content))
+		data, offset = data[length:], offset+length
+		n.size = max(n.size, offset)
+	}
+}

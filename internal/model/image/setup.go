@@ -1,0 +1,67 @@
+package image
+
+import (
+	"path"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/disk"
+)
+
+// GetServerName returns the name of a server in the trace.
+func (i *Image) GetServerName(server int) string { return i.disks[server].name }
+
+// AppendSetup appends the disk calls that build the current content of a server's disk from an empty
+// one. They share their data with the image.
+func (i *Image) AppendSetup(events []trace.Event, server int) []trace.Event {
+	w := setupWriter{disk: &i.disks[server], server: int32(server), events: events, firstPaths: map[persistence.Inode]string{}}
+	w.addContent("/", w.disk.getInode(w.disk.root))
+	return w.events
+}
+
+type setupWriter struct {
+	disk       *memoryDisk
+	server     int32
+	events     []trace.Event
+	firstPaths map[persistence.Inode]string
+}
+
+func (w *setupWriter) addEvent(event trace.Event) {
+	event.Process, event.Call, event.Site = w.server, trace.None, trace.None
+	w.events = append(w.events, event)
+}
+
+func (w *setupWriter) addEntry(entryPath string, id persistence.Inode) {
+	if firstPath, isLink := w.firstPaths[id]; isLink {
+		w.addEvent(trace.Event{Op: trace.Link, Path: firstPath, NewPath: entryPath})
+		return
+	}
+	w.firstPaths[id] = entryPath
+	switch n := w.disk.getInode(id); n.kind {
+	case disk.Symlink:
+		target := make([]byte, n.size)
+		n.readData(target, 0, w.disk.sectorSize)
+		w.addEvent(trace.Event{Op: trace.Symlink, Path: entryPath, Name: string(target)})
+	case disk.Directory:
+		w.addEvent(trace.Event{Op: trace.Mkdir, Path: entryPath})
+		w.addContent(entryPath, n)
+	default:
+		w.addEvent(trace.Event{Op: trace.Create, Path: entryPath})
+		w.addContent(entryPath, n)
+	}
+}
+
+func (w *setupWriter) addContent(inodePath string, n *inode) {
+	for _, attribute := range n.attributes {
+		w.addEvent(trace.Event{Op: trace.Setxattr, Path: inodePath, Name: attribute.key, Data: []byte(*attribute.value)})
+	}
+	for _, element := range n.sectors {
+		w.addEvent(trace.Event{Op: trace.Write, Path: inodePath, Offset: element.key, Data: element.value.data})
+	}
+	if n.size > 0 {
+		w.addEvent(trace.Event{Op: trace.Truncate, Path: inodePath, Offset: n.size})
+	}
+	for _, entry := range n.entries {
+		w.addEntry(path.Join(inodePath, entry.key), entry.value)
+	}
+}

@@ -1,0 +1,104 @@
+package finding
+
+import (
+	"fmt"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// side is one node of a cause, as the developer of one layer sees it.
+type side struct {
+	report.Operation
+	// event is nil for the start and the end of the trace.
+	event *trace.Event
+	// call is nil if no client call caused the event.
+	call *trace.Call
+	// diskFunction is the server function that made the disk call.
+	diskFunction string
+}
+
+// ordering is a cause, as the developer of one layer sees it.
+type ordering struct {
+	layer         task.Layer
+	kind          report.OrderingKind
+	first, second side
+	// isSequenced is whether the first call ended before the second event in every cut.
+	isSequenced bool
+}
+
+func resolveCause(g *persistence.Graph, layer task.Layer, cause Cause) ordering {
+	o := ordering{
+		layer:  layer,
+		kind:   cause.Kind,
+		first:  resolveSide(g, layer, cause.First, "start"),
+		second: resolveSide(g, layer, cause.Second, "end"),
+	}
+	if o.first.event == nil || o.second.event == nil {
+		o.isSequenced = true
+		return o
+	}
+	end := o.first.Event
+	if o.first.call != nil && o.first.call.End != trace.None && layer != task.Filesystem {
+		end = o.first.call.End
+	}
+	o.isSequenced = g.Order.HappensBefore(end, o.second.Event)
+	if o.kind == report.Order && o.isWithinOneCall() {
+		o.kind = report.Atomicity // The caller cannot put a sync between two parts of one call.
+	}
+	return o
+}
+
+// isWithinOneCall reports whether both sides belong to one call of the layer.
+func (o ordering) isWithinOneCall() bool {
+	if o.layer != task.Filesystem && o.first.call != nil {
+		return o.first.call == o.second.call
+	}
+	return o.first.event != nil && o.first.event == o.second.event
+}
+
+// resolveSide describes node. boundary names the side if node is NoNode.
+func resolveSide(g *persistence.Graph, layer task.Layer, node persistence.Node, boundary string) side {
+	if node == NoNode {
+		return side{Operation: report.Operation{Call: boundary, Source: boundary + " of the trace", Event: trace.None}}
+	}
+	t := g.Trace
+	s := side{event: getEvent(g, node)}
+	s.Event = g.GetEvent(node)
+	function, source := describeSite(t, s.event.Site)
+	if source == "" {
+		source = fmt.Sprintf("event %d", s.Event)
+	}
+	if g.IsPersist(node) {
+		s.Server = t.Servers[s.event.Process].Name
+		s.DiskCall, s.DiskPath, s.DiskSource, s.diskFunction = s.event.Op.String(), s.event.Path, source, function
+	}
+	if s.event.Call == trace.None {
+		s.Call, s.Path, s.Function, s.Source = s.event.Op.String(), s.event.Path, function, source
+		if s.event.Op == trace.Mark {
+			s.Path = s.event.Name
+		}
+		return s
+	}
+	s.call = &t.Calls[s.event.Call]
+	for layer == task.Application && s.call.Parent != trace.None {
+		s.call = &t.Calls[s.call.Parent]
+	}
+	s.Call, s.Path = s.call.Name, s.call.Path
+	s.Function, s.Source = describeSite(t, s.call.Site)
+	return s
+}
+
+// describeSite returns the function and the source line of t.Sites[index].
+func describeSite(t *trace.Trace, index int32) (function, source string) {
+	if index == trace.None {
+		return "", ""
+	}
+	site := t.Sites[index]
+	if site.Line == 0 {
+		return site.Function, site.File
+	}
+	return site.Function, fmt.Sprintf("%s:%d", site.File, site.Line)
+}

@@ -1,0 +1,28 @@
+package finding
+
+import (
+	"fmt"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// isSiteAtFault reports whether the code after the crash explains failure, because no sync can remove cause.
+func isSiteAtFault(failure task.Failure, cause Cause) bool {
+	return failure.Site != trace.Site{} && cause.Kind == report.Atomicity
+}
+
+func getSiteID(failure task.Failure) string {
+	return digest.HashBytes([]byte(strings.Join([]string{string(failure.Layer), failure.Damage, failure.Site.Function}, "\x00"))).String()[:idLength]
+}
+
+// AttributeToSite gives found the ID, the title and the fix that name failure.Site. Its orderings then only describe the crash.
+func AttributeToSite(found *report.Finding, failure task.Failure) {
+	site := failure.Site
+	found.ID, found.Title = getSiteID(failure), failure.Damage+" in "+site.Function
+	found.Fix = fmt.Sprintf("Correct %s (%s:%d), or the code that it calls. No sync before the crash removes the failure.",
+		site.Function, site.File, site.Line)
+}

@@ -1,0 +1,202 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+)
+
+const (
+	maximumListedFiles = 5
+	maximumListedJobs  = 3
+)
+
+// Batch is a set of reports with the context in which they are shown.
+type Batch struct {
+	Reports []report.Report
+	Causes  []triage.Cause
+	Risks   triage.Risks
+	// GetReplayCommand returns the instruction that reproduces a finding.
+	GetReplayCommand func(jobReport report.Report, finding report.Finding) string
+}
+
+// Field is one labelled statement about a finding. Text may have several lines.
+type Field struct {
+	Label string `json:"label"`
+	Text  string `json:"text"`
+}
+
+// The labels of the fields that hold content.
+const (
+	ExpectedLabel  = "Expected"
+	RecoveredLabel = "Recovered"
+)
+
+// DescribeJob returns the state of a job in one sentence.
+func DescribeJob(jobReport report.Report) string {
+	states := jobReport.States
+	var parts []string
+	if jobReport.Status != report.Complete {
+		parts = append(parts, string(jobReport.Status))
+	}
+	switch total := FormatCount(states.Total); {
+	case states.Total.IsZero():
+	case jobReport.Status != report.Complete:
+		parts = append(parts, fmt.Sprintf("%s of %s crash states processed", FormatShare(states.GetReportedCount(), states.Total), total))
+	case !states.Failed.IsZero():
+		parts = append(parts, fmt.Sprintf("%s of %s crash states fail (%s)", formatFailedCount(jobReport, states.Failed), total, FormatShare(states.Failed, states.Total)))
+	case states.Unexplorable.IsZero() && total == "1":
+		parts = append(parts, "its only crash state passes, because the trace changes no disk")
+	case states.Unexplorable.IsZero():
+		parts = append(parts, fmt.Sprintf("all %s crash states pass", total))
+	default:
+		parts = append(parts, fmt.Sprintf("%s of %s crash states pass", FormatCount(states.Passed), total))
+	}
+	if !states.Unexplorable.IsZero() {
+		parts = append(parts, fmt.Sprintf("%s unexplorable (%s)", FormatCount(states.Unexplorable), FormatShare(states.Unexplorable, states.Total)))
+	}
+	if len(jobReport.Findings) > 0 {
+		parts = append(parts, FormatQuantity(len(jobReport.Findings), "finding"))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// formatFailedCount marks a count of failed states as a lower bound if some states have no verdict.
+func formatFailedCount(jobReport report.Report, count report.Count) string {
+	if jobReport.Status != report.Complete || !jobReport.States.Unexplorable.IsZero() {
+		return "at least " + FormatCount(count)
+	}
+	return FormatCount(count)
+}
+
+// DescribeLimits returns why states of a job have no verdict.
+func DescribeLimits(jobReport report.Report) []Field {
+	var fields []Field
+	if jobReport.Error != "" {
+		fields = append(fields, Field{"Reason", jobReport.Error})
+	}
+	for _, entry := range jobReport.Unexplorable {
+		text := fmt.Sprintf("%s states: %s", FormatCount(entry.States), entry.Reason)
+		if entry.Source != "" {
+			text += " (" + entry.Source + ")"
+		}
+		fields = append(fields, Field{"Unexplorable", text})
+	}
+	if len(jobReport.Unexplorable) > 0 && triage.HasAllFindings(jobReport) {
+		fields = append(fields, Field{"Note", "The findings are complete; only their counts are lower bounds. Raise --tally-budget for exact counts."})
+	}
+	return fields
+}
+
+// GetTags returns the layer of a finding, its change since the earlier batch, and whether it is accepted.
+func (b Batch) GetTags(findingID, layer string) []string {
+	tags := []string{layer}
+	for _, cause := range b.Causes {
+		if cause.ID == findingID && cause.Change != "" {
+			tags = append(tags, string(cause.Change))
+		}
+	}
+	if b.Risks.IsAccepted(findingID) {
+		tags = append(tags, "accepted")
+	}
+	return tags
+}
+
+// DescribeFinding returns what broke, why, how to fix it and how to reproduce it.
+func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) []Field {
+	var fields []Field
+	add := func(label, text string) {
+		if text != "" {
+			fields = append(fields, Field{label, text})
+		}
+	}
+	add("Files", EscapeText(formatList(finding.Files, maximumListedFiles)))
+	add("Damage", strings.TrimSpace(finding.Message))
+	add(ExpectedLabel, finding.Expected)
+	add(RecoveredLabel, finding.Recovered)
+	add("Crash", describeCrash(finding.CrashedServers))
+	for _, ordering := range finding.Orderings {
+		add("Cause", describeOrdering(ordering, cmp.Or(ordering.Crash, finding.Crash)))
+	}
+	add("Fix", finding.Fix)
+	if !finding.FailedStates.IsZero() {
+		add("Failed states", formatFailedCount(jobReport, finding.FailedStates))
+	} else if jobReport.Status == report.Complete {
+		add("Failed states", "counted under another finding that covers them too")
+	}
+	if risk, exists := b.Risks[finding.ID]; exists && risk.IsExpired {
+		add("Risk", fmt.Sprintf("the acceptance expired after %s: %s", risk.Expiry, risk.Reason))
+	} else if exists {
+		add("Risk", fmt.Sprintf("accepted until %s: %s", risk.Expiry, risk.Reason))
+	}
+	if b.GetReplayCommand != nil {
+		add("Replay", b.GetReplayCommand(jobReport, finding))
+	}
+	return fields
+}
+
+func describeCrash(crashedServers []string) string {
+	if len(crashedServers) == 0 {
+		return "a process kill is enough; no server has to lose power"
+	}
+	return "power loss on " + strings.Join(crashedServers, ", ")
+}
+
+// describeOrdering names each side by its status in crash, which may be nil.
+func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
+	firstRole, secondRole, requirement := "first", "second", "both must persist, or neither"
+	switch ordering.Kind {
+	case report.Order:
+		firstRole, secondRole, requirement = "lost", "survived", "the lost operation must persist before the one that survived"
+	case report.Durability:
+		firstRole, secondRole, requirement = "lost", "returned", "the lost operation must persist before the other returns"
+	case report.Atomicity:
+	}
+	isFirst := func(lost report.LostRange) bool { return lost.Event == ordering.First.Event }
+	if ordering.Kind == report.Durability && crash != nil && !slices.ContainsFunc(crash.Lost, isFirst) {
+		firstRole, requirement = "pending", "the pending operation must run and persist before the other returns"
+	}
+	text := fmt.Sprintf("%s: %s\n%s\n%s", ordering.Kind, requirement,
+		describeOperation(firstRole, ordering.First), describeOperation(secondRole, ordering.Second))
+	if ordering.Crash != nil {
+		text += "\nin another crash than the witness: " + describeCrash(ordering.CrashedServers)
+	}
+	return text
+}
+
+func describeOperation(role string, operation report.Operation) string {
+	text := fmt.Sprintf("%-9s %s", role, formatCall(operation.Call, operation.Path, operation.Source))
+	if operation.Server != "" {
+		text += fmt.Sprintf("\n%-9s on %s: %s", "", EscapeText(operation.Server), formatCall(operation.DiskCall, operation.DiskPath, operation.DiskSource))
+	}
+	return text
+}
+
+func formatCall(name, path, source string) string {
+	if path != "" {
+		name += " " + path
+	}
+	if source != "" {
+		name += " (" + source + ")"
+	}
+	return EscapeText(name)
+}
+
+// DescribeConclusions returns the number of jobs with each conclusion.
+func (b Batch) DescribeConclusions() string {
+	counts := map[triage.Conclusion]int{}
+	for _, jobReport := range b.Reports {
+		counts[b.Risks.GetConclusion(jobReport)]++
+	}
+	var parts []string
+	for _, conclusion := range []triage.Conclusion{triage.Passed, triage.Failed, triage.Accepted, triage.Unknown, triage.Error} {
+		if counts[conclusion] > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", counts[conclusion], conclusion))
+		}
+	}
+	return FormatQuantity(len(b.Reports), "job") + ": " + strings.Join(parts, ", ")
+}

@@ -1,0 +1,125 @@
+package render
+
+import (
+	"bytes"
+	"encoding/xml"
+	"flag"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+)
+
+var updatesGoldenFiles = flag.Bool("update", false, "rewrite the files in testdata")
+
+func parseCount(t *testing.T, text string) (count report.Count) {
+	if err := count.UnmarshalText([]byte(text)); err != nil {
+		t.Fatal(err)
+	}
+	return count
+}
+
+func TestFormatCount(t *testing.T) {
+	for text, expected := range map[string]string{
+		"0": "0", "999": "999", "1000": "1,000", "999999999999999": "999,999,999,999,999",
+		"1299000000000000": "1.29e15", "987" + strings.Repeat("0", 12000): "9.87e12002",
+	} {
+		if actual := FormatCount(parseCount(t, text)); actual != expected {
+			t.Errorf("FormatCount(%.20s) = %s, expected %s", text, actual, expected)
+		}
+	}
+}
+
+func TestFormatShareNeverRoundsToNoneOrAll(t *testing.T) {
+	zeros := strings.Repeat("0", 5000)
+	for part, expected := range map[string]string{"0": "0%", "1": "<0.1%", "25" + zeros: "25.0%", strings.Repeat("9", 5002): ">99.9%", "100" + zeros: "100%"} {
+		if actual := FormatShare(parseCount(t, part), parseCount(t, "100"+zeros)); actual != expected {
+			t.Errorf("FormatShare(%.10s) = %s, expected %s", part, actual, expected)
+		}
+	}
+}
+
+func TestQuoteArgumentSurvivesAShell(t *testing.T) {
+	for _, argument := range []string{"", "plain/a.witness", "l'été 2", "$HOME `x` \"y\" * ~ #", "a\nb"} {
+		output, err := exec.Command("sh", "-c", "printf '[%s]' "+QuoteArgument(argument)).Output()
+		if err != nil || string(output) != "["+argument+"]" {
+			t.Errorf("argument %q became %q, %v", argument, output, err)
+		}
+	}
+}
+
+func readSampleBatch(t *testing.T) Batch {
+	reports, err := report.ReadFile("testdata/batch.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	earlier := []report.Report{{Name: "clean", Summary: report.Summary{Findings: report.Findings{
+		{ID: "cccccccccccc", Layer: "checkpoint", Title: "an earlier bug"}, {ID: "bbbbbbbbbbbb"},
+	}}}}
+	return Batch{
+		Reports: reports, Causes: triage.CompareBatches(earlier, reports),
+		Risks: triage.Risks{"bbbbbbbbbbbb": {Expiry: "2030-01-31", Reason: "scratch data"}},
+		GetReplayCommand: func(jobReport report.Report, finding report.Finding) string {
+			return FormatReplayCommand(jobReport.Name+"."+finding.ID+".witness", "")
+		},
+	}
+}
+
+func compareGoldenFile(t *testing.T, path string, actual []byte) {
+	t.Helper()
+	if *updatesGoldenFiles {
+		if err := os.WriteFile(path, actual, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expected, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("output differs from %s (%v):\n%s", path, err, actual)
+	}
+}
+
+func TestWriteText(t *testing.T) {
+	var output bytes.Buffer
+	if err := WriteText(&output, readSampleBatch(t), false); err != nil {
+		t.Fatal(err)
+	}
+	if bytes.ContainsAny(output.Bytes(), "\x1b\r") {
+		t.Error("a control character of a report reached the terminal")
+	}
+	compareGoldenFile(t, "testdata/batch.txt", output.Bytes())
+}
+
+func TestWriteJUnit(t *testing.T) {
+	var output bytes.Buffer
+	batch := readSampleBatch(t)
+	if err := WriteJUnit(&output, batch); err != nil {
+		t.Fatal(err)
+	}
+	var parsed struct {
+		Suite junitSuite `xml:"testsuite"`
+	}
+	if err := xml.Unmarshal(output.Bytes(), &parsed); err != nil {
+		t.Fatal(err)
+	}
+	suite := parsed.Suite
+	if suite.Tests != 6 || suite.Failures != 1 || suite.Errors != 3 || suite.Skipped != 1 || suite.Cases[1].Name != batch.Reports[1].Name ||
+		!strings.Contains(suite.Cases[1].Failure.Text, "power loss on storage4") {
+		t.Errorf("JUnit report:\n%s", output.Bytes())
+	}
+}
+
+func TestProgressPrintsOnePlainLinePerFinishedJob(t *testing.T) {
+	var output bytes.Buffer
+	progress := StartProgress(&output, 3)
+	progress.Update(0, report.Report{Name: "a", Status: report.Running})
+	progress.Finish(1)
+	for range 2 {
+		progress.Update(0, report.Report{Name: "a", Status: report.Cancelled})
+	}
+	progress.Close()
+	if expected := "[2/3] a: cancelled\n"; output.String() != expected {
+		t.Errorf("output = %q, expected %q", output.String(), expected)
+	}
+}

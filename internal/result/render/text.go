@@ -1,0 +1,122 @@
+package render
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+)
+
+const labelWidth = 15
+
+// The SGR parameters of a terminal.
+const (
+	styleBold   = "1"
+	styleRed    = "1;31"
+	styleGreen  = "1;32"
+	styleYellow = "1;33"
+)
+
+var conclusionStyles = map[triage.Conclusion]string{
+	triage.Passed: styleGreen, triage.Failed: styleRed, triage.Error: styleRed, triage.Unknown: styleYellow, triage.Accepted: styleYellow,
+}
+
+type textWriter struct {
+	strings.Builder
+	batch    Batch
+	hasColor bool
+}
+
+// WriteText prints one line for each job that passed, then the other jobs in full, then a summary
+// if there are several jobs or an earlier batch.
+func WriteText(output io.Writer, batch Batch, hasColor bool) error {
+	w := textWriter{batch: batch, hasColor: hasColor}
+	var others []report.Report
+	for _, jobReport := range batch.Reports {
+		if batch.Risks.GetConclusion(jobReport) == triage.Passed {
+			w.writeJob(jobReport)
+		} else {
+			others = append(others, jobReport)
+		}
+	}
+	for _, jobReport := range others {
+		w.startParagraph()
+		w.writeJob(jobReport)
+	}
+	hasChanges := slices.ContainsFunc(batch.Causes, func(cause triage.Cause) bool { return cause.Change != "" })
+	if len(batch.Reports) > 1 || hasChanges {
+		w.writeSummary()
+	}
+	_, err := io.WriteString(output, w.String())
+	return err
+}
+
+// FormatFields returns fields as indented lines with aligned values.
+func FormatFields(fields []Field) string {
+	var text strings.Builder
+	for _, field := range fields {
+		label := field.Label
+		for line := range strings.Lines(field.Text) {
+			line = strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "    ")
+			fmt.Fprintf(&text, "    %-*s%s\n", labelWidth, label, EscapeText(line))
+			label = ""
+		}
+	}
+	return text.String()
+}
+
+func (w *textWriter) startParagraph() {
+	if w.Len() > 0 {
+		w.WriteString("\n")
+	}
+}
+
+func (w *textWriter) applyStyle(style, text string) string {
+	if !w.hasColor {
+		return text
+	}
+	return "\x1b[" + style + "m" + text + "\x1b[0m"
+}
+
+func (w *textWriter) writeJob(jobReport report.Report) {
+	conclusion := w.batch.Risks.GetConclusion(jobReport)
+	fmt.Fprintf(w, "%s %s: %s\n", w.applyStyle(conclusionStyles[conclusion], strings.ToUpper(string(conclusion))), EscapeText(jobReport.Name), DescribeJob(jobReport))
+	w.WriteString(FormatFields(DescribeReuse(jobReport)))
+	w.WriteString(FormatFields(DescribeLimits(jobReport)))
+	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
+	for _, finding := range jobReport.Findings {
+		w.startParagraph()
+		w.writeHeading(finding.ID, finding.Layer, finding.Title)
+		w.WriteString(FormatFields(w.batch.DescribeFinding(jobReport, finding)))
+	}
+}
+
+func (w *textWriter) writeHeading(findingID, layer, title string) {
+	heading := fmt.Sprintf("%s [%s] %s", findingID, strings.Join(w.batch.GetTags(findingID, layer), ", "), title)
+	fmt.Fprintf(w, "  %s\n", w.applyStyle(styleBold, EscapeText(heading)))
+}
+
+func (w *textWriter) writeSummary() {
+	w.startParagraph()
+	fmt.Fprintln(w, w.applyStyle(styleBold, w.batch.DescribeConclusions()))
+	for _, cause := range w.batch.Causes {
+		w.writeHeading(cause.ID, cause.Layer, cause.Title)
+		fmt.Fprintf(w, "      %s\n", EscapeText(DescribeJobs(cause)))
+	}
+}
+
+// DescribeJobs returns the jobs that have, or had, a cause.
+func DescribeJobs(cause triage.Cause) string {
+	preposition := "in"
+	if cause.Change == triage.Fixed || cause.Change == triage.Unverified {
+		preposition = "was in"
+	}
+	text := fmt.Sprintf("%s %s: %s", preposition, FormatQuantity(len(cause.Jobs), "job"), formatList(cause.Jobs, maximumListedJobs))
+	if cause.Reason != "" {
+		text += "; " + cause.Reason
+	}
+	return text
+}

@@ -1,0 +1,44 @@
+package triage
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// Conclusion is the overall result of one job.
+type Conclusion string
+
+// The conclusions. A job has the first that applies.
+const (
+	// Error is the conclusion of a job with the status error.
+	Error Conclusion = "error"
+	// Failed means that a finding is not an accepted risk.
+	Failed Conclusion = "failed"
+	// Unknown means that the job is not complete or has unexplorable states.
+	Unknown Conclusion = "unknown"
+	// Accepted means that every finding is an accepted risk.
+	Accepted Conclusion = "accepted"
+	Passed   Conclusion = "passed"
+)
+
+// GetConclusion returns the conclusion of a job under the accepted risks.
+func (r Risks) GetConclusion(jobReport report.Report) Conclusion {
+	hasFindings := len(jobReport.Findings) > 0
+	switch {
+	case jobReport.Status == report.Error:
+		return Error
+	case r.HasUnacceptedFinding(jobReport) || !hasFindings && !jobReport.States.Failed.IsZero():
+		return Failed
+	case jobReport.Status != report.Complete || !jobReport.States.Unexplorable.IsZero():
+		return Unknown
+	case hasFindings:
+		return Accepted
+	}
+	return Passed
+}
+
+// HasUnacceptedFinding reports whether a job has a finding that is not an accepted risk.
+func (r Risks) HasUnacceptedFinding(jobReport report.Report) bool {
+	return slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.IsAccepted(finding.ID) })
+}
