@@ -18,24 +18,31 @@ const (
 	moduleRoot   = "../.."
 )
 
-// The layers. A package of internal/ may import only those that come before it in this order.
-var (
-	shared      = listInternal("version bitset codec heap durable report job")
-	model       = listInternal("taskrules namerules pattern trace causality persistence image")
-	exploration = listInternal("guard statespace branch lazydisk explore protocol finding explain checker explicit tally")
-	cluster     = listInternal("coalesce credentials api client node rendezvous blobstore sharedtable ledger scheduler replication " +
-		"sandbox execution coordinator worker storage supervisor cluster/submit")
-	commands = listInternal("analysis listing strace input local witness triage render web cli")
+// layers holds prefixes of paths below internal/. A package is in the layer of its longest prefix, and imports
+// only that layer and earlier ones. The prefixes without a slash are the packages in which two stages meet.
+var layers = []string{
+	"base/", "result/report", "job", "model/", "input/script", "input/suite", "result/finding", "class/", "job/protocol", "job/sandbox",
+	"count/", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
+}
 
-	testSupport = listInternal("testutil graphtest reference differential trace/tracetest persistence/conformance")
-	lab         = []string{"stripefs", "checkpoint", "workload", "oracle", "cmd/stripefs"}
+var (
+	systemUnderTest = []string{"stripefs", "checkpoint", "cmd/stripefs"}
+	exploration     = []string{"internal/model/", "internal/class/", "internal/count/statespace", "internal/count/tally"}
 )
 
-func listInternal(names string) (paths []string) {
-	for name := range strings.FieldsSeq(names) {
-		paths = append(paths, "internal/"+name)
+// getLayer returns the index in layers of a package, or -1.
+func getLayer(path string) int {
+	layer := -1
+	for index, prefix := range layers {
+		if strings.HasPrefix(path, "internal/"+prefix) && (layer < 0 || len(prefix) > len(layers[layer])) {
+			layer = index
+		}
 	}
-	return paths
+	return layer
+}
+
+func hasAnyPrefix(path string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) })
 }
 
 // importGraph maps each package of the module to what it imports outside its tests. The paths of the
@@ -78,16 +85,16 @@ func (g importGraph) addDependencies(path string, importers map[string]string) {
 }
 
 func TestInternalImportsPointOneWay(t *testing.T) {
-	graph, order := readImportGraph(t), slices.Concat(shared, model, exploration, cluster, commands)
-	for _, path := range slices.Sorted(maps.Keys(graph)) {
-		if strings.HasPrefix(path, "internal/") && !slices.Contains(order, path) && !slices.Contains(testSupport, path) {
+	for path, imports := range readImportGraph(t) {
+		if !strings.HasPrefix(path, "internal/") {
+			continue
+		}
+		if getLayer(path) < 0 {
 			t.Errorf("%s is in no layer", path)
 		}
-	}
-	for index, path := range order {
-		for _, imported := range graph[path] {
-			if strings.HasPrefix(imported, "internal/") && !slices.Contains(order[:index], imported) {
-				t.Errorf("%s imports %s, which does not come before it", path, imported)
+		for _, imported := range imports {
+			if getLayer(imported) > getLayer(path) {
+				t.Errorf("%s imports %s, which is in a later layer", path, imported)
 			}
 		}
 	}
@@ -95,38 +102,38 @@ func TestInternalImportsPointOneWay(t *testing.T) {
 
 func TestForbiddenPackagesAreNotReached(t *testing.T) {
 	graph := readImportGraph(t)
-	sdk := []string{"sdk/disk", "sdk/task", "sdk/wire", "sdk/record", "sdk/target"}
 	for _, rule := range []struct {
 		description         string
-		packages, forbidden []string
+		prefixes, forbidden []string
 	}{
-		{"the service links no target", []string{"cmd/crashcut"}, slices.Concat(lab, testSupport)},
-		{"a target links no service", slices.Concat(lab, sdk), slices.Concat(cluster, commands, testSupport)},
-		{"the SDK knows no particular target", sdk, lab},
-		{"exploration knows no network", slices.Concat(shared, model, exploration), slices.Concat(cluster, []string{"sdk/wire", "net", "net/http", "crypto/tls"})},
-		{"the cluster knows no file system", cluster, slices.Concat(model, exploration, sdk)},
+		{"the service links no target", []string{"cmd/crashcut"}, append([]string{"test/"}, systemUnderTest...)},
+		{"a target links no service", append([]string{"sdk/"}, systemUnderTest...), []string{"internal/cluster/", "internal/cli", "test/"}},
+		{"the SDK knows no particular target", []string{"sdk/"}, systemUnderTest},
+		{"exploration knows no network", exploration, []string{"net", "crypto/tls"}},
+		{"the cluster knows no file system", []string{"internal/cluster/"}, append([]string{"sdk/disk"}, exploration...)},
 	} {
-		for _, path := range rule.packages {
-			if _, exists := graph[path]; !exists {
-				t.Errorf("%s: %s does not exist", rule.description, path)
+		importers := map[string]string{}
+		for path := range graph {
+			if hasAnyPrefix(path, rule.prefixes) {
+				graph.addDependencies(path, importers)
 			}
-			importers := map[string]string{}
-			graph.addDependencies(path, importers)
-			for _, forbidden := range rule.forbidden {
-				if importer := importers[forbidden]; importer != "" {
-					t.Errorf("%s, but %s reaches %s through %s", rule.description, path, forbidden, importer)
-				}
+		}
+		if len(importers) == 0 {
+			t.Errorf("%s: no package matches %v", rule.description, rule.prefixes)
+		}
+		for _, imported := range slices.Sorted(maps.Keys(importers)) {
+			if hasAnyPrefix(imported, rule.forbidden) && !hasAnyPrefix(importers[imported], rule.forbidden) {
+				t.Errorf("%s, but %s imports %s", rule.description, importers[imported], imported)
 			}
 		}
 	}
 }
 
-func TestLabImportsOnlyTheSDKAndTheTraceFormat(t *testing.T) {
-	graph, permitted := readImportGraph(t), listInternal("taskrules namerules pattern trace causality version")
-	for _, path := range lab {
-		for _, imported := range graph[path] {
-			if strings.HasPrefix(imported, "internal/") && !slices.Contains(permitted, imported) {
-				t.Errorf("%s imports %s, expected only %v of internal/", path, imported, permitted)
+func TestSystemUnderTestImportsNothingInternal(t *testing.T) {
+	for path, imports := range readImportGraph(t) {
+		for _, imported := range imports {
+			if hasAnyPrefix(path, systemUnderTest) && strings.HasPrefix(imported, "internal/") {
+				t.Errorf("%s imports %s, expected only sdk/", path, imported)
 			}
 		}
 	}

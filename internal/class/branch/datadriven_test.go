@@ -10,7 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/graphtest"
+	"lakemoor.example/crashcut/test/graphtest"
 )
 
 // Each input line is a condition on which the function branches. Run with -rewrite to update the expected output.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/graphtest"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/test/graphtest"
 )
 
 // A unit replays the samples for no paths during its exploration, and later only the rest.

@@ -11,8 +11,8 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/graphtest"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/test/graphtest"
 	"lakemoor.example/crashcut/test/testutil"
 )
 

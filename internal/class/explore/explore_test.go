@@ -13,11 +13,11 @@ import (
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/graphtest"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/test/graphtest"
 )
 
 // randomProgram makes calls that depend on everything that they have returned, so that one wrong

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/graphtest"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/test/graphtest"
 )
 
 // Each conjunction grows until it is unsatisfiable, and all share one solver with its learned clauses.

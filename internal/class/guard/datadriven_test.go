@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/graphtest"
+	"lakemoor.example/crashcut/test/graphtest"
 )
 
 // Run with -rewrite to update the expected output.

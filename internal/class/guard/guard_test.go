@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/graphtest"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/test/graphtest"
 )
 
 // formula is a guard together with its truth table, which is computed without the package.

@@ -18,10 +18,10 @@ import (
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
-	"lakemoor.example/crashcut/internal/model/graphtest"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/graphtest"
 )
 
 func requireNoError(t *testing.T, err error) {
