@@ -30,6 +30,10 @@ func StartInProcess(servers []Server, start func(server int, local disk.Disk) (w
 	if err != nil {
 		return nil, err
 	}
+	return startOnDisks(servers, disks, start)
+}
+
+func startOnDisks(servers []Server, disks []disk.Disk, start func(server int, local disk.Disk) (wire.Handler, error)) ([]Endpoint, error) {
 	endpoints := make([]Endpoint, len(servers))
 	for index, server := range servers {
 		handler, err := StartTracedServer(disks[index], func(local disk.Disk) (wire.Handler, error) { return start(index, local) })

@@ -3,6 +3,8 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"go/token"
+	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -33,7 +35,8 @@ type StartFunction func(local disk.Disk) (wire.Handler, error)
 // The server may use its disk only from the goroutine that starts it or handles a request. An empty
 // request is not passed on: it collects the disk calls, and checks that the server is idle.
 func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, error) {
-	traced := &tracedDisk{Disk: local, monitor: newOrderMonitor()}
+	var events []diskEvent
+	traced := &tracedDisk{Disk: local, monitor: newOrderMonitor(), logEvent: func(event diskEvent) { events = append(events, event) }}
 	var handler wire.Handler
 	var err error
 	if traced.monitor.runOrdered(func() { handler, err = start(traced) }); err != nil {
@@ -48,9 +51,9 @@ func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, erro
 		if err := cmp.Or(traced.monitor.getViolation(), err); err != nil {
 			return nil, err
 		}
-		events := traced.events
-		traced.events = nil
-		return wire.Encode(tracedResponse{Response: response, Events: events})
+		result := tracedResponse{Response: response, Events: events}
+		events = nil
+		return wire.Encode(result)
 	}, nil
 }
 
@@ -58,8 +61,8 @@ func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, erro
 type tracedDisk struct {
 	disk.Disk
 	// monitor is nil for a disk that no server owns.
-	monitor *orderMonitor
-	events  []diskEvent
+	monitor  *orderMonitor
+	logEvent func(diskEvent)
 }
 
 // logCall runs call and logs event. It must be called directly by the method whose caller is the event's site.
@@ -73,8 +76,18 @@ func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
 		return err
 	}
 	event.Site = GetCallerSite(2)
-	d.events = append(d.events, event)
+	for skip := 3; isDiskWrapper(event.Site.Function); skip++ {
+		event.Site = GetCallerSite(skip)
+	}
+	d.logEvent(event)
 	return nil
+}
+
+// isDiskWrapper reports whether function is an exported method of disk.Observed, or of a type whose name
+// ends in Disk. It only forwards a call, so the site is its caller.
+func isDiskWrapper(function string) bool {
+	_, method, _ := strings.Cut(function, "Disk.")
+	return token.IsExported(method) || strings.HasPrefix(function, "disk.Observed.")
 }
 
 func (d *tracedDisk) Create(path string) error {

@@ -42,6 +42,20 @@ func (j Job) validateFields() error {
 // Record runs job against servers whose disks were empty when they started. It checks that the
 // trace rebuilds their disks. It returns the first error of any rank.
 func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) {
+	recorded, err := recordUnverified(ctx, endpoints, job)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkHoleLimit(recorded); err != nil {
+		return nil, err
+	}
+	if err := verifyDisks(recorded, endpoints); err != nil {
+		return nil, err
+	}
+	return recorded, nil
+}
+
+func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) {
 	if err := job.validateFields(); err != nil {
 		return nil, err
 	}
@@ -66,12 +80,6 @@ func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) 
 		return nil, err
 	}
 	r.removeFailedCalls()
-	if err := checkHoleLimit(&r.trace); err != nil {
-		return nil, err
-	}
-	if err := verifyDisks(&r.trace, endpoints); err != nil {
-		return nil, err
-	}
 	return &r.trace, nil
 }
 

@@ -1,8 +1,46 @@
 package record
 
 import (
+	"context"
 	"reflect"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // GetFunctionSite returns the first line of a Go function.
 func GetFunctionSite(function any) Site { return getSite(reflect.ValueOf(function).Pointer() + 1) }
+
+// RecordRestart starts each server in this process on a disk that need not be empty, and records job.
+// The setup of the trace holds only the disk calls of the start and of job.Setup.
+func RecordRestart( //nolint:revive // It is the counterpart of Record.
+	ctx context.Context, servers []Server, disks []disk.Disk, start func(server int, local disk.Disk) (wire.Handler, error), job Job,
+) (*Trace, error) {
+	endpoints, err := startOnDisks(servers, disks, start)
+	if err != nil {
+		return nil, err
+	}
+	return recordUnverified(ctx, endpoints, job)
+}
+
+// DiskCall is a successful call that changed or synced a disk. Event.Process is the index of the disk.
+type DiskCall struct {
+	Event trace.Event
+	Site  Site
+}
+
+// TraceDisks runs function, which must use the disks from one goroutine at a time, and returns its calls in order.
+func TraceDisks(disks []disk.Disk, function func([]disk.Disk) error) (calls []DiskCall, err error) {
+	traced := make([]disk.Disk, len(disks))
+	for server, local := range disks {
+		traced[server] = &tracedDisk{Disk: local, logEvent: func(event diskEvent) {
+			calls = append(calls, DiskCall{Site: event.Site, Event: trace.Event{
+				Op: event.Op, Process: int32(server), Call: trace.None, Site: trace.None,
+				Path: event.Path, NewPath: event.NewPath, Name: event.Name, Offset: event.Offset, Data: event.Data,
+			}})
+		}}
+	}
+	err = function(traced)
+	return calls, err
+}

@@ -4,7 +4,6 @@ package target
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -13,11 +12,10 @@ import (
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job/lifecycle"
 	"lakemoor.example/crashcut/internal/job/protocol"
-	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -56,7 +54,7 @@ type service struct {
 	buildProgram ProgramBuilder
 	program      task.Program
 	graph        *persistence.Graph
-	builder      *image.Builder
+	runner       *lifecycle.Runner
 	judge        *explore.ImageJudge
 	encodings    map[explore.OutcomeAddress][]byte
 }
@@ -111,34 +109,17 @@ func (s *service) GetCoverage() []task.Coverage {
 	return s.judge.GetCoverage()
 }
 
-func (s *service) Replay(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
-	if s.builder == nil {
-		s.builder = image.NewBuilder(s.graph)
+func (s *service) getRunner() *lifecycle.Runner {
+	if s.runner == nil {
+		s.runner = lifecycle.NewRunner(s.graph, s.program)
 	}
-	crashed := s.builder.Build(request.Set)
-	disks := crashed.GetDisks()
-	var directories []*disk.OS
-	if request.Directory != "" {
-		if err := crashed.WriteDirectory(request.Directory); err != nil {
-			return result, protocol.MarkTransient(err)
-		}
-		for index, server := range s.graph.Trace.Servers {
-			directory, err := disk.OpenDirectory(filepath.Join(request.Directory, server.Name))
-			if err != nil {
-				return result, protocol.MarkTransient(err)
-			}
-			defer directory.Close()
-			disks[index], directories = directory, append(directories, directory)
-		}
-	}
-	result.Failures, result.Limits = task.RunProgram(s.program, disks, func(event int32) bool {
-		return request.Set.Contains(s.graph.GetEventNode(event))
-	})
-	// An image has no resource limits, so such an error voids the result, even if a task has handled it.
-	for _, directory := range directories {
-		if err := directory.GetResourceError(); err != nil {
-			return result, protocol.MarkTransient(fmt.Errorf("replay in %s: %w", request.Directory, err))
-		}
-	}
-	return result, nil
+	return s.runner
+}
+
+func (s *service) Replay(request protocol.ReplayRequest) (protocol.ReplayResult, error) {
+	return s.getRunner().Replay(request)
+}
+
+func (s *service) SearchLifecycle(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
+	return s.getRunner().Search(request, lifecycle.Features{})
 }

@@ -153,9 +153,12 @@ func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep)
 		}
 	}
 	for _, step := range latest.retained {
-		// A pending step that is listed after latest counts against keep.
-		isDisplaced := len(listed) >= latest.keep && latest.isPending
-		if !isDisplaced && !slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number }) {
+		if slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number }) {
+			continue
+		}
+		if isDurable, err := j.isMet(&step.durable); err != nil {
+			return err
+		} else if isDurable {
 			expected := fmt.Sprintf("step %d, because step %d was saved with keep=%d", step.number, latest.number, latest.keep)
 			return newFailure(damageRetainedStepLost, directory.path, expected, "a list without it")
 		}

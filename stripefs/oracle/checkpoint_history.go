@@ -106,7 +106,7 @@ func (d *checkpointDirectory) addCall(call *trace.Call) *savedStep {
 	if len(d.steps) > 0 {
 		step = d.steps[len(d.steps)-1]
 	}
-	if step == nil || step.number != call.Offset || step.returned.isAlwaysMet || rank < len(step.ranks) && step.ranks[rank].call != nil {
+	if step == nil || step.number != call.Offset || rank < len(step.ranks) && step.ranks[rank].call != nil {
 		step = &savedStep{number: call.Offset}
 		d.steps = append(d.steps, step)
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -153,14 +152,5 @@ type libraryCallDisks struct {
 }
 
 func (d libraryCallDisks) GetDisk(server int) disk.Disk {
-	return &disk.Observed{Inner: d.context.GetDisk(server), Observe: func(disk.Call) {
-		for depth := 0; ; depth++ {
-			if site := record.GetCallerSite(depth); strings.HasPrefix(site.Function, "checkpoint.") {
-				*d.site = site
-				return
-			} else if site.Function == "" {
-				return
-			}
-		}
-	}}
+	return &disk.Observed{Inner: d.context.GetDisk(server), Observe: func(disk.Call) { *d.site = findCallerSite("checkpoint") }}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -21,11 +22,18 @@ const (
 	damageUnreadable     = "unreadable name"
 	damageWrongRead      = fsview.DamageWrongRead
 	damageNewFile        = "new file damaged"
+	damageSpaceLeak      = "space not reclaimed"
+	damageStartFailed    = "server start failed"
+	damageUnusable       = "call failed after a restart"
 
 	damageRestoreFailed     = "restore failed"
 	damageCheckpointLost    = "checkpoint lost"
 	damageCheckpointCorrupt = "checkpoint corrupt"
 	damageRetainedStepLost  = "retained step lost"
+	damageStepNotPruned     = "step not pruned"
+	damageSaveFailed        = "save failed after a restart"
+
+	damageRestartFailed = "restart failed"
 )
 
 // newFailure returns a failure whose message is "FILE: expected EXPECTED, found RECOVERED".
@@ -46,6 +54,14 @@ func wrapError(err error, damage, file string) error {
 		return failure
 	}
 	return newFailure(damage, file, "no error", fmt.Sprintf("the error %q", err))
+}
+
+// attributeError names function as the code at fault, if err is a failure that names none.
+func attributeError(err error, function any) error {
+	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && failure.Site == (record.Site{}) {
+		failure.Site = record.GetFunctionSite(function)
+	}
+	return err
 }
 
 // describeUpdate names the call of an update for a message.

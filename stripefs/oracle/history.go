@@ -171,6 +171,11 @@ func (h *history) indexCreation(_ int, call *trace.Call) error {
 func (h *history) indexSync(_ int, call *trace.Call) error {
 	var directoryIDs []uint64
 	switch {
+	case call.Name == syncAllCall:
+		for _, target := range h.objectList {
+			target.syncs.addCall(call)
+		}
+		return nil
 	case call.Name == "rename":
 		directoryIDs = []uint64{call.DirectoryID, call.NewDirectoryID}
 	case isCreation(call), call.Name == "unlink", call.Name == "rmdir":

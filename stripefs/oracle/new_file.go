@@ -5,7 +5,7 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// newFilePhase is the only oracle phase that writes to the disks, so it runs last. Its first task
+// newFilePhase adds names that no other phase expects, so it runs last. Its first task
 // creates files, and spawns one task for the data of each, keyed by its entry.
 const newFilePhase = "oracle-new-files"
 
@@ -20,17 +20,17 @@ func (h *history) buildNewFilePhase() task.Phase {
 		if key != "" {
 			return h.checkNewFileData(context, key)
 		}
-		return wrapError(judge{history: h, context: context}.checkNewFiles(), damageNewFile, newFileLabel)
+		return attributeError(wrapError(judge{history: h, context: context}.checkNewFiles(), damageNewFile, newFileLabel), stripefs.StartServer)
 	}}
 }
 
 // checkNewFiles creates a file on each metadata server, because each allocates identities.
 func (j judge) checkNewFiles() error {
-	name := "new"
+	name := "new-after-recovery"
 	for j.root.children[name] != nil || j.root.children[name+".file"] != nil {
 		name += "+"
 	}
-	client := stripefs.NewLocalClient(j.context)
+	client := stripefs.NewClient(&localRank{history: j.history, disks: j.context})
 	directoryPath, directory := "", stripefs.RootID
 	isServerChecked := map[int]bool{}
 	for range probeDirectoryLimit {
@@ -65,9 +65,14 @@ func (j judge) checkNewFiles() error {
 
 func (j judge) checkNewIdentity(created stripefs.Entry) error {
 	if existing := j.objects[uint64(created.ID)]; existing != nil && j.isReached(existing) {
-		return newFailure(damageNewFile, existing.path, "a new identity for a file created after recovery", "the identity of this file")
+		return newIdentityFailure(existing.path)
 	}
 	return nil
+}
+
+func newIdentityFailure(existingPath string) error {
+	failure := newFailure(damageNewFile, existingPath, "a new identity for a file created after recovery", "the identity of this file")
+	return attributeError(failure, stripefs.StartServer)
 }
 
 // checkNewFile creates a file on all storage servers, and requires that it is empty.
@@ -106,7 +111,8 @@ func (h *history) checkNewFileData(context task.Context, key string) error {
 		if isZero || err != nil {
 			return wrapError(err, damageNewFile, newFileLabel)
 		}
-		return newFailure(damageNewFile, newFileLabel, "zeros when it is extended", "the data of a file from before the crash")
+		failure := newFailure(damageNewFile, newFileLabel, "zeros when it is extended", "the data of a file from before the crash")
+		return attributeError(failure, stripefs.StartServer)
 	})
 	return nil
 }

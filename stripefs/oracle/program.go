@@ -32,12 +32,20 @@ func BuildProgram(t *trace.Trace, contractName string) (task.Program, error) {
 	if err != nil {
 		return task.Program{}, err
 	}
-	scriptPhases, err := h.buildScriptPhases()
+	scriptPhases, scriptScenarios, err := h.buildScriptPhases()
 	if err != nil {
 		return task.Program{}, err
 	}
+	fileSystemPhases, newFilePhases, directories := h.buildFileSystemPhases(), []task.Phase{h.buildNewFilePhase()}, h.indexCheckpoints()
+	recoveryScenarios := []task.Scenario{h.buildRecoveryScenario(slices.Concat(fileSystemPhases, newFilePhases))}
 	return task.Program{
-		Recovery: stripefs.GetRecoveryPhases(),
-		Oracle:   slices.Concat(h.buildContractPhases(), h.buildCheckpointPhases(h.indexCheckpoints()), scriptPhases, []task.Phase{h.buildNewFilePhase()}),
+		Recovery:  stripefs.GetRecoveryPhases(),
+		Oracle:    slices.Concat(fileSystemPhases, h.buildCheckpointPhases(directories), scriptPhases, newFilePhases),
+		Recover:   stripefs.Recover,
+		Scenarios: slices.Concat(recoveryScenarios, h.buildFileScenarios(), h.buildCheckpointScenarios(directories), scriptScenarios),
 	}, nil
+}
+
+func (h *history) buildFileSystemPhases() []task.Phase {
+	return slices.Concat([]task.Phase{h.buildStartPhase()}, h.buildContractPhases(), []task.Phase{h.buildSpacePhase()})
 }

@@ -57,6 +57,13 @@ func (s *Script) runRank(ctx context.Context, rank record.Rank, callCount *atomi
 func callFunction(ctx context.Context, session *stripefs.Session, callCount *atomic.Int64, function *starlark.Function, arguments ...starlark.Value) error {
 	thread, release := script.NewThread(ctx, function.Name())
 	defer release()
+	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(session, callCount)}
+	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
+	return script.LocateError(err)
+}
+
+// newSessionMethods returns the methods of io in setup and run.
+func newSessionMethods(session *stripefs.Session, callCount *atomic.Int64) starlark.StringDict {
 	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient()} })
 	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
 		session.SetNextSite(getSiteWithCallers(thread))
@@ -70,9 +77,7 @@ func callFunction(ctx context.Context, session *stripefs.Session, callCount *ato
 			return method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
 		})
 	}
-	io := &starlarkstruct.Module{Name: "io", Members: methods}
-	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
-	return script.LocateError(err)
+	return methods
 }
 
 type sessionFunction = func(*stripefs.Session, script.Arguments) (starlark.Value, error)

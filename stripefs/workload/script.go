@@ -40,7 +40,9 @@ func newScript(loaded *script.Script, err error) (*Script, error) {
 			return nil, fmt.Errorf("%s: ranks is %s, expected an integer from 1 to %d", loaded.Source.Main, value, record.MaximumRankCount)
 		}
 	}
-	if err := errors.Join(loaded.ValidateSignature("setup", "io"), loaded.ValidateSignature("run", "io", "rank")); err != nil {
+	if err := errors.Join(
+		loaded.ValidateSignature("setup", "io"), loaded.ValidateSignature("run", "io", "rank"), loaded.ValidateSignature(RestartName, "io"),
+	); err != nil {
 		return nil, err
 	}
 	return &Script{loaded, rankCount}, nil

@@ -19,11 +19,16 @@ type sample struct {
 	Verdict protocol.ReplayResult
 }
 
-func (u *classUnit) replayImage(request protocol.ReplayRequest) (verdict protocol.ReplayResult, err error) {
+func (u *classUnit) startAuditor() (err error) {
 	if u.auditor == nil {
-		if u.auditor, err = u.startTarget(); err != nil {
-			return verdict, err
-		}
+		u.auditor, err = u.startTarget()
+	}
+	return err
+}
+
+func (u *classUnit) replayImage(request protocol.ReplayRequest) (protocol.ReplayResult, error) {
+	if err := u.startAuditor(); err != nil {
+		return protocol.ReplayResult{}, err
 	}
 	u.summary.Statistics.ReplayCount++
 	return u.auditor.Replay(request)
@@ -51,9 +56,9 @@ func (u *classUnit) replaySamples(pairs []persistence.Set) ([]sample, error) {
 	return samples, nil
 }
 
-func (u *classUnit) replayOnDisk(witness persistence.Set) (protocol.ReplayResult, error) {
+func (u *classUnit) replayOnDisk(witness persistence.Set, restart *report.Restart) (protocol.ReplayResult, error) {
 	return protocol.ReplayInScratch(u.environment.GetScratchDirectory(), func(directory string) (protocol.ReplayResult, error) {
-		return u.replayImage(protocol.ReplayRequest{Set: witness, Directory: directory})
+		return u.replayImage(protocol.ReplayRequest{Set: witness, Directory: directory, Restart: restart})
 	})
 }
 
@@ -80,7 +85,11 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
 		})
 	}
-	return explanation, u.auditExplanation(explanation, samples, func(pair persistence.Set) string {
+	isEntryPointFaulty, err := u.searchLifecycle(explanation, samples)
+	if err != nil {
+		return nil, err
+	}
+	return explanation, u.auditExplanation(explanation, samples, isEntryPointFaulty, func(pair persistence.Set) string {
 		isFailing := func(leaf explore.Leaf) bool { return leaf.Failure != nil && table.Evaluate(leaf.Guard, pair) }
 		if index := slices.IndexFunc(classes.Leaves, isFailing); index >= 0 {
 			return classes.Leaves[index].Failure.Message
@@ -92,13 +101,15 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 // auditExplanation replays every witness in real directories, adds the findings that it confirms to
 // the summary, and compares the classes with samples. A disagreement is a *protocol.TargetError.
 // getMessage returns the message with which a pair fails in its class.
-func (u *classUnit) auditExplanation(explanation *explain.Explanation, samples []sample, getMessage func(persistence.Set) string) error {
+func (u *classUnit) auditExplanation(
+	explanation *explain.Explanation, samples []sample, isEntryPointFaulty bool, getMessage func(persistence.Set) string,
+) error {
 	var disagreement error
 	for _, category := range explanation.Categories {
 		if category.Finding == nil {
 			continue
 		}
-		verdict, err := u.replayOnDisk(category.Witness)
+		verdict, err := u.replayOnDisk(category.Witness, category.Finding.Crash.Restart)
 		if err != nil {
 			return err
 		}
@@ -116,7 +127,7 @@ func (u *classUnit) auditExplanation(explanation *explain.Explanation, samples [
 	}
 	for _, s := range slices.Concat(samples, boundarySamples) {
 		switch fails, isExplored := explanation.PredictVerdict(s.Pair); {
-		case !isExplored:
+		case !isExplored || isEntryPointFaulty:
 		case !fails && len(s.Verdict.Failures) > 0:
 			return u.describeDisagreement(s.Pair, "passes", s.Verdict)
 		case fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) == 0:

@@ -58,7 +58,7 @@ func Replay(
 			return nil, err
 		}
 		defer client.Close()
-		verdict, err = client.Replay(protocol.ReplayRequest{Set: set, Directory: recovered})
+		verdict, err = client.Replay(protocol.ReplayRequest{Set: set, Directory: recovered, Restart: crash.Restart})
 	}
 	if err == nil && len(verdict.Failures) == 0 && len(verdict.Limits) > 0 {
 		err = &verdict.Limits[0]

@@ -154,6 +154,14 @@ func (c *Client) Replay(request ReplayRequest) (ReplayResult, error) {
 	return callMethod[ReplayResult](c, "Replay", request)
 }
 
+// SearchLifecycle restarts the system after representative crashes, uses it and crashes it again. A target of version 2 cannot.
+func (c *Client) SearchLifecycle(request LifecycleRequest) (LifecycleResult, error) {
+	if c.Version == version2 {
+		return LifecycleResult{}, nil
+	}
+	return callMethod[LifecycleResult](c, "SearchLifecycle", request)
+}
+
 // ReplayInScratch passes replay an empty directory below scratchDirectory, and then removes it.
 func ReplayInScratch(scratchDirectory string, replay func(directory string) (ReplayResult, error)) (ReplayResult, error) {
 	directory, err := os.MkdirTemp(scratchDirectory, "witness")

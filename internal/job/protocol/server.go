@@ -20,6 +20,7 @@ type Target interface {
 	// GetCoverage returns what the tasks have added in all calls of JudgeImages.
 	GetCoverage() []task.Coverage
 	Replay(request ReplayRequest) (ReplayResult, error)
+	SearchLifecycle(request LifecycleRequest) (LifecycleResult, error)
 }
 
 type transientError struct{ error }
@@ -65,6 +66,11 @@ func (r receiver) GetCoverage(_ bool, reply *Reply[[]task.Coverage]) error {
 
 func (r receiver) Replay(request ReplayRequest, reply *Reply[ReplayResult]) error {
 	*reply = newReply(r.target.Replay(request))
+	return nil
+}
+
+func (r receiver) SearchLifecycle(request LifecycleRequest, reply *Reply[LifecycleResult]) error {
+	*reply = newReply(r.target.SearchLifecycle(request))
 	return nil
 }
 

@@ -1,0 +1,14 @@
+// Package lifecycle evaluates what follows a crash in production: the real recovery entry point,
+// the start of the servers, their use, and a second crash during any of these.
+//
+// The writes of a recovery depend on the first crash, so they are not nodes of the first graph. The
+// package therefore works on representatives, in four steps:
+//
+//  1. Candidates are a few crashes per disk call site of the trace, and one per path through a recovery task.
+//  2. Each candidate is recovered as a whole image. Its features are the sites at which Recover writes,
+//     and whatever a task.Scenario lists. A candidate with a new feature is a representative.
+//  3. The recovery and the scenario of a representative are recorded as a second trace, whose setup is the crashed image.
+//  4. The class engine evaluates every crash state of that trace.
+//
+// Each step is deterministic, and is bounded by a budget of graph nodes.
+package lifecycle

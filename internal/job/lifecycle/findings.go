@@ -1,0 +1,88 @@
+package lifecycle
+
+import (
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// addFinding records a finding, and ends the search in its layer. One bug would otherwise show in every scenario.
+func (s *search) addFinding(found report.Finding) {
+	s.result.Findings = append(s.result.Findings, found)
+	s.addCoverage("findings of restarts, which count only the state of their witness", 0, found.ID)
+	s.setFailedLayer(task.Layer(found.Layer))
+}
+
+// explainFailure returns the finding for the smallest crash near crash that evaluate rejects with the
+// damage of failure. defaultSite is the code at fault unless the failure names it.
+func (s *search) explainFailure(
+	crash persistence.Set, failure task.Failure, defaultSite trace.Site, evaluate func(persistence.Set) []task.Failure,
+) report.Finding {
+	isSame := func(other task.Failure) bool { return other.Damage == failure.Damage && other.Site == failure.Site }
+	witness, cause := finding.Explain(s.graph, crash, func(other persistence.Set) bool { return slices.ContainsFunc(evaluate(other), isSame) })
+	failures := evaluate(witness)
+	if index := slices.IndexFunc(failures, isSame); index >= 0 {
+		failure = failures[index]
+	}
+	failure.Site = cmp.Or(failure.Site, defaultSite)
+	found := finding.Build(s.graph, failure, witness, []finding.Cause{cause})
+	finding.AttributeToSite(&found, failure)
+	return found
+}
+
+// checkEntryPoint adds a finding if the file system's oracle rejects crash after Recover, and not after the recovery phases.
+func (s *search) checkEntryPoint(crash persistence.Set) {
+	if s.layerLimit == 0 {
+		return
+	}
+	program := s.program
+	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool { return phase.Layer.GetIndex() > 0 })
+	listFailures := func(program task.Program, crash persistence.Set) []task.Failure {
+		failures, _ := task.RunProgram(program, s.builder.Build(crash).GetDisks(), newCutPredicate(s.graph, crash))
+		return failures
+	}
+	evaluate := func(crash persistence.Set) []task.Failure { return listFailures(program.UseEntryPoint(), crash) }
+	if failures := evaluate(crash); len(failures) > 0 && len(listFailures(program, crash)) == 0 {
+		site := record.GetFunctionSite(program.Recover)
+		failure := slices.MinFunc(failures, finding.CompareFailures)
+		found := s.explainFailure(crash, failure, site, evaluate)
+		// The damage depends on the workload, and the bug does not.
+		finding.AttributeToSite(&found, task.Failure{Layer: task.Filesystem, Damage: "incomplete recovery", Site: site})
+		found.Fix += " It must repair what the recovery phases repair."
+		s.addFinding(found)
+	}
+}
+
+// addScenarioFinding reports a scenario that fails without a second crash.
+func (s *search) addScenarioFinding(crash persistence.Set, scenario *task.Scenario, failure task.Failure) {
+	found := s.explainFailure(crash, failure, record.GetFunctionSite(scenario.Run), func(crash persistence.Set) []task.Failure {
+		_, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
+		return result.Failures
+	})
+	found.Crash.Restart = &report.Restart{Scenario: scenario.Name}
+	s.addFinding(found)
+}
+
+// addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
+func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
+	crash := s.graph.EncodeCrash(second.firstCrash)
+	crash.Restart = &report.Restart{Scenario: second.scenario.Name, Crash: found.Crash, TraceDigest: second.getDigest()}
+	stage := "after a restart"
+	if operator := len(found.Crash.Cut) - 1; found.Crash.Cut[operator] <= second.graph.Order.GetPosition(second.startedEvent) {
+		stage = "during recovery or start-up"
+	}
+	found.Title, found.Crash = "second crash "+stage+": "+found.Title, &crash
+	for index := range found.Orderings {
+		// Event indexes refer to the first trace.
+		found.Orderings[index].First.Event, found.Orderings[index].Second.Event = trace.None, trace.None
+	}
+	crashedServers := slices.Concat(found.CrashedServers, finding.ListCrashedServers(s.graph.Trace, crash))
+	found.CrashedServers = slices.Compact(slices.Sorted(slices.Values(crashedServers)))
+	s.addFinding(found)
+}

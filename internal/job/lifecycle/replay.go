@@ -1,0 +1,134 @@
+package lifecycle
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// secondImageName is the subdirectory of a replay's directory that receives the image of the second crash.
+const secondImageName = "second-crash"
+
+// Runner runs a program on the whole images of one graph. It is not safe for concurrent use.
+type Runner struct {
+	graph   *persistence.Graph
+	program task.Program
+	builder *image.Builder
+}
+
+// NewRunner returns a runner. It takes time linear in the size of graph.
+func NewRunner(graph *persistence.Graph, program task.Program) *Runner {
+	return &Runner{graph: graph, program: program, builder: image.NewBuilder(graph)}
+}
+
+func newCutPredicate(graph *persistence.Graph, crash persistence.Set) func(event int32) bool {
+	return func(event int32) bool { return crash.Contains(graph.GetEventNode(event)) }
+}
+
+// Replay performs the crashes of request, each followed by the production recovery, and then runs the oracle.
+func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	if request.Restart == nil {
+		return replayImage(r.builder.Build(request.Set), request.Directory, r.program, newCutPredicate(r.graph, request.Set))
+	}
+	index := slices.IndexFunc(r.program.Scenarios, func(s task.Scenario) bool { return s.Name == request.Restart.Scenario })
+	if index < 0 || r.program.Recover == nil {
+		return result, fmt.Errorf("the target has no restart scenario %q for this trace", request.Restart.Scenario)
+	}
+	var second *secondTrace
+	err = useDisks(r.builder.Build(request.Set), request.Directory, func(disks []disk.Disk) {
+		second, result = r.recordRestart(request.Set, disks, &r.program.Scenarios[index])
+	})
+	if err != nil || second == nil {
+		return result, err
+	}
+	return second.replayCrash(request.Restart, request.Directory)
+}
+
+// replayCrash performs the second crash of restart. If that belongs to another trace, because the
+// target has changed, it performs any second crash that fails.
+func (s *secondTrace) replayCrash(restart *report.Restart, directory string) (result protocol.ReplayResult, err error) {
+	if err := s.buildGraph(); err != nil {
+		return result, err
+	}
+	var crash persistence.Set
+	if restart.Crash != nil && restart.TraceDigest == s.getDigest() {
+		if crash, err = s.graph.DecodeCrash(*restart.Crash); err != nil {
+			return result, fmt.Errorf("second crash: %w", err)
+		}
+	} else {
+		category, _, err := s.findFailure()
+		if category.Limit != nil {
+			result.Limits = append(result.Limits, *category.Limit)
+		}
+		if crash = category.Witness; category.Finding == nil {
+			return result, err
+		}
+	}
+	if directory != "" {
+		directory = filepath.Join(directory, secondImageName)
+	}
+	hasExecuted := s.hasExecuted
+	if hasExecuted == nil {
+		hasExecuted = newCutPredicate(s.graph, crash)
+	}
+	return replayImage(image.NewBuilder(s.graph).Build(crash), directory, s.program, hasExecuted)
+}
+
+func replayImage(
+	crashed *image.Image, directory string, program task.Program, hasExecuted func(int32) bool,
+) (result protocol.ReplayResult, err error) {
+	err = useDisks(crashed, directory, func(disks []disk.Disk) {
+		result.Failures, result.Limits = task.RunProgram(program.UseEntryPoint(), disks, hasExecuted)
+	})
+	return result, err
+}
+
+// useDisks passes the disks of crashed to function: in memory, or in directory unless that is empty.
+func useDisks(crashed *image.Image, directory string, function func([]disk.Disk)) error {
+	disks := crashed.GetDisks()
+	var directories []*disk.OS
+	if directory != "" {
+		if err := crashed.WriteDirectory(directory); err != nil {
+			return protocol.MarkTransient(err)
+		}
+		for server := range disks {
+			opened, err := disk.OpenDirectory(filepath.Join(directory, crashed.GetServerName(server)))
+			if err != nil {
+				return protocol.MarkTransient(err)
+			}
+			defer opened.Close()
+			disks[server], directories = scratchDisk{opened}, append(directories, opened)
+		}
+	}
+	function(disks)
+	// An image has no resource limits, so such an error voids the result, even if a task has handled it.
+	var err error
+	for _, opened := range directories {
+		err = cmp.Or(err, opened.GetResourceError())
+	}
+	if err != nil {
+		return protocol.MarkTransient(fmt.Errorf("replay in %s: %w", directory, err))
+	}
+	return nil
+}
+
+// scratchDisk is a real directory whose syncs only check their path. Syncfs would flush all other files of the machine.
+type scratchDisk struct{ disk.Disk }
+
+func (scratchDisk) Syncfs() error                 { return nil }
+func (d scratchDisk) Fdatasync(path string) error { return d.Fsync(path) }
+
+func (d scratchDisk) Fsync(path string) error {
+	if kind, err := d.GetKind(path); kind == disk.File || kind == disk.Directory {
+		return err
+	}
+	return d.Disk.Fsync(path)
+}

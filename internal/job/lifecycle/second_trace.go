@@ -1,0 +1,266 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+const (
+	// operatorName is the process of a second trace that runs the recovery, and then starts the servers and the clients.
+	operatorName = "operator"
+	// startedLabel is the operator's mark after all servers have started.
+	startedLabel = "servers restarted"
+	// secondRunBudget limits the runs of one task on a second trace.
+	secondRunBudget = 2048
+)
+
+// secondTrace is the recovery from one crash, followed by one scenario.
+type secondTrace struct {
+	runner     *Runner
+	firstCrash persistence.Set
+	scenario   *task.Scenario
+	recovery   []record.DiskCall
+	// recorded is the result of scenario.Run.
+	recorded *trace.Trace
+
+	// buildGraph sets the remaining fields.
+	graph        *persistence.Graph
+	program      task.Program
+	startedEvent int32
+	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
+	hasExecuted func(event int32) bool
+}
+
+// runAsTask calls function with the limits of a task, and converts its error or panic.
+func runAsTask(name string, layer task.Layer, disks []disk.Disk, function func([]disk.Disk) error) (result protocol.ReplayResult) {
+	program := task.Program{Recover: function}.UseEntryPoint()
+	program.Recovery[0].Name, program.Recovery[0].Layer = name, layer
+	result.Failures, result.Limits = task.RunProgram(program, disks, nil)
+	return result
+}
+
+func hasPassed(result protocol.ReplayResult) bool {
+	return len(result.Failures)+len(result.Limits) == 0
+}
+
+// traceRecovery returns the changes and syncs that recoverDisks makes.
+func traceRecovery(disks []disk.Disk, recoverDisks func([]disk.Disk) error) (calls []record.DiskCall, result protocol.ReplayResult) {
+	result = runAsTask("recover", task.Filesystem, disks, func(disks []disk.Disk) (err error) {
+		calls, err = record.TraceDisks(disks, recoverDisks)
+		return err
+	})
+	return calls, result
+}
+
+// recordRestart recovers disks, which hold the image of crash, and runs scenario. It returns no trace unless both pass.
+func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenario *task.Scenario) (*secondTrace, protocol.ReplayResult) {
+	recovery, result := traceRecovery(disks, r.program.Recover)
+	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
+	if hasPassed(result) {
+		result = runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
+			second.recorded, err = scenario.Run(task.Image{Disks: disks, HasExecuted: newCutPredicate(r.graph, crash)})
+			return err
+		})
+	}
+	if !hasPassed(result) {
+		return nil, result
+	}
+	return second, result
+}
+
+func (s *secondTrace) buildGraph() (err error) {
+	t := s.composeTrace()
+	if s.graph, err = persistence.Build(t); err != nil {
+		return fmt.Errorf("trace of the scenario %q: %w", s.scenario.Name, err)
+	}
+	t.Order = s.graph.Order
+	s.program = task.Program{Recovery: s.runner.program.Recovery, Recover: s.runner.program.Recover, Oracle: s.scenario.Oracle}
+	if s.scenario.Oracle != nil {
+		s.hasExecuted = newCutPredicate(s.runner.graph, s.firstCrash)
+	} else if s.program.Oracle, err = s.scenario.BuildOracle(t); err != nil {
+		return fmt.Errorf("oracle of the scenario %q: %w", s.scenario.Name, err)
+	}
+	return nil
+}
+
+// composeTrace puts the first crash and the recovery before the events of s.recorded, which it consumes.
+func (s *secondTrace) composeTrace() *trace.Trace {
+	t, first := s.recorded, s.runner.graph
+	startEvents, useEvents := t.Setup, t.Events
+	t.Setup, t.Events = nil, make([]trace.Event, 0, len(useEvents)+3*(len(s.recovery)+len(startEvents)+len(t.Processes)))
+	c := composer{trace: t, operator: int32(len(t.Processes)), messageCount: int32(len(useEvents)), siteIndexes: map[trace.Site]int32{}}
+	t.Processes = append(t.Processes, operatorName)
+
+	crashed, isVolatile := s.runner.builder.Build(s.firstCrash), findVolatileServers(first, s.firstCrash, s.recovery)
+	for server := range t.Servers {
+		if isVolatile[server] {
+			c.copyServerEvents(first, s.firstCrash, int32(server))
+		} else {
+			t.Setup = crashed.AppendSetup(t.Setup, server)
+		}
+	}
+	active := c.operator
+	for _, call := range s.recovery {
+		c.addMessage(active, call.Event.Process)
+		active = call.Event.Process
+		c.addDiskCall(call.Event, call.Site)
+	}
+	c.addMessage(active, c.operator)
+	c.addStart(startEvents)
+
+	s.startedEvent = int32(len(t.Events))
+	site := c.getSiteIndex(record.GetFunctionSite(s.runner.program.Recover))
+	t.Events = append(t.Events, trace.Event{Op: trace.Mark, Process: c.operator, Call: trace.None, Site: site, Name: startedLabel})
+	for process := range c.operator {
+		c.addMessage(c.operator, process)
+	}
+	for index := range t.Calls {
+		if call := &t.Calls[index]; call.Begin != trace.None {
+			call.Begin, call.End = call.Begin+int32(len(t.Events)), call.End+int32(len(t.Events))
+		}
+	}
+	t.Events = append(t.Events, useEvents...)
+	return t
+}
+
+// findVolatileServers reports for each server whether a second crash can lose operations from before
+// the first, and keep a change that recovery has derived from them. That needs a server which was only
+// killed, and which recovery does not sync before its first change.
+func findVolatileServers(graph *persistence.Graph, crash persistence.Set, recovery []record.DiskCall) []bool {
+	isVolatile := slices.Repeat([]bool{true}, len(graph.Trace.Servers))
+	for _, call := range recovery {
+		if !call.Event.Op.IsSync() {
+			break
+		}
+		isVolatile[call.Event.Process] = isVolatile[call.Event.Process] && call.Event.Op != trace.Syncfs
+	}
+	for server := range isVolatile {
+		isVolatile[server] = isVolatile[server] && findUnsyncedEvent(graph, crash, int32(server)) != trace.None
+	}
+	return isVolatile
+}
+
+// findUnsyncedEvent returns the last event of server that crash keeps and no sync in its cut forces.
+// It returns trace.None if there is none, or if the server has lost power.
+func findUnsyncedEvent(graph *persistence.Graph, crash persistence.Set, server int32) int32 {
+	unsynced, hasExecuted := int32(trace.None), newCutPredicate(graph, crash)
+	for _, event := range graph.Order.GetEvents(server) {
+		if !hasExecuted(event) {
+			break
+		}
+		for node, end := graph.GetPersistNodes(event); node < end; node++ {
+			if !crash.Contains(node) {
+				return trace.None
+			}
+			if forcing := graph.GetForcingEvent(node); forcing == trace.None || !hasExecuted(forcing) {
+				unsynced = event
+			}
+		}
+	}
+	return unsynced
+}
+
+// composer appends events to a second trace.
+type composer struct {
+	trace                  *trace.Trace
+	operator, messageCount int32
+	siteIndexes            map[trace.Site]int32
+}
+
+func (c *composer) getSiteIndex(site trace.Site) int32 {
+	index, isKnown := c.siteIndexes[site]
+	if !isKnown {
+		index = int32(len(c.trace.Sites))
+		c.siteIndexes[site], c.trace.Sites = index, append(c.trace.Sites, site)
+	}
+	return index
+}
+
+func (c *composer) addMessage(sender, receiver int32) {
+	if sender == receiver {
+		return
+	}
+	send := trace.Event{Op: trace.Send, Process: sender, Message: c.messageCount, Call: trace.None, Site: trace.None}
+	receive := send
+	receive.Op, receive.Process = trace.Receive, receiver
+	c.trace.Events, c.messageCount = append(c.trace.Events, send, receive), c.messageCount+1
+}
+
+func (c *composer) addDiskCall(event trace.Event, site trace.Site) {
+	event.Call, event.Site, event.ConcurrentCount = trace.None, c.getSiteIndex(site), 0
+	c.trace.Events = append(c.trace.Events, event)
+}
+
+// copyServerEvents repeats the setup of a server in graph, and its disk calls in the cut of crash.
+func (c *composer) copyServerEvents(graph *persistence.Graph, crash persistence.Set, server int32) {
+	for _, event := range graph.Trace.Setup {
+		if event.Call, event.Site = trace.None, trace.None; event.Process == server {
+			c.trace.Setup = append(c.trace.Setup, event)
+		}
+	}
+	for _, index := range graph.Order.GetEvents(server) {
+		if event := graph.Trace.Events[index]; event.Op.IsDiskCall() && crash.Contains(graph.GetEventNode(index)) {
+			c.addDiskCall(event, getSite(graph.Trace, event.Site))
+		}
+	}
+	c.addMessage(server, c.operator)
+}
+
+func getSite(t *trace.Trace, index int32) trace.Site {
+	if index == trace.None {
+		return trace.Site{}
+	}
+	return t.Sites[index]
+}
+
+// addStart appends the disk calls with which the servers have started, concurrently.
+func (c *composer) addStart(events []trace.Event) {
+	for server := range int32(len(c.trace.Servers)) {
+		c.addMessage(c.operator, server)
+	}
+	c.trace.Events = append(c.trace.Events, events...)
+	for server := range int32(len(c.trace.Servers)) {
+		c.addMessage(server, c.operator)
+	}
+}
+
+// getDigest returns a hash of what the numbering of the events and micro-operations depends on.
+func (s *secondTrace) getDigest() string {
+	hasher := xxh3.New()
+	for _, event := range s.graph.Trace.Events {
+		fmt.Fprintln(hasher, event.Op, event.Process, event.Path, event.NewPath, event.Name, event.Offset, len(event.Data))
+	}
+	return fmt.Sprintf("%016x-%d", hasher.Sum64(), s.graph.GetNodeCount())
+}
+
+// findFailure evaluates all second crashes. It returns the finding with the earliest witness, or
+// else a reason for unexplorable states, or else the zero category.
+func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err error) {
+	table := guard.NewTable(s.graph)
+	domain := explore.Domain{Condition: guard.True, HasExecuted: s.hasExecuted}
+	if s.hasExecuted == nil {
+		domain.Condition = table.NewLiteral(s.graph.GetEventNode(s.startedEvent))
+	}
+	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{RunBudget: secondRunBudget}, domain)
+	if err != nil || len(classes.Leaves) == 0 {
+		return found, classes.RunCount, err
+	}
+	for _, category := range explain.Explain(table, classes).Categories {
+		if found.Finding == nil || category.Finding != nil && category.Witness.CountNodes() < found.Witness.CountNodes() {
+			found = category
+		}
+	}
+	return found, classes.RunCount, nil
+}

@@ -1,0 +1,237 @@
+package oracle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+)
+
+// snapshotSizeLimit bounds the sum of the file sizes in a snapshot.
+const snapshotSizeLimit = 256 << 20
+
+// snapshot is the file system that the clients of restarted servers find. The contract makes all of it durable.
+type snapshot struct {
+	entries  map[string]stripefs.Entry
+	contents map[string][]byte
+	paths    map[uint64]string
+	// calls is a setup that builds the snapshot.
+	calls []trace.Call
+	size  int64
+}
+
+// addDirectory reads a directory and all below it, in the single entries and pages that the contract has evaluated.
+func (s *snapshot) addDirectory(client *stripefs.Client, directoryPath string, directory stripefs.Entry) error {
+	s.entries[directoryPath], s.paths[uint64(directory.ID)] = directory, directoryPath
+	names, err := client.List(directory.ID)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		entry, err := client.Lookup(directory.ID, name)
+		if err != nil {
+			return err
+		}
+		call := trace.Call{Name: "mkdir", Path: path.Join(directoryPath, name), FileID: uint64(entry.ID), DirectoryID: uint64(directory.ID)}
+		if entry.Kind == disk.Absent || s.paths[call.FileID] != "" {
+			return newFailure(damageUnreadable, call.Path, "a name of a file or directory that has no other", "another name")
+		}
+		if entry.Kind == disk.File {
+			call.Name, call.Created = "create", true
+		}
+		if s.calls = append(s.calls, call); entry.Kind == disk.File {
+			err = s.addFile(client, call.Path, entry)
+		} else {
+			err = s.addDirectory(client, call.Path, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *snapshot) addFile(client *stripefs.Client, filePath string, file stripefs.Entry) error {
+	size, err := client.GetSize(file)
+	if s.size += size; err == nil && s.size > snapshotSizeLimit {
+		return &task.LimitError{Reason: fmt.Sprintf("more than %d bytes in files", snapshotSizeLimit), Source: "the recovered image"}
+	}
+	var content []byte
+	if err == nil {
+		content, err = readPages(client, file, size)
+	}
+	s.entries[filePath], s.contents[filePath], s.paths[uint64(file.ID)] = file, content, filePath
+	s.calls = append(s.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Data: content})
+	return err
+}
+
+func readPages(client *stripefs.Client, file stripefs.Entry, size int64) (content []byte, err error) {
+	content = make([]byte, size)
+	for offset := int64(0); offset < size && err == nil; offset += pageSize {
+		err = client.ReadSparse(file, content[offset:min(offset+pageSize, size)], offset)
+	}
+	return content, err
+}
+
+// restartedCluster is one run of a scenario.
+type restartedCluster struct {
+	*history
+	task.Image
+	snapshot
+	// failedSite is the line of a server whose change to a disk last failed, with failedErrno.
+	failedSite  record.Site
+	failedErrno syscall.Errno
+	// failedCallSite is the line that made the first client call which failed.
+	failedCallSite record.Site
+}
+
+// recordJob starts the servers, and records job on them.
+func (c *restartedCluster) recordJob(job record.Job) (*trace.Trace, error) {
+	disks := make([]disk.Disk, len(c.Disks))
+	for server := range disks {
+		disks[server] = errorLoggingDisk{c.Disks[server], c}
+	}
+	return record.RecordRestart(context.Background(), c.trace.Servers, disks, func(server int, local disk.Disk) (wire.Handler, error) {
+		return c.startServer(server, singleDisk{local})
+	}, job)
+}
+
+type singleDisk struct{ local disk.Disk }
+
+func (d singleDisk) GetDisk(int) disk.Disk { return d.local }
+
+// recordUse takes the snapshot, and returns the trace of run with the snapshot's calls as its setup.
+// prepare, if not nil, runs in between.
+func (c *restartedCluster) recordUse(rankCount int, prepare func() error, run func(*stripefs.Session) error) (*trace.Trace, error) {
+	c.snapshot = snapshot{entries: map[string]stripefs.Entry{}, contents: map[string][]byte{}, paths: map[uint64]string{}}
+	t, err := c.recordJob(record.Job{
+		RankCount: rankCount,
+		Setup: func(record.Rank) error {
+			err := wrapError(c.addDirectory(stripefs.NewLocalClient(c.Image), "/", stripefs.GetRootEntry()), damageUnreadable, "/")
+			if err != nil || prepare == nil {
+				return attributeError(err, stripefs.Recover)
+			}
+			return prepare()
+		},
+		Run: func(rank record.Rank) error {
+			return run(stripefs.NewSession(&errorLoggingRank{Rank: rank, cluster: c}))
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	prependSetupCalls(t, c.calls)
+	return t, nil
+}
+
+func prependSetupCalls(t *trace.Trace, calls []trace.Call) {
+	shiftIndex := func(index *int32) {
+		if *index != trace.None {
+			*index += int32(len(calls))
+		}
+	}
+	for index := range t.Events {
+		shiftIndex(&t.Events[index].Call)
+	}
+	for index := range t.Calls {
+		shiftIndex(&t.Calls[index].Parent)
+	}
+	for index := range calls {
+		call := &calls[index]
+		call.Parent, call.Site, call.Begin, call.End = trace.None, trace.None, trace.None, trace.None
+	}
+	t.Calls = append(calls, t.Calls...)
+}
+
+// buildRestartOracle evaluates a result of recordUse under the contract that stripefs promises.
+func buildRestartOracle(t *trace.Trace) ([]task.Phase, error) {
+	h, err := buildHistory(t, commitContract, uint64(stripefs.RootID))
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(h.buildFileSystemPhases(), h.buildCheckpointPhases(h.indexCheckpoints()), []task.Phase{h.buildNewFilePhase()}), nil
+}
+
+// buildRecoveryScenario only starts the servers. oracle evaluates the crashes that interrupt the recovery or the start.
+func (h *history) buildRecoveryScenario(oracle []task.Phase) task.Scenario {
+	run := func(recovered task.Image) (*trace.Trace, error) {
+		return (&restartedCluster{history: h, Image: recovered}).recordJob(record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }})
+	}
+	return task.Scenario{
+		Name: "recover-again", Layer: task.Filesystem, FollowsRecovery: true, ListFeatures: h.describeRecentData, Run: run, Oracle: oracle,
+	}
+}
+
+// findCallerSite returns the innermost line of a package on the stack, or the zero Site.
+func findCallerSite(packageName string) record.Site {
+	for depth := 0; ; depth++ {
+		site := record.GetCallerSite(depth)
+		if site.Function == "" {
+			return record.Site{}
+		}
+		if strings.HasPrefix(site.Function, packageName+".") {
+			return site
+		}
+	}
+}
+
+// errorLoggingRank sets failedCallSite.
+type errorLoggingRank struct {
+	record.Rank
+	cluster  *restartedCluster
+	lastSite record.Site
+}
+
+func (r *errorLoggingRank) BeginCall(name string, site record.Site) {
+	r.lastSite = site
+	r.Rank.BeginCall(name, site)
+}
+
+func (r *errorLoggingRank) EndCall(details record.Call, isSuccessful bool) {
+	if !isSuccessful {
+		r.cluster.failedCallSite = cmp.Or(r.cluster.failedCallSite, r.lastSite)
+	}
+	r.lastSite = record.Site{}
+	r.Rank.EndCall(details, isSuccessful)
+}
+
+// errorLoggingDisk sets failedSite. A client sees only the errno of a server's failed call.
+type errorLoggingDisk struct {
+	disk.Disk
+	cluster *restartedCluster
+}
+
+func (d errorLoggingDisk) logError(err error) error {
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		d.cluster.failedSite, d.cluster.failedErrno = findCallerSite("stripefs"), errno
+	}
+	return err
+}
+
+func (d errorLoggingDisk) Create(name string) error { return d.logError(d.Disk.Create(name)) }
+func (d errorLoggingDisk) Mkdir(name string) error  { return d.logError(d.Disk.Mkdir(name)) }
+func (d errorLoggingDisk) Unlink(name string) error { return d.logError(d.Disk.Unlink(name)) }
+func (d errorLoggingDisk) Rmdir(name string) error  { return d.logError(d.Disk.Rmdir(name)) }
+
+func (d errorLoggingDisk) Rename(name, newName string) error {
+	return d.logError(d.Disk.Rename(name, newName))
+}
+
+func (d errorLoggingDisk) WriteAt(name string, data []byte, offset int64) error {
+	return d.logError(d.Disk.WriteAt(name, data, offset))
+}
+
+func (d errorLoggingDisk) SetAttribute(name, attribute, value string) error {
+	return d.logError(d.Disk.SetAttribute(name, attribute, value))
+}

@@ -1,0 +1,215 @@
+package oracle
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+
+	"lakemoor.example/crashcut/checkpoint"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
+)
+
+// describedChildCount is the number of names per subdirectory of a checkpoint that give features.
+const describedChildCount = 2
+
+// checkpointRestart is a program that restarts from the checkpoint directory which was last in use.
+type checkpointRestart struct {
+	restartedCluster
+	directory *checkpointDirectory
+	// started holds the steps whose Save had started before the crash. It is not empty.
+	started []*savedStep
+	// latest is the result of FindLatest on the recovered image.
+	latest *checkpoint.Step
+}
+
+func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDirectory) []task.Scenario {
+	if len(directories) == 0 {
+		return nil
+	}
+	newScenario := func(name string, describe func(*checkpointRestart) []string, run func(*checkpointRestart, *stripefs.Session) error) task.Scenario {
+		return task.Scenario{
+			Name: name, Layer: task.Checkpoint, BuildOracle: buildRestartOracle,
+			ListFeatures: func(recovered task.Image) []string {
+				if r := h.newCheckpointRestart(directories, recovered); r.directory != nil {
+					return describe(r)
+				}
+				return nil
+			},
+			Run: func(recovered task.Image) (*trace.Trace, error) {
+				r := h.newCheckpointRestart(directories, recovered)
+				if r.directory == nil {
+					return r.recordUse(1, nil, func(*stripefs.Session) error { return nil })
+				}
+				return r.recordUse(len(r.getLastStep().ranks), r.addListedSteps, func(session *stripefs.Session) error { return run(r, session) })
+			},
+		}
+	}
+	return []task.Scenario{
+		newScenario("save-again", (*checkpointRestart).describeDirectory, (*checkpointRestart).saveAgain),
+		newScenario("save-later", (*checkpointRestart).describeLeftovers, (*checkpointRestart).saveLater),
+	}
+}
+
+// newCheckpointRestart leaves directory nil if no Save had started.
+func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Image) *checkpointRestart {
+	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Image: recovered}}
+	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
+		steps := directories[directoryPath].steps
+		hasNotStarted := func(step *savedStep) bool {
+			return !step.started.isAlwaysMet && !slices.ContainsFunc(step.started.events, recovered.HasExecuted)
+		}
+		if count := slices.IndexFunc(steps, hasNotStarted); count >= 0 {
+			steps = steps[:count]
+		}
+		if len(steps) > 0 && (r.directory == nil || steps[len(steps)-1].ranks[0].call.Begin > r.getLastStep().ranks[0].call.Begin) {
+			r.directory, r.started = directories[directoryPath], steps
+		}
+	}
+	return r
+}
+
+func (r *checkpointRestart) getLastStep() *savedStep { return r.started[len(r.started)-1] }
+
+func (s *savedStep) getLayout() checkpoint.Layout { return cmp.Or(s.layout, checkpoint.FilePerRank) }
+
+// getDataPath returns the file of rank 0 in a step.
+func (s *savedStep) getDataPath(directory string) string {
+	return (&checkpoint.Step{Number: s.number, Layout: s.getLayout(), Sizes: make([]int64, len(s.ranks))}).GetExtent(directory, 0).Path
+}
+
+// describeDirectory returns the patterns of the names in the directory that no listed step explains.
+func (r *checkpointRestart) describeDirectory() []string {
+	client := stripefs.NewLocalClient(r.Image)
+	listed, _ := checkpoint.ListSteps(client, r.directory.path)
+	layout := string(r.getLastStep().getLayout())
+	features := []string{fmt.Sprint(layout, " has steps: ", len(listed) > 0)}
+	var describeNames func(directory string, limit int)
+	describeNames = func(directory string, limit int) {
+		names, _ := client.ListPath(directory)
+		for _, name := range names[:min(len(names), limit)] {
+			name = path.Join(directory, name)
+			holdsData := func(step checkpoint.Step) bool {
+				return strings.HasPrefix(step.GetExtent(r.directory.path, 0).Path+"/", name+"/")
+			}
+			if slices.ContainsFunc(listed, holdsData) {
+				continue
+			}
+			var size int64
+			if entry, _ := client.LookupPath(name); entry.Kind == disk.File {
+				size, _ = client.GetSize(entry)
+			} else {
+				describeNames(name, describedChildCount)
+			}
+			features = append(features, fmt.Sprint(layout, strings.FieldsFunc(name[len(r.directory.path):], unicode.IsDigit), size > 0))
+		}
+	}
+	describeNames(r.directory.path, len(r.directory.steps)+removedTreeLimit)
+	return features
+}
+
+// describeLeftovers tells apart the steps with a data file: listed, interrupted, and not yet pruned.
+func (r *checkpointRestart) describeLeftovers() (features []string) {
+	client := stripefs.NewLocalClient(r.Image)
+	listed, _ := checkpoint.ListSteps(client, r.directory.path)
+	for _, step := range r.started {
+		if entry, _ := client.LookupPath(step.getDataPath(r.directory.path)); entry.Kind == disk.File {
+			isListed := slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number })
+			features = append(features, fmt.Sprint(step.getLayout(), isListed, !isListed && step == r.getLastStep()))
+		}
+	}
+	return features
+}
+
+// addListedSteps adds the steps that the library lists to the setup calls.
+func (r *checkpointRestart) addListedSteps() (err error) {
+	client := stripefs.NewLocalClient(r.Image)
+	listed, err := checkpoint.ListSteps(client, r.directory.path)
+	if err == nil {
+		r.latest, err = checkpoint.FindLatest(client, r.directory.path)
+	}
+	for _, found := range listed {
+		for _, step := range slices.Backward(r.started) {
+			if step.number != found.Number {
+				continue
+			}
+			for _, saved := range step.ranks {
+				r.calls = append(r.calls, *saved.call)
+			}
+			isDurable := step.durable.isAlwaysMet || slices.ContainsFunc(step.durable.events, r.HasExecuted)
+			if !isDurable && (r.latest == nil || r.latest.Number != step.number) {
+				r.calls = append(r.calls, trace.Call{Name: checkpoint.PendingCall, Path: r.directory.path, Offset: step.number})
+			}
+			break
+		}
+	}
+	return wrapError(err, damageRestoreFailed, r.directory.path)
+}
+
+// saveStep saves prefix followed by bytes that no earlier step had.
+func (r *checkpointRestart) saveStep(session *stripefs.Session, number int64, keep int, prefix []byte) error {
+	data := append(slices.Clip(prefix), bytes.Repeat(fmt.Appendf(nil, "step %d of rank %d;", number, session.GetRank()), 8)...)
+	options := checkpoint.Options{Directory: r.directory.path, Step: number, Layout: r.getLastStep().getLayout(), Keep: keep}
+	session.SetNextSite(record.GetFunctionSite(checkpoint.Save))
+	err := checkpoint.Save(session, data, options)
+	if err == nil {
+		return nil
+	}
+	failure := newFailure(damageSaveFailed, r.directory.path, "no error", fmt.Sprintf("the error %q", err))
+	failure.Site = cmp.Or(r.failedCallSite, record.GetFunctionSite(checkpoint.Save))
+	return failure
+}
+
+// saveAgain saves the interrupted step, or else the next one, and one more. Their data starts as that of the last step did.
+func (r *checkpointRestart) saveAgain(session *stripefs.Session) error {
+	last := r.getLastStep()
+	number, keep, data := last.number, max(last.keep, 1), last.ranks[session.GetRank()].call.Data
+	if r.latest != nil {
+		number = max(number, r.latest.Number+1)
+	}
+	for index := range int64(2) {
+		if err := r.saveStep(session, number+index, keep, data[:min(len(data), pageSize)]); err != nil {
+			return err
+		}
+	}
+	if session.GetRank() != 0 {
+		return nil
+	}
+	listed, err := checkpoint.ListSteps(session.GetClient(), r.directory.path)
+	// The step before a pending one is its fallback, whatever keep is.
+	if err == nil && len(listed) > keep && (!last.isPending || len(listed) > keep+1) {
+		err = newFailure(damageStepNotPruned, r.directory.path, fmt.Sprintf("at most keep=%d steps", keep), fmt.Sprint(len(listed)))
+	}
+	return attributeError(wrapError(err, damageRestoreFailed, r.directory.path), checkpoint.Save)
+}
+
+// saveLater skips the interrupted step, and saves three with keep=1. No data file from before the crash may remain then.
+func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
+	for index := range int64(3) {
+		if err := r.saveStep(session, r.getLastStep().number+1+index, 1, nil); err != nil {
+			return err
+		}
+	}
+	if session.GetRank() != 0 {
+		return nil
+	}
+	for _, step := range r.started {
+		name := step.getDataPath(r.directory.path)
+		if r.entries[name].Kind != disk.File || session.Unlink(name) != nil {
+			continue
+		}
+		if restored, _, err := checkpoint.Restore(session.GetClient(), r.directory.path, 0); restored == nil || err != nil {
+			return &task.LimitError{Reason: "the latest step depends on one from before the crash", Source: "the test for pruning"}
+		}
+		return attributeError(newFailure(damageStepNotPruned, name, "no file of a step that keep excludes", "this one"), checkpoint.Save)
+	}
+	return nil
+}
