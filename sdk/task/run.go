@@ -73,7 +73,8 @@ type taskState struct {
 }
 
 func (r *runner) hasEnded() bool {
-	return r.rules.IsInRecovery() && len(r.failures)+len(r.limits) > 0 || r.phase.IsPrerequisite && len(r.limits) > r.earlierLimitCount
+	isReadLater := r.phase.IsPrerequisite || r.phase.AllowsWrites
+	return r.rules.IsInRecovery() && len(r.failures)+len(r.limits) > 0 || isReadLater && len(r.limits) > r.earlierLimitCount
 }
 
 func (r *runner) runPhase() {

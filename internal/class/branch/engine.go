@@ -5,6 +5,8 @@ package branch
 
 import (
 	"errors"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -42,6 +44,13 @@ type search struct {
 	position, base int
 	// positions[id] is where the partition was last decided; it may be stale.
 	positions []int32
+	pathOrder
+}
+
+// pathOrder selects how the innermost exploration chooses alternatives. Its zero value takes all, depth first.
+type pathOrder struct {
+	guide  *Guide
+	random *rand.Rand
 }
 
 // Engine explores functions. It is not safe for concurrent use.
@@ -81,16 +90,22 @@ func (e *Engine) BranchOnCondition(condition guard.Guard) bool {
 }
 
 // RecordCall adds the hash of a call and its arguments to what a re-execution must repeat.
-func (e *Engine) RecordCall(hash uint64) {
-	e.digest = (e.digest<<5 | e.digest>>59) ^ hash
-	e.digest *= 0x9e3779b97f4a7c15
+func (e *Engine) RecordCall(hash uint64) { e.digest = mixHash(e.digest, hash) }
+
+func mixHash(digest, value uint64) uint64 {
+	return (bits.RotateLeft64(digest, 5) ^ value) * 0x9e3779b97f4a7c15
 }
 
 // GetDigest returns the hash of the calls of the current or last run.
 func (e *Engine) GetDigest() uint64 { return e.digest }
 
 // IsReplaying reports whether an earlier run has already been at this point on this path.
-func (e *Engine) IsReplaying() bool { return e.position < len(e.decisions) || e.isRepeating }
+func (e *Engine) IsReplaying() bool {
+	return e.RepeatsPreviousRun() || e.random != nil || e.guide != nil && e.isGuidedPointKnown()
+}
+
+// RepeatsPreviousRun reports whether the run directly before the current one was at this point on this path.
+func (e *Engine) RepeatsPreviousRun() bool { return e.position < len(e.decisions) || e.isRepeating }
 
 // GetPathGuard returns the guard of the decisions that the current run has made so far. It is only
 // meaningful together with the assumptions and the enclosing paths.
@@ -121,7 +136,10 @@ func (e *Engine) RunWithAssumption(condition guard.Guard, explore func()) {
 }
 
 // RunWithoutAssumptions calls explore with no assumptions and no path, so that its results hold for every pair.
-func (e *Engine) RunWithoutAssumptions(explore func()) {
+func (e *Engine) RunWithoutAssumptions(explore func()) { e.RunWithOnlyAssumption(guard.True, explore) }
+
+// RunWithOnlyAssumption is RunWithoutAssumptions for results that need to hold only where condition does.
+func (e *Engine) RunWithOnlyAssumption(condition guard.Guard, explore func()) {
 	outer, wasRepeating := e.search, e.isRepeating
 	if count := len(e.idleSearches); count > 0 {
 		e.search, e.idleSearches = e.idleSearches[count-1], e.idleSearches[:count-1]
@@ -129,7 +147,12 @@ func (e *Engine) RunWithoutAssumptions(explore func()) {
 		e.search = &search{solver: e.Table.NewSolver()}
 	}
 	e.isRepeating = false
+	mark := e.solver.GetMark()
+	if !e.solver.Assume(condition) {
+		e.solver.Undo(mark)
+	}
 	explore()
+	e.solver.Undo(mark)
 	e.idleSearches = append(e.idleSearches, e.search)
 	e.search, e.isRepeating = outer, wasRepeating
 }
@@ -137,9 +160,16 @@ func (e *Engine) RunWithoutAssumptions(explore func()) {
 // ExplorePaths calls run once per path and then finish, which may call GetPath, RepeatRun and AbandonPaths.
 // run must not panic. ExplorePaths may be nested in a run that is not replaying, and then explores
 // within that run's path.
-func (e *Engine) ExplorePaths(run, finish func()) {
-	outerBase, outerDigest := e.base, e.digest
-	e.base = len(e.decisions)
+func (e *Engine) ExplorePaths(run, finish func()) { e.runPaths(pathOrder{}, run, finish) }
+
+func (e *Engine) runPaths(order pathOrder, run, finish func()) {
+	if e.guide != nil { // A guided run needs the solver only for nested explorations.
+		for index := e.base; index < len(e.decisions); index++ {
+			e.assumeDeferred(&e.decisions[index])
+		}
+	}
+	outerBase, outerDigest, outerOrder := e.base, e.digest, e.pathOrder
+	e.base, e.pathOrder = len(e.decisions), order
 	for {
 		e.position, e.digest = e.base, 0
 		run()
@@ -156,7 +186,7 @@ func (e *Engine) ExplorePaths(run, finish func()) {
 			break
 		}
 	}
-	e.position, e.base, e.digest = e.base, outerBase, outerDigest
+	e.position, e.base, e.digest, e.pathOrder = e.base, outerBase, outerDigest, outerOrder
 }
 
 // RepeatRun executes the finished run again, and sets Err if it makes other calls. This exposes a
@@ -195,6 +225,10 @@ func (e *Engine) chooseAlternative(p *partition) int32 {
 }
 
 func (e *Engine) pushDecision(p *partition) {
+	if e.guide != nil {
+		e.pushGuidedDecision(p)
+		return
+	}
 	first := len(e.alternatives)
 	if count := len(e.decisions); count == 0 || e.assumeDeferred(&e.decisions[count-1]) {
 		e.alternatives = e.solver.AppendPossible(e.alternatives, p.guards, pruningStepBudget)
@@ -205,6 +239,9 @@ func (e *Engine) pushDecision(p *partition) {
 		e.alternatives = append(e.alternatives, 0)
 		d.end++
 	} else {
+		if e.random != nil {
+			d.current += e.random.IntN(d.end - first)
+		}
 		e.recordChoice(&d)
 	}
 	e.decisions = append(e.decisions, d)
@@ -270,16 +307,9 @@ func (e *Engine) CountBranches(depth int) int {
 	return count
 }
 
-// RewindPaths takes back the finished runs that are deeper than the first decision, from depth on,
-// that has left its first alternative. They then count as not run, which leaves AbandonPaths a much
-// simpler guard. It returns the guard of the paths below that decision's current alternative.
-func (e *Engine) RewindPaths(depth int) guard.Guard {
-	index := slices.IndexFunc(e.decisions[e.base+depth:], func(d decision) bool { return d.current > d.first })
-	if index < 0 || e.base+depth+index+1 == len(e.decisions) {
-		return guard.False
-	}
-	e.AbandonPaths(depth + index + 1)
-	return e.GetPathGuard()
+// HasRemainingPaths reports whether ExplorePaths would continue after the finished run.
+func (e *Engine) HasRemainingPaths() bool {
+	return slices.ContainsFunc(e.decisions[e.base:], func(d decision) bool { return d.current+1 < d.end })
 }
 
 // AbandonPaths skips the paths that have not run yet and share the finished run's first depth

@@ -130,3 +130,6 @@ func (u *PathUnions[K]) Drain(table *guard.Table, visit func(key K, union guard.
 	u.keys.Clear()
 	u.branches = u.branches[:0]
 }
+
+// CountKeys returns the number of keys that Drain would visit.
+func (u *PathUnions[K]) CountKeys() int { return len(u.keys.values) }

@@ -1,19 +1,31 @@
 package explore
 
 import (
-	"cmp"
+	"math/rand/v2"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/guard"
 )
 
 const (
-	// DefaultRunBudget is the number of runs after which a task gives up the read that branches most.
+	// DefaultRunBudget is the number of runs within which a function is explored completely.
 	DefaultRunBudget = 1 << 15
 	// workPerRun is the number of disk calls and pages that the run budget grants per run.
 	workPerRun = 16
 	pageSize   = 4096
-	// maximumBudgetShift limits how far the budget of a source line shrinks.
+	// Functions that cannot finish share sharedBudgetCount budgets with their siblings, and each gets at least
+	// 1/maximumBudgetDivisor of one. A checksum in each of a thousand tasks then costs 16 budgets.
+	sharedBudgetCount, maximumBudgetDivisor = 4, 64
+	// maximumSiblingCount gives the smallest share.
+	maximumSiblingCount = sharedBudgetCount * maximumBudgetDivisor
+	// querySiblingCount stands for the siblings of a query with a key, whose result may not depend on its first caller.
+	querySiblingCount = 16
+	// overrunFactor times the budget is granted to a function that is estimated to finish within that.
+	overrunFactor = 1.5
+	// The number of random paths of an estimate.
+	minimumProbeCount, maximumProbeCount = 8, 256
+	// maximumBudgetShift limits how far the share of a source line shrinks.
 	maximumBudgetShift = 8
 	// maximumExhaustions is how often a function may exhaust its budget before all its remaining paths are given up.
 	maximumExhaustions = 8
@@ -22,34 +34,39 @@ const (
 // runBudgetReason is the task.LimitError.Reason of the paths that a budget gives up.
 const runBudgetReason = "one task has too many distinct results (run budget)"
 
-// IsOverBudget reports whether leaf holds paths that the run budget has given up.
-func IsOverBudget(leaf ExportedLeaf) bool {
-	return leaf.Limit != nil && leaf.Limit.Reason == runBudgetReason
+// IsOverBudget reports whether the leaf holds paths that the run budget has given up.
+func (l Leaf) IsOverBudget() bool { return l.Limit != nil && l.Limit.Reason == runBudgetReason }
+
+// multiplySiblings returns the sibling count of each of count functions that one with parentCount siblings starts.
+func multiplySiblings(parentCount, count int) int { return min(parentCount*count, maximumSiblingCount) }
+
+// getRunShare returns the runs that the current function gets even if it cannot finish. It depends on no other
+// function's cost, so every division into shards gives the same classes.
+func (x *explorer) getRunShare() int64 {
+	return max(1, x.runBudget*sharedBudgetCount/int64(max(sharedBudgetCount, x.scope.siblingCount)))
 }
 
-// budget limits each exploration of a function. A source line that exhausts it gets a quarter as
-// much the next time, so that one checksum in thousands of tasks does not cost thousands of budgets.
-type budget struct {
-	runCount int64
-	shifts   map[string]int
-	// exhaustionCount is how often paths have been given up.
-	exhaustionCount int
-}
-
-func newBudget(runCount int64) budget {
-	return budget{runCount: cmp.Or(runCount, DefaultRunBudget), shifts: map[string]int{}}
-}
-
-// spending is what the exploration of one function has used since it last exhausted the budget.
-type spending struct {
-	runCount, work  int64
-	exhaustionCount int
+// budgetUsage is the state of the budget of one function.
+type budgetUsage struct {
+	// runCount and work have been used since the last exhaustion.
+	runCount, work int64
+	// runLimit is the share, until isEstimated, and then possibly more.
+	runLimit    int64
+	isEstimated bool
+	// abandoned has one element per exhaustion.
+	abandoned []abandonedPaths
 	// sourceDepth is the current run's depth when its source last changed, and widest is the span
 	// of that run with the most branches so far.
 	sourceDepth int
 	widest      sourceSpan
 	// dominant is the widest span of all the runs that have been charged.
 	dominant sourceSpan
+}
+
+// abandonedPaths are the remaining results of one source line.
+type abandonedPaths struct {
+	source string
+	paths  guard.Guard
 }
 
 // sourceSpan is a sequence of decisions that one source line made, starting at depth.
@@ -74,41 +91,73 @@ func (x *explorer) SetSource(source string) {
 	}
 }
 
-// chargeRun charges the finished run. If that exhausts the budget, it gives up the remaining
-// results of the line that branched most, and returns their guard. The paths that leave this one
-// before that line, such as the one where the file does not exist, are still explored.
-func (x *explorer) chargeRun() guard.Guard {
+// chargeRun charges the finished run. If that exhausts the budget, it abandons the remaining results of the
+// line that branched most. The paths that leave this one before that line, such as the one where the
+// file does not exist, are still explored, and get a quarter as much if they reach that line again.
+func (x *explorer) chargeRun(run func()) {
 	s := &x.scope
 	s.runCount++
-	spent := max(s.runCount, s.work/workPerRun)
-	if spent < x.budget.runCount>>maximumBudgetShift {
-		return guard.False
+	usedCount := max(s.runCount, s.work/workPerRun)
+	if usedCount < s.runLimit && len(s.abandoned) == 0 {
+		return
 	}
 	x.endSourceSpan()
-	shift := x.budget.shifts[s.widest.source]
 	if s.widest.branchCount > s.dominant.branchCount {
 		s.dominant = s.widest
 	}
-	limit := x.budget.runCount >> shift
+	shift := 0
+	for _, earlier := range s.abandoned {
+		if earlier.source == s.widest.source {
+			shift = min(shift+2, maximumBudgetShift)
+		}
+	}
+	limit := s.runLimit >> shift
 	if s.widest.source != s.dominant.source {
-		limit *= 2 // Another line has spent the budget, and may just have finished within it.
+		limit *= 2 // Another line has used the budget, and may just have finished within it.
 	}
-	if spent < limit {
-		return guard.False
+	if usedCount < limit || !x.engine.HasRemainingPaths() {
+		return
 	}
-	s.runCount, s.work, s.dominant = 0, 0, sourceSpan{}
+	if !s.isEstimated && x.mode == classMode {
+		s.isEstimated = true
+		if extendedLimit := overrunFactor * float64(x.runBudget); x.isEstimatedWithin(extendedLimit, run) {
+			s.runLimit = int64(extendedLimit)
+			return
+		}
+	}
+	s.runCount, s.work, s.runLimit, s.dominant = 0, 0, x.getRunShare(), sourceSpan{}
 	depth := s.widest.depth
-	if s.exhaustionCount++; s.exhaustionCount >= maximumExhaustions {
+	if len(s.abandoned)+1 >= maximumExhaustions {
 		depth = 0
 	}
-	remaining := guard.False
-	if s.kind == taskrules.Task { // The results of a query must not overlap.
-		remaining = x.engine.RewindPaths(s.widest.depth)
+	s.abandoned = append(s.abandoned, abandonedPaths{s.widest.source, x.engine.AbandonPaths(depth)})
+}
+
+// isEstimatedWithin reports whether random paths predict that the current function needs at most runLimit runs.
+func (x *explorer) isEstimatedWithin(runLimit float64, run func()) bool {
+	interrupted, privateResults := x.scope, x.queries.private
+	defer func() { x.scope, x.queries.private = interrupted, privateResults }()
+	x.queries.private = slices.Clone(privateResults)
+	random := rand.New(rand.NewPCG(0, 0))
+	// The largest estimate is left out: in a loop that ends at its first mismatch, one long path would outweigh all others.
+	var sum, largest, probeCount, usedCount float64
+	for probeCount < minimumProbeCount || probeCount < maximumProbeCount && usedCount < float64(interrupted.runLimit)/4 {
+		x.scope.work = 0
+		pathCount := x.engine.RunRandomPath(random, x.getScopeCondition(), run)
+		x.discardRun()
+		runCost := max(1, float64(x.scope.work)/workPerRun)
+		sum, largest = sum+min(largest, pathCount*runCost), max(largest, pathCount*runCost)
+		if probeCount, usedCount = probeCount+1, usedCount+runCost; sum > runLimit*maximumProbeCount {
+			break
+		}
 	}
-	remaining = x.table.Union(remaining, x.engine.AbandonPaths(depth))
-	if remaining != guard.False {
-		x.budget.shifts[s.widest.source] = min(shift+2, maximumBudgetShift)
-		x.budget.exhaustionCount++
+	return sum <= runLimit*(probeCount-1)
+}
+
+// getScopeCondition returns the pairs for which the current function is explored.
+func (x *explorer) getScopeCondition() guard.Guard {
+	if x.rules.Function == taskrules.CachedQuery {
+		return x.queryCondition
 	}
-	return remaining
+	return x.condition
 }

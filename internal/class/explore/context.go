@@ -19,7 +19,7 @@ func (x *explorer) Spawn(phase, key string) {
 	switch {
 	case x.engine.IsReplaying():
 	case x.mode == imageMode && x.engine.GetDepth() == 0: // Every run of the task makes this call.
-		x.addTask(spawn{phaseIndex, key}, x.condition, false)
+		x.addTask(phaseIndex, pendingTask{key: key, condition: x.condition})
 	default:
 		x.taskSpawns.Add(x.table, spawn{phaseIndex, key}, x.scope.runIndex, x.engine.GetPath())
 	}

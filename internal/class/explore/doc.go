@@ -28,6 +28,8 @@
 //  4. When a task ends, its writes, spawns and errors are published, each guarded by the union of the paths
 //     that made it (leaves.go).
 //  5. A function with more paths than its budget gives up the rest, which become a leaf with a limit (budget.go).
+//     It first runs those on which few operations are lost (loss_search.go). A later exploration with a higher
+//     budget can take up such a leaf (continuation.go).
 //
 // [ImageJudge] runs the same code on one concrete image, where only the cut is left to decide. The explicit
 // engine uses it.

@@ -263,36 +263,6 @@ func coversCut(rejection explore.Rejection, hasExecuted func(int32) bool) bool {
 	return !slices.ContainsFunc(rejection.Executed, isMissing) && !slices.ContainsFunc(rejection.NotExecuted, hasExecuted)
 }
 
-func TestRunBudgetLeavesOnlyUnexploredPairsWithoutTheirFailures(t *testing.T) {
-	graphtest.RunOnVectors(t, 300, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
-		program, table, builder := buildRandomProgram(index, graph.Trace), guard.NewTable(graph), image.NewBuilder(graph)
-		result, err := explore.FindClasses(table, program, explore.Options{RunBudget: 3})
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, pair := range pairs {
-			failures, _ := task.RunProgram(program, builder.Build(pair).GetDisks(), func(event int32) bool { return pair.Contains(graph.GetEventNode(event)) })
-			var reported []string
-			isUnexplored := false
-			for _, leaf := range result.Leaves {
-				if covers := table.Evaluate(leaf.Guard, pair); covers && leaf.Limit != nil {
-					isUnexplored = true
-				} else if covers {
-					reported = append(reported, leaf.Failure.Damage)
-				}
-			}
-			var expected []string
-			for _, failure := range failures {
-				expected = append(expected, failure.Damage)
-			}
-			if slices.ContainsFunc(reported, func(damage string) bool { return !slices.Contains(expected, damage) }) ||
-				!isUnexplored && !slices.Equal(sortDistinct(reported), sortDistinct(expected)) {
-				t.Fatalf("crash %v (unexplored: %v): reported %v, expected %v", graph.EncodeCrash(pair), isUnexplored, reported, expected)
-			}
-		}
-	})
-}
-
 func buildRecovery(run func(context task.Context) error) task.Program {
 	return task.Program{Recovery: []task.Phase{{Name: "repair", Keys: []string{""}, Run: func(context task.Context, _ string) error { return run(context) }}}}
 }

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"runtime"
@@ -38,7 +39,11 @@ type explorer struct {
 	// lazyDisks are the inner disks of classMode.
 	lazyDisks []*lazydisk.Disk
 	options   Options
-	budget    budget
+	runBudget int64
+	// rootSiblingCount is the number of explorations that share the run budget.
+	rootSiblingCount int
+	// idleEvaluator is nil or the storage of an earlier lossSearch.
+	idleEvaluator *guard.Evaluator
 
 	// spawned holds the keys of each phase's next round, with the conditions under which they run.
 	// A key may occur several times. idleTasks is the empty storage of an earlier round.
@@ -55,11 +60,18 @@ type explorer struct {
 	// hasExecuted is Domain.HasExecuted.
 	hasExecuted func(event int32) bool
 
+	task pendingTask
+	// parentHashes maps each spawned task of an independent phase to those of that phase that spawned it.
+	parentHashes map[uint64][]uint64
+	// outermostIndex is that of the ForEach that the current task is in, or noIndex.
+	outermostIndex int
 	// taskHash identifies the current task. isExclusive means that no other shard does its current work.
 	taskHash    uint64
 	isExclusive bool
 	// condition is the class of the current task, and recovered the pairs whose recovery has not exceeded a limit so far.
 	condition, recovered guard.Guard
+	// queryCondition is the pairs for which the results of queries are valid.
+	queryCondition guard.Guard
 	// taskLeaves holds the current task's results, relative to its condition. idleLeaves is the empty storage of a ForEach.
 	taskLeaves, idleLeaves leafCollector
 	scope                  scope
@@ -81,6 +93,9 @@ type pendingTask struct {
 	key         string
 	condition   guard.Guard
 	isExclusive bool
+	// isContinued marks a descendant of the origin of a Continuation.
+	isContinued  bool
+	siblingCount int
 }
 
 type scratchKey struct{ table, key string }
@@ -109,14 +124,17 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	x := newExplorer(engine, program, disks, options.RunBudget)
 	x.mode, x.lazyDisks, x.options = classMode, lazyDisks, options
 	x.recovered, x.hasExecuted = domain.Condition, domain.HasExecuted
-	err := x.runProgram()
+	phaseCount, err := x.prepareContinuation()
+	if err == nil {
+		err = x.runPhases(0, phaseCount)
+	}
 	x.result.Coverage = x.coverage.values
 	return x.result, err
 }
 
 func newExplorer(engine *branch.Engine, program task.Program, disks []disk.Disk, runBudget int64) *explorer {
 	x := &explorer{
-		engine: engine, table: engine.Table, budget: newBudget(runBudget),
+		engine: engine, table: engine.Table, runBudget: cmp.Or(min(runBudget, 1<<48), DefaultRunBudget), rootSiblingCount: 1, outermostIndex: noIndex,
 		phases: slices.Concat(program.Recovery, program.Oracle), rules: taskrules.State{RecoveryCount: len(program.Recovery)},
 		disks: make([]disk.Observed, len(disks)), recovered: guard.True,
 		sets: map[scratchKey]*branch.Register[bool]{}, maxima: map[scratchKey]*branch.Maximum{},
@@ -134,12 +152,11 @@ func newExplorer(engine *branch.Engine, program task.Program, disks []disk.Disk,
 // restartProgram prepares another run of the program on concrete disks, and keeps only storage of the last.
 func (x *explorer) restartProgram(disks []disk.Disk) {
 	*x = explorer{
-		engine: x.engine, table: x.table, budget: x.budget, phases: x.phases, rules: x.rules,
+		engine: x.engine, table: x.table, runBudget: x.runBudget, phases: x.phases, rules: x.rules,
 		disks: x.disks, recovered: guard.True, sets: x.sets, maxima: x.maxima, spawned: x.spawned, idleTasks: x.idleTasks,
 		taskSpawns: x.taskSpawns, taskLeaves: x.taskLeaves, idleLeaves: x.idleLeaves, coverage: x.coverage,
 		queries: x.queries, latestEvents: x.latestEvents, result: Result{Leaves: x.result.Leaves[:0]},
 	}
-	clear(x.budget.shifts)
 	clear(x.sets)
 	clear(x.maxima)
 	clear(x.queries.errors)
@@ -172,19 +189,27 @@ func (x *explorer) runPhases(first, end int) error {
 func (x *explorer) runPhase() error {
 	phase := x.getPhase()
 	x.rules.IsIndependent, x.rules.AllowsWrites = phase.IsIndependent, phase.AllowsWrites
-	for _, key := range phase.Keys {
-		x.addTask(spawn{x.rules.PhaseIndex, key}, guard.True, false)
+	if x.mode == classMode {
+		x.parentHashes = map[uint64][]uint64{}
+	}
+	if !x.isPhaseFinished() {
+		for _, key := range phase.Keys {
+			x.addTask(x.rules.PhaseIndex, pendingTask{key: key, siblingCount: multiplySiblings(x.rootSiblingCount, len(phase.Keys))})
+		}
 	}
 	taskCount := 0
 	for round := 0; len(x.spawned[x.rules.PhaseIndex]) > 0; round++ {
 		tasks := x.mergeTasks(x.spawned[x.rules.PhaseIndex])
 		x.spawned[x.rules.PhaseIndex], taskCount = x.idleTasks, taskCount+len(tasks)
 		x.idleTasks = tasks[:0]
-		progress := x.getProgress(0)
+		startCost := x.cost
 		for index, pending := range tasks {
 			key := pending.key
+			x.task, x.taskHash, x.isExclusive = pending, xxh3.HashString(key), pending.isExclusive
+			if x.isTaskFinished() {
+				continue
+			}
 			x.condition = x.table.And(x.table.Simplify(pending.condition), x.recovered)
-			x.taskHash, x.isExclusive = xxh3.HashString(key), pending.isExclusive
 			if !taskrules.ExceedsPhaseLimit(round, taskCount) {
 				x.runTask(key)
 			} else {
@@ -193,7 +218,7 @@ func (x *explorer) runPhase() error {
 			if x.engine.Err != nil {
 				return fmt.Errorf("task %.80q of phase %q (%s): %w", key, phase.Name, x.getPhaseSource(), x.engine.Err)
 			}
-			if x.result.Split = x.planSplit(&progress, index+1, len(tasks)); x.result.Split != 0 {
+			if x.result.Split = x.planSplit(startCost, index+1, len(tasks)); x.result.Split != 0 {
 				return nil
 			}
 		}
@@ -208,8 +233,8 @@ func (x *explorer) getPhaseSource() string {
 	return fmt.Sprintf("%s:%d", shortenPath(file), line)
 }
 
-func (x *explorer) addTask(s spawn, condition guard.Guard, isExclusive bool) {
-	x.spawned[s.phaseIndex] = append(x.spawned[s.phaseIndex], pendingTask{s.key, condition, isExclusive})
+func (x *explorer) addTask(phaseIndex int, pending pendingTask) {
+	x.spawned[phaseIndex] = append(x.spawned[phaseIndex], pending)
 }
 
 // mergeTasks sorts tasks by key and joins those with equal keys, in place.
@@ -225,7 +250,8 @@ func (x *explorer) mergeTasks(tasks []pendingTask) []pendingTask {
 			var union guard.Accumulator
 			for _, pending := range tasks[:count] {
 				union.Append(x.table, pending.condition)
-				first.isExclusive = first.isExclusive || pending.isExclusive
+				first.isExclusive, first.isContinued = first.isExclusive || pending.isExclusive, first.isContinued || pending.isContinued
+				first.siblingCount = max(first.siblingCount, pending.siblingCount)
 			}
 			first.condition = union.GetUnion(x.table)
 		}
@@ -238,20 +264,26 @@ func (x *explorer) mergeTasks(tasks []pendingTask) []pendingTask {
 func (x *explorer) runTask(key string) {
 	phase := x.getPhase()
 	x.engine.RunWithAssumption(x.condition, func() {
-		x.exploreFunction(scope{checksRepeat: true}, func() error { return phase.Run(x, key) }, func(runIndex int, path branch.Path, err error) {
+		initial := scope{checksRepeat: true, siblingCount: x.task.siblingCount}
+		x.exploreFunction(initial, func() error { return phase.Run(x, key) }, func(runIndex int, path branch.Path, err error) {
 			x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), x.mode == classMode)
 		})
 	})
 	if x.engine.CommitWrites(x.condition) && x.mode == imageMode {
 		x.queries.shared.clearResults()
 	}
+	siblingCount := multiplySiblings(x.task.siblingCount, x.taskSpawns.CountKeys())
 	x.taskSpawns.Drain(x.table, func(s spawn, paths guard.Guard) {
 		isOwned, isExclusive := x.ownsTask(s)
 		if !isOwned {
 			return
 		}
 		if condition := x.table.Intersect(x.condition, paths); condition != guard.False {
-			x.addTask(s, condition, isExclusive)
+			x.addTask(s.phaseIndex, pendingTask{s.key, condition, isExclusive, phase.IsIndependent && !x.isIndexFinished(noIndex), siblingCount})
+			if phase.IsIndependent && x.mode == classMode {
+				hash := xxh3.HashString(s.key)
+				x.parentHashes[hash] = append(x.parentHashes[hash], x.taskHash)
+			}
 		}
 	})
 	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
@@ -270,9 +302,17 @@ func (x *explorer) addLeaf(leaf Leaf) {
 	if leaf.Guard == guard.False {
 		return
 	}
+	if leaf.IsOverBudget() {
+		leaf.Origin = x.getOrigin()
+	}
 	x.result.Leaves = append(x.result.Leaves, leaf)
 	// After a failed recovery task the pair fails anyway, so later tasks need not avoid its class.
-	if leaf.IsRecovery && leaf.Guard == guard.True || leaf.Limit != nil && (leaf.IsRecovery || x.getPhase().IsPrerequisite) {
+	if leaf.IsRecovery && leaf.Guard == guard.True || leaf.Limit != nil && x.isBlockingPhase(x.rules.PhaseIndex) {
 		x.recovered = x.table.And(x.recovered, leaf.Guard.Not())
 	}
+}
+
+// isBlockingPhase reports whether later phases read what a phase writes, so that a limit in it ends the program.
+func (x *explorer) isBlockingPhase(index int) bool {
+	return index < x.rules.RecoveryCount || x.phases[index].IsPrerequisite || x.phases[index].AllowsWrites
 }

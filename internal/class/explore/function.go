@@ -17,6 +17,8 @@ import (
 type scope struct {
 	source string
 	kind   taskrules.FunctionKind
+	// siblingCount is the number of functions with which this one shares the run budget.
+	siblingCount int
 	// checksRepeat makes the first run execute twice, to expose hidden state.
 	checksRepeat bool
 	// inlinesElements makes EvaluateElement part of the function. hasMergedElement means that it was not.
@@ -25,7 +27,9 @@ type scope struct {
 	onSuccess func(runIndex int)
 
 	runIndex, callCount int
-	spending
+	// isCancelled ends the exploration after the current run, because its results will be dropped.
+	isCancelled bool
+	budgetUsage
 }
 
 // abort carries a panic or a limit out of a query, whose caller may not handle it as an error.
@@ -45,7 +49,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 		}
 		err = callProtected(function)
 	}
-	x.engine.ExplorePaths(run, func() {
+	keepRun := func() {
 		if err != nil {
 			onError(x.scope.runIndex, x.engine.GetPath(), err)
 		} else if initial.onSuccess != nil {
@@ -53,11 +57,36 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 		}
 		x.finishRun(run)
 		x.scope.runIndex++
-		if remaining := x.chargeRun(); remaining != guard.False {
-			onError(x.scope.runIndex, branch.Path{remaining}, x.newLimit(runBudgetReason, x.scope.widest.source))
+	}
+	x.scope.runLimit = x.getRunShare()
+	x.engine.ExplorePaths(run, func() {
+		if keepRun(); x.scope.isCancelled {
+			x.engine.AbandonPaths(0)
+		} else {
+			x.chargeRun(run)
 		}
 	})
+	if len(x.scope.abandoned) > 0 && !x.scope.isCancelled {
+		searched := guard.False
+		if x.mode == classMode {
+			searched = (&lossSearch{explorer: x, run: run, keepRun: keepRun, getError: func() error { return err }}).searchAbandonedPaths()
+		}
+		for _, part := range x.scope.abandoned {
+			if remaining := x.table.And(part.paths, searched.Not()); remaining != guard.False {
+				onError(x.scope.runIndex, branch.Path{remaining}, x.newLimit(runBudgetReason, part.source))
+			}
+		}
+	}
 	x.scope = outer
+}
+
+// discardRun drops the writes of the run that has just ended.
+func (x *explorer) discardRun() {
+	x.result.RunCount++
+	x.cost++
+	if x.scope.kind == taskrules.Task {
+		x.engine.EndRun(0, guard.False)
+	}
 }
 
 // finishRun keeps the writes of the run that has just ended, and repeats it if the scope asks for that.

@@ -50,11 +50,12 @@ func (x *explorer) mustInline(key string) bool {
 }
 
 // exploreQuery adds all results of function to cases, and returns cases.
-func exploreQuery[T comparable](x *explorer, cases *branch.Cases[queryResult[T]], checksRepeat bool, function func(task.Context) (T, error)) *branch.Cases[queryResult[T]] {
+func exploreQuery[T comparable](
+	x *explorer, cases *branch.Cases[queryResult[T]], checksRepeat bool, function func(task.Context) (T, error),
+) *branch.Cases[queryResult[T]] {
 	var value T
-	initial := scope{source: x.scope.source, kind: taskrules.CachedQuery, checksRepeat: checksRepeat, onSuccess: func(runIndex int) {
-		cases.AddAt(runIndex, queryResult[T]{value: value}, x.engine.GetPathGuard())
-	}}
+	initial := scope{source: x.scope.source, kind: taskrules.CachedQuery, siblingCount: querySiblingCount, checksRepeat: checksRepeat}
+	initial.onSuccess = func(runIndex int) { cases.AddAt(runIndex, queryResult[T]{value: value}, x.engine.GetPathGuard()) }
 	x.exploreFunction(initial, func() (err error) {
 		value, err = function(x)
 		return err
@@ -159,7 +160,7 @@ func (x *explorer) explorePredicate(count int, predicate func(task.Context, int)
 		holds, canFail bool
 		noError        = guard.True
 	)
-	initial := scope{source: x.scope.source, kind: taskrules.CachedQuery, onSuccess: func(int) {
+	initial := scope{source: x.scope.source, kind: taskrules.CachedQuery, siblingCount: maximumSiblingCount, onSuccess: func(int) {
 		if canFail = canFail || !holds; holds {
 			truePaths = append(truePaths, x.engine.GetPathGuard())
 		}
@@ -188,46 +189,4 @@ func (x *explorer) explorePredicate(count int, predicate func(task.Context, int)
 	cases.Add(queryResult[bool]{value: true}, all)
 	cases.Add(queryResult[bool]{value: false}, x.table.And(noError, all.Not()))
 	return cases.Build(x.table).MakeOpaque()
-}
-
-// ForEach explores the indexes in the first run that reaches it. They cannot affect the caller, so
-// the runs that share its prefix skip them.
-func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
-	x.rules.CheckForEach()
-	x.engine.RecordCall(uint64(count))
-	if x.engine.IsReplaying() {
-		return
-	}
-	outerCondition, outerLeaves := x.condition, x.taskLeaves
-	prefix := x.engine.GetPathGuard()
-	x.condition, x.taskLeaves, x.idleLeaves = x.table.And(x.condition, prefix), x.idleLeaves, leafCollector{}
-	var index int
-	var hasFailed, mustRepeat bool
-	function := func() error { return check(x, index) }
-	// An element merges the reasons for a value, of which a failure needs each: they are its causes.
-	// An index that fails after reading one is explored again with inline elements, as are those after
-	// it while they fail.
-	onError := func(runIndex int, path branch.Path, err error) {
-		if hasFailed, mustRepeat = true, mustRepeat || x.scope.hasMergedElement; !mustRepeat {
-			x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), false)
-		}
-	}
-	wasExclusive, exploredCount := x.isExclusive, 0
-	for index = range count {
-		if !x.ownsIndex(index, count) {
-			continue
-		}
-		x.isExclusive = true
-		for isDone := false; !isDone; isDone = !mustRepeat {
-			initial := scope{source: x.scope.source, kind: taskrules.Query, checksRepeat: exploredCount%repeatInterval == 0, inlinesElements: hasFailed}
-			hasFailed, mustRepeat = false, false
-			x.exploreFunction(initial, function, onError)
-			x.taskLeaves.endFunction(x.table)
-		}
-		x.isExclusive, exploredCount = wasExclusive, exploredCount+1
-	}
-	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
-		x.addLeaf(leaf)
-	}
-	x.condition, x.taskLeaves, x.idleLeaves = outerCondition, outerLeaves, x.taskLeaves
 }

@@ -80,7 +80,7 @@ func (x *explorer) beginWrite() {
 		c.shared.clearResults() // A concrete disk does not track reads.
 		return
 	}
-	if !x.engine.IsReplaying() || c.writeCount == len(c.private) {
+	if !x.engine.RepeatsPreviousRun() || c.writeCount == len(c.private) {
 		c.private = append(c.private[:c.writeCount], resultCache{})
 	}
 	c.writeCount++
@@ -136,7 +136,9 @@ func getCachedResult[R any](x *explorer, getSlot func(*resultCache) *cachedResul
 }
 
 func (x *explorer) computeResult(compute func() any) (result cachedResult) {
-	run := func() { x.engine.RunWithoutAssumptions(func() { result.value = compute() }) }
+	run := func() {
+		x.engine.RunWithOnlyAssumption(x.queryCondition, func() { result.value = compute() })
+	}
 	if x.mode == imageMode {
 		run()
 	} else {

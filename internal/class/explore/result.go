@@ -16,6 +16,8 @@ type Options struct {
 	Shard, ShardCount int
 	// MaximumSplit, if above 1, lets the target stop a long exploration and ask for up to that many parts.
 	MaximumSplit int
+	// Continuation is nil in the first exploration of a trace.
+	Continuation *Continuation
 }
 
 // Leaf is a class of (cut, state) pairs for which one task does not return nil. Exactly one of
@@ -26,6 +28,8 @@ type Leaf struct {
 	Limit   *task.LimitError
 	// IsRecovery marks a leaf that ends the program: in its class, later leaves do not occur.
 	IsRecovery bool
+	// Origin is set if a higher run budget can resolve the class.
+	Origin *Origin
 }
 
 // Result is the outcome of a program. A pair passes if no leaf covers it.
@@ -57,6 +61,8 @@ type ExportedLeaf struct {
 	Failure    *task.Failure
 	Limit      *task.LimitError
 	IsRecovery bool
+	// Origin is set if a higher run budget can resolve the class.
+	Origin *Origin
 }
 
 // Export returns r independently of table.
@@ -64,7 +70,7 @@ func (r Result) Export(table *guard.Table) ExportedResult {
 	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, Split: r.Split}
 	var roots []guard.Guard
 	for _, leaf := range r.Leaves {
-		exported.Leaves = append(exported.Leaves, ExportedLeaf{Failure: leaf.Failure, Limit: leaf.Limit, IsRecovery: leaf.IsRecovery})
+		exported.Leaves = append(exported.Leaves, ExportedLeaf{leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin})
 		roots = append(roots, leaf.Guard)
 	}
 	exported.Guards = table.Export(append(roots, r.SampledPaths...))
@@ -77,6 +83,7 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 		guard   guard.Guard
 		failure task.Failure
 		limit   task.LimitError
+		origin  [3]uint64
 	}
 	var result Result
 	isKnown := map[identity]bool{}
@@ -96,10 +103,10 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 			if leaf.Failure != nil {
 				key.failure = *leaf.Failure
 			} else {
-				key.limit = *leaf.Limit
+				key.limit, key.origin = *leaf.Limit, leaf.Origin.getKey()
 			}
 			if !isKnown[key] {
-				isKnown[key], result.Leaves = true, append(result.Leaves, Leaf{key.guard, leaf.Failure, leaf.Limit, leaf.IsRecovery})
+				isKnown[key], result.Leaves = true, append(result.Leaves, Leaf{key.guard, leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin})
 			}
 		}
 		result.SampledPaths = append(result.SampledPaths, roots[len(shard.Leaves):]...)

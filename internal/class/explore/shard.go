@@ -15,28 +15,15 @@ const (
 	shardCost = 500_000
 )
 
-// roundProgress is the start of the tasks from which the cost of the rest of a round is estimated.
-type roundProgress struct {
-	cost                       int64
-	doneCount, exhaustionCount int
-}
-
-func (x *explorer) getProgress(doneCount int) roundProgress {
-	return roundProgress{x.cost, doneCount, x.budget.exhaustionCount}
-}
-
 // planSplit returns the number of shards that the current round calls for, or 0 to continue, after
-// doneCount of its taskCount tasks.
-func (x *explorer) planSplit(start *roundProgress, doneCount, taskCount int) int {
-	if x.budget.exhaustionCount > start.exhaustionCount {
-		*start = x.getProgress(doneCount) // Later tasks have a smaller budget, so this one predicts nothing.
-	}
-	cost := x.cost - start.cost
+// doneCount of its taskCount tasks. startCost is explorer.cost before the first.
+func (x *explorer) planSplit(startCost int64, doneCount, taskCount int) int {
+	cost := x.cost - startCost
 	if x.options.MaximumSplit <= 1 || cost < shardCost || !x.getPhase().IsIndependent {
 		return 0
 	}
-	remainingCost := cost * int64(taskCount-doneCount) / int64(doneCount-start.doneCount)
-	if remainingCost < 2*max(shardCost, start.cost) { // Every shard may repeat the earlier cost.
+	remainingCost := cost * int64(taskCount-doneCount) / int64(doneCount)
+	if remainingCost < 2*max(shardCost, startCost) { // Every shard may repeat the earlier cost.
 		return 0
 	}
 	return int(min(2*(cost+remainingCost)/shardCost, int64(x.options.MaximumSplit)))
@@ -53,6 +40,9 @@ func (x *explorer) ownsTask(s spawn) (isOwned, isExclusive bool) {
 
 // ownsIndex reports whether the shard explores one of count indexes of a ForEach in the current task.
 func (x *explorer) ownsIndex(index, count int) bool {
+	if x.isIndexFinished(index) {
+		return false
+	}
 	if x.isExclusive || x.options.ShardCount <= 1 {
 		return true
 	}

@@ -38,9 +38,6 @@ const (
 	// that others read too, so more than initialShardLimit gain little; see journal/night-speed.md.
 	nodesPerShard     = 70_000
 	initialShardLimit = 8
-	// nodesPerBudget is the part of a trace that gets a shard, and so the full run budget, of its own
-	// once a task has exhausted that budget.
-	nodesPerBudget = 30_000
 	// maximumShardCount limits the shards that a target may ask for because its check is expensive.
 	maximumShardCount = 64
 )
@@ -116,13 +113,13 @@ func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
 	return u.storeOutput(shardResult{Precount: &precount})
 }
 
-func (u *classUnit) countShards(nodeCount int) int {
-	return min(u.graph.GetNodeCount()/nodeCount+1, initialShardLimit)
+func (u *classUnit) countShards() int {
+	return min(u.graph.GetNodeCount()/nodesPerShard+1, initialShardLimit)
 }
 
 func (u *classUnit) executeRoot() (job.Result, error) {
 	whole := shard{Index: 0, Count: 1}
-	partCount := u.countShards(nodesPerShard)
+	partCount := u.countShards()
 	if partCount == 1 {
 		explored, err := u.exploreShard(whole)
 		if err != nil {
@@ -216,9 +213,6 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	u.summary.Statistics.RunCount += exploration.RunCount
 	if exploration.Split > 1 && exploration.Split <= request.MaximumSplit {
 		return shardResult{Exploration: exploration}, nil
-	}
-	if count := u.countShards(nodesPerBudget); count > s.Count && slices.ContainsFunc(exploration.Leaves, explore.IsOverBudget) {
-		return shardResult{Exploration: explore.ExportedResult{Split: (count + s.Count - 1) / s.Count}}, nil
 	}
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, exploration)

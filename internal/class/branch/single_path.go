@@ -1,0 +1,71 @@
+package branch
+
+import (
+	"math/rand/v2"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+)
+
+// Guide selects the paths of a series of calls of RunGuidedPath, and remembers which points they have passed.
+// Its zero value is ready for the first call.
+type Guide struct {
+	// NewPathLength sums the lengths of the paths at whose ends IsReplaying has returned false.
+	NewPathLength int
+
+	findAlternative func(guards []guard.Guard) int
+	isExplored      bool
+	runCount        int
+	pathHash        uint64
+	// firstRuns maps the hashes of a path and of its calls to the first run that has asked IsReplaying there.
+	firstRuns map[[2]uint64]int
+}
+
+// RunGuidedPath is ExplorePaths for the one path that findAlternative selects, which may be any path that
+// the assumptions permit. isExplored means that it has run without guide. In finish, IsReplaying reports whether it has run at all.
+func (e *Engine) RunGuidedPath(guide *Guide, findAlternative func(guards []guard.Guard) int, isExplored bool, run, finish func()) {
+	if guide.firstRuns == nil {
+		guide.firstRuns = map[[2]uint64]int{}
+	}
+	guide.findAlternative, guide.isExplored, guide.runCount, guide.pathHash = findAlternative, isExplored, guide.runCount+1, 0
+	if count := len(e.decisions); count > 0 {
+		e.assumeDeferred(&e.decisions[count-1])
+	}
+	e.runPaths(pathOrder{guide: guide}, run, finish)
+}
+
+func (e *Engine) pushGuidedDecision(p *partition) {
+	first, condition := len(e.alternatives), guard.False
+	index := e.guide.findAlternative(p.guards)
+	if index >= 0 {
+		condition = p.guards[index]
+	}
+	e.guide.pathHash = mixHash(e.guide.pathHash, uint64(condition)+1)
+	e.alternatives = append(e.alternatives, int32(max(index, 0)))
+	e.decisions = append(e.decisions, decision{p, e.digest, e.solver.GetMark(), first, first, first + 1, condition, condition})
+}
+
+func (e *Engine) isGuidedPointKnown() bool {
+	g, key := e.guide, [2]uint64{e.guide.pathHash, e.digest}
+	if g.firstRuns[key] == 0 {
+		if g.firstRuns[key] = g.runCount; !g.isExplored {
+			g.NewPathLength += e.GetDepth()
+		}
+	}
+	return g.isExplored || g.firstRuns[key] != g.runCount
+}
+
+// RunRandomPath calls run once under condition alone, with a random alternative at each decision, and with
+// IsReplaying true. It returns the product of the numbers of alternatives, which is Knuth's unbiased
+// estimate of the number of paths.
+func (e *Engine) RunRandomPath(random *rand.Rand, condition guard.Guard, run func()) (pathCount float64) {
+	e.RunWithOnlyAssumption(condition, func() {
+		e.runPaths(pathOrder{random: random}, run, func() {
+			pathCount = 1
+			for ; len(e.decisions) > 0; e.popDecision() {
+				last := &e.decisions[len(e.decisions)-1]
+				pathCount *= float64(last.end - last.first)
+			}
+		})
+	})
+	return pathCount
+}

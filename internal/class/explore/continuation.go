@@ -1,0 +1,168 @@
+package explore
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// noIndex is the Origin.Index of a task's own function.
+const noIndex = -1
+
+// Origin identifies the work that has left a class over the run budget.
+type Origin struct {
+	PhaseIndex int
+	// TaskHash is that of the task's key. It and the fields below are only set in an independent phase.
+	TaskHash uint64
+	// AncestorHashes are the sorted hashes of the tasks of that phase that lead to its spawn.
+	AncestorHashes []uint64
+	// Index is that of the task's ForEach, or noIndex.
+	Index int
+}
+
+// getKey identifies o, which may be nil.
+func (o *Origin) getKey() (key [3]uint64) {
+	if o != nil {
+		key = [3]uint64{uint64(o.PhaseIndex), o.TaskHash, uint64(o.Index)}
+	}
+	return key
+}
+
+// Continuation restricts an exploration to one part of what an earlier one has left over the run budget.
+// Only the phases whose writes that work may read are repeated, and only for the pairs of the part.
+type Continuation struct {
+	Origin Origin
+	// Class has the part's guard as its only root.
+	Class guard.Exported
+	// SiblingCount is the number of parts of the whole continuation.
+	SiblingCount int
+}
+
+// maximumPartCount limits the parts into which PlanContinuation divides the classes, unless there are more origins.
+const maximumPartCount = 1024
+
+// PlanContinuation divides the leaves that are over the run budget, those of each origin into about partCount parts.
+// It also returns the other leaves, which are final.
+func PlanContinuation(table *guard.Table, leaves []Leaf, partCount int) (parts []Continuation, finalLeaves []Leaf) {
+	var (
+		origins []Origin
+		classes []guard.Guard
+		keys    branch.Interner[[3]uint64]
+	)
+	for _, leaf := range leaves {
+		if leaf.Origin == nil {
+			finalLeaves = append(finalLeaves, leaf)
+			continue
+		}
+		index := int(keys.InternValue(leaf.Origin.getKey()))
+		if index == len(origins) {
+			origins, classes = append(origins, *leaf.Origin), append(classes, guard.False)
+		}
+		hashes := slices.Concat(origins[index].AncestorHashes, leaf.Origin.AncestorHashes)
+		slices.Sort(hashes)
+		origins[index].AncestorHashes, classes[index] = slices.Compact(hashes), table.Or(classes[index], leaf.Guard)
+	}
+	for index, origin := range origins {
+		for _, class := range divideClass(table, classes[index], min(partCount, maximumPartCount/len(origins))) {
+			parts = append(parts, Continuation{Origin: origin, Class: table.Export([]guard.Guard{class})})
+		}
+	}
+	for index := range parts {
+		parts[index].SiblingCount = len(parts)
+	}
+	return parts, finalLeaves
+}
+
+// divideClass partitions class into at most partCount parts, by whether sectors persist that the function has read.
+func divideClass(table *guard.Table, class guard.Guard, partCount int) []guard.Guard {
+	const stepBudget = 2000
+	graph, solver := table.GetGraph(), table.NewSolver()
+	sectors := graph.NewSet()
+	table.VisitLiterals(class, func(node persistence.Node, _ bool) {
+		if graph.IsPersist(node) && graph.GetEffects(node)[0].Kind == persistence.SetSector {
+			sectors.Add(node)
+		}
+	})
+	parts := []guard.Guard{class}
+	for node := range sectors.GetNodes() {
+		if 2*len(parts) > partCount || len(parts) == 0 {
+			break
+		}
+		var halves []guard.Guard
+		for _, part := range parts {
+			halves = append(halves, table.And(part, table.NewLiteral(node)), table.And(part, table.NewLiteral(node).Not()))
+		}
+		parts = slices.DeleteFunc(halves, func(half guard.Guard) bool { return solver.Solve(half, stepBudget, nil) == guard.Unsatisfiable })
+	}
+	return parts
+}
+
+// getOrigin returns the origin of the current function.
+func (x *explorer) getOrigin() *Origin {
+	origin := &Origin{PhaseIndex: x.rules.PhaseIndex}
+	if !x.rules.IsIndependent {
+		return origin
+	}
+	isAncestor := map[uint64]bool{}
+	for pending := slices.Clone(x.parentHashes[x.taskHash]); len(pending) > 0; pending = pending[1:] {
+		if !isAncestor[pending[0]] {
+			isAncestor[pending[0]], pending = true, append(pending, x.parentHashes[pending[0]]...)
+		}
+	}
+	origin.TaskHash, origin.AncestorHashes, origin.Index = x.taskHash, slices.Sorted(maps.Keys(isAncestor)), x.outermostIndex
+	return origin
+}
+
+// isPhaseFinished reports whether an earlier exploration has run the initial tasks of the current phase, and nothing needs them again.
+func (x *explorer) isPhaseFinished() bool {
+	c := x.options.Continuation
+	if c == nil || !x.rules.IsIndependent || x.rules.PhaseIndex == c.Origin.PhaseIndex {
+		return false
+	}
+	return x.rules.PhaseIndex < c.Origin.PhaseIndex || !x.isBlockingPhase(c.Origin.PhaseIndex)
+}
+
+// getContinuedOrigin returns the origin of the continuation, if it selects among the work of the current task.
+func (x *explorer) getContinuedOrigin() *Origin {
+	if c := x.options.Continuation; c != nil && x.rules.IsIndependent && x.rules.PhaseIndex <= c.Origin.PhaseIndex && !x.task.isContinued {
+		return &c.Origin
+	}
+	return nil
+}
+
+// isTaskFinished reports whether the current task is neither the continued one, nor its ancestor or descendant.
+func (x *explorer) isTaskFinished() bool {
+	origin := x.getContinuedOrigin()
+	if origin == nil {
+		return false
+	}
+	_, isAncestor := slices.BinarySearch(origin.AncestorHashes, x.taskHash)
+	return x.rules.PhaseIndex < origin.PhaseIndex || x.taskHash != origin.TaskHash && !isAncestor
+}
+
+// isIndexFinished is isTaskFinished for an index of a ForEach, or for the task's spawns if index is noIndex.
+func (x *explorer) isIndexFinished(index int) bool {
+	origin := x.getContinuedOrigin()
+	return origin != nil && x.outermostIndex == noIndex && (x.taskHash != origin.TaskHash || origin.Index != noIndex && origin.Index != index)
+}
+
+// prepareContinuation restricts x to the class of its continuation, and returns the end of the phases to run.
+func (x *explorer) prepareContinuation() (phaseCount int, err error) {
+	c := x.options.Continuation
+	if c == nil {
+		return len(x.phases), nil
+	}
+	roots, err := x.table.Import(c.Class)
+	if err != nil || len(roots) != 1 || c.Origin.PhaseIndex >= len(x.phases) {
+		return 0, errors.New("the continuation belongs to another trace or another target")
+	}
+	x.recovered, x.queryCondition, x.rootSiblingCount = roots[0], roots[0], c.SiblingCount
+	if x.phases[c.Origin.PhaseIndex].IsIndependent {
+		return c.Origin.PhaseIndex + 1, nil
+	}
+	return len(x.phases), nil
+}
