@@ -69,6 +69,7 @@ func newSessionMethods(session *stripefs.Session, callCount *atomic.Int64) starl
 		session.SetNextSite(getSiteWithCallers(thread))
 		return session
 	}))
+	methods["attempt"] = starlark.NewBuiltin("attempt", callAttempt)
 	for name, method := range methods {
 		methods[name] = starlark.NewBuiltin(name, func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 			if callCount.Add(1) > maximumCallCount {

@@ -1,0 +1,100 @@
+// Package suite generates the workloads of `--suite`: all short sequences of calls, and seeded longer ones.
+//
+// A suite is a list of families. Each workload is a function of its index, so that workers generate their own.
+// Stored work units name index ranges, so any change to the workloads needs a new Version.
+package suite
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+)
+
+// Version identifies the workloads of all suites.
+const Version = 1
+
+// The names of the suites.
+const (
+	Quick = "quick"
+	Full  = "full"
+)
+
+// Workload is a script with the disks and the schedule to record it on.
+type Workload struct {
+	// Name is the family and the index in it.
+	Name, Script string
+	Disks
+	Seed uint64
+}
+
+// Family is a range of workloads of one kind and of similar cost.
+type Family struct {
+	Name string
+	// Start is the index of the first workload in the suite.
+	Start, Count int
+	// RangeLength is the number of workloads that take about a second.
+	RangeLength int
+	// build returns a workload without its name and seed. random depends only on its index in the suite.
+	build func(index int, random *rand.Rand) Workload
+}
+
+// Suite is a list of families, those with the shortest workloads first. It is safe for concurrent use.
+type Suite []Family
+
+var suites = map[string]func() Suite{
+	Quick: sync.OnceValue(func() Suite { return newSuite(listQuickFamilies()) }),
+	Full:  sync.OnceValue(func() Suite { return newSuite(append(listQuickFamilies(), listFurtherFamilies()...)) }),
+}
+
+func listQuickFamilies() []Family {
+	return []Family{
+		repeatOnEveryModel(newDataFamily(1)), repeatOnEveryModel(newNameFamily(1)),
+		repeatOnEveryModel(newDataFamily(2)), newNameFamily(2),
+		newCheckpointFamily(), newLargeFamily(),
+		repeatOnEveryModel(newDataRaceFamily(1, 1)), newNameRaceFamily(1, 1),
+		newDataFamily(3),
+		newRandomDataFamily("data-random", 1000), newRandomNameFamily("names-random", 2000),
+	}
+}
+
+func listFurtherFamilies() []Family {
+	return []Family{
+		repeatOnEveryModel(newNameFamily(2)), repeatOnEveryModel(newDataFamily(3)),
+		repeatOnEveryModel(newCheckpointFamily()), repeatOnEveryModel(newLargeFamily()),
+		repeatOnEveryModel(newNameRaceFamily(1, 1)), repeatOnEveryModel(newDataRaceFamily(2, 1)),
+		newRandomDataFamily("data-more-random", 100_000), newRandomNameFamily("names-more-random", 200_000),
+		newDataRaceFamily(2, 2), newNameRaceFamily(2, 1),
+		repeatOnEveryModel(newNameFamily(3)), repeatOnEveryModel(newDataFamily(4)),
+	}
+}
+
+func newSuite(families []Family) Suite {
+	for index := 1; index < len(families); index++ {
+		families[index].Start = families[index-1].Start + families[index-1].Count
+	}
+	return families
+}
+
+// GetSuite returns the suite with the given name.
+func GetSuite(name string) (Suite, error) {
+	if suites[name] == nil {
+		return nil, fmt.Errorf("the suite %q is neither %q nor %q", name, Quick, Full)
+	}
+	return suites[name](), nil
+}
+
+// GetWorkloadCount returns the number of workloads.
+func (s Suite) GetWorkloadCount() int { return s[len(s)-1].Start + s[len(s)-1].Count }
+
+// GetWorkload returns the workload with the given index, which must be below GetWorkloadCount.
+func (s Suite) GetWorkload(index int) Workload {
+	for index >= s[0].Start+s[0].Count {
+		s = s[1:]
+	}
+	random := rand.New(rand.NewPCG(uint64(index), Version))
+	workload := s[0].build(index-s[0].Start, random)
+	workload.Name, workload.Seed = fmt.Sprintf("%s-%d", s[0].Name, index-s[0].Start), random.Uint64N(1000)
+	workload.Script = fmt.Sprintf("# crashcut check --metadata-model %s --storage-model %s --sector-size %d --seed %d\n%s",
+		workload.MetadataModel, workload.StorageModel, workload.SectorSize, workload.Seed, workload.Script)
+	return workload
+}
