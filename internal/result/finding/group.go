@@ -44,6 +44,9 @@ type MissingSync struct {
 	layer    task.Layer
 	sites    Sites
 	isBefore bool
+	// isAtomicity marks two lines, sites and secondSites, that need atomicity instead of a sync.
+	isAtomicity bool
+	secondSites Sites
 	// diskOperation separates the disk calls of a trace that has no sites.
 	diskOperation trace.Op
 	// pathPattern separates the files that one line writes, and not the ranks and steps of one file.
@@ -118,10 +121,14 @@ func compareBools(a, b bool) int {
 
 // listSufficientSyncs returns the syncs of which any one removes cause.
 func listSufficientSyncs(g *persistence.Graph, layer task.Layer, cause Cause) []MissingSync {
-	if cause.Kind == report.Atomicity || cause.First == NoNode {
+	if cause.First == NoNode {
 		return nil
 	}
 	syncs := []MissingSync{GetMissingSync(g, layer, cause.First)}
+	if cause.Kind == report.Atomicity {
+		syncs[0].isAtomicity, syncs[0].secondSites = true, GetSites(g, layer, cause.Second)
+		return syncs
+	}
 	call := GetCall(g, layer, cause.First)
 	if call == nil {
 		return syncs
