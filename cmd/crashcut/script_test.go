@@ -33,7 +33,9 @@ func TestCheckThatCannotFailIsAnError(t *testing.T) {
 
 func TestCoverageNamesUnmarkedLabels(t *testing.T) {
 	const check = "def check(io): io.reached('aborted') or io.holds('/a', 0, 'hello') and io.reached('saved')"
-	newWorkspace(t).requireScriptOutput(markingWorkload+check, 0, "never marked: aborted")
+	w := newWorkspace(t)
+	w.requireScriptOutput(markingWorkload+check, 0, "never marked: aborted")
+	w.requireScriptOutput(markingWorkload+"def check(io): io.reached('aborted') or io.size('/a')", 1, "never marked: aborted")
 }
 
 func TestRecordingEscapesControlCharacters(t *testing.T) {

@@ -66,7 +66,7 @@ func (c *Check) runTask(context task.Context, key string) error {
 	view := fsview.View{Context: context, FileSystem: c.fileSystem}
 	stored, _ := c.tasks.Load(key[:taskKeyLength])
 	if expected, isExpectation := stored.(expectation); isExpectation {
-		return expected.compareFile(view)
+		return c.usage.recordError(expected.compareFile(view))
 	}
 	call := stored.(invocation)
 	var arguments starlark.Tuple
@@ -75,7 +75,7 @@ func (c *Check) runTask(context task.Context, key string) error {
 	} else if name := key[taskKeyLength:]; name != "" {
 		arguments = starlark.Tuple{starlark.String(name)}
 	}
-	return (&run{Check: c, view: view, depth: call.depth}).callFunction(call.function, arguments)
+	return c.usage.recordError((&run{Check: c, view: view, depth: call.depth}).callFunction(call.function, arguments))
 }
 
 // expectation is a call of io.expect. It runs as a task, so that it is explored once for all branches
