@@ -1,7 +1,8 @@
 GO ?= go
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 # Every worker downloads the target, and symbols and DWARF are half of its compressed size.
-BUILD = CGO_ENABLED=0 $(GO) build -trimpath -ldflags='-s -w'
+# Without the commit's ID in it, a target's hash changes only with its code.
+BUILD = CGO_ENABLED=0 $(GO) build -trimpath -buildvcs=false -ldflags='-s -w'
 ARCHIVE = crashcut-$(VERSION)-linux-$(shell $(GO) env GOARCH)
 
 .PHONY: build test race lint demo dist clean

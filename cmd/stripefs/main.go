@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/sdk/target"
+	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/oracle"
 )
 
@@ -26,11 +26,15 @@ func main() {
 	}
 }
 
+func newDefinition() target.Definition {
+	return target.Definition{DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildProgram}
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "stripefs",
 		Short:         "A small parallel file system with 2 metadata servers and 10 storage servers",
-		Version:       version.GetVersion(),
+		Version:       target.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -38,7 +42,7 @@ func newRootCommand() *cobra.Command {
 		Use:    target.Subcommand,
 		Hidden: true,
 		Args:   cobra.NoArgs,
-		RunE:   func(*cobra.Command, []string) error { return target.Serve(oracle.BuildProgram) },
+		RunE:   func(*cobra.Command, []string) error { return newDefinition().Serve() },
 	})
 	return root
 }

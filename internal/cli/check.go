@@ -44,11 +44,12 @@ func newCheckCommand() *cobra.Command {
 			sources, failures := inputs.listSources(command, arguments)
 			output.addErrors(failures...)
 			output.startProgress(len(sources), true)
-			host.exploreSources(output, newPreparer(inputs, options, host.GetScratchDirectory(), output), sources, inputs.parallelism)
+			host.exploreSources(output, newPreparer(command, inputs, options, host.GetScratchDirectory(), output), sources, inputs.parallelism)
 			// After an interrupt, the findings so far are still reported.
 			return output.writeReports(context.WithoutCancel(command.Context()), host.getOrigin(inputs.targetPath))
 		},
 	}
+	addConfigFlag(command)
 	inputs.addFlags(command)
 	options.addFlags(command)
 	confinement.addFlags(command)
@@ -62,9 +63,9 @@ func newCheckCommand() *cobra.Command {
 	return command
 }
 
-func newPreparer(inputs inputFlags, options optionFlags, directory string, output *reporter) input.Preparer {
+func newPreparer(command *cobra.Command, inputs inputFlags, options optionFlags, directory string, output *reporter) input.Preparer {
 	return input.Preparer{
-		GetTarget: newTargetFinder(inputs.targetPath, output),
-		Disks:     inputs.disks, Options: options.Options, Directory: directory, Messages: output,
+		Targets: newTargetFinder(command, inputs.targetPath, directory, output),
+		Disks:   inputs.disks, Options: options.Options, Directory: directory, Messages: output,
 	}
 }

@@ -8,7 +8,11 @@ import (
 )
 
 // connection is a client of the cluster that --config names.
-type connection struct{ *submit.Connection }
+type connection struct {
+	*submit.Connection
+	// configFlag is the value of --config.
+	configFlag string
+}
 
 // openCluster reads the configuration of a command that has called addConfigFlag.
 func openCluster(command *cobra.Command) (*connection, error) {
@@ -20,7 +24,7 @@ func openCluster(command *cobra.Command) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{submit.NewConnection(credential)}
+	c := &connection{submit.NewConnection(credential), command.Flag("config").Value.String()}
 	c.RetryTimeout, err = command.Flags().GetDuration("retry-timeout")
 	return c, err
 }

@@ -3,11 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -60,21 +58,6 @@ func requireArguments(minimum, maximum int) cobra.PositionalArgs {
 		}
 		return nil
 	}
-}
-
-func addTargetFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "target", "", "the stripefs build `FILE` (default: stripefs beside crashcut, or on PATH)")
-}
-
-// newTargetFinder returns a function that finds the target on its first call, and prints the choice.
-func newTargetFinder(path string, stderr io.Writer) func() (input.Target, error) {
-	return sync.OnceValues(func() (input.Target, error) {
-		target, err := input.FindTarget(path)
-		if err == nil {
-			fmt.Fprintf(stderr, "target: %s\n", target)
-		}
-		return target, err
-	})
 }
 
 // inputFlags are the flags of the commands that take INPUT arguments.
@@ -136,9 +119,8 @@ type optionFlags struct{ job.Options }
 
 func (f *optionFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	f.Contract = "commit"
 	addChoiceFlag(command, &f.Engine, "engine", []string{analysis.ClassEngine, analysis.ExplicitEngine}, "`ENGINE`: %s (default: classes, where the trace has a target)")
-	addChoiceFlag(command, &f.Contract, "contract", []string{"commit", "close", "strict", "causal"}, "the file system's `CONTRACT`: %s")
+	flags.StringVar(&f.Contract, "contract", "", "a `CONTRACT` of the target; stripefs has commit (its default), close, strict and causal")
 	f.addBudgetFlags(command)
 	flags.BoolVar(&f.DisableSharedTable, "disable-shared-table", false, "do not share image verdicts between work units; only for measurements")
 }

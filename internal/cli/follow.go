@@ -82,12 +82,12 @@ func printNextCommand(output *reporter, status report.Status, prefix string) {
 }
 
 // reportJobs follows the jobs of output if isWaiting, and then reports them.
-func (c *connection) reportJobs(ctx context.Context, output *reporter, targetPath string, isWaiting bool) error {
+func (c *connection) reportJobs(ctx context.Context, output *reporter, isWaiting bool) error {
 	if isWaiting {
 		if err := c.followJobs(ctx, output); err != nil {
 			output.addErrors(err)
 			return withExitStatus(output.status, nil)
 		}
 	}
-	return output.writeReports(ctx, jobOrigin{c, targetPath, render.FormatDownloadCommand})
+	return output.writeReports(ctx, jobOrigin{c, formatOptionalFlag("config", c.configFlag), render.FormatDownloadCommand})
 }

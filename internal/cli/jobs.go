@@ -139,7 +139,7 @@ func (c *jobCommand) reportList(cluster *connection, output *reporter, list api.
 	for index, current := range c.orderJobs(list) {
 		output.observeJob(index, current)
 	}
-	return cluster.reportJobs(c.Context(), output, "", isWaiting)
+	return cluster.reportJobs(c.Context(), output, isWaiting)
 }
 
 func printStatuses(output io.Writer, jobs []api.Job, isJSON bool) error {

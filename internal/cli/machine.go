@@ -28,7 +28,7 @@ func openMachine(config local.Config, confinement sandboxFlags) (_ *machine, err
 }
 
 func (m *machine) getOrigin(targetPath string) jobOrigin {
-	return jobOrigin{m, targetPath, func(string) string {
+	return jobOrigin{m, formatOptionalFlag("target", targetPath), func(string) string {
 		return "# repeat this command with --witness-directory " + render.DefaultWitnessDirectory + ", then:"
 	}}
 }

@@ -34,10 +34,18 @@ var conclusionStatuses = map[triage.Conclusion]exitStatus{
 // jobOrigin is what differs between the reports of local and of remote jobs.
 type jobOrigin struct {
 	blobs web.Blobs
-	// targetPath is the value of --target, if any.
-	targetPath string
+	// replayFlags tell replay where the build is.
+	replayFlags []string
 	// describeWitnessCommand says how to get the witnesses of a job without --witness-directory.
 	describeWitnessCommand func(jobID string) string
+}
+
+// formatOptionalFlag returns the arguments that set a flag, or none if value is empty.
+func formatOptionalFlag(name, value string) []string {
+	if value == "" {
+		return nil
+	}
+	return []string{"--" + name, value}
 }
 
 // writeReports writes all outputs, and returns the result of the command.
@@ -133,7 +141,7 @@ func (r *reporter) getWitnessPath(jobReport report.Report, finding report.Findin
 }
 
 func (r *reporter) formatReplayCommand(origin jobOrigin, jobReport report.Report, finding report.Finding) string {
-	command := render.FormatReplayCommand(r.getWitnessPath(jobReport, finding), origin.targetPath)
+	command := render.FormatReplayCommand(r.getWitnessPath(jobReport, finding), origin.replayFlags...)
 	if r.flags.witnessDirectory == "" {
 		return origin.describeWitnessCommand(jobReport.JobID) + "\n" + command
 	}

@@ -59,7 +59,7 @@ func recordProgram(command *cobra.Command, inputs inputFlags, program programFla
 	if err := validateTracePath(program.outputPath); err != nil {
 		return err
 	}
-	target, err := newTargetFinder(inputs.targetPath, command.ErrOrStderr())()
+	target, err := (&input.Finder{Path: inputs.targetPath, Messages: command.ErrOrStderr()}).GetLocalTarget()
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func recordWorkloads(command *cobra.Command, inputs inputFlags, arguments []stri
 	if output.addErrors(failures...); len(workloads) == 0 {
 		return withExitStatus(exitBadInput, nil)
 	}
-	target, err := newTargetFinder(inputs.targetPath, output)()
+	target, err := (&input.Finder{Path: inputs.targetPath, Messages: output}).GetLocalTarget()
 	if err = cmp.Or(err, os.MkdirAll(outputDirectory, 0o755)); err != nil {
 		return err
 	}

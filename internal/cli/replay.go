@@ -31,13 +31,15 @@ func newReplayCommand() *cobra.Command {
 		Use:   "replay WITNESS",
 		Short: "Rebuild a witness's image, recover it and judge it",
 		Long: "Rebuild the image of a witness in real directories, run real recovery and the oracle, and exit\n" +
-			"with status 1 if the failure reproduces.",
+			"with status 1 if the failure reproduces. The witness's build comes from the cluster if it is not at\n" +
+			"hand. --target applies another build of the same disk format, such as one with a corrected recovery.",
 		Args:              requireArguments(1, 1),
 		ValidArgsFunction: completeExtensions("witness"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return replayWitness(command, arguments[0], targetPath, outputDirectory, confinement)
 		},
 	}
+	addConfigFlag(command)
 	addTargetFlag(command, &targetPath)
 	confinement.addFlags(command)
 	command.Flags().StringVar(&outputDirectory, "output-directory", "", "keep the image in `DIR`/crashed, and the result of recovery in DIR/recovered")
@@ -55,15 +57,6 @@ func replayWitness(command *cobra.Command, path, targetPath, outputDirectory str
 	if err != nil {
 		return input.NameFile(path, err)
 	}
-	var target input.Target
-	if !stored.Spec.Target.IsZero() {
-		if target, err = newTargetFinder(targetPath, command.ErrOrStderr())(); err == nil {
-			err = target.RequireHash(stored.Spec.Target.String())
-		}
-		if err != nil {
-			return input.NameFile(path, err)
-		}
-	}
 	limits, requireSandbox, err := confinement.newConfinement(scratch.Path)
 	if err != nil {
 		return err
@@ -72,6 +65,14 @@ func replayWitness(command *cobra.Command, path, targetPath, outputDirectory str
 	header, err := trace.ReadHeader(tracePath)
 	if err != nil {
 		return input.NameFile(path, err)
+	}
+	var target input.Target
+	if !stored.Spec.Target.IsZero() {
+		finder := newTargetFinder(command, targetPath, scratch.Path, command.ErrOrStderr())
+		if target, err = finder.SelectTarget(command.Context(), stored.Spec.Target, header); err != nil {
+			return input.NameFile(path, err)
+		}
+		stored.Spec.Target = target.Hash
 	}
 	if !header.HasChecker && !target.IsFetched {
 		limits = nil
@@ -85,7 +86,7 @@ func replayWitness(command *cobra.Command, path, targetPath, outputDirectory str
 	if imageDirectory, err = createImageDirectory(imageDirectory); err != nil {
 		return err
 	}
-	failures, err := analysis.Replay(command.Context(), limits, tracePath, target.Path, stored.Spec.Options, *stored.Finding.Crash, imageDirectory)
+	failures, err := analysis.Replay(command.Context(), limits, tracePath, target.Path, stored.Spec, *stored.Finding.Crash, imageDirectory)
 	if _, isLimit := errors.AsType[*task.LimitError](err); isLimit {
 		return withExitStatus(exitIncomplete, fmt.Errorf("%s: the state is unexplorable: %w", path, err))
 	} else if err != nil {

@@ -110,7 +110,7 @@ func (c *statesCommand) listInput(path string) error {
 		return err
 	}
 	output.startProgress(1, true)
-	c.host.exploreSources(output, newPreparer(c.inputs, c.options, c.host.GetScratchDirectory(), output), sources, c.inputs.parallelism)
+	c.host.exploreSources(output, newPreparer(c.Command, c.inputs, c.options, c.host.GetScratchDirectory(), output), sources, c.inputs.parallelism)
 	output.endRun()
 	if output.status != exitPassed {
 		return withExitStatus(output.status, nil)
@@ -165,17 +165,15 @@ func requireComplete(jobReport report.Report) error {
 		render.EscapeText(jobReport.Name), jobReport.Status, cmp.Or(jobReport.Error, advice)))
 }
 
-// addTarget makes the job's target available. As in replay, it is the user's own file, never a download.
+// addTarget makes the job's target available. Only that build numbers the states as the job did.
 func (c *statesCommand) addTarget(hash digest.Hash) error {
 	if _, err := c.host.GetBlobPath(c.Context(), hash); err == nil || hash.IsZero() {
 		return nil
 	}
-	target, err := newTargetFinder(c.inputs.targetPath, c.ErrOrStderr())()
+	finder := newTargetFinder(c.Command, c.inputs.targetPath, c.host.GetScratchDirectory(), c.ErrOrStderr())
+	target, err := finder.GetExactTarget(c.Context(), hash)
 	if err == nil {
-		err = target.RequireHash(hash.String())
-	}
-	if err == nil {
-		_, err = c.host.Blobs.AddFile(target.Path)
+		err = c.host.AddTarget(hash, target.Path, !target.IsFetched)
 	}
 	return err
 }

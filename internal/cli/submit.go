@@ -48,11 +48,11 @@ func newSubmitCommand() *cobra.Command {
 				output.startProgress(len(sources), !isDetached)
 				s := sourceSubmitter{
 					Submitter: cluster.NewSubmitter(command.Context(), batch),
-					output:    output, batch: batch, preparer: newPreparer(inputs, options, directory, output),
+					output:    output, batch: batch, preparer: newPreparer(command, inputs, options, directory, output),
 				}
 				s.submitSources(sources, inputs.parallelism, isDetached)
 				if !isDetached {
-					return cluster.reportJobs(command.Context(), output, inputs.targetPath, true)
+					return cluster.reportJobs(command.Context(), output, true)
 				}
 				if command.Context().Err() != nil {
 					output.addErrors(withExitStatus(exitIncomplete, errors.New("interrupted; not all inputs may have been submitted")))

@@ -43,6 +43,7 @@ func newVerifyCommand() *cobra.Command {
 			return verifyWitness(command, arguments[0], flags)
 		},
 	}
+	addConfigFlag(command)
 	addTargetFlag(command, &flags.targetPath)
 	command.Flags().StringVar(&flags.workloadPath, "workload", "", "record the corrected script `FILE` instead of the witness's own")
 	flags.budgets.addBudgetFlags(command)
@@ -86,7 +87,15 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	options.StateBudget = cmp.Or(flags.budgets.StateBudget, options.StateBudget)
 
 	output.startProgress(1, true)
-	preparer := newPreparer(inputFlags{targetPath: flags.targetPath, disks: disks}, options, host.GetScratchDirectory(), output)
+	preparer := newPreparer(command, inputFlags{targetPath: flags.targetPath, disks: disks}, options, host.GetScratchDirectory(), output)
+	// A corrected script is tested on the witness's own build, and so is the original one if there is no other.
+	if _, localErr := input.FindTarget(""); flags.targetPath == "" && (flags.workloadPath != "" || localErr != nil) {
+		if original, err := preparer.Targets.GetExactTarget(command.Context(), stored.Spec.Target); err == nil {
+			preparer.Recorder = original
+		} else if localErr != nil {
+			return input.NameFile(path, err)
+		}
+	}
 	host.exploreSources(output, preparer, []input.Source{source}, runtime.GOMAXPROCS(0))
 	result := output.writeReports(context.WithoutCancel(command.Context()), host.getOrigin(flags.targetPath))
 	if jobReport := output.getJobs()[0].Report; jobReport.Status != "" {

@@ -71,7 +71,7 @@ func NewEvaluator(g *persistence.Graph, judge Judge, options job.Options) *Evalu
 // OpenEvaluator returns the evaluator of a job whose trace has the graph g. It judges with the
 // trace's checker if there is one, and otherwise with the job's target.
 func OpenEvaluator(g *persistence.Graph, spec job.Spec, environment job.Environment) *Evaluator {
-	var judge Judge = &targetJudge{spec: spec, environment: environment}
+	var judge Judge = &targetJudge{spec: spec, graph: g, environment: environment}
 	if len(g.Trace.Checker) > 0 {
 		judge = newCheckerJudge(g, environment)
 	}

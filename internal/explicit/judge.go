@@ -31,6 +31,7 @@ type Judge interface {
 // targetJudge is the Judge of a trace with a target. It starts the target at its first use.
 type targetJudge struct {
 	spec        job.Spec
+	graph       *persistence.Graph
 	environment job.Environment
 	client      *protocol.Client
 	probes      [1]persistence.Set
@@ -82,7 +83,7 @@ func (j *targetJudge) startTarget(ctx context.Context) (*protocol.Client, error)
 	if err != nil {
 		return nil, err
 	}
-	return protocol.Start(ctx, j.environment, targetPath, tracePath, j.spec.Options.Contract)
+	return protocol.OpenTrace(ctx, j.environment, targetPath, tracePath, j.spec, j.graph)
 }
 
 func (j *targetJudge) closeTarget(client *protocol.Client) {
@@ -96,6 +97,7 @@ func addCoverage(summary *report.Summary, judge Judge) error {
 	if !isTarget || target.client == nil {
 		return nil
 	}
+	summary.Merge(target.client.SummarizeDeclarations())
 	values, err := target.client.GetCoverage()
 	summary.AddCoverage(explore.ConvertCoverage(values)...)
 	return err

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -17,10 +18,11 @@ import (
 
 // Preparer makes jobs of sources. It is safe for concurrent use.
 type Preparer struct {
-	// GetTarget is called only for a source that needs a target.
-	GetTarget func() (Target, error)
-	Disks     Disks
-	Options   job.Options
+	Targets *Finder
+	// Recorder, unless zero, records the workloads instead of the local target.
+	Recorder Target
+	Disks    Disks
+	Options  job.Options
 	// Directory receives the recorded traces.
 	Directory string
 	// Messages receives what scripts print.
@@ -65,10 +67,11 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 		return Job{}, err
 	}
 	prepared.Cost = estimateCost(prepared.TracePath, header)
+	var target Target
 	if header.Target != "" {
-		target, err := p.GetTarget()
+		hash, err := digest.ParseHash(header.Target)
 		if err == nil {
-			err = target.RequireHash(header.Target)
+			target, err = p.Targets.SelectTarget(ctx, hash, header)
 		}
 		if err != nil {
 			return Job{}, err
@@ -77,13 +80,19 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	}
 	prepared.NeedsSandbox = header.HasChecker || !prepared.IsTargetTrusted
 	prepared.Spec.HasChecker = header.HasChecker && !prepared.Spec.Target.IsZero()
-	// The default engine is spelled out, so that equal jobs have equal specs.
+	// The defaults are spelled out, so that equal jobs have equal specs.
+	if prepared.Spec.Options.Contract, err = p.Targets.SelectContract(ctx, target, p.Options.Contract); err != nil {
+		return Job{}, err
+	}
 	prepared.Spec.Options.Engine, err = analysis.SelectEngine(header, prepared.Spec)
 	return prepared, err
 }
 
 func (p Preparer) recordWorkload(ctx context.Context, source Source) (tracePath string, err error) {
-	target, err := p.GetTarget()
+	target := p.Recorder
+	if target.Path == "" {
+		target, err = p.Targets.GetLocalTarget()
+	}
 	if err != nil {
 		return "", err
 	}

@@ -2,6 +2,7 @@ package input
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,8 +46,10 @@ func (d Disks) formatFlags() []string {
 // NewRecordCommand prepares the target's record command. When ctx ends, it is asked to stop its servers.
 func (t Target) NewRecordCommand(ctx context.Context, disks Disks, seed uint64, outputPath string, arguments ...string) *exec.Cmd {
 	flags := []string{"record", "--seed", strconv.FormatUint(seed, 10), "--output", outputPath}
-	command := exec.CommandContext(ctx, t.Path, slices.Concat(flags, disks.formatFlags(), arguments)...)
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command := t.NewCommand(ctx, t.Path, slices.Concat(flags, disks.formatFlags(), arguments)...)
+	if !t.IsFetched {
+		command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	}
 	command.WaitDelay = terminationTimeout
 	return command
 }
@@ -56,7 +59,7 @@ func (t Target) NewRecordCommand(ctx context.Context, disks Disks, seed uint64, 
 func (t Target) Record(ctx context.Context, source Source, disks Disks, outputPath string, messages io.Writer) error {
 	command := t.NewRecordCommand(ctx, disks, source.Seed, outputPath, protectPath(source.Path))
 	// A terminal's interrupt reaches only this process, which then ends ctx.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+	command.SysProcAttr = cmp.Or(command.SysProcAttr, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM})
 	output, err := command.CombinedOutput()
 	output = bytes.TrimSpace(output)
 	switch {
@@ -64,7 +67,7 @@ func (t Target) Record(ctx context.Context, source Source, disks Disks, outputPa
 		return context.Cause(ctx)
 	case err != nil && len(output) > 0 && command.ProcessState.Exited():
 		// The target names the script relative to its directory.
-		message := strings.TrimPrefix(string(output), targetName+": ")
+		message := strings.TrimPrefix(string(output), defaultTargetName+": ")
 		if position, startsWithName := strings.CutPrefix(message, filepath.Base(source.Path)+":"); startsWithName {
 			message = source.Path + ":" + position
 		}
@@ -83,7 +86,7 @@ func (t Target) Record(ctx context.Context, source Source, disks Disks, outputPa
 // RequireTrace returns an error unless a recording has left a trace of this target at path.
 func (t Target) RequireTrace(path string) error {
 	if header, err := trace.ReadHeader(path); err != nil || header.Target != t.Hash.String() {
-		return fmt.Errorf("the target %s wrote no trace with its own hash; it is not a build of %s, or it was replaced", t.Path, targetName)
+		return fmt.Errorf("the target %s wrote no trace with its own hash; it is not a target, or it was replaced", t.Path)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package input
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,25 +9,40 @@ import (
 	"path/filepath"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 const (
-	targetName = "stripefs"
+	// defaultTargetName is the program that is used without --target.
+	defaultTargetName = "stripefs"
 	// shortHashLength is the number of digits of a hash in a message.
 	shortHashLength = 16
 )
 
-// Target is one build of stripefs.
+// Target is one build of a storage system.
 type Target struct {
 	// Path is absolute.
 	Path string
 	Hash digest.Hash
 	// IsFetched marks a build that came from the cluster. It runs only in a sandbox.
 	IsFetched bool
+	// Launcher confines a fetched build.
+	Launcher sandbox.Launcher
 }
 
 func (t Target) String() string {
+	if t.IsFetched {
+		return fmt.Sprintf("from the cluster (%s)", t.Hash)
+	}
 	return fmt.Sprintf("%s (%s)", t.Path, t.Hash)
+}
+
+// NewCommand implements protocol.Launcher.
+func (t Target) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	if t.IsFetched {
+		return t.Launcher.NewCommand(ctx, path, arguments...)
+	}
+	return exec.CommandContext(ctx, path, arguments...)
 }
 
 // FindTarget returns the target at path. If path is empty, it looks beside this program and then on PATH.
@@ -59,19 +75,10 @@ func findDefaultTarget() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, candidate := range []string{filepath.Join(filepath.Dir(executable), targetName), targetName} {
+	for _, candidate := range []string{filepath.Join(filepath.Dir(executable), defaultTargetName), defaultTargetName} {
 		if path, err := exec.LookPath(candidate); err == nil {
 			return path, nil
 		}
 	}
-	return "", fmt.Errorf("no target: %s is neither in %s nor on PATH; name a build with --target FILE", targetName, filepath.Dir(executable))
-}
-
-// RequireHash returns an error unless the target is the build with the given hexadecimal hash.
-func (t Target) RequireHash(hash string) error {
-	if hash == t.Hash.String() {
-		return nil
-	}
-	return fmt.Errorf("wrong target: the trace was recorded with the build %.*s, but %s is the build %.*s; name the former with --target, or record again",
-		shortHashLength, hash, t.Path, shortHashLength, t.Hash)
+	return "", fmt.Errorf("no target: %s is neither in %s nor on PATH; name a build with --target FILE", defaultTargetName, filepath.Dir(executable))
 }

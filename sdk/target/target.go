@@ -28,9 +28,12 @@ type Trace = trace.Trace
 // ProgramBuilder returns the recovery and the oracle for a trace, under the named contract.
 type ProgramBuilder func(t *Trace, contract string) (task.Program, error)
 
+// Serve is Definition.Serve for a target that declares nothing else.
+func Serve(buildProgram ProgramBuilder) error { return Definition{BuildProgram: buildProgram}.Serve() }
+
 // Serve answers crashcut's requests on standard input and output until the input ends. What the
 // program prints to standard output goes to standard error.
-func Serve(buildProgram ProgramBuilder) error {
+func (d Definition) Serve() error {
 	runtime.GOMAXPROCS(1)
 	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
 	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
@@ -46,30 +49,45 @@ func Serve(buildProgram ProgramBuilder) error {
 		return fmt.Errorf("make standard input non-blocking: %w", err)
 	}
 	input := os.NewFile(uintptr(unix.Stdin), "protocol input")
-	return protocol.ServeTarget(&service{buildProgram: buildProgram}, input, output)
+	return protocol.ServeTarget(&service{definition: d}, input, output)
 }
 
 // service implements protocol.Target.
 type service struct {
-	buildProgram ProgramBuilder
-	program      task.Program
-	graph        *persistence.Graph
-	runner       *lifecycle.Runner
-	judge        *explore.ImageJudge
-	encodings    map[explore.OutcomeAddress][]byte
+	definition Definition
+	program    task.Program
+	graph      *persistence.Graph
+	runner     *lifecycle.Runner
+	judge      *explore.ImageJudge
+	encodings  map[explore.OutcomeAddress][]byte
+}
+
+func (s *service) Describe() protocol.Declarations {
+	return protocol.Declarations{EngineVersion: version.Engine, DiskFormat: s.definition.DiskFormat, Contracts: s.definition.Contracts}
 }
 
 func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, error) {
-	declarations := protocol.Declarations{EngineVersion: version.GetVersion()}
+	*s = service{definition: s.definition}
+	declarations := s.Describe()
+	contract, err := s.definition.selectContract(request.Contract)
+	if err != nil {
+		return declarations, err
+	}
 	t, err := trace.ReadFile(request.TracePath)
 	if err != nil {
 		return declarations, protocol.MarkTransient(err) // The service has validated the trace.
 	}
+	if request.IsOtherBuild {
+		if err := s.definition.checkDiskFormat(t); err != nil {
+			return declarations, err
+		}
+	}
 	if s.graph, err = persistence.Build(t); err != nil {
 		return declarations, err
 	}
+	declarations.GraphDigest = s.graph.ComputeDigest()
 	t.Order = s.graph.Order // The vector clocks of many ranks take hundreds of MiB.
-	if s.program, err = s.buildProgram(t, request.Contract); err != nil {
+	if s.program, err = s.definition.BuildProgram(t, contract); err != nil {
 		return declarations, err
 	}
 	return declarations, s.program.ValidatePhases()

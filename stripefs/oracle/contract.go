@@ -16,6 +16,11 @@ const (
 	causalContract contract = "causal"
 )
 
+// ListContracts returns the names of the contracts, the default first.
+func ListContracts() []string {
+	return []string{string(commitContract), string(closeContract), string(strictContract), string(causalContract)}
+}
+
 // parseContract maps the empty name to commitContract.
 func parseContract(name string) (contract, error) {
 	switch selected := contract(name); selected {

@@ -107,8 +107,8 @@ func SelectEngine(header trace.Header, spec job.Spec) (string, error) {
 		return ExplicitEngine, nil
 	case header.Target == "":
 		return "", fmt.Errorf("the trace has neither a target nor a checker; %q adds a checker", "crashcut import")
-	case header.Target != spec.Target.String():
-		return "", fmt.Errorf("the trace was recorded by the target %s, not by %s", header.Target, spec.Target)
+	case spec.Target.IsZero():
+		return "", fmt.Errorf("the trace was recorded by the target %s, but the job has no target", header.Target)
 	case engine == "":
 		return ClassEngine, nil
 	default:

@@ -189,11 +189,12 @@ func (u *classUnit) startTarget() (client *protocol.Client, err error) {
 			return nil, err
 		}
 	}
-	return protocol.Start(u.ctx, u.environment, u.targetPath, u.tracePath, u.spec.Options.Contract)
+	return protocol.OpenTrace(u.ctx, u.environment, u.targetPath, u.tracePath, u.spec, u.graph)
 }
 
 func (u *classUnit) closeTarget(client *protocol.Client) {
 	client.Close()
+	u.summary.Merge(client.SummarizeDeclarations())
 	u.summary.Statistics.CPUSeconds += client.GetCPUSeconds()
 }
 

@@ -11,6 +11,9 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
+// otherBuild has in Items the hash of the build that recorded the trace, if that is not the job's target.
+const otherBuild report.CoverageKind = "other_build"
+
 // SummarizeInputs returns the configuration of a job, and the coverage entries that follow from its trace alone.
 func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summary) {
 	source := script.ParseWorkload(recorded.Workload)
@@ -26,6 +29,10 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 	}
 	if spec.Target != (digest.Hash{}) {
 		configuration.Target = spec.Target.String()
+		if recorded.Target != configuration.Target {
+			const text = "the target supplied only recovery and the oracle; the calls before the crash are those of the build"
+			summary.AddCoverage(report.CoverageEntry{Kind: otherBuild, Text: text, Items: []string{recorded.Target}})
+		}
 	}
 	for _, server := range recorded.Servers {
 		configuration.Models[server.Name] = server.Model

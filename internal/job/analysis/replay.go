@@ -21,7 +21,7 @@ import (
 // replay exceeded a limit without failing. targetPath is not used for a trace with a checker. The target or
 // the checker runs in a sandbox unless limits is nil.
 func Replay(
-	ctx context.Context, limits *sandbox.Limits, tracePath, targetPath string, options job.Options, crash report.Crash, imageDirectory string,
+	ctx context.Context, limits *sandbox.Limits, tracePath, targetPath string, spec job.Spec, crash report.Crash, imageDirectory string,
 ) ([]task.Failure, error) {
 	// The child process has another working directory.
 	tracePath, traceErr := filepath.Abs(tracePath)
@@ -54,7 +54,7 @@ func Replay(
 		verdict, err = checker.Replay(ctx, launcher, graph, set, recovered)
 	} else {
 		var client *protocol.Client
-		if client, err = protocol.Start(ctx, launcher, targetPath, tracePath, options.Contract); err != nil {
+		if client, err = protocol.OpenTrace(ctx, launcher, targetPath, tracePath, spec, graph); err != nil {
 			return nil, err
 		}
 		defer client.Close()

@@ -136,22 +136,27 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 
 // addFiles makes the trace and the target of prepared available to units, and returns the hash of the trace.
 func (m *Machine) addFiles(prepared input.Job) (digest.Hash, error) {
-	if prepared.IsTargetTrusted {
-		m.trustedTargets.Store(prepared.Spec.Target, true)
-	}
 	if prepared.NeedsSandbox && m.runner.Sandbox != nil {
 		if err := m.requireSandbox(); err != nil {
 			return digest.Hash{}, SandboxError{err}
 		}
 	}
 	if prepared.TargetPath != "" {
-		addTarget, _ := m.addedTargets.LoadOrStore(prepared.Spec.Target, sync.OnceValue(func() error {
-			_, err := m.Blobs.AddFile(prepared.TargetPath)
-			return err
-		}))
-		if err := addTarget.(func() error)(); err != nil {
+		if err := m.AddTarget(prepared.Spec.Target, prepared.TargetPath, prepared.IsTargetTrusted); err != nil {
 			return digest.Hash{}, err
 		}
 	}
 	return m.Blobs.AddFile(prepared.TracePath)
+}
+
+// AddTarget makes the build at path available to units. It runs in the sandbox unless isTrusted.
+func (m *Machine) AddTarget(hash digest.Hash, path string, isTrusted bool) error {
+	if isTrusted {
+		m.trustedTargets.Store(hash, true)
+	}
+	addTarget, _ := m.addedTargets.LoadOrStore(hash, sync.OnceValue(func() error {
+		_, err := m.Blobs.AddFile(path)
+		return err
+	}))
+	return addTarget.(func() error)()
 }

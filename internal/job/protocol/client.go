@@ -48,7 +48,7 @@ type stream struct {
 // Client is a connection to one target process. Its methods return a *TargetError for an error that
 // the target reports, and another error if the process dies. It is not safe for concurrent use.
 type Client struct {
-	// Version is the protocol version of the target. Declarations is the zero value in version 2.
+	// Version is the protocol version of the target. OpenTrace sets Declarations.
 	Version      int
 	Declarations Declarations
 
@@ -59,8 +59,8 @@ type Client struct {
 	decoder    explore.OutcomeDecoder
 }
 
-// Start runs the target and opens the trace in it.
-func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contract string) (*Client, error) {
+// StartTarget runs the target at targetPath. The caller must call Close.
+func StartTarget(ctx context.Context, launcher Launcher, targetPath string) (*Client, error) {
 	client := &Client{command: launcher.NewCommand(ctx, targetPath, Subcommand)}
 	client.command.Stderr = &client.stderr
 	// A target uses one core. Go would first start, and then stop, a processor for each of the others.
@@ -94,16 +94,6 @@ func Start(ctx context.Context, launcher Launcher, targetPath, tracePath, contra
 			handshake[:length], formatHandshake(Version))}
 	}
 	client.connection = rpc.NewClient(stream{output, input})
-	request := OpenRequest{TracePath: tracePath, Contract: contract}
-	if client.Version == version2 {
-		_, err = callMethod[bool](client, "Open", request)
-	} else {
-		client.Declarations, err = callMethod[Declarations](client, "Open", request)
-	}
-	if err != nil {
-		client.Close()
-		return nil, err
-	}
 	return client, nil
 }
 

@@ -10,11 +10,17 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // mockTarget selects the result of a replay by its directory.
 type mockTarget struct{ Target }
+
+func (mockTarget) Describe() Declarations { return Declarations{EngineVersion: "mock"} }
 
 func (mockTarget) Open(OpenRequest) (Declarations, error) {
 	return Declarations{EngineVersion: "mock"}, nil
@@ -66,10 +72,13 @@ func TestMain(m *testing.M) {
 }
 
 func TestClientClassifiesErrorsOfEachVersion(t *testing.T) {
-	for version, expectedEngineVersion := range map[string]string{"2": "", "current": "mock"} {
-		client, err := Start(t.Context(), mockLauncher{}, version, "trace", "")
-		if err != nil || client.Declarations.EngineVersion != expectedEngineVersion {
-			t.Fatalf("version %s: Start returned %+v and %v", version, client, err)
+	for version, expectedEngineVersion := range map[string]string{"2": "2", "current": "mock"} {
+		client, err := StartTarget(t.Context(), mockLauncher{}, version)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if declarations, err := client.DescribeTarget(); err != nil || declarations.EngineVersion != expectedEngineVersion {
+			t.Fatalf("version %s: DescribeTarget returned %+v and %v", version, declarations, err)
 		}
 		for _, test := range []struct {
 			directory, expectedMessage string
@@ -86,8 +95,18 @@ func TestClientClassifiesErrorsOfEachVersion(t *testing.T) {
 }
 
 func TestClientRejectsAnUnknownVersion(t *testing.T) {
-	_, err := Start(t.Context(), mockLauncher{}, "1", "trace", "")
+	_, err := StartTarget(t.Context(), mockLauncher{}, "1")
 	if _, isTargetError := errors.AsType[*TargetError](err); !isTargetError {
 		t.Errorf("Start returned %v, expected a TargetError", err)
+	}
+}
+
+func TestOpenTraceRefusesAnIncompatibleTarget(t *testing.T) {
+	graph := testutil.RequireValue(persistence.Build(tracetest.NewSingleServer("unordered", nil, nil)))(t)
+	for version, expected := range map[string]string{"2": "declares no disk format", "current": "build different graphs"} {
+		_, err := OpenTrace(t.Context(), mockLauncher{}, version, "trace", job.Spec{}, graph)
+		if _, isTargetError := errors.AsType[*TargetError](err); !isTargetError || !strings.Contains(err.Error(), expected) {
+			t.Errorf("version %s: got %v, expected %q", version, err, expected)
+		}
 	}
 }

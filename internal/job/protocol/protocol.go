@@ -43,15 +43,22 @@ type Reply[T any] struct {
 	ErrorMessage string
 }
 
-// Declarations is what a target states about itself in its reply to Open.
+// Declarations is what a target states about itself in its replies to Describe and Open.
 type Declarations struct {
-	// EngineVersion is the version of crashcut whose exploration the target links.
+	// EngineVersion is the version.Engine that the target links.
 	EngineVersion string
+	// DiskFormat and Contracts are empty if the target declares none. The first contract is the default.
+	DiskFormat string
+	Contracts  []string
+	// GraphDigest is that of the opened trace.
+	GraphDigest uint64
 }
 
 // OpenRequest selects the trace and the contract of all later requests.
 type OpenRequest struct {
 	TracePath, Contract string
+	// IsOtherBuild is whether another build has recorded the trace.
+	IsOtherBuild bool
 }
 
 // ReplayRequest asks for the verdict of one (cut, state) pair.

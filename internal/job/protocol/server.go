@@ -13,6 +13,8 @@ import (
 // Target answers the requests of a Client, one at a time. Its errors have the code DeterministicError,
 // unless they come from MarkTransient.
 type Target interface {
+	// Describe needs no previous Open.
+	Describe() Declarations
 	Open(request OpenRequest) (Declarations, error)
 	Explore(options explore.Options) (explore.ExportedResult, error)
 	// JudgeImages returns one result of explore.EncodeOutcome per state.
@@ -43,6 +45,11 @@ func ServeTarget(target Target, requests io.Reader, replies io.WriteCloser) erro
 
 // receiver gives the methods of a Target the signatures that net/rpc requires.
 type receiver struct{ target Target }
+
+func (r receiver) Describe(_ bool, reply *Reply[Declarations]) error {
+	*reply = newReply(r.target.Describe(), nil)
+	return nil
+}
 
 func (r receiver) Open(request OpenRequest, reply *Reply[Declarations]) error {
 	*reply = newReply(r.target.Open(request))

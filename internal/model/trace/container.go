@@ -35,7 +35,9 @@ const (
 // Header is the part of a trace file that can be read without decompression.
 type Header struct {
 	// Target is Trace.Target.
-	Target     string
+	Target string
+	// DiskFormat is that of Trace.System.
+	DiskFormat string
 	HasChecker bool
 	// EventCount and CallCount are the lengths of Trace.Events and Trace.Calls.
 	EventCount, CallCount int
@@ -46,7 +48,7 @@ type Header struct {
 func getHeader(t *Trace) Header {
 	return Header{
 		Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls),
-		IsVersion1: t.IsVersion1,
+		DiskFormat: t.System.DiskFormat, IsVersion1: t.IsVersion1,
 	}
 }
 
@@ -156,6 +158,7 @@ func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, erro
 		return nil, err
 	}
 	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1}
+	t.System.DiskFormat = header.DiskFormat
 	decodeRecords(records, payloads, t)
 	if len(records.data) > 0 || getHeader(t) != header {
 		records.setError(errors.New("the records do not match the header"))

@@ -3,12 +3,17 @@ package trace
 import (
 	"maps"
 	"slices"
+
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 func codeHeader(c coder, header *Header) {
 	c.codeString(&header.Target)
 	codeBool(c, &header.HasChecker)
 	codeIntegers(c, &header.EventCount, &header.CallCount)
+	if !header.IsVersion1 {
+		c.codeString(&header.DiskFormat)
+	}
 }
 
 // encodeRecords writes all of t except for its header and the literal bytes of its payloads, which it returns.
@@ -36,7 +41,7 @@ func decodeRecords(r *reader, payloads *payloadDecoder, t *Trace) {
 }
 
 // The smallest encoded sizes of the records, one byte per field.
-const serverSize, siteSize, eventSize, callSize = 3, 3, 11, 14
+const serverSize, siteSize, eventSize, callSize, callTypeSize = 3, 3, 11, 14, 2
 
 func codeTrace(c coder, t *Trace) {
 	codeList(c, &t.Servers, serverSize, func(server, _ *Server) {
@@ -66,6 +71,12 @@ func codeTrace(c coder, t *Trace) {
 	c.codeString(&t.Workload.Main)
 	codeIntegers(c, &t.Workload.Seed)
 	c.codeBytes(&t.Checker)
+	if !t.IsVersion1 {
+		codeList(c, &t.System.CallTypes, callTypeSize, func(callType, _ *sdktrace.CallType) {
+			c.codeString(&callType.Name)
+			c.codeString(&callType.SyncName)
+		})
+	}
 }
 
 func codeCall(c coder, call, previous *Call) {

@@ -139,6 +139,8 @@ func (s side) describeSync(layer task.Layer) string {
 	name, oldPath, newPath, syncDirectory := s.Call, s.Path, s.getNewPath(), "fsync_dir on "
 	if s.isDiskLevel(layer) {
 		name, oldPath, newPath, syncDirectory = s.DiskCall, s.DiskPath, s.event.NewPath, "fsync on the directory "
+	} else if s.hasDeclaredCall {
+		return s.declaredSync
 	} else if name == "create" && s.call != nil && !s.call.Created {
 		name = "truncate"
 	}

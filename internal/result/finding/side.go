@@ -18,6 +18,9 @@ type side struct {
 	call *trace.Call
 	// diskFunction is the server function that made the disk call.
 	diskFunction string
+	// hasDeclaredCall is whether the target declares its own calls, and declaredSync is then the one that makes call durable.
+	hasDeclaredCall bool
+	declaredSync    string
 }
 
 // ordering is a cause, as the developer of one layer sees it.
@@ -87,6 +90,7 @@ func resolveSide(g *persistence.Graph, layer task.Layer, node persistence.Node, 
 		s.call = &t.Calls[s.call.Parent]
 	}
 	s.Call, s.Path = s.call.Name, s.call.Path
+	s.hasDeclaredCall, s.declaredSync = len(t.System.CallTypes) > 0, t.System.GetSyncName(s.Call)
 	s.Function, s.Source = describeSite(t, s.call.Site)
 	return s
 }

@@ -13,11 +13,11 @@ func FormatDownloadCommand(jobID string) string {
 	return "crashcut report " + QuoteArgument(jobID) + " --witness-directory " + DefaultWitnessDirectory
 }
 
-// FormatReplayCommand returns the command that replays a witness. targetPath is empty for the default target.
-func FormatReplayCommand(witnessPath, targetPath string) string {
+// FormatReplayCommand returns the command that replays a witness.
+func FormatReplayCommand(witnessPath string, flags ...string) string {
 	command := "crashcut replay " + QuoteArgument(witnessPath)
-	if targetPath != "" {
-		command += " --target " + QuoteArgument(targetPath)
+	for _, flag := range flags {
+		command += " " + QuoteArgument(flag)
 	}
 	return command
 }

@@ -63,7 +63,7 @@ func readSampleBatch(t *testing.T) Batch {
 		Reports: reports, Causes: triage.CompareBatches(earlier, reports),
 		Risks: triage.Risks{"bbbbbbbbbbbb": {Expiry: "2030-01-31", Reason: "scratch data"}},
 		GetReplayCommand: func(jobReport report.Report, finding report.Finding) string {
-			return FormatReplayCommand(jobReport.Name+"."+finding.ID+".witness", "")
+			return FormatReplayCommand(jobReport.Name + "." + finding.ID + ".witness")
 		},
 	}
 }

@@ -129,7 +129,7 @@ func (h handler) getJobView(request *http.Request) (any, error) {
 	}
 	batch := render.Batch{GetReplayCommand: func(jobReport report.Report, finding report.Finding) string {
 		return render.FormatDownloadCommand(jobReport.JobID) + "\n" +
-			render.FormatReplayCommand(render.DefaultWitnessDirectory+"/"+witness.GetFileName(jobReport.Name, finding.ID), "")
+			render.FormatReplayCommand(render.DefaultWitnessDirectory+"/"+witness.GetFileName(jobReport.Name, finding.ID))
 	}}
 	return newJobView(batch, current.Report.JobID, current), nil
 }

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+func addTargetFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "target", "",
+		"the build `FILE` (default: the one that a trace or witness names, or else stripefs beside crashcut or on PATH)")
+}
+
+// newTargetFinder returns the finder for the value of --target. If the command has called addConfigFlag, the finder
+// downloads a missing build to scratchDirectory, and confines it to that directory.
+func newTargetFinder(command *cobra.Command, path, scratchDirectory string, messages io.Writer) *input.Finder {
+	return &input.Finder{Path: path, Messages: messages, FetchTarget: func(ctx context.Context, hash digest.Hash) (input.Target, error) {
+		target := input.Target{Path: filepath.Join(scratchDirectory, "target-"+hash.String()), Hash: hash, IsFetched: true}
+		isDisabled, _ := command.Flags().GetBool("disable-sandbox") // A command without the flag always confines.
+		limits, err := sandboxFlags{isDisabled: isDisabled}.getLimits()
+		target.Launcher = sandbox.Launcher{Limits: limits, ScratchDirectory: scratchDirectory}
+		return target, errors.Join(err, downloadExecutable(ctx, command, hash, target.Path))
+	}}
+}
+
+func downloadExecutable(ctx context.Context, command *cobra.Command, hash digest.Hash, path string) error {
+	cluster, err := openCluster(command)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	content, err := cluster.DownloadBytes(ctx, hash)
+	if err != nil {
+		return err
+	}
+	return durable.WriteExecutable(path, func(file io.Writer) error {
+		_, err := file.Write(content)
+		return err
+	})
+}

@@ -1,0 +1,124 @@
+package input
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+const (
+	// fallbackContract is the default of a target that declares no contracts.
+	fallbackContract = "commit"
+	describeTimeout  = time.Minute
+)
+
+// Finder selects the builds of one command. It is safe for concurrent use.
+type Finder struct {
+	// Path is the value of --target.
+	Path string
+	// FetchTarget downloads a build from the cluster.
+	FetchTarget func(ctx context.Context, hash digest.Hash) (Target, error)
+	// Messages receives one line for each selected build.
+	Messages io.Writer
+
+	localTargets, fetchedTargets onceMap[Target]
+	declarations                 onceMap[protocol.Declarations]
+	printedHashes                sync.Map
+}
+
+// onceMap computes the result for each key once.
+type onceMap[V any] struct{ functions sync.Map }
+
+func (m *onceMap[V]) getValue(key any, compute func() (V, error)) (V, error) {
+	function, _ := m.functions.LoadOrStore(key, sync.OnceValues(compute))
+	return function.(func() (V, error))()
+}
+
+// GetLocalTarget returns the build at f.Path, or else the default one.
+func (f *Finder) GetLocalTarget() (Target, error) { return f.printChoice(f.findLocalTarget()) }
+
+func (f *Finder) findLocalTarget() (Target, error) {
+	return f.localTargets.getValue(f.Path, func() (Target, error) { return FindTarget(f.Path) })
+}
+
+func (f *Finder) printChoice(target Target, err error) (Target, error) {
+	if _, isPrinted := f.printedHashes.LoadOrStore(target.Hash, true); err == nil && !isPrinted {
+		fmt.Fprintf(f.Messages, "target: %s\n", target)
+	}
+	return target, err
+}
+
+// GetExactTarget returns the build with the given hash: the local one, or else a download.
+func (f *Finder) GetExactTarget(ctx context.Context, hash digest.Hash) (Target, error) {
+	local, localErr := f.findLocalTarget()
+	if local.Hash == hash || localErr != nil && f.Path != "" {
+		return f.printChoice(local, localErr)
+	}
+	fetched, err := f.fetchedTargets.getValue(hash, func() (Target, error) { return f.FetchTarget(ctx, hash) })
+	if err != nil {
+		localErr = cmp.Or(localErr, fmt.Errorf("%s is the build %.*s", local.Path, shortHashLength, local.Hash))
+		err = fmt.Errorf("wrong target: the build %.*s is needed, but %w, and it was not fetched: %w. "+
+			"--target FILE applies any build of the same disk format", shortHashLength, hash, localErr, err)
+	}
+	return f.printChoice(fetched, err)
+}
+
+// SelectTarget returns the build that evaluates a stored trace: that of --target, or else the one with the given hash.
+func (f *Finder) SelectTarget(ctx context.Context, hash digest.Hash, header trace.Header) (Target, error) {
+	if f.Path == "" {
+		return f.GetExactTarget(ctx, hash)
+	}
+	target, err := f.GetLocalTarget()
+	if err != nil || target.Hash.String() == header.Target {
+		return target, err
+	}
+	// The target itself tests a trace that names no format.
+	declared, err := f.describeTarget(ctx, target)
+	if err == nil && (declared.DiskFormat == "" || header.DiskFormat != "" && header.DiskFormat != declared.DiskFormat) {
+		err = fmt.Errorf("its disk format is %.40q, expected %.40q", declared.DiskFormat, header.DiskFormat)
+	}
+	if err != nil {
+		return Target{}, fmt.Errorf("wrong target: the trace was recorded with the build %.*s, and %s cannot replace it: %w",
+			shortHashLength, header.Target, target.Path, err)
+	}
+	return target, nil
+}
+
+func (f *Finder) describeTarget(ctx context.Context, target Target) (protocol.Declarations, error) {
+	return f.declarations.getValue(target.Hash, func() (protocol.Declarations, error) {
+		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+		defer cancel()
+		client, err := protocol.StartTarget(ctx, target, target.Path)
+		if err != nil {
+			return protocol.Declarations{}, err
+		}
+		defer client.Close()
+		return client.DescribeTarget()
+	})
+}
+
+// SelectContract validates the value of --contract, and replaces the empty one with the default of target.
+func (f *Finder) SelectContract(ctx context.Context, target Target, name string) (string, error) {
+	if target.Path == "" {
+		return cmp.Or(name, fallbackContract), nil
+	}
+	switch declared, err := f.describeTarget(ctx, target); {
+	case err != nil:
+		return name, nil //nolint:nilerr // The target may run only on the workers, where it validates the name itself.
+	case len(declared.Contracts) == 0:
+		return cmp.Or(name, fallbackContract), nil
+	case name != "" && !slices.Contains(declared.Contracts, name):
+		return "", fmt.Errorf("--contract is %.40q; expected one of %s", name, strings.Join(declared.Contracts, ", "))
+	default:
+		return cmp.Or(name, declared.Contracts[0]), nil
+	}
+}

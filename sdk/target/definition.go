@@ -1,0 +1,60 @@
+package target
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/base/version"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// Definition describes the storage system of a target.
+type Definition struct {
+	// DiskFormat names the format of the servers' disks, such as "stripefs-1". Change it when recovery can no
+	// longer read what an earlier build wrote. If it is empty, the build evaluates only its own traces.
+	DiskFormat string
+	// Contracts are the values of --contract. The first is the default. If there is none, every value is accepted.
+	Contracts []string
+	// CallTypes is trace.System.CallTypes.
+	CallTypes    []trace.CallType
+	BuildProgram ProgramBuilder
+}
+
+// WriteTrace is record.WriteTrace for a trace that also names the disk format and the calls.
+func (d Definition) WriteTrace(path string, recorded *trace.Trace) error {
+	recorded.System = trace.System{DiskFormat: d.DiskFormat, CallTypes: d.CallTypes}
+	return record.WriteTrace(path, recorded)
+}
+
+// GetVersion returns the version of the running program and that of the engine which it links.
+func GetVersion() string { return version.GetVersion() + ", engine " + version.Engine }
+
+// selectContract returns the default for the empty name.
+func (d Definition) selectContract(name string) (string, error) {
+	if len(d.Contracts) == 0 {
+		return name, nil
+	}
+	if name = cmp.Or(name, d.Contracts[0]); !slices.Contains(d.Contracts, name) {
+		return "", fmt.Errorf("the target has no contract %.40q; expected one of %s", name, strings.Join(d.Contracts, ", "))
+	}
+	return name, nil
+}
+
+// checkDiskFormat returns an error unless this build can recover the disks of a trace from another build.
+func (d Definition) checkDiskFormat(recorded *trace.Trace) error {
+	// A trace without a declaration has the format whose name its servers wrote to their initial disks.
+	writesName := func(event trace.Event) bool { return bytes.Equal(event.Data, []byte(d.DiskFormat)) }
+	switch declared := recorded.System.DiskFormat; {
+	case d.DiskFormat == "":
+		return errors.New("the target declares no disk format, so it evaluates only the traces that it has recorded")
+	case declared == d.DiskFormat, declared == "" && slices.ContainsFunc(recorded.Setup, writesName):
+		return nil
+	default:
+		return fmt.Errorf("the trace has the disk format %.40q, but the target has %q", declared, d.DiskFormat)
+	}
+}

@@ -1,0 +1,26 @@
+package trace
+
+// System is what the target that recorded a trace declares about its storage system.
+type System struct {
+	// DiskFormat names the format of the servers' disks. Only a build with the same name may evaluate the trace.
+	DiskFormat string
+	// CallTypes describes the values of Call.Name. If it is empty, they have the meaning of the workload calls.
+	CallTypes []CallType
+}
+
+// CallType is one call of a storage system's client.
+type CallType struct {
+	Name string
+	// SyncName is the call that makes this one durable, or empty. Reports suggest it as the fix.
+	SyncName string
+}
+
+// GetSyncName returns the declared SyncName of a call, or "".
+func (s System) GetSyncName(callName string) string {
+	for _, callType := range s.CallTypes {
+		if callType.Name == callName {
+			return callType.SyncName
+		}
+	}
+	return ""
+}
