@@ -20,7 +20,7 @@ func RunOnVectors(t *testing.T, pairLimit int, test func(t *testing.T, index int
 	testedCount := 0
 	for index := range smallVectorCount {
 		name := fmt.Sprintf("small%03d.jsonl", index)
-		recorded, err := trace.ReadFile(filepath.Join("../../testdata/vectors", name))
+		recorded, err := trace.ReadFile(filepath.Join("../../../testdata/vectors", name))
 		if err != nil {
 			t.Fatal(err)
 		}

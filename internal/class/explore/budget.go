@@ -3,6 +3,7 @@ package explore
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -35,7 +36,9 @@ const (
 const runBudgetReason = "one task has too many distinct results (run budget)"
 
 // IsOverBudget reports whether the leaf holds paths that the run budget has given up.
-func (l Leaf) IsOverBudget() bool { return l.Limit != nil && l.Limit.Reason == runBudgetReason }
+func (l Leaf) IsOverBudget() bool {
+	return l.Limit != nil && strings.HasPrefix(l.Limit.Reason, runBudgetReason)
+}
 
 // multiplySiblings returns the sibling count of each of count functions that one with parentCount siblings starts.
 func multiplySiblings(parentCount, count int) int { return min(parentCount*count, maximumSiblingCount) }
@@ -65,8 +68,9 @@ type budgetUsage struct {
 
 // abandonedPaths are the remaining results of one source line.
 type abandonedPaths struct {
-	source string
-	paths  guard.Guard
+	source     string
+	limitError abort
+	paths      guard.Guard
 }
 
 // sourceSpan is a sequence of decisions that one source line made, starting at depth.
@@ -130,7 +134,8 @@ func (x *explorer) chargeRun(run func()) {
 	if len(s.abandoned)+1 >= maximumExhaustions {
 		depth = 0
 	}
-	s.abandoned = append(s.abandoned, abandonedPaths{s.widest.source, x.engine.AbandonPaths(depth)})
+	limitError := x.describeExhaustion(run)
+	s.abandoned = append(s.abandoned, abandonedPaths{s.widest.source, limitError, x.engine.AbandonPaths(depth)})
 }
 
 // isEstimatedWithin reports whether random paths predict that the current function needs at most runLimit runs.

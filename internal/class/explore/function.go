@@ -25,6 +25,8 @@ type scope struct {
 	inlinesElements, hasMergedElement bool
 	// onSuccess, if set, is called after each run that returns nil.
 	onSuccess func(runIndex int)
+	// onDiskCall, if set, is called before each disk call.
+	onDiskCall func(disk.Call)
 
 	runIndex, callCount int
 	// isCancelled ends the exploration after the current run, because its results will be dropped.
@@ -73,7 +75,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 		}
 		for _, part := range x.scope.abandoned {
 			if remaining := x.table.And(part.paths, searched.Not()); remaining != guard.False {
-				onError(x.scope.runIndex, branch.Path{remaining}, x.newLimit(runBudgetReason, part.source))
+				onError(x.scope.runIndex, branch.Path{remaining}, part.limitError)
 			}
 		}
 	}
@@ -144,6 +146,9 @@ func (x *explorer) observeCall(server int, call disk.Call) {
 	if call.IsWrite {
 		x.rules.CheckDiskWrite()
 		x.beginWrite()
+	}
+	if x.scope.onDiskCall != nil {
+		x.scope.onDiskCall(call)
 	}
 	seed := uint64(call.Offset)<<24 ^ uint64(call.Length)<<12 ^ uint64(server)<<4 ^ uint64(len(call.Method))
 	x.engine.RecordCall(xxh3.HashString(call.Path) + seed + 3*xxh3.HashString(call.Argument))

@@ -16,6 +16,7 @@ const (
 	thresholdQuery
 	predicateQuery
 	comparisonQuery
+	checksumQuery
 )
 
 type queryKey struct {

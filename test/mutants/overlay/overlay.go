@@ -26,6 +26,8 @@ type Edit struct {
 	// Old must occur exactly once. A run of white space in it matches any other. If Old is empty,
 	// New is appended to the file.
 	Old, New string
+	// IsNewFile makes New the whole content of a file that does not exist.
+	IsNewFile bool
 }
 
 // Apply returns source with the edit made, or an error if Old does not occur exactly once.
@@ -90,7 +92,7 @@ func ApplyEdits(moduleRoot string, edits []Edit) (map[string]string, error) {
 	sources := map[string]string{}
 	for _, edit := range edits {
 		path := filepath.Join(moduleRoot, edit.File)
-		if _, isRead := sources[path]; !isRead {
+		if _, isRead := sources[path]; !isRead && !edit.IsNewFile {
 			content, err := os.ReadFile(path)
 			if err != nil {
 				return nil, err

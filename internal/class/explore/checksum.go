@@ -1,0 +1,127 @@
+package explore
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/checksum"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// This file holds what package verified asks of the class engine.
+
+// HasLazyDisks reports whether the disks hold all images.
+func (x *explorer) HasLazyDisks() bool { return x.mode == classMode }
+
+// GetSectorSize returns the unit in which a crash can tear a write on server.
+func (x *explorer) GetSectorSize(server int) int64 {
+	return int64(x.table.GetGraph().Trace.Servers[server].SectorSize)
+}
+
+// checksumMatch is the result of MatchChecksum for all pairs.
+type checksumMatch struct {
+	undecided guard.Guard
+	// The sum matches where one of conditions holds. contents[i] is nil, or the only content of conditions[i].
+	conditions []guard.Guard
+	contents   []checksum.Content
+}
+
+// MatchChecksum reports whether the concatenated results of the elements have the checksum sum, with one decision per
+// matching content instead of one per element. content may be nil for a match. Unless isDecided, the caller must
+// read the elements. listFollowing returns those of the data after them. key identifies all arguments.
+func (x *explorer) MatchChecksum(
+	key string, algorithm checksum.Algorithm, sum checksum.Sum, listElements func() []task.Element, listFollowing func() []task.Element,
+) (content checksum.Content, isMatch, isDecided bool) {
+	match := getQueryResult(x, queryKey{checksumQuery, key}, func() *checksumMatch {
+		return x.buildChecksumMatch(algorithm, sum, listElements(), listFollowing)
+	})
+	if x.engine.BranchOnCondition(match.undecided) {
+		return nil, false, false
+	}
+	for index, condition := range match.conditions {
+		if x.engine.BranchOnCondition(condition) {
+			return match.contents[index], true, true
+		}
+	}
+	return nil, false, true
+}
+
+// pieceTable lists the results of consecutive elements.
+type pieceTable struct {
+	variants [][]string
+	guards   [][]guard.Guard
+	history  []checksum.Change
+	// failed is where an element returns an error.
+	failed guard.Guard
+}
+
+func (x *explorer) listPieces(elements []task.Element) pieceTable {
+	pieces := pieceTable{variants: make([][]string, len(elements)), guards: make([][]guard.Guard, len(elements)), failed: guard.False}
+	killTimes := map[guard.Guard][]int32{}
+	for piece, element := range elements {
+		for result, condition := range x.getElement(element).VisitCases {
+			if result.err != nil {
+				pieces.failed = x.table.Union(pieces.failed, condition)
+				continue
+			}
+			times := listKillTimes(x.table, condition, killTimes)
+			for index := 0; index < len(times); index += 2 {
+				pieces.history = append(pieces.history, checksum.Change{Time: times[index], Piece: piece, Value: len(pieces.variants[piece])})
+			}
+			pieces.variants[piece], pieces.guards[piece] = append(pieces.variants[piece], result.value), append(pieces.guards[piece], condition)
+		}
+		if len(pieces.variants[piece]) == 0 {
+			pieces.failed = guard.True
+		}
+	}
+	return pieces
+}
+
+func (x *explorer) buildChecksumMatch(
+	algorithm checksum.Algorithm, sum checksum.Sum, elements []task.Element, listFollowing func() []task.Element,
+) *checksumMatch {
+	pieces := x.listPieces(elements)
+	match := &checksumMatch{undecided: guard.True}
+	if pieces.failed == guard.True {
+		return match
+	}
+	mixtures := checksum.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
+	products, isDecided := mixtures.MatchStoredSum(sum)
+	if !isDecided && !algorithm.HasLongerPrefix(x.getLatestContent(elements), x.getLatestContent(listFollowing()), sum) {
+		return match
+	}
+	match.undecided = pieces.failed
+	for _, product := range products {
+		conjuncts, content, isUnique := make([]guard.Guard, 0, len(product.Factors)), make(checksum.Content, len(elements)), true
+		for _, factor := range product.Factors {
+			alternatives := guard.False
+			for _, assignment := range factor.Assignments {
+				operands := make([]guard.Guard, len(assignment))
+				for index, piece := range factor.Pieces {
+					operands[index], content[piece] = pieces.guards[piece][assignment[index]], pieces.variants[piece][assignment[index]]
+				}
+				alternatives = x.table.Or(alternatives, x.table.And(operands...))
+			}
+			conjuncts, isUnique = append(conjuncts, alternatives), isUnique && len(factor.Assignments) == 1
+		}
+		if !isUnique {
+			content = nil
+		}
+		match.conditions, match.contents = append(match.conditions, x.table.And(conjuncts...)), append(match.contents, content)
+	}
+	if slices.ContainsFunc(pieces.variants, func(variants []string) bool { return len(variants) > 1 }) {
+		x.AddCoverage(algorithm.GetCoverage("phase " + x.getPhase().Name))
+	}
+	return match
+}
+
+// getLatestContent returns the first result of each element, which is the one that loses least.
+func (x *explorer) getLatestContent(elements []task.Element) (content checksum.Content) {
+	for _, element := range elements {
+		for result := range x.getElement(element).VisitCases {
+			content = append(content, result.value)
+			break
+		}
+	}
+	return content
+}

@@ -1,0 +1,133 @@
+package verified
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"strconv"
+
+	"lakemoor.example/crashcut/sdk/checksum"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// A record is the CRC-32C of the next two fields, the payload's length, the payload, and zeros up to a multiple
+// of headerLength. Both numbers have four big-endian bytes. No header spans two sectors, so none is torn.
+const sumLength, headerLength = 4, 8
+
+// MaximumPayloadLength limits the payload of a record.
+const MaximumPayloadLength = 1 << 30
+
+func getRecordLength(payloadLength int) int {
+	return headerLength + (payloadLength+headerLength-1)/headerLength*headerLength
+}
+
+// AppendRecord appends the record of payload to records. It panics if payload exceeds MaximumPayloadLength.
+func AppendRecord(records, payload []byte) []byte {
+	if len(payload) > MaximumPayloadLength {
+		panic(fmt.Sprintf("the payload has %d bytes, expected at most %d", len(payload), MaximumPayloadLength))
+	}
+	start := len(records)
+	records = append(records, make([]byte, getRecordLength(len(payload)))...)
+	record := records[start:][:headerLength+len(payload)]
+	binary.BigEndian.PutUint32(record[sumLength:], uint32(len(payload)))
+	copy(record[headerLength:], payload)
+	copy(record, ComputeSum(checksum.CRC32C, record[sumLength:]))
+	return records
+}
+
+// ReadRecord returns the payload of the record at offset, and the offset of the next. If there is no valid
+// record, or no file, it returns nil and offset.
+func ReadRecord(context task.Context, file *fsview.File, offset int64) (payload []byte, nextOffset int64, err error) {
+	read := func(context task.Context) (string, error) {
+		result, err := readRecordFields(context, file, offset)
+		if errors.Is(err, fs.ErrNotExist) {
+			return "", nil
+		}
+		return result, err
+	}
+	var result string
+	if hasLazyDisks(context) {
+		result, err = context.Evaluate("verified.record/"+strconv.FormatInt(offset, 10)+"/"+file.Key, read)
+	} else {
+		result, err = read(context)
+	}
+	if result == "" || err != nil {
+		return nil, offset, err
+	}
+	payload = []byte(result[len(validPrefix)+headerLength-sumLength:])
+	return payload, offset + int64(getRecordLength(len(payload))), nil
+}
+
+func readRecordFields(context task.Context, file *fsview.File, offset int64) (string, error) {
+	if hasHeader, err := file.IsSizeAtLeast(context, offset+headerLength); !hasHeader || err != nil {
+		return "", err
+	}
+	header, err := readBytes(context, file, offset, headerLength)
+	if len(header) < headerLength || header == zeroPage[:headerLength] || err != nil {
+		return "", err
+	}
+	length := headerLength - sumLength + int64(binary.BigEndian.Uint32([]byte(header[sumLength:])))
+	return rangeQuery{file, offset + sumLength, length, checksum.CRC32C, checksum.Sum(header[:sumLength]), true}.readRange(context)
+}
+
+// ScanRecords calls visit for each record before the first invalid one, and returns the offset after them. The class
+// engine runs the caller once per number of valid records, so a long log is cheaper to replay with NewReplayPhase.
+func ScanRecords(context task.Context, file *fsview.File, visit func(payload []byte) error) (endOffset int64, err error) {
+	return scanRange(context, file, 0, math.MaxInt64, visit)
+}
+
+// scanRange is ScanRecords for the records that start from offset on, and before limit.
+func scanRange(context task.Context, file *fsview.File, offset, limit int64, visit func(payload []byte) error) (int64, error) {
+	for offset < limit {
+		payload, nextOffset, err := ReadRecord(context, file, offset)
+		if nextOffset == offset {
+			return offset, err
+		}
+		if err := visit(payload); err != nil {
+			return offset, err
+		}
+		offset = nextOffset
+	}
+	return offset, nil
+}
+
+// Log names a file of records on a server's disk.
+type Log struct {
+	Server int
+	Path   string
+}
+
+// The bytes of records that one task replays. The class engine's work is quadratic in the records of a task.
+const classBatchLength, productionBatchLength = 256, 16 << 20
+
+// NewReplayPhase returns a recovery phase that calls applyRecord for each record of logs, up to the first invalid
+// one of each. The records of one log are applied in order, and those of different logs in any order.
+func NewReplayPhase(name string, logs []Log, applyRecord func(context task.Context, log Log, payload []byte) error) task.Phase {
+	const keyFormat = "%d %d"
+	phase := task.Phase{Name: name, Layer: task.Filesystem, Run: func(context task.Context, key string) error {
+		var logIndex int
+		var offset int64
+		if _, err := fmt.Sscanf(key, keyFormat, &logIndex, &offset); err != nil {
+			return err
+		}
+		log, limit := logs[logIndex], offset+productionBatchLength
+		if hasLazyDisks(context) {
+			// Batches grow with the offset, so that a log of any length stays within task.MaximumRounds.
+			limit = offset + max(classBatchLength, offset/classBatchLength)
+		}
+		end, err := scanRange(context, OpenDiskFile(context, log.Server, log.Path), offset, limit, func(payload []byte) error {
+			return applyRecord(context, log, payload)
+		})
+		if err == nil && end >= limit {
+			context.Spawn(name, fmt.Sprintf(keyFormat, logIndex, end))
+		}
+		return err
+	}}
+	for index := range logs {
+		phase.Keys = append(phase.Keys, fmt.Sprintf(keyFormat, index, 0))
+	}
+	return phase
+}
