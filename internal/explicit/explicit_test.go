@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -190,7 +191,14 @@ func TestJudgeStatesAgreesWithTheUnits(t *testing.T) {
 func TestOutcomeEncoding(t *testing.T) {
 	failure := &task.Failure{}
 	for _, field := range reflect.ValueOf(failure).Elem().Fields() { // A new field must be encoded too.
-		field.SetString("text")
+		switch field.Interface().(type) {
+		case bool:
+			field.SetBool(true)
+		case trace.Site:
+			failure.Site.Function = "text"
+		default:
+			field.SetString("text")
+		}
 	}
 	outcome := explore.Outcome{
 		{Executed: []int32{1, 300}, NotExecuted: []int32{}, Failure: failure},

@@ -145,9 +145,10 @@ type Failure struct {
 	// Expected and Recovered, if not empty, are short descriptions of the content that the contract
 	// requires and of the content that was found. Reports show them side by side.
 	Expected, Recovered string
-	// Site, unless zero, is the code that ran after the crash and gave the wrong result. If the failure
-	// needs no lost operation, the finding names it instead of the calls before the crash.
-	Site trace.Site
+	// Site, unless zero, is the code that ran after the crash and gave the wrong result. The finding
+	// names it instead of the calls before the crash: with IsSiteTentative, only if no operation must be lost.
+	Site            trace.Site
+	IsSiteTentative bool
 }
 
 func (f *Failure) Error() string { return f.Message }

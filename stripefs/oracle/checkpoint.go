@@ -76,7 +76,7 @@ func describeStep(step *checkpoint.Step) string {
 // than the last durable one, or no step if none is durable. latest is the result of FindLatest.
 func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.Step, rank int) error {
 	var restored *checkpoint.Step
-	read := rankRead{judge: j, directory: directory.path, rank: rank, damage: damageCheckpointCorrupt, function: checkpoint.Restore}
+	read := rankRead{judge: j, directory: directory.path, rank: rank, function: checkpoint.Restore}
 	read.readData = func(client *stripefs.Client) (data []byte, err error) {
 		restored, data, err = checkpoint.Restore(client, directory.path, rank)
 		return data, err
@@ -92,7 +92,7 @@ func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.S
 	}
 	data, err := read.readData(stripefs.NewLocalClient(j.context))
 	if err != nil {
-		return read.describeError(err, damageRestoreFailed)
+		return read.describeError(err)
 	}
 	step, err := j.checkAge(directory, restored)
 	if err != nil {
@@ -135,14 +135,18 @@ func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep)
 	if err != nil {
 		return err
 	}
+	newest := latest
 	for index := range listed {
 		found := &listed[index]
-		if found.Number >= latest.number {
-			continue
-		}
 		step, err := j.findStartedStep(directory, found)
 		if err != nil {
 			return err
+		}
+		if step.number > newest.number {
+			newest = step
+		}
+		if step.number >= latest.number {
+			continue
 		}
 		if isDurable, err := j.isMet(&step.durable); err != nil {
 			return err
@@ -152,14 +156,14 @@ func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep)
 			})
 		}
 	}
-	for _, step := range latest.retained {
+	for _, step := range newest.retained {
 		if slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number }) {
 			continue
 		}
 		if isDurable, err := j.isMet(&step.durable); err != nil {
 			return err
 		} else if isDurable {
-			expected := fmt.Sprintf("step %d, because step %d was saved with keep=%d", step.number, latest.number, latest.keep)
+			expected := fmt.Sprintf("step %d, because step %d was saved with keep=%d", step.number, newest.number, newest.keep)
 			return newFailure(damageRetainedStepLost, directory.path, expected, "a list without it")
 		}
 	}
@@ -174,7 +178,7 @@ type stepReader interface {
 // checkListedStep requires that a step before the latest gives a rank its bytes. Without stepReader it
 // reads the extent, whose content is known only if the library stored the bytes verbatim.
 func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *savedStep, rank int) error {
-	read := rankRead{judge: j, directory: directory, rank: rank, damage: damageRetainedStepLost, function: checkpoint.ReadExtent}
+	read := rankRead{judge: j, directory: directory, rank: rank, function: checkpoint.ReadExtent}
 	reader, hasReader := any(found).(stepReader)
 	read.readData = func(client *stripefs.Client) ([]byte, error) {
 		if hasReader {
@@ -188,7 +192,7 @@ func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *s
 	}
 	data, err := read.readData(stripefs.NewLocalClient(j.context))
 	if err != nil {
-		return read.describeError(err, damageRetainedStepLost)
+		return read.describeError(err)
 	}
 	if !hasReader && !step.ranks[rank].isVerbatim {
 		return nil

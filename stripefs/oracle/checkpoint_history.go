@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"lakemoor.example/crashcut/checkpoint"
-	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // savedStep holds the calls of all ranks for one step in one directory.

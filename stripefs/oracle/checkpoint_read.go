@@ -23,8 +23,6 @@ type rankRead struct {
 	judge
 	directory string
 	rank      int
-	// damage is that of wrong bytes.
-	damage string
 	// readData calls function, which is public in the library.
 	readData func(client *stripefs.Client) ([]byte, error)
 	function any
@@ -81,15 +79,15 @@ func (r *rankRead) describeSavedData(step *savedStep) string {
 
 func (r *rankRead) newMismatchFailure() error {
 	expected, description := r.step.ranks[r.rank].getBlob(), r.describeSavedData(r.step)
-	return r.newView(r.context).NewMismatchFailure(r.damage, r.extent.Path, r.extent.Offset, expected, description, r.mismatch)
+	return r.newView(r.context).NewMismatchFailure(damageCheckpointCorrupt, r.extent.Path, r.extent.Offset, expected, description, r.mismatch)
 }
 
 // describeError returns the failure for an error of readData. If the extent is intact, it names the library's last read.
-func (r *rankRead) describeError(err error, damage string) error {
+func (r *rankRead) describeError(err error) error {
 	if r.mismatch != "" {
 		return r.newMismatchFailure()
 	}
-	err = wrapError(err, damage, cmp.Or(r.extent.Path, r.directory))
+	err = wrapError(err, damageRestoreFailed, cmp.Or(r.extent.Path, r.directory))
 	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && r.isIntact {
 		failure.Site = record.GetFunctionSite(r.function)
 		_, _ = r.readData(stripefs.NewLocalClient(libraryCallDisks{r.context, &failure.Site}))
@@ -105,7 +103,7 @@ func (r *rankRead) compareData(data []byte, step *savedStep) error {
 	if r.mismatch != "" {
 		return r.newMismatchFailure()
 	}
-	failure := newFailure(r.damage, cmp.Or(r.extent.Path, r.directory), r.describeSavedData(step), fsview.MismatchContent)
+	failure := newFailure(damageCheckpointCorrupt, cmp.Or(r.extent.Path, r.directory), r.describeSavedData(step), fsview.MismatchContent)
 	if r.isIntact {
 		failure.Site = record.GetFunctionSite(r.function)
 	}

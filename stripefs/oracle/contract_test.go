@@ -233,8 +233,8 @@ func TestUnfinishedWalkIsNotAFailure(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	walk := program.Oracle[0].Run
-	program.Oracle[0].Run = func(context task.Context, key string) error {
+	walk := program.Oracle[1].Run
+	program.Oracle[1].Run = func(context task.Context, key string) error {
 		if strings.HasSuffix(key, "old") {
 			return &task.LimitError{Reason: "injected"}
 		}

@@ -1,11 +1,14 @@
 package oracle
 
 import (
+	"path"
 	"strconv"
 	"time"
 
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -18,16 +21,36 @@ func (h *history) buildStartPhase() task.Phase {
 	for server := range keys {
 		keys[server] = strconv.Itoa(server)
 	}
+	isServerFile := map[string]bool{}
+	for index := range h.trace.Setup {
+		if event := &h.trace.Setup[index]; event.Op == trace.Create && path.Dir(event.Path) == "/" {
+			isServerFile[event.Path] = true
+		}
+	}
 	run := func(context task.Context, key string) error {
 		server, _ := strconv.Atoi(key)
-		_, err := h.startServer(server, context)
+		_, err := h.startServer(server, uncountedDisk{context.GetDisk(server), isServerFile})
 		return err
 	}
 	return task.Phase{Name: startPhase, Layer: task.Filesystem, AllowsWrites: true, IsPrerequisite: true, Keys: keys, Run: run}
 }
 
-func (h *history) startServer(server int, disks stripefs.Disks) (wire.Handler, error) {
-	handler, err := stripefs.StartServer(server, disks.GetDisk(server), h.trace.Servers[server].Model)
+// uncountedDisk keeps the attributes of a server's top-level files, in which it counts its starts. A
+// later phase starts the server again, and an extra start would hide a count that the crash has set back.
+type uncountedDisk struct {
+	disk.Disk
+	isServerFile map[string]bool
+}
+
+func (d uncountedDisk) SetAttribute(name, attribute, value string) error {
+	if d.isServerFile[name] {
+		return nil
+	}
+	return d.Disk.SetAttribute(name, attribute, value)
+}
+
+func (h *history) startServer(server int, local disk.Disk) (wire.Handler, error) {
+	handler, err := stripefs.StartServer(server, local, h.trace.Servers[server].Model)
 	return handler, attributeError(wrapError(err, damageStartFailed, stripefs.GetServerName(server)), stripefs.StartServer)
 }
 
@@ -43,7 +66,7 @@ func (r *localRank) Exchange(requests []wire.Request) (responses [][]byte, err e
 	for index, request := range requests {
 		handler := &r.handlers[request.Server]
 		if *handler == nil {
-			if *handler, err = r.history.startServer(request.Server, r.disks); err != nil {
+			if *handler, err = r.history.startServer(request.Server, r.disks.GetDisk(request.Server)); err != nil {
 				return nil, err
 			}
 		}

@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"errors"
+
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -20,7 +22,7 @@ func (h *history) buildNewFilePhase() task.Phase {
 		if key != "" {
 			return h.checkNewFileData(context, key)
 		}
-		return attributeError(wrapError(judge{history: h, context: context}.checkNewFiles(), damageNewFile, newFileLabel), stripefs.StartServer)
+		return attributeToStart(wrapError(judge{history: h, context: context}.checkNewFiles(), damageNewFile, newFileLabel))
 	}}
 }
 
@@ -72,7 +74,7 @@ func (j judge) checkNewIdentity(created stripefs.Entry) error {
 
 func newIdentityFailure(existingPath string) error {
 	failure := newFailure(damageNewFile, existingPath, "a new identity for a file created after recovery", "the identity of this file")
-	return attributeError(failure, stripefs.StartServer)
+	return attributeToStart(failure)
 }
 
 // checkNewFile creates a file on all storage servers, and requires that it is empty.
@@ -112,7 +114,15 @@ func (h *history) checkNewFileData(context task.Context, key string) error {
 			return wrapError(err, damageNewFile, newFileLabel)
 		}
 		failure := newFailure(damageNewFile, newFileLabel, "zeros when it is extended", "the data of a file from before the crash")
-		return attributeError(failure, stripefs.StartServer)
+		return attributeToStart(failure)
 	})
 	return nil
+}
+
+// attributeToStart names the start of the servers as the cause of a failure that needs no lost operation.
+func attributeToStart(err error) error {
+	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && failure.Site.Function == "" {
+		failure.IsSiteTentative = true
+	}
+	return attributeError(err, stripefs.StartServer)
 }

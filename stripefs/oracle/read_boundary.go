@@ -52,7 +52,7 @@ func (j judge) checkBoundaryReads(file *object, handle stripefs.Entry) {
 		}
 		pieces, err := sectors.ReadPieces(context, start, end)
 		if err == nil && !fsview.IsConcatenation(viewString(buffer[:]), pieces) {
-			return fsview.NewWrongReadFailure(file.path, start, end-start)
+			return attributeError(fsview.NewWrongReadFailure(file.path, start, end-start), (*stripefs.Client).ReadSparse)
 		}
 		return wrapError(err, damageUnreadable, file.path)
 	})

@@ -96,7 +96,7 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 			return err
 		}
 		if string(buffer[:count]) != expected[start:end] {
-			return fsview.NewWrongReadFailure(file.path, start, end-start)
+			return attributeError(fsview.NewWrongReadFailure(file.path, start, end-start), (*stripefs.Client).ReadSparse)
 		}
 	}
 	remaining := min(size, shortReadLength) / 2
@@ -104,7 +104,8 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 	if err != nil || int64(len(data)) == remaining {
 		return err
 	}
-	return newFailure(damageWrongRead, file.path, fmt.Sprintf("%d bytes from a read across the end of the file", remaining), fmt.Sprint(len(data), " bytes"))
+	failure := newFailure(damageWrongRead, file.path, fmt.Sprintf("%d bytes from a read across the end of the file", remaining), fmt.Sprint(len(data), " bytes"))
+	return attributeError(failure, (*stripefs.Client).ReadAll)
 }
 
 // listingProbe is the time at which checkListing reads a directory: after the calls below callIndex.
@@ -178,7 +179,8 @@ func (j judge) checkListing(directory *object) error {
 	}
 	// The walk reports the names that no call made.
 	if listed = slices.DeleteFunc(listed, func(name string) bool { return directory.children[name] == nil }); !slices.Equal(listed, expected) {
-		return newFailure(damageWrongRead, probe.path, fmt.Sprintf("a listing of its %d names in order", len(expected)), fmt.Sprintf("a different one of %d names", len(listed)))
+		failure := newFailure(damageWrongRead, probe.path, fmt.Sprintf("a listing of its %d names in order", len(expected)), fmt.Sprintf("a different one of %d names", len(listed)))
+		return attributeError(failure, (*stripefs.Client).ListPath)
 	}
 	j.context.ForEach(len(expected), func(context task.Context, index int) error {
 		name := path.Join(probe.path, expected[index])
@@ -198,7 +200,8 @@ func checkOpen(client *stripefs.Client, directory stripefs.ID, name string) erro
 	if err != nil || opened.Entry == entry {
 		return err
 	}
-	return newFailure(damageWrongRead, name, "the file that its directory has under this name", "another one")
+	failure := newFailure(damageWrongRead, name, "the file that its directory has under this name", "another one")
+	return attributeError(failure, (*stripefs.Client).Open)
 }
 
 // findLastUpdate returns the index of the last update by a call below callIndex.

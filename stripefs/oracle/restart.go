@@ -14,7 +14,6 @@ import (
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -102,14 +101,8 @@ func (c *restartedCluster) recordJob(job record.Job) (*trace.Trace, error) {
 	for server := range disks {
 		disks[server] = errorLoggingDisk{c.Disks[server], c}
 	}
-	return record.RecordRestart(context.Background(), c.trace.Servers, disks, func(server int, local disk.Disk) (wire.Handler, error) {
-		return c.startServer(server, singleDisk{local})
-	}, job)
+	return record.RecordRestart(context.Background(), c.trace.Servers, disks, c.startServer, job)
 }
-
-type singleDisk struct{ local disk.Disk }
-
-func (d singleDisk) GetDisk(int) disk.Disk { return d.local }
 
 // recordUse takes the snapshot, and returns the trace of run with the snapshot's calls as its setup.
 // prepare, if not nil, runs in between.

@@ -99,7 +99,7 @@ func (j *ImageJudge) describeOutcome(x *explorer) Outcome {
 	for _, leaf := range x.result.Leaves {
 		if f := leaf.Failure; f != nil {
 			// A finding takes its texts from the replay of its witness, and they are most of an outcome's size.
-			*f = task.Failure{Layer: f.Layer, Damage: f.Damage, File: f.File}
+			*f = task.Failure{Layer: f.Layer, Damage: f.Damage, File: f.File, Site: f.Site, IsSiteTentative: f.IsSiteTentative}
 		}
 		key = AppendError(binary.AppendVarint(key, int64(leaf.Guard)), Rejection{Failure: leaf.Failure, Limit: leaf.Limit})
 	}

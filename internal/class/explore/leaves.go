@@ -30,8 +30,11 @@ func (c *leafCollector) addPath(table *guard.Table, runIndex int, path branch.Pa
 	var key leafKey
 	if failure := leaf.Failure; failure == nil {
 		key.limit = *leaf.Limit
-	} else if key.failure = (task.Failure{Layer: failure.Layer, Damage: failure.Damage, File: failure.File}); separatesMessages {
-		key.failure.Message = RemoveDigits(failure.Message)
+	} else {
+		key.failure = task.Failure{Layer: failure.Layer, Damage: failure.Damage, File: failure.File, Site: failure.Site}
+		if separatesMessages {
+			key.failure.Message = RemoveDigits(failure.Message)
+		}
 	}
 	index := int(c.keys.InternValue(key))
 	if index == len(c.leaves) {

@@ -22,8 +22,9 @@ type Outcome []Rejection
 // EncodeOutcome, and so does the version of the target protocol.
 const OutcomeFormat = "crashcut-outcome 2"
 
-// The number of text fields distinguishes an encoded limit from an encoded failure.
-const limitFieldCount, failureFieldCount = 2, 6
+// The number of text fields distinguishes an encoded limit from an encoded failure. Of a Site, only
+// the function is encoded, as one more field, which is repeated if the site is tentative.
+const limitFieldCount, failureFieldCount, siteFieldCount, tentativeSiteFieldCount = 2, 6, 7, 8
 
 // EncodeOutcome returns the form of outcome in a target's reply and in the shared table, which is
 // never empty: the number of rejections, and then each with its length in bytes.
@@ -64,8 +65,13 @@ func AppendEvents(data []byte, rejection Rejection) []byte {
 
 // AppendError appends the encoding of the failure or limit of rejection.
 func AppendError(data []byte, rejection Rejection) []byte {
-	var storage [failureFieldCount]*string
+	var storage [tentativeSiteFieldCount]*string
 	fields := appendTextFields(storage[:0], rejection)
+	if f := rejection.Failure; f != nil && f.Site.Function == "" {
+		fields = fields[:failureFieldCount]
+	} else if f != nil && !f.IsSiteTentative {
+		fields = fields[:siteFieldCount]
+	}
 	data = binary.AppendUvarint(data, uint64(len(fields)))
 	for _, field := range fields {
 		data = append(binary.AppendUvarint(data, uint64(len(*field))), *field...)
@@ -75,7 +81,7 @@ func AppendError(data []byte, rejection Rejection) []byte {
 
 func appendTextFields(fields []*string, rejection Rejection) []*string {
 	if f := rejection.Failure; f != nil {
-		return append(fields, (*string)(&f.Layer), &f.Damage, &f.File, &f.Message, &f.Expected, &f.Recovered)
+		return append(fields, (*string)(&f.Layer), &f.Damage, &f.File, &f.Message, &f.Expected, &f.Recovered, &f.Site.Function, &f.Site.Function)
 	}
 	return append(fields, &rejection.Limit.Reason, &rejection.Limit.Source)
 }
@@ -119,12 +125,13 @@ func (d *OutcomeDecoder) DecodeOutcome(data []byte) (Outcome, bool) {
 func decodeRejection(data []byte) (rejection Rejection, isValid bool) {
 	r := fieldReader{data: data}
 	rejection.Executed, rejection.NotExecuted = r.readEvents(), r.readEvents()
-	if r.readNumber(len(r.data)) == limitFieldCount {
+	fieldCount := r.readNumber(tentativeSiteFieldCount + 1)
+	if fieldCount == limitFieldCount {
 		rejection.Limit = new(task.LimitError)
 	} else {
-		rejection.Failure = new(task.Failure)
+		rejection.Failure, fieldCount = &task.Failure{IsSiteTentative: fieldCount == tentativeSiteFieldCount}, max(fieldCount, failureFieldCount)
 	}
-	for _, field := range appendTextFields(nil, rejection) {
+	for _, field := range appendTextFields(nil, rejection)[:fieldCount] {
 		*field = string(r.readBytes())
 	}
 	return rejection, r.isComplete()

@@ -69,8 +69,28 @@ func (s *search) addScenarioFinding(crash persistence.Set, scenario *task.Scenar
 	s.addFinding(found)
 }
 
+// shrinkFirstCrash replaces the power loss of each server in the first crash by a kill, if a second crash still fails.
+func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*secondTrace, report.Finding) {
+	for server := range int32(len(s.graph.Trace.Servers)) {
+		crash := s.graph.EncodeCrash(second.firstCrash)
+		lostCount := len(crash.Lost)
+		crash.Lost = slices.DeleteFunc(crash.Lost, func(lost report.LostRange) bool { return s.graph.Trace.Events[lost.Event].Process == server })
+		set, err := s.graph.DecodeCrash(crash)
+		if len(crash.Lost) == lostCount || err != nil {
+			continue
+		}
+		if other, _ := s.recordRestart(set, s.builder.Build(set).GetDisks(), second.scenario); other != nil && other.buildGraph() == nil {
+			if category, _, _ := other.findFailure(); category.Finding != nil && category.Finding.Layer == found.Layer {
+				second, found = other, *category.Finding
+			}
+		}
+	}
+	return second, found
+}
+
 // addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
 func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
+	second, found = s.shrinkFirstCrash(second, found)
 	crash := s.graph.EncodeCrash(second.firstCrash)
 	crash.Restart = &report.Restart{Scenario: second.scenario.Name, Crash: found.Crash, TraceDigest: second.getDigest()}
 	stage := "after a restart"

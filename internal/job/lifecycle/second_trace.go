@@ -108,7 +108,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 		if isVolatile[server] {
 			c.copyServerEvents(first, s.firstCrash, int32(server))
 		} else {
-			t.Setup = crashed.AppendSetup(t.Setup, server)
+			t.Setup = crashed.AppendSetup(t.Setup, server, persistence.ExposesStaleData(t.Servers[server].Model))
 		}
 	}
 	active := c.operator

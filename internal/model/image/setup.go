@@ -8,13 +8,18 @@ import (
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
+// fillLimit is the offset up to which AppendSetup fills holes.
+const fillLimit = 256 << 20
+
 // GetServerName returns the name of a server in the trace.
 func (i *Image) GetServerName(server int) string { return i.disks[server].name }
 
 // AppendSetup appends the disk calls that build the current content of a server's disk from an empty
-// one. They share their data with the image.
-func (i *Image) AppendSetup(events []trace.Event, server int) []trace.Event {
+// one. They share their data with the image. An image does not tell written zeros from holes;
+// fillsHoles selects which of the two the calls make.
+func (i *Image) AppendSetup(events []trace.Event, server int, fillsHoles bool) []trace.Event {
 	w := setupWriter{disk: &i.disks[server], server: int32(server), events: events, firstPaths: map[persistence.Inode]string{}}
+	w.fillsHoles = fillsHoles
 	w.addContent("/", w.disk.getInode(w.disk.root))
 	return w.events
 }
@@ -22,6 +27,7 @@ func (i *Image) AppendSetup(events []trace.Event, server int) []trace.Event {
 type setupWriter struct {
 	disk       *memoryDisk
 	server     int32
+	fillsHoles bool
 	events     []trace.Event
 	firstPaths map[persistence.Inode]string
 }
@@ -54,6 +60,11 @@ func (w *setupWriter) addEntry(entryPath string, id persistence.Inode) {
 func (w *setupWriter) addContent(inodePath string, n *inode) {
 	for _, attribute := range n.attributes {
 		w.addEvent(trace.Event{Op: trace.Setxattr, Path: inodePath, Name: attribute.key, Data: []byte(*attribute.value)})
+	}
+	for offset := int64(0); w.fillsHoles && offset < min(n.size, fillLimit); offset += w.disk.sectorSize {
+		if n.sectors.getValue(offset) == nil {
+			w.addEvent(trace.Event{Op: trace.Write, Path: inodePath, Offset: offset, Data: []byte{0}})
+		}
 	}
 	for _, element := range n.sectors {
 		w.addEvent(trace.Event{Op: trace.Write, Path: inodePath, Offset: element.key, Data: element.value.data})

@@ -70,6 +70,12 @@ func GetModelNames() []string {
 	return names
 }
 
+// ExposesStaleData reports whether the first write to a sector can leave neither zeros nor its data under the named model.
+func ExposesStaleData(name string) bool {
+	found, err := findModel(name)
+	return err == nil && found.exposesStaleData
+}
+
 func findModel(name string) (*model, error) {
 	for index := range models {
 		if models[index].name == name {

@@ -68,6 +68,9 @@ func formatSyncFix(o ordering) string {
 	if sync == "" {
 		return fmt.Sprintf("Wait for %s to return before %s.", first, deadline)
 	}
+	if o.layer == task.Checkpoint && o.first.call != nil && o.first.call.Parent == trace.None {
+		return fmt.Sprintf("Make the checkpoint library call %s before %s. It must not rely on the program to sync %s.", sync, deadline, first)
+	}
 	fix := fmt.Sprintf("Call %s after %s and before %s.", sync, first, deadline)
 	switch {
 	case o.isAcrossRanks():

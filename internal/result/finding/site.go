@@ -10,9 +10,9 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// isSiteAtFault reports whether the code after the crash explains failure, because no sync can remove cause.
+// isSiteAtFault reports whether the code after the crash explains failure better than cause.
 func isSiteAtFault(failure task.Failure, cause Cause) bool {
-	return failure.Site != trace.Site{} && cause.Kind == report.Atomicity
+	return failure.Site != trace.Site{} && (!failure.IsSiteTentative || cause.Kind == report.Atomicity)
 }
 
 func getSiteID(failure task.Failure) string {
@@ -23,6 +23,5 @@ func getSiteID(failure task.Failure) string {
 func AttributeToSite(found *report.Finding, failure task.Failure) {
 	site := failure.Site
 	found.ID, found.Title = getSiteID(failure), failure.Damage+" in "+site.Function
-	found.Fix = fmt.Sprintf("Correct %s (%s:%d), or the code that it calls. No sync before the crash removes the failure.",
-		site.Function, site.File, site.Line)
+	found.Fix = fmt.Sprintf("Correct %s (%s:%d), or the code that it calls. It runs after the crash.", site.Function, site.File, site.Line)
 }

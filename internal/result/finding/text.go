@@ -45,7 +45,7 @@ func (s side) isDiskLevel(layer task.Layer) bool {
 
 // getName returns the name of the operation for a title.
 func (s side) getName(layer task.Layer) string {
-	if s.isDiskLevel(layer) && s.call != nil {
+	if s.isDiskLevel(layer) && (s.call != nil || layer == task.Filesystem && s.diskFunction != "") {
 		return s.DiskCall + " in " + s.diskFunction[strings.LastIndexByte(s.diskFunction, '.')+1:]
 	}
 	return s.Call
