@@ -20,6 +20,8 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/count/statespace"
+	"lakemoor.example/crashcut/internal/job/lifecycle"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -28,7 +30,7 @@ import (
 	"lakemoor.example/crashcut/stripefs/oracle"
 )
 
-var stageNames = [...]string{"decode", "graph", "program", "explore", "explain", "audit", "total"}
+var stageNames = [...]string{"decode", "graph", "program", "explore", "explain", "audit", "restarts", "total"}
 
 type measurement struct {
 	durations           [len(stageNames)]time.Duration
@@ -114,9 +116,11 @@ func measureTrace(path string) (m measurement) {
 		for index, inner := range disks {
 			disks[index] = measuredDisk{inner, &m}
 		}
-		task.RunProgram(program, disks, func(event int32) bool { return sample.Contains(graph.GetEventNode(event)) })
+		task.RunProgram(program.UseEntryPoint(), disks, func(event int32) bool { return sample.Contains(graph.GetEventNode(event)) })
 	}
 	endStage(nil)
+	_, err = lifecycle.NewRunner(graph, program).Search(protocol.LifecycleRequest{}, lifecycle.Features{})
+	endStage(err)
 	statespace.CountStates(graph)
 	endStage(nil)
 	m.nodeCount, m.runCount = int64(graph.GetNodeCount()), result.RunCount
