@@ -1,0 +1,67 @@
+package repair
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/input/script"
+)
+
+// proposeBarriers returns the barriers that could make early wait for pending, a call of another rank in the same epoch.
+func (t *timeline) proposeBarriers(pending, early *scriptCall) (alternatives Requirement) {
+	if t.getEpoch(pending.getStart()) != t.getEpoch(early.getStart()) || t.precedesOwnCopy(early, pending) {
+		return nil
+	}
+	// The stacks agree from run down to the frame in which the two ranks are at different lines.
+	pendingDepth, earlyDepth := len(pending.frames)-1, len(early.frames)-1
+	for pendingDepth > 0 && earlyDepth > 0 && pending.frames[pendingDepth].Site == early.frames[earlyDepth].Site {
+		pendingDepth, earlyDepth = pendingDepth-1, earlyDepth-1
+	}
+	code := early.frames[earlyDepth].GetReceiver() + ".barrier()"
+	pendingPath, earlyPath := pending.frames[pendingDepth].Statements, early.frames[earlyDepth].Statements
+	if len(pendingPath) == 0 || len(earlyPath) == 0 {
+		return nil
+	}
+	level := 0
+	for level < min(len(pendingPath), len(earlyPath))-1 && pendingPath[level] == earlyPath[level] {
+		level++
+	}
+	beforeEarly := earlyPath[level].InsertBefore(code)
+	if level > 0 {
+		branches := earlyPath[level-1].ListBranches()
+		holdsEarly := func(branch []script.Statement) bool { return slices.Contains(branch, earlyPath[level]) }
+		if others := slices.DeleteFunc(branches, holdsEarly); slices.Contains(slices.Concat(others...), pendingPath[level]) {
+			// The ranks take different branches, so each branch needs its own call.
+			return alternatives.addChange(append(insertAtEnds(others, code), beforeEarly)...)
+		}
+	}
+	alternatives = alternatives.addChange(beforeEarly)
+	// The branch of pending may follow that of early, or leave the block before it.
+	if ends := insertAtEnds(pendingPath[level].ListBranches(), code); len(ends) > 0 {
+		if level+1 < len(earlyPath) && len(earlyPath[level].ListBranches()) > 0 {
+			alternatives = alternatives.addChange(append(slices.Clone(ends), earlyPath[level+1].InsertBefore(code))...)
+		}
+		alternatives = alternatives.addChange(append(ends, beforeEarly)...)
+	}
+	return alternatives
+}
+
+// insertAtEnds returns an insertion of code at the end of each block, or before its final jump.
+func insertAtEnds(blocks [][]script.Statement, code string) (insertions []script.Insertion) {
+	for _, block := range blocks {
+		insertion, isValid := block[len(block)-1].InsertAfter(code)
+		if !isValid {
+			insertion = block[len(block)-1].InsertBefore(code)
+		}
+		insertions = append(insertions, insertion)
+	}
+	return insertions
+}
+
+// precedesOwnCopy reports whether the rank of early makes its own copy of pending, which is the call at the same
+// site and in the same iteration, no sooner than early. The ranks then need each other's calls, and no barrier orders them.
+func (t *timeline) precedesOwnCopy(early, pending *scriptCall) bool {
+	depth := len(pending.frames) - 1
+	iteration := slices.Index(listCallsThrough(t.calls[pending.Rank], pending, depth), pending)
+	copies := listCallsThrough(t.calls[early.Rank], pending, depth)
+	return iteration < len(copies) && copies[iteration].index >= early.index
+}
