@@ -40,6 +40,11 @@ type Options struct {
 	// look-ups, and is off because it repeats replays. Set it to measure the shared table, or if images
 	// are cheap and mostly distinct; see journal/shared-table.md.
 	DisableSharedTable bool `json:"disable_shared_table,omitempty"`
+	// SkipFixTests leaves every fix untested. It saves one or more evaluations of each failing workload, and is off because
+	// untested advice is often wrong. Set it where only the verdicts matter; see journal/tested-fixes.md.
+	SkipFixTests bool `json:"skip_fix_tests,omitempty"`
+	// SkipCounting makes the class engine report findings and limits without counts. Only the test of a fix sets it.
+	SkipCounting bool `json:"-"`
 }
 
 // Unit is a few seconds of work at most. The root unit of every job is the zero Unit. A unit's ID is
@@ -61,6 +66,8 @@ type Result struct {
 	// Outputs of all units that finished meanwhile, sorted. A job has one waiting unit at most.
 	Join    *Unit         `json:"join,omitempty"`
 	Outputs []digest.Hash `json:"outputs,omitempty"`
+	// Advice replaces that of the job's findings, by their IDs.
+	Advice map[string]report.Advice `json:"advice,omitempty"`
 	// Error, if not empty, ends the job with the status error after Summary is added.
 	Error string `json:"error,omitempty"`
 }

@@ -39,6 +39,7 @@ type Transition struct {
 // ApplyResult adds result to summary. Its other parameters are those of Advance. A final status has no units.
 func ApplyResult(summary *report.Summary, waiting *Unit, result Result, pendingCount int) Transition {
 	summary.Merge(result.Summary)
+	summary.ReplaceAdvice(result.Advice)
 	if result.Error != "" {
 		return Transition{Status: report.Error, Error: result.Error}
 	}
@@ -47,6 +48,9 @@ func ApplyResult(summary *report.Summary, waiting *Unit, result Result, pendingC
 	}
 	if err := summary.States.Validate(); err != nil {
 		return Transition{Status: report.Error, Error: err.Error()}
+	}
+	if unit, isNeeded := newFixUnit(summary.Findings); isNeeded {
+		return Transition{Added: []Unit{unit}, Status: report.Running}
 	}
 	return Transition{Status: report.Complete}
 }

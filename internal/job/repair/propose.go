@@ -83,15 +83,16 @@ func (t *timeline) proposeChanges(kind report.OrderingKind, missing, early *scri
 	if t.isOrdered(missing.getEnd(), early.getStart()) {
 		return t.proposeSyncs(missing, early.getStart())
 	}
-	barriers := t.proposeBarriers(missing, early)
-	if len(barriers) == 0 {
-		return nil
+	// The ranks may wait for each other through a file, so a barrier is added only if the sync is not enough.
+	if kind != report.Atomicity && t.getEpoch(missing.getStart()) == t.getEpoch(early.getStart()) {
+		if syncs := t.proposeSyncs(missing, t.findEpochEnd(missing.getEnd())); len(syncs) > 0 {
+			return syncs
+		}
 	}
-	// The ranks may wait for each other through a file, so the barrier is added only if the sync is not enough.
-	if syncs := t.proposeSyncs(missing, t.findEpochEnd(missing.getEnd())); len(syncs) > 0 && kind != report.Atomicity {
-		return syncs
+	if barriers := t.proposeBarriers(missing, early); len(barriers) > 0 {
+		return []Requirement{barriers}
 	}
-	return []Requirement{barriers}
+	return nil
 }
 
 // restoreLines returns a copy of recorded whose sites have the line numbers of the script without the insertions.

@@ -51,7 +51,9 @@ func (t *timeline) proposeSyncs(lost *scriptCall, deadline point) (requirements 
 	for _, fileID := range fileIDs {
 		w := &syncWindow{timeline: t, lost: lost, deadline: deadline, fileID: fileID}
 		calls := w.listCalls()
-		isSync := func(call *scriptCall) bool { return call.Name == syncName && call.FileID == fileID && w.containsPoint(call.getEnd()) }
+		isSync := func(call *scriptCall) bool {
+			return call.Name == syncName && call.FileID == fileID && w.containsPoint(call.getEnd())
+		}
 		if slices.ContainsFunc(calls, isSync) {
 			continue
 		}

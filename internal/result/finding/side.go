@@ -65,16 +65,23 @@ func (o ordering) isWithinOneCall() bool {
 // resolveSide describes node. boundary names the side if node is NoNode.
 func resolveSide(g *persistence.Graph, layer task.Layer, node persistence.Node, boundary string) side {
 	if node == NoNode {
+		return resolveEvent(g.Trace, layer, trace.None, false, boundary)
+	}
+	return resolveEvent(g.Trace, layer, g.GetEvent(node), g.IsPersist(node), boundary)
+}
+
+// resolveEvent describes the event at index, or one of its micro-operations if isPersist.
+func resolveEvent(t *trace.Trace, layer task.Layer, index int32, isPersist bool, boundary string) side {
+	if index == trace.None {
 		return side{Operation: report.Operation{Call: boundary, Source: boundary + " of the trace", Event: trace.None}}
 	}
-	t := g.Trace
-	s := side{event: getEvent(g, node)}
-	s.Event = g.GetEvent(node)
+	s := side{event: &t.Events[index]}
+	s.Event = index
 	function, source := describeSite(t, s.event.Site)
 	if source == "" {
 		source = fmt.Sprintf("event %d", s.Event)
 	}
-	if g.IsPersist(node) {
+	if isPersist {
 		s.Server = t.Servers[s.event.Process].Name
 		s.DiskCall, s.DiskPath, s.DiskSource, s.diskFunction = s.event.Op.String(), s.event.Path, source, function
 	}

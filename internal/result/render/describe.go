@@ -122,7 +122,11 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	for _, ordering := range finding.Orderings {
 		add("Cause", describeOrdering(ordering, cmp.Or(ordering.Crash, finding.Crash)))
 	}
-	add("Fix", finding.Fix)
+	if finding.IsFixVerified {
+		add("Fix (tested)", finding.Fix)
+	} else {
+		add("Fix (untested)", finding.Fix)
+	}
 	if !finding.FailedStates.IsZero() {
 		add("Failed states", formatFailedCount(jobReport, finding.FailedStates))
 	} else if jobReport.Status == report.Complete {

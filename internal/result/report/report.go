@@ -66,8 +66,7 @@ type Finding struct {
 	// Expected and Recovered describe the damaged content, where the oracle compared any.
 	Expected  string `json:"expected,omitempty"`
 	Recovered string `json:"recovered,omitempty"`
-	// Fix says which sync or reordering removes the failure.
-	Fix string `json:"fix"`
+	Advice
 	// Crash is the witness. It is nil in a partial result that only adds to FailedStates or Files.
 	Crash *Crash `json:"crash,omitempty"`
 }
