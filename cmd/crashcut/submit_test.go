@@ -92,3 +92,17 @@ func TestUnreachableServiceIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestResubmissionReplacesAJobOfItsBatch(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	replaced := w.parseReports(w.runCommand(1, "submit", "in/broken.star", "--batch", "night", "--json").stdout, 1)[0]
+	w.runCommand(0, "submit", "in/fixed.star", "--batch", "night")
+	w.runCommand(1, "report", "--batch", "night")
+	w.writeFile("in/broken.star", w.readFile("in/fixed.star"))
+	w.runCommand(0, "submit", "in/broken.star", "--batch", "night", "--seed", "7")
+	w.runCommand(1, "report", "--batch", "night")
+	w.requireText(w.runCommand(0, "submit", "in", "--batch", "night").stderr, `"night" already had 1 job`)
+	w.requireText(w.runCommand(0, "report", "--batch", "night").stderr, replaced.JobID+" of broken is omitted")
+	w.runCommand(1, "report", replaced.JobID)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -22,7 +23,7 @@ func (c *connection) readBaseline(ctx context.Context, output *reporter) error {
 		return fmt.Errorf("--baseline-batch: %w", err)
 	}
 	output.baseline = []report.Report{}
-	for _, earlier := range list.Jobs {
+	for _, earlier := range omitReplacedJobs(io.Discard, list.Jobs, nil) {
 		output.baseline = append(output.baseline, earlier.Report)
 	}
 	return nil
@@ -44,6 +45,7 @@ func (c *connection) followJobs(ctx context.Context, output *reporter) error {
 			output.observeJob(index, current)
 		}
 	}
+	go c.warnWithoutWorkers(output.runContext, output)
 	err := c.WaitForJobs(output.runContext, jobIDs, observe)
 	if cause := context.Cause(output.runContext); err != nil && errors.Is(cause, errStopped) {
 		var list api.JobList

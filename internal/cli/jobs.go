@@ -135,6 +135,7 @@ func (c *jobCommand) orderJobs(list api.JobList) []api.Job {
 }
 
 func (c *jobCommand) reportList(cluster *connection, output *reporter, list api.JobList, isWaiting bool) error {
+	list.Jobs = omitReplacedJobs(output, list.Jobs, c.selection.JobIDs)
 	output.startProgress(len(list.Jobs), isWaiting)
 	for index, current := range c.orderJobs(list) {
 		output.observeJob(index, current)

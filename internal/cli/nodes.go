@@ -68,10 +68,10 @@ func printNodes(output io.Writer, nodes api.NodeList) error {
 			len(worker.Running), worker.SlotCount, worker.BlobCount, cmp.Or(render.EscapeText(worker.Fault), "-"))
 	}
 	if len(nodes.LostWorkers) > 0 {
-		fmt.Fprintln(table, "\nLOST WORKER\tADDRESS\tLAST HEARTBEAT\tUNITS RETRIED")
+		fmt.Fprintln(table, "\nLOST WORKER\tADDRESS\tSTATE\tLOST\tUNITS RETRIED")
 	}
 	for _, worker := range nodes.LostWorkers {
-		fmt.Fprintf(table, "%s\t%s\t%s ago\t%d\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s ago\t%d\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), worker.State,
 			worker.HeartbeatAge.Round(time.Second), len(worker.Running))
 	}
 	return table.Flush()

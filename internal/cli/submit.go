@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -130,7 +131,7 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 			return
 		}
 		submissions.Go(func() error {
-			submitted, err := s.submitJob(uploadContext, source.Name, prepared)
+			submitted, err := s.submitJob(uploadContext, source, prepared)
 			reportResult(index, source, submitted, err)
 			return nil
 		})
@@ -143,9 +144,14 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 }
 
 // submitJob uploads the files of prepared under uploadContext, and submits it.
-func (s *sourceSubmitter) submitJob(uploadContext context.Context, name string, prepared input.Job) (api.Job, error) {
+func (s *sourceSubmitter) submitJob(uploadContext context.Context, source input.Source, prepared input.Job) (api.Job, error) {
+	name := source.Name
+	identity, err := s.identifyInput(source)
+	if err != nil {
+		return api.Job{}, err
+	}
 	results, err := s.SubmitJobs(uploadContext, submit.Blob{Path: prepared.TracePath}, submit.Blob{Path: prepared.TargetPath},
-		api.Submission{Name: name, Spec: prepared.Spec, Cost: prepared.Cost})
+		api.Submission{Name: name, Spec: prepared.Spec, Cost: prepared.Cost, Input: identity})
 	switch {
 	case err != nil:
 		return api.Job{}, err
@@ -155,4 +161,14 @@ func (s *sourceSubmitter) submitJob(uploadContext context.Context, name string, 
 		s.existingCount.Add(1)
 	}
 	return api.Job{Report: report.Report{Name: name, JobID: results[0].JobID, Status: report.Queued}, Spec: prepared.Spec, Batch: s.batch}, nil
+}
+
+// identifyInput returns the zero Input without a batch, in which alone a job can be replaced.
+func (s *sourceSubmitter) identifyInput(source input.Source) (api.Input, error) {
+	if s.batch == "" {
+		return api.Input{}, nil
+	}
+	path, pathError := filepath.Abs(source.Path)
+	settings, err := s.preparer.HashSettings(source)
+	return api.Input{Path: digest.HashBytes([]byte(path)), Settings: settings}, cmp.Or(pathError, err)
 }

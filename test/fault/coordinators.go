@@ -99,6 +99,27 @@ func (i *injector) isolateLeader(ctx context.Context) error {
 	return i.holdFault(ctx)
 }
 
+// isolateLeaderFromWorkers leaves the leader its quorum and the developers.
+func (i *injector) isolateLeaderFromWorkers(ctx context.Context) error {
+	leader, workers := i.leader, i.cluster.Workers
+	i.cluster.SetFilter(func(client, server *cluster.Node, _ bool) bool {
+		return server == leader && slices.Contains(workers, client)
+	})
+	return cmp.Or(i.requireNewLeader(ctx), i.holdFault(ctx))
+}
+
+// requireNewLeader waits until i.leader, which has just become unable to serve, has been succeeded.
+func (i *injector) requireNewLeader(ctx context.Context) error {
+	i.record.LeaderLostAt = time.Now()
+	return i.cluster.WaitForNodes(ctx, func(nodes api.NodeList) error {
+		if !slices.ContainsFunc(nodes.Coordinators, func(c api.Coordinator) bool { return c.IsLeader && c.Address != i.leader.Address }) {
+			return fmt.Errorf("%s has not transferred its leadership", i.leader.Name)
+		}
+		i.scenario.Logger.Info("the leadership was transferred", "seconds", time.Since(i.record.LeaderLostAt).Seconds())
+		return nil
+	})
+}
+
 // partitionLeader holds back the leader's connections to the other coordinators, theirs to it, or both.
 // Developers and workers still reach all.
 func (i *injector) partitionLeader(ctx context.Context, blocksOutput, blocksInput bool) error {

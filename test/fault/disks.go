@@ -77,9 +77,29 @@ func (i *injector) fillDisks(ctx context.Context, nodes ...*cluster.Node) error 
 	})
 }
 
-// fillLeaderDisk also restarts the leader on its full disk.
+// replaceAllDisks empties the disk of each node in turn, as soon as "crashcut nodes wait" permits it.
+func (i *injector) replaceAllDisks(ctx context.Context) error {
+	for _, node := range i.cluster.ListBlobNodes() {
+		if err := i.cluster.WaitUntilRedundant(ctx); err != nil {
+			return err
+		}
+		cluster.Kill(node)
+		if err := cmp.Or(node.Disk.Wipe(), node.Start()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillLeaderDisk requires another leader, and progress, while the disk is full. It then restarts the former
+// leader on its full disk.
 func (i *injector) fillLeaderDisk(ctx context.Context) error {
-	if err := cmp.Or(i.fillDisks(ctx, i.leader), i.killLeader(ctx), i.leader.Start()); err != nil {
+	i.mayExit = []*cluster.Node{i.leader}
+	if err := cmp.Or(i.leader.Disk.Fill(), i.requireNewLeader(ctx), i.requireProgress(ctx)); err != nil {
+		return err
+	}
+	cluster.Kill(i.leader)
+	if err := cmp.Or(i.requireProgress(ctx), i.leader.Start()); err != nil {
 		return err
 	}
 	load.Sleep(ctx, observationPeriod)

@@ -104,12 +104,17 @@ func requireNoViolations(t *testing.T, h history.History) {
 	}
 }
 
-// quickFaults run on quickWorkloads, and all other faults on the whole night.
-var quickFaults = []string{"faulty-targets", "corrupt-blobs", "fill-worker-disk"}
+// quickFaults and degradationFaults run on quickWorkloads, and all other faults on the whole night.
+var (
+	quickFaults       = []string{"faulty-targets", "corrupt-blobs", "fill-worker-disk"}
+	degradationFaults = []string{"isolate-leader-from-workers", "replace-all-disks", "fill-worker-scratch", "restart-workers"}
+)
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	faultNames := slices.DeleteFunc(fault.Scenario{}.ListFaults(), func(name string) bool { return slices.Contains(quickFaults, name) })
+	faultNames := slices.DeleteFunc(fault.Scenario{}.ListFaults(), func(name string) bool {
+		return slices.Contains(quickFaults, name) || slices.Contains(degradationFaults, name)
+	})
 	if testing.Short() {
 		faultNames = []string{"pause-leader", "wipe-disk", "overload", "kill-workers", "flood"}
 	}
@@ -149,7 +154,8 @@ func TestQuickJobs(t *testing.T) {
 	var scenarios sync.WaitGroup
 	defer scenarios.Wait()
 	for name, test := range map[string]func(*testing.T){
-		"faulty targets": testFaultyTargets, "broken coordinators": testBrokenBuilds, "five coordinators": testFiveCoordinators, "retention": testRetention,
+		"faulty targets": testFaultyTargets, "broken coordinators": testBrokenBuilds, "five coordinators": testFiveCoordinators,
+		"retention": testRetention, "degraded machines": testDegradedMachines,
 	} {
 		scenarios.Go(func() { t.Run(name, test) })
 	}
@@ -162,6 +168,15 @@ func testFiveCoordinators(t *testing.T) {
 			"pause-storage-node", "fill-storage-node")
 	}
 	scenario.Night, scenario.CoordinatorCount, scenario.StorageNodeCount = scenario.Night.Select(quickWorkloads), 5, 2
+	requireNoViolations(t, runScenario(t, scenario))
+}
+
+func testDegradedMachines(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each replacement waits for a scan of the blobs")
+	}
+	scenario := newScenario(t, degradationFaults...)
+	scenario.Night, scenario.DeveloperCount, scenario.ConcurrentJobCount = scenario.Night.Select(quickWorkloads), 1, 1
 	requireNoViolations(t, runScenario(t, scenario))
 }
 

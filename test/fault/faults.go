@@ -57,6 +57,9 @@ func (s Scenario) listFaultGroups() [][]fault {
 	}
 	faults = append(faults, fault{"exhaust-log-space", (*injector).exhaustLogSpace},
 		fault{"corrupt-blobs", (*injector).corruptBlobs}, fault{"refuse-batch", (*injector).refuseBatch})
+	faults = append(faults,
+		fault{"isolate-leader-from-workers", (*injector).isolateLeaderFromWorkers}, fault{"replace-all-disks", (*injector).replaceAllDisks},
+		fault{"fill-worker-scratch", (*injector).fillWorkerScratch}, fault{"restart-workers", (*injector).restartAllWorkers})
 	if s.StorageNodeCount > 0 {
 		faults = append(faults, fault{"wipe-storage-node", (*injector).wipeStorageNode},
 			fault{"pause-storage-node", (*injector).pauseStorageNode}, fault{"fill-storage-node", (*injector).fillStorageNode})

@@ -89,9 +89,9 @@ var forgeries = []struct {
 	{"other states", history.Determinism, func(f *forger) { f.Reports[0].States = append(f.Reports[0].States, ' ') }},
 	{"other findings", history.Determinism, func(f *forger) { f.getFailedJob().Report.Findings[0].Title += "." }},
 	{
-		"other finding ID after an upgrade",
+		"other finding layer after an upgrade",
 		history.Determinism,
-		func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].ID = true, "other" },
+		func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].Layer = true, "other" },
 	},
 	{"other verdict after an upgrade", history.Determinism, func(f *forger) {
 		counts := &findElement(f.T, f.States, func(state api.Job) bool {

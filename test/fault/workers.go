@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/test/fault/cluster"
 	"lakemoor.example/crashcut/test/fault/history"
 	"lakemoor.example/crashcut/test/fault/load"
@@ -97,4 +100,30 @@ func (i *injector) fillWorkerDisk(ctx context.Context) error {
 	worker := i.cluster.Workers[i.random.IntN(len(i.cluster.Workers))]
 	i.killNodes(worker)
 	return cmp.Or(worker.Disk.Wipe(), worker.Disk.Fill(), worker.Start(), i.holdFault(ctx), i.holdFault(ctx))
+}
+
+// fillWorkerScratch fills the scratch directory of a running worker, which must be listed with that cause.
+func (i *injector) fillWorkerScratch(ctx context.Context) error {
+	worker := i.cluster.Workers[i.random.IntN(len(i.cluster.Workers))]
+	i.killNodes(worker)
+	worker.HasScratchOnDisk = true
+	err := cmp.Or(worker.Start(), i.holdFault(ctx), i.cluster.WaitForNodes(ctx, func(nodes api.NodeList) error {
+		if slices.ContainsFunc(nodes.Workers, func(w api.Worker) bool {
+			return w.Name == worker.Name && w.State == api.WorkerSuspended && strings.Contains(w.Fault, job.ErrScratchFull.Error())
+		}) {
+			return nil
+		}
+		return cmp.Or(worker.Disk.Fill(), fmt.Errorf("%s is not suspended", worker.Name))
+	}), i.holdFault(ctx))
+	i.killNodes(worker)
+	worker.HasScratchOnDisk = false
+	return err
+}
+
+// restartAllWorkers returns every worker at its old address, with an empty cache.
+func (i *injector) restartAllWorkers(ctx context.Context) error {
+	restartedAt := time.Now()
+	err := cmp.Or(i.restartWorkers(), i.requireProgress(ctx))
+	i.scenario.Logger.Info("a small job has finished after the restart", "seconds", time.Since(restartedAt).Seconds())
+	return err
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -43,6 +44,16 @@ type Submission struct {
 	// Cost estimates the work in any unit that is the same for all jobs, such as bytes of trace.
 	// A developer's most costly jobs start first.
 	Cost int64 `json:"cost"`
+	// Input is zero if the job neither replaces another one nor can be replaced.
+	Input Input `json:"input,omitzero"`
+}
+
+// Input identifies what a developer submitted, apart from its content and the target.
+type Input struct {
+	// Path is the hash of the file's absolute path.
+	Path digest.Hash `json:"path"`
+	// Settings is the hash of the flags that select the states and their verdicts, such as the seed and the models.
+	Settings digest.Hash `json:"settings"`
 }
 
 // SubmitResponse has one result per submission, in order.
@@ -105,6 +116,8 @@ type Job struct {
 	Developer   string        `json:"developer"`
 	Batch       string        `json:"batch,omitempty"`
 	SubmittedAt time.Time     `json:"submitted_at"`
+	// ReplacedBy is the ID of the later submission of the same input to the same batch, if there is one.
+	ReplacedBy string `json:"replaced_by,omitempty"`
 	// FinishedAt is zero until the status is final.
 	FinishedAt         time.Time `json:"finished_at,omitzero"`
 	FindingCount       int       `json:"finding_count"`
@@ -116,7 +129,7 @@ type Job struct {
 func (j Job) IsFinal() bool { return j.Report.Status.IsFinal() }
 
 // Batch summarizes the jobs that one developer submitted under one batch name. The jobs without a
-// batch are listed under the empty name.
+// batch are listed under the empty name. Replaced jobs are not counted.
 type Batch struct {
 	Name        string                `json:"name"`
 	Developer   string                `json:"developer"`

@@ -29,9 +29,11 @@ type Leader struct {
 type NodeList struct {
 	Coordinators []Coordinator `json:"coordinators"`
 	StorageNodes []StorageNode `json:"storage_nodes,omitempty"`
-	// Workers has the live workers, and LostWorkers those that have recently stopped sending heartbeats.
+	// Workers has the live workers, and LostWorkers those that have recently stopped or restarted.
 	Workers     []Worker `json:"workers"`
 	LostWorkers []Worker `json:"lost_workers,omitempty"`
+	// JobNames maps the ID of each retained job in a Worker.Running to its name.
+	JobNames map[string]string `json:"job_names,omitempty"`
 }
 
 // NodeState is the condition of a node, as shown to operators.
@@ -53,6 +55,7 @@ const (
 	WorkerDrained   NodeState = "drained"
 	WorkerSuspended NodeState = "suspended" // The worker gets no units because of Worker.Fault.
 	WorkerLost      NodeState = "lost"
+	WorkerReturned  NodeState = "returned" // A lost worker is live again.
 )
 
 // StorageNode is a node that keeps a share of the blobs.
@@ -127,6 +130,8 @@ type PeerList struct {
 	// Workers has the sorted addresses of the live workers.
 	Workers      []string `json:"workers"`
 	Coordinators []string `json:"coordinators"`
+	// Incarnations has WorkerState.Incarnation of each live worker. Version does not cover it.
+	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// Revoked has the keys of all RevokeRequests.
 	Revoked []string `json:"revoked,omitempty"`
 }

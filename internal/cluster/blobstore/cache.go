@@ -31,6 +31,8 @@ type CacheConfig struct {
 	Credential   *credentials.Credential
 	// PeerAddress is where other workers reach this cache's handler.
 	PeerAddress string
+	// Incarnation is the worker's api.WorkerState.Incarnation.
+	Incarnation uint64
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -42,9 +44,10 @@ type Cache struct {
 	peerClient *http.Client
 	metrics    cacheMetrics
 
-	mutex     sync.Mutex
-	entries   map[digest.Hash]*cacheEntry
-	byteCount int64
+	mutex         sync.Mutex
+	entries       map[digest.Hash]*cacheEntry
+	byteCount     int64
+	downloadCount uint64
 }
 
 type cacheEntry struct {
@@ -132,7 +135,9 @@ func (c *Cache) acquireEntry(ctx context.Context, hash digest.Hash, load func(*r
 	c.mutex.Lock()
 	entry := c.entries[hash]
 	if entry == nil {
-		entry = &cacheEntry{loaded: make(chan struct{}), encoded: newRelay(c.getPath(hash) + encodedSuffix)}
+		c.downloadCount++
+		id := sourceID{c.config.Incarnation, c.downloadCount, c.config.PeerAddress}
+		entry = &cacheEntry{loaded: make(chan struct{}), encoded: newRelay(id, c.getPath(hash)+encodedSuffix)}
 		c.entries[hash] = entry
 		go func() { c.finishLoading(hash, entry, load(entry.encoded)) }()
 	}

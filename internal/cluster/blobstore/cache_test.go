@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -83,7 +84,7 @@ func TestPartialBlobIsRelayedAndSurvivesTheFailureOfItsSource(t *testing.T) {
 		tracker := &cluster.nodes[0].tracker
 		tracker.mutex.Lock()
 		defer tracker.mutex.Unlock()
-		tracker.sources[hash] = []source{{address: address, requestedAt: time.Now()}}
+		tracker.sources[hash] = []source{{sourceID: sourceID{downloadNumber: 1, address: address}, requestedAt: time.Now()}}
 	}
 	var group sync.WaitGroup
 	setOnlySource(failing.address)
@@ -101,6 +102,38 @@ func TestPartialBlobIsRelayedAndSurvivesTheFailureOfItsSource(t *testing.T) {
 	group.Wait()
 	if count := readCounter(second.metrics.peerFailures); count != 0 || readCounter(first.metrics.peerFailures) != 1 {
 		t.Errorf("the second worker had %d peer failures, expected only one of the first", count)
+	}
+}
+
+// A worker that has restarted at its old address must not make a requester wait for its new download, which
+// may be waiting for that requester.
+func TestOnlyTheNamedDownloadIsAwaited(t *testing.T) {
+	cluster := startCluster(t, 1)
+	restarted, server := cluster.startCache(1 << 30)
+	requester, _ := cluster.startCache(1 << 30)
+	hash, former := digest.Hash{1}, sourceID{incarnation: 1, downloadNumber: 1, address: server.address}
+	current := sourceID{incarnation: 2, downloadNumber: 1, address: server.address}
+	restarted.entries[hash] = &cacheEntry{loaded: make(chan struct{}), encoded: newRelay(current, "")}
+	request := exchange{method: http.MethodGet, address: server.address, source: former.String(), path: getBlobPath(hash), timeout: slowTimeout}
+	if err := request.runExchange(t.Context(), requester.peerClient); !errors.Is(err, ErrNotFound) {
+		t.Errorf("the request ended with %v, expected %v", err, ErrNotFound)
+	}
+}
+
+func TestLostWorkerIsNoSource(t *testing.T) {
+	cluster := startCluster(t, 1)
+	hash := testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(2, 2*minimumSharedBytes)))(t)
+	lost, server := cluster.startCache(1 << 30)
+	live, _ := cluster.startCache(1 << 30)
+	live.config.Incarnation = 1
+	acquireVerified(t, lost, hash)()
+	acquireVerified(t, live, hash)()
+	server.killServer()
+	cluster.nodes[0].RetainSources([]uint64{1})
+	cache, _ := cluster.startCache(1 << 30)
+	acquireVerified(t, cache, hash)()
+	if count := readCounter(cache.metrics.peerFailures); count != 0 || readCounter(cache.metrics.peerBytes) == 0 {
+		t.Errorf("%d peer failures, expected one download from the live worker", count)
 	}
 }
 
@@ -186,8 +219,8 @@ func TestTrackerBuildsATreeOfEarlierRequesters(t *testing.T) {
 	tracker := tracker{sources: map[digest.Hash][]source{}}
 	depths, childCounts := map[string]int{}, map[string]int{}
 	for index := range 1000 {
-		requester := string(rune('a' + index))
-		sources := tracker.assignSources(digest.Hash{}, requester)
+		id := sourceID{address: fmt.Sprint(index)}
+		requester, sources := id.String(), tracker.assignSources(digest.Hash{}, id)
 		if (len(sources) == 0) != (index == 0) {
 			t.Fatalf("request %d has %d sources", index, len(sources))
 		}

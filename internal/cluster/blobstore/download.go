@@ -37,10 +37,10 @@ func (c *Client) downloadBlob(ctx context.Context, hash digest.Hash, receive fun
 	return c.downloadOrRedirect(ctx, hash, "", func(_ http.Header, body io.Reader) error { return receive(body) })
 }
 
-// downloadOrRedirect is downloadBlob for a worker: if peerAddress is not empty, a storage node may answer
+// downloadOrRedirect is downloadBlob for a worker: if source is not empty, a storage node may answer
 // with sourcesHeader instead of the blob.
 func (c *Client) downloadOrRedirect(
-	ctx context.Context, hash digest.Hash, peerAddress string, receive func(http.Header, io.Reader) error,
+	ctx context.Context, hash digest.Hash, source string, receive func(http.Header, io.Reader) error,
 ) error {
 	nodes, err := c.rankNodes(ctx, hash)
 	if err != nil {
@@ -51,7 +51,7 @@ func (c *Client) downloadOrRedirect(
 		var slowNodes []string
 		for _, node := range nodes {
 			err := c.sendExchange(ctx, exchange{method: http.MethodGet, address: node, path: getBlobPath(hash),
-				peerAddress: peerAddress, timeout: timeout, receive: receive})
+				source: source, timeout: timeout, receive: receive})
 			switch {
 			case err == nil || ctx.Err() != nil:
 				return err

@@ -102,10 +102,8 @@ func (c *testCluster) newClient() *Client { return NewClient(c.issueCredential(c
 
 func (c *testCluster) startCache(maximumBytes int64) (*Cache, *testServer) {
 	server, credential := openTestServer(c.t), c.issueCredential(credentials.Worker)
-	cache := testutil.RequireValue(
-		NewCache(CacheConfig{Directory: c.createDirectory(), MaximumBytes: maximumBytes, Credential: credential, PeerAddress: server.address}))(
-		c.t,
-	)
+	config := CacheConfig{Directory: c.createDirectory(), MaximumBytes: maximumBytes, Credential: credential, PeerAddress: server.address}
+	cache := testutil.RequireValue(NewCache(config))(c.t)
 	server.serveHandler(c.t, credential, cache.NewHandler())
 	return cache, server
 }

@@ -26,11 +26,15 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 		}
 		return c.writeFiles(hash, encoded, body, c.metrics.storageBytes)
 	}
-	if err := c.client.downloadOrRedirect(ctx, hash, c.config.PeerAddress, receiveFromStorage); err != nil || len(sources) == 0 {
+	if err := c.client.downloadOrRedirect(ctx, hash, encoded.id.String(), receiveFromStorage); err != nil || len(sources) == 0 {
 		return err
 	}
 	for _, source := range sources {
-		request := exchange{method: http.MethodGet, address: source, path: getBlobPath(hash), timeout: responseTimeout,
+		id, err := parseSourceID(source)
+		if err != nil {
+			continue
+		}
+		request := exchange{method: http.MethodGet, address: id.address, source: source, path: getBlobPath(hash), timeout: responseTimeout,
 			receive: func(_ http.Header, body io.Reader) error {
 				return c.writeFiles(hash, encoded, body, c.metrics.peerBytes)
 			}}
@@ -71,12 +75,14 @@ func (c *Cache) NewHandler() http.Handler {
 }
 
 // handleDownload also serves a download in progress. The response header is flushed even if no byte has
-// arrived, so that the requester can tell that wait from a dead worker.
+// arrived, so that the requester can tell that wait from a dead worker. Only the download that the tracker has
+// named is awaited: a later one, after a restart or an eviction, may itself wait for the requester.
 func (c *Cache) handleDownload(writer http.ResponseWriter, request *http.Request, hash digest.Hash) error {
 	c.mutex.Lock()
 	entry := c.entries[hash]
+	isServed := entry != nil && (entry.info != nil || entry.encoded.id.String() == request.Header.Get(peerHeader))
 	c.mutex.Unlock()
-	if entry == nil {
+	if !isServed {
 		return fmt.Errorf("%w: %s", ErrNotFound, hash)
 	}
 	writer.Header().Set("Content-Type", encodedContentType)

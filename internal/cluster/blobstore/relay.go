@@ -14,6 +14,7 @@ const relayBufferBytes = 256 << 10
 // of a blob's tree then costs a round trip per level instead of a whole transfer. Its bytes are not
 // verified yet; each reader verifies its own copy.
 type relay struct {
+	id   sourceID
 	path string
 
 	mutex sync.Mutex
@@ -23,7 +24,9 @@ type relay struct {
 	grown chan struct{}
 }
 
-func newRelay(path string) *relay { return &relay{path: path, grown: make(chan struct{})} }
+func newRelay(id sourceID, path string) *relay {
+	return &relay{id: id, path: path, grown: make(chan struct{})}
+}
 
 func (r *relay) getProgress() (byteCount int64, grown <-chan struct{}) {
 	r.mutex.Lock()

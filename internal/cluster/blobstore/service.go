@@ -139,7 +139,8 @@ func (s *Service) handleDownload(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	defer file.Close()
-	if peer := request.Header.Get(peerHeader); peer != "" && size >= minimumSharedBytes && getPeerRole(request) == credentials.Worker {
+	peer, err := parseSourceID(request.Header.Get(peerHeader))
+	if err == nil && size >= minimumSharedBytes && getPeerRole(request) == credentials.Worker {
 		if sources := s.tracker.assignSources(hash, peer); len(sources) > 0 {
 			s.metrics.redirections.Inc()
 			writer.Header().Set(sourcesHeader, strings.Join(sources, " "))

@@ -26,9 +26,10 @@ const (
 
 	encodedContentType = "application/zstd"
 
-	// peerHeader holds the address at which the requesting worker will serve the blob.
+	// peerHeader holds a sourceID: that of the requester in a request to a storage node, and that of the
+	// requested download in a request to a worker.
 	peerHeader = "Crashcut-Peer"
-	// sourcesHeader, with the status 300, lists workers that serve the blob.
+	// sourcesHeader, with the status 300, lists the sourceIDs of workers that serve the blob.
 	sourcesHeader = "Crashcut-Sources"
 
 	// responseTimeout is the first limit on the wait for an answer that needs no disk work. It is
@@ -54,7 +55,7 @@ var errTimeout = errors.New("timeout without progress")
 // exchange is one HTTP request whose timeout restarts whenever bytes are sent or received.
 type exchange struct {
 	method, address, path string
-	peerAddress           string
+	source                string
 	body                  *io.SectionReader
 	// timeout limits the wait for the response header.
 	timeout time.Duration
@@ -79,8 +80,8 @@ func (e exchange) runExchange(ctx context.Context, client *http.Client) (err err
 	if err != nil {
 		return err
 	}
-	if e.peerAddress != "" {
-		request.Header.Set(peerHeader, e.peerAddress)
+	if e.source != "" {
+		request.Header.Set(peerHeader, e.source)
 	}
 	if e.body != nil {
 		request.ContentLength = e.body.Size()

@@ -71,6 +71,11 @@ func (c *Client) ListBatches(ctx context.Context) ([]api.Batch, error) {
 	return callMethod(ctx, c, api.ListBatches, api.Empty{}, 0)
 }
 
+// GetCauses returns the histories of finding IDs.
+func (c *Client) GetCauses(ctx context.Context, query api.CauseQuery) ([]api.CauseHistory, error) {
+	return callMethod(ctx, c, api.GetCauses, query, 0)
+}
+
 // Cancel stops the selected jobs that are not final, and returns all the selected jobs.
 func (c *Client) Cancel(ctx context.Context, selection api.JobSelection) (api.JobList, error) {
 	return callMethod(ctx, c, api.Cancel, api.ControlRequest{JobSelection: selection, RequestKey: rand.Text()}, 0)

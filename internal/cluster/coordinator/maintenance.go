@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
@@ -39,6 +40,15 @@ func (s *Server) runMaintenance(ctx context.Context) {
 	repeat(schedulerInterval, s.advanceScheduler)
 	repeat(min(retentionInterval, s.config.Retention), s.expireJobs)
 	repeat(warningInterval, s.logUnreachablePeers)
+	repeat(healthInterval, s.checkLeaderHealth)
+	repeat(api.HeartbeatInterval, s.removeDeadSources)
+}
+
+// removeDeadSources keeps the blob service from directing downloads to workers that the leader has lost.
+func (s *Server) removeDeadSources(ctx context.Context, _ time.Duration) {
+	if peers, err := callLeader(ctx, s, api.ListPeers, s.listPeers); err == nil {
+		s.blobs.RetainSources(peers.Incarnations)
+	}
 }
 
 func (s *Server) advanceScheduler(ctx context.Context, elapsed time.Duration) {

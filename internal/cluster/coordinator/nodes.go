@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
@@ -27,11 +29,14 @@ func (s *Server) getPeerVersion(current *scheduler.Scheduler, committed *ledger.
 	return version
 }
 
-func (s *Server) listPeers(context.Context, api.Empty) (peers api.PeerList, err error) {
+func (s *Server) listPeers(ctx context.Context, _ api.Empty) (peers api.PeerList, err error) {
 	err = s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) error {
 		peers = api.PeerList{
 			Version: s.getPeerVersion(current, committed), Workers: current.ListPeers(),
 			Coordinators: s.getStatus().GetAddresses(), Revoked: committed.ListRevoked(),
+		}
+		if getCaller(ctx).Role != credentials.Worker {
+			peers.Incarnations = current.ListIncarnations()
 		}
 		return nil
 	})
@@ -40,18 +45,26 @@ func (s *Server) listPeers(context.Context, api.Empty) (peers api.PeerList, err 
 
 // ListNodes returns the leader's view of the cluster, on any coordinator.
 func (s *Server) ListNodes(ctx context.Context) (api.NodeList, error) {
-	nodes, err := s.listLeaderNodes(ctx, api.Empty{})
+	return callLeader(ctx, s, api.ListNodes, s.listLeaderNodes)
+}
+
+// callLeader returns the result of serve, or if that redirects, the result of method on the leader.
+func callLeader[Response any](
+	ctx context.Context, s *Server, method api.Method[api.Empty, Response], serve func(context.Context, api.Empty) (Response, error),
+) (Response, error) {
+	response, err := serve(ctx, api.Empty{})
 	if err == nil || api.ToError(err).Leader == "" {
-		return nodes, err
+		return response, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
-	return api.ListNodes.Call(ctx, s.httpClient, api.ToError(err).Leader, api.Empty{})
+	return method.Call(ctx, s.httpClient, api.ToError(err).Leader, api.Empty{})
 }
 
 func (s *Server) listLeaderNodes(ctx context.Context, _ api.Empty) (nodes api.NodeList, err error) {
-	err = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
+	err = s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) error {
 		nodes.Workers, nodes.LostWorkers = current.ListWorkers(), current.ListLostWorkers()
+		nodes.JobNames = committed.GetJobNames(slices.Concat(nodes.Workers, nodes.LostWorkers))
 		return nil
 	})
 	if err != nil {

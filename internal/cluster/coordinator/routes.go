@@ -17,14 +17,16 @@ type access struct {
 	roles []credentials.Role
 	// isLocal means that the route tells nothing of jobs, and must work without a quorum.
 	isLocal bool
+	// isWorkerContact means that a worker's request counts toward peerHealth.WorkerCount.
+	isWorkerContact bool
 }
 
 var (
 	allRoles          = []credentials.Role{credentials.Coordinator, credentials.Worker, credentials.Operator, credentials.Developer}
 	clusterAccess     = access{roles: allRoles}
-	diagnosticAccess  = access{roles: allRoles, isLocal: true}
+	diagnosticAccess  = access{roles: allRoles, isLocal: true, isWorkerContact: true}
 	coordinatorAccess = access{roles: []credentials.Role{credentials.Coordinator}, isLocal: true}
-	workerAccess      = access{roles: []credentials.Role{credentials.Worker}, isLocal: true}
+	workerAccess      = access{roles: []credentials.Role{credentials.Worker}, isLocal: true, isWorkerContact: true}
 	developerAccess   = access{roles: []credentials.Role{credentials.Operator, credentials.Developer}}
 	operatorAccess    = access{roles: []credentials.Role{credentials.Operator}}
 	nodeListAccess    = access{roles: []credentials.Role{credentials.Coordinator, credentials.Operator, credentials.Developer}}
@@ -42,6 +44,7 @@ func (s *Server) newHandler() http.Handler {
 	addMethod(s, mux, api.Submit, developerAccess, s.submitJobs)
 	addMethod(s, mux, api.GetJobs, developerAccess, s.GetJobs)
 	addMethod(s, mux, api.ListBatches, developerAccess, ignoreRequest(s.ListBatches))
+	addMethod(s, mux, api.GetCauses, developerAccess, s.GetCauses)
 	addMethod(s, mux, api.Cancel, developerAccess, s.cancelJobs)
 	addMethod(s, mux, api.Stop, developerAccess, s.stopJobs)
 	addMethod(s, mux, api.Resume, developerAccess, s.resumeJobs)
@@ -59,6 +62,7 @@ func (s *Server) newHandler() http.Handler {
 
 	addMethod(s, mux, deliverEnvelopes, coordinatorAccess, s.receiveEnvelopes)
 	addMethod(s, mux, describeGroup, coordinatorAccess, s.describeGroup)
+	addMethod(s, mux, getHealth, coordinatorAccess, s.getHealth)
 
 	mux.Handle(blobstore.PathPrefix, s.authorizeRequests(clusterAccess, s.blobs))
 	mux.Handle("/metrics", s.authorizeRequests(diagnosticAccess, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
@@ -99,6 +103,9 @@ func (s *Server) authorizeRequests(policy access, next http.Handler) http.Handle
 		if err != nil {
 			api.WriteError(writer, request, err)
 			return
+		}
+		if policy.isWorkerContact && identity.Role == credentials.Worker {
+			s.workerContacts.recordContact(request.RemoteAddr)
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), identityKey{}, identity)))
 	})

@@ -76,6 +76,10 @@ type Server struct {
 	replica atomic.Pointer[replication.Replica]
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
 	hasSynchronized atomic.Bool
+
+	workerContacts contactSet
+	// isolationCount is the number of consecutive calls of checkLeaderHealth that found a better follower.
+	isolationCount int
 }
 
 // Run serves on listener, which it closes, until ctx ends or the coordinator fails.

@@ -122,7 +122,7 @@ func (s *simulation) sendMessage(source, destination string, deliver func()) {
 }
 
 // runSimulation returns the violated promise, or the empty string.
-func runSimulation(t *testing.T, seed uint64, slotCount, staleLimit int) (s *simulation, failure string) {
+func runSimulation(t *testing.T, seed uint64, slotCount, staleLimit int, extraFaults ...func(*simulation)) (s *simulation, failure string) {
 	cryptotest.SetGlobalRandom(t, seed) // The Raft library draws its election timeouts from crypto/rand.
 	s = &simulation{
 		random: rand.New(rand.NewPCG(seed, 1)), isFaulty: true, staleLimit: staleLimit,
@@ -138,6 +138,9 @@ func runSimulation(t *testing.T, seed uint64, slotCount, staleLimit int) (s *sim
 	s.startCoordinators(slotCount)
 	s.startClients()
 	s.repeatEvent(time.Duration(200+s.random.IntN(1500))*time.Millisecond, s.injectFault)
+	for _, inject := range extraFaults {
+		s.repeatEvent(700*time.Millisecond, func() { inject(s) })
+	}
 	s.scheduleEvent(faultDuration, func() { s.isFaulty = false; clear(s.blocked) })
 
 	for s.isFaulty || !s.isFinished() {
@@ -205,6 +208,23 @@ func TestSimulation(t *testing.T) {
 	for _, name := range []string{"empty disk", "old disk", "replacement", "failed write", "received snapshot", "read", "commit during faults", "discarded result"} {
 		if *seedCount >= 8 && totals[name] == 0 {
 			t.Errorf("no seed had the event %q", name)
+		}
+	}
+}
+
+func (s *simulation) transferLeadership() {
+	for _, c := range s.machines {
+		if slot := s.random.IntN(len(s.machines)); s.isFaulty {
+			c.runInput(func() error { c.node.TransferLeadership(slot); return nil })
+		}
+	}
+}
+
+func TestSimulationWithLeadershipTransfers(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
+		slotCount := []int{3, 5}[seed%2]
+		if _, failure := runSimulation(t, seed, slotCount, slotCount/2, (*simulation).transferLeadership); failure != "" {
+			t.Errorf("seed %d: %s", seed, failure)
 		}
 	}
 }

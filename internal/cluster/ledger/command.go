@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/codec"
@@ -74,8 +73,7 @@ func (l *Ledger) Apply(revision uint64, command Command) Effect {
 	case command.Control != nil:
 		return l.controlJobs(*command.Control, command.Time)
 	case command.Expire != nil:
-		l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool { return record.isExpired(*command.Expire) })
-		l.buildIndexes()
+		l.expireJobs(*command.Expire)
 	case command.Drain != nil && command.Drain.IsDraining:
 		l.Draining[command.Drain.WorkerName] = true
 	case command.Drain != nil:

@@ -10,11 +10,12 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// formatVersion is the version of snapshots and of commands. Version 1 lacks only the build hashes. They
+// formatVersion is the version of snapshots and of commands. The fields that version 1 lacks
 // decode as zero, so its log replays to the same state, and no later submission reuses its results.
 const formatVersion, oldestFormatVersion = 2, 1
 
@@ -44,6 +45,9 @@ type Job struct {
 	SubmittedAt time.Time `json:"submitted_at"`
 	FinishedAt  time.Time `json:"finished_at"`
 	ReusedFrom  string    `json:"reused_from,omitempty"`
+	Input       api.Input `json:"input,omitzero"`
+	// SubmissionRevision is the log index of the submission that made the job the current one of its input.
+	SubmissionRevision uint64 `json:"submission_revision,omitempty"`
 	// Build is the hash of the program that computed all committed units. It is zero if they come from
 	// several builds, or if Spec is not hermetic.
 	Build digest.Hash `json:"build,omitzero"`
@@ -73,6 +77,8 @@ type state struct {
 	Draining map[string]bool `json:"draining"`
 	// ControlKeys has the request keys of the latest Control commands.
 	ControlKeys []string `json:"control_keys"`
+	// ExpiredCauses maps a finding ID to its history in the jobs past retention. It is replaced, never modified.
+	ExpiredCauses map[string]api.CauseHistory `json:"expired_causes,omitempty"`
 }
 
 // Ledger is safe for concurrent readers, but not for a reader concurrent with Apply.
@@ -80,7 +86,8 @@ type Ledger struct {
 	state
 
 	// The indexes are functions of state.
-	jobsByID map[string]*Job
+	jobsByID    map[string]*Job
+	jobVersions map[versionKey][]*Job
 	// completeJobs has a job for each key whose result is known. Of several it has the least ID, which
 	// does not depend on whether the index was built by commands or from a snapshot.
 	completeJobs map[resultKey]*Job
@@ -127,11 +134,18 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 
 func (l *Ledger) buildIndexes() {
 	l.jobsByID, l.completeJobs, l.activeJobCounts = map[string]*Job{}, map[resultKey]*Job{}, map[string]int{}
-	l.activeJobCount, l.pendingUnitCount = 0, 0
+	l.jobVersions, l.activeJobCount, l.pendingUnitCount = map[versionKey][]*Job{}, 0, 0
 	for _, record := range l.Jobs {
-		l.jobsByID[record.ID] = record
-		l.indexJob(record, +1)
+		l.indexNewJob(record)
 	}
+}
+
+func (l *Ledger) indexNewJob(record *Job) {
+	l.jobsByID[record.ID] = record
+	if key := record.getVersionKey(); record.isReplaceable() {
+		l.jobVersions[key] = append(l.jobVersions[key], record)
+	}
+	l.indexJob(record, +1)
 }
 
 // indexJob adds the job to the indexes that depend on its status and its pending units, or with a sign

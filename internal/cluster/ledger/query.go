@@ -64,6 +64,7 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
 			FindingCount: len(record.Summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
 		}
+		view.ReplacedBy = l.findReplacement(record)
 		if query.OmitFindings {
 			view.Report.Findings = nil
 		}
@@ -83,6 +84,9 @@ func (l *Ledger) ListBatches() []api.Batch {
 			index, indexes[key] = len(batches), len(batches)
 			batches = append(batches,
 				api.Batch{Name: record.Batch, Developer: record.Developer, SubmittedAt: record.SubmittedAt, JobCounts: map[report.Status]int{}})
+		}
+		if l.findReplacement(record) != "" {
+			continue
 		}
 		batches[index].JobCounts[record.Status]++
 		if len(record.Summary.Findings) > 0 {
@@ -127,3 +131,16 @@ func (l *Ledger) ListRevoked() []string { return slices.Sorted(maps.Keys(l.Revok
 
 // GetPendingUnitCount returns the number of pending units of the jobs that are not final.
 func (l *Ledger) GetPendingUnitCount() int { return l.pendingUnitCount }
+
+// GetJobNames returns api.NodeList.JobNames for workers.
+func (l *Ledger) GetJobNames(workers []api.Worker) map[string]string {
+	names := map[string]string{}
+	for _, worker := range workers {
+		for _, id := range worker.Running {
+			if record := l.jobsByID[id.JobID]; record != nil {
+				names[record.ID] = record.Name
+			}
+		}
+	}
+	return names
+}

@@ -65,11 +65,14 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time) (effect Effect) {
 			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
 			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
 				rejection = api.NewError(api.Invalid, "job ID %s of %q collides with another job; use another batch name", id, submission.Name)
+			} else if existing.Session != submit.Request.Session && l.findReplacement(existing) != "" {
+				existing.SubmissionRevision, existing.Revision = l.Revision, l.Revision // The developer has reverted the input.
 			}
 		} else if rejection == nil {
 			record := &Job{
 				ID: id, Name: submission.Name, Developer: submit.Developer, Batch: submit.Request.Batch, Session: submit.Request.Session,
-				Spec: submission.Spec, Cost: submission.Cost, SubmittedAt: now, Revision: l.Revision,
+				Spec: submission.Spec, Cost: submission.Cost, Input: submission.Input,
+				SubmittedAt: now, SubmissionRevision: l.Revision, Revision: l.Revision,
 			}
 			if rejection = l.addJob(record, submit.Build, submit.Limits); rejection == nil && !record.Status.IsFinal() {
 				effect.Activated = append(effect.Activated, record)
@@ -98,8 +101,7 @@ func (l *Ledger) addJob(record *Job, build digest.Hash, limits Limits) *api.Erro
 		record.Status, record.Pending = report.Queued, map[string]job.Unit{"": {}}
 	}
 	l.Jobs = append(l.Jobs, record)
-	l.jobsByID[record.ID] = record
-	l.indexJob(record, +1)
+	l.indexNewJob(record)
 	return nil
 }
 

@@ -169,6 +169,14 @@ func (n *Node) Receive(envelope Envelope) error {
 	return nil
 }
 
+// TransferLeadership asks the member in slot to campaign once it has the leader's whole log. Proposals fail
+// meanwhile, for at most an election timeout. It has no effect on a node that does not lead.
+func (n *Node) TransferLeadership(slot int) {
+	if n.leadingTerm != 0 {
+		n.raft.TransferLeader(toRaftID(slot))
+	}
+}
+
 // ReportDelivery tells the node whether an envelope reached its destination.
 func (n *Node) ReportDelivery(envelope Envelope, isDelivered bool) {
 	if n.raft == nil {

@@ -61,6 +61,11 @@ func (r *Replica) Synchronize(ctx context.Context) error {
 	return err
 }
 
+// TransferLeadership is Node.TransferLeadership.
+func (r *Replica) TransferLeadership(ctx context.Context, slot int) error {
+	return r.enqueueInput(ctx, func() error { r.node.TransferLeadership(slot); return nil })
+}
+
 // Deliver queues envelopes from another replica. It returns the known members, because no envelope goes
 // to the address of a member that has been replaced.
 func (r *Replica) Deliver(ctx context.Context, envelopes []Envelope) ([]Member, error) {

@@ -78,12 +78,14 @@ func TestWorkerGetsNothingWhileItReportsAFault(t *testing.T) {
 	l.requireGrants("a", id)
 }
 
-func TestLostWorkerIsListedUntilItReturns(t *testing.T) {
+func TestLostWorkerStaysListed(t *testing.T) {
 	l := newTestLeader(t)
 	l.requireGrants("a")
 	clear(l.workers)
 	l.advanceTime(time.Minute)
 	l.requireWorker("a", api.WorkerLost, "")
 	l.requireGrants("a")
-	l.requireWorker("a", api.WorkerActive, "")
+	if lost := l.Scheduler.ListLostWorkers(); len(lost) != 1 || lost[0].State != api.WorkerReturned {
+		t.Errorf("the lost workers are %+v, expected one that has returned", lost)
+	}
 }

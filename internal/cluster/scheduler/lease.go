@@ -10,6 +10,7 @@ type lease struct {
 	unit                 *unit
 	worker               *worker
 	grantedAt, renewedAt time.Duration
+	isExpedited          bool
 }
 
 func (u *unit) findLease(w *worker) *lease {
@@ -23,7 +24,7 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 	s.dequeueUnit(u)
 	l := &lease{unit: u, worker: w, grantedAt: s.now, renewedAt: s.now}
 	u.leases, w.leases = append(u.leases, l), append(w.leases, l)
-	u.job.batch.addLeases(+1)
+	u.job.session.addLeases(+1)
 	if !u.job.isStarted {
 		u.job.isStarted, s.started = true, append(s.started, u.job.record.ID)
 	}
@@ -31,7 +32,10 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 
 func (s *Scheduler) removeLease(l *lease) {
 	l.unit.leases, l.worker.leases = removeElement(l.unit.leases, l), removeElement(l.worker.leases, l)
-	l.unit.job.batch.addLeases(-1)
+	l.unit.job.session.addLeases(-1)
+	if l.isExpedited {
+		l.unit.job.session.expeditedCount--
+	}
 }
 
 // releaseLeases makes the units of a worker's selected leases ready again, without a penalty.

@@ -20,10 +20,11 @@ type testLeader struct {
 	t *testing.T
 	// workers has the state that each live worker reports.
 	workers map[string]*api.WorkerState
+	session string
 }
 
 func newTestLeader(t *testing.T) *testLeader {
-	l := &testLeader{NewMachine(), t, map[string]*api.WorkerState{}}
+	l := &testLeader{Machine: NewMachine(), t: t, workers: map[string]*api.WorkerState{}}
 	l.SetLeading(true)
 	return l
 }
@@ -55,6 +56,7 @@ func (l *testLeader) submitJob(developer, batch string, cost int) api.UnitID {
 			},
 		},
 	}
+	submit.Request.Session = l.session
 	return api.UnitID{JobID: l.applyCommand(ledger.Command{Submit: submit}).Submitted[0].JobID}
 }
 
@@ -150,6 +152,30 @@ func TestSmallJobPassesNight(t *testing.T) {
 			t.Errorf("the next slot did not go to the small job of %s", developer)
 		}
 	}
+}
+
+func TestLaterSubmissionToABatchGetsTheNextSlot(t *testing.T) {
+	l := newTestLeader(t)
+	for cost := range 50 {
+		l.submitJob("ada", "night", 10+cost)
+	}
+	l.pollUnits("a", 8)
+	l.session = "later"
+	small := l.submitJob("ada", "night", 1)
+	if l.pollUnits("b", 1); l.workers["b"].Running[0] != small {
+		t.Error("the next slot did not go to the small job")
+	}
+}
+
+func TestWaitingSmallJobsOfOneSubmissionGetAQuarterOfItsSlots(t *testing.T) {
+	l := newTestLeader(t)
+	var ids []api.UnitID
+	for cost := range 20 {
+		ids = append(ids, l.submitJob("ada", "night", 1+cost))
+	}
+	l.advanceTime(expediteDelay)
+	l.requireGrants("a", ids[0], ids[19], ids[18], ids[17], ids[1], ids[16], ids[15], ids[14], ids[2], ids[13],
+		ids[12], ids[11], ids[3], ids[10], ids[9], ids[8], ids[4], ids[7], ids[6], ids[5])
 }
 
 func TestMoreBatchesGiveNoLargerShare(t *testing.T) {

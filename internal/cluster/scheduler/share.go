@@ -3,12 +3,14 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
+	"time"
 
 	"lakemoor.example/crashcut/internal/job"
 )
 
-// share is a node of the fairness tree: the cluster, a developer, or one of a developer's batches. A
+// share is a node of the fairness tree: the cluster, a developer, a batch, or one submission to a batch (a session). A
 // free slot goes to the child that holds the fewest, so siblings converge to equal numbers of slots
 // however much work each has queued.
 type share struct {
@@ -16,11 +18,13 @@ type share struct {
 	key    string
 	// children is in order of creation.
 	children []*share
-	// readyJobs has a batch's jobs with a ready unit, in the order of compareJobs.
+	// readyJobs has a session's jobs with a ready unit, in the order of compareJobs.
 	readyJobs []*activeJob
 
 	// These count the jobs and leases of the whole subtree.
 	jobCount, readyJobCount, leaseCount int
+	// expeditedCount is the number of a session's leases that selectExpeditedJob has chosen.
+	expeditedCount int
 	// lastGrant is the sequence number of the latest grant, which breaks ties in round-robin order.
 	lastGrant int64
 }
@@ -54,6 +58,25 @@ func compareJobs(a, b *activeJob) int {
 		a.record.SubmittedAt.Compare(b.record.SubmittedAt), strings.Compare(a.record.ID, b.record.ID))
 }
 
+// One of expeditedInterval slots of a session goes to its cheapest jobs once they have waited for expediteDelay.
+// The order of job.Priority alone would start them only after the first round of all others.
+const (
+	expeditedInterval = 4
+	expediteDelay     = 2 * time.Second
+)
+
+// selectExpeditedJob returns the session's cheapest ready job of the first round if it is due a slot, or else nil.
+func (s *share) selectExpeditedJob(now time.Duration) *activeJob {
+	if s.expeditedCount*expeditedInterval > s.leaseCount {
+		return nil
+	}
+	count := sort.Search(len(s.readyJobs), func(index int) bool { return s.readyJobs[index].getPriority().CompareRounds(job.Priority{}) > 0 })
+	if count < 2 || now-s.readyJobs[count-1].addedAt < expediteDelay {
+		return nil
+	}
+	return s.readyJobs[count-1]
+}
+
 func (s *share) addReadyJob(active *activeJob) {
 	index, _ := slices.BinarySearchFunc(s.readyJobs, active, compareJobs)
 	s.readyJobs = slices.Insert(s.readyJobs, index, active)
@@ -75,9 +98,9 @@ func (s *share) addLeases(count int) {
 	}
 }
 
-// selectBatch returns the batch that gets the grant with the given sequence number, when w is
+// selectSession returns the session that gets the grant with the given sequence number, when w is
 // the next idle worker. s has a ready job.
-func (s *share) selectBatch(sequenceNumber int64, w *worker) *share {
+func (s *share) selectSession(sequenceNumber int64, w *worker) *share {
 	s.lastGrant = sequenceNumber
 	var best *share
 	for _, child := range s.children {
@@ -98,10 +121,10 @@ func (s *share) selectBatch(sequenceNumber int64, w *worker) *share {
 			best = s.children[index]
 		}
 	}
-	return best.selectBatch(sequenceNumber, w)
+	return best.selectSession(sequenceNumber, w)
 }
 
-// hasTargetOn reports whether w has the target of the first ready job of one of the share's batches.
+// hasTargetOn reports whether w has the target of the first ready job of one of the share's sessions.
 func (s *share) hasTargetOn(w *worker) bool {
 	if len(s.readyJobs) > 0 {
 		return w.blobs[s.readyJobs[0].record.Spec.Target]

@@ -15,15 +15,16 @@ const (
 	maximumLostWorkerCount = 1000
 )
 
-// lostWorker is the last view of a worker that has timed out.
+// lostWorker is the last view of a worker process that has timed out or has been replaced by a restart.
 type lostWorker struct {
 	view    api.Worker
 	heardAt time.Duration
 }
 
-func (s *Scheduler) recordLostWorker(w *worker) {
+func (s *Scheduler) recordLostWorker(w *worker, cause string) {
 	view := s.describeWorker(w)
-	view.State = api.WorkerLost
+	view.State, view.Fault = api.WorkerLost, cause
+	s.lostWorkers = slices.DeleteFunc(s.lostWorkers, func(lost lostWorker) bool { return lost.view.Name == w.name })
 	s.lostWorkers = append(s.lostWorkers[max(0, len(s.lostWorkers)+1-maximumLostWorkerCount):], lostWorker{view, w.heardAt})
 }
 
@@ -56,9 +57,12 @@ func (s *Scheduler) ListWorkers() []api.Worker {
 	return workers
 }
 
-// ListLostWorkers returns the workers that have timed out under this leader and have not returned, newest first.
+// ListLostWorkers returns the latest loss of each worker under this leader, newest first.
 func (s *Scheduler) ListLostWorkers() (workers []api.Worker) {
 	for _, lost := range slices.Backward(s.lostWorkers) {
+		if s.HasWorker(lost.view.Name) {
+			lost.view.State = api.WorkerReturned
+		}
 		if lost.view.HeartbeatAge = s.now - lost.heardAt; lost.view.HeartbeatAge < lostWorkerRetention {
 			workers = append(workers, lost.view)
 		}

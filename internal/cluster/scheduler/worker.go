@@ -96,12 +96,12 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 		s.removeWorker(known, "it restarted")
 	}
 	s.workersByName[w.name], s.workers = w, append(s.workers, w)
-	s.lostWorkers = slices.DeleteFunc(s.lostWorkers, func(lost lostWorker) bool { return lost.view.Name == w.name })
 	s.peerVersion += hashAddress(w.address)
 	return w, nil
 }
 
 func (s *Scheduler) removeWorker(w *worker, cause string) {
+	s.recordLostWorker(w, cause)
 	s.CancelRequest(w.request)
 	for len(w.leases) > 0 {
 		l := w.leases[0]
@@ -123,7 +123,6 @@ func (s *Scheduler) expireWorkers() {
 		s.updateIdleness(w) // A suspension or a drain may have ended.
 	}
 	for _, w := range expired {
-		s.recordLostWorker(w)
 		s.removeWorker(w, "no heartbeat for "+workerTimeout.String())
 	}
 }
@@ -162,6 +161,15 @@ func (s *Scheduler) ListPeers() []string {
 	}
 	slices.Sort(addresses)
 	return addresses
+}
+
+// ListIncarnations returns the incarnation of each worker.
+func (s *Scheduler) ListIncarnations() []uint64 {
+	incarnations := make([]uint64, len(s.workers))
+	for index, w := range s.workers {
+		incarnations[index] = w.incarnation
+	}
+	return incarnations
 }
 
 // GetPeerVersion returns a hash of the result of ListPeers.

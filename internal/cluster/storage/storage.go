@@ -54,6 +54,7 @@ func Run(ctx context.Context, config Config) error {
 		peers, err := coordinators.ListPeers(ctx)
 		if err == nil {
 			revocations.SetKeys(peers.Revoked)
+			service.RetainSources(peers.Incarnations)
 		} else if ctx.Err() == nil {
 			config.Logger.Warn("coordinator call failed", "error", err)
 		}

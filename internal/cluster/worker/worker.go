@@ -107,9 +107,10 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	registry := node.NewRegistry()
+	registry, incarnation := node.NewRegistry(), rand.Uint64()
 	cache, err := blobstore.NewCache(blobstore.CacheConfig{Directory: filepath.Join(config.DataDirectory, "blob-cache"),
-		MaximumBytes: config.CacheBytes, Credential: config.Credential, PeerAddress: config.Address, Registerer: registry})
+		MaximumBytes: config.CacheBytes, Credential: config.Credential, PeerAddress: config.Address,
+		Incarnation: incarnation, Registerer: registry})
 	if err != nil {
 		return err
 	}
@@ -117,7 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	tableClient := config.Credential.NewHTTPClient(credentials.Worker)
 	defer tableClient.CloseIdleConnections()
 	w := &worker{
-		config: config, incarnation: rand.Uint64(), build: build, cache: cache, scratchRoot: scratchRoot.Path,
+		config: config, incarnation: incarnation, build: build, cache: cache, scratchRoot: scratchRoot.Path,
 		metrics:   newMetrics(registry, config.SlotCount),
 		client:    client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator)),
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),

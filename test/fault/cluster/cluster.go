@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -221,6 +222,15 @@ func (c *Cluster) WaitForNodes(ctx context.Context, getObstacle func(api.NodeLis
 		}
 		return getObstacle(nodes)
 	})
+}
+
+// WaitUntilRedundant runs the command after which an operator may stop the next node.
+func (c *Cluster) WaitUntilRedundant(ctx context.Context) error {
+	configPath := filepath.Join(c.config.Directory, credentials.ClientFileName)
+	if output, err := exec.CommandContext(ctx, c.config.Program, "nodes", "wait", "--config", configPath).CombinedOutput(); err != nil {
+		return fmt.Errorf("crashcut nodes wait: %w: %s", err, output)
+	}
+	return nil
 }
 
 // WaitUntilHealthy returns the leader once it knows every worker, and every follower has caught up.

@@ -25,6 +25,8 @@ type Node struct {
 	Address string
 	LogPath string
 	Disk    *Disk
+	// HasScratchOnDisk makes a worker's next processes build their images on Disk. It is set while the node is dead.
+	HasScratchOnDisk bool
 
 	listenAddress  string
 	portDescriptor int
@@ -57,6 +59,9 @@ func (n *Node) startProcess() error {
 	}
 	defer log.Close()
 	command := n.Disk.newCommand(n.arguments)
+	if n.HasScratchOnDisk {
+		command.Args = append(command.Args, "--scratch-directory", n.Disk.mountPoint)
+	}
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return err

@@ -2,33 +2,48 @@ package history
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
-// selectStableFields returns the part of a list of findings that must equal the reference. Another release may
-// choose another witness for a finding, which checkReplays then requires to reproduce.
+// decodeStableFindings returns the part of a list of findings that an upgrade keeps. Another release may choose
+// another witness for a finding, which checkReplays then requires to reproduce. The previous release also
+// grouped and named application findings differently, so those are merged into one, with the empty ID.
+func decodeStableFindings(encoded json.RawMessage) (report.Findings, error) {
+	var findings []report.Finding
+	var stable report.Summary
+	err := json.Unmarshal(encoded, &findings)
+	for _, found := range findings {
+		if found.Layer == string(task.Application) {
+			found.ID = ""
+		}
+		stable.Merge(report.Summary{
+			Findings: report.Findings{{ID: found.ID, Layer: found.Layer, FailedStates: found.FailedStates, Files: found.Files}},
+		})
+	}
+	return stable.Findings, err
+}
+
+// selectStableFields returns the part of a list of findings that must equal the reference.
 func (c *checker) selectStableFields(findings json.RawMessage) json.RawMessage {
-	var stable []struct {
-		ID           string   `json:"id"`
-		Layer        string   `json:"layer"`
-		FailedStates string   `json:"failed_states"`
-		Files        []string `json:"files"`
+	if c.HasUpgrade {
+		if stable, err := decodeStableFindings(findings); err == nil {
+			return encodeJSON(stable)
+		}
 	}
-	if !c.HasUpgrade || json.Unmarshal(findings, &stable) != nil {
-		return findings
-	}
-	return encodeJSON(stable)
+	return findings
 }
 
 // differsOnlyInBudget reports whether two results have the same total and findings, and counts that one set of
 // verdicts can explain. Two releases may leave different states of a hard job unexplorable.
 func differsOnlyInBudget(a, b Result) bool {
 	var x, y report.States
-	var first, second []report.Finding
-	if json.Unmarshal(a.States, &x) != nil || json.Unmarshal(b.States, &y) != nil || json.Unmarshal(a.Findings, &first) != nil ||
-		json.Unmarshal(b.Findings, &second) != nil {
+	first, firstError := decodeStableFindings(a.Findings)
+	second, secondError := decodeStableFindings(b.Findings)
+	if errors.Join(firstError, secondError, json.Unmarshal(a.States, &x), json.Unmarshal(b.States, &y)) != nil {
 		return false
 	}
 	agree := func(left, right report.Count) bool {

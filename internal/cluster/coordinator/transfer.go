@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/replication"
+)
+
+// Raft replaces a leader only if the other coordinators lose it. This file transfers the leadership of one that
+// still reaches them, but has a full disk or does not reach the workers; see journal/leadership-transfer.md.
+const (
+	healthInterval = 500 * time.Millisecond
+	// contactWindow holds one heartbeat of a worker that the leader serves. A worker that it does not
+	// serve asks every coordinator who leads, several times in this period.
+	contactWindow = api.HeartbeatInterval * 3 / 2
+	// isolationCheckCount consecutive checks must find that a follower has more workers than the leader.
+	// They span the time that the workers need to find a new leader.
+	isolationCheckCount = 3
+)
+
+var getHealth = api.Method[api.Empty, peerHealth]{Name: "get-health"}
+
+// peerHealth is what decides whether a coordinator would be a better leader.
+type peerHealth struct {
+	HasFreeSpace bool `json:"has_free_space"`
+	// WorkerCount is the number of workers from which a request has arrived within contactWindow.
+	WorkerCount int `json:"worker_count"`
+}
+
+// contactSet has the time of the last request on each connection. It is safe for concurrent use.
+type contactSet struct{ contactTimes sync.Map }
+
+func (c *contactSet) recordContact(remoteAddress string) {
+	c.contactTimes.Store(remoteAddress, time.Now())
+}
+
+// countContacts also removes the contacts that are older than contactWindow.
+func (c *contactSet) countContacts() (count int) {
+	for remoteAddress, contactTime := range c.contactTimes.Range {
+		if time.Since(contactTime.(time.Time)) < contactWindow {
+			count++
+		} else {
+			c.contactTimes.CompareAndDelete(remoteAddress, contactTime)
+		}
+	}
+	return count
+}
+
+func (s *Server) getHealth(context.Context, api.Empty) (peerHealth, error) {
+	return peerHealth{HasFreeSpace: s.blobs.CheckFreeSpace() == nil, WorkerCount: s.workerContacts.countContacts()}, nil
+}
+
+// selectSuccessor returns the slot of the follower with free space that most workers contact, or -1 if there is none.
+func (s *Server) selectSuccessor(ctx context.Context) (bestSlot, workerCount int) {
+	ctx, cancel := context.WithTimeout(ctx, healthInterval)
+	defer cancel()
+	members := s.getStatus().Members
+	replies := make([]peerHealth, len(members))
+	var calls sync.WaitGroup
+	for slot, member := range members {
+		if member.State == replication.Following {
+			// A failed call leaves HasFreeSpace false.
+			calls.Go(func() { replies[slot], _ = getHealth.Call(ctx, s.httpClient, member.Address, api.Empty{}) })
+		}
+	}
+	calls.Wait()
+	bestSlot = -1
+	for slot, health := range replies {
+		if health.HasFreeSpace && (bestSlot < 0 || health.WorkerCount > workerCount) {
+			bestSlot, workerCount = slot, health.WorkerCount
+		}
+	}
+	return bestSlot, workerCount
+}
+
+// transferIfFull reports whether this leader's disk is full and a transfer has begun.
+func (s *Server) transferIfFull(ctx context.Context) bool {
+	spaceError := s.blobs.CheckFreeSpace()
+	if spaceError == nil {
+		return false
+	}
+	slot, _ := s.selectSuccessor(ctx)
+	if slot >= 0 {
+		s.transferLeadership(ctx, slot, spaceError.Error())
+	}
+	return slot >= 0
+}
+
+// checkLeaderHealth runs once per healthInterval, on one goroutine.
+func (s *Server) checkLeaderHealth(ctx context.Context, _ time.Duration) {
+	ownCount := s.workerContacts.countContacts()
+	if s.requireLeadership() != nil || s.transferIfFull(ctx) {
+		s.isolationCount = 0
+		return
+	}
+	// The workers of a slow leader contact all coordinators equally, which must cause no transfer.
+	slot, followerCount := s.selectSuccessor(ctx)
+	if followerCount <= ownCount*3/2 {
+		s.isolationCount = 0
+	} else if s.isolationCount++; s.isolationCount >= isolationCheckCount {
+		s.transferLeadership(ctx, slot, fmt.Sprintf("%d workers reach the leader, and %d ask a follower for it", ownCount, followerCount))
+	}
+}
+
+func (s *Server) transferLeadership(ctx context.Context, slot int, cause string) {
+	s.config.Logger.Warn("transferring the leadership", "successor", s.getStatus().Members[slot].Address, "cause", cause)
+	_ = s.replica.Load().TransferLeadership(ctx, slot) // The next check repeats a transfer that has failed.
+}

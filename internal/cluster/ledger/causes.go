@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// causeRetention is how long the history of a cause outlasts its last job.
+const causeRetention = 365 * 24 * time.Hour
+
+func (j *Job) getOccurrence() api.Occurrence {
+	return api.Occurrence{
+		JobID: j.ID, JobName: j.Name, Developer: j.Developer, Batch: j.Batch, Target: j.Spec.Target, SubmittedAt: j.SubmittedAt,
+	}
+}
+
+func addOccurrence(history api.CauseHistory, finding *report.Finding, occurrence api.Occurrence) api.CauseHistory {
+	if history.JobCount++; history.JobCount == 1 || occurrence.SubmittedAt.Before(history.First.SubmittedAt) {
+		history.First = occurrence
+	}
+	if !occurrence.SubmittedAt.Before(history.Last.SubmittedAt) {
+		history.ID, history.Layer, history.Title, history.Last = finding.ID, finding.Layer, finding.Title, occurrence
+	}
+	return history
+}
+
+// expireJobs removes the final jobs that finished before limit, and keeps the histories of their findings.
+func (l *Ledger) expireJobs(limit time.Time) {
+	// A captured state shares the previous map.
+	causes := map[string]api.CauseHistory{}
+	maps.Copy(causes, l.ExpiredCauses)
+	isRetained := map[string]bool{}
+	l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool {
+		occurrence := record.getOccurrence()
+		occurrence.IsExpired = record.isExpired(limit)
+		for index := range record.Summary.Findings {
+			if finding := &record.Summary.Findings[index]; occurrence.IsExpired {
+				causes[finding.ID] = addOccurrence(causes[finding.ID], finding, occurrence)
+			} else {
+				isRetained[finding.ID] = true
+			}
+		}
+		return occurrence.IsExpired
+	})
+	maps.DeleteFunc(causes, func(id string, history api.CauseHistory) bool {
+		return !isRetained[id] && limit.Sub(history.Last.SubmittedAt) > causeRetention
+	})
+	l.ExpiredCauses = causes
+	l.buildIndexes()
+}
+
+// GetCauses answers a query. The result stays valid when the ledger changes.
+func (l *Ledger) GetCauses(query api.CauseQuery) []api.CauseHistory {
+	histories := map[string]api.CauseHistory{}
+	for _, id := range query.IDs {
+		histories[id] = l.ExpiredCauses[id]
+	}
+	if len(query.IDs) == 0 {
+		maps.Copy(histories, l.ExpiredCauses)
+	}
+	for _, record := range l.Jobs {
+		for index := range record.Summary.Findings {
+			finding := &record.Summary.Findings[index]
+			history, isSelected := histories[finding.ID]
+			if !isSelected && len(query.IDs) > 0 {
+				continue
+			}
+			if query.ListsOccurrences {
+				history.Occurrences = append(history.Occurrences, record.getOccurrence())
+			}
+			histories[finding.ID] = addOccurrence(history, finding, record.getOccurrence())
+		}
+	}
+	maps.DeleteFunc(histories, func(_ string, history api.CauseHistory) bool { return history.JobCount == 0 })
+	return slices.SortedFunc(maps.Values(histories), func(a, b api.CauseHistory) int {
+		return cmp.Or(b.Last.SubmittedAt.Compare(a.Last.SubmittedAt), cmp.Compare(a.ID, b.ID))
+	})
+}
