@@ -168,15 +168,14 @@ func (j judge) isZeroedByOneTruncate(c *content, first *segment, start, end int6
 // checkBytes judges bytes of one segment. The contract holds per byte, but one update usually
 // explains them all.
 func (j judge) checkBytes(file *object, s *segment, offset int64, recovered []byte) error {
-	isMatch := func(u *update) bool { return bytes.Equal(u.getBytes(offset, len(recovered)), recovered) }
+	var storage [8]int
 	// The first match is usually live, and comparing with each later update would miss the processor's cache.
-	if first := slices.IndexFunc(s.updates, isMatch); first >= 0 && !j.isCollecting {
-		if isLive, err := j.isLive(&s.register, first); isLive || err != nil {
+	if first := j.matches.appendMatches(storage[:0], s, offset, recovered, 1); len(first) > 0 && !j.isCollecting {
+		if isLive, err := j.isLive(&s.register, first[0]); isLive || err != nil {
 			return err
 		}
 	}
-	var storage [8]int
-	matches := s.appendCandidates(storage[:0], isMatch)
+	matches := j.matches.appendMatches(storage[:0], s, offset, recovered, len(s.updates))
 	isExplained := j.isExplained
 	if j.round > 0 && !s.hasDistinctiveByte(len(matches), offset, recovered) {
 		// Round 0 may have stopped at a match that is superseded now, while the single bytes have other explanations.
@@ -185,6 +184,24 @@ func (j judge) checkBytes(file *object, s *segment, offset int64, recovered []by
 	if isLegal, err := isExplained(&s.register, matches); isLegal || err != nil {
 		return err
 	}
+	// Few of many updates are live together, so the first bytes usually decide.
+	blockLength := max(2, maxComparedByteCount/len(s.updates))
+	for start := 0; start < len(recovered); start += blockLength {
+		block := recovered[start:min(len(recovered), start+blockLength)]
+		if err := j.checkSingleBytes(file, s, offset+int64(start), block, matches, isExplained); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// maxComparedByteCount bounds the comparisons of single bytes that precede a query.
+const maxComparedByteCount = 1 << 14
+
+// checkSingleBytes judges each byte of recovered by itself. The dead updates in matches explain all of them.
+func (j judge) checkSingleBytes(
+	file *object, s *segment, offset int64, recovered []byte, matches []int, isExplained func(*register, []int) (bool, error),
+) error {
 	// A byte that no further update explains decides the verdict without another query.
 	var candidateSets [][]int
 	for index, value := range recovered {

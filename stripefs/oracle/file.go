@@ -65,7 +65,29 @@ func (j judge) checkFileSize(file *object, handle stripefs.Entry) error {
 	return nil
 }
 
-// checkFileData judges each sector independently. Bytes beyond the size read as zeros, which are
+// maxJointSegmentCount is the number of segments up to which a sector is read whole. A sector that n calls appended to
+// has n contents at n lengths, but each of its segments has only two values.
+const maxJointSegmentCount = 4
+
+// listPieceOffsets returns the offsets that divide the bytes below writtenEnd into the pieces that are read by themselves.
+func (h *history) listPieceOffsets(c *content) []int64 {
+	offsets := make([]int64, 0, c.writtenEnd/h.sectorSize+1)
+	for offset, segments := int64(0), c.segments; offset < c.writtenEnd; offset += h.sectorSize {
+		offsets = append(offsets, offset)
+		count := len(offsets)
+		for ; len(segments) > 0 && segments[0].start < offset+h.sectorSize; segments = segments[1:] {
+			if segments[0].start > offset {
+				offsets = append(offsets, segments[0].start)
+			}
+		}
+		if len(offsets)-count < maxJointSegmentCount {
+			offsets = offsets[:count]
+		}
+	}
+	return append(offsets, c.writtenEnd)
+}
+
+// checkFileData judges each piece independently. Bytes beyond the size read as zeros, which are
 // legal wherever the size is.
 func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 	if j.contract == causalContract {
@@ -73,9 +95,10 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 		return
 	}
 	h, reader := j.history, j.newSectorReader(handle)
-	j.context.ForEach(int(file.content.writtenEnd/h.sectorSize), func(context task.Context, index int) error {
-		offset := int64(index) * h.sectorSize
-		recovered, err := context.EvaluateElement(reader.sectors.GetSector(offset))
+	offsets := h.listPieceOffsets(&file.content)
+	j.context.ForEach(len(offsets)-1, func(context task.Context, index int) error {
+		offset := offsets[index]
+		recovered, err := context.EvaluateElement(reader.sectors.GetRange(offset, offsets[index+1]))
 		if err == nil {
 			err = judge{history: h, context: context}.checkSector(file, offset, viewBytes(recovered))
 		}

@@ -18,6 +18,7 @@ type history struct {
 	sectorSize int64
 	// mixedSectors holds the contents of recent sectors that no single update explains.
 	mixedSectors stringCache
+	matches      matchIndex
 
 	root    *object
 	objects map[uint64]*object

@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -62,10 +61,9 @@ func (r *sectorReader) internBytes(offset int64, recovered []byte) string {
 	}
 	if end := offset + int64(len(recovered)); r.file != nil && end <= r.file.content.writtenEnd {
 		if s := &r.file.content.segments[r.file.content.findSegment(offset)]; end <= s.end {
-			for _, current := range slices.Backward(s.updates) {
-				if written := current.getBytes(offset, len(recovered)); bytes.Equal(recovered, written) {
-					return viewString(written)
-				}
+			var storage [1]int
+			if matches := r.matches.appendMatches(storage[:0], s, offset, recovered, 1); len(matches) > 0 {
+				return viewString(s.updates[matches[0]].getBytes(offset, len(recovered)))
 			}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 )
 
-// Set has one bit per node. The operand of a binary operation must be at least as long as the receiver.
+// Set has one bit per node. A binary operation reads only as many words as the shorter operand has.
 type Set[Node ~int | ~int32] []uint64
 
 // GetWordCount returns the length of a Set of nodes below nodeCount.
@@ -28,6 +28,7 @@ func (s Set[Node]) Remove(node Node) { s[node>>6] &^= 1 << (node & 63) }
 
 // AddAll inserts the nodes of other.
 func (s Set[Node]) AddAll(other Set[Node]) {
+	s = s[:min(len(s), len(other))]
 	for index, word := range other[:len(s)] {
 		s[index] |= word
 	}
@@ -35,6 +36,7 @@ func (s Set[Node]) AddAll(other Set[Node]) {
 
 // AddDifference inserts the nodes of included that are not in excluded.
 func (s Set[Node]) AddDifference(included, excluded Set[Node]) {
+	s = s[:min(len(s), len(included), len(excluded))]
 	included, excluded = included[:len(s)], excluded[:len(s)]
 	for index := range s {
 		s[index] |= included[index] &^ excluded[index]
@@ -43,6 +45,7 @@ func (s Set[Node]) AddDifference(included, excluded Set[Node]) {
 
 // Intersect removes the nodes that are not in other.
 func (s Set[Node]) Intersect(other Set[Node]) {
+	s = s[:min(len(s), len(other))]
 	for index, word := range other[:len(s)] {
 		s[index] &= word
 	}
@@ -50,6 +53,7 @@ func (s Set[Node]) Intersect(other Set[Node]) {
 
 // Subtract removes the nodes of other.
 func (s Set[Node]) Subtract(other Set[Node]) {
+	s = s[:min(len(s), len(other))]
 	for index, word := range other[:len(s)] {
 		s[index] &^= word
 	}
@@ -65,6 +69,7 @@ func (s Set[Node]) KeepPrefix(end Node) {
 
 // IsSubsetOf reports whether other contains every node of the set.
 func (s Set[Node]) IsSubsetOf(other Set[Node]) bool {
+	s = s[:min(len(s), len(other))]
 	for index, word := range other[:len(s)] {
 		if s[index]&^word != 0 {
 			return false
@@ -75,6 +80,7 @@ func (s Set[Node]) IsSubsetOf(other Set[Node]) bool {
 
 // HasIntersection reports whether other contains some node of the set.
 func (s Set[Node]) HasIntersection(other Set[Node]) bool {
+	s = s[:min(len(s), len(other))]
 	for index, word := range other[:len(s)] {
 		if s[index]&word != 0 {
 			return true

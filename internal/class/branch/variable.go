@@ -58,6 +58,9 @@ func (v *Variable[T]) VisitCases(yield func(T, guard.Guard) bool) {
 type Cases[T comparable] struct {
 	Interner[T]
 	parts []part
+	// AreSeparated means that the guards of one value are not neighbors, such as the intervals between two writes of
+	// other values. A large union of them then has no smaller form.
+	AreSeparated bool
 }
 
 type part struct {
@@ -91,6 +94,16 @@ func (c *Cases[T]) appendUnions(table *guard.Table, guards []guard.Guard) []guar
 	if len(c.parts) == len(c.values) {
 		for _, p := range c.parts {
 			guards = append(guards, p.guard)
+		}
+		return guards
+	}
+	if c.AreSeparated {
+		lists := make([][]guard.Guard, len(c.values))
+		for _, p := range c.parts {
+			lists[p.valueIndex] = append(lists[p.valueIndex], p.guard)
+		}
+		for _, list := range lists {
+			guards = append(guards, table.UniteSeparated(list))
 		}
 		return guards
 	}

@@ -55,6 +55,7 @@ type Table struct {
 	overflow   overflowIndex
 	scratch    []Guard
 	bdds       *bddTable
+	bisector   *bisector
 	restrictor *Solver
 	cdclSolver *cdclSolver
 	unions     map[[2]Guard]Guard

@@ -143,3 +143,21 @@ func (t *Table) UnionAll(guards []Guard) Guard {
 	}
 	return union.GetUnion(t)
 }
+
+// UniteSeparated is UnionAll for guards that do not merge. Simplify does not try a large result, or a formula that contains it.
+func (t *Table) UniteSeparated(guards []Guard) Guard {
+	if t.sumSizes(guards) <= smallSize {
+		return t.UnionAll(guards)
+	}
+	union := t.Or(guards...)
+	entry := &t.terms[union>>1]
+	entry.isIntractable = entry.isIntractable || entry.size > smallSize
+	return union
+}
+
+func (t *Table) sumSizes(guards []Guard) (size int) {
+	for _, f := range guards {
+		size += int(t.terms[f>>1].size)
+	}
+	return size
+}

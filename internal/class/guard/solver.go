@@ -43,6 +43,11 @@ type Solver struct {
 	candidates     []Guard
 	remainingSteps int
 	model          *Cube
+
+	// serials holds a unique number for each element of literals.
+	serials      []uint64
+	serialCount  uint64
+	restrictions [251]restriction
 }
 
 // cell is an element of a persistent list of disjunctions. Index 0 ends a list.
@@ -84,6 +89,7 @@ func (s *Solver) GetMark() Mark {
 // Undo retracts the assumptions made since mark.
 func (s *Solver) Undo(mark Mark) {
 	s.class.Undo(mark.class)
+	s.serials = s.serials[:mark.literalCount]
 	s.literals, s.cells, s.pendingClauses = s.literals[:mark.literalCount], s.cells[:mark.cellCount], mark.pendingClauses
 }
 
@@ -94,7 +100,8 @@ func (s *Solver) Assume(f Guard) bool { return s.assumeFormula(f, -1) }
 func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 	s.remainingSteps--
 	if node, isIn, isLiteral := s.table.GetLiteral(f); isLiteral {
-		s.literals = append(s.literals, f)
+		s.serialCount++
+		s.literals, s.serials = append(s.literals, f), append(s.serials, s.serialCount)
 		if isIn {
 			return s.class.Include(node)
 		}
@@ -118,67 +125,6 @@ func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 	return true
 }
 
-// AppendPossible appends the indexes of the guards that the assumptions may permit, given that the
-// guards partition all sets. An index is omitted only on proof, within stepBudget steps each.
-func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int) []int32 {
-	start := len(indexes)
-	s.table.values.startEpoch(len(s.table.terms))
-	for index, f := range guards {
-		switch s.table.evaluateTerm(f, s.getValue) {
-		case truthTrue:
-			return append(indexes[:start], int32(index))
-		case truthUnknown:
-			indexes = append(indexes, int32(index))
-		default:
-		}
-	}
-	possible := indexes[:start]
-	for position, index := range indexes[start:] {
-		// The last guard holds if no other can, and an undecided literal can unless disjunctions are waiting.
-		isOnly := len(possible) == start && start+position == len(indexes)-1
-		isFreeLiteral := s.pendingClauses == (pendingClauses{}) && s.table.terms[guards[index]>>1].node != noNode
-		if isOnly || isFreeLiteral || s.Solve(guards[index], stepBudget, nil) != Unsatisfiable {
-			possible = append(possible, index)
-		}
-	}
-	return possible
-}
-
-// restrictSizeLimit is the size above which Restrict leaves a formula unchanged.
-const restrictSizeLimit = 1 << 14
-
-// Restrict returns a formula that is equivalent to f under the assumptions, without the literals
-// that they decide.
-func (s *Solver) Restrict(f Guard) Guard {
-	if s.table.terms[f>>1].size > restrictSizeLimit {
-		return f
-	}
-	return s.restrictTerm(f)
-}
-
-func (s *Solver) restrictTerm(f Guard) Guard {
-	if node := s.table.terms[f>>1].node; node != noNode {
-		if value := s.getValue(node); value != truthUnknown {
-			return False.copySign(Guard(value)).copySign(f)
-		}
-		return f
-	}
-	var buffer [flattenLimit]Guard
-	restricted := buffer[:0]
-	operands, _ := s.table.GetOperands(f)
-	for _, operand := range operands {
-		if operand = s.restrictTerm(operand); operand == False {
-			return False.copySign(f)
-		} else if operand != True {
-			restricted = append(restricted, operand)
-		}
-	}
-	if slices.Equal(restricted, operands) {
-		return f
-	}
-	return s.table.And(restricted...).copySign(f)
-}
-
 // Solve decides f together with the assumptions, which it leaves unchanged. If the answer is
 // Satisfiable and model is not nil, model receives a cube that implies both.
 //
@@ -196,6 +142,10 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	assumptions := slices.Clone(s.literals)
 	for _, waiting := range s.cells[1:] {
 		assumptions = append(assumptions, waiting.clause)
+	}
+	// A model from bisection would hold the medians, which the formula does not need.
+	if answer := s.tryBisection(assumptions[len(s.literals):], stepBudget); answer == Unsatisfiable || answer == Satisfiable && model == nil {
+		return answer
 	}
 	cdclStepBudget := min(stepBudget, cdclStepLimit/cdclStepsPerStep) * cdclStepsPerStep
 	return s.table.cdclSolver.solveAssumptions(assumptions, cdclStepBudget, s.CompareLiterals, model)

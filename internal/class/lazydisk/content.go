@@ -65,6 +65,12 @@ func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
 	}
 }
 
+// longHistoryLength is the number of truncates of a file, or of writes of a sector, above which a value recurs too
+// often for its guard to be simplified.
+const longHistoryLength = 16
+
+func (c *content) hasLongHistory() bool { return len(c.descents) > longHistoryLength }
+
 // sortSectors follows the last addEffect.
 func (c *content) sortSectors() {
 	slices.SortFunc(c.sectors, func(a, b sectorWrite) int {
@@ -94,6 +100,7 @@ func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
 	}
 	r.lengthChanges = changes
 	r.lengthCases.Clear()
+	r.lengthCases.AreSeparated = c.hasLongHistory()
 	addAssignments(r.table, &r.lengthCases, initial, changes)
 	for _, layer := range layers {
 		applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
@@ -121,9 +128,24 @@ func (r *resolver) resolveStoredBytes(c *content, x extent) {
 		assignments = append(assignments, assignment[string]{write.node, slicePadded(write.value, x.start-sectorStart, length)})
 	}
 	addZeroings(persistence.MaxNodeCount)
+	if len(assignments) > longHistoryLength {
+		assignments = r.removeRepetitions(assignments)
+	}
 	r.byteAssignments = assignments
 	r.byteCases.Clear()
+	r.byteCases.AreSeparated = c.hasLongHistory() || len(assignments) > longHistoryLength
 	addAssignments(r.table, &r.byteCases, slicePadded(c.initial, x.start, length), assignments)
+}
+
+// removeRepetitions removes each assignment that persists only after one of the same value directly before it.
+func (r *resolver) removeRepetitions(assignments []assignment[string]) []assignment[string] {
+	kept := assignments[:1]
+	for _, a := range assignments[1:] {
+		if last := kept[len(kept)-1]; a.value != last.value || !r.table.GetGraph().Precedes(last.node, a.node) {
+			kept = append(kept, a)
+		}
+	}
+	return kept
 }
 
 // zeros is as long as the largest sector.

@@ -24,6 +24,10 @@ const (
 	serverBiasOffset = 20
 )
 
+// minSeparatedSize is the number of elements from which a component on one server follows separators. Its columns are
+// independent once the chain of truncates is decided, and each pivot in a column would repeat that chain's search.
+const minSeparatedSize = 24
+
 // selectPivot returns the literal to branch on. The gain of a branch is the number of elements that it
 // decides on other servers, plus a bonus for the terms that it simplifies. Once no order crosses
 // servers, the components are single servers, and all elements count.
@@ -70,6 +74,11 @@ func (c *counter) selectPivot(s subproblem) literal {
 				}
 				scoreElements(server, remote, balanceThreshold, factor)
 			}
+		}
+	}
+	if bestScore == 0 && present.CountNodes() >= minSeparatedSize {
+		if pivot, exists := c.selectSeparatorPivot(s); exists {
+			return pivot
 		}
 	}
 	if bestScore == 0 {

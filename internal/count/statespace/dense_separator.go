@@ -37,11 +37,18 @@ func (p *poset) sortTopologically() []int32 {
 	return order
 }
 
-// partitionChains partitions the elements into descending chains within one server, longest first.
+const maxWeighedSuccessorCount = 4
+
+// partitionChains partitions the elements into descending chains within one server, heaviest first. An element weighs
+// the square of its number of successors, so that a chain follows the truncates and does not turn into a column.
 func (p *poset) partitionChains(covers *adjacency) (chains [][]int32, chainOf []int32) {
 	size := len(p.elements)
 	order := p.sortTopologically()
 	heights, previous := make([]int32, size), make([]int32, size)
+	successorCounts := make([]int32, size)
+	for _, below := range covers.targets {
+		successorCounts[below] = min(successorCounts[below]+1, maxWeighedSuccessorCount)
+	}
 	for _, index := range order {
 		previous[index] = noVertex
 		for _, below := range covers.getNeighbors(index) {
@@ -49,6 +56,7 @@ func (p *poset) partitionChains(covers *adjacency) (chains [][]int32, chainOf []
 				heights[index], previous[index] = heights[below]+1, below
 			}
 		}
+		heights[index] += successorCounts[index] * successorCounts[index]
 	}
 	slices.SortStableFunc(order, func(a, b int32) int { return int(heights[b] - heights[a]) })
 	chainOf = slices.Repeat([]int32{noVertex}, size)

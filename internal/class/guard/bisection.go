@@ -1,0 +1,206 @@
+package guard
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// bisector decides formulas over a long history by divide and conquer. Where syncs order the history, the median node
+// decides half of the literals whether it is in or out, so k versions of a sector take O(k log k) steps. Clause
+// learning needs k conflicts that each propagate along whole chains. See journal/cliffs.md.
+type bisector struct {
+	table *Table
+	// solver holds the assumed literals, and decides the parts that are small or do not halve.
+	solver *Solver
+	// gates and operands are stacks of circuits, each of which is the restriction of the one before it.
+	gates    []gate
+	operands []Guard
+	// results maps the gates of the circuit that is being restricted or converted to their replacements.
+	results []Guard
+	nodes   []persistence.Node
+}
+
+// gate is a term outside the Table. Its operands index the gates of its circuit, of which the first is True.
+type gate struct {
+	node       persistence.Node
+	start, end int32
+}
+
+// circuit is the gates from first to the top of the stack.
+type circuit struct {
+	first int
+	root  Guard
+}
+
+const (
+	// minBisectedSize is the number of literals from which a formula is bisected, and minBisectedGateCount
+	// is the size of the smallest part that is bisected further.
+	minBisectedSize      = 512
+	minBisectedGateCount = 48
+)
+
+// solveBisected decides the conjunction of literals and clauses. It returns Unknown at once unless the first median halves them.
+func (b *bisector) solveBisected(literals, clauses []Guard, stepBudget int) Answer {
+	defer b.solver.Undo(b.solver.GetMark())
+	for _, literal := range literals {
+		b.solver.Assume(literal)
+	}
+	b.gates, b.operands = append(b.gates[:0], gate{node: noNode}), b.operands[:0]
+	whole := b.restrictCircuit(circuit{root: b.copyConjunction(clauses, map[Guard]Guard{True: True})})
+	return b.solveCircuit(whole, stepBudget, true)
+}
+
+func (b *bisector) copyConjunction(operands []Guard, copies map[Guard]Guard) Guard {
+	for _, operand := range operands {
+		if _, isCopied := copies[operand&^1]; isCopied {
+			continue
+		}
+		if node := b.table.terms[operand>>1].node; node != noNode {
+			copies[operand&^1], b.gates = Guard(2*len(b.gates)), append(b.gates, gate{node: node})
+		} else {
+			copies[operand&^1] = b.copyConjunction(b.table.getTermOperands(int32(operand>>1)), copies)
+		}
+	}
+	start := int32(len(b.operands))
+	for _, operand := range operands {
+		b.operands = append(b.operands, copies[operand&^1].copySign(operand))
+	}
+	b.gates = append(b.gates, gate{noNode, start, int32(len(b.operands))})
+	return Guard(2 * (len(b.gates) - 1))
+}
+
+// restrictCircuit pushes a copy of c, the top circuit, without the gates that the assumed literals decide or make irrelevant.
+func (b *bisector) restrictCircuit(c circuit) circuit {
+	const undecided, relevant Guard = 2, 4
+	source := b.gates[c.first:]
+	b.results = b.results[:0]
+	for _, g := range source {
+		result := True
+		if g.node != noNode {
+			result = [...]Guard{truthFalse: False, truthTrue: True, truthUnknown: undecided}[b.solver.getValue(g.node)]
+		}
+		for _, operand := range b.operands[g.start:g.end] {
+			if value := b.results[operand>>1]; value == undecided {
+				result = undecided
+			} else if value.copySign(operand) == False {
+				result = False
+				break
+			}
+		}
+		b.results = append(b.results, result)
+	}
+	markRelevant := func(f Guard) {
+		if b.results[f>>1] == undecided {
+			b.results[f>>1] = relevant
+		}
+	}
+	markRelevant(c.root)
+	for index, g := range slices.Backward(source) {
+		if b.results[index] == relevant {
+			for _, operand := range b.operands[g.start:g.end] {
+				markRelevant(operand)
+			}
+		}
+	}
+	first := len(b.gates)
+	b.gates = append(b.gates, gate{node: noNode})
+	for index, g := range source {
+		if b.results[index] != relevant {
+			continue
+		}
+		start := int32(len(b.operands))
+		for _, operand := range b.operands[g.start:g.end] {
+			if result := b.results[operand>>1].copySign(operand); result != True {
+				b.operands = append(b.operands, result)
+			}
+		}
+		if int(start)+1 == len(b.operands) {
+			b.results[index], b.operands = b.operands[start], b.operands[:start]
+		} else {
+			b.results[index], b.gates = Guard(2*(len(b.gates)-first)), append(b.gates, gate{g.node, start, int32(len(b.operands))})
+		}
+	}
+	return circuit{first, b.results[c.root>>1].copySign(c.root)}
+}
+
+// findMedian returns the median of an even sample of the nodes of the top circuit, which has some.
+func (b *bisector) findMedian(c circuit) persistence.Node {
+	const sampleCount = 32
+	b.nodes = b.nodes[:0]
+	for _, g := range b.gates[c.first:] {
+		if g.node != noNode {
+			b.nodes = append(b.nodes, g.node)
+		}
+	}
+	sample := b.nodes[:min(len(b.nodes), sampleCount)]
+	for index := range sample {
+		sample[index] = b.nodes[index*len(b.nodes)/len(sample)]
+	}
+	slices.Sort(sample)
+	return sample[len(sample)/2]
+}
+
+// visitHalf calls visit with the restriction of c, the top circuit, to literal, which is assumed meanwhile.
+func (b *bisector) visitHalf(c circuit, literal Guard, visit func(half circuit)) {
+	mark, gateCount, operandCount := b.solver.GetMark(), len(b.gates), len(b.operands)
+	b.solver.Assume(literal)
+	visit(b.restrictCircuit(c))
+	b.solver.Undo(mark)
+	b.gates, b.operands = b.gates[:gateCount], b.operands[:operandCount]
+}
+
+func (b *bisector) solveCircuit(c circuit, stepBudget int, isWhole bool) Answer {
+	gateCount := len(b.gates) - c.first
+	if gateCount < minBisectedGateCount {
+		return b.solveDirectly(c, stepBudget)
+	}
+	median := b.table.NewLiteral(b.findMedian(c))
+	var inCount int
+	b.visitHalf(c, median, func(half circuit) { inCount = len(b.gates) - half.first })
+	answer, isHalved := Unknown, false
+	b.visitHalf(c, median.Not(), func(half circuit) {
+		// The two bounds keep the work polynomial.
+		outCount := len(b.gates) - half.first
+		if isHalved = inCount+outCount <= gateCount*4/3 && max(inCount, outCount) <= gateCount*15/16; isHalved {
+			answer = b.solveCircuit(half, stepBudget, false)
+		}
+	})
+	if answer == Unsatisfiable {
+		b.visitHalf(c, median, func(half circuit) { answer = b.solveCircuit(half, stepBudget, false) })
+	}
+	if isHalved || isWhole {
+		return answer
+	}
+	return b.solveDirectly(c, stepBudget)
+}
+
+// solveDirectly converts the top circuit to a guard, and decides that without bisection.
+func (b *bisector) solveDirectly(c circuit, stepBudget int) Answer {
+	b.results = b.results[:0]
+	var operands []Guard
+	for _, g := range b.gates[c.first:] {
+		if g.node != noNode {
+			b.results = append(b.results, b.table.NewLiteral(g.node))
+			continue
+		}
+		operands = operands[:0]
+		for _, operand := range b.operands[g.start:g.end] {
+			operands = append(operands, b.results[operand>>1].copySign(operand))
+		}
+		b.results = append(b.results, b.table.And(operands...))
+	}
+	return b.solver.Solve(b.results[c.root>>1].copySign(c.root), stepBudget, nil)
+}
+
+// tryBisection decides the literals of s and the clauses, or returns Unknown if they do not suit bisection.
+func (s *Solver) tryBisection(clauses []Guard, stepBudget int) Answer {
+	t := s.table
+	if t.sumSizes(clauses) < minBisectedSize || t.bisector != nil && t.bisector.solver == s {
+		return Unknown
+	}
+	if t.bisector == nil {
+		t.bisector = &bisector{table: t, solver: t.NewSolver()}
+	}
+	return t.bisector.solveBisected(s.literals, clauses, stepBudget)
+}

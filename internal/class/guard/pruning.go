@@ -1,0 +1,111 @@
+package guard
+
+import "slices"
+
+// wideGuardCount is the number of undecided guards above which AppendPossible searches only while that rules some out.
+const wideGuardCount = 16
+
+// AppendPossible appends the indexes of the guards that the assumptions may permit, given that the
+// guards partition all sets. An index is omitted only on proof, within stepBudget steps each.
+//
+// Each of the k versions of a location has a guard of size O(k), and usually all are possible. So in a wide partition, each
+// search that rules nothing out doubles the number of guards that are kept without one.
+func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int) []int32 {
+	start := len(indexes)
+	s.table.values.startEpoch(len(s.table.terms))
+	for index, f := range guards {
+		switch s.table.evaluateTerm(f, s.getValue) {
+		case truthTrue:
+			return append(indexes[:start], int32(index))
+		case truthUnknown:
+			indexes = append(indexes, int32(index))
+		default:
+		}
+	}
+	possible, undecided := indexes[:start], indexes[start:]
+	nextSearch, searchCount := 0, 0
+	for position, index := range undecided {
+		// The last guard holds if no other can, and an undecided literal can unless disjunctions are waiting.
+		isOnly := len(possible) == start && position == len(undecided)-1
+		isFree := s.pendingClauses == (pendingClauses{}) && s.table.terms[guards[index]>>1].node != noNode
+		if !isOnly && !isFree && position >= nextSearch {
+			isWide, solve := len(undecided) > wideGuardCount && s.table.terms[guards[index]>>1].size > smallSize, s.Solve
+			if isWide && !s.hasLargeClause() {
+				solve = s.searchFormula
+			}
+			if solve(guards[index], stepBudget, nil) == Unsatisfiable {
+				searchCount = 0
+				continue
+			}
+			if isWide {
+				nextSearch, searchCount = position+1<<searchCount, searchCount+1
+			}
+		}
+		possible = append(possible, index)
+	}
+	return possible
+}
+
+func (s *Solver) hasLargeClause() bool {
+	return slices.ContainsFunc(s.cells, func(c cell) bool { return s.table.terms[c.clause>>1].size > smallSize })
+}
+
+const (
+	// restrictSizeLimit is the size above which Restrict leaves a formula unchanged.
+	restrictSizeLimit = 1 << 14
+	// minCachedSize is the size from which the restriction of a term is cached.
+	minCachedSize = 16
+)
+
+// restriction is the result of Restrict for a term, under the assumptions that end with the literal of one serial number.
+type restriction struct {
+	term, result Guard
+	serial       uint64
+}
+
+// Restrict returns a formula that is equivalent to f under the assumptions, without the literals
+// that they decide.
+func (s *Solver) Restrict(f Guard) Guard {
+	if s.table.terms[f>>1].size > restrictSizeLimit || len(s.literals) == 0 {
+		return f
+	}
+	return s.restrictTerm(f)
+}
+
+// restrictTerm caches the large terms, which the guards of one partition share.
+func (s *Solver) restrictTerm(f Guard) Guard {
+	entry := &s.table.terms[f>>1]
+	if entry.node != noNode {
+		if value := s.getValue(entry.node); value != truthUnknown {
+			return False.copySign(Guard(value)).copySign(f)
+		}
+		return f
+	}
+	if entry.size < minCachedSize {
+		return s.restrictConjunction(f &^ 1).copySign(f)
+	}
+	cached, serial := &s.restrictions[int(f>>1)%len(s.restrictions)], s.serials[len(s.serials)-1]
+	if cached.term != f&^1 || cached.serial != serial {
+		*cached = restriction{f &^ 1, s.restrictConjunction(f &^ 1), serial}
+	}
+	return cached.result.copySign(f)
+}
+
+func (s *Solver) restrictConjunction(f Guard) Guard {
+	var buffer [flattenLimit]Guard
+	restricted := buffer[:0]
+	operands, _ := s.table.GetOperands(f)
+	for _, operand := range operands {
+		switch operand = s.restrictTerm(operand); operand {
+		case False:
+			return False
+		case True:
+		default:
+			restricted = append(restricted, operand)
+		}
+	}
+	if slices.Equal(restricted, operands) {
+		return f
+	}
+	return s.table.And(restricted...)
+}
