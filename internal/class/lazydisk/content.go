@@ -25,7 +25,7 @@ type content struct {
 	// of descents is the index of a size below its predecessor.
 	sizes    []assignment[int64]
 	descents []int
-	// sectors is sorted by offset, and then by rank.
+	// sectors is sorted by offset, rank and node.
 	sectors  []sectorWrite
 	zeroings []assignment[int64]
 
@@ -74,7 +74,7 @@ func (c *content) hasLongHistory() bool { return len(c.descents) > longHistoryLe
 // sortSectors follows the last addEffect.
 func (c *content) sortSectors() {
 	slices.SortFunc(c.sectors, func(a, b sectorWrite) int {
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.rank, b.rank))
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.rank, b.rank), cmp.Compare(a.node, b.node))
 	})
 }
 
