@@ -96,7 +96,7 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 func (s *service) Explore(options explore.Options) (explore.ExportedResult, error) {
 	table := guard.NewTable(s.graph)
 	result, err := explore.FindClasses(table, s.program, options)
-	if err == nil && result.Split == 0 {
+	if err == nil && !options.IsOracleValid && result.Split == 0 {
 		err = s.validateOracle(options.ShardCount <= 1)
 	}
 	return result.Export(table), err

@@ -164,6 +164,7 @@ func (e *explainer) addWitness(leaves, members []explore.Leaf, found finding.Exa
 	index := slices.IndexFunc(leaves, isWitnessed)
 	if index >= 0 {
 		added.failure = *leaves[index].Failure
+		added.Cause.Second = e.findOwnRepair(leaves, added)
 	}
 	id := finding.GetID(e.graph, added.failure, found.Cause)
 	if e.causes[id] == nil {
@@ -180,6 +181,28 @@ func (e *explainer) addWitness(leaves, members []explore.Leaf, found finding.Exa
 		}
 	}
 	return c
+}
+
+// findOwnRepair returns the second node of the cause of x. Where ranks update their own files at once, a state keeps
+// failing until the last rank is done, so the shrinker names that rank's copy of the call that repairs the file.
+func (e *explainer) findOwnRepair(leaves []explore.Leaf, x example) persistence.Node {
+	g, layer := e.graph, x.failure.Layer
+	first, second := finding.GetCall(g, layer, x.Cause.First), finding.GetCall(g, layer, x.Cause.Second)
+	if x.Cause.Kind != report.Atomicity || first == nil || second == nil || first.Rank == second.Rank {
+		return x.Cause.Second
+	}
+	var guards []guard.Guard
+	for _, leaf := range leaves {
+		if leaf.Failure.File == x.failure.File {
+			guards = append(guards, leaf.Guard)
+		}
+	}
+	fileFails := e.table.Or(guards...)
+	node := finding.FindRepairingNode(g, x.Witness, func(set persistence.Set) bool { return e.table.Evaluate(fileFails, set) })
+	if own := finding.GetCall(g, layer, node); own != nil && own.Rank == first.Rank && own.Site == second.Site {
+		return node
+	}
+	return x.Cause.Second
 }
 
 // addExample appends added to c, unless c is full or names the same lines already, and reports whether it did.

@@ -16,6 +16,8 @@ type Options struct {
 	Shard, ShardCount int
 	// MaximumSplit, if above 1, lets the target stop a long exploration and ask for up to that many parts.
 	MaximumSplit int
+	// IsOracleValid is set if the oracle has failed on another trace, so that task.Phase.Validate need not run.
+	IsOracleValid bool
 	// Continuation is nil in the first exploration of a trace.
 	Continuation *Continuation
 }

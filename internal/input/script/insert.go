@@ -58,7 +58,7 @@ func (s Statement) getIndentation() (indentation string, isAlone bool) {
 }
 
 // maximumQuoteLength limits the characters of a statement that a description quotes.
-const maximumQuoteLength = 40
+const maximumQuoteLength = 60
 
 func (s Statement) newInsertion(edit report.SourceEdit, code, preposition string) Insertion {
 	start := syntax.Start(s.node)
@@ -69,8 +69,8 @@ func (s Statement) newInsertion(edit report.SourceEdit, code, preposition string
 	if quote = quote[start.Col-1:]; len(quote) > maximumQuoteLength {
 		quote = append(quote[:maximumQuoteLength], []rune("...")...)
 	}
-	if len(listBlocks(s.node)) > 0 {
-		preposition += " and outside the block"
+	if s.IsLoop() {
+		preposition += " the whole loop"
 	}
 	// An inner block ends before an outer one, and a sync must precede the barrier that announces it.
 	precedence := 2 * int(start.Col)

@@ -121,6 +121,9 @@ func (w *syncWindow) addCandidates(call *scriptCall, syncName string) {
 
 func (w *syncWindow) addCandidate(candidate syncCandidate, insertion script.Insertion, distance int) {
 	candidate.insertion, candidate.distance = insertion, candidate.distance+distance
+	if strings.Contains(insertion.Edit.Text, ".rpartition(") {
+		candidate.distance += 2 * frameDistance // A caller may have a name for the directory.
+	}
 	candidate.isReopening = strings.Contains(insertion.Edit.Text, ".open(")
 	w.candidates = append(w.candidates, candidate)
 }

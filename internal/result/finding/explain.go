@@ -154,6 +154,11 @@ func (s *shrinker) dropConcurrentEvents(required []persistence.Node) {
 	}
 }
 
+// FindRepairingNode returns the node at which witness stops failing if it continues with nothing lost, or NoNode.
+func FindRepairingNode(g *persistence.Graph, witness persistence.Set, fails func(persistence.Set) bool) persistence.Node {
+	return append((&shrinker{graph: g, fails: fails, witness: witness}).findRepairingNode(), NoNode)[0]
+}
+
 // findRepairingNode continues the witness with nothing lost, and returns the node at which it stops
 // failing, or nothing if it fails to the end of the trace.
 func (s *shrinker) findRepairingNode() []persistence.Node {

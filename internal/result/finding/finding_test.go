@@ -139,7 +139,7 @@ func TestOneMissingFsyncHasOneID(t *testing.T) {
 			ids[result.ID] = true
 			expectedFix := fmt.Sprintf("Call fsync on /run/part%[1]d.tmp after the write of /run/part%[1]d.tmp (save.star:%d) and before the rename of /run/part%[1]d.tmp (save.star:%[3]d).",
 				rank, firstLine+1, firstLine+2)
-			if result.Fix != expectedFix || result.Title != "data lost if rename persists before write" {
+			if result.Fix != expectedFix || result.Title != "data lost if rename persists before write (/out/part*)" {
 				t.Fatalf("title %q and fix %q, expected the fix %q", result.Title, result.Fix, expectedFix)
 			}
 			if result.Crash.GetLostCount() != 1 || !slices.Equal(result.CrashedServers, []string{"storage"}) {
@@ -199,8 +199,8 @@ func TestKindsOfCause(t *testing.T) {
 	}{
 		{g.GetEventNode(events.renameEnd), rename, "if rename is lost after rename returned", "Call fsync_dir on /out and on /run after", []string{"metadata"}},
 		{g.GetEventNode(events.renameEnd), getFirstPersistNode(g, other.rename), "if rename is lost after rename returned", "a barrier must follow", nil},
-		{data, rename, "if a crash comes between write and rename", "Move the rename of /run/part0.tmp (save.star:2) before the write", nil},
-		{data + 2, data, "if only part of write persists", "Do not rely on", []string{"storage"}},
+		{data, rename, "if a crash comes between write and rename", "No sync or barrier helps: a restart can see the write", nil},
+		{data + 2, data, "if only part of write persists", "temporary file and rename", []string{"storage"}},
 		{getFirstPersistNode(g, other.rename), data, "if rename persists before write", "a barrier must follow", []string{"storage"}},
 		{rename, NoNode, "after rename, even if the run completes", "no sync removes it", nil},
 		{NoNode, rename, "if a crash comes before rename", "The initial disks fail", nil},
@@ -210,7 +210,7 @@ func TestKindsOfCause(t *testing.T) {
 			return (test.in == NoNode || crash.Contains(test.in)) && (test.out == NoNode || !crash.Contains(test.out))
 		}
 		result := explainFailure(t, g, task.Application, fails, max(test.in, 0))
-		if result.Title != "data lost "+test.title || !strings.Contains(result.Fix, test.fix) || !slices.Equal(result.CrashedServers, test.expectedCrashedServers) {
+		if strings.Split(result.Title, " (")[0] != "data lost "+test.title || !strings.Contains(result.Fix, test.fix) || !slices.Equal(result.CrashedServers, test.expectedCrashedServers) {
 			t.Errorf("title %q, fix %q and servers %q, expected %+v", result.Title, result.Fix, result.CrashedServers, test)
 		}
 	}

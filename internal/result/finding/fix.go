@@ -11,8 +11,6 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-const temporaryFileAdvice = "Write the new content to a temporary file, fsync it and rename it, or make the restart ignore an incomplete update."
-
 // formatFixes returns the changes that add all the missing constraints of one finding.
 func formatFixes(orderings []ordering) string {
 	var fixes []string
@@ -88,53 +86,22 @@ func formatRecoveryFix(o ordering) string {
 	if o.isWithinOneCall() {
 		return fmt.Sprintf("Make recovery repair the disks after only part of %s.", first)
 	}
-	fix := fmt.Sprintf("Make recovery repair the disks after %s and before %s.", first, second)
-	if !o.isReorderable() {
-		return fix
-	}
-	return fix + " If it cannot tell what to repair, swap the two calls or sync an intent record before them."
+	return fmt.Sprintf("Make recovery repair the disks after %s and before %s. If it cannot tell what to repair, "+
+		"sync an intent record before both.", first, second)
 }
 
 // formatAtomicityFix returns the fix of a program that a crash can interrupt.
 func formatAtomicityFix(o ordering) string {
-	first, second := o.first.describeSide(o.layer), o.second.describeSide(o.layer)
-	switch {
-	case o.isWithinOneCall():
-		return fmt.Sprintf("Do not rely on %s being atomic. %s", first, temporaryFileAdvice)
-	case o.first.Call == "unlink" && o.second.Call == "rename" && o.first.Path == o.second.getNewPath():
-		return fmt.Sprintf("Delete %s: %s replaces that file atomically.", first, second)
-	case !o.isReorderable():
-		return fmt.Sprintf("A restart can see %s without %s. %s", first, second, temporaryFileAdvice)
+	if !o.isAcrossRanks() || o.isSequenced || GetPathPattern(o.first.Path) == GetPathPattern(o.second.Path) && o.first.Call != "rename" ||
+		o.first.Source == o.second.Source {
+		return formatPattern(o)
 	}
-	fix := fmt.Sprintf("Move %s before %s and make it durable there%s.", second, first, o.second.formatSyncClause(o.layer))
-	if o.isAcrossRanks() {
-		fix += " The two calls are on different ranks, so a barrier must follow the sync."
-	}
-	return fix + " If the two cannot be reordered, commit both with one rename, or make the restart ignore an incomplete update."
+	return fmt.Sprintf("Make %s durable%s, and let all ranks wait at a barrier after that and before %s.",
+		o.second.describeSide(o.layer), o.second.formatSyncClause(o.layer), o.first.describeSide(o.layer))
 }
 
 func (o ordering) isAcrossRanks() bool {
 	return o.layer != task.Filesystem && o.first.call != nil && o.second.call != nil && o.first.call.Rank != o.second.call.Rank
-}
-
-// isReorderable is false if the first call makes or clears the file that the second fills, or frees
-// the name that the second takes.
-func (o ordering) isReorderable() bool {
-	name, isSameFile, isSameName := o.first.Call, false, o.first.Path == o.second.getNewPath()
-	if o.first.isDiskLevel(o.layer) {
-		isSameServer := o.first.Server == o.second.Server
-		name, isSameFile = o.first.DiskCall, isSameServer && o.first.DiskPath == o.second.DiskPath
-		isSameName = isSameServer && o.first.DiskPath == o.second.event.NewPath
-	} else if o.first.call != nil && o.second.call != nil {
-		isSameFile = o.first.call.FileID == o.second.call.FileID
-	}
-	switch name {
-	case "create", "mkdir", "truncate":
-		return !isSameFile
-	case "rename":
-		return !isSameName
-	}
-	return true
 }
 
 // describeSync returns the sync call that makes the operation durable, or "" if there is none.

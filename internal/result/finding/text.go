@@ -4,12 +4,27 @@ import (
 	"fmt"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// formatTitle returns a title that, like the ID, names no path and no line.
+// formatSubject returns the end of a title, which tells equal mistakes in different code apart.
+func formatSubject(g *persistence.Graph, o ordering, cause Cause) string {
+	_, s := selectFaultySide(g, o, cause)
+	switch {
+	case s.event == nil || o.layer == task.Filesystem:
+		return ""
+	case o.layer == task.Application && s.Path != "":
+		return " (" + s.getFinalPathPattern(g.Trace) + ")"
+	case s.Function != "":
+		return " (" + s.Function + ")"
+	}
+	return ""
+}
+
+// formatTitle returns a title that, like the ID, names no line.
 func formatTitle(damage string, o ordering) string {
 	first, second := o.first.getName(o.layer), o.second.getName(o.layer)
 	var condition string
