@@ -96,6 +96,22 @@ func requireWorkingFixes(t *testing.T, source string, findings []report.Finding)
 	runCheck(t, exitPassed, writeWorkload(t, applyFix(t, source, strings.Join(fixes, " "))))
 }
 
+// expectedPatterns has the advice for each reported bug that no sync repairs.
+var expectedPatterns = map[string]string{
+	"auto-fox-231":   "Write the commit marker last",
+	"lightning-1150": "Delete the old copy last",
+	"minio-10734":    "Write the commit marker last",
+	"mpas-1424":      "temporary file and rename",
+	"zarr-3411":      "temporary file and rename",
+}
+
+func requirePattern(t *testing.T, findings []report.Finding, pattern string) {
+	if len(findings) != 1 || findings[0].IsFixVerified ||
+		!strings.HasPrefix(findings[0].Fix, "No sync or barrier helps") || !strings.Contains(findings[0].Fix, pattern) {
+		t.Errorf("findings %+v, expected one with the untested advice %q", findings, pattern)
+	}
+}
+
 func TestSuggestedFixRepairsEveryExample(t *testing.T) {
 	t.Parallel()
 	directories, err := filepath.Glob(knownBugDirectory + "/*-[0-9]*")
@@ -106,7 +122,9 @@ func TestSuggestedFixRepairsEveryExample(t *testing.T) {
 		t.Run(filepath.Base(directory), func(t *testing.T) {
 			t.Parallel()
 			for _, result := range runCheck(t, exitFailed, directory) {
-				if len(result.Findings) > 0 {
+				if pattern := expectedPatterns[filepath.Base(directory)]; pattern != "" && result.Name == "reported" {
+					requirePattern(t, result.Findings, pattern)
+				} else if len(result.Findings) > 0 {
 					requireWorkingFixes(t, readFile(t, filepath.Join(directory, result.Name+".star")), result.Findings)
 				}
 			}
