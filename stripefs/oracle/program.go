@@ -36,11 +36,10 @@ func BuildProgram(t *trace.Trace, contractName string) (task.Program, error) {
 	if err != nil {
 		return task.Program{}, err
 	}
-	fileSystemPhases, newFilePhases, directories := h.buildFileSystemPhases(), []task.Phase{h.buildNewFilePhase()}, h.indexCheckpoints()
-	recoveryScenarios := []task.Scenario{h.buildRecoveryScenario(slices.Concat(fileSystemPhases, newFilePhases))}
+	directories, recoveryScenarios := h.indexCheckpoints(), []task.Scenario{h.buildRecoveryScenario()}
 	return task.Program{
 		Recovery:  stripefs.GetRecoveryPhases(),
-		Oracle:    slices.Concat(fileSystemPhases, h.buildCheckpointPhases(directories), scriptPhases, newFilePhases),
+		Oracle:    slices.Concat(h.buildFileSystemPhases(), h.buildCheckpointPhases(directories), scriptPhases, []task.Phase{h.buildNewFilePhase()}),
 		Recover:   stripefs.Recover,
 		Scenarios: slices.Concat(recoveryScenarios, h.buildFileScenarios(), h.buildCheckpointScenarios(directories), scriptScenarios),
 	}, nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -17,20 +16,20 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// snapshotSizeLimit bounds the sum of the file sizes in a snapshot.
-const snapshotSizeLimit = 256 << 20
+// usedFileSizeLimit is the size of the largest old file that a scenario uses.
+const usedFileSizeLimit = 32 << 20
 
 // snapshot is the file system that the clients of restarted servers find. The contract makes all of it durable.
 type snapshot struct {
-	entries  map[string]stripefs.Entry
+	entries map[string]stripefs.Entry
+	paths   map[uint64]string
+	// contents holds only the files that the scenario uses.
 	contents map[string][]byte
-	paths    map[uint64]string
 	// calls is a setup that builds the snapshot.
 	calls []trace.Call
-	size  int64
 }
 
-// addDirectory reads a directory and all below it, in the single entries and pages that the contract has evaluated.
+// addDirectory reads a directory and all names below it.
 func (s *snapshot) addDirectory(client *stripefs.Client, directoryPath string, directory stripefs.Entry) error {
 	s.entries[directoryPath], s.paths[uint64(directory.ID)] = directory, directoryPath
 	names, err := client.List(directory.ID)
@@ -50,31 +49,28 @@ func (s *snapshot) addDirectory(client *stripefs.Client, directoryPath string, d
 			call.Name, call.Created = "create", true
 		}
 		if s.calls = append(s.calls, call); entry.Kind == disk.File {
-			err = s.addFile(client, call.Path, entry)
-		} else {
-			err = s.addDirectory(client, call.Path, entry)
-		}
-		if err != nil {
+			s.entries[call.Path], s.paths[call.FileID] = entry, call.Path
+		} else if err := s.addDirectory(client, call.Path, entry); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *snapshot) addFile(client *stripefs.Client, filePath string, file stripefs.Entry) error {
+// addContent reads an old file, and reports whether it is readable and within usedFileSizeLimit.
+func (s *snapshot) addContent(client *stripefs.Client, filePath string) bool {
+	file := s.entries[filePath]
 	size, err := client.GetSize(file)
-	if s.size += size; err == nil && s.size > snapshotSizeLimit {
-		return &task.LimitError{Reason: fmt.Sprintf("more than %d bytes in files", snapshotSizeLimit), Source: "the recovered image"}
+	if err != nil || size > usedFileSizeLimit {
+		return false
 	}
-	var content []byte
-	if err == nil {
-		content, err = readPages(client, file, size)
-	}
-	s.entries[filePath], s.contents[filePath], s.paths[uint64(file.ID)] = file, content, filePath
+	content, err := readPages(client, file, size)
+	s.contents[filePath] = append(make([]byte, 0, size+2*pageSize), content...)
 	s.calls = append(s.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Data: content})
-	return err
+	return err == nil
 }
 
+// readPages reads a file in the single pages that the contract has evaluated.
 func readPages(client *stripefs.Client, file stripefs.Entry, size int64) (content []byte, err error) {
 	content = make([]byte, size)
 	for offset := int64(0); offset < size && err == nil; offset += pageSize {
@@ -86,7 +82,7 @@ func readPages(client *stripefs.Client, file stripefs.Entry, size int64) (conten
 // restartedCluster is one run of a scenario.
 type restartedCluster struct {
 	*history
-	task.Image
+	task.Restart
 	snapshot
 	// failedSite is the line of a server whose change to a disk last failed, with failedErrno.
 	failedSite  record.Site
@@ -104,19 +100,11 @@ func (c *restartedCluster) recordJob(job record.Job) (*trace.Trace, error) {
 	return record.RecordRestart(context.Background(), c.trace.Servers, disks, c.startServer, job)
 }
 
-// recordUse takes the snapshot, and returns the trace of run with the snapshot's calls as its setup.
-// prepare, if not nil, runs in between.
+// recordUse calls prepare once the servers have started, and returns the trace of run with c.calls as its setup.
 func (c *restartedCluster) recordUse(rankCount int, prepare func() error, run func(*stripefs.Session) error) (*trace.Trace, error) {
-	c.snapshot = snapshot{entries: map[string]stripefs.Entry{}, contents: map[string][]byte{}, paths: map[uint64]string{}}
 	t, err := c.recordJob(record.Job{
 		RankCount: rankCount,
-		Setup: func(record.Rank) error {
-			err := wrapError(c.addDirectory(stripefs.NewLocalClient(c.Image), "/", stripefs.GetRootEntry()), damageUnreadable, "/")
-			if err != nil || prepare == nil {
-				return attributeError(err, stripefs.Recover)
-			}
-			return prepare()
-		},
+		Setup:     func(record.Rank) error { return prepare() },
 		Run: func(rank record.Rank) error {
 			return run(stripefs.NewSession(&errorLoggingRank{Rank: rank, cluster: c}))
 		},
@@ -147,22 +135,20 @@ func prependSetupCalls(t *trace.Trace, calls []trace.Call) {
 	t.Calls = append(calls, t.Calls...)
 }
 
-// buildRestartOracle evaluates a result of recordUse under the contract that stripefs promises.
-func buildRestartOracle(t *trace.Trace) ([]task.Phase, error) {
-	h, err := buildHistory(t, commitContract, uint64(stripefs.RootID))
-	if err != nil {
-		return nil, err
+// buildRecoveryScenario only starts the servers. Its oracle evaluates the crashes that interrupt the recovery or the start.
+func (h *history) buildRecoveryScenario() task.Scenario {
+	run := func(recovered task.Restart) (*trace.Trace, error) {
+		return (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }})
 	}
-	return slices.Concat(h.buildFileSystemPhases(), h.buildCheckpointPhases(h.indexCheckpoints()), []task.Phase{h.buildNewFilePhase()}), nil
-}
-
-// buildRecoveryScenario only starts the servers. oracle evaluates the crashes that interrupt the recovery or the start.
-func (h *history) buildRecoveryScenario(oracle []task.Phase) task.Scenario {
-	run := func(recovered task.Image) (*trace.Trace, error) {
-		return (&restartedCluster{history: h, Image: recovered}).recordJob(record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }})
+	buildOracle := func(_ *trace.Trace, restart task.Restart) ([]task.Phase, error) {
+		isFile := func(candidate *object) bool { return !candidate.isDirectory }
+		files := h.listRelevantObjects(restart, sampledFileCount, isFile)
+		files = append(files, h.listRelevantObjects(task.Restart{HasExecuted: restart.HasExecuted}, sampledFileCount, isFile)...)
+		return h.buildSampledPhases(func(file *object) bool { return slices.Contains(files, file) }), nil
 	}
 	return task.Scenario{
-		Name: "recover-again", Layer: task.Filesystem, FollowsRecovery: true, ListFeatures: h.describeRecentData, Run: run, Oracle: oracle,
+		Name: "recover-again", Layer: task.Filesystem, FollowsRecovery: true, ListFeatures: h.describeRecentData,
+		Run: run, BuildOracle: buildOracle, KeepsFirstCut: true,
 	}
 }
 

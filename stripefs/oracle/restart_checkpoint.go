@@ -37,31 +37,30 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 	}
 	newScenario := func(name string, describe func(*checkpointRestart) []string, run func(*checkpointRestart, *stripefs.Session) error) task.Scenario {
 		return task.Scenario{
-			Name: name, Layer: task.Checkpoint, BuildOracle: buildRestartOracle,
-			ListFeatures: func(recovered task.Image) []string {
+			Name: name, Layer: task.Checkpoint,
+			ListFeatures: func(recovered task.Restart) []string {
 				if r := h.newCheckpointRestart(directories, recovered); r.directory != nil {
 					return describe(r)
 				}
 				return nil
 			},
-			Run: func(recovered task.Image) (*trace.Trace, error) {
+			Run: func(recovered task.Restart) (*trace.Trace, error) {
 				r := h.newCheckpointRestart(directories, recovered)
 				if r.directory == nil {
-					return r.recordUse(1, nil, func(*stripefs.Session) error { return nil })
+					return r.recordJob(record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }})
 				}
-				return r.recordUse(len(r.getLastStep().ranks), r.addListedSteps, func(session *stripefs.Session) error { return run(r, session) })
+				return r.recordUse(r.getRankCount(), r.addListedSteps, func(session *stripefs.Session) error { return run(r, session) })
 			},
 		}
 	}
-	return []task.Scenario{
-		newScenario("save-again", (*checkpointRestart).describeDirectory, (*checkpointRestart).saveAgain),
-		newScenario("save-later", (*checkpointRestart).describeLeftovers, (*checkpointRestart).saveLater),
-	}
+	saveAgain := newScenario("save-again", (*checkpointRestart).describeDirectory, (*checkpointRestart).saveAgain)
+	saveAgain.BuildOracle = buildCheckpointOracle
+	return []task.Scenario{saveAgain, newScenario("save-later", (*checkpointRestart).describeLeftovers, (*checkpointRestart).saveLater)}
 }
 
 // newCheckpointRestart leaves directory nil if no Save had started.
-func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Image) *checkpointRestart {
-	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Image: recovered}}
+func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Restart) *checkpointRestart {
+	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Restart: recovered}}
 	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
 		steps := directories[directoryPath].steps
 		hasNotStarted := func(step *savedStep) bool {
@@ -79,6 +78,15 @@ func (h *history) newCheckpointRestart(directories map[string]*checkpointDirecto
 
 func (r *checkpointRestart) getLastStep() *savedStep { return r.started[len(r.started)-1] }
 
+// getRankCount returns the number of ranks after the restart. A large job restarts with two, unless
+// all ranks have to complete a pending step.
+func (r *checkpointRestart) getRankCount() int {
+	if last := r.getLastStep(); last.isPending || len(last.ranks) <= sampledRankCount {
+		return len(last.ranks)
+	}
+	return 2
+}
+
 func (s *savedStep) getLayout() checkpoint.Layout { return cmp.Or(s.layout, checkpoint.FilePerRank) }
 
 // getDataPath returns the file of rank 0 in a step.
@@ -88,10 +96,13 @@ func (s *savedStep) getDataPath(directory string) string {
 
 // describeDirectory returns the patterns of the names in the directory that no listed step explains.
 func (r *checkpointRestart) describeDirectory() []string {
-	client := stripefs.NewLocalClient(r.Image)
+	client := stripefs.NewLocalClient(r.Restart)
 	listed, _ := checkpoint.ListSteps(client, r.directory.path)
-	layout := string(r.getLastStep().getLayout())
-	features := []string{fmt.Sprint(layout, " has steps: ", len(listed) > 0)}
+	last := r.getLastStep()
+	latest, _ := checkpoint.FindLatest(client, r.directory.path)
+	isListed := slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == last.number })
+	progress := fmt.Sprint(last.getLayout(), isListed)
+	features := []string{fmt.Sprint(progress, latest != nil, latest != nil && latest.Number == last.number)}
 	var describeNames func(directory string, limit int)
 	describeNames = func(directory string, limit int) {
 		names, _ := client.ListPath(directory)
@@ -109,7 +120,7 @@ func (r *checkpointRestart) describeDirectory() []string {
 			} else {
 				describeNames(name, describedChildCount)
 			}
-			features = append(features, fmt.Sprint(layout, strings.FieldsFunc(name[len(r.directory.path):], unicode.IsDigit), size > 0))
+			features = append(features, fmt.Sprint(progress, strings.FieldsFunc(name[len(r.directory.path):], unicode.IsDigit), size > 0))
 		}
 	}
 	describeNames(r.directory.path, len(r.directory.steps)+removedTreeLimit)
@@ -118,7 +129,7 @@ func (r *checkpointRestart) describeDirectory() []string {
 
 // describeLeftovers tells apart the steps with a data file: listed, interrupted, and not yet pruned.
 func (r *checkpointRestart) describeLeftovers() (features []string) {
-	client := stripefs.NewLocalClient(r.Image)
+	client := stripefs.NewLocalClient(r.Restart)
 	listed, _ := checkpoint.ListSteps(client, r.directory.path)
 	for _, step := range r.started {
 		if entry, _ := client.LookupPath(step.getDataPath(r.directory.path)); entry.Kind == disk.File {
@@ -131,7 +142,7 @@ func (r *checkpointRestart) describeLeftovers() (features []string) {
 
 // addListedSteps adds the steps that the library lists to the setup calls.
 func (r *checkpointRestart) addListedSteps() (err error) {
-	client := stripefs.NewLocalClient(r.Image)
+	client := stripefs.NewLocalClient(r.Restart)
 	listed, err := checkpoint.ListSteps(client, r.directory.path)
 	if err == nil {
 		r.latest, err = checkpoint.FindLatest(client, r.directory.path)
@@ -162,6 +173,9 @@ func (r *checkpointRestart) saveStep(session *stripefs.Session, number int64, ke
 	err := checkpoint.Save(session, data, options)
 	if err == nil {
 		return nil
+	}
+	if r.failedCallSite == (record.Site{}) && session.GetRankCount() != len(r.getLastStep().ranks) {
+		return &task.LimitError{Reason: "the library refuses a restart with fewer ranks", Source: "checkpoint.Save"}
 	}
 	failure := newFailure(damageSaveFailed, r.directory.path, "no error", fmt.Sprintf("the error %q", err))
 	failure.Site = cmp.Or(r.failedCallSite, record.GetFunctionSite(checkpoint.Save))
@@ -203,7 +217,8 @@ func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 	}
 	for _, step := range r.started {
 		name := step.getDataPath(r.directory.path)
-		if r.entries[name].Kind != disk.File || session.Unlink(name) != nil {
+		entry, _ := session.GetClient().LookupPath(name)
+		if entry.Kind != disk.File || r.objects[uint64(entry.ID)] == nil || session.Unlink(name) != nil {
 			continue
 		}
 		if restored, _, err := checkpoint.Restore(session.GetClient(), r.directory.path, 0); restored == nil || err != nil {

@@ -21,9 +21,11 @@ const syncAllCall = "sync_all"
 // After the first error it does nothing.
 type checkedClient struct {
 	*restartedCluster
-	session    *stripefs.Session
-	writeCount int
-	err        error
+	session *stripefs.Session
+	// oldFiles and oldDirectories are the paths that the scenario uses.
+	oldFiles, oldDirectories []string
+	writeCount               int
+	err                      error
 }
 
 // runCall runs call, which uses method of stripefs.Client. The trace and a failure name that method.
@@ -102,12 +104,11 @@ func (c *checkedClient) openFile(name string) (file *stripefs.File) {
 	return file
 }
 
-// resizeContent returns a copy of a file's content with the given size. The setup calls share the original.
+// resizeContent sets the size of a file's content, and returns the content.
 func (c *checkedClient) resizeContent(name string, size int) []byte {
-	resized := make([]byte, size)
-	copy(resized, c.contents[name])
-	c.contents[name] = resized
-	return resized
+	content := c.contents[name]
+	c.contents[name] = append(content[:min(size, len(content))], make([]byte, max(0, size-len(content)))...)
+	return c.contents[name]
 }
 
 func (c *checkedClient) writeFile(file *stripefs.File, offset, length int) {
@@ -145,7 +146,7 @@ func (c *checkedClient) syncFile(file *stripefs.File) {
 				return err
 			}
 			// If the stored pages are wrong too, the second crashes show which call damaged them.
-			local := stripefs.NewLocalClient(c.Image)
+			local := stripefs.NewLocalClient(c.Restart)
 			if size, err := local.GetSize(entry); size != int64(len(content)) {
 				return err
 			}

@@ -35,8 +35,8 @@ func describeRestartError(err error) error {
 
 // buildScriptScenario crashes the script's restart function. oracle runs it again, and then check.
 func (h *history) buildScriptScenario(loaded *workload.Script, oracle []task.Phase) task.Scenario {
-	run := func(recovered task.Image) (*trace.Trace, error) {
-		t, err := (&restartedCluster{history: h, Image: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
+	run := func(recovered task.Restart) (*trace.Trace, error) {
+		t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
 			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), workload.RestartHooks{}))
 		}})
 		if err == nil {
@@ -44,5 +44,8 @@ func (h *history) buildScriptScenario(loaded *workload.Script, oracle []task.Pha
 		}
 		return t, err
 	}
-	return task.Scenario{Name: workload.RestartName, Layer: task.Application, FollowsCalls: true, Run: run, Oracle: oracle}
+	return task.Scenario{
+		Name: workload.RestartName, Layer: task.Application, FollowsCalls: true, Run: run, KeepsFirstCut: true,
+		BuildOracle: func(*trace.Trace, task.Restart) ([]task.Phase, error) { return oracle, nil },
+	}
 }

@@ -2,7 +2,7 @@ package oracle
 
 import (
 	"path"
-	"slices"
+	"strconv"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
@@ -33,15 +33,11 @@ func (h *history) buildSpacePhase() task.Phase {
 
 // listOwnedPaths returns the local names that the trace has made for its files and directories.
 func (h *history) listOwnedPaths() (paths []ownedPath) {
-	owners, isListed := map[string]*object{}, map[localPath]bool{}
-	for _, owner := range h.objectList[1:] {
-		owners[stripefs.ID(owner.id).String()] = owner
-	}
+	isListed := map[localPath]bool{}
 	isUserName := map[string]bool{} // Such a name may look like an ID.
 	for _, entry := range h.locations {
 		isUserName[path.Base(entry.path)] = true
 	}
-	isSeparator := func(character rune) bool { return character == '.' || character == '-' || character == '_' }
 	for _, events := range [][]trace.Event{h.trace.Setup, h.trace.Events} {
 		for index := range events {
 			event := &events[index]
@@ -52,13 +48,22 @@ func (h *history) listOwnedPaths() (paths []ownedPath) {
 			if made.path == "" || isListed[made] || isUserName[path.Base(made.path)] {
 				continue
 			}
-			fields := strings.FieldsFunc(path.Base(made.path), isSeparator)
-			if field := slices.IndexFunc(fields, func(field string) bool { return owners[field] != nil }); field >= 0 {
-				isListed[made], paths = true, append(paths, ownedPath{made, owners[fields[field]]})
+			if owner := h.findOwner(made.path); owner != nil {
+				isListed[made], paths = true, append(paths, ownedPath{made, owner})
 			}
 		}
 	}
 	return paths
+}
+
+// findOwner returns the object, other than the root, whose ID is a part of the last name in a local path, or nil.
+func (h *history) findOwner(name string) *object {
+	for field := range strings.FieldsFuncSeq(path.Base(name), func(character rune) bool { return strings.ContainsRune(".-_", character) }) {
+		if id, err := strconv.ParseUint(field, 16, 64); err == nil && h.objects[id] != nil && h.objects[id] != h.root {
+			return h.objects[id]
+		}
+	}
+	return nil
 }
 
 func (j judge) checkReclaimed(owned ownedPath) error {

@@ -46,7 +46,7 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 	err = useDisks(r.builder.Build(request.Set), request.Directory, func(disks []disk.Disk) {
 		second, result = r.recordRestart(request.Set, disks, &r.program.Scenarios[index])
 	})
-	if err != nil || second == nil {
+	if err != nil || second == nil || second.scenario.BuildOracle == nil {
 		return result, err
 	}
 	return second.replayCrash(request.Restart, request.Directory)

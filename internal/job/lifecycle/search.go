@@ -1,28 +1,36 @@
 package lifecycle
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
 
+	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// The budget of a search is baseBudget, plus one unit per node of the graph. A scenario costs the size
-// of its image in nodes, and the recovery of a candidate 1/probeDivisor of that. See journal/life-cycle.md.
+// The budgets of a search. See journal/life-cycle.md.
 const (
-	baseBudget   = 40_000
-	probeDivisor = 8
+	// The candidates together may have baseProbeBudget nodes, plus probeBudgetFactor times those of the graph.
+	baseProbeBudget, probeBudgetFactor = 60_000, 2
+	// The scenarios together may cost baseScenarioBudget task runs and events, plus 1/scenarioBudgetDivisor per node of the graph.
+	baseScenarioBudget, scenarioBudgetDivisor = 30_000, 4
+	// imageCostDivisor converts the nodes of a first crash to the cost of copying its image.
+	imageCostDivisor = 4
 )
+
+// representative is a crash on which one scenario runs.
+type representative struct {
+	crash persistence.Set
+	size  int64
+	// features are those that no earlier representative had.
+	features []string
+}
 
 // Features is a set of hashes of what earlier searches have covered. Searches that share one skip
 // the candidates and representatives that they have in common.
@@ -38,16 +46,18 @@ type search struct {
 	layerLimit int
 	firstSyncs map[localPath]int32
 	// initialSize is the cost of the initial disks and of the client calls.
-	initialSize, budget int64
-	result              protocol.LifecycleResult
-	summary             report.Summary
-	err                 error
+	initialSize int64
+	// representatives is indexed as Program.Scenarios.
+	representatives [][]representative
+	result          protocol.LifecycleResult
+	summary         report.Summary
+	err             error
 }
 
 // Search evaluates the life cycle after representative crashes, and returns at most one finding per
 // layer. It adds to features. A program without Recover has no life cycle.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
-	s := &search{Runner: r, features: features, layerLimit: task.LayerCount, budget: baseBudget + int64(r.graph.GetNodeCount())}
+	s := &search{Runner: r, features: features, layerLimit: task.LayerCount, representatives: make([][]representative, len(r.program.Scenarios))}
 	if r.program.Recover == nil {
 		s.addCoverage("second crashes were not searched, because the target declares no Recover function", 0, "")
 		return s.result, nil
@@ -70,20 +80,50 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 		return s.result, nil
 	}
 	s.firstSyncs = indexFirstSyncs(t)
+	s.selectRepresentatives()
+	s.runScenarios()
+	return s.result, s.err
+}
+
+func (s *search) selectRepresentatives() {
 	var earlier []persistence.Set
-	persistNodes := r.graph.NewPersistSet()
+	persistNodes, budget := s.graph.NewPersistSet(), int64(baseProbeBudget+probeBudgetFactor*s.graph.GetNodeCount())
 	for crash := range s.listCandidates() {
 		state := slices.Clone(crash)
 		state.Intersect(persistNodes)
-		if !slices.ContainsFunc(earlier, func(other persistence.Set) bool { return slices.Equal(other, state) }) {
-			earlier = append(earlier, state)
-			s.evaluateCandidate(crash)
+		if slices.ContainsFunc(earlier, func(other persistence.Set) bool { return slices.Equal(other, state) }) {
+			continue
 		}
-		if s.layerLimit == 0 || s.err != nil || s.budget < 0 {
-			break
+		size := s.initialSize + int64(crash.CountNodes())
+		if budget -= size; budget < 0 && len(earlier) > 0 {
+			s.addCoverage("the budget ended the selection of representatives before the end of the trace", 0, "")
+			return
+		}
+		earlier = append(earlier, state)
+		if s.evaluateCandidate(crash, size); s.layerLimit == 0 || s.err != nil {
+			return
 		}
 	}
-	return s.result, s.err
+}
+
+// runScenarios takes the scenarios in turn, so that each gets a share of the budget.
+func (s *search) runScenarios() {
+	budget := int64(baseScenarioBudget + s.graph.GetNodeCount()/scenarioBudgetDivisor)
+	for round, hasMore := 0, true; hasMore; round++ {
+		hasMore = false
+		for index, list := range s.representatives {
+			scenario := &s.program.Scenarios[index]
+			if round >= len(list) || scenario.Layer.GetIndex() >= s.layerLimit || s.err != nil {
+				continue
+			}
+			hasMore = true
+			if cost := list[round].size / imageCostDivisor; cost > budget {
+				s.addCoverage("restarts that were left out, because they exceed the budget", 1, scenario.Name)
+			} else {
+				budget -= cost + s.runScenario(list[round].crash, scenario)
+			}
+		}
+	}
 }
 
 func (s *search) hasFeature(feature string) bool {
@@ -98,12 +138,14 @@ func (s *search) addFeature(feature string) bool {
 	return len(s.features) > count
 }
 
-// addFeatures reports whether one of features is new under prefix.
-func (s *search) addFeatures(prefix string, features []string) (hasNew bool) {
+// addFeatures returns those of features that are new under prefix.
+func (s *search) addFeatures(prefix string, features []string) (added []string) {
 	for _, feature := range features {
-		hasNew = s.addFeature(prefix+"\x00"+feature) || hasNew
+		if s.addFeature(prefix + "\x00" + feature) {
+			added = append(added, feature)
+		}
 	}
-	return hasNew
+	return added
 }
 
 func (s *search) addCoverage(text string, count int64, item string) {
@@ -125,31 +167,17 @@ func (s *search) setFailedLayer(layer task.Layer) {
 	}
 }
 
-// chargeBudget reports whether cost is within the budget.
-func (s *search) chargeBudget(cost int64, name string) bool {
-	if cost > s.budget {
-		s.addCoverage("restarts that were left out, because their images exceed the budget", 1, name)
-		return false
-	}
-	s.budget -= cost
-	return true
-}
-
-// evaluateCandidate runs the scenarios for which crash is a representative.
-func (s *search) evaluateCandidate(crash persistence.Set) {
-	size := s.initialSize + int64(crash.CountNodes())
-	if !s.chargeBudget(size/probeDivisor, "") {
-		s.budget = -1
-		return
-	}
-	recovered := task.Image{Disks: s.builder.Build(crash).GetDisks(), HasExecuted: newCutPredicate(s.graph, crash)}
-	calls, result := traceRecovery(recovered.Disks, s.program.Recover)
-	changes := s.listChanges(calls, recovered.HasExecuted)
-	if !hasPassed(result) || s.addFeatures("entry point", s.listDeviations(crash, calls)) {
+// evaluateCandidate recovers crash, and makes it a representative of the scenarios for which it has a new feature.
+func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
+	disks := s.builder.Build(crash).GetDisks()
+	calls, result := traceRecovery(disks, s.program.Recover)
+	if !hasPassed(result) || len(s.addFeatures("entry point", s.listDeviations(crash, calls))) > 0 {
 		if s.checkEntryPoint(crash); !hasPassed(result) {
 			return
 		}
 	}
+	restart := s.newRestart(crash, nil, calls)
+	changes := s.listChanges(calls, restart.HasExecuted)
 	changes = append(changes, s.listVolatileChanges(crash, calls, changes)...)
 	for index := range s.program.Scenarios {
 		scenario := &s.program.Scenarios[index]
@@ -161,8 +189,9 @@ func (s *search) evaluateCandidate(crash persistence.Set) {
 			features = append(features, changes...)
 		}
 		if scenario.ListFeatures != nil {
-			result = runAsTask(scenario.Name, scenario.Layer, recovered.Disks, func(disks []disk.Disk) error {
-				features = append(features, scenario.ListFeatures(task.Image{Disks: disks, HasExecuted: recovered.HasExecuted})...)
+			result = runAsTask(scenario.Name, scenario.Layer, disks, func(limited []disk.Disk) error {
+				restart.Disks = limited
+				features = append(features, scenario.ListFeatures(restart)...)
 				return nil
 			})
 			features = append(features, strconv.FormatBool(hasPassed(result)))
@@ -170,142 +199,56 @@ func (s *search) evaluateCandidate(crash persistence.Set) {
 		if scenario.FollowsCalls {
 			features = append(features, s.listCallPairs(crash, scenario)...)
 		}
-		if s.addFeatures(scenario.Name, features) && s.chargeBudget(size, scenario.Name) {
-			s.err = errors.Join(s.err, s.runScenario(crash, scenario))
-		}
+		s.addRepresentative(index, representative{crash, size, s.addFeatures(scenario.Name, features)}, features)
 	}
 }
 
-func describeChange(call *record.DiskCall) string {
-	return call.Site.File + ":" + strconv.Itoa(call.Site.Line) + " " + call.Event.Op.String() + describeOffset(call.Event.Offset)
+// similarSize is the number of nodes by which a representative may exceed twice the one that it replaces.
+const similarSize = 500
+
+// addRepresentative adds added if it has new features. It replaces the earlier ones whose features are among allFeatures.
+func (s *search) addRepresentative(scenarioIndex int, added representative, allFeatures []string) {
+	if len(added.features) == 0 {
+		return
+	}
+	isMissing := func(feature string) bool { return !slices.Contains(allFeatures, feature) }
+	var kept []representative
+	for _, earlier := range s.representatives[scenarioIndex] {
+		if added.size > 2*earlier.size+similarSize || slices.ContainsFunc(earlier.features, isMissing) {
+			kept = append(kept, earlier)
+		} else {
+			added.features = append(added.features, earlier.features...)
+		}
+	}
+	s.representatives[scenarioIndex] = append(kept, added) //nolint:gocritic // kept replaces the list.
 }
 
-// localPath is a file or a directory on one server.
-type localPath struct {
-	server int32
-	path   string
-}
-
-// indexFirstSyncs maps each path to its first sync call, or to trace.None if the setup has made it.
-func indexFirstSyncs(t *trace.Trace) map[localPath]int32 {
-	firstSyncs := map[localPath]int32{}
-	for index := len(t.Events) - 1; index >= 0; index-- {
-		if event := &t.Events[index]; event.Op.IsSync() {
-			firstSyncs[localPath{event.Process, event.Path}] = int32(index)
-		}
-	}
-	for index := range t.Setup {
-		firstSyncs[localPath{t.Setup[index].Process, t.Setup[index].Path}] = trace.None
-	}
-	return firstSyncs
-}
-
-// listChanges returns the distinct sites at which calls change a disk. A site also counts separately
-// if it changes a path that had been synced, because only there it can damage durable data.
-func (s *search) listChanges(calls []record.DiskCall, hasExecuted func(event int32) bool) (changes []string) {
-	for index := range calls {
-		call := &calls[index]
-		if call.Event.Op.IsSync() {
-			continue
-		}
-		changes = append(changes, describeChange(call))
-		if sync, isSynced := s.firstSyncs[localPath{call.Event.Process, call.Event.Path}]; isSynced && (sync == trace.None || hasExecuted(sync)) {
-			changes = append(changes, describeChange(call)+" after a sync")
-		}
-	}
-	slices.Sort(changes)
-	return slices.Compact(changes)
-}
-
-// listDeviations returns the sites at which Recover, which made calls, makes more or fewer changes
-// than the recovery phases that the class engine has evaluated.
-func (s *search) listDeviations(crash persistence.Set, calls []record.DiskCall) (deviations []string) {
-	phaseCalls, _ := record.TraceDisks(s.builder.Build(crash).GetDisks(), func(disks []disk.Disk) error {
-		task.RunProgram(task.Program{Recovery: s.program.Recovery}, disks, nil)
-		return nil
-	})
-	surplus := map[string]int{}
-	for sign, list := range map[int][]record.DiskCall{1: calls, -1: phaseCalls} {
-		for index := range list {
-			if !list[index].Event.Op.IsSync() {
-				surplus[describeChange(&list[index])] += sign
-			}
-		}
-	}
-	for change, count := range surplus {
-		if count != 0 {
-			deviations = append(deviations, change+strconv.FormatBool(count > 0))
-		}
-	}
-	return deviations
-}
-
-// listVolatileChanges pairs each change of a recovery with the last operation that a second crash can lose on each server.
-func (s *search) listVolatileChanges(crash persistence.Set, calls []record.DiskCall, changes []string) (pairs []string) {
-	for server, isVolatile := range findVolatileServers(s.graph, crash, calls) {
-		if !isVolatile {
-			continue
-		}
-		t := s.graph.Trace
-		event := &t.Events[findUnsyncedEvent(s.graph, crash, int32(server))]
-		unsynced := describeChange(&record.DiskCall{Event: *event, Site: getSite(t, event.Site)})
-		if event.Call != trace.None {
-			unsynced += t.Calls[event.Call].Name
-		}
-		for _, change := range changes {
-			pairs = append(pairs, change+" after "+unsynced)
-		}
-	}
-	return pairs
-}
-
-// listCallPairs returns the sites of the consecutive client calls that scenario makes after crash.
-func (s *search) listCallPairs(crash persistence.Set, scenario *task.Scenario) (pairs []string) {
-	second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
-	if second == nil {
-		return []string{fmt.Sprint("fails: ", len(result.Failures) > 0)}
-	}
-	var previous trace.Site
-	for _, call := range second.recorded.Calls {
-		site := getSite(second.recorded, call.Site)
-		pairs, previous = append(pairs, fmt.Sprint(previous, site, s.hasExecutedMark(crash))), site
-	}
-	return pairs
-}
-
-// hasExecutedMark reports whether the program had promised anything before crash.
-func (s *search) hasExecutedMark(crash persistence.Set) bool {
-	for node := range crash.GetNodes() {
-		if s.graph.Trace.Events[s.graph.GetEvent(node)].Op == trace.Mark {
-			return true
-		}
-	}
-	return false
-}
-
-// runScenario restarts after crash, and evaluates all second crashes.
-func (s *search) runScenario(crash persistence.Set, scenario *task.Scenario) error {
+// runScenario restarts after crash, evaluates all second crashes, and returns the cost.
+func (s *search) runScenario(crash persistence.Set, scenario *task.Scenario) int64 {
 	const limitText = "restarts that exceeded a limit, so that not all their second crashes were evaluated"
 	second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
 	if len(result.Failures) > 0 {
 		s.addScenarioFinding(crash, scenario, result.Failures[0])
-		return nil
+		return 0
 	}
 	if second == nil {
 		s.addCoverage(limitText, 1, result.Limits[0].Error())
-		return nil
+		return 0
 	}
-	if err := second.buildGraph(); err != nil {
-		return err
+	var category explain.Category
+	var runCount int64
+	if scenario.BuildOracle != nil {
+		if s.err = second.buildGraph(); s.err == nil {
+			category, runCount, s.err = second.findFailure()
+		}
 	}
-	category, runCount, err := second.findFailure()
 	switch s.result.RunCount += runCount; {
 	case category.Finding != nil:
 		s.addSecondCrashFinding(second, *category.Finding)
 	case category.Limit != nil:
 		s.addCoverage(limitText, 1, category.Limit.Error())
 	default:
-		s.addCoverage("restarts from representative states, each with all its second crashes", 1, scenario.Name)
+		s.addCoverage("restarts from representative states, with second crashes", 1, scenario.Name)
 	}
-	return err
+	return runCount + int64(len(second.recorded.Events))
 }

@@ -64,13 +64,23 @@ func traceRecovery(disks []disk.Disk, recoverDisks func([]disk.Disk) error) (cal
 	return calls, result
 }
 
+func (r *Runner) newRestart(crash persistence.Set, disks []disk.Disk, recovery []record.DiskCall) task.Restart {
+	restart := task.Restart{Disks: disks, HasExecuted: newCutPredicate(r.graph, crash)}
+	for _, call := range recovery {
+		if !call.Event.Op.IsSync() {
+			restart.Changes = append(restart.Changes, call.Event)
+		}
+	}
+	return restart
+}
+
 // recordRestart recovers disks, which hold the image of crash, and runs scenario. It returns no trace unless both pass.
 func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenario *task.Scenario) (*secondTrace, protocol.ReplayResult) {
 	recovery, result := traceRecovery(disks, r.program.Recover)
 	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
 	if hasPassed(result) {
 		result = runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
-			second.recorded, err = scenario.Run(task.Image{Disks: disks, HasExecuted: newCutPredicate(r.graph, crash)})
+			second.recorded, err = scenario.Run(r.newRestart(crash, disks, recovery))
 			return err
 		})
 	}
@@ -86,10 +96,12 @@ func (s *secondTrace) buildGraph() (err error) {
 		return fmt.Errorf("trace of the scenario %q: %w", s.scenario.Name, err)
 	}
 	t.Order = s.graph.Order
-	s.program = task.Program{Recovery: s.runner.program.Recovery, Recover: s.runner.program.Recover, Oracle: s.scenario.Oracle}
-	if s.scenario.Oracle != nil {
-		s.hasExecuted = newCutPredicate(s.runner.graph, s.firstCrash)
-	} else if s.program.Oracle, err = s.scenario.BuildOracle(t); err != nil {
+	restart := s.runner.newRestart(s.firstCrash, nil, s.recovery)
+	if s.scenario.KeepsFirstCut {
+		s.hasExecuted = restart.HasExecuted
+	}
+	s.program = task.Program{Recovery: s.runner.program.Recovery, Recover: s.runner.program.Recover}
+	if s.program.Oracle, err = s.scenario.BuildOracle(t, restart); err != nil {
 		return fmt.Errorf("oracle of the scenario %q: %w", s.scenario.Name, err)
 	}
 	return nil

@@ -1,0 +1,126 @@
+package oracle
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
+)
+
+// After a second crash the oracle evaluates all names, but the data of a few files only: most of an image
+// is the same in all its second crashes, and has been evaluated after the first.
+const (
+	// sampledFileCount is the number of old files whose data is evaluated.
+	sampledFileCount = 3
+	// sampledSectorCount and sampledRankCount limit the sectors of one file, and the ranks of one checkpoint step.
+	sampledSectorCount, sampledRankCount = 32, 4
+)
+
+// samplingContext limits a ForEach to limit indexes: a quarter at the start, a half at the end and the rest in between.
+type samplingContext struct {
+	task.Context
+	limit int
+}
+
+func (c samplingContext) ForEach(count int, check func(task.Context, int) error) {
+	c.Context.ForEach(min(count, c.limit), func(context task.Context, index int) error {
+		switch quarter := c.limit / 4; {
+		case count <= c.limit || index < quarter:
+		case index < 2*quarter:
+			index += (count - c.limit) * (index - quarter + 1) / (quarter + 1)
+		default:
+			index += count - c.limit
+		}
+		return check(context, index)
+	})
+}
+
+// sampleIndexes returns the context for one task. A whole image is cheap, and is evaluated completely.
+func sampleIndexes(context task.Context, limit int) task.Context {
+	if task.IsConcrete(context) {
+		return context
+	}
+	return samplingContext{context, limit}
+}
+
+// buildSampledPhases returns the phases of the file system's layer, with the data of the selected files only.
+func (h *history) buildSampledPhases(isSelected func(file *object) bool) []task.Phase {
+	phases := append(h.buildFileSystemPhases(), h.buildNewFilePhase())
+	contract := &phases[slices.IndexFunc(phases, func(phase task.Phase) bool { return phase.Name == contractPhase })]
+	run := contract.Run
+	contract.Run = func(context task.Context, key string) error {
+		switch decoded := decodeKey(key); {
+		case decoded.kind == longReadTask, decoded.kind == boundaryReadTask, decoded.kind == listingTask:
+			return nil // The read path does not depend on the number of crashes.
+		case decoded.text != "" && !isSelected(h.objectList[decoded.numbers[0]]):
+			return nil
+		}
+		return run(sampleIndexes(context, sampledSectorCount), key)
+	}
+	return phases
+}
+
+// buildFileOracle evaluates a result of recordUse under the contract that stripefs promises.
+func buildFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
+	h, err := buildHistory(t, commitContract, uint64(stripefs.RootID))
+	if err != nil {
+		return nil, err
+	}
+	hasKnownContent := map[uint64]bool{}
+	for _, call := range t.Calls {
+		hasKnownContent[call.FileID] = hasKnownContent[call.FileID] || call.Name == "write"
+	}
+	return h.buildSampledPhases(func(file *object) bool { return hasKnownContent[file.id] }), nil
+}
+
+// buildCheckpointOracle evaluates the checkpoint calls of a second trace.
+func buildCheckpointOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
+	withoutCalls := *t // The trace does not say where its old files come from.
+	withoutCalls.Calls = nil
+	h, err := buildHistory(&withoutCalls, commitContract, uint64(stripefs.RootID))
+	if err != nil {
+		return nil, err
+	}
+	h.trace = t
+	phases := []task.Phase{h.buildStartPhase()}
+	for _, phase := range h.buildCheckpointPhases(h.indexCheckpoints()) {
+		run := phase.Run
+		phase.Run = func(context task.Context, key string) error {
+			return run(sampleIndexes(context, sampledRankCount), key)
+		}
+		phases = append(phases, phase)
+	}
+	return phases, nil
+}
+
+// listRelevantObjects returns the objects that recovery has trimmed or written, then those that it has
+// changed otherwise, and then those in use before the crash, latest first. It stops at limit accepted ones.
+func (h *history) listRelevantObjects(restart task.Restart, limit int, isAccepted func(*object) bool) (objects []*object) {
+	addObject := func(candidate *object) {
+		if len(objects) < limit && candidate != nil && !slices.Contains(objects, candidate) && isAccepted(candidate) {
+			objects = append(objects, candidate)
+		}
+	}
+	isDataChange := func(event *trace.Event) bool { return event.Op == trace.Write || event.Op == trace.Truncate }
+	for _, isSelected := range []func(*trace.Event) bool{
+		func(event *trace.Event) bool { return isDataChange(event) && event.Offset%pageSize != 0 },
+		isDataChange,
+		func(*trace.Event) bool { return true },
+	} {
+		for index := range restart.Changes {
+			if event := &restart.Changes[index]; isSelected(event) {
+				addObject(h.findOwner(event.Path))
+			}
+		}
+	}
+	for call := range h.listRecentCalls(restart.HasExecuted) {
+		for _, id := range []uint64{call.FileID, call.ReplacedID, call.DirectoryID} {
+			addObject(h.objects[id])
+		}
+		if len(objects) == limit {
+			break
+		}
+	}
+	return objects
+}
