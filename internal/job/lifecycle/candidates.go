@@ -55,7 +55,7 @@ func (s *search) listCandidates() iter.Seq[persistence.Set] {
 	}
 }
 
-// selectEvents returns the disk calls that change something at a new callPoint.
+// selectEvents returns the disk calls that change or sync something at a new callPoint.
 func (s *search) selectEvents() (events []int32) {
 	t, occurrences := s.graph.Trace, map[callPoint][]callArguments{}
 	previousNames, lastNames := make([]string, len(t.Calls)), map[int32]string{}
@@ -65,7 +65,7 @@ func (s *search) selectEvents() (events []int32) {
 		}
 	}
 	for index := range t.Events {
-		if first, end := s.graph.GetPersistNodes(int32(index)); first == end {
+		if first, end := s.graph.GetPersistNodes(int32(index)); first == end && !t.Events[index].Op.IsSync() {
 			continue
 		}
 		event, arguments, limit := &t.Events[index], callArguments{}, directCallLimit
@@ -120,7 +120,16 @@ func buildCrash(graph *persistence.Graph, required, excluded []persistence.Node)
 
 // buildEventCrashes returns the process kill after event, and the power losses that lose all of event
 // or only its first micro-operation, after its client call and the next one that changes a disk.
+// For a sync it returns the power loss of all servers after its client call.
 func buildEventCrashes(graph *persistence.Graph, event int32) []persistence.Set {
+	if t := graph.Trace; t.Events[event].Op.IsSync() {
+		crash := graph.NewSet()
+		if crash.Add(graph.GetEventNode(event)); t.Events[event].Call != trace.None {
+			crash.Add(graph.GetEventNode(max(event, t.Calls[t.Events[event].Call].End)))
+		}
+		graph.CloseDownward(crash)
+		return []persistence.Set{crash}
+	}
 	first, end := graph.GetPersistNodes(event)
 	crashes := []persistence.Set{buildCrash(graph, []persistence.Node{first}, nil)}
 	horizon := []persistence.Node{graph.GetEventNode(event), graph.GetEventNode(findHorizon(graph.Trace, event))}

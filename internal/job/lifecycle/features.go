@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -36,21 +37,66 @@ func indexFirstSyncs(t *trace.Trace) map[localPath]int32 {
 	return firstSyncs
 }
 
-// listChanges returns the distinct sites at which calls change a disk. A site also counts separately
-// if it changes a path that had been synced, because only there it can damage durable data.
-func (s *search) listChanges(calls []record.DiskCall, hasExecuted func(event int32) bool) (changes []string) {
+// listChanges returns the distinct sites at which calls change the image of crash. A site counts
+// separately where it can damage durable data: on a path that had been synced, and where it restores
+// what the crash has lost although a sync had returned since.
+func (s *search) listChanges(crash persistence.Set, calls []record.DiskCall) (changes []string) {
+	crashedDisks, hasExecuted := s.builder.Build(crash).GetDisks(), newCutPredicate(s.graph, crash)
+	lostPaths := s.listAcknowledgedLosses(crash)
 	for index := range calls {
-		call := &calls[index]
-		if call.Event.Op.IsSync() {
+		event := &calls[index].Event
+		if event.Op.IsSync() || isRedundant(crashedDisks[event.Process], event) {
 			continue
 		}
-		changes = append(changes, describeChange(call))
-		if sync, isSynced := s.firstSyncs[localPath{call.Event.Process, call.Event.Path}]; isSynced && (sync == trace.None || hasExecuted(sync)) {
-			changes = append(changes, describeChange(call)+" after a sync")
+		change, path := describeChange(&calls[index]), localPath{event.Process, event.Path}
+		changes = append(changes, change)
+		if sync, isSynced := s.firstSyncs[path]; isSynced && (sync == trace.None || hasExecuted(sync)) {
+			changes = append(changes, change+" after a sync")
+		}
+		if lostPaths[path] {
+			changes = append(changes, change+" after a loss")
 		}
 	}
 	slices.Sort(changes)
 	return slices.Compact(changes)
+}
+
+// isRedundant reports whether event stores what local holds already.
+func isRedundant(local disk.Disk, event *trace.Event) bool {
+	switch event.Op {
+	case trace.Write:
+		stored := make([]byte, len(event.Data))
+		count, _ := local.ReadAt(event.Path, stored, event.Offset)
+		return bytes.Equal(stored[:count], event.Data)
+	case trace.Setxattr:
+		value, err := local.GetAttribute(event.Path, event.Name)
+		return err == nil && value == string(event.Data)
+	default:
+		return false
+	}
+}
+
+// listAcknowledgedLosses returns the paths of which crash loses an operation that precedes, on its
+// server, a sync whose client call has returned. Recovery may have to restore them from a log.
+func (s *search) listAcknowledgedLosses(crash persistence.Set) map[localPath]bool {
+	t, hasExecuted, paths := s.graph.Trace, newCutPredicate(s.graph, crash), map[localPath]bool{}
+	for server := range int32(len(t.Servers)) {
+		var lost []string
+		for _, index := range s.graph.Order.GetEvents(server) {
+			if !hasExecuted(index) {
+				break
+			}
+			event := &t.Events[index]
+			if first, end := s.graph.GetPersistNodes(index); first < end && !crash.Contains(first) {
+				lost = append(lost, event.Path)
+			} else if event.Op.IsSync() && event.Call != trace.None && hasExecuted(max(index, t.Calls[event.Call].End)) {
+				for ; len(lost) > 0; lost = lost[1:] {
+					paths[localPath{server, lost[0]}] = true
+				}
+			}
+		}
+	}
+	return paths
 }
 
 // listDeviations returns the sites at which Recover, which made calls, makes more or fewer changes

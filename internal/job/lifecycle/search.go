@@ -177,7 +177,7 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 		}
 	}
 	restart := s.newRestart(crash, nil, calls)
-	changes := s.listChanges(calls, restart.HasExecuted)
+	changes := s.listChanges(crash, calls)
 	changes = append(changes, s.listVolatileChanges(crash, calls, changes)...)
 	for index := range s.program.Scenarios {
 		scenario := &s.program.Scenarios[index]
