@@ -85,7 +85,7 @@ func (t *timeline) proposeChanges(kind report.OrderingKind, missing, early *scri
 	}
 	// The ranks may wait for each other through a file, so a barrier is added only if the sync is not enough.
 	if kind != report.Atomicity && t.getEpoch(missing.getStart()) == t.getEpoch(early.getStart()) {
-		if syncs := t.proposeSyncs(missing, t.findEpochEnd(missing.getEnd())); len(syncs) > 0 {
+		if syncs := t.proposeSyncs(missing, t.findNextSignal(missing)); len(syncs) > 0 {
 			return syncs
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// The logical limits of the search for one finding, in trials.
 const (
+	// maximumGrowthCount limits the trials that add changes for one finding.
 	maximumGrowthCount = 12
 	// maximumTrialCount limits the trials of a whole job. Past it, a working set is not minimized further.
 	maximumTrialCount = 64
@@ -23,9 +23,9 @@ const (
 
 // The advice for a finding whose search ends without a working set.
 const (
-	exhaustedAdvice = "No set of syncs and barriers that was tried removes this finding. Untested: write the new content under " +
+	exhaustedAdvice = "No set of syncs and barriers that was tried removes this finding. Write the new content under " +
 		"temporary names, sync it, and publish it with one rename or with a commit marker that the restart requires."
-	inconclusiveNote = "Untested: with this change no state failed for this cause, but some states were unexplorable."
+	inconclusiveNote = "With this change no state failed for this cause, but some states were unexplorable."
 )
 
 // Trial is the evaluation of the script with some insertions.
@@ -41,18 +41,48 @@ type Trial struct {
 // search is the state of FindAdvice.
 type search struct {
 	trials []Trial
-	target Defect
+	// targets are the defects of the unchanged script that the current changes must remove.
+	targets []Defect
 	// next is the first set of insertions whose trial was asked for and is missing.
 	next Change
 }
 
-// FindAdvice returns the advice for the finding with the given ID, or else the insertions of the trial that must run
-// next. trials[0] is that of the unchanged script. Both results are empty if the job has no trial left for the finding.
-func FindAdvice(id string, trials []Trial) (advice report.Advice, next Change) {
-	s := &search{trials: trials}
-	s.target, _ = findDefect(trials[0], id)
-	if advice = s.growChanges(); s.next != nil && len(trials) <= maximumTrialCount {
-		return report.Advice{}, s.next
+// solution is a set of changes with the trial in which they work. If there is none, failure is the advice or is empty.
+type solution struct {
+	changes []Change
+	trial   Trial
+	failure string
+}
+
+// FindAdvice returns the advice for the findings with the given IDs, or else the insertions of the trial that must run
+// next. trials[0] is that of the unchanged script. A finding gets no advice if the job has no trial left for it.
+func FindAdvice(ids []string, trials []Trial) (advice map[string]report.Advice, next Change) {
+	s, advice := &search{trials: trials}, map[string]report.Advice{}
+	var repaired []Defect
+	var union Requirement
+	for _, id := range ids {
+		target, _ := findDefect(trials[0], id)
+		s.targets = []Defect{target}
+		found := s.minimizeChanges(s.growChanges(nil, trials[0]))
+		if found.changes != nil || found.failure != "" {
+			advice[id] = found.formatAdvice()
+		}
+		if found.changes != nil {
+			repaired, union = append(repaired, target), append(union, slices.DeleteFunc(found.changes, union.containsChange)...)
+		}
+	}
+	// A further mistake may fail only states that fail for two findings already, and so appear only without both.
+	if s.targets = repaired; len(repaired) > 1 {
+		if trial, hasRun := s.findTrial(union); hasRun && len(s.listObstacles(trial)) > 0 {
+			if found := s.minimizeChanges(s.growChanges(union, trial)); found.changes != nil {
+				for _, defect := range repaired {
+					advice[defect.ID] = found.formatAdvice()
+				}
+			}
+		}
+	}
+	if s.next != nil && len(trials) <= maximumTrialCount {
+		return nil, s.next
 	}
 	return advice, nil
 }
@@ -76,25 +106,27 @@ func (s *search) findTrial(changes []Change) (Trial, bool) {
 	return Trial{}, false
 }
 
-// listObstacles returns the defects of trial that are the target, are new, or have taken over one of its orderings.
+// listObstacles returns the defects of trial that are a target, are new, or have taken over an ordering of a target.
 func (s *search) listObstacles(trial Trial) []Defect {
 	return slices.DeleteFunc(slices.Clone(trial.Defects), func(defect Defect) bool {
 		original, isKnown := findDefect(s.trials[0], defect.ID)
-		return defect.ID != s.target.ID && isKnown && !slices.ContainsFunc(defect.Orderings, func(ordering string) bool {
-			return slices.Contains(s.target.Orderings, ordering) && !slices.Contains(original.Orderings, ordering)
+		return isKnown && !slices.ContainsFunc(s.targets, func(target Defect) bool {
+			return defect.ID == target.ID || slices.ContainsFunc(defect.Orderings, func(ordering string) bool {
+				return slices.Contains(target.Orderings, ordering) && !slices.Contains(original.Orderings, ordering)
+			})
 		})
 	})
 }
 
-// growChanges adds changes until no obstacle is left.
-func (s *search) growChanges() report.Advice {
-	var changes, rejected []Change
-	current, isCautious := s.trials[0], false
+// growChanges adds to changes, whose trial is current, until no obstacle is left.
+func (s *search) growChanges(changes []Change, current Trial) solution {
+	var rejected []Change
+	isCautious := false // After a rejected trial, one change is added at a time, to tell which one is invalid.
 	for range maximumGrowthCount {
 		var requirements []Requirement
 		for _, obstacle := range s.listObstacles(current) {
 			if obstacle.Pattern != "" {
-				return report.Advice{Fix: obstacle.Pattern}
+				return solution{failure: obstacle.Pattern}
 			}
 			requirements = append(requirements, obstacle.Requirements...)
 		}
@@ -108,20 +140,20 @@ func (s *search) growChanges() report.Advice {
 		trial, hasRun := s.findTrial(slices.Concat(changes, added))
 		switch {
 		case !hasRun && len(changes) == 0:
-			return report.Advice{}
+			return solution{}
 		case !hasRun:
-			return report.Advice{Fix: exhaustedAdvice}
+			return solution{failure: exhaustedAdvice}
 		case trial.IsRejected && len(added) > 1:
 			isCautious = true
 		case trial.IsRejected:
 			rejected = append(rejected, added...)
 		case len(s.listObstacles(trial)) == 0:
-			return s.minimizeChanges(slices.Concat(changes, added), trial)
+			return solution{changes: slices.Concat(changes, added), trial: trial}
 		default:
 			changes, current = slices.Concat(changes, added), trial
 		}
 	}
-	return report.Advice{Fix: exhaustedAdvice}
+	return solution{failure: exhaustedAdvice}
 }
 
 // selectChanges covers requirements greedily, without the excluded changes.
@@ -148,23 +180,30 @@ func selectChanges(requirements []Requirement, excluded Requirement) (selected [
 	}
 }
 
-// minimizeChanges deletes each change without which the trial is as good as working, the trial of all changes.
-func (s *search) minimizeChanges(changes []Change, working Trial) report.Advice {
-	for index := 0; index < len(changes); {
-		remaining := slices.Delete(slices.Clone(changes), index, index+1)
+// minimizeChanges deletes each change without which the trial is as good.
+func (s *search) minimizeChanges(best solution) solution {
+	for index := 0; index < len(best.changes); {
+		remaining := slices.Delete(slices.Clone(best.changes), index, index+1)
 		trial, hasRun := s.findTrial(remaining)
-		if hasRun && !trial.IsRejected && (!trial.IsPartial || working.IsPartial) && len(s.listObstacles(trial)) == 0 {
-			changes, working = remaining, trial
+		if hasRun && !trial.IsRejected && (!trial.IsPartial || best.trial.IsPartial) && len(s.listObstacles(trial)) == 0 {
+			best = solution{changes: remaining, trial: trial}
 		} else {
 			index++
 		}
 	}
-	advice := report.Advice{IsFixVerified: !working.IsPartial}
+	return best
+}
+
+func (s solution) formatAdvice() report.Advice {
+	if s.changes == nil {
+		return report.Advice{Fix: s.failure}
+	}
+	advice := report.Advice{IsFixVerified: !s.trial.IsPartial}
 	var lines []string
-	for _, insertion := range working.Insertions {
+	for _, insertion := range s.trial.Insertions {
 		lines, advice.FixEdits = append(lines, insertion.Description), append(advice.FixEdits, insertion.Edit)
 	}
-	if working.IsPartial {
+	if s.trial.IsPartial {
 		lines = append(lines, inconclusiveNote)
 	}
 	advice.Fix = strings.Join(lines, "\n")

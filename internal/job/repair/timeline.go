@@ -5,6 +5,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -89,10 +90,17 @@ func (t *timeline) isOrdered(a, b point) bool {
 	return t.getEpoch(a) < t.getEpoch(b)
 }
 
-// findEpochEnd returns the last point of the rank of p before its next collective call.
-func (t *timeline) findEpochEnd(p point) point {
-	index, _ := slices.BinarySearch(t.epochs[p.rank], t.getEpoch(p)+1)
-	return point{p.rank, index - 1}
+// findNextSignal returns the last point after call at which no other rank can know that call has returned:
+// the start of the rank's next collective call, or of its next change to a name or to another file.
+func (t *timeline) findNextSignal(call *scriptCall) point {
+	calls := t.calls[call.Rank]
+	for _, next := range calls[call.index+1:] {
+		syncName := finding.GetSyncName(next.Call)
+		if t.getEpoch(next.getEnd()) > t.getEpoch(call.getEnd()) || syncName == "fsync_dir" || syncName != "" && next.FileID != call.FileID {
+			return next.getStart()
+		}
+	}
+	return point{call.Rank, len(calls)}
 }
 
 // findExtent returns the consecutive calls around call that are made within statement, which belongs to the

@@ -1,0 +1,111 @@
+package repair
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/input/script"
+)
+
+// newDefect returns a defect with one requirement per word, whose letters are the alternatives.
+func newDefect(id, requirements string) Defect {
+	defect := Defect{ID: id}
+	for word := range strings.FieldsSeq(requirements) {
+		var requirement Requirement
+		for _, letter := range word {
+			requirement = requirement.addChange(script.Insertion{Description: string(letter)})
+		}
+		defect.Requirements = append(defect.Requirements, requirement)
+	}
+	return defect
+}
+
+// simulatedTrial builds the trial of the insertions whose letters are in applied.
+type simulatedTrial struct {
+	Trial
+	applied string
+}
+
+func (s *simulatedTrial) hasAny(letters string) bool { return strings.ContainsAny(s.applied, letters) }
+
+// addDefectUnless adds defect unless one of letters is applied, and reports whether it did.
+func (s *simulatedTrial) addDefectUnless(letters string, defect Defect) bool {
+	if !s.hasAny(letters) {
+		s.Defects = append(s.Defects, defect)
+	}
+	return !s.hasAny(letters)
+}
+
+func runSearch(evaluate func(*simulatedTrial)) (fixes map[string]string, trialCount int) {
+	var trials []Trial
+	var ids []string
+	for next := (Change{}); ; {
+		simulated := simulatedTrial{Trial: Trial{Insertions: next}}
+		for _, insertion := range next {
+			simulated.applied += insertion.Description
+		}
+		evaluate(&simulated)
+		if trials = append(trials, simulated.Trial); len(trials) == 1 {
+			for _, defect := range simulated.Defects {
+				ids = append(ids, defect.ID)
+			}
+		}
+		advice, insertions := FindAdvice(ids, trials)
+		if next = insertions; next != nil {
+			continue
+		}
+		fixes = map[string]string{}
+		for id, entry := range advice {
+			if fixes[id] = strings.ReplaceAll(entry.Fix, "\n", ""); !entry.IsFixVerified {
+				fixes[id] = "untested " + fixes[id]
+			}
+		}
+		return fixes, len(trials) - 1
+	}
+}
+
+func TestFindAdvice(t *testing.T) {
+	for name, test := range map[string]struct {
+		evaluate           func(*simulatedTrial)
+		expected           map[string]string
+		expectedTrialCount int
+	}{
+		"one change covers two requirements": {
+			func(s *simulatedTrial) { s.addDefectUnless("c", newDefect("x", "ac bc")) }, map[string]string{"x": "c"}, 1,
+		},
+		"an unnecessary change is deleted": {
+			func(s *simulatedTrial) { s.addDefectUnless("b", newDefect("x", "a b")) }, map[string]string{"x": "b"}, 2,
+		},
+		"a new finding is repaired too": {func(s *simulatedTrial) {
+			_ = s.addDefectUnless("a", newDefect("x", "a")) || s.addDefectUnless("b", newDefect("y", "b"))
+		}, map[string]string{"x": "ab"}, 3},
+		"a rejected change is replaced": {func(s *simulatedTrial) {
+			s.IsRejected = s.hasAny("a")
+			s.addDefectUnless("ab", newDefect("x", "ab"))
+		}, map[string]string{"x": "b"}, 2},
+		"failed advice is not printed": {
+			func(s *simulatedTrial) { s.addDefectUnless("z", newDefect("x", "ab")) }, map[string]string{"x": "untested " + exhaustedAdvice}, 2,
+		},
+		"a sync uncovers a missing atomicity": {func(s *simulatedTrial) {
+			_ = s.addDefectUnless("a", newDefect("x", "a")) || s.addDefectUnless("z", Defect{ID: "y", Pattern: "rename"})
+		}, map[string]string{"x": "untested rename"}, 1},
+		"unexplorable states verify nothing": {func(s *simulatedTrial) {
+			s.IsPartial = !s.addDefectUnless("a", newDefect("x", "a"))
+		}, map[string]string{"x": "untested a" + inconclusiveNote}, 1},
+		"independent findings get their own fixes": {func(s *simulatedTrial) {
+			s.addDefectUnless("a", newDefect("x", "a"))
+			s.addDefectUnless("b", newDefect("y", "b"))
+		}, map[string]string{"x": "a", "y": "b"}, 3},
+		"two findings hide a third": {func(s *simulatedTrial) {
+			s.addDefectUnless("a", newDefect("x", "a"))
+			if s.addDefectUnless("b", newDefect("y", "b")); len(s.Defects) == 0 {
+				s.addDefectUnless("c", newDefect("z", "c"))
+			}
+		}, map[string]string{"x": "abc", "y": "abc"}, 6},
+	} {
+		if actual, trialCount := runSearch(test.evaluate); !maps.Equal(actual, test.expected) || trialCount != test.expectedTrialCount {
+			t.Errorf("%s: fixes %q after %d trials, expected %q after %d", name, actual, trialCount, test.expected, test.expectedTrialCount)
+		}
+	}
+}
