@@ -9,6 +9,8 @@ import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job/lifecycle"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/record"
@@ -47,7 +49,7 @@ func Record(t testing.TB, options workload.Options, program Program) *record.Tra
 }
 
 // JudgeCrashes runs recovery and the oracle on all crash states with the class engine, and on
-// sampleCount random ones as whole images. It returns an error unless all of them pass.
+// sampleCount random ones as whole images, and searches the restarts. It returns an error unless all of them pass.
 func JudgeCrashes(recorded *record.Trace, sampleCount int) error {
 	graph, err := persistence.Build(recorded)
 	if err != nil {
@@ -71,6 +73,13 @@ func JudgeCrashes(recorded *record.Trace, sampleCount int) error {
 	if err != nil {
 		return fmt.Errorf("some states are unexplorable: %w", err)
 	}
+	restarts, err := lifecycle.NewRunner(graph, program).Search(protocol.LifecycleRequest{}, lifecycle.Features{})
+	if err != nil {
+		return err
+	}
+	if len(restarts.Findings) > 0 {
+		return fmt.Errorf("a restart fails: %+v", restarts.Findings[0])
+	}
 	return judgeSample(graph, program, sampleCount)
 }
 
@@ -79,7 +88,7 @@ func judgeSample(graph *persistence.Graph, program task.Program, stateCount int)
 	for index := range stateCount {
 		crash := DrawCrash(graph, random)
 		hasExecuted := func(event int32) bool { return crash.Contains(graph.GetEventNode(event)) }
-		failures, limits := task.RunProgram(program, builder.Build(crash).GetDisks(), hasExecuted)
+		failures, limits := task.RunProgram(program.UseEntryPoint(), builder.Build(crash).GetDisks(), hasExecuted)
 		if len(failures) > 0 {
 			return fmt.Errorf("state %d: %s: %w; crash %+v", index, failures[0].Damage, &failures[0], graph.EncodeCrash(crash))
 		}
