@@ -20,7 +20,7 @@ var (
 // OpenDiskFile returns the file at path on the disk of server. It reads nothing.
 func OpenDiskFile(context task.Context, server int, path string) *fsview.File {
 	sectorSize := int64(pageSize)
-	if engine, isEngine := context.(classContext); isEngine {
+	if engine := getClassContext(context); engine != nil {
 		sectorSize = engine.GetSectorSize(server)
 	}
 	return fsview.NewFile("disk/"+strconv.Itoa(server)+path, sectorSize, diskFile{server, path})

@@ -25,9 +25,22 @@ type classContext interface {
 	) (content checksum.Content, isMatch, isDecided bool)
 }
 
-func hasLazyDisks(context task.Context) bool {
+// getClassContext returns nil outside the engines.
+func getClassContext(context task.Context) classContext {
 	engine, isEngine := context.(classContext)
-	return isEngine && engine.HasLazyDisks()
+	if !isEngine && !task.IsConcrete(context) {
+		// The caller has wrapped its context. A query receives the original.
+		_, _ = context.Evaluate("", func(inner task.Context) (string, error) {
+			engine, _ = inner.(classContext)
+			return "", nil
+		})
+	}
+	return engine
+}
+
+func hasLazyDisks(context task.Context) bool {
+	engine := getClassContext(context)
+	return engine != nil && engine.HasLazyDisks()
 }
 
 // followingLength is how far beyond a range the class engine looks for the data of an unknown checksum.
@@ -110,7 +123,7 @@ func (q rangeQuery) matchContent(context task.Context) (content checksum.Content
 		data, err := readBytes(context, q.file, q.offset, q.length)
 		return checksum.Content{data}, q.algorithm.ComputeSum(data) == q.sum, err
 	}
-	content, isMatch, isDecided := context.(classContext).MatchChecksum(q.getKey(), q.algorithm, q.sum,
+	content, isMatch, isDecided := getClassContext(context).MatchChecksum(q.getKey(), q.algorithm, q.sum,
 		func() []task.Element { return q.file.ListElements(q.offset, end) },
 		func() []task.Element { return q.file.ListElements(end, end+followingLength) })
 	if isDecided && (!isMatch || content != nil || !q.returnsData) {

@@ -51,6 +51,8 @@ type search struct {
 type pathOrder struct {
 	guide  *Guide
 	random *rand.Rand
+	// pathCount is the product of the numbers of alternatives of a random path.
+	pathCount float64
 }
 
 // Engine explores functions. It is not safe for concurrent use.
@@ -240,7 +242,7 @@ func (e *Engine) pushDecision(p *partition) {
 		d.end++
 	} else {
 		if e.random != nil {
-			d.current += e.random.IntN(d.end - first)
+			d.current += e.drawAlternative(d.end - first)
 		}
 		e.recordChoice(&d)
 	}

@@ -59,13 +59,21 @@ func (e *Engine) isGuidedPointKnown() bool {
 // estimate of the number of paths.
 func (e *Engine) RunRandomPath(random *rand.Rand, condition guard.Guard, run func()) (pathCount float64) {
 	e.RunWithOnlyAssumption(condition, func() {
-		e.runPaths(pathOrder{random: random}, run, func() {
-			pathCount = 1
-			for ; len(e.decisions) > 0; e.popDecision() {
-				last := &e.decisions[len(e.decisions)-1]
-				pathCount *= float64(last.end - last.first)
+		e.runPaths(pathOrder{random: random, pathCount: 1}, run, func() {
+			for pathCount = e.pathCount; len(e.decisions) > 0; {
+				e.popDecision()
 			}
 		})
 	})
 	return pathCount
+}
+
+// maximumPathCount exceeds every budget. A random run that reaches it ends with a panic, which run must recover.
+const maximumPathCount = 1 << 64
+
+func (e *Engine) drawAlternative(alternativeCount int) int {
+	if e.pathCount *= float64(alternativeCount); e.pathCount > maximumPathCount {
+		panic("the estimate of the number of paths is at its maximum")
+	}
+	return e.random.IntN(alternativeCount)
 }

@@ -49,6 +49,8 @@ type resolver struct {
 	bytes           branch.Variable[string]
 	lengthChanges   []assignment[int64]
 	byteAssignments []assignment[string]
+	selectedLayers  []*editLayer
+	extensionRuns   []extensionRun
 }
 
 func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
@@ -183,7 +185,7 @@ func (r *resolver) resolveBytes(c *content, x extent) *branch.Variable[string] {
 			cases.Add(data[:length], r.table.And(hasLength, hasData))
 		}
 	}
-	for _, layer := range c.layers[trimCount:] {
+	for _, layer := range r.selectLayers(c.layers[trimCount:], x) {
 		applyLayer(r.table, cases, &r.bytes, layer, x, editBytes)
 	}
 	return cases.Build(r.table)

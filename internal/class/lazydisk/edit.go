@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zeebo/xxh3"
+
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
 )
@@ -33,6 +35,10 @@ func editLength(length int64, edits []edit, x extent) int64 {
 // editBytes returns the bytes of x after edits, given those before. x is inside one sector.
 func editBytes(data string, edits []edit, x extent) string {
 	for index, e := range edits {
+		if e.offset <= x.start && e.offset+int64(len(e.data)) >= x.end {
+			data = e.data[x.start-e.offset : x.end-e.offset]
+			continue
+		}
 		data = slicePadded(data, 0, editLength(int64(len(data)), edits[index:index+1], x))
 		if from, to := x.clipSize(e.offset), x.clipSize(e.offset+int64(len(e.data))); from < to {
 			data = data[:from] + e.data[x.start+from-e.offset:x.start+to-e.offset] + data[to:]
@@ -54,6 +60,8 @@ type editLayer struct {
 	unions []guard.Guard
 	// isTrimOnly means that each group is one trim. The groups are then sorted by offset.
 	isTrimOnly bool
+	// written contains all edits. It is wholeFile if one is a trim.
+	written extent
 }
 
 // applyLayer replaces cases, the value of x before layer, by its value after layer, given the effect
@@ -74,13 +82,36 @@ func applyLayer[T comparable](
 	}
 	cases.BuildInto(table, before)
 	cases.Clear()
+	// results has one row per value, with one element per group.
+	var buffer [16]T
+	results := buffer[:0]
+	for value := range before.VisitCases {
+		for _, group := range groups {
+			results = append(results, applyEdits(value, group.edits, x))
+		}
+	}
+	// A group is blind if its result does not depend on the value.
+	isBlind := make([]bool, len(groups))
+	for index, result := range results {
+		group := index % len(groups)
+		isBlind[group] = index == group || isBlind[group] && result == results[group]
+	}
+	row := results
 	for value, hasValue := range before.VisitCases {
-		cases.Add(value, table.And(hasValue, edited.Not()))
-		for _, group := range slices.Backward(groups) {
-			if group.condition != guard.False {
-				cases.Add(applyEdits(value, group.edits, x), table.And(hasValue, group.condition))
+		isChanged := slices.ContainsFunc(row[:len(groups)], func(result T) bool { return result != value })
+		if isChanged {
+			cases.Add(value, table.And(hasValue, edited.Not()))
+		} else {
+			cases.Add(value, hasValue)
+		}
+		for index, group := range slices.Backward(groups) {
+			if isBlind[index] && len(row) == len(results) {
+				cases.Add(row[index], group.condition)
+			} else if !isBlind[index] && isChanged {
+				cases.Add(row[index], table.And(hasValue, group.condition))
 			}
 		}
+		row = row[len(groups):]
 	}
 }
 
@@ -97,8 +128,8 @@ type editLog struct {
 
 	// local is the current run's edits. pending holds the task's finished runs, keyed as in sequences.
 	local     []edit
-	pending   branch.Cases[string]
-	sequences map[string][]edit
+	pending   branch.Cases[xxh3.Uint128]
+	sequences map[xxh3.Uint128][]edit
 }
 
 func (l *editLog) addEdits(engine *branch.Engine, edits ...edit) {
@@ -110,30 +141,40 @@ func (l *editLog) addEdits(engine *branch.Engine, edits ...edit) {
 
 // EndRun implements branch.Location.
 func (l *editLog) EndRun(runIndex int, path guard.Guard) {
-	var key []byte
-	for _, e := range l.local {
-		key = fmt.Appendf(key, "%t %d %d %s", e.isTrim, e.offset, len(e.data), e.data)
+	edits := l.local
+	if l.local = nil; path == guard.False {
+		return
+	}
+	var key xxh3.Uint128
+	for _, e := range edits {
+		key = xxh3.Hash128(fmt.Append(nil, key, e.isTrim, e.offset, xxh3.HashString128(e.data)))
 	}
 	if l.sequences == nil {
-		l.sequences = map[string][]edit{}
+		l.sequences = map[xxh3.Uint128][]edit{}
 	}
-	l.sequences[string(key)], l.local = l.local, nil
-	l.pending.AddAt(runIndex, string(key), path)
+	l.sequences[key] = edits
+	l.pending.AddAt(runIndex, key, path)
 }
 
 // Commit implements branch.Location.
 func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 	keys, guards := l.pending.Merge(table)
 	sequences := l.sequences
-	l.pending, l.sequences = branch.Cases[string]{}, nil
+	l.pending, l.sequences = branch.Cases[xxh3.Uint128]{}, nil
 	if len(keys) == 0 {
 		return
 	}
-	layer := &editLayer{isTrimOnly: true, unions: []guard.Guard{guard.False}}
+	layer := &editLayer{isTrimOnly: true, written: extent{wholeFile.end, 0}, unions: []guard.Guard{guard.False}}
 	for index, key := range keys {
 		edits := sequences[key]
 		layer.groups = append(layer.groups, editGroup{edits, guards[index]})
 		layer.isTrimOnly = layer.isTrimOnly && len(edits) == 1 && edits[0].isTrim
+		for _, e := range edits {
+			layer.written = extent{min(layer.written.start, e.offset), max(layer.written.end, e.offset+int64(len(e.data)))}
+			if e.isTrim {
+				layer.written = wholeFile
+			}
+		}
 	}
 	slices.SortStableFunc(layer.groups, func(a, b editGroup) int { return cmp.Compare(a.edits[0].offset, b.edits[0].offset) })
 	union := guard.False

@@ -1,0 +1,111 @@
+package designs
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/mutants"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+const workloadDirectory = "testdata/workloads"
+
+// binaryDirectory holds crashcut.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	binaryDirectory = testutil.BuildPrograms("../../cmd/crashcut")
+	defer os.RemoveAll(binaryDirectory)
+	m.Run()
+}
+
+// checkBuild compiles build, and returns the reports of its workload, or of all workloads if it names none.
+func checkBuild(t *testing.T, build mutants.Mutant) (reports []report.Report) {
+	targetPath := filepath.Join(t.TempDir(), "target")
+	if err := build.BuildTarget(t.Context(), targetPath); err != nil {
+		t.Fatal(err)
+	}
+	arguments := []string{"check", "--json", "--quiet", "-j", "2", "--target", targetPath, "--model", cmp.Or(build.Model, stripefs.DefaultModel)}
+	arguments = append(append(arguments, build.Flags...), filepath.Join(workloadDirectory, build.Workload))
+	var stderr strings.Builder
+	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "crashcut"), arguments...)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	const exitBadInput = 2
+	if command.ProcessState.ExitCode() == exitBadInput || len(output) == 0 {
+		t.Fatalf("crashcut %q: %v\n%s", arguments, err, &stderr)
+	}
+	for line := range bytes.Lines(output) {
+		var parsed report.Report
+		if err := json.Unmarshal(line, &parsed); err != nil || parsed.Status != report.Complete {
+			t.Fatalf("the report is %s (%v), expected a complete job", line, err)
+		}
+		reports = append(reports, parsed)
+	}
+	return reports
+}
+
+// formatOrdering returns the text that mutants.Mutant.Ordering matches.
+func formatOrdering(ordering report.Ordering) string {
+	formatSide := func(side report.Operation) string { return strings.TrimSuffix(side.Call+"/"+side.DiskCall, "/") }
+	return fmt.Sprint(ordering.Kind, " ", formatSide(ordering.First), " ", formatSide(ordering.Second))
+}
+
+// A correct form is fully evaluated and passes. A bug has the expected cause, on one server.
+func TestDesigns(t *testing.T) {
+	t.Parallel()
+	for _, design := range ListDesigns() {
+		for _, build := range design.ListBuilds() {
+			if testing.Short() && build.Name != storageLog.Name {
+				continue
+			}
+			t.Run(build.Name, func(t *testing.T) {
+				t.Parallel()
+				for _, result := range checkBuild(t, build) {
+					if build.Expected != mutants.Passed {
+						checkFindings(t, build, result.Findings)
+					} else if len(result.Findings)+len(result.Unexplorable) > 0 {
+						t.Errorf("%s has the findings %+v and the unexplorable states %+v", result.Name, result.Findings, result.Unexplorable)
+					}
+				}
+			})
+		}
+	}
+}
+
+func checkFindings(t *testing.T, bug mutants.Mutant, findings []report.Finding) {
+	if len(findings) == 0 || len(findings) > 1+bug.ExtraFindingCount {
+		t.Errorf("%d findings, expected 1 to %d", len(findings), 1+bug.ExtraFindingCount)
+	}
+	expectedOrdering := regexp.MustCompile("^(?:" + bug.Ordering + ")$")
+	for _, finding := range findings {
+		ordering := formatOrdering(finding.Orderings[0])
+		if finding.Layer != string(bug.Expected) || !expectedOrdering.MatchString(ordering) || len(finding.CrashedServers) > 1 {
+			t.Errorf("%q has the layer %s and the ordering %q on %q, expected %s and %q on one server",
+				finding.Title, finding.Layer, ordering, finding.CrashedServers, bug.Expected, bug.Ordering)
+		}
+	}
+}
+
+func TestOwnChecksumCodeIsToldTheLineAndTheCallToUse(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles a target")
+	}
+	build := mutants.Mutant{Edits: slices.Concat(storageLog.Edits, ownRecordFormat), Workload: "truncate.star", Flags: smallBudgetFlags}
+	result := checkBuild(t, build)[0]
+	if len(result.Findings) > 0 || len(result.Unexplorable) == 0 ||
+		!strings.HasPrefix(result.Unexplorable[0].Source, "stripefs/log_crc32.go:") || !strings.Contains(result.Unexplorable[0].Reason, "verified.ReadRange") {
+		t.Errorf("the findings are %+v and the unexplorable states %+v, expected only advice", result.Findings, result.Unexplorable)
+	}
+}
