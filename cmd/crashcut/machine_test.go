@@ -41,18 +41,23 @@ func (w *workspace) writeValidator(script string) {
 
 // startWorker adds a worker to the cluster. shellSetup runs first, in the worker's own mount namespace.
 func (w *workspace) startWorker(name, shellSetup string, flags ...string) {
-	worker := w.newCommand(append([]string{"worker", "--credentials", "cluster/credentials/worker.json", "--data-directory", name, "--name", name}, flags...)...)
-	command := exec.Command("unshare", append([]string{"--map-root-user", "--mount", "sh", "-c", shellSetup + ` && exec "$@"`, "sh"}, worker.Args...)...)
+	worker := w.newCommand(
+		append([]string{"worker", "--credentials", "cluster/credentials/worker.json", "--data-directory", name, "--name", name}, flags...)...)
+	command := exec.Command(
+		"unshare",
+		append([]string{"--map-root-user", "--mount", "sh", "-c", shellSetup + ` && exec "$@"`, "sh"}, worker.Args...)...)
 	command.Dir, command.SysProcAttr, command.Stderr = worker.Dir, worker.SysProcAttr, w.Output()
 	w.requireSuccess(command.Start())
 	w.Cleanup(func() { w.requireSuccess(errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait())) })
-	testutil.WaitUntil(w.T, "worker "+name+" is listed", func() bool { return strings.Contains(w.runCommand(0, "nodes").stdout, "\n"+name+" ") })
+	testutil.WaitUntil(w.T, "worker "+name+" is listed",
+		func() bool { return strings.Contains(w.runCommand(0, "nodes").stdout, "\n"+name+" ") })
 }
 
 func TestOnlyHermeticResultsAreReused(t *testing.T) {
 	w := newWorkspace(t)
 	w.importWrappedChecker()
-	w.startCommand("cluster", "up", "--coordinators", "1", "--workers", "1", "--data-directory", "cluster", "--sandbox-read", w.getPath("tools"))
+	w.startCommand("cluster", "up", "--coordinators", "1", "--workers", "1", "--data-directory", "cluster", "--sandbox-read",
+		w.getPath("tools"))
 	// Windows editors save the configuration as UTF-16.
 	configuration, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(w.readFile("cluster/client.json"))
 	w.requireSuccess(err)
@@ -73,7 +78,8 @@ func TestConditionOfAWorkerIsNoVerdict(t *testing.T) {
 	w := newWorkspace(t)
 	w.importWrappedChecker()
 	w.startCluster() // Its workers cannot read the validator.
-	w.startWorker("full", "mkdir scratch && mount -t tmpfs -o size=40k tmpfs scratch", "--scratch-directory", "scratch", "--sandbox-read", w.getPath("tools"))
+	w.startWorker("full", "mkdir scratch && mount -t tmpfs -o size=40k tmpfs scratch", "--scratch-directory", "scratch",
+		"--sandbox-read", w.getPath("tools"))
 	stopped := w.parseReports(w.runCommand(3, "submit", "wrapped.trace", "--json").stdout, 1)[0]
 	if w.requireText(stopped.Error, "validate: "); stopped.Status != report.Incomplete || len(stopped.Findings) > 0 {
 		t.Fatalf("without a suitable worker the report is %+v", stopped)

@@ -91,5 +91,6 @@ func (c *connection) reportJobs(ctx context.Context, output *reporter, isWaiting
 			return withExitStatus(output.status, nil)
 		}
 	}
-	return output.writeReports(ctx, jobOrigin{c, formatOptionalFlag("config", c.configFlag), render.FormatDownloadCommand})
+	flags := formatOptionalFlag("config", c.configFlag)
+	return output.writeReports(ctx, jobOrigin{c, flags, func(jobID string) string { return render.FormatDownloadCommand(jobID, flags...) }})
 }

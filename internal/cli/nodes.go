@@ -42,11 +42,9 @@ func newNodesCommand() *cobra.Command {
 	}
 	addConfigFlag(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object")
-	command.AddCommand(
-		newNodesWaitCommand(),
+	command.AddCommand(newNodesWaitCommand(),
 		newDrainCommand("drain", "Give workers no new units, and wait until their running units have finished", true),
-		newDrainCommand("undrain", "Give drained workers units again", false),
-	)
+		newDrainCommand("undrain", "Give drained workers units again", false))
 	return command
 }
 
@@ -114,7 +112,8 @@ func waitUntilRedundant(command *cobra.Command, coordinators *client.Client, tim
 			isAbnormal := node.State == api.NodeCatchingUp || node.State == api.NodeUnreachable
 			if condition := string(node.State) + node.Blobs.Error; isAbnormal && printed[node.Address] != condition {
 				printed[node.Address] = condition
-				fmt.Fprintf(command.ErrOrStderr(), "waiting for %s: %s; blobs: %s\n", render.EscapeText(node.Address), node.State, describeBlobs(node.Blobs))
+				fmt.Fprintf(command.ErrOrStderr(), "waiting for %s: %s; blobs: %s\n", render.EscapeText(node.Address), node.State,
+					describeBlobs(node.Blobs))
 			}
 		}
 	})

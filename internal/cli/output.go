@@ -75,7 +75,7 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 		r.addErrors(render.WriteText(r.stdout, batch, render.IsTerminal(r.stdout) && os.Getenv("NO_COLOR") == ""))
 	}
 	r.writeFile(r.flags.junitPath, func(output io.Writer) error { return render.WriteJUnit(output, batch) })
-	r.writeFile(r.flags.htmlPath, func(output io.Writer) error { return web.WriteFile(ctx, output, batch, jobs, origin.blobs) })
+	r.writeFile(r.flags.htmlPath, func(output io.Writer) error { return web.WriteFile(ctx, output, r.title, batch, jobs, origin.blobs) })
 	return withExitStatus(r.status, nil)
 }
 

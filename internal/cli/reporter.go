@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,6 +56,8 @@ type reporter struct {
 	flags          reportFlags
 	stdout, stderr io.Writer
 	risks          triage.Risks
+	// title names the command and its first arguments.
+	title string
 	// baseline is nil if there is no earlier batch.
 	baseline []report.Report
 	// witnessOwners maps a witness file name to a job ID. writeReports sets it before it writes witnesses.
@@ -74,6 +77,7 @@ type reporter struct {
 // The caller must call endRun.
 func newReporter(command *cobra.Command, flags reportFlags) (*reporter, error) {
 	r := &reporter{flags: flags, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr()}
+	r.title = fmt.Sprintf("crashcut %s %.80s", command.Name(), strings.Join(command.Flags().Args(), " "))
 	if flags.timeout < 0 {
 		return nil, fmt.Errorf("--timeout is %s; expected a positive duration", flags.timeout)
 	}

@@ -2,29 +2,39 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"strconv"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/submit"
+	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/web"
 )
+
+// defaultWebPort is the same for all developers, so that one's links work for the others.
+const defaultWebPort = 7410
 
 func newWebCommand() *cobra.Command {
 	var port uint16
 	command := &cobra.Command{
-		Use:   "web",
+		Use:   "web [JOB | LINK]",
 		Short: "Let a browser on this machine read the cluster's web page",
-		Long: "Forward a loopback port to the page that the coordinators serve, with your credential, until\n" +
-			"interrupted. The URL that is printed holds a random token; without it, nothing is served.",
-		Args: requireArguments(0, 0),
-		RunE: func(command *cobra.Command, _ []string) error {
+		Long: `Serve the cluster's page on a loopback port, with your credential, until interrupted. Open the printed
+URL once in each browser: it holds your token. The page's own links hold none, and work for every
+developer who runs this command on the same port. With a job ID, or a LINK with another port, the
+printed URL leads there.`,
+		Args: requireArguments(0, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
 			cluster, err := openCluster(command)
 			if err != nil {
 				return err
@@ -34,21 +44,66 @@ func newWebCommand() *cobra.Command {
 			if _, err := cluster.ListPeers(command.Context()); err != nil {
 				return err
 			}
-			listener, err := (&net.ListenConfig{}).Listen(command.Context(), "tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
+			listener, err := listenOnLoopback(command, port)
 			if err != nil {
 				return err
 			}
-			proxy := &web.Proxy{Token: rand.Text(), Client: cluster.Credential.NewHTTPClient(credentials.Coordinator), Coordinators: cluster.GetCoordinators()}
-			server := &http.Server{Handler: proxy, ReadHeaderTimeout: 10 * time.Second}
-			defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()
-			fmt.Fprintf(command.OutOrStdout(), "http://%s/%s/\n", listener.Addr(), proxy.Token)
-			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-				return withExitStatus(exitError, err)
-			}
-			return nil
+			defer listener.Close()
+			return cluster.servePage(command, listener, formatFragment(arguments))
 		},
 	}
 	addConfigFlag(command)
-	command.Flags().Uint16Var(&port, "port", 0, "listen on this loopback `PORT` (0: any free one)")
+	command.Flags().Uint16Var(&port, "port", defaultWebPort, "listen on this loopback `PORT` (0: any free one)")
 	return command
+}
+
+// listenOnLoopback takes any free port if the default one is in use, as it is for the second developer on a machine.
+func listenOnLoopback(command *cobra.Command, port uint16) (net.Listener, error) {
+	listener, err := net.Listen("tcp4", fmt.Sprint("127.0.0.1:", port))
+	if errors.Is(err, syscall.EADDRINUSE) && port != 0 && !command.Flags().Changed("port") {
+		fmt.Fprintf(command.ErrOrStderr(), "crashcut: port %d is in use; paste a colleague's link into the page's \"Go to\" field\n", port)
+		return listenOnLoopback(command, 0)
+	}
+	return listener, err
+}
+
+// formatFragment returns the URL fragment of the page that the optional JOB or LINK argument names.
+func formatFragment(arguments []string) string {
+	if len(arguments) == 0 {
+		return ""
+	}
+	if _, fragment, isLink := strings.Cut(arguments[0], "#"); isLink {
+		return "#" + render.EscapeText(fragment)
+	}
+	return "#job=" + url.QueryEscape(arguments[0])
+}
+
+func (c *connection) servePage(command *cobra.Command, listener net.Listener, fragment string) (err error) {
+	configPath := c.configFlag
+	if configPath != "" { // The page's commands may run in any directory.
+		if configPath, err = filepath.Abs(configPath); err != nil {
+			return err
+		}
+	}
+	token := c.Credential.DeriveToken("web page")
+	views := web.NewHandler(pageSource{c.Connection}, formatOptionalFlag("config", configPath)...)
+	server := &http.Server{Handler: web.RequireToken(token, views), ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()
+	fmt.Fprintf(command.OutOrStdout(), "http://%s/%s/%s\n", listener.Addr(), token, fragment)
+	if err := server.Serve(web.UserListener{Listener: listener, UserID: os.Geteuid()}); !errors.Is(err, http.ErrServerClosed) {
+		return withExitStatus(exitError, err)
+	}
+	return nil
+}
+
+// pageSource keeps a downloaded trace only for the duration of one request.
+type pageSource struct{ *submit.Connection }
+
+// GetBlobPath implements web.Blobs.
+func (s pageSource) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
+	path, err := s.DownloadFile(ctx, hash)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = os.Remove(path) }) // Close removes whatever is left.
+	}
+	return path, err
 }

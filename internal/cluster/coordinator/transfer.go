@@ -18,8 +18,7 @@ const (
 	// serve asks every coordinator who leads, several times in this period.
 	contactWindow = api.HeartbeatInterval * 3 / 2
 	// isolationCheckCount consecutive checks must find that a follower has more workers than the leader.
-	// They span the time that the workers need to find a new leader.
-	isolationCheckCount = 3
+	isolationCheckCount = 2
 )
 
 var getHealth = api.Method[api.Empty, peerHealth]{Name: "get-health"}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -32,7 +33,8 @@ type Connection struct {
 
 	blobs *blobstore.Client
 	// blobPaths maps the hash of a blob that is on this machine to its path.
-	blobPaths sync.Map
+	blobPaths     sync.Map
+	downloadCount atomic.Int64
 
 	scratchMutex sync.Mutex
 	scratch      *execution.ScratchRoot
@@ -74,15 +76,23 @@ func (c *Connection) GetBlobPath(ctx context.Context, hash digest.Hash) (string,
 	if path, exists := c.blobPaths.Load(hash); exists {
 		return path.(string), nil
 	}
+	path, err := c.DownloadFile(ctx, hash)
+	if err == nil {
+		c.blobPaths.Store(hash, path)
+	}
+	return path, err
+}
+
+// DownloadFile returns a new file in the scratch directory that holds the blob. The caller may remove it.
+func (c *Connection) DownloadFile(ctx context.Context, hash digest.Hash) (string, error) {
 	directory, err := c.GetScratchDirectory()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(directory, hash.String())
+	path := filepath.Join(directory, fmt.Sprintf("%s.%d", hash, c.downloadCount.Add(1)))
 	if err := c.retryTransfer(ctx, func() error { return c.blobs.DownloadFile(ctx, hash, path) }); err != nil {
 		return "", fmt.Errorf("download of blob %s: %w", hash, err)
 	}
-	c.blobPaths.Store(hash, path)
 	return path, nil
 }
 

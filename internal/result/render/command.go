@@ -9,13 +9,16 @@ import (
 const DefaultWitnessDirectory = "witnesses"
 
 // FormatDownloadCommand returns the command that writes the witnesses of a job on a cluster.
-func FormatDownloadCommand(jobID string) string {
-	return "crashcut report " + QuoteArgument(jobID) + " --witness-directory " + DefaultWitnessDirectory
+func FormatDownloadCommand(jobID string, flags ...string) string {
+	return appendFlags("crashcut report "+QuoteArgument(jobID)+" --witness-directory "+DefaultWitnessDirectory, flags)
 }
 
 // FormatReplayCommand returns the command that replays a witness.
 func FormatReplayCommand(witnessPath string, flags ...string) string {
-	command := "crashcut replay " + QuoteArgument(witnessPath)
+	return appendFlags("crashcut replay "+QuoteArgument(witnessPath), flags)
+}
+
+func appendFlags(command string, flags []string) string {
 	for _, flag := range flags {
 		command += " " + QuoteArgument(flag)
 	}

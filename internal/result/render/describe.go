@@ -73,6 +73,15 @@ func formatFailedCount(jobReport report.Report, count report.Count) string {
 	return FormatCount(count)
 }
 
+// DescribeUnexplorable returns the count, the reason and the source of entry.
+func DescribeUnexplorable(entry report.Unexplorable) string {
+	text := fmt.Sprintf("%s states: %s", FormatCount(entry.States), entry.Reason)
+	if entry.Source != "" {
+		text += " (" + entry.Source + ")"
+	}
+	return text
+}
+
 // DescribeLimits returns why states of a job have no verdict.
 func DescribeLimits(jobReport report.Report) []Field {
 	var fields []Field
@@ -80,11 +89,7 @@ func DescribeLimits(jobReport report.Report) []Field {
 		fields = append(fields, Field{"Reason", jobReport.Error})
 	}
 	for _, entry := range jobReport.Unexplorable {
-		text := fmt.Sprintf("%s states: %s", FormatCount(entry.States), entry.Reason)
-		if entry.Source != "" {
-			text += " (" + entry.Source + ")"
-		}
-		fields = append(fields, Field{"Unexplorable", text})
+		fields = append(fields, Field{"Unexplorable", DescribeUnexplorable(entry)})
 	}
 	if len(jobReport.Unexplorable) > 0 && triage.HasAllFindings(jobReport) {
 		fields = append(fields, Field{"Note", "The findings are complete; only their counts are lower bounds. Raise --tally-budget for exact counts."})
@@ -173,14 +178,15 @@ func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
 }
 
 func describeOperation(role string, operation report.Operation) string {
-	text := fmt.Sprintf("%-9s %s", role, formatCall(operation.Call, operation.Path, operation.Source))
+	text := fmt.Sprintf("%-9s %s", role, FormatCall(operation.Call, operation.Path, operation.Source))
 	if operation.Server != "" {
-		text += fmt.Sprintf("\n%-9s on %s: %s", "", EscapeText(operation.Server), formatCall(operation.DiskCall, operation.DiskPath, operation.DiskSource))
+		text += fmt.Sprintf("\n%-9s on %s: %s", "", EscapeText(operation.Server), FormatCall(operation.DiskCall, operation.DiskPath, operation.DiskSource))
 	}
 	return text
 }
 
-func formatCall(name, path, source string) string {
+// FormatCall returns a call's name with its path and its source line, of which either may be empty.
+func FormatCall(name, path, source string) string {
 	if path != "" {
 		name += " " + path
 	}

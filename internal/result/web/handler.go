@@ -1,10 +1,14 @@
+// Package web shows batches, jobs and findings in a browser: live from a cluster, or as one
+// self-contained file. Both forms use the same page and the same views.
 package web
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -14,9 +18,10 @@ import (
 	"lakemoor.example/crashcut/internal/result/witness"
 )
 
-// Source is the state of a cluster.
+// Source is the state of a cluster: a coordinator, or a client of one.
 type Source interface {
 	GetJobs(ctx context.Context, query api.JobQuery) (api.JobList, error)
+	GetCauses(ctx context.Context, query api.CauseQuery) ([]api.CauseHistory, error)
 	ListBatches(ctx context.Context) ([]api.Batch, error)
 	ListNodes(ctx context.Context) (api.NodeList, error)
 	Blobs
@@ -24,23 +29,24 @@ type Source interface {
 
 type handler struct {
 	source Source
-	// timelineSlot admits one timeline at a time, which bounds the memory for traces on a coordinator.
+	// commandFlags are appended to the commands that the page suggests.
+	commandFlags []string
+	// timelineSlot admits one timeline at a time, which bounds the memory for traces.
 	timelineSlot chan struct{}
 }
 
 // NewHandler returns the read-only live page. It does no authentication. All its links are
 // relative, so it works under any path prefix that the caller strips.
-func NewHandler(source Source) http.Handler {
-	h := handler{source, make(chan struct{}, 1)}
+func NewHandler(source Source, commandFlags ...string) http.Handler {
+	h := handler{source, commandFlags, make(chan struct{}, 1)}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		setHeaders(writer, "text/html; charset=utf-8")
-		_ = writePage(writer, nil) // A write fails only if the browser has gone.
-	})
-	mux.Handle("GET /views/cluster", serveView(h.getCluster))
-	mux.Handle("GET /views/batch", serveView(h.getBatch))
+	mux.Handle("GET /{$}", servePage(pageConfig{}))
+	mux.Handle("GET /views/cluster", serveView(h.getClusterView))
+	mux.Handle("GET /views/batch", serveView(h.getBatchView))
+	mux.Handle("GET /views/causes", serveView(h.getCauseList))
+	mux.Handle("GET /views/causes/{id}", serveView(h.getCauseView))
 	mux.Handle("GET /views/jobs/{id}", serveView(h.getJobView))
-	mux.Handle("GET /views/jobs/{id}/timeline", serveView(h.getTimeline))
+	mux.Handle("GET /views/jobs/{id}/timelines/{finding}", serveView(h.getTimeline))
 	return mux
 }
 
@@ -53,24 +59,27 @@ func setHeaders(writer http.ResponseWriter, contentType string) {
 	header.Set("Cache-Control", "no-store")
 }
 
+func servePage(config pageConfig) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		setHeaders(writer, "text/html; charset=utf-8")
+		_ = writePage(writer, config) // A write fails only if the browser has closed the connection.
+	}
+}
+
+// serveView sends the result of getView as JSON. A nil view means that the page has the current one.
 func serveView(getView func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		setHeaders(writer, "application/json")
 		view, err := getView(request)
 		if err != nil {
-			failure := api.ToError(err)
-			view = failure
-			if failure.Code == api.NotLeader || failure.Code == api.Unavailable {
-				writer.WriteHeader(http.StatusServiceUnavailable)
-			} else {
-				writer.WriteHeader(http.StatusBadRequest)
-			}
+			api.WriteError(writer, request, err)
+			return
 		}
-		_ = json.NewEncoder(writer).Encode(view) // A write fails only if the browser has gone.
+		_ = json.NewEncoder(writer).Encode(view) // A write fails only if the browser has closed the connection.
 	}
 }
 
-func (h handler) getCluster(request *http.Request) (any, error) {
+func (h handler) getClusterView(request *http.Request) (any, error) {
 	batches, err := h.source.ListBatches(request.Context())
 	if err != nil {
 		return nil, err
@@ -82,44 +91,109 @@ func (h handler) getCluster(request *http.Request) (any, error) {
 	}{batches, nodes}, err
 }
 
-// listReports returns the reports of one batch. The empty name stands for the jobs without a batch.
-func (h handler) listReports(ctx context.Context, developer, name string) ([]report.Report, error) {
-	list, err := h.source.GetJobs(ctx, api.JobQuery{JobSelection: api.JobSelection{Batch: name, Developer: developer}})
-	var reports []report.Report
-	for _, current := range slices.DeleteFunc(list.Jobs, func(current api.Job) bool { return current.Batch != name }) {
-		reports = append(reports, current.Report)
-	}
-	slices.SortStableFunc(reports, func(a, b report.Report) int { return strings.Compare(a.Name, b.Name) })
-	return reports, err
+// listJobs returns the jobs of one batch by name. The empty batch name stands for the jobs without a batch.
+func (h handler) listJobs(ctx context.Context, query api.JobQuery) (api.JobList, error) {
+	list, err := h.source.GetJobs(ctx, query)
+	list.Jobs = slices.DeleteFunc(list.Jobs, func(current api.Job) bool { return current.Batch != query.Batch })
+	slices.SortStableFunc(list.Jobs, func(a, b api.Job) int { return strings.Compare(a.Report.Name, b.Report.Name) })
+	return list, err
 }
 
-func (h handler) getBatch(request *http.Request) (any, error) {
-	query := request.URL.Query()
-	reports, err := h.listReports(request.Context(), query.Get("developer"), query.Get("name"))
+func listCurrentReports(jobs []api.Job) (reports []report.Report) {
+	for _, current := range jobs {
+		if current.ReplacedBy == "" {
+			reports = append(reports, current.Report)
+		}
+	}
+	return reports
+}
+
+// hasChanged reports whether a job of any of selections has changed since the ledger had the given revision.
+func (h handler) hasChanged(ctx context.Context, revision uint64, selections []api.JobSelection) (bool, error) {
+	for _, selection := range selections {
+		list, err := h.listJobs(ctx, api.JobQuery{JobSelection: selection, ChangedAfter: revision, OmitFindings: true})
+		if err != nil || len(list.Jobs) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (h handler) getBatchView(request *http.Request) (any, error) {
+	ctx, query := request.Context(), request.URL.Query()
+	selections := []api.JobSelection{{Developer: query.Get("developer"), Batch: query.Get("name")}}
+	if baseline := query.Get("baseline"); baseline != "" {
+		selections = append(selections, api.JobSelection{Developer: query.Get("developer"), Batch: baseline})
+	}
+	if revision, err := strconv.ParseUint(query.Get("revision"), 10, 64); err == nil {
+		if hasChanged, err := h.hasChanged(ctx, revision, selections); !hasChanged {
+			return nil, err
+		}
+	}
+	list, err := h.listJobs(ctx, api.JobQuery{JobSelection: selections[0]})
 	if err != nil {
 		return nil, err
 	}
-	batch := render.Batch{Reports: reports, Causes: triage.GroupCauses(reports)}
-	if query.Get("baseline") != "" {
-		earlier, err := h.listReports(request.Context(), query.Get("developer"), query.Get("baseline"))
+	batch := render.Batch{Reports: listCurrentReports(list.Jobs)}
+	if batch.Causes = triage.GroupCauses(batch.Reports); len(selections) > 1 {
+		earlier, err := h.listJobs(ctx, api.JobQuery{JobSelection: selections[1]})
 		if err != nil {
 			return nil, err
 		}
-		batch.Causes = triage.CompareBatches(earlier, reports)
+		batch.Causes = triage.CompareBatches(listCurrentReports(earlier.Jobs), batch.Reports)
 	}
-	return newBatchView(batch, func(index int) string { return reports[index].JobID }), nil
+	histories, err := h.getHistories(ctx, batch.Causes)
+	if err != nil {
+		return nil, err
+	}
+	view := viewBuilder{batch: batch, histories: histories}.newBatchView(list.Jobs)
+	batches, err := h.source.ListBatches(ctx)
+	for _, other := range batches {
+		if other.Name != "" && other.Name != view.Name && other.Developer == view.Developer && other.SubmittedAt.Before(view.SubmittedAt) {
+			view.EarlierBatches = append(view.EarlierBatches, other.Name)
+		}
+	}
+	view.Revision = list.Revision
+	return view, err
+}
+
+func (h handler) getHistories(ctx context.Context, causes []triage.Cause) (map[string]*api.CauseHistory, error) {
+	if len(causes) == 0 {
+		return nil, nil
+	}
+	var query api.CauseQuery
+	for _, cause := range causes {
+		query.IDs = append(query.IDs, cause.ID)
+	}
+	list, err := h.source.GetCauses(ctx, query)
+	histories := map[string]*api.CauseHistory{}
+	for _, history := range list {
+		histories[history.ID] = &history
+	}
+	return histories, err
+}
+
+func (h handler) getCauseList(request *http.Request) (any, error) {
+	histories, err := h.source.GetCauses(request.Context(), api.CauseQuery{})
+	return append([]api.CauseHistory{}, histories...), err
+}
+
+func (h handler) getCauseView(request *http.Request) (any, error) {
+	id := request.PathValue("id")
+	histories, err := h.source.GetCauses(request.Context(), api.CauseQuery{IDs: []string{id}, ListsOccurrences: true})
+	if len(histories) == 0 {
+		return nil, cmp.Or[error](err, api.NewError(api.NotFound, "no job has had the finding %.100q", id))
+	}
+	return histories[0], nil
 }
 
 func (h handler) getJob(request *http.Request) (api.Job, error) {
 	id := request.PathValue("id")
 	list, err := h.source.GetJobs(request.Context(), api.JobQuery{JobSelection: api.JobSelection{JobIDs: []string{id}}})
-	if err != nil {
-		return api.Job{}, err
-	}
 	if len(list.Jobs) != 1 {
-		return api.Job{}, api.NewError(api.NotFound, "job %q does not exist", id)
+		return api.Job{}, cmp.Or[error](err, api.NewError(api.NotFound, "job %.100q does not exist", id))
 	}
-	return list.Jobs[0], nil
+	return list.Jobs[0], err
 }
 
 func (h handler) getJobView(request *http.Request) (any, error) {
@@ -128,10 +202,12 @@ func (h handler) getJobView(request *http.Request) (any, error) {
 		return nil, err
 	}
 	batch := render.Batch{GetReplayCommand: func(jobReport report.Report, finding report.Finding) string {
-		return render.FormatDownloadCommand(jobReport.JobID) + "\n" +
-			render.FormatReplayCommand(render.DefaultWitnessDirectory+"/"+witness.GetFileName(jobReport.Name, finding.ID))
+		witnessPath := render.DefaultWitnessDirectory + "/" + witness.GetFileName(jobReport.Name, finding.ID)
+		return render.FormatDownloadCommand(jobReport.JobID, h.commandFlags...) + "\n" +
+			render.FormatReplayCommand(witnessPath, h.commandFlags...)
 	}}
-	return newJobView(batch, current.Report.JobID, current), nil
+	histories, err := h.getHistories(request.Context(), triage.GroupCauses([]report.Report{current.Report}))
+	return viewBuilder{batch: batch, histories: histories}.newJobView(0, current), err
 }
 
 func (h handler) getTimeline(request *http.Request) (any, error) {
@@ -139,9 +215,11 @@ func (h handler) getTimeline(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A worker has loaded the trace of a job with a finding, so it is valid and within the memory limit.
-	if len(current.Report.Findings) == 0 {
-		return nil, api.NewError(api.NotFound, "job %s has no finding, and so no timeline", current.Report.JobID)
+	// A worker has loaded the trace of a finding, so it is valid and within the memory limit.
+	id := request.PathValue("finding")
+	index := slices.IndexFunc(current.Report.Findings, func(finding report.Finding) bool { return finding.ID == id && finding.Crash != nil })
+	if index < 0 {
+		return nil, api.NewError(api.NotFound, "job %s has no witness for the finding %.100q", current.Report.JobID, id)
 	}
 	select {
 	case h.timelineSlot <- struct{}{}:
@@ -149,5 +227,5 @@ func (h handler) getTimeline(request *http.Request) (any, error) {
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}
-	return loadTimeline(request.Context(), h.source, current.Spec.Trace)
+	return loadTimeline(request.Context(), h.source, locateTrace(current, current.Report.Findings[index]))
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // Blobs gives access to the traces of jobs.
@@ -15,7 +17,7 @@ type Blobs interface {
 	GetBlobPath(ctx context.Context, hash digest.Hash) (string, error)
 }
 
-// timeline is what the page needs of a trace. All findings of a job share it; the page applies
+// timeline is what the page needs of a trace. The findings of one trace share it; the page applies
 // each one's cut and lost operations. Rows are arrays, which halves the size of a report.
 type timeline struct {
 	// Lanes has the names of the processes. The first ServerCount have a disk.
@@ -31,8 +33,18 @@ type timeline struct {
 	stringIndexes map[string]int32
 }
 
-func loadTimeline(ctx context.Context, blobs Blobs, traceHash digest.Hash) (*timeline, error) {
-	path, err := blobs.GetBlobPath(ctx, traceHash)
+// traceLocation identifies the trace whose events a finding's crash indexes.
+type traceLocation struct {
+	blob digest.Hash
+}
+
+// locateTrace requires that finding has a crash.
+func locateTrace(current api.Job, finding report.Finding) traceLocation {
+	return traceLocation{blob: current.Spec.Trace}
+}
+
+func loadTimeline(ctx context.Context, blobs Blobs, location traceLocation) (*timeline, error) {
+	path, err := blobs.GetBlobPath(ctx, location.blob)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +75,8 @@ func newTimeline(graph *persistence.Graph) *timeline {
 			arguments += " " + event.Name
 		}
 		t.Events = append(t.Events, [7]int32{
-			event.Process, t.addString(name), graph.Order.GetSend(int32(index)), event.Call, int32(end - first), t.addString(arguments), addSource(event.Site),
+			event.Process, t.addString(name), graph.Order.GetSend(int32(index)), event.Call,
+			int32(end - first), t.addString(arguments), addSource(event.Site),
 		})
 	}
 	for _, call := range recorded.Calls {

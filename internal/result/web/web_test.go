@@ -2,82 +2,161 @@ package web
 
 import (
 	"context"
-	"errors"
-	"io"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// fixedSource answers every query with its jobs, or with failure.
-type fixedSource struct {
-	jobs    []api.Job
-	failure error
+const testEvents = `{"format": "crashcut-trace", "version": 1, "servers": [{"name": "s0", "model": "ext4-ordered", "sector_size": 512}]}
+{"process": "s0", "op": "create", "path": "/a"}
+`
+
+// testSource is a cluster whose state a test sets.
+type testSource struct {
+	tracePath string
+
+	mutex sync.Mutex
+	jobs  []api.Job
+	nodes api.NodeList
+	// blobError is the result of GetBlobPath.
+	blobError error
 }
 
-func (s fixedSource) GetJobs(context.Context, api.JobQuery) (api.JobList, error) {
-	return api.JobList{Jobs: append([]api.Job(nil), s.jobs...)}, s.failure
+func newTestSource(t *testing.T) *testSource {
+	s := &testSource{tracePath: filepath.Join(t.TempDir(), "events.jsonl")}
+	if err := os.WriteFile(s.tracePath, []byte(testEvents), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return s
 }
 
-func (s fixedSource) ListBatches(context.Context) ([]api.Batch, error) { return nil, s.failure }
-
-func (s fixedSource) ListNodes(context.Context) (api.NodeList, error) {
-	return api.NodeList{}, s.failure
+// addJobs adds count jobs to the batch "day N" of the developer ada, which was submitted at noon UTC on January N.
+func (s *testSource) addJobs(day, count int, status report.Status, summary report.Summary) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for range count {
+		id := fmt.Sprintf("%03d", len(s.jobs))
+		s.jobs = append(s.jobs, api.Job{
+			Report: report.Report{Name: "job-" + id, JobID: id, Status: status, Summary: summary}, Spec: job.Spec{Target: digest.Hash{byte(day)}},
+			Developer: "ada", Batch: fmt.Sprint("day ", day), SubmittedAt: time.Date(2027, 1, day, 12, 0, 0, 0, time.UTC),
+		})
+	}
 }
 
-func (fixedSource) GetBlobPath(context.Context, digest.Hash) (string, error) {
-	return "", errors.New("no blobs")
+func (s *testSource) GetJobs(_ context.Context, query api.JobQuery) (list api.JobList, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	list.Revision = uint64(len(s.jobs))
+	for _, current := range s.jobs[query.ChangedAfter:] {
+		if current.Batch == query.Batch || slices.Contains(query.JobIDs, current.Report.JobID) {
+			list.Jobs = append(list.Jobs, current)
+		}
+	}
+	return list, nil
+}
+
+func (s *testSource) ListBatches(context.Context) (batches []api.Batch, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, current := range s.jobs {
+		if len(batches) == 0 || batches[0].Name != current.Batch {
+			batches = slices.Insert(batches, 0,
+				api.Batch{Name: current.Batch, Developer: "ada", SubmittedAt: current.SubmittedAt, JobCounts: map[report.Status]int{}})
+		}
+		batches[0].JobCounts[current.Report.Status]++
+	}
+	return batches, nil
+}
+
+func (s *testSource) GetCauses(context.Context, api.CauseQuery) ([]api.CauseHistory, error) {
+	return nil, nil
+}
+
+func (s *testSource) ListNodes(context.Context) (api.NodeList, error) { return s.nodes, nil }
+
+func (s *testSource) GetBlobPath(context.Context, digest.Hash) (string, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tracePath, s.blobError
+}
+
+// newFindings returns findings that have one title, and the source line ID.star:1.
+func newFindings(ids ...string) (findings report.Findings) {
+	for _, id := range ids {
+		side := report.Operation{Call: "create", Path: "/" + strings.Repeat("long", 20), Source: id + ".star:1"}
+		findings = append(findings, report.Finding{
+			ID: id, Layer: "application", Title: "same title", Orderings: []report.Ordering{{Kind: report.Order, First: side, Second: side}},
+			Message: "damage of " + id, Crash: &report.Crash{Cut: []int32{1}, Lost: []report.LostRange{{Count: 1}}},
+		})
+	}
+	return findings
 }
 
 func sendRequest(handler http.Handler, method, path string) (status int, body string) {
 	recorder := httptest.NewRecorder()
 	handler.ServeHTTP(recorder, httptest.NewRequest(method, path, nil))
-	content, _ := io.ReadAll(recorder.Body)
-	return recorder.Code, string(content)
+	return recorder.Code, recorder.Body.String()
 }
 
-func TestBatchIsComparedWithItsBaseline(t *testing.T) {
-	newJob := func(batch, findingID string) api.Job {
-		summary := report.Summary{Findings: report.Findings{{ID: findingID, Layer: "application"}}}
-		summary.Configuration.WorkloadHash = batch
-		return api.Job{Batch: batch, Report: report.Report{Name: "a", Status: report.Complete, Summary: summary}}
+func TestBatchIsComparedWithEarlierOnes(t *testing.T) {
+	source := newTestSource(t)
+	for day, id := range []string{"old", "recent", "future"} {
+		source.addJobs(day+1, 1, report.Complete,
+			report.Summary{Findings: report.Findings{{ID: id, Layer: "application"}}, Configuration: report.Configuration{WorkloadHash: id}})
 	}
-	handler := NewHandler(fixedSource{jobs: []api.Job{newJob("monday", "old"), newJob("tuesday", "recent")}})
-	status, body := sendRequest(handler, http.MethodGet, "/views/batch?name=tuesday&baseline=monday")
-	if status != http.StatusOK || !strings.Contains(body, `"change":"new"`) || !strings.Contains(body, `"change":"fixed"`) || !strings.Contains(body, "1 job: 1 failed") {
-		t.Errorf("response = %d %s", status, body)
+	const path = "/views/batch?developer=ada&name=day+2&baseline=day+1"
+	_, body := sendRequest(NewHandler(source), http.MethodGet, path)
+	for _, expected := range []string{`"change":"new"`, `"change":"fixed"`, `"earlier_batches":["day 1"]`, `"revision":3`} {
+		if !strings.Contains(body, expected) {
+			t.Errorf("expected %s in %s", expected, body)
+		}
+	}
+	if _, body := sendRequest(NewHandler(source), http.MethodGet, path+"&revision=3"); body != "null\n" {
+		t.Errorf("an unchanged batch was sent again: %s", body)
 	}
 }
 
-func TestProxyNeedsItsTokenAndFindsTheLeader(t *testing.T) {
-	follower := httptest.NewTLSServer(NewHandler(fixedSource{failure: api.NewError(api.NotLeader, "not the leader")}))
-	defer follower.Close()
-	mux := http.NewServeMux()
-	mux.Handle("/", NewHandler(fixedSource{}))
-	mux.HandleFunc("/metrics", func(http.ResponseWriter, *http.Request) { t.Error("the proxy forwarded a path outside the page") })
-	leader := httptest.NewTLSServer(mux)
-	defer leader.Close()
-	proxy := &Proxy{Token: "secret", Client: leader.Client(), Coordinators: []string{follower.Listener.Addr().String(), leader.Listener.Addr().String()}}
-	for _, testCase := range []struct {
-		method, path string
-		expected     int
-	}{
-		{http.MethodGet, "/secret/", http.StatusOK},
-		{http.MethodGet, "/secret/views/cluster", http.StatusOK},
-		{http.MethodGet, "/secret/views/jobs/absent", http.StatusBadRequest},
-		{http.MethodGet, "/", http.StatusForbidden},
-		{http.MethodGet, "/wrong/views/cluster", http.StatusForbidden},
-		{http.MethodGet, "/secret/metrics", http.StatusNotFound},
-		{http.MethodGet, "/secret/views/../metrics", http.StatusNotFound},
-		{http.MethodPost, "/secret/views/cluster", http.StatusNotFound},
+func TestViewsNeedTheToken(t *testing.T) {
+	source := newTestSource(t)
+	source.addJobs(1, 1, report.Complete, report.Summary{})
+	handler := RequireToken("secret", NewHandler(source))
+	for request, expected := range map[string]int{
+		"GET /": http.StatusOK, "GET /secret/": http.StatusOK, "GET /secret/views/cluster": http.StatusOK,
+		"GET /views/cluster": http.StatusUnauthorized, "GET /wrong/views/cluster": http.StatusUnauthorized,
+		"GET /secret/views/jobs/absent": http.StatusNotFound, "GET /secret/views/causes/absent": http.StatusNotFound,
+		"GET /secret/metrics": http.StatusNotFound, "POST /secret/views/cluster": http.StatusMethodNotAllowed,
 	} {
-		if status, body := sendRequest(proxy, testCase.method, testCase.path); status != testCase.expected {
-			t.Errorf("%s %s = %d %.100s, expected %d", testCase.method, testCase.path, status, body, testCase.expected)
+		method, path, _ := strings.Cut(request, " ")
+		status, body := sendRequest(handler, method, path)
+		if status != expected || strings.Contains(body, "secret") || strings.Contains(body, "day 1") != (request == "GET /secret/views/cluster") {
+			t.Errorf("%s = %d %.100s, expected %d", request, status, body, expected)
+		}
+	}
+}
+
+func TestOnlyTheUserAndRootMayConnect(t *testing.T) {
+	for userID, isServed := range map[int]bool{os.Geteuid(): true, os.Geteuid() + 1: os.Geteuid() == 0} {
+		server := httptest.NewUnstartedServer(http.NotFoundHandler())
+		server.Listener = UserListener{server.Listener, userID}
+		server.Start()
+		response, err := server.Client().Get(server.URL)
+		if err == nil {
+			err = response.Body.Close()
+		}
+		if server.Close(); (err == nil) != isServed {
+			t.Errorf("the server of user %d answered user %d with the error %v", userID, os.Geteuid(), err)
 		}
 	}
 }

@@ -1,33 +1,75 @@
-// Helpers for building the page. Data reaches the document only as text nodes, never as markup.
+// Builds and updates elements. Data reaches the document only as text nodes, never as markup.
 
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.flat(Infinity).filter(child => child !== null && child !== undefined && child !== false));
+/** @type {(child: Child) => (Node | string)[]} */
+const flattenChildren = child => Array.isArray(child) ? child.flatMap(flattenChildren) : child ? [child] : [];
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]> & {key?: string}} properties key identifies the element in updateChildren.
+ * @param {Child[]} children
+ */
+function createElement(tag, {key, ...properties}, ...children) {
+  const element = document.createElement(tag);
+  Object.assign(element, properties);
+  if (key !== undefined) element.dataset.key = key;
+  element.append(...flattenChildren(children));
   return element;
 }
 
-function createBadge(text) {
-  return createElement('span', {className: 'badge ' + text}, text);
+/** @param {Node} node */
+function getNodeKey(node) {
+  return node.nodeName + ' ' + (node instanceof HTMLElement ? node.dataset.key ?? '' : '');
 }
 
-function createLink(route, text) {
-  return createElement('a', {href: '#' + new URLSearchParams(route)}, text);
+/**
+ * Makes the children of parent equal to children, and keeps each existing node that has the same tag and key. A refresh
+ * therefore keeps the keyboard focus, selected text, typed text and open details.
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+function updateChildren(parent, ...children) {
+  const focused = document.activeElement;
+  mergeChildren(parent, createElement('div', {}, children));
+  // A node that has moved has lost the focus.
+  if (focused instanceof HTMLElement && focused !== document.activeElement) focused.focus({preventScroll: true});
 }
 
-function createTable(headings, rows) {
-  return createElement('table', {},
-    createElement('thead', {}, createElement('tr', {}, headings.map(heading => createElement('th', {}, heading)))),
-    createElement('tbody', {}, rows.map(cells => createElement('tr', {}, cells.map(cell => createElement('td', {}, cell))))));
+/** @type {(parent: Element, source: Element) => void} */
+function mergeChildren(parent, source) {
+  /** @type {Map<string, ChildNode[]>} */
+  const unused = new Map();
+  for (const node of parent.childNodes) unused.set(getNodeKey(node), [...unused.get(getNodeKey(node)) ?? [], node]);
+  const merged = [...source.childNodes].map(node => {
+    const existing = unused.get(getNodeKey(node))?.shift();
+    if (existing) mergeNode(existing, node);
+    return existing ?? node;
+  });
+  for (const node of [...unused.values()].flat()) node.remove();
+  let next = parent.firstChild;
+  for (const node of merged) {
+    if (node === next) next = next.nextSibling;
+    else parent.insertBefore(node, next);
+  }
 }
 
-function createFieldList(fields) {
-  const codeLabels = ['Cause', 'Files', 'Replay', 'Target'];
-  return createElement('dl', {}, fields.map(field => [
-    createElement('dt', {}, field.label),
-    createElement('dd', {className: codeLabels.includes(field.label) ? 'code' : ''}, field.text),
-  ]));
-}
-
-function formatQuantity(count, noun) {
-  return `${count.toLocaleString('en')} ${noun}${count === 1 ? '' : 's'}`;
+/**
+ * Leaves the content of an element with the class "managed" to its owner.
+ * @type {(node: Node, source: Node) => void}
+ */
+function mergeNode(node, source) {
+  if (!(node instanceof HTMLElement && source instanceof HTMLElement)) {
+    if (node.nodeValue !== source.nodeValue) node.nodeValue = source.nodeValue;
+    return;
+  }
+  for (const name of node.getAttributeNames()) {
+    if (!source.hasAttribute(name) && name !== 'open') node.removeAttribute(name);
+  }
+  for (const {name, value} of source.attributes) {
+    // The page's policy permits styles through the object model only.
+    if (name === 'style') node.style.cssText = source.style.cssText;
+    else if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  }
+  Object.assign(node, {onclick: source.onclick, oninput: source.oninput});
+  if (!node.classList.contains('managed')) mergeChildren(node, source);
 }

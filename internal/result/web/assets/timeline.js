@@ -13,21 +13,24 @@ const MAXIMUM_MESSAGES = 600;
 const INVISIBLE_OPERATIONS = new Set(['send', 'receive', 'call']);
 
 class Timeline {
+  /** @param {Crash} crash */
   constructor(crash) {
     this.crash = crash;
     this.trace = crash.trace;
     this.canvas = createElement('canvas', {tabIndex: 0, role: 'img', ariaLabel: 'Timeline. Arrow keys pan; + and - zoom.'});
     this.tooltip = createElement('div', {className: 'tooltip', hidden: true});
     const rankCount = this.trace.lanes.length - this.trace.serverCount;
+    /** @type {(text: string, onclick: () => void) => Child} */
     const createButton = (text, onclick) => createElement('button', {type: 'button', onclick}, text);
+    /** @type {HTMLInputElement} */
+    const checkbox = createElement('input', {type: 'checkbox', onchange: () => this.selectLanes(checkbox.checked)});
     this.element = createElement('div', {},
       createElement('div', {className: 'toolbar'},
         createButton('Missing ordering', () => this.setRange(...crash.getFocus())),
         createButton('Whole trace', () => this.setRange(0, this.trace.duration)),
         createButton('Zoom in', () => this.zoom(0.5)),
         createButton('Zoom out', () => this.zoom(2)),
-        rankCount > MAXIMUM_DEFAULT_RANKS && createElement('label', {},
-          createElement('input', {type: 'checkbox', onchange: change => this.selectLanes(change.target.checked)}), ` Show all ${rankCount} ranks`),
+        rankCount > MAXIMUM_DEFAULT_RANKS && createElement('label', {}, checkbox, ` Show all ${rankCount} ranks`),
         createElement('span', {className: 'muted'}, 'Drag to pan, Ctrl + wheel to zoom, point at an operation for details.')),
       createElement('div', {className: 'timeline'}, this.canvas, this.tooltip),
       createElement('div', {className: 'legend'}, [
@@ -41,6 +44,7 @@ class Timeline {
   }
 
   // selectLanes puts the ranks above the servers.
+  /** @param {boolean} showsAllRanks */
   selectLanes(showsAllRanks) {
     const {lanes, serverCount} = this.trace;
     const involved = this.crash.getInvolvedLanes();
@@ -55,7 +59,9 @@ class Timeline {
 
   addListeners() {
     const canvas = this.canvas;
+    /** @type {(x: number) => void} */
     const centerOverview = x => this.pan((x - LABEL_WIDTH) / this.getPlotWidth() * this.trace.duration - (this.start + this.end) / 2);
+    /** @type {{x: number, isOverview: boolean} | null} */
     let drag = null;
     canvas.onpointerdown = pointer => {
       canvas.setPointerCapture(pointer.pointerId);
@@ -77,7 +83,9 @@ class Timeline {
     }, {passive: false});
     canvas.onkeydown = key => {
       const step = (this.end - this.start) / 5;
-      const action = {ArrowLeft: () => this.pan(-step), ArrowRight: () => this.pan(step), '+': () => this.zoom(0.5), '-': () => this.zoom(2)}[key.key];
+      const action = {
+        ArrowLeft: () => this.pan(-step), ArrowRight: () => this.pan(step), '+': () => this.zoom(0.5), '-': () => this.zoom(2),
+      }[key.key];
       if (!action || key.ctrlKey || key.metaKey || key.altKey) return;
       key.preventDefault();
       action();
@@ -88,6 +96,7 @@ class Timeline {
 
   getScale() { return this.getPlotWidth() / (this.end - this.start); }
 
+  /** @param {number} start @param {number} end */
   setRange(start, end) {
     const span = Math.min(Math.max(end - start, MINIMUM_SPAN), this.trace.duration);
     this.start = Math.min(Math.max(start, 0), this.trace.duration - span);
@@ -96,9 +105,11 @@ class Timeline {
     this.requestDraw();
   }
 
+  /** @param {number} distance */
   pan(distance) { this.setRange(this.start + distance, this.end + distance); }
 
   // zoom keeps the time at the fraction anchor of the width where it is.
+  /** @param {number} factor @param {number} anchor */
   zoom(factor, anchor = 0.5) {
     const span = this.end - this.start, newSpan = Math.max(span * factor, MINIMUM_SPAN);
     const start = this.start + (span - newSpan) * anchor;
@@ -117,6 +128,7 @@ class Timeline {
     this.width = this.canvas.clientWidth;
     this.canvas.width = this.width * ratio;
     this.canvas.height = this.height * ratio;
+    /** @type {(time: number) => number} */
     this.getX = time => LABEL_WIDTH + (time - this.start) * scale;
     const context = this.context = this.canvas.getContext('2d');
     context.scale(ratio, ratio);
@@ -133,11 +145,13 @@ class Timeline {
     this.crash.orderings.forEach((ordering, index) => this.drawOrdering(ordering, index === 0));
   }
 
+  /** @param {string} color @param {number} x @param {number} y @param {number} width @param {number} height */
   fillRectangle(color, x, y, width, height) {
     this.context.fillStyle = color;
     this.context.fillRect(x, y, width, height);
   }
 
+  /** @param {string} color @param {number} width @param {Point[]} points */
   strokePath(color, width, points) {
     const context = this.context;
     context.beginPath();
@@ -160,6 +174,7 @@ class Timeline {
   }
 
   drawOverview() {
+    /** @type {(time: number) => number} */
     const getX = time => LABEL_WIDTH + time / this.trace.duration * this.getPlotWidth();
     Object.assign(this.context, {font: '11px system-ui, sans-serif', fillStyle: COLORS.muted});
     this.context.fillText('whole trace', 8, 13);
@@ -180,6 +195,7 @@ class Timeline {
     }
   }
 
+  /** @param {TraceEvent} event @returns {Point} */
   getPoint(event) { return [this.getX(event.time), this.laneCenters.get(event.lane)]; }
 
   drawCalls() {
@@ -208,17 +224,21 @@ class Timeline {
   // events permit, which keeps the line straight where a process is idle.
   drawCut() {
     const {eventsByLane} = this.trace, {cut} = this.crash;
+    /** @type {(lane: number) => number} */
     const getLastTime = lane => eventsByLane[lane][cut[lane] - 1]?.time ?? 0;
     const crashTime = Math.max(...eventsByLane.map((_, lane) => getLastTime(lane))) + 0.5;
+    /** @type {Point[]} */
     const points = this.lanes.flatMap(lane => {
       const time = Math.min(crashTime, (eventsByLane[lane][cut[lane]]?.time ?? Infinity) - 0.5);
-      const x = Math.min(Math.max(this.getX(time), LABEL_WIDTH - 4), this.width + 4), top = this.laneCenters.get(lane) - this.laneHeight / 2;
+      const x = Math.min(Math.max(this.getX(time), LABEL_WIDTH - 4), this.width + 4);
+      const top = this.laneCenters.get(lane) - this.laneHeight / 2;
       this.fillRectangle(COLORS.afterCut, x, top, this.width, this.laneHeight);
       return [[x, top], [x, top + this.laneHeight]];
     });
     this.strokePath(COLORS.text, 1.5, points);
   }
 
+  /** @param {number} radius */
   drawEvents(radius) {
     const visible = this.lanes.flatMap(lane => this.trace.eventsByLane[lane].filter(event =>
       event.time >= this.start && event.time <= this.end && !INVISIBLE_OPERATIONS.has(event.operation)));
@@ -227,10 +247,12 @@ class Timeline {
     for (const event of visible) if (this.crash.lostCounts.has(event.index)) this.drawEvent(event, this.laneHeight / 5);
   }
 
+  /** @param {TraceEvent} event @param {number} radius */
   drawEvent(event, radius) {
     const context = this.context, state = this.crash.getState(event), [x, y] = this.getPoint(event);
     if (state === 'lost') {
-      this.strokePath(COLORS.lost, 2.5, [[x - radius, y - radius], [x + radius, y + radius], [x, y], [x + radius, y - radius], [x - radius, y + radius]]);
+      this.strokePath(COLORS.lost, 2.5,
+        [[x - radius, y - radius], [x + radius, y + radius], [x, y], [x + radius, y - radius], [x - radius, y + radius]]);
       return;
     }
     context.beginPath();
@@ -252,6 +274,7 @@ class Timeline {
     if (state !== 'pending') context.fill();
   }
 
+  /** @param {Ordering} ordering @param {boolean} hasLabel */
   drawOrdering(ordering, hasLabel) {
     const context = this.context, ringRadius = 10;
     const points = [ordering.first, ordering.second].filter(Boolean).map(event => this.getPoint(event));
@@ -265,6 +288,7 @@ class Timeline {
     const [startX, startY] = points[0], [endX, endY] = points.at(-1);
     if (Math.hypot(endX - startX, endY - startY) > 3 * ringRadius) {
       const angle = Math.atan2(endY - startY, endX - startX);
+      /** @type {(point: Point, distance: number, turn?: number) => Point} */
       const move = ([x, y], distance, turn = 0) => [x + distance * Math.cos(angle + turn), y + distance * Math.sin(angle + turn)];
       const tip = move(points[1], -ringRadius);
       context.setLineDash([7, 4]);
@@ -277,6 +301,7 @@ class Timeline {
     if (hasLabel) this.drawOrderingLabel(ordering.kind, isShort ? Math.max(startX, endX) : (startX + endX) / 2, (startY + endY) / 2);
   }
 
+  /** @param {string} kind @param {number} x @param {number} y */
   drawOrderingLabel(kind, x, y) {
     const text = {order: 'must persist before', durability: 'must persist before this returns', atomicity: 'both or neither'}[kind] ?? kind;
     if (x < LABEL_WIDTH || x > this.width) return;
@@ -288,6 +313,7 @@ class Timeline {
     this.context.fillText(text, left + 5, top + 10);
   }
 
+  /** @param {number} x @param {number} y */
   showTooltip(x, y) {
     const lane = this.lanes[Math.floor((y - OVERVIEW_HEIGHT) / this.laneHeight)];
     const text = lane === undefined || x < LABEL_WIDTH ? '' : this.describePosition(lane, this.start + (x - LABEL_WIDTH) / this.getScale());
@@ -296,11 +322,13 @@ class Timeline {
     Object.assign(this.tooltip.style, {top: y + 16 + 'px', left: isOnRight ? '' : x + 'px', right: isOnRight ? this.width - x + 'px' : ''});
   }
 
+  /** @param {number} lane @param {number} time */
   describePosition(lane, time) {
     const trace = this.trace;
     let nearest = null, distance = 8 / this.getScale();
     for (const event of trace.eventsByLane[lane]) {
-      if (!INVISIBLE_OPERATIONS.has(event.operation) && Math.abs(event.time - time) < distance) [nearest, distance] = [event, Math.abs(event.time - time)];
+      const eventDistance = Math.abs(event.time - time);
+      if (!INVISIBLE_OPERATIONS.has(event.operation) && eventDistance < distance) [nearest, distance] = [event, eventDistance];
     }
     if (nearest) {
       const description = trace.describeCall({name: nearest.operation, text: nearest.text, source: nearest.source});
@@ -310,6 +338,7 @@ class Timeline {
     const call = trace.callsByLane[lane].findLast(call => trace.events[call.begin].time <= time && time <= trace.events[call.end].time);
     if (!call) return '';
     const [hasBegun, hasEnded] = [call.begin, call.end].map(index => this.crash.isExecuted(trace.events[index]));
-    return `${trace.lanes[lane]}: ${trace.describeCall(call)}\n${hasEnded ? 'returned' : hasBegun ? 'in progress at the crash' : 'not started'}`;
+    const state = hasEnded ? 'returned' : hasBegun ? 'in progress at the crash' : 'not started';
+    return `${trace.lanes[lane]}: ${trace.describeCall(call)}\n${state}`;
   }
 }

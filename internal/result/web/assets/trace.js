@@ -3,14 +3,17 @@
 const NONE = -1;
 
 class Trace {
+  /** @param {TimelineView} data */
   constructor(data) {
     const strings = data.strings ?? [];
     this.lanes = data.lanes;
     this.serverCount = data.server_count;
+    /** @type {TraceCall[]} */
     this.calls = (data.calls ?? []).map(([begin, end, parent, name, text, source]) =>
       ({begin, end, parent, name: strings[name], text: strings[text], source: strings[source]}));
-    this.eventsByLane = this.lanes.map(() => []);
-    this.callsByLane = this.lanes.map(() => []);
+    this.eventsByLane = this.lanes.map(() => /** @type {TraceEvent[]} */ ([]));
+    this.callsByLane = this.lanes.map(() => /** @type {TraceCall[]} */ ([]));
+    /** @type {TraceEvent[]} */
     this.events = [];
     this.duration = 1;
     for (const [lane, operation, send, call, microCount, text, source] of data.events ?? []) {
@@ -33,31 +36,35 @@ class Trace {
     });
   }
 
+  /** @param {CallDescription} call */
   describeCall(call) {
     return [call.name, call.text, call.source && `(${call.source})`].filter(Boolean).join(' ');
   }
 }
 
 class Crash {
-  constructor(trace, finding) {
+  /** @param {Trace} trace @param {CrashView} view */
+  constructor(trace, view) {
     this.trace = trace;
-    this.cut = finding.crash.cut;
+    this.cut = view.crash.cut;
+    /** @type {Map<number, number>} */
     this.lostCounts = new Map();
-    for (const range of finding.crash.lost) {
+    for (const range of view.crash.lost) {
       this.lostCounts.set(range.event, (this.lostCounts.get(range.event) ?? 0) + range.count);
     }
-    // A side is undefined where it stands for the start or the end of the trace.
-    this.orderings = (finding.orderings ?? []).map(ordering =>
+    this.orderings = (view.orderings ?? []).map(ordering =>
       ({kind: ordering.kind, first: trace.events[ordering.first.event], second: trace.events[ordering.second.event]}));
     this.sides = this.orderings.flatMap(ordering => [ordering.first, ordering.second]).filter(Boolean);
     this.sideCalls = new Set(this.sides.map(event => event.call).filter(call => call !== NONE));
   }
 
+  /** @param {TraceEvent} event */
   isExecuted(event) {
     return event.position < this.cut[event.lane];
   }
 
   // getState returns 'pending' for an event after the cut, and 'executed' for one that writes nothing.
+  /** @param {TraceEvent} event */
   getState(event) {
     const lostCount = this.lostCounts.get(event.index) ?? 0;
     if (!this.isExecuted(event)) return 'pending';
@@ -66,6 +73,7 @@ class Crash {
     return lostCount === event.microCount ? 'lost' : 'torn';
   }
 
+  /** @param {TraceEvent} event */
   describeState(event) {
     const state = this.getState(event);
     if (state === 'torn') return `torn: ${this.lostCounts.get(event.index)} of ${event.microCount} micro-operations lost`;
@@ -83,6 +91,7 @@ class Crash {
   }
 
   // getFocus returns the range of times that holds the first ordering and its client calls.
+  /** @returns {[start: number, end: number]} */
   getFocus() {
     const {calls, events, duration} = this.trace;
     const times = [this.orderings[0]?.first, this.orderings[0]?.second].filter(Boolean).flatMap(event => {

@@ -1,0 +1,125 @@
+// The causes and the jobs of one batch, or of a report file.
+
+/**
+ * The selections that cut across JOB_STATES.
+ * @type {Map<string, (job: JobRow) => boolean>}
+ */
+const JOB_GROUPS = new Map([['with findings', job => Boolean(job.finding_ids)], ['not fully judged', job => Boolean(job.limits)]]);
+
+/**
+ * Returns the state of job and its JOB_GROUPS. A replaced job is in no group.
+ * @param {JobRow} job
+ */
+function listSelections(job) {
+  return [job.state, ...[...JOB_GROUPS].filter(([, isMember]) => job.state !== 'replaced' && isMember(job)).map(([name]) => name)];
+}
+
+/** @param {{batch: string, developer: string}} owner */
+function getBatchRouteKey({batch, developer}) {
+  return 'route ' + JSON.stringify(isFile ? location.pathname : [developer, batch]);
+}
+
+/**
+ * Returns the route of a batch, with the filter and the baseline with which it was last shown.
+ * @param {{batch: string, developer: string}} owner
+ */
+function getLastBatchRoute({batch, developer}) {
+  const last = new URLSearchParams(sessionStorage.getItem(getBatchRouteKey({batch, developer})) ?? '');
+  return {batch, developer, ...Object.fromEntries(last)};
+}
+
+/** @param {BatchView} view */
+function createBaselineSelector(view) {
+  /** @param {Event} event */
+  const oninput = event => {
+    const route = getRoute();
+    route.set('baseline', /** @type {HTMLSelectElement} */ (event.target).value);
+    location.hash = String(route);
+  };
+  const baseline = getParameter('baseline'), names = new Set(['', ...view.earlier_batches ?? [], baseline]);
+  const options = [...names].map(name =>
+    createElement('option', {key: name, value: name, defaultSelected: name === baseline}, name || 'no earlier batch'));
+  return createElement('p', {}, createElement('label', {}, 'Compare with ', createElement('select', {oninput}, options)));
+}
+
+/** @type {(causes: CauseView[], jobs: JobRow[]) => Child} */
+function createCauseTable(causes, jobs) {
+  const rows = causes.map(cause => {
+    const affected = jobs.filter(job => job.state !== 'replaced' && job.finding_ids?.includes(cause.id));
+    const routes = affected.map(job => ({job: job.key, finding: cause.id}));
+    const route = routes[0] ?? (cause.history && {cause: cause.id});
+    return {key: cause.id, cells: [
+      [
+        cause.tags.map(createBadge), route ? createLink(route, cause.title) : cause.title,
+        createNote(createElement('code', {}, cause.id, cause.location && ' · ' + cause.location)),
+        cause.reason && createNote(cause.reason),
+      ],
+      [
+        createNote((affected.length > 0 ? 'in ' : 'was in ') + formatQuantity(cause.jobs.length, 'job')),
+        createShortList('cause ' + cause.id, routes[0] ? affected.map((job, index) => createLink(routes[index], job.name)) : cause.jobs),
+      ],
+      ...isFile ? [] : [cause.history && createHistorySummary(cause.history)],
+    ]};
+  });
+  return [
+    createElement('h2', {key: 'causes'}, formatQuantity(causes.length, 'cause')),
+    createTable(isFile ? ['Cause', 'Jobs'] : ['Cause', 'Jobs', 'History'], rows),
+  ];
+}
+
+/**
+ * Returns the counts of the jobs as buttons that filter the list.
+ * @param {JobRow[]} jobs
+ */
+function createSelectionButtons(jobs) {
+  const counts = countByKey(jobs.flatMap(listSelections), name => name), selected = getParameter('show');
+  const names = ['', ...[...JOB_STATES, ...JOB_GROUPS.keys()].filter(name => counts[name] || name === selected)];
+  return createElement('div', {className: 'toolbar'}, names.map(name =>
+    createElement('button', {key: name, type: 'button', ariaPressed: String(name === selected), onclick: () => setParameter('show', name)},
+      name ? `${counts[name] ?? 0} ${name}` : 'all')));
+}
+
+/** @param {JobRow} job */
+function createJobResult(job) {
+  return [job.state === 'running' && createElement('progress', {value: job.progress}), job.summary];
+}
+
+/** @param {JobRow[]} jobs */
+function createJobSection(jobs) {
+  const selected = getParameter('show'), query = getParameter('filter');
+  const matches = jobs.filter(job => {
+    const selections = listSelections(job);
+    return (!selected || selections.includes(selected)) &&
+      matchesQuery(query, [job.name, ...selections, ...job.finding_ids ?? [], ...job.limits ?? []]);
+  }).sort((a, b) => JOB_STATES.indexOf(a.state) - JOB_STATES.indexOf(b.state));
+  return createElement('section', {id: 'jobs'},
+    createElement('h2', {}, (matches.length < jobs.length ? `${matches.length} of ` : '') + formatQuantity(jobs.length, 'job')),
+    createSelectionButtons(jobs), createSearchInput('filter', 'Filter by name, state, reason or finding ID'),
+    createTable(['State', 'Job', 'Result'], matches.map(job => ({key: job.key, cells: [
+      createBadge(job.state), createLink({job: job.key}, job.name), [createJobResult(job), job.limits?.map(limit => createNote(limit))],
+    ]}))));
+}
+
+/** @param {BatchView} view */
+function renderBatch(view) {
+  sessionStorage.setItem(getBatchRouteKey({batch: view.name, developer: view.developer}), String(getRoute()));
+  const jobs = view.jobs ?? [], counts = countByKey(jobs, job => job.state);
+  const summary = JOB_STATES.filter(state => counts[state]).map(state => `${counts[state]} ${state}`).join(', ');
+  updateChildren(content,
+    createElement('h1', {}, config.title ?? (view.name || 'Jobs without a batch')),
+    view.submitted_at && createNote(`Submitted ${formatTime(view.submitted_at)}`, view.developer && ` by ${view.developer}`),
+    createElement('p', {key: 'summary'}, createProgressBar(counts), `${formatQuantity(jobs.length, 'job')}: ${summary}`),
+    !isFile && createBaselineSelector(view), view.causes && createCauseTable(view.causes, jobs), createJobSection(jobs));
+}
+
+/** @returns {Page<BatchView>} */
+function createBatchPage() {
+  const parameters = {name: getParameter('batch'), developer: getParameter('developer'), baseline: getParameter('baseline'), revision: ''};
+  return {
+    load: signal => loadView('views/batch', signal, parameters),
+    render: view => {
+      parameters.revision = String(view.revision);
+      renderBatch(view);
+    },
+  };
+}

@@ -1,0 +1,145 @@
+package web
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// viewBuilder converts jobs to what the page shows. assets/types.d.ts describes the JSON forms of its views.
+type viewBuilder struct {
+	batch render.Batch
+	// histories maps a finding ID to its history. A file has none.
+	histories map[string]*api.CauseHistory
+	// isFile selects the key of a job's view: its index in a file, where IDs can repeat, and otherwise its ID.
+	isFile bool
+}
+
+// batchView is the page of a set of jobs.
+type batchView struct {
+	// Name and Developer are empty unless all jobs have the same.
+	Name        string    `json:"name"`
+	Developer   string    `json:"developer"`
+	SubmittedAt time.Time `json:"submitted_at,omitzero"`
+	// Revision is api.JobList.Revision.
+	Revision       uint64      `json:"revision"`
+	EarlierBatches []string    `json:"earlier_batches"`
+	Causes         []causeView `json:"causes"`
+	Jobs           []jobRow    `json:"jobs"`
+}
+
+type causeView struct {
+	triage.Cause
+	Tags []string `json:"tags"`
+	// Location distinguishes causes with one title. It is that of the first job with the finding.
+	Location string            `json:"location"`
+	History  *api.CauseHistory `json:"history"`
+}
+
+// jobState is a job's triage.Conclusion if it is complete, and otherwise its report.Status.
+type jobState string
+
+const (
+	// unexplorableState replaces triage.Unknown, which has only this cause in a complete job.
+	unexplorableState jobState = "unexplorable"
+	replacedState     jobState = "replaced"
+)
+
+type jobRow struct {
+	Key     string   `json:"key"`
+	ID      string   `json:"id"`
+	Name    string   `json:"name"`
+	State   jobState `json:"state"`
+	Summary string   `json:"summary"`
+	// Progress is the fraction of the states that have been processed.
+	Progress   float64  `json:"progress"`
+	FindingIDs []string `json:"finding_ids"`
+	// Limits says why a final job has states without a verdict. It is empty if it has none.
+	Limits []string `json:"limits"`
+}
+
+func (b viewBuilder) getJobState(current api.Job) jobState {
+	switch conclusion := b.batch.Risks.GetConclusion(current.Report); {
+	case current.ReplacedBy != "" && !b.isFile:
+		return replacedState
+	case current.Report.Status != report.Complete:
+		return jobState(current.Report.Status)
+	case conclusion == triage.Unknown:
+		return unexplorableState
+	default:
+		return jobState(conclusion)
+	}
+}
+
+func listLimits(jobReport report.Report) (limits []string) {
+	if !jobReport.Status.IsFinal() {
+		return nil
+	}
+	if jobReport.Status != report.Complete {
+		limits = append(limits, string(jobReport.Status)+": "+cmp.Or(jobReport.Error, "'crashcut resume' continues the job"))
+	}
+	for _, entry := range jobReport.Unexplorable {
+		limits = append(limits, "unexplorable: "+render.DescribeUnexplorable(entry))
+	}
+	return limits
+}
+
+func (b viewBuilder) newJobRow(index int, current api.Job) jobRow {
+	jobReport := current.Report
+	row := jobRow{
+		Key: jobReport.JobID, ID: jobReport.JobID, Name: jobReport.Name, State: b.getJobState(current), Summary: render.DescribeJob(jobReport),
+		Progress: render.GetFraction(jobReport.States.GetReportedCount(), jobReport.States.Total), Limits: listLimits(jobReport),
+	}
+	if b.isFile {
+		row.Key = strconv.Itoa(index)
+	}
+	for _, finding := range jobReport.Findings {
+		row.FindingIDs = append(row.FindingIDs, finding.ID)
+	}
+	return row
+}
+
+func (b viewBuilder) newBatchView(jobs []api.Job) (view batchView) {
+	locations := map[string]string{}
+	for index, current := range jobs {
+		if index == 0 {
+			view.Name, view.Developer, view.SubmittedAt = current.Batch, current.Developer, current.SubmittedAt
+		} else if current.Batch != view.Name || current.Developer != view.Developer {
+			view.Name, view.Developer = "", ""
+		}
+		if current.SubmittedAt.Before(view.SubmittedAt) {
+			view.SubmittedAt = current.SubmittedAt
+		}
+		view.Jobs = append(view.Jobs, b.newJobRow(index, current))
+		for _, finding := range current.Report.Findings {
+			locations[finding.ID] = cmp.Or(locations[finding.ID], describeLocation(finding))
+		}
+	}
+	for _, cause := range b.batch.Causes {
+		view.Causes = append(view.Causes, causeView{cause, b.batch.GetTags(cause.ID, cause.Layer), locations[cause.ID], b.histories[cause.ID]})
+	}
+	return view
+}
+
+// describeLocation returns the calls of a finding's first ordering, with their source lines in the layer at fault.
+func describeLocation(finding report.Finding) string {
+	if len(finding.Orderings) == 0 {
+		return ""
+	}
+	var sides []string
+	for _, operation := range []report.Operation{finding.Orderings[0].First, finding.Orderings[0].Second} {
+		if finding.Layer == string(task.Filesystem) && operation.DiskCall != "" {
+			sides = append(sides, operation.Call+": "+render.FormatCall(operation.DiskCall, "", operation.DiskSource))
+		} else {
+			sides = append(sides, render.FormatCall(operation.Call, operation.Path, operation.Source))
+		}
+	}
+	return strings.Join(sides, " → ")
+}

@@ -1,0 +1,63 @@
+package web
+
+import (
+	"crypto/subtle"
+	"net"
+	"net/http"
+
+	"github.com/prometheus/procfs"
+)
+
+// RequireToken lets a browser, which has no client certificate, use the result of NewHandler. It serves views only
+// below the path /token/, which keeps other users of the machine and other sites in the browser from reading them.
+// The page itself holds no data. It stores the token in the browser, so that its own URLs have none and can be shared.
+func RequireToken(token string, views http.Handler) http.Handler {
+	page := servePage(pageConfig{NeedsToken: true})
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", page)
+	mux.HandleFunc("GET /{token}/{view...}", func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case subtle.ConstantTimeCompare([]byte(request.PathValue("token")), []byte(token)) != 1:
+			http.Error(writer, "open the whole URL that 'crashcut web' printed", http.StatusUnauthorized)
+		case request.PathValue("view") == "":
+			page(writer, request)
+		default:
+			http.StripPrefix("/"+token, views).ServeHTTP(writer, request)
+		}
+	})
+	return mux
+}
+
+// UserListener closes the IPv4 loopback connections of local users other than UserID and root. The token and the
+// port are constant, so a user who serves that port at another time could learn the token from the browser.
+type UserListener struct {
+	net.Listener
+	UserID int
+}
+
+// Accept implements net.Listener.
+func (l UserListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil || !l.hasOtherOwner(connection) {
+			return connection, err
+		}
+		_ = connection.Close() // Nothing was written.
+	}
+}
+
+// hasOtherOwner returns false if the kernel does not list the client's socket. The token is then the only protection.
+func (l UserListener) hasOtherOwner(connection net.Conn) bool {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false
+	}
+	client, server := connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr)
+	sockets, _ := proc.NetTCP() //nolint:staticcheck // Netlink is faster, but a browser opens few connections.
+	for _, socket := range sockets {
+		if socket.LocalAddr.Equal(client.IP) && int(socket.LocalPort) == client.Port && int(socket.RemPort) == server.Port {
+			return socket.UID != 0 && int(socket.UID) != l.UserID
+		}
+	}
+	return false
+}
