@@ -60,7 +60,7 @@ func TestMediumTraceGetsShardsOnlyIfItExhaustsTheRunBudget(t *testing.T) {
 	medium := strings.NewReplacer("6500", "2500", "[2, 7]", "[]").Replace(largeWorkload)
 	w.writeFile("compare.star", medium)
 	w.writeFile("checksum.star", medium+`    elif io.exists("/tmp.%d" % rank):
-        io.crc32(io.read_file("/tmp.%d" % rank, 0, 512 * 20))
+        io.read_file("/tmp.%d" % rank, 0, 512 * 20)[::2]
 `)
 	output := w.runCommand(3, "check", "compare.star", "checksum.star", "--sector-size", "512", "--run-budget", "10000", "--json").stdout
 	for _, actual := range w.parseReports(output, 2) {

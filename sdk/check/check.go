@@ -4,10 +4,12 @@ package check
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/sdk/check/internal/lazy"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
@@ -26,7 +28,9 @@ const (
 const (
 	invocationTask  = "i"
 	expectationTask = "e"
-	taskKeyLength   = len(invocationTask) + fsview.HashLength
+	// interpretedPrefix precedes the key of an invocation that has to run in the stock interpreter.
+	interpretedPrefix = "s"
+	taskKeyLength     = len(invocationTask) + fsview.HashLength
 )
 
 // Check is the check of one trace. It is safe for concurrent use. No result of a task depends on its
@@ -37,6 +41,7 @@ type Check struct {
 	functionNames map[*starlark.Function]string
 	marks         map[string]mark
 	blobs         *blobStore
+	program       *lazy.Program
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
@@ -46,7 +51,7 @@ type Check struct {
 func New(loaded *script.Script, recorded *trace.Trace, fileSystem fsview.FileSystem) *Check {
 	return &Check{
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
-		marks: indexMarks(recorded), blobs: newBlobStore(recorded.Patterns),
+		marks: indexMarks(recorded), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
 	}
 }
 
@@ -64,6 +69,7 @@ func (c *Check) GetPhases() []task.Phase {
 
 func (c *Check) runTask(context task.Context, key string) error {
 	view := fsview.View{Context: context, FileSystem: c.fileSystem}
+	key, isInterpreted := strings.CutPrefix(key, interpretedPrefix)
 	stored, _ := c.tasks.Load(key[:taskKeyLength])
 	if expected, isExpectation := stored.(expectation); isExpectation {
 		return c.usage.recordError(expected.compareFile(view))
@@ -74,6 +80,10 @@ func (c *Check) runTask(context task.Context, key string) error {
 		arguments = starlark.Tuple{copyPlainData(call.item)}
 	} else if name := key[taskKeyLength:]; name != "" {
 		arguments = starlark.Tuple{starlark.String(name)}
+	}
+	if !isInterpreted && task.HasLazyDisks(context) {
+		c.evaluateLazily(view, key, call, arguments)
+		return nil
 	}
 	return c.usage.recordError((&run{Check: c, view: view, depth: call.depth}).callFunction(call.function, arguments))
 }

@@ -130,7 +130,7 @@ func forgeCollision(original, updated string, pieces []int) string {
 
 func TestDistantPiecesCollide(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
-	for pieceCount, pieces := range map[int][]int{5000: {3, 4000}, 200: {0, 70, 190}, 64: {1, 9, 30, 60}, 20: {0, 2, 5, 7, 11, 13, 17}} {
+	for pieceCount, pieces := range map[int][]int{5000: {3, 1000}, 90: {0, 40, 88}, 32: {1, 9, 20, 30}, 14: {0, 2, 5, 7, 11, 13}} {
 		original := generateData(random, pieceCount*pieceLength)
 		updated := forgeCollision(original, generateData(random, len(original)), pieces)
 		requireMatchCount(t, newOverwrite(CRC32, original, updated), original, 2)

@@ -6,17 +6,19 @@ import (
 )
 
 // A CRC is linear, so a mixture collides with a preimage exactly if the differences of its pieces add up
-// to 0. Among 2^32 sets of differences one cancels by chance. The search therefore tests only families of
-// far fewer sets, in which a cancellation is evidence of structure. What it finds is real either way.
+// to 0. Among 2^32 sets of differences one cancels by chance. The search therefore tests only a few families
+// of about 1,000 sets per piece, in which a cancellation is evidence of structure. What it finds is real either way.
 
 const (
-	// candidateBits is the logarithm of the number of sets in one family.
-	candidateBits = 22
+	// exactBits is the logarithm of the number of assignments up to which a component is solved exactly.
+	exactBits = 22
 	// tripleLimit and quadrupleLimit are the numbers of distinct differences up to which all sets of three
 	// and of four are tested.
-	tripleLimit, quadrupleLimit = 256, 96
-	// rankDeficitLimit is the deficit at which the rank of random vectors has a probability below 2^-24.
-	rankDeficitLimit = 5
+	tripleLimit, quadrupleLimit = 96, 32
+	// distanceLimit bounds the distance between the pieces of a pair, and the length of a short run.
+	distanceLimit = 1024
+	// evidenceBits is the negative logarithm of the probability below which a rank deficit is not put down to chance.
+	evidenceBits = 19
 	// marginLength is the number of differing pieces before or after a long run that may be a header or a trailer.
 	marginLength = 8
 )
@@ -57,7 +59,7 @@ func (m *Mixtures) findCollisions(preimage Content) *collisionSearch {
 	}
 	s.findSmallSets()
 	s.comparedVersions = m.principalVersions
-	if len(m.history)*len(preimage)*len(preimage) <= 1<<candidateBits {
+	if len(m.history)*len(preimage) <= 4*distanceLimit {
 		s.comparedVersions = slices.Clone(s.comparedVersions)
 		for _, variants := range m.iterateHistory() {
 			s.comparedVersions = append(s.comparedVersions, slices.Clone(variants))
@@ -94,15 +96,15 @@ func (s *collisionSearch) findSmallSets() {
 	pieces := map[uint32]int{}
 	for index, differences := range s.differences {
 		for _, difference := range differences {
-			if earlier, isKnown := pieces[difference]; isKnown {
+			if earlier, isKnown := pieces[difference]; isKnown && index-earlier <= distanceLimit {
 				s.addCollision(earlier, index)
 			} else if difference != 0 {
 				pieces[difference], distinct = index, append(distinct, difference)
 			}
 		}
 	}
-	if len(distinct) <= candidateBits || len(distinct) > tripleLimit {
-		return // testRank covers all sets of so few differences.
+	if len(distinct) > tripleLimit {
+		return
 	}
 	pairs := map[uint32][2]int{}
 	for index, first := range distinct {
@@ -135,7 +137,7 @@ func (s *collisionSearch) findRuns(variants []int) {
 	}
 	for index, run := range runs {
 		// There are too many long runs for one alone to be evidence, unless it lies at a margin or next to another.
-		isShort := (run[1]-run[0])*len(differing) <= 1<<candidateBits
+		isShort := run[1]-run[0] <= distanceLimit
 		isAtMargin := run[0] <= marginLength || run[1] >= len(differing)-marginLength
 		hasNeighbor := index > 0 && run[0]-runs[index-1][1] <= marginLength || index+1 < len(runs) && runs[index+1][0]-run[1] <= marginLength
 		if isShort || isAtMargin || hasNeighbor {
@@ -154,7 +156,8 @@ func (s *collisionSearch) testRank() {
 		whole.addVectors(span[:])
 	}
 	rank := whole.getRank()
-	if rank < rankSum && rankSum <= candidateBits || rank <= min(rankSum, len(whole))-rankDeficitLimit {
+	// Random vectors have this rank with a probability of about 2 to the minus this product.
+	if (rankSum-rank)*(len(whole)-rank) >= evidenceBits {
 		s.isRankDeficient, s.hasCollision = true, true
 		clear(s.parents)
 	}
@@ -190,7 +193,7 @@ func (s *collisionSearch) solveComponent(component []int) (assignments [][]int, 
 	isProperSubset := func(pieces []int) bool {
 		return len(pieces) < len(component) && s.findRoot(pieces[0]) == s.findRoot(component[0])
 	}
-	if choiceBits <= candidateBits || len(component) <= 4 || s.isRankDeficient || slices.ContainsFunc(s.collisions, isProperSubset) {
+	if choiceBits <= exactBits || len(component) <= 4 || s.isRankDeficient || slices.ContainsFunc(s.collisions, isProperSubset) {
 		return solveParity(options, 0)
 	}
 	// The component is one long record. Its whole versions collide, and torn ones would by chance.

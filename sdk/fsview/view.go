@@ -165,7 +165,7 @@ func (v View) readFile(name string, offset, length int64) (string, error) {
 	case end > offset:
 		pieces, err = file.ReadPieces(v.Context, offset, end)
 	}
-	if err != nil || !task.IsConcrete(v.Context) {
+	if err != nil || task.HasLazyDisks(v.Context) {
 		return strings.Join(pieces, ""), err
 	}
 	data, err := file.ReadRange(v.Context, offset, length)

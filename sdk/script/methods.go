@@ -1,13 +1,14 @@
 package script
 
 import (
+	"encoding/hex"
 	"fmt"
-	"hash/crc32"
 	"maps"
-	"unsafe"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
+
+	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // maximumPatternLength limits the result of io.pattern.
@@ -69,14 +70,17 @@ type Reader interface {
 
 // NewReadMethods returns the methods exists, size, list_dir, read_file, pattern and the checksums.
 func NewReadMethods(getReader func(*starlark.Thread) Reader) starlark.StringDict {
-	return NewMethods(map[string]Method[Reader]{
+	methods := map[string]Method[Reader]{
 		"exists":    bindPathMethod(Reader.HasPath),
 		"size":      bindPathMethod(Reader.GetSize),
 		"list_dir":  bindPathMethod(Reader.ListDirectory),
 		"read_file": callReadFile,
 		"pattern":   callPattern,
-		"crc32":     callCRC32,
-	}, getReader)
+	}
+	for algorithm := range checksum.AlgorithmCount {
+		methods[algorithm.String()] = bindChecksum(algorithm)
+	}
+	return NewMethods(methods, getReader)
 }
 
 func bindPathMethod(method func(Reader, string) (starlark.Value, error)) Method[Reader] {
@@ -110,13 +114,22 @@ func callPattern(reader Reader, arguments Arguments) (starlark.Value, error) {
 	return reader.GetPattern(string(label), length), nil
 }
 
-func callCRC32(_ Reader, arguments Arguments) (starlark.Value, error) {
-	var data Data
-	if err := arguments.Unpack("data", &data); err != nil {
-		return nil, err
+func bindChecksum(algorithm checksum.Algorithm) Method[Reader] {
+	return func(_ Reader, arguments Arguments) (starlark.Value, error) {
+		var data Data
+		if err := arguments.Unpack("data", &data); err != nil {
+			return nil, err
+		}
+		return ConvertSum(algorithm, algorithm.ComputeSum(string(data))), nil
 	}
-	// A check repeats this call once per branch, so the data is not copied. The checksum only reads it.
-	return starlark.MakeUint64(uint64(crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(string(data)), len(data))))), nil
+}
+
+// ConvertSum returns sum as a script sees it: an integer for a CRC, and 64 hexadecimal digits for SHA-256.
+func ConvertSum(algorithm checksum.Algorithm, sum checksum.Sum) starlark.Value {
+	if algorithm == checksum.SHA256 {
+		return starlark.String(hex.EncodeToString([]byte(sum)))
+	}
+	return starlark.MakeUint64(uint64(sum.GetCRC()))
 }
 
 // Checker implements the argument io of check.

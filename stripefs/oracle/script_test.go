@@ -87,7 +87,9 @@ func TestCheckDependsOnTheCut(t *testing.T) {
 		{name: "after fsync", script: newCheck(strings.Replace(expect, "%s", `"synced"`, 1))},
 		{name: "before fsync", script: newCheck(strings.Replace(expect, "%s", `"written"`, 1)), expected: checkFailed, message: "test.star:13: /new: expected 400000 bytes ("},
 		{name: "holds on 98 unsynced sectors", script: newCheck(`if not io.holds("/new", 0, io.pattern("new", 400000)): io.expect("/old", 0, io.pattern("old", 10))`)},
-		{name: "checksum of 98 unsynced sectors", script: newCheck(`if io.exists("/new"): io.crc32(io.read_file("/new"))`), runBudget: 500, expected: []string{"test.star:13"}},
+		{name: "checksum of 98 unsynced sectors", script: newCheck(`if io.exists("/new") and io.crc32(io.read_file("/new")) == 1 << 32: fail()`)},
+		{name: "parity of that checksum", script: newCheck(`if io.exists("/new") and io.crc32(io.read_file("/new")) % 2: pass`),
+			runBudget: 500, expected: []string{"test.star:13"}},
 	})
 }
 

@@ -57,6 +57,8 @@ type explorer struct {
 	usedTables   []string
 	queries      queryCache
 	latestEvents eventList
+	// symbolicSolver is nil until the first call of RunSymbolically.
+	symbolicSolver *guard.Solver
 	// hasExecuted is Domain.HasExecuted.
 	hasExecuted func(event int32) bool
 

@@ -100,14 +100,19 @@ func (x *explorer) IsAtLeast(key string, function func(task.Context) (int64, err
 		value, err := callInline(x, taskrules.GetQueryKind(key), function)
 		return err == nil && value >= threshold, err
 	}
-	result := getQueryResult(x, queryKey{thresholdQuery, key}, func() *thresholds {
-		return x.indexThresholds(exploreQuery(x, new(branch.Cases[queryResult[int64]]), true, function).Merge(x.table))
-	})
+	result := x.getThresholds(key, function)
 	if _, err := result.failure.Read(x.engine).unpackResult(); err != nil {
 		return false, err
 	}
 	count := sort.Search(len(result.values), func(index int) bool { return result.values[index] < threshold })
 	return count == len(result.values) || x.engine.BranchOnCondition(result.atLeast[count]), nil
+}
+
+// getThresholds returns all results of the query of IsAtLeast, without a decision.
+func (x *explorer) getThresholds(key string, function func(task.Context) (int64, error)) *thresholds {
+	return getQueryResult(x, queryKey{thresholdQuery, key}, func() *thresholds {
+		return x.indexThresholds(exploreQuery(x, new(branch.Cases[queryResult[int64]]), true, function).Merge(x.table))
+	})
 }
 
 func (x *explorer) indexThresholds(results []queryResult[int64], guards []guard.Guard) *thresholds {

@@ -30,6 +30,7 @@ type cdclSolver struct {
 	eagerChainCount int
 	// stepsSinceReview counts the steps since discardUnrelatedClauses last looked at the clauses.
 	stepsSinceReview int
+	totalStepCount   int64
 
 	proof
 }
@@ -187,4 +188,12 @@ func (p *cdclSolver) addClause(literals ...Guard) int32 {
 
 func (p *cdclSolver) getLiterals(clause int32) []Guard {
 	return p.clauses[clause+1 : clause+1+int32(p.clauses[clause])]
+}
+
+// GetSolverStepCount returns the steps that all solvers of t have taken so far.
+func (t *Table) GetSolverStepCount() int64 {
+	if t.cdclSolver == nil {
+		return int64(t.values.stepCount)
+	}
+	return int64(t.values.stepCount) + t.cdclSolver.totalStepCount
 }

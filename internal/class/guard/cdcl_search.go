@@ -52,6 +52,7 @@ func (p *cdclSolver) solveAssumptions(assumptions []Guard, stepBudget int, compa
 		p.restoreSnapshot(snapshot{})
 		p.decisions = p.decisions[:0]
 		p.stepsSinceReview += stepBudget - p.remainingSteps
+		p.totalStepCount += int64(stepBudget - p.remainingSteps)
 	}()
 	for _, assumption := range assumptions {
 		if p.isTrue[assumption.Not()] {

@@ -1,0 +1,199 @@
+package explore
+
+import (
+	"slices"
+	"strings"
+	"unsafe"
+
+	"lakemoor.example/crashcut/internal/base/taskrules"
+	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// pruningStepBudget bounds the search that rules out one condition. One that is not ruled out costs time, and no correctness.
+const pruningStepBudget = 2000
+
+// symbolicRun implements task.Symbolic. A task.Condition is a guard.Guard.
+type symbolicRun struct {
+	x *explorer
+	// prefix is the path of the run that called RunSymbolically.
+	prefix guard.Guard
+	// assumed is the path that x.symbolicSolver holds, and marks[i] the solver's position before assumed[i].
+	assumed   []guard.Guard
+	marks     []guard.Mark
+	killTimes map[guard.Guard][]int32
+	// pathCount is the number of paths that ReturnError and Spawn have received.
+	pathCount  int
+	solverWork int64
+}
+
+func (x *explorer) RunSymbolically(function func(task.Symbolic)) {
+	x.rules.CheckSpawn(x.getPhase().Name)
+	if x.engine.IsReplaying() {
+		return
+	}
+	if x.symbolicSolver == nil {
+		x.symbolicSolver = x.table.NewSolver()
+	}
+	defer x.symbolicSolver.Undo(x.symbolicSolver.GetMark())
+	prefix := x.engine.GetPathGuard()
+	if !x.symbolicSolver.Assume(x.table.And(x.condition, prefix)) {
+		return
+	}
+	run := &symbolicRun{x: x, prefix: prefix, killTimes: map[guard.Guard][]int32{}}
+	var err error
+	// The nested exploration has one path. It keeps the queries out of the calls that a replay must repeat.
+	x.engine.ExplorePaths(func() { err = callProtected(func() error { function(run); return nil }) }, func() {})
+	if err != nil {
+		panic(err)
+	}
+}
+
+// viewGuards converts without copying.
+func viewGuards(conditions []task.Condition) []guard.Guard {
+	return unsafe.Slice((*guard.Guard)(unsafe.SliceData(conditions)), len(conditions))
+}
+
+func (r *symbolicRun) And(operands ...task.Condition) task.Condition {
+	return task.Condition(r.x.table.And(viewGuards(operands)...))
+}
+
+func (r *symbolicRun) Or(operands ...task.Condition) task.Condition {
+	return task.Condition(r.x.table.Or(viewGuards(operands)...))
+}
+
+func (r *symbolicRun) Unite(operands ...task.Condition) task.Condition {
+	return task.Condition(r.x.table.UnionAll(viewGuards(operands)))
+}
+
+func (r *symbolicRun) listCases(variable *textVariable) (cases []task.Case, failed task.Condition) {
+	failed = task.Never
+	for result, condition := range variable.VisitCases {
+		if result.err != nil {
+			failed = r.Unite(failed, task.Condition(condition))
+		} else {
+			cases = append(cases, task.Case{Condition: task.Condition(condition), Value: result.value})
+		}
+	}
+	return cases, failed
+}
+
+func (r *symbolicRun) ListCases(key string, function func(task.Context) (string, error)) ([]task.Case, task.Condition) {
+	return r.listCases(r.x.getText(key, function))
+}
+
+func (r *symbolicRun) ListElementCases(element task.Element) ([]task.Case, task.Condition) {
+	r.x.cost++
+	return r.listCases(r.x.getElement(element))
+}
+
+func (r *symbolicRun) ListThresholds(key string, function func(task.Context) (int64, error)) (task.Thresholds, task.Condition) {
+	var ascending task.Thresholds
+	descending := r.x.getThresholds(key, function)
+	for index, value := range slices.Backward(descending.values) {
+		ascending.Values = append(ascending.Values, value)
+		ascending.AtLeast = append(ascending.AtLeast, task.Condition(descending.atLeast[index+1]))
+	}
+	for result, condition := range descending.failure.VisitCases {
+		if result.err == nil {
+			return ascending, task.Condition(condition.Not())
+		}
+	}
+	return ascending, task.Always
+}
+
+// spawnRecorder is the context of the function of ListSpawns.
+type spawnRecorder struct {
+	*explorer
+	keys branch.PathUnions[string]
+}
+
+func (s *spawnRecorder) addKey(key string, condition guard.Guard) {
+	if condition != guard.False && !s.engine.IsReplaying() {
+		s.keys.Add(s.table, key, s.scope.runIndex, append(s.engine.GetPath(), condition))
+	}
+}
+
+func (s *spawnRecorder) Spawn(_, key string) { s.addKey(key, guard.True) }
+
+func (s *spawnRecorder) SpawnForEachName(_, keyPrefix string, server int, directory string) error {
+	s.observeCall(server, disk.Call{Method: "List", Path: directory, Argument: keyPrefix})
+	return s.lazyDisks[server].VisitNames(directory, func(name string, exists guard.Guard) { s.addKey(keyPrefix+name, exists) })
+}
+
+func (r *symbolicRun) ListSpawns(function func(task.Context) error) (keys []task.Case, failed task.Condition) {
+	x, recorder := r.x, &spawnRecorder{explorer: r.x}
+	failed = task.Never
+	onError := func(_ int, path branch.Path, _ error) { failed = r.Unite(failed, task.Condition(x.table.And(path...))) }
+	x.exploreFunction(scope{source: x.scope.source, kind: taskrules.CachedQuery}, func() error { return function(recorder) }, onError)
+	recorder.keys.Drain(x.table, func(key string, condition guard.Guard) {
+		keys = append(keys, task.Case{Condition: task.Condition(condition), Value: key})
+	})
+	slices.SortFunc(keys, func(a, b task.Case) int { return strings.Compare(a.Value, b.Value) })
+	return keys, failed
+}
+
+// assumePath makes the solver hold path, and returns false if it finds a contradiction.
+func (r *symbolicRun) assumePath(path []guard.Guard) bool {
+	solver, sharedCount := r.x.symbolicSolver, 0
+	for sharedCount < min(len(path), len(r.assumed)) && path[sharedCount] == r.assumed[sharedCount] {
+		sharedCount++
+	}
+	if sharedCount < len(r.assumed) {
+		solver.Undo(r.marks[sharedCount])
+		r.assumed, r.marks = r.assumed[:sharedCount], r.marks[:sharedCount]
+	}
+	for _, condition := range path[sharedCount:] {
+		mark := solver.GetMark()
+		if !solver.Assume(condition) {
+			solver.Undo(mark)
+			return false
+		}
+		r.assumed, r.marks = append(r.assumed, condition), append(r.marks, mark)
+	}
+	return true
+}
+
+func (r *symbolicRun) FilterPossible(path, partition []task.Condition) []int32 {
+	x := r.x
+	if !r.assumePath(viewGuards(path)) {
+		return nil
+	}
+	earlierStepCount := x.table.GetSolverStepCount()
+	possible := x.symbolicSolver.AppendPossible(nil, viewGuards(partition), pruningStepBudget)
+	r.solverWork += x.table.GetSolverStepCount() - earlierStepCount
+	x.cost++
+	// The audit replays a few of the branches, as it does the runs of other tasks.
+	for _, index := range possible {
+		if len(possible) > 1 && x.sampler.countRun() {
+			x.sampler.addSample(x.table.And(x.condition, r.prefix, guard.Guard(r.And(path...)), guard.Guard(partition[index])))
+		}
+	}
+	return possible
+}
+
+func (r *symbolicRun) GetSolverWork() int64 { return r.solverWork }
+
+func (r *symbolicRun) GetRunBudget() (budget, share int64) { return r.x.runBudget, r.x.getRunShare() }
+
+// completePath returns path relative to the condition of the task.
+func (r *symbolicRun) completePath(path []task.Condition) branch.Path {
+	r.pathCount++
+	return append(branch.Path{r.prefix}, viewGuards(path)...)
+}
+
+func (r *symbolicRun) ReturnError(path []task.Condition, err error) {
+	complete := r.completePath(path)
+	r.x.taskLeaves.addPath(r.x.table, r.pathCount, complete, r.x.describeError(err), true)
+}
+
+func (r *symbolicRun) Spawn(path []task.Condition, phase, key string) {
+	complete := r.completePath(path)
+	r.x.taskSpawns.Add(r.x.table, spawn{r.x.rules.CheckSpawn(phase), key}, r.pathCount, complete)
+}
+
+func (r *symbolicRun) ListKillTimes(condition task.Condition) []int32 {
+	return listKillTimes(r.x.table, guard.Guard(condition), r.killTimes)
+}

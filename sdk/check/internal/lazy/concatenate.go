@@ -1,0 +1,202 @@
+package lazy
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+)
+
+// appendText returns left+right, given that left has its largest length.
+func appendText(left, right *text) *text {
+	shift := left.length.maximum
+	result := &text{isBytes: left.isBytes, spans: slices.Clone(left.spans), length: right.length.addConstant(shift)}
+	for _, added := range right.spans {
+		added.start, added.end = added.start+shift, added.end+shift
+		if count := len(result.spans); count > 0 {
+			if last := &result.spans[count-1]; last.source == added.source && last.offset-last.start == added.offset-added.start {
+				last.end = added.end
+				continue
+			}
+		}
+		result.spans = append(result.spans, added)
+	}
+	return result
+}
+
+func hasLazyString(v value) bool {
+	return slices.ContainsFunc(listCases(v), func(current guarded) bool {
+		if delayed, isThunk := current.value.(*thunk); isThunk {
+			_, _, isString := asString(delayed.sample)
+			return isString
+		}
+		_, isText := current.value.(*text)
+		return isText
+	})
+}
+
+// forkOnChoice is like forkOnValue, but passes a thunk on.
+func (e *evaluator) forkOnChoice(v value, body func(value) value) value {
+	cases := listCases(v)
+	return e.forkFlow(listConditions(cases), func(index int) value { return body(cases[index].value) })
+}
+
+// concatenateLazily returns left+right, or nil if neither operand is lazy bytes or a lazy string.
+func (e *evaluator) concatenateLazily(left, right value) value {
+	if !hasLazyString(left) && !hasLazyString(right) {
+		return nil
+	}
+	return e.forkOnChoice(left, func(left value) value {
+		return e.forkOnChoice(right, func(right value) value { return e.concatenateStrings(left, right) })
+	})
+}
+
+// getLengthLimit returns a number above the length of bytes or a string, or 0 if none is known.
+func getLengthLimit(v value) int64 {
+	if t, isText := asText(v); isText {
+		return t.length.maximum + 1
+	}
+	if delayed, isThunk := v.(*thunk); isThunk {
+		return delayed.lengthLimit
+	}
+	return 0
+}
+
+// concatenateStrings returns a text where left is complete. Elsewhere it returns a thunk, because each
+// length of left would shift right, and a loop over files would multiply their lengths.
+func (e *evaluator) concatenateStrings(left, right value) value {
+	sample := e.applyBinary(syntax.PLUS, e.getSample(left), e.getSample(right))
+	newThunk := func(left value) value {
+		delayed := &thunk{sample: sample, compute: func() value { return e.forkOnValues([]value{left, right}, e.concatenateEagerly) }}
+		if first, second := getLengthLimit(left), getLengthLimit(right); first > 0 && second > 0 {
+			delayed.lengthLimit = first + second - 1
+		}
+		return delayed
+	}
+	first, isFirstText := asText(left)
+	second, isSecondText := asText(right)
+	if isSecondText && e.simplifyCondition(second.length.testAtLeast(1)) == never {
+		return left
+	}
+	if !isFirstText || !isSecondText {
+		return newThunk(left)
+	}
+	first = e.narrowText(first)
+	complete := first.length.maximum
+	return e.forkOnCondition(first.length.testAtLeast(complete),
+		func() value { return e.simplifyText(appendText(first, second)) },
+		func() value { return newThunk(first.getSubtext(0, first.length.clampRange(0, complete-1))) })
+}
+
+func (e *evaluator) concatenateEagerly(operands []value) value {
+	first, isFirstText := asText(operands[0])
+	second, isSecondText := asText(operands[1])
+	if !isFirstText || !isSecondText {
+		return e.applyPure("+", operands, func(stock []value) (value, error) { return starlark.Binary(syntax.PLUS, stock[0], stock[1]) })
+	}
+	return e.forkOnNumber(first.length, func(length int64) value {
+		return e.simplifyText(appendText(first.getSubtext(0, newConstant(length)), second))
+	})
+}
+
+// joinStrings returns separator.join(iterable).
+func (e *evaluator) joinStrings(separator, iterable value) value {
+	return e.forkOnEntries(iterable, func(entries []guarded) value {
+		elements := e.newList(e.simplifyEntries(entries))
+		hasText := false
+		for _, entry := range elements.entries {
+			for _, current := range listCases(entry.value) {
+				if e.getSample(current.value).Type() != "string" {
+					e.failWhere(e.And(entry.condition, current.condition), "join: an element is not a string")
+				}
+			}
+			hasText = hasText || hasLazyString(entry.value)
+		}
+		if elements.isDense() && hasText {
+			result := elements.entries[0].value
+			for _, entry := range elements.entries[1:] {
+				result = e.applyBinary(syntax.PLUS, e.applyBinary(syntax.PLUS, result, separator), entry.value)
+			}
+			return result
+		}
+		compute := func() value {
+			return e.applyPure("join", []value{separator, elements}, func(operands []value) (value, error) {
+				bound, _ := getStockAttribute(operands[0], "join") // A string has the method.
+				return e.callStock(bound, operands[1:], 1)
+			})
+		}
+		if elements.isDense() && !slices.ContainsFunc(elements.entries, func(entry guarded) bool { return needsFork(entry.value) }) {
+			return compute()
+		}
+		return &thunk{sample: starlark.String(""), compute: compute}
+	})
+}
+
+// transcodeText returns bytes(t) if isBytes is set, and otherwise str(t). Both replace each byte that is not valid UTF-8.
+func (e *evaluator) transcodeText(t *text, isBytes bool) value {
+	if t.isBytes == isBytes {
+		return t
+	}
+	converted := *t
+	converted.isBytes = isBytes
+	if start, end := e.findInvalidRange(t); start == end {
+		return &converted
+	}
+	delayed := &thunk{sample: newString("", isBytes), compute: func() value {
+		return e.enumerateCases(func() value { return e.replaceInvalidBytes(e.narrowText(&converted)) })
+	}}
+	if !isBytes {
+		delayed.encoded = t
+	}
+	return delayed
+}
+
+// findInvalidRange returns the range that holds the invalid bytes of the first piece with a variant that
+// is not valid UTF-8 by itself. It is empty if there is no such piece.
+func (e *evaluator) findInvalidRange(t *text) (start, end int64) {
+	for _, current := range e.listPieces(t) {
+		start = current.getLength()
+		e.chargeWork(int(start) * len(current.variants) / (4 * bytesPerWork))
+		for _, content := range current.variants {
+			if utf8.ValidString(content) {
+				continue
+			}
+			for offset, character := range content {
+				if character == utf8.RuneError {
+					start, end = min(start, int64(offset)), max(end, int64(offset)+1)
+				}
+			}
+		}
+		if start < end {
+			return current.position + start, current.position + end
+		}
+	}
+	return 0, 0
+}
+
+// replaceInvalidBytes forks only on the bytes that may be invalid, such as a character on a sector boundary.
+func (e *evaluator) replaceInvalidBytes(t *text) value {
+	start, end := e.findInvalidRange(t)
+	if start == end {
+		return e.simplifyText(t)
+	}
+	// A decoder starts anew at each byte that is not a continuation byte.
+	for start > 0 && e.testByte(t, start, utf8.RuneStart) != always {
+		start--
+	}
+	for end < t.length.maximum && e.testByte(t, end, utf8.RuneStart) != always {
+		end++
+	}
+	cutText := func(start, end int64) *text {
+		return t.getSubtext(start, t.length.clampRange(0, end).addConstant(-start))
+	}
+	return e.forkOnStock(cutText(start, end), func(middle value) value {
+		content, _, _ := asString(middle)
+		if content == "" {
+			return e.simplifyText(cutText(0, start))
+		}
+		head := appendText(t.getSubtext(0, newConstant(start)), newLiteral(string([]rune(content)), t.isBytes))
+		return e.applyBinary(syntax.PLUS, head, e.replaceInvalidBytes(e.narrowText(t.getSuffix(end))))
+	})
+}

@@ -1,0 +1,183 @@
+package lazy
+
+import (
+	"maps"
+	"slices"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+)
+
+// nestingLimit is below the depth at which the stock interpreter refuses a comparison.
+const nestingLimit = 7
+
+// testEqualValues returns the condition that a == b. depth is the number of enclosing containers.
+func (e *evaluator) testEqualValues(a, b value, depth int) condition {
+	e.chargeWork(2)
+	if depth > nestingLimit {
+		e.abandonFlow()
+	}
+	if isStock(a) && isStock(b) {
+		isEqual, err := starlark.EqualDepth(a, b, nestingLimit+1-depth)
+		if err != nil {
+			e.abandonFlow()
+		}
+		return newCondition(isEqual)
+	}
+	for range 2 {
+		if result, isHandled := e.testEqualByFork(a, b, depth); isHandled {
+			return result
+		}
+		a, b = b, a
+	}
+	if typeA, typeB := e.getSample(a).Type(), e.getSample(b).Type(); typeA != typeB && typeA != "float" && typeB != "float" {
+		return never
+	}
+	for range 2 {
+		if result, isHandled := e.testEqualLazily(a, b, depth); isHandled {
+			return result
+		}
+		a, b = b, a
+	}
+	return e.testEqualStock(a, b)
+}
+
+func (e *evaluator) testEqualStock(a, b value) condition {
+	return e.getTruth(e.applyStock([]value{a, b}, func(operands []value) (value, error) {
+		return applyStockBinary(syntax.EQL, operands[0], operands[1])
+	}))
+}
+
+// testEqualByFork handles a choice or a thunk as the first operand.
+func (e *evaluator) testEqualByFork(a, b value, depth int) (result condition, isHandled bool) {
+	switch a := a.(type) {
+	case *choice:
+		compareCase := func(index int) value { return newBoolean(e.testEqualValues(a.cases[index].value, b, depth)) }
+		if !isStock(b) || slices.ContainsFunc(a.cases, func(current guarded) bool { return !isStock(current.value) }) {
+			return e.getTruth(e.forkFlow(listConditions(a.cases), compareCase)), true
+		}
+		results := slices.Clone(a.cases)
+		for index := range results {
+			results[index].value = compareCase(index)
+		}
+		return e.getTruth(e.mergeCases(results)), true
+	case *thunk:
+		if _, isChoice := b.(*choice); isChoice {
+			return e.testEqualByFork(b, a, depth)
+		}
+		if other, isText := asText(b); isText && a.lengthLimit > 0 && other.length.minimum >= a.lengthLimit {
+			return never, true
+		}
+		return e.testEqualValues(a.compute(), b, depth), true
+	}
+	return never, false
+}
+
+// testEqualLazily handles the operands that have a lazy form of equality in this order.
+func (e *evaluator) testEqualLazily(a, b value, depth int) (result condition, isHandled bool) {
+	switch a := a.(type) {
+	case *digest:
+		return e.testEqualDigest(a, b), true
+	case *number:
+		other, isNumber := asNumber(b)
+		if isNumber && other.countValues() <= a.countValues() {
+			return e.getTruth(e.forkOnNumber(other, func(constant int64) value { return newBoolean(e.testEqualNumber(*a, constant)) })), true
+		}
+	case *text:
+		if other, isText := asText(b); isText {
+			return e.testEqualTexts(a, other), true
+		}
+	case starlark.Tuple:
+		if other, isTuple := b.(starlark.Tuple); isTuple {
+			return e.testEqualEntries(listEntries(a), listEntries(other), depth), true
+		}
+	case *list:
+		if other, isList := b.(*list); isList {
+			return e.testEqualEntries(a.entries, other.entries, depth), true
+		}
+	case *table:
+		if other, isTable := b.(*table); isTable {
+			return e.And(e.testSubset(a, other, !a.isSet, depth), e.testSubset(other, a, false, depth)), true
+		}
+	}
+	return never, false
+}
+
+// testEqualWhere returns the condition that isRelevant holds and a == b. The operands need to be valid only there.
+func (e *evaluator) testEqualWhere(isRelevant condition, a, b value, depth int) condition {
+	if isRelevant == never {
+		return never
+	}
+	isEqual := never
+	compareOperands := func() value {
+		isEqual = e.testEqualValues(a, b, depth)
+		return starlark.None
+	}
+	isPlain := func(v value) bool {
+		_, isText := v.(*text)
+		return isText || isStock(v)
+	}
+	if isPlain(a) && isPlain(b) {
+		compareOperands() // The comparison does not fork.
+	} else {
+		e.forkOnCondition(isRelevant, compareOperands, returnNone)
+	}
+	return e.And(isRelevant, isEqual)
+}
+
+// filterEqual returns the entries, each present only where it equals element.
+func (e *evaluator) filterEqual(entries []guarded, element value) []guarded {
+	filtered := make([]guarded, len(entries))
+	for index, entry := range entries {
+		filtered[index] = guarded{e.testEqualWhere(e.applyFacts(entry.condition), entry.value, element, 0), entry.value}
+	}
+	return filtered
+}
+
+// testEqualEntries compares two sequences by dynamic programming over their prefixes.
+func (e *evaluator) testEqualEntries(first, second []guarded, depth int) condition {
+	first, second = e.simplifyEntries(first), e.simplifyEntries(second)
+	// matches[j] is the condition that the entries so far of first equal second[:j].
+	matches := map[int]condition{0: always}
+	for index := 0; ; index++ {
+		if len(matches) == 0 {
+			return never
+		}
+		next := map[int]condition{}
+		addMatch := func(row map[int]condition, column int, isMatch condition) {
+			if earlier, exists := row[column]; exists {
+				row[column] = e.Unite(earlier, isMatch)
+			} else if isMatch != never {
+				row[column] = isMatch
+			}
+		}
+		columns := slices.Sorted(maps.Keys(matches))
+		for column := columns[0]; column <= len(second); column++ {
+			isMatch, exists := matches[column]
+			if !exists && column > columns[len(columns)-1] {
+				break
+			} else if !exists {
+				continue
+			}
+			e.chargeWork(forkWork)
+			if column < len(second) {
+				addMatch(matches, column+1, e.And(isMatch, second[column].condition.Not()))
+			}
+			if index == len(first) {
+				continue
+			}
+			addMatch(next, column, e.And(isMatch, first[index].condition.Not()))
+			if column < len(second) {
+				arePresent := e.And(first[index].condition, second[column].condition)
+				addMatch(next, column+1, e.And(isMatch, e.testEqualWhere(arePresent, first[index].value, second[column].value, depth+1)))
+			}
+		}
+		if index == len(first) {
+			if isMatch, exists := matches[len(second)]; exists {
+				return isMatch
+			}
+			return never
+		}
+		matches = next
+	}
+}

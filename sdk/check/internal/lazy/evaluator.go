@@ -1,0 +1,196 @@
+package lazy
+
+import (
+	"sync"
+
+	"go.starlark.net/resolve"
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/checksum"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// Work is counted in steps of about 20 ns.
+const (
+	// workPerRun is the work that a call may take for each run in the budget of its task, up to shareFactor
+	// times the share of the task. One enumeration gets enumerationWorkPerRun for each run in the share.
+	workPerRun, shareFactor, enumerationWorkPerRun = 1 << 14, 8, 1 << 9
+	// minimumRunCount keeps a small budget from abandoning every flow, and maximumRunCount a large one from overflowing.
+	minimumRunCount, maximumRunCount = 1 << 9, 1 << 40
+	// conditionWork is the work of building a condition, and forkWork that of a flow or a solver call.
+	conditionWork, forkWork = 16, 64
+	bytesPerWork            = 64
+
+	// DefaultEagerLimit is the number of contents up to which enumerating a text beats a lazy operation.
+	DefaultEagerLimit = 16
+)
+
+// Host connects a call to the tasks of its check.
+type Host interface {
+	GetPattern(label string, length int) starlark.Bytes
+	GetBlob(data string) *fsview.Blob
+	// QueryMark returns the query of io.reached. Its result is "true" or "false".
+	QueryMark(label, source string) fsview.Query
+	GetExpectationKey(source, path string, offset int64, expected string) string
+	// GetCallbackKey returns the key of the task that calls function with item. If item is nil, it returns
+	// a prefix that a name completes.
+	GetCallbackKey(function *starlark.Function, item starlark.Value, source string) (string, error)
+}
+
+// Result is the outcome of a call in all states. The states of no path in Failures or Abandoned pass.
+type Result struct {
+	Failures []Failure
+	Spawns   []Spawn
+	// Abandoned holds the paths that the stock interpreter has to evaluate.
+	Abandoned [][]task.Condition
+	Coverage  []task.Coverage
+	// ReturnsFalse means that the function returns False in some state.
+	ReturnsFalse bool
+}
+
+// Failure is an error of the function. Message is that of one state on Path, and File the latest file that was read.
+type Failure struct {
+	Path          []task.Condition
+	File, Message string
+}
+
+// Spawn is a task that the function spawns.
+type Spawn struct {
+	Path []task.Condition
+	Key  string
+}
+
+// Program holds what the calls of one script share. It is safe for concurrent use.
+type Program struct {
+	eagerLimit int
+
+	mutex       sync.Mutex
+	definitions map[string]*resolve.Function
+	closures    map[*starlark.Function]*closure
+	globals     map[*starlark.Module]starlark.StringDict
+	// frozenValues maps the stock containers of the globals to their imported forms.
+	frozenValues map[value]value
+	registries   [checksum.AlgorithmCount]*checksum.Registry
+	// registeredBytes is the total length of the preimages that the checksum methods have added.
+	registeredBytes int
+	formats         map[string]*digestFormat
+}
+
+// NewProgram prepares the evaluation of the functions of loaded. See DefaultEagerLimit for eagerLimit.
+func NewProgram(loaded *script.Script, eagerLimit int) *Program {
+	p := &Program{
+		eagerLimit: eagerLimit, definitions: map[string]*resolve.Function{}, closures: map[*starlark.Function]*closure{},
+		globals: map[*starlark.Module]starlark.StringDict{}, frozenValues: map[value]value{}, formats: map[string]*digestFormat{},
+	}
+	for algorithm := range checksum.AlgorithmCount {
+		p.registries[algorithm] = checksum.NewRegistry(algorithm)
+	}
+	for _, module := range loaded.Modules {
+		syntax.Walk(module.Syntax, func(node syntax.Node) bool {
+			switch node := node.(type) {
+			case *syntax.DefStmt:
+				p.definitions[node.Def.String()] = node.Function.(*resolve.Function)
+			case *syntax.LambdaExpr:
+				p.definitions[node.Lambda.String()] = node.Function.(*resolve.Function)
+			}
+			return true
+		})
+	}
+	return p
+}
+
+// Call is a call of Function with the arguments io and Arguments, which are plain data.
+type Call struct {
+	Function  *starlark.Function
+	Arguments starlark.Tuple
+	View      fsview.View
+	Host      Host
+}
+
+// evaluator is one pass over a call.
+type evaluator struct {
+	task.Symbolic
+	*Program
+	call   Call
+	thread starlark.Thread
+	result Result
+
+	flowState
+	frame    *frame
+	position syntax.Position
+	// lastPath is the path of the latest read.
+	lastPath string
+
+	work, workLimit int64
+	// enumerationLimit is the work at which the outermost enumeration stops, or 0 outside enumerations.
+	enumerationLimit int64
+	// An enumeration gets enumerationBudget, divided by 4 for each earlier one at its position that has overflowed.
+	enumerationBudget int64
+	overflowCounts    map[syntax.Position]int
+
+	files    map[string]*file
+	listings map[string]listing
+	subjects map[subjectKey]*subject
+	claims   []claim
+	// exactKeys holds the keys of the claims that an earlier pass has found to lack a preimage.
+	exactKeys map[string]bool
+}
+
+const evaluatorLocalName = "lazy.evaluator"
+
+// EvaluateCall evaluates call in all states of the task of symbolic.
+func (p *Program) EvaluateCall(symbolic task.Symbolic, call Call) Result {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	exactKeys, position := map[string]bool{}, call.Function.Position()
+	budget, share := symbolic.GetRunBudget()
+	budget, share = max(budget, minimumRunCount), min(max(share, minimumRunCount), maximumRunCount)
+	for {
+		e := &evaluator{
+			Symbolic: symbolic, Program: p, call: call, position: position, frame: &frame{}, exactKeys: exactKeys,
+			workLimit:         symbolic.GetSolverWork() + min(budget, shareFactor*share)*workPerRun,
+			enumerationBudget: share * enumerationWorkPerRun, overflowCounts: map[syntax.Position]int{},
+			files: map[string]*file{}, listings: map[string]listing{}, subjects: map[subjectKey]*subject{},
+		}
+		e.isKnown = map[condition]bool{always: true}
+		e.thread.SetLocal(evaluatorLocalName, e)
+		e.thread.Print = func(*starlark.Thread, string) {}
+		e.runFlow(e.callEntryFunction)
+		if e.confirmClaims() {
+			return e.result
+		}
+	}
+}
+
+func (e *evaluator) callEntryFunction() value {
+	arguments := []value{ioModule}
+	for _, argument := range e.call.Arguments {
+		arguments = append(arguments, e.importValue(argument, nil))
+	}
+	result := e.callValue(e.call.Function, arguments, nil)
+	for _, current := range listCases(result) {
+		if verdict, isBoolean := current.value.(starlark.Bool); isBoolean && !bool(verdict) && e.simplifyCondition(current.condition) != never {
+			e.result.ReturnsFalse = true
+		}
+	}
+	return result
+}
+
+func (e *evaluator) getWork() int64 { return e.work + e.GetSolverWork() }
+
+// chargeWork abandons the flow, or the enclosing enumeration, once its budget is spent.
+func (e *evaluator) chargeWork(work int) {
+	e.work += int64(work)
+	spent := e.getWork()
+	if e.enumerationLimit > 0 && spent > e.enumerationLimit {
+		panic(enumerationOverflow{})
+	}
+	if spent > e.workLimit {
+		e.abandonFlow()
+	}
+}
+
+func (e *evaluator) getSource() string { return script.FormatSource(e.position) }

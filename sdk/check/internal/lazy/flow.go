@@ -1,0 +1,295 @@
+package lazy
+
+import (
+	"slices"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+type condition = task.Condition
+
+const always, never = task.Always, task.Never
+
+// conjunction is a stack of conditions that memoizes the conjunctions of its suffixes.
+type conjunction struct {
+	conditions []condition
+	// suffixes[i] holds the conjunctions of conditions[start:i+1] that were asked for.
+	suffixes [][]suffix
+}
+
+type suffix struct {
+	start     int
+	condition condition
+}
+
+func (c *conjunction) pushCondition(added condition) {
+	c.conditions, c.suffixes = append(c.conditions, added), append(c.suffixes, nil)
+}
+
+func (c *conjunction) truncateStack(depth int) {
+	c.conditions, c.suffixes = c.conditions[:depth], c.suffixes[:depth]
+}
+
+// conjoinFrom returns the conjunction of conditions[start:].
+func (c *conjunction) conjoinFrom(symbolic task.Symbolic, start int) condition {
+	result, end := always, len(c.conditions)
+	for ; end > start; end-- {
+		if index := slices.IndexFunc(c.suffixes[end-1], func(known suffix) bool { return known.start == start }); index >= 0 {
+			result = c.suffixes[end-1][index].condition
+			break
+		}
+	}
+	for ; end < len(c.conditions); end++ {
+		result = symbolic.And(result, c.conditions[end])
+		c.suffixes[end] = append(c.suffixes[end], suffix{start, result})
+	}
+	return result
+}
+
+// flowState describes the current flow.
+type flowState struct {
+	// path holds exactly in the states of the flow.
+	path conjunction
+	// selector holds in the states of the flow and in none of another flow. Unlike path, it may hold in states
+	// that have failed or were abandoned, which keeps it simple. It guards writes and selects merged values.
+	selector conjunction
+	// isKnown holds conditions that path is known to imply. facts lists them with the depths of path that do.
+	isKnown map[condition]bool
+	facts   []suffix
+	// forkDepth is the number of enclosing forks, and waitingCount that of the flows that wait at a junction.
+	forkDepth, waitingCount int
+	// endedCount is the number of flows that have failed or were abandoned.
+	endedCount int
+	// stepCount is the number of syntax nodes that the flow has evaluated.
+	stepCount int
+	// isSampling restricts the flow to the first case of every decision, to compute a message.
+	isSampling bool
+}
+
+// flowMark is the state of the flow at the start of a fork or a junction.
+type flowMark struct{ pathDepth, selectorDepth, forkDepth, waitingCount, endedCount int }
+
+func (e *evaluator) getMark() flowMark {
+	return flowMark{len(e.path.conditions), len(e.selector.conditions), e.forkDepth, e.waitingCount, e.endedCount}
+}
+
+// restoreMark retracts the assumptions that were made since mark.
+func (e *evaluator) restoreMark(mark flowMark) {
+	e.path.truncateStack(mark.pathDepth)
+	e.selector.truncateStack(mark.selectorDepth)
+	for len(e.facts) > 0 && e.facts[len(e.facts)-1].start > mark.pathDepth {
+		delete(e.isKnown, e.facts[len(e.facts)-1].condition)
+		e.facts = e.facts[:len(e.facts)-1]
+	}
+	e.forkDepth = mark.forkDepth
+}
+
+func (e *evaluator) addFact(implied condition) {
+	if !e.isKnown[implied] {
+		e.isKnown[implied], e.facts = true, append(e.facts, suffix{len(e.path.conditions), implied})
+	}
+}
+
+// narrowFlow adds a condition to the path and one to the selector.
+func (e *evaluator) narrowFlow(path, selector condition) {
+	if path != always {
+		e.path.pushCondition(path)
+		e.addFact(path)
+	}
+	if selector != always {
+		e.selector.pushCondition(selector)
+	}
+}
+
+// getSelector returns the condition that guards the writes of the flow.
+func (e *evaluator) getSelector() condition {
+	selector := e.selector.conjoinFrom(e, 0)
+	e.addFact(selector)
+	return selector
+}
+
+// endOfFlow is the panic that unwinds a flow without states.
+type endOfFlow struct{}
+
+// runFlow returns the result of body, or nil if its flow has ended.
+func (e *evaluator) runFlow(body func() value) (result value) {
+	frame := e.frame
+	defer func() {
+		if result != nil {
+			return
+		}
+		if recovered := recover(); recovered != nil && recovered != (endOfFlow{}) {
+			panic(recovered)
+		}
+		e.frame = frame
+	}()
+	return body()
+}
+
+// failFlow ends the flow with an error at the current position. It does not return.
+func (e *evaluator) failFlow(message string) value {
+	if !e.isSampling {
+		e.result.Failures = append(e.result.Failures, Failure{slices.Clone(e.path.conditions), e.lastPath, e.getSource() + ": " + message})
+	}
+	e.endedCount++
+	panic(endOfFlow{})
+}
+
+// abandonFlow leaves the states of the flow to the stock interpreter. It does not return.
+func (e *evaluator) abandonFlow() value {
+	if !e.isSampling {
+		e.result.Abandoned = append(e.result.Abandoned, slices.Clone(e.path.conditions))
+	}
+	e.endedCount++
+	panic(endOfFlow{})
+}
+
+func returnNone() value { return starlark.None }
+
+func (e *evaluator) failWhere(isWrong condition, message string) {
+	e.forkOnCondition(isWrong, func() value { return e.failFlow(message) }, returnNone)
+}
+
+func (e *evaluator) abandonWhere(isUnsupported condition) {
+	e.forkOnCondition(isUnsupported, e.abandonFlow, returnNone)
+}
+
+// listPossible returns the indexes of the conditions that may hold in the flow, which they partition.
+func (e *evaluator) listPossible(partition []condition) []int32 {
+	if index := slices.IndexFunc(partition, func(part condition) bool { return e.isKnown[part] }); index >= 0 {
+		return []int32{int32(index)}
+	}
+	e.chargeWork(forkWork + len(partition))
+	possible := e.FilterPossible(e.path.conditions, partition)
+	switch {
+	case len(possible) == 0:
+		panic(endOfFlow{}) // An earlier search ran out of steps before it found that the path is empty.
+	case len(possible) == 1:
+		e.addFact(partition[possible[0]])
+	case e.isSampling:
+		e.narrowFlow(partition[possible[0]], always)
+		return possible[:1]
+	}
+	return possible
+}
+
+// applyFacts is simplifyCondition without the solver.
+func (e *evaluator) applyFacts(test condition) condition {
+	switch {
+	case test == always || test == never:
+		return test
+	case e.isKnown[test]:
+		return always
+	case e.isKnown[test.Not()]:
+		return never
+	}
+	return test
+}
+
+// simplifyCondition returns always or never if test has one value in the flow, and otherwise test.
+func (e *evaluator) simplifyCondition(test condition) condition {
+	if test = e.applyFacts(test); test == always || test == never {
+		return test
+	}
+	if possible := e.listPossible([]condition{test, test.Not()}); len(possible) == 1 {
+		return []condition{always, never}[possible[0]]
+	}
+	return test
+}
+
+// forkOnCondition is forkFlow for a condition and its complement.
+func (e *evaluator) forkOnCondition(test condition, then, otherwise func() value) value {
+	switch e.simplifyCondition(test) {
+	case always:
+		return then()
+	case never:
+		return otherwise()
+	default:
+		return e.runBranches([]condition{test, test.Not()}, []int32{0, 1}, func(index int) value { return []func() value{then, otherwise}[index]() })
+	}
+}
+
+// forkFlow calls body for each part of the flow, and merges the results and the local variables. body
+// returns nil after a jump, and so may forkFlow.
+func (e *evaluator) forkFlow(partition []condition, body func(index int) value) value {
+	possible := e.listPossible(partition)
+	if len(possible) == 1 {
+		return body(int(possible[0]))
+	}
+	return e.runBranches(partition, possible, body)
+}
+
+func (e *evaluator) runBranches(partition []condition, possible []int32, body func(index int) value) value {
+	e.chargeWork(forkWork * len(possible))
+	frame, locals, position, lastPath, stepCount := e.frame, e.frame.locals, e.position, e.lastPath, e.stepCount
+	var survivors []arrival
+	var pathClauses, selectorClauses []condition
+	for _, index := range possible {
+		part, outer := partition[index], e.getMark()
+		frame.locals, frame.ownsLocals, e.position, e.lastPath, e.stepCount = locals, false, position, lastPath, stepCount
+		e.forkDepth++
+		e.narrowFlow(part, part)
+		inner := e.getMark()
+		remainder := arrival{path: never, selector: never}
+		if result := e.runFlow(func() value { return body(int(index)) }); result != nil {
+			remainder = e.describeArrival(inner, result)
+			survivor := remainder
+			survivor.selector = part
+			survivors = append(survivors, survivor)
+		}
+		pathClauses = append(pathClauses, e.Or(part.Not(), remainder.path))
+		if e.waitingCount != outer.waitingCount {
+			selectorClauses = append(selectorClauses, e.Or(part.Not(), remainder.selector))
+		}
+		e.restoreMark(outer)
+	}
+	switch len(survivors) {
+	case 0:
+		panic(endOfFlow{})
+	case 1:
+		pathClauses = []condition{survivors[0].selector, survivors[0].path}
+	}
+	for _, clause := range pathClauses {
+		e.narrowFlow(clause, always)
+	}
+	e.narrowFlow(always, e.And(selectorClauses...))
+	e.position = position
+	return e.mergeArrivals(survivors)
+}
+
+// enumerationOverflow is the panic that unwinds an enumeration beyond its budget.
+type enumerationOverflow struct{}
+
+// limitEnumeration returns the result of body, which jumps to no outer junction, or nil if that takes more than budget.
+func (e *evaluator) limitEnumeration(budget int64, body func() value) (result value) {
+	outerLimit := e.enumerationLimit
+	if outerLimit > 0 && outerLimit <= e.getWork()+budget {
+		return body()
+	}
+	e.enumerationLimit = e.getWork() + budget
+	mark, frame, position, earlier := e.getMark(), e.frame, e.position, e.result
+	defer func() {
+		e.enumerationLimit = outerLimit
+		if result != nil {
+			return
+		}
+		if recovered := recover(); recovered != (enumerationOverflow{}) {
+			panic(recovered)
+		}
+		e.restoreMark(mark)
+		e.frame, e.position, e.waitingCount, e.result = frame, position, mark.waitingCount, earlier
+	}()
+	return body()
+}
+
+// enumerateCases returns the result of body, whose forks may be exponential, or abandons the whole flow.
+func (e *evaluator) enumerateCases(body func() value) value {
+	result := e.limitEnumeration(e.enumerationBudget>>(2*min(e.overflowCounts[e.position], 4)), body)
+	if result == nil {
+		e.overflowCounts[e.position]++
+		return e.abandonFlow()
+	}
+	return result
+}

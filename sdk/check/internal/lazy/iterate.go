@@ -1,0 +1,163 @@
+package lazy
+
+import (
+	"slices"
+
+	"go.starlark.net/starlark"
+)
+
+// lazyRange is range(start, stop, step) with a positive step.
+type lazyRange struct {
+	opaque
+	start, step int64
+	stop        number
+}
+
+func (e *evaluator) newStockRange(r *lazyRange, stop int64) value {
+	arguments := []value{starlark.MakeInt64(r.start), starlark.MakeInt64(stop), starlark.MakeInt64(r.step)}
+	stock, _ := e.callStock(starlark.Universe["range"], arguments, len(arguments)) // The arguments are valid.
+	return stock
+}
+
+// elementIterator is the result of the method elems or elem_ords of a text.
+type elementIterator struct {
+	opaque
+	text       *text
+	methodName string
+}
+
+func (e *evaluator) newStockIterator(iterator *elementIterator, content string) value {
+	bound, _ := getStockAttribute(newString(content, iterator.text.isBytes), iterator.methodName) // The text has the method.
+	stock, _ := e.callStock(bound, nil, 0)
+	return stock
+}
+
+// loopBody runs one iteration, and may jump to exit. It returns nil if no state goes on to the next.
+type loopBody func(element value, exit *junction) value
+
+// iterateValue runs a loop. It returns None merged with the results of the jumps to the exit, or nil if no state leaves the loop.
+func (e *evaluator) iterateValue(iterable value, body loopBody) value {
+	return e.forkOnValue(iterable, func(iterable value) value {
+		if state := getContainer(iterable); state != nil {
+			state.iterationCount++
+			defer func() { state.iterationCount-- }()
+		}
+		exit := new(junction)
+		return e.joinFlows(exit, func() value { return e.runIterations(iterable, body, exit) })
+	})
+}
+
+func (e *evaluator) runIterations(iterable value, body loopBody, exit *junction) value {
+	switch iterable := iterable.(type) {
+	case *list:
+		return e.iterateEntries(iterable.entries, body, exit)
+	case *table:
+		return e.iterateEntries(iterable.keys, body, exit)
+	case *lazyRange:
+		for element := iterable.start; ; element += iterable.step {
+			if e.exitUnless(iterable.stop.testAtLeast(element+1), exit) == nil || body(starlark.MakeInt64(element), exit) == nil {
+				return nil
+			}
+		}
+	case *elementIterator:
+		return e.iterateText(iterable, body, exit)
+	case starlark.Iterable:
+		for element := range starlark.Elements(iterable) {
+			e.chargeSteps(1)
+			if body(element, exit) == nil {
+				return nil
+			}
+		}
+		return starlark.None
+	}
+	return e.failFlow(e.getSample(iterable).Type() + " value is not iterable")
+}
+
+// endTestLimit is the number of entries after which a loop no longer expects their absence to end the sequence.
+const endTestLimit = 4
+
+func (e *evaluator) iterateEntries(entries []guarded, body loopBody, exit *junction) value {
+	// hasLater[i] is the condition that an entry after i is present.
+	var hasLater []condition
+	missCount := 0
+	for index, entry := range entries {
+		isPresent := e.simplifyCondition(entry.condition)
+		if isPresent != always && isPresent != never && missCount < endTestLimit {
+			if hasLater == nil {
+				hasLater = slices.Repeat([]condition{never}, len(entries))
+				for later := len(entries) - 1; later > index; later-- {
+					hasLater[later-1] = e.Or(entries[later].condition, hasLater[later])
+				}
+			}
+			// If the states without this entry leave the loop, the others know all that it has done so far.
+			if e.simplifyCondition(e.And(isPresent.Not(), hasLater[index])) != never {
+				missCount++
+			} else if e.exitUnless(isPresent, exit) == nil {
+				return nil
+			}
+		}
+		if e.forkOnCondition(isPresent, func() value { return body(entry.value, exit) }, returnNone) == nil {
+			return nil
+		}
+	}
+	return starlark.None
+}
+
+// iterateText forks once per piece, and runs the loop on the concrete bytes of each variant.
+func (e *evaluator) iterateText(iterator *elementIterator, body loopBody, exit *junction) value {
+	t := e.narrowText(iterator.text)
+	for _, current := range e.listPieces(t) {
+		iterateVariant := func(index int) value {
+			return e.runIterations(e.newStockIterator(iterator, current.variants[index]), body, exit)
+		}
+		if e.exitUnless(t.length.testAtLeast(current.position+1), exit) == nil || e.forkFlow(current.conditions, iterateVariant) == nil {
+			return nil
+		}
+	}
+	return starlark.None
+}
+
+// forkOnEntries calls body with the entries of each case of iterable, which it must not modify or keep.
+func (e *evaluator) forkOnEntries(iterable value, body func([]guarded) value) value {
+	return e.forkOnValue(iterable, func(iterable value) value {
+		var entries []guarded
+		switch iterable := iterable.(type) {
+		case *list:
+			entries = iterable.entries
+		case *table:
+			entries = iterable.keys
+		case *lazyRange:
+			for element := iterable.start; element < iterable.stop.maximum; element += iterable.step {
+				e.chargeWork(conditionWork)
+				entries = append(entries, guarded{iterable.stop.testAtLeast(element + 1), starlark.MakeInt64(element)})
+			}
+		case *elementIterator:
+			return e.forkOnStock(iterable, func(stock value) value { return e.forkOnEntries(stock, body) })
+		case starlark.Iterable:
+			for element := range starlark.Elements(iterable) {
+				e.chargeWork(conditionWork)
+				entries = append(entries, guarded{always, element})
+			}
+		default:
+			return e.failFlow(e.getSample(iterable).Type() + " value is not iterable")
+		}
+		return body(entries)
+	})
+}
+
+// forkOnElements calls body for each subset of the entries of iterable that can be present, with their values.
+func (e *evaluator) forkOnElements(iterable value, body func([]value) value) value {
+	var collectElements func(elements []value, entries []guarded) value
+	collectElements = func(elements []value, entries []guarded) value {
+		for ; len(entries) > 0 && entries[0].condition == always; entries = entries[1:] {
+			elements = append(elements, entries[0].value)
+		}
+		if len(entries) == 0 {
+			return body(elements)
+		}
+		return e.forkOnCondition(entries[0].condition,
+			func() value { return collectElements(append(slices.Clip(elements), entries[0].value), entries[1:]) },
+			func() value { return collectElements(slices.Clip(elements), entries[1:]) })
+	}
+	return e.forkOnEntries(iterable, func(entries []guarded) value { return collectElements(nil, slices.Clone(entries)) })
+}

@@ -1,0 +1,257 @@
+package lazy
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	starlarkjson "go.starlark.net/lib/json"
+	"go.starlark.net/starlark"
+)
+
+const jsonWhitespace = " \t\n\r"
+
+var decodeBuiltin = starlarkjson.Module.Members["decode"]
+
+// cursor is a position in one variant of a piece. At the start of a piece that has not been entered,
+// variant is undecidedVariant, so that the parses which arrive there merge.
+type cursor struct{ piece, offset, variant int }
+
+const undecidedVariant = -1
+
+func compareCursors(a, b cursor) int {
+	return cmp.Or(cmp.Compare(a.piece, b.piece), cmp.Compare(a.offset, b.offset), cmp.Compare(a.variant, b.variant))
+}
+
+// parse is one way to continue from a cursor: under condition, the bytes up to end have the given value.
+type parse struct {
+	guarded
+	end cursor
+}
+
+// jsonParser parses all contents of a text at once, whatever its length. A parse ends at its first bad
+// token, and parses that reach the same cursor in the same container merge. A value inside one piece goes
+// to the stock decoder.
+type jsonParser struct {
+	*evaluator
+	text   *text
+	pieces []piece
+	parses map[cursor][]parse
+}
+
+// decodeJSON implements json.decode. fallback is nil if the call has no default.
+func (e *evaluator) decodeJSON(t *text, fallback value) value {
+	p := &jsonParser{evaluator: e, text: t, pieces: slices.Collect(e.iteratePieces(t, 0, t.length.maximum)), parses: map[cursor][]parse{}}
+	var results []guarded
+	var numbers []condition
+	for _, start := range p.skipWhitespace(cursor{variant: undecidedVariant}) {
+		if rest := p.getRest(start.end); rest != "" && strings.IndexByte("-0123456789", rest[0]) >= 0 {
+			numbers = append(numbers, start.condition) // The length of t may cut a number to a valid one.
+			continue
+		}
+		for _, parsed := range p.parseValue(start.end) {
+			var areEnds []condition
+			for _, next := range p.skipWhitespace(parsed.end) {
+				areEnds = append(areEnds, e.And(next.condition, t.length.testAtLeast(p.getPosition(next.end)+1).Not()))
+			}
+			isValid := e.And(start.condition, parsed.condition, t.length.testAtLeast(p.getPosition(parsed.end)), e.Unite(areEnds...))
+			results = append(results, guarded{isValid, parsed.value})
+		}
+	}
+	return e.forkOnCondition(e.Or(numbers...), func() value { return e.decodeStockJSON(t, fallback) }, func() value {
+		return e.forkOnCondition(e.Unite(listConditions(results)...), func() value { return e.mergeCases(results) }, func() value {
+			if fallback == nil {
+				return e.failFlow("json.decode: the input is not valid JSON")
+			}
+			return fallback
+		})
+	})
+}
+
+func (e *evaluator) decodeStockJSON(encoded, fallback value) value {
+	return e.applyStock([]value{encoded}, func(operands []value) (value, error) {
+		decoded, err := e.callStock(decodeBuiltin, operands, 1)
+		if _, isString := operands[0].(starlark.String); err != nil && isString && fallback != nil {
+			return fallback, nil
+		}
+		return decoded, err
+	})
+}
+
+func (p *jsonParser) getPosition(at cursor) int64 {
+	if at.piece == len(p.pieces) {
+		return p.text.length.maximum
+	}
+	return p.pieces[at.piece].position + int64(at.offset)
+}
+
+// getRest returns the bytes from an entered cursor to the end of its piece, which are none only at the end of the text.
+func (p *jsonParser) getRest(at cursor) string {
+	if at.piece == len(p.pieces) {
+		return ""
+	}
+	return p.pieces[at.piece].variants[at.variant][at.offset:]
+}
+
+func (p *jsonParser) advanceCursor(at cursor, distance int) cursor {
+	if distance > 0 && distance == len(p.getRest(at)) {
+		return cursor{piece: at.piece + 1, variant: undecidedVariant}
+	}
+	return cursor{at.piece, at.offset + distance, at.variant}
+}
+
+// enterPiece returns the entered cursors that at stands for.
+func (p *jsonParser) enterPiece(at cursor) (entered []parse) {
+	p.chargeWork(conditionWork)
+	if at.variant != undecidedVariant || at.piece == len(p.pieces) {
+		return []parse{{guarded{condition: always}, at}}
+	}
+	for variant, isSelected := range p.pieces[at.piece].conditions {
+		if isSelected = p.applyFacts(isSelected); isSelected != never {
+			entered = append(entered, parse{guarded{condition: isSelected}, cursor{piece: at.piece, variant: variant}})
+		}
+	}
+	return entered
+}
+
+// skipWhitespace returns the entered cursors of the next other byte, or of the end of the text.
+func (p *jsonParser) skipWhitespace(at cursor) (results []parse) {
+	for isReached := always; isReached != never; at = (cursor{piece: at.piece + 1, variant: undecidedVariant}) {
+		var areBlank []condition
+		for _, entered := range p.enterPiece(at) {
+			rest := p.getRest(entered.end)
+			distance := len(rest) - len(strings.TrimLeft(rest, jsonWhitespace))
+			if rest != "" && distance == len(rest) {
+				areBlank = append(areBlank, entered.condition)
+			} else {
+				results = append(results, parse{guarded{condition: p.And(isReached, entered.condition)}, p.advanceCursor(entered.end, distance)})
+			}
+		}
+		isReached = p.And(isReached, p.Unite(areBlank...))
+	}
+	return results
+}
+
+// parseValue returns the valid parses of the value that starts at an entered cursor.
+func (p *jsonParser) parseValue(at cursor) []parse {
+	results, isKnown := p.parses[at]
+	rest := p.getRest(at)
+	if isKnown || rest == "" {
+		return results
+	}
+	switch length := measureValue(rest); {
+	case length >= 0:
+		results = p.decodeToken(always, rest[:length], p.advanceCursor(at, length))
+	case rest[0] == '"':
+		results = p.parseString(at)
+	case rest[0] == '[' || rest[0] == '{':
+		results = p.parseContainer(at, rest[0] == '{')
+	default:
+		results = p.parseScalar(always, "", at)
+	}
+	p.parses[at] = results
+	return results
+}
+
+// decodeToken returns the parse of token, or none if it is not valid.
+func (p *jsonParser) decodeToken(isSelected condition, token string, end cursor) []parse {
+	p.chargeWork(conditionWork + len(token)/2)
+	decoded, err := p.callStock(decodeBuiltin, []value{starlark.String(token)}, 1)
+	if err != nil {
+		return nil
+	}
+	return []parse{{guarded{isSelected, p.importValue(decoded, nil)}, end}}
+}
+
+// frontier holds the conditions under which cursors are reached, in the order of the cursors.
+type frontier []parse
+
+func (p *jsonParser) extendFrontier(f *frontier, isReached condition, at cursor) {
+	index, exists := slices.BinarySearchFunc(*f, at, func(known parse, at cursor) int { return compareCursors(known.end, at) })
+	if exists {
+		(*f)[index].condition = p.Unite((*f)[index].condition, isReached)
+	} else if isReached != never {
+		*f = slices.Insert(*f, index, parse{guarded{condition: isReached}, at})
+	}
+}
+
+// skipPunctuation returns the cursors after whitespace and the byte expected.
+func (p *jsonParser) skipPunctuation(at cursor, expected byte) (results []parse) {
+	for _, next := range p.skipWhitespace(at) {
+		if rest := p.getRest(next.end); rest != "" && rest[0] == expected {
+			results = append(results, parse{next.guarded, p.advanceCursor(next.end, 1)})
+		}
+	}
+	return results
+}
+
+// parseNextValue is parseValue after whitespace, with isReached added to the conditions.
+func (p *jsonParser) parseNextValue(isReached condition, at cursor) (results []parse) {
+	for _, start := range p.skipWhitespace(at) {
+		for _, parsed := range p.parseValue(start.end) {
+			parsed.condition = p.And(isReached, start.condition, parsed.condition)
+			results = append(results, parsed)
+		}
+	}
+	return results
+}
+
+// parseContainer parses an array or an object. All its parses share one value, whose entries are present where they are reached.
+func (p *jsonParser) parseContainer(at cursor, isObject bool) []parse {
+	array, object := p.newList(), p.newTable(false)
+	var result value = array
+	closer := byte(']')
+	if isObject {
+		result, closer = object, '}'
+	}
+	at = p.advanceCursor(at, 1)
+	starts, ends := frontier{{guarded{condition: always}, at}}, frontier{}
+	for _, end := range p.skipPunctuation(at, closer) {
+		p.extendFrontier(&ends, end.condition, end.end)
+	}
+	// continueAfter returns the value of an element that starts where isReached holds, or nil if no parse of it can continue.
+	continueAfter := func(isReached condition, parses []parse) value {
+		var cases []guarded
+		for _, parsed := range parses {
+			commas, closers := p.skipPunctuation(parsed.end, ','), p.skipPunctuation(parsed.end, closer)
+			for _, next := range commas {
+				p.extendFrontier(&starts, p.And(isReached, parsed.condition, next.condition), next.end)
+			}
+			for _, next := range closers {
+				p.extendFrontier(&ends, p.And(isReached, parsed.condition, next.condition), next.end)
+			}
+			if len(commas)+len(closers) > 0 {
+				cases = append(cases, parsed.guarded)
+			}
+		}
+		if len(cases) == 0 {
+			return nil
+		}
+		return p.mergeCases(cases)
+	}
+	for len(starts) > 0 {
+		start := starts[0]
+		starts = starts[1:]
+		parses := p.parseNextValue(always, start.end)
+		if !isObject {
+			if element := continueAfter(start.condition, parses); element != nil {
+				array.entries = append(array.entries, guarded{start.condition, element})
+			}
+			continue
+		}
+		for _, key := range slices.DeleteFunc(parses, func(key parse) bool { return p.getSample(key.value).Type() != "string" }) {
+			var members []parse
+			for _, colon := range p.skipPunctuation(key.end, ':') {
+				members = append(members, p.parseNextValue(colon.condition, colon.end)...)
+			}
+			hasKey := p.And(start.condition, key.condition)
+			if member := continueAfter(hasKey, members); member != nil {
+				p.storeEntry(object, hasKey, key.value, member)
+			}
+		}
+	}
+	for index := range ends {
+		ends[index].value = result
+	}
+	return ends
+}

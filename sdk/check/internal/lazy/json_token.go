@@ -1,0 +1,115 @@
+package lazy
+
+import "strings"
+
+// scalarBytes are those of a number, true, false and null. Any other byte ends such a token.
+const scalarBytes = "0123456789+-.Eaeflnrstu"
+
+// measureValue returns the length of the JSON value at the start of content if it is valid, any length
+// if it is not, or -1 if it does not end inside content.
+func measureValue(content string) int {
+	if strings.IndexByte(`"[{`, content[0]) < 0 {
+		if rest := strings.TrimLeft(content, scalarBytes); rest != "" {
+			return len(content) - len(rest)
+		}
+		return -1
+	}
+	depth := 0
+	for offset := 0; offset < len(content); offset++ {
+		switch content[offset] {
+		case '"':
+			length, _ := measureString(content[offset+1:], false)
+			if length < 0 {
+				return -1
+			}
+			offset += length
+		case '[', '{':
+			depth++
+		case ']', '}':
+			depth--
+		}
+		if depth == 0 {
+			return offset + 1
+		}
+	}
+	return -1
+}
+
+// measureString returns the length of content up to and including its first unescaped quote, or -1.
+// isEscaped says whether a backslash precedes content, and endsEscaped whether one precedes what follows it.
+func measureString(content string, isEscaped bool) (length int, endsEscaped bool) {
+	for offset := range len(content) {
+		if content[offset] == '"' && !isEscaped {
+			return offset + 1, false
+		}
+		isEscaped = content[offset] == '\\' && !isEscaped
+	}
+	return -1, isEscaped
+}
+
+// parseScalar continues a token that starts with prefix.
+func (p *jsonParser) parseScalar(isReached condition, prefix string, at cursor) (results []parse) {
+	for _, entered := range p.enterPiece(at) {
+		rest, isSelected := p.getRest(entered.end), p.And(isReached, entered.condition)
+		length := len(rest) - len(strings.TrimLeft(rest, scalarBytes))
+		end := p.advanceCursor(entered.end, length)
+		if rest != "" && length == len(rest) {
+			results = append(results, p.parseScalar(isSelected, prefix+rest, end)...)
+		} else {
+			results = append(results, p.decodeToken(isSelected, prefix+rest[:length], end)...)
+		}
+	}
+	return results
+}
+
+// isVerbatim reports whether the stock decoder takes content in a string as it is. It then accepts control characters.
+func isVerbatim(content string) bool { return isASCII(content) && !strings.Contains(content, `\`) }
+
+// parseString parses the string whose opening quote is at an entered cursor. A verbatim string is a part of the text.
+func (p *jsonParser) parseString(quote cursor) (results []parse) {
+	first := p.advanceCursor(quote, 1)
+	start, needsDecoding := p.getPosition(first), false
+	for isReached, at := always, first; isReached != never && at.piece < len(p.pieces); at = (cursor{at.piece + 1, 0, undecidedVariant}) {
+		var areOpen []condition
+		for _, entered := range p.enterPiece(at) {
+			content, _, isClosed := strings.Cut(p.getRest(entered.end), `"`)
+			p.chargeWork(conditionWork + len(content)/8)
+			switch {
+			case p.text.terminator != "" && strings.Contains(content, p.text.terminator):
+			case !isVerbatim(content):
+				needsDecoding = true
+			case isClosed:
+				decoded := p.text.getSubtext(start, newConstant(p.getPosition(entered.end)+int64(len(content))-start))
+				end := p.advanceCursor(entered.end, len(content)+1)
+				results = append(results, parse{guarded{p.And(isReached, entered.condition), p.simplifyText(decoded)}, end})
+			default:
+				areOpen = append(areOpen, entered.condition)
+			}
+		}
+		isReached = p.And(isReached, p.Unite(areOpen...))
+	}
+	if needsDecoding {
+		results = append(results, p.parseEncodedString(always, `"`, false, first)...)
+	}
+	return results
+}
+
+// parseEncodedString enumerates the continuations of prefix that are not verbatim, and so have no control character.
+func (p *jsonParser) parseEncodedString(isReached condition, prefix string, isEscaped bool, at cursor) (results []parse) {
+	for _, entered := range p.enterPiece(at) {
+		content, isSelected := p.getRest(entered.end), p.And(isReached, entered.condition)
+		length, endsEscaped := measureString(content, isEscaped)
+		if length >= 0 {
+			content = content[:length]
+		}
+		p.chargeWork((len(prefix) + len(content)) / 8)
+		switch end := p.advanceCursor(entered.end, len(content)); {
+		case content == "" || strings.ContainsFunc(content, func(character rune) bool { return character < ' ' }):
+		case length < 0:
+			results = append(results, p.parseEncodedString(isSelected, prefix+content, endsEscaped, end)...)
+		case !isVerbatim(prefix + content):
+			results = append(results, p.decodeToken(isSelected, prefix+content, end)...)
+		}
+	}
+	return results
+}

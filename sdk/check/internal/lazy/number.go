@@ -1,0 +1,354 @@
+package lazy
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"go.starlark.net/starlark"
+)
+
+// magnitudeLimit bounds the integers in a number, so that their sums cannot overflow.
+const magnitudeLimit = 1 << 50
+
+// orderEncoding is an integer that takes one of values, which is ascending.
+type orderEncoding struct {
+	values []int64
+	// compute returns the condition that the integer is at least values[index], for an index above 0.
+	compute    func(index int) condition
+	conditions map[int]condition
+}
+
+func (o *orderEncoding) testAtLeast(threshold int64) condition {
+	index, _ := slices.BinarySearch(o.values, threshold)
+	if index == 0 || index == len(o.values) {
+		return newCondition(index == 0)
+	}
+	result, isCached := o.conditions[index]
+	if !isCached {
+		result = o.compute(index)
+		if o.conditions == nil {
+			o.conditions = map[int]condition{}
+		}
+		o.conditions[index] = result
+	}
+	return result
+}
+
+// number is source plus offset, clamped to the range from minimum to maximum. A constant has no source.
+type number struct {
+	opaque
+	source                   *orderEncoding
+	offset, minimum, maximum int64
+}
+
+func newConstant(constant int64) number { return number{minimum: constant, maximum: constant} }
+
+func newNumber(values []int64, compute func(index int) condition) number {
+	if len(values) == 1 {
+		return newConstant(values[0])
+	}
+	return number{source: &orderEncoding{values: values, compute: compute}, minimum: values[0], maximum: values[len(values)-1]}
+}
+
+// asInteger returns v if it is a stock integer that a number can hold.
+func asInteger(v value) (int64, bool) {
+	integer, isInteger := v.(starlark.Int)
+	if !isInteger {
+		return 0, false
+	}
+	small, isSmall := integer.Int64()
+	return small, isSmall && -magnitudeLimit < small && small < magnitudeLimit
+}
+
+func asNumber(v value) (number, bool) {
+	if n, isNumber := v.(*number); isNumber {
+		return *n, -magnitudeLimit < n.minimum && n.maximum < magnitudeLimit
+	}
+	constant, isInteger := asInteger(v)
+	return newConstant(constant), isInteger
+}
+
+func (n number) isConstant() bool { return n.minimum == n.maximum }
+
+func (n number) toValue() value {
+	if n.isConstant() {
+		return starlark.MakeInt64(n.minimum)
+	}
+	return &n
+}
+
+func (n number) testAtLeast(threshold int64) condition {
+	if threshold <= n.minimum || threshold > n.maximum {
+		return newCondition(threshold <= n.minimum)
+	}
+	return n.source.testAtLeast(threshold - n.offset)
+}
+
+func (e *evaluator) testEqualNumber(n number, constant int64) condition {
+	isAtLeast := n.testAtLeast(constant)
+	if isAtLeast == never {
+		return never
+	}
+	return e.And(isAtLeast, n.testAtLeast(constant+1).Not())
+}
+
+func (n number) addConstant(addend int64) number {
+	if n.isConstant() {
+		return newConstant(n.minimum + addend)
+	}
+	return number{source: n.source, offset: n.offset + addend, minimum: n.minimum + addend, maximum: n.maximum + addend}
+}
+
+func (n number) clampRange(low, high int64) number {
+	n.minimum, n.maximum = min(max(n.minimum, low), high), min(max(n.maximum, low), high)
+	if n.isConstant() {
+		return newConstant(n.minimum)
+	}
+	return n
+}
+
+// getInnerValues returns the values of the source that lie strictly between the bounds.
+func (n number) getInnerValues() []int64 {
+	start, _ := slices.BinarySearch(n.source.values, n.minimum-n.offset+1)
+	end, _ := slices.BinarySearch(n.source.values, n.maximum-n.offset)
+	return n.source.values[start:end]
+}
+
+func (n number) countValues() int {
+	if n.isConstant() {
+		return 1
+	}
+	return len(n.getInnerValues()) + 2
+}
+
+// listValues returns the values that n may take, in ascending order.
+func (n number) listValues() []int64 {
+	values := []int64{n.minimum}
+	if n.isConstant() {
+		return values
+	}
+	for _, inner := range n.getInnerValues() {
+		values = append(values, inner+n.offset)
+	}
+	return append(values, n.maximum)
+}
+
+// narrowNumber returns n with the bounds that it has in the flow.
+func (e *evaluator) narrowNumber(n number) number {
+	if n.isConstant() {
+		return n
+	}
+	inner := n.getInnerValues()
+	getValue := func(index int) int64 {
+		switch {
+		case index == 0:
+			return n.minimum
+		case index > len(inner):
+			return n.maximum
+		}
+		return inner[index-1] + n.offset
+	}
+	// The search is exponential from the low end, where the conditions of a position in a text are smallest.
+	findLast := func(start int, isAccepted func(condition) bool) int {
+		isRejected := func(index int) bool {
+			return index > len(inner)+1 || !isAccepted(e.simplifyCondition(n.testAtLeast(getValue(index))))
+		}
+		step := 1
+		for !isRejected(start + step) {
+			start, step = start+step, 2*step
+		}
+		return start + sort.Search(step-1, func(distance int) bool { return isRejected(start + distance + 1) })
+	}
+	low := findLast(0, func(isAtLeast condition) bool { return isAtLeast == always })
+	high := findLast(low, func(isAtLeast condition) bool { return isAtLeast != never })
+	return n.clampRange(getValue(low), getValue(high))
+}
+
+// partitionNumber returns the condition of each element of n.listValues().
+func (e *evaluator) partitionNumber(n number) (partition []condition) {
+	e.chargeWork(conditionWork * n.countValues())
+	for _, constant := range n.listValues() {
+		partition = append(partition, e.testEqualNumber(n, constant))
+	}
+	return partition
+}
+
+// forkOnNumber calls body for each value of n.
+func (e *evaluator) forkOnNumber(n number, body func(int64) value) value {
+	n = e.narrowNumber(n)
+	values := n.listValues()
+	return e.forkFlow(e.partitionNumber(n), func(index int) value { return body(values[index]) })
+}
+
+func uniteValues(lists ...[]int64) []int64 {
+	values := slices.Concat(lists...)
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// getMinimum returns the smaller of a and b.
+func (e *evaluator) getMinimum(a, b number) number {
+	if a.isConstant() {
+		a, b = b, a
+	}
+	if b.isConstant() {
+		return a.clampRange(min(a.minimum, b.minimum), b.minimum)
+	}
+	values := uniteValues(a.listValues(), b.listValues())
+	e.chargeWork(len(values))
+	smaller := newNumber(values, func(index int) condition { return e.And(a.testAtLeast(values[index]), b.testAtLeast(values[index])) })
+	return smaller.clampRange(values[0], min(a.maximum, b.maximum))
+}
+
+// mapNumber applies a nondecreasing function.
+func (e *evaluator) mapNumber(n number, function func(int64) int64) number {
+	e.chargeWork(n.countValues())
+	var results, thresholds []int64
+	for _, constant := range n.listValues() {
+		if result := function(constant); len(results) == 0 || result > results[len(results)-1] {
+			results, thresholds = append(results, result), append(thresholds, constant)
+		}
+	}
+	return newNumber(results, func(index int) condition { return n.testAtLeast(thresholds[index]) })
+}
+
+// encodeCounter returns c as a number if its cases are at least three integers at the distance step, as
+// those of a variable that counts. Otherwise it returns nil.
+func (e *evaluator) encodeCounter(c *choice, step int64) *number {
+	if c.encoded != nil || len(c.cases) < 3 {
+		return c.encoded
+	}
+	type integerCase struct {
+		integer   int64
+		condition condition
+	}
+	var cases []integerCase
+	for _, current := range c.cases {
+		integer, isInteger := asInteger(current.value)
+		if !isInteger {
+			return nil
+		}
+		cases = append(cases, integerCase{integer, current.condition})
+	}
+	slices.SortFunc(cases, func(a, b integerCase) int { return cmp.Compare(a.integer, b.integer) })
+	var values []int64
+	var conditions []condition
+	for index, current := range cases {
+		if index > 0 && current.integer-values[index-1] != max(step, -step) {
+			return nil
+		}
+		values, conditions = append(values, current.integer), append(conditions, current.condition)
+	}
+	c.encoded = new(newNumber(values, func(index int) condition { return e.Unite(conditions[index:]...) }))
+	return c.encoded
+}
+
+// mergeShiftedNumbers merges cases into one number if they differ from one number by constants, as a counter
+// does after a conditional increment. Otherwise it returns nil.
+func (e *evaluator) mergeShiftedNumbers(cases []guarded) value {
+	var numbers []number
+	for _, current := range cases {
+		n, _ := current.value.(*number)
+		if selected, isChoice := current.value.(*choice); isChoice {
+			n = selected.encoded
+		}
+		if n == nil || len(numbers) > 0 && n.addConstant(numbers[0].offset-n.offset) != numbers[0] {
+			return nil
+		}
+		numbers = append(numbers, *n)
+	}
+	lowest := slices.MinFunc(numbers, func(a, b number) int { return cmp.Compare(a.offset, b.offset) })
+	values, conditions := lowest.listValues(), listConditions(cases)
+	for _, n := range numbers {
+		if n != lowest {
+			values = append(values, n.listValues()...)
+		}
+	}
+	if len(values) == lowest.countValues() {
+		return cases[0].value
+	}
+	e.chargeWork(len(values))
+	values = uniteValues(values)
+	return newNumber(values, func(index int) condition {
+		e.work += forkWork
+		disjuncts := []condition{lowest.testAtLeast(values[index])}
+		for position, n := range numbers {
+			if n != lowest {
+				disjuncts = append(disjuncts, e.And(conditions[position], n.testAtLeast(values[index])))
+			}
+		}
+		return e.Unite(disjuncts...)
+	}).toValue()
+}
+
+// sequentialCounter counts the true conditions in each prefix of a list.
+type sequentialCounter struct {
+	*evaluator
+	// variable holds the conditions that are not constant. The first i conditions include trueCounts[i]
+	// that are always true, and variableCounts[i] of variable.
+	variable                   []condition
+	trueCounts, variableCounts []int
+	// chainLength is the number of leading elements of variable of which each implies its predecessor.
+	chainLength int
+	cache       map[[2]int]condition
+}
+
+func (e *evaluator) newCounter() *sequentialCounter {
+	return &sequentialCounter{evaluator: e, trueCounts: []int{0}, variableCounts: []int{0}}
+}
+
+// appendCondition extends the list. The counter is valid in the current flow.
+func (c *sequentialCounter) appendCondition(added condition) {
+	trueCount, count := c.trueCounts[len(c.trueCounts)-1], len(c.variable)
+	if added = c.applyFacts(added); added == always {
+		trueCount++
+	} else if added != never {
+		if c.chainLength == count && (count == 0 || c.simplifyCondition(c.And(added, c.variable[count-1].Not())) == never) {
+			c.chainLength++
+		}
+		c.variable = append(c.variable, added)
+	}
+	c.trueCounts, c.variableCounts = append(c.trueCounts, trueCount), append(c.variableCounts, len(c.variable))
+}
+
+// testAtLeast returns the condition that at least threshold of the first length conditions hold.
+func (c *sequentialCounter) testAtLeast(length, threshold int) condition {
+	return c.testVariable(c.variableCounts[length], threshold-c.trueCounts[length])
+}
+
+func (c *sequentialCounter) testVariable(length, threshold int) condition {
+	switch {
+	case threshold <= 0 || threshold > length:
+		return newCondition(threshold <= 0)
+	case length <= c.chainLength:
+		return c.variable[threshold-1]
+	}
+	result, isCached := c.cache[[2]int{length, threshold}]
+	if !isCached {
+		c.chargeWork(forkWork)
+		result = c.Unite(c.testVariable(length-1, threshold), c.And(c.variable[length-1], c.testVariable(length-1, threshold-1)))
+		if c.cache == nil {
+			c.cache = map[[2]int]condition{}
+		}
+		c.cache[[2]int{length, threshold}] = result
+	}
+	return result
+}
+
+// countEntries returns the number of entries that are present.
+func (e *evaluator) countEntries(entries []guarded) number {
+	e.chargeWork(len(entries) / 8)
+	if !slices.ContainsFunc(entries, func(entry guarded) bool { return e.applyFacts(entry.condition) != always }) {
+		return newConstant(int64(len(entries)))
+	}
+	counter := e.newCounter()
+	for _, entry := range entries {
+		counter.appendCondition(entry.condition)
+	}
+	values := make([]int64, len(counter.variable)+1)
+	for index := range values {
+		values[index] = int64(counter.trueCounts[len(entries)] + index)
+	}
+	return newNumber(values, func(index int) condition { return counter.testVariable(len(counter.variable), index) })
+}

@@ -1,0 +1,126 @@
+package lazy
+
+import (
+	"slices"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+)
+
+// keyedEntry is an entry with its sort key, which is a stock value.
+type keyedEntry struct {
+	guarded
+	key value
+}
+
+// sortKey holds a stock key, so that it is neither imported nor merged with an equal one of another type.
+type sortKey struct {
+	opaque
+	stock value
+}
+
+// callOrderingBuiltin implements sorted, min and max. The stock interpreter must never call a function of
+// the script, so there is no general form with a key.
+func (e *evaluator) callOrderingBuiltin(builtin *starlark.Builtin, positional []value, keywords []starlark.Tuple) value {
+	name := builtin.Name()
+	if len(keywords) == 0 && (len(positional) == 1 || name != "sorted") && areStock(positional) {
+		return e.runStock(positional, func(operands []value) (value, error) { return e.callStock(builtin, operands, len(operands)) }, nil)
+	}
+	var iterable, getKey value = starlark.Tuple(positional), nil
+	if len(positional) == 1 {
+		iterable = positional[0]
+	} else if len(positional) == 0 || name == "sorted" {
+		return e.abandonFlow()
+	}
+	isDescending := name == "max"
+	for index, keyword := range keywords {
+		isReversed, isBoolean := keyword[1].(starlark.Bool)
+		_, isCallable := e.getSample(listCases(keyword[1])[0].value).(starlark.Callable)
+		switch {
+		case index > 0 && keyword[0] == keywords[0][0] || index > 1 || needsFork(keyword[1]):
+			return e.abandonFlow()
+		case keyword[0] == starlark.String("key") && isCallable:
+			getKey = keyword[1]
+		case keyword[0] == starlark.String("reverse") && isBoolean && name == "sorted":
+			isDescending = bool(isReversed)
+		default:
+			return e.abandonFlow()
+		}
+	}
+	if len(positional) == 2 && getKey == nil {
+		first, isFirstNumber := asNumber(positional[0])
+		second, isSecondNumber := asNumber(positional[1])
+		switch {
+		case !isFirstNumber || !isSecondNumber:
+		case !isDescending:
+			return e.getMinimum(first, second).toValue()
+		case first.isConstant():
+			return second.clampRange(first.minimum, magnitudeLimit).toValue()
+		case second.isConstant():
+			return first.clampRange(second.minimum, magnitudeLimit).toValue()
+		}
+	}
+	return e.forkOnValue(iterable, func(iterable value) value {
+		if state := getContainer(iterable); state != nil {
+			state.iterationCount++
+			defer func() { state.iterationCount-- }()
+		}
+		return e.forkOnEntries(iterable, func(entries []guarded) value {
+			sorted := e.sortEntries(e.attachKeys(entries, getKey), isDescending)
+			if name == "sorted" {
+				return e.newList(sorted)
+			}
+			e.failWhere(e.Or(listConditions(entries)...).Not(), name+": argument is an empty sequence")
+			return e.getEntry(sorted, 0)
+		})
+	})
+}
+
+// attachKeys returns one entry for each key that each of entries can have. getKey is nil for the identity.
+func (e *evaluator) attachKeys(entries []guarded, getKey value) (keyed []keyedEntry) {
+	for _, entry := range entries {
+		isPresent := e.simplifyCondition(entry.condition)
+		e.forkOnCondition(isPresent, func() value {
+			key := entry.value
+			if getKey != nil {
+				key = e.callValue(getKey, []value{entry.value}, nil)
+			}
+			keys := e.applyStock([]value{key}, func(operands []value) (value, error) { return &sortKey{stock: operands[0]}, nil })
+			for _, current := range listCases(keys) {
+				added := keyedEntry{guarded{e.And(isPresent, current.condition), entry.value}, current.value.(*sortKey).stock}
+				if getKey == nil && isHashable(added.key) {
+					added.value = added.key
+				}
+				keyed = append(keyed, added)
+			}
+			return starlark.None
+		}, returnNone)
+	}
+	return keyed
+}
+
+// sortEntries sorts stably. It abandons the flow if two keys have no order, because they may never be present together.
+func (e *evaluator) sortEntries(keyed []keyedEntry, isDescending bool) (sorted []guarded) {
+	e.chargeWork(forkWork * len(keyed))
+	operator := syntax.LT
+	if isDescending {
+		operator = syntax.GT
+	}
+	slices.SortStableFunc(keyed, func(a, b keyedEntry) int {
+		isBefore, err := starlark.Compare(operator, a.key, b.key)
+		if err != nil {
+			e.abandonFlow()
+		}
+		if isBefore {
+			return -1
+		}
+		if isAfter, _ := starlark.Compare(operator, b.key, a.key); isAfter {
+			return 1
+		}
+		return 0
+	})
+	for _, entry := range keyed {
+		sorted = append(sorted, entry.guarded)
+	}
+	return sorted
+}

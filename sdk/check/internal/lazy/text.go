@@ -1,0 +1,282 @@
+package lazy
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+
+	"go.starlark.net/starlark"
+)
+
+// cell is a range of bytes that a crash does not tear. Its variants are distinct and of one length.
+type cell struct {
+	variants   []string
+	conditions []condition
+	// failed is the condition that reading the cell returns an error.
+	failed      condition
+	projections map[[2]int64]*cell
+}
+
+var alwaysList = []condition{always}
+
+func (c *cell) getLength() int64 { return int64(len(c.variants[0])) }
+
+// projectCell returns the cell of the bytes of c from start to end.
+func (e *evaluator) projectCell(c *cell, start, end int64) *cell {
+	if end-start == c.getLength() {
+		return c
+	}
+	if len(c.variants) == 1 {
+		return &cell{variants: []string{c.variants[0][start:end]}, conditions: alwaysList}
+	}
+	if known := c.projections[[2]int64{start, end}]; known != nil {
+		return known
+	}
+	e.chargeWork(conditionWork * len(c.variants))
+	projected, indexes := new(cell), map[string]int{}
+	var groups [][]condition
+	for variant, content := range c.variants {
+		index, isKnown := indexes[content[start:end]]
+		if !isKnown {
+			index, indexes[content[start:end]] = len(groups), len(groups)
+			projected.variants, groups = append(projected.variants, content[start:end]), append(groups, nil)
+		}
+		groups[index] = append(groups[index], c.conditions[variant])
+	}
+	if c.projections == nil {
+		c.projections = map[[2]int64]*cell{}
+	}
+	projected.conditions, c.projections[[2]int64{start, end}] = e.uniteGroups(groups), projected
+	return projected
+}
+
+// source is a sequence of cells of one length: a file or a literal.
+type source struct {
+	cellLength int64
+	getCell    func(index int64) *cell
+}
+
+// span is the bytes of a text from start to end. They lie at offset in source.
+type span struct {
+	source             *source
+	offset, start, end int64
+}
+
+// text is bytes or a string: the first length bytes of spans, which cover length.maximum.
+type text struct {
+	opaque
+	isBytes bool
+	spans   []span
+	length  number
+	// terminator, if not empty, is a string that the text ends before.
+	terminator string
+}
+
+func newString(content string, isBytes bool) value {
+	if isBytes {
+		return starlark.Bytes(content)
+	}
+	return starlark.String(content)
+}
+
+// asString returns v if it is stock bytes or a stock string.
+func asString(v value) (content string, isBytes, isValid bool) {
+	switch v := v.(type) {
+	case starlark.Bytes:
+		return string(v), true, true
+	case starlark.String:
+		return string(v), false, true
+	}
+	return "", false, false
+}
+
+func newLiteral(content string, isBytes bool) *text {
+	length, only := int64(len(content)), &cell{variants: []string{content}, conditions: alwaysList}
+	literal := &source{length, func(int64) *cell { return only }}
+	return &text{isBytes: isBytes, spans: []span{{source: literal, end: length}}, length: newConstant(length)}
+}
+
+func asText(v value) (*text, bool) {
+	if content, isBytes, isValid := asString(v); isValid {
+		return newLiteral(content, isBytes), true
+	}
+	t, isText := v.(*text)
+	return t, isText
+}
+
+func (t *text) findSpan(position int64) int {
+	return sort.Search(len(t.spans), func(index int) bool { return t.spans[index].end > position })
+}
+
+// locateByte returns the cell that holds the byte at position, its offset there, and how many bytes from it on the cell supplies.
+func (t *text) locateByte(position int64) (c *cell, offset, length int64) {
+	current := t.spans[t.findSpan(position)]
+	offset, cellLength := current.offset+position-current.start, current.source.cellLength
+	return current.source.getCell(offset / cellLength), offset % cellLength, min(cellLength-offset%cellLength, current.end-position)
+}
+
+// piece is a cell at a position in a text.
+type piece struct {
+	*cell
+	position int64
+}
+
+// iteratePieces yields the bytes of t from start to end, whatever its length.
+func (e *evaluator) iteratePieces(t *text, start, end int64) iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		for position := start; position < end; {
+			e.chargeWork(4)
+			c, offset, length := t.locateByte(position)
+			length = min(length, end-position)
+			if !yield(piece{e.projectCell(c, offset, offset+length), position}) {
+				return
+			}
+			position += length
+		}
+	}
+}
+
+// listPieces returns the pieces of t, cut at each of its lengths.
+func (e *evaluator) listPieces(t *text) (pieces []piece) {
+	var start int64
+	for _, end := range t.length.listValues() {
+		pieces, start = slices.AppendSeq(pieces, e.iteratePieces(t, start, end)), end
+	}
+	return pieces
+}
+
+// getSubtext returns length bytes of t from start. The caller ensures that t has them.
+func (t *text) getSubtext(start int64, length number) *text {
+	length = length.clampRange(0, max(0, t.length.maximum-start))
+	result := &text{isBytes: t.isBytes, length: length, terminator: t.terminator}
+	for index := t.findSpan(start); index < len(t.spans) && max(start, t.spans[index].start) < start+length.maximum; index++ {
+		current := t.spans[index]
+		first := max(start, current.start)
+		end := min(current.end-start, length.maximum)
+		result.spans = append(result.spans, span{current.source, current.offset + first - current.start, first - start, end})
+	}
+	return result
+}
+
+// getSuffix returns t[start:] for a start that is not negative.
+func (t *text) getSuffix(start int64) *text { return t.getSubtext(start, t.length.addConstant(-start)) }
+
+// narrowText returns t with the bounds that its length has in the flow.
+func (e *evaluator) narrowText(t *text) *text { return t.getSubtext(0, e.narrowNumber(t.length)) }
+
+// simplifyText returns a stock value if t has one content, and otherwise t.
+func (e *evaluator) simplifyText(t *text) value {
+	if !t.length.isConstant() {
+		return t
+	}
+	var parts []string
+	for current := range e.iteratePieces(t, 0, t.length.maximum) {
+		if len(current.variants) > 1 {
+			return t
+		}
+		parts = append(parts, current.variants[0])
+	}
+	e.chargeWork(int(t.length.maximum / bytesPerWork))
+	return newString(strings.Join(parts, ""), t.isBytes)
+}
+
+// hasFewContents reports whether t is cheaper to enumerate than to use lazily.
+func (e *evaluator) hasFewContents(t *text) bool {
+	count := t.length.countValues()
+	for current := range e.iteratePieces(t, 0, t.length.maximum) {
+		count *= len(current.variants)
+		if count > e.eagerLimit {
+			break
+		}
+	}
+	return count <= e.eagerLimit
+}
+
+// sliceText returns t[start:end]. An end that is not constant is not negative.
+func (e *evaluator) sliceText(t *text, start int64, end number) value {
+	if start < 0 {
+		return e.forkOnNumber(t.length, func(length int64) value {
+			return e.sliceText(t.getSubtext(0, newConstant(length)), max(0, length+start), end)
+		})
+	}
+	if end.minimum < 0 {
+		end = t.length.addConstant(end.minimum)
+	} else {
+		end = e.getMinimum(t.length, end)
+	}
+	return e.simplifyText(t.getSubtext(start, end.addConstant(-start)))
+}
+
+func (e *evaluator) getTextElement(t *text, position int64) value {
+	e.failWhere(t.length.testAtLeast(max(position+1, -position)).Not(), fmt.Sprintf("index %d out of range", position))
+	if position >= 0 {
+		return e.simplifyText(t.getSubtext(position, newConstant(1)))
+	}
+	return e.forkOnNumber(t.length, func(length int64) value { return e.simplifyText(t.getSubtext(max(0, length+position), newConstant(1))) })
+}
+
+// testEqualRanges returns the condition that length bytes of a from startA equal those of b from startB, whatever their lengths.
+func (e *evaluator) testEqualRanges(a *text, startA int64, b *text, startB, length int64) condition {
+	var conjuncts []condition
+	for done := int64(0); done < length; {
+		cellA, offsetA, lengthA := a.locateByte(startA + done)
+		cellB, offsetB, lengthB := b.locateByte(startB + done)
+		step := min(lengthA, lengthB, length-done)
+		done += step
+		if cellA == cellB && offsetA == offsetB {
+			continue
+		}
+		cellA, cellB = e.projectCell(cellA, offsetA, offsetA+step), e.projectCell(cellB, offsetB, offsetB+step)
+		e.chargeWork(4 + len(cellA.variants)*len(cellB.variants)/4)
+		var matches []condition
+		for indexA, content := range cellA.variants {
+			if indexB := slices.Index(cellB.variants, content); indexB >= 0 {
+				matches = append(matches, e.And(cellA.conditions[indexA], cellB.conditions[indexB]))
+			}
+		}
+		if len(matches) == 0 {
+			return never
+		}
+		conjuncts = append(conjuncts, e.Unite(matches...))
+	}
+	return e.And(conjuncts...)
+}
+
+// testSubstringAt returns the condition that t has substring at position.
+func (e *evaluator) testSubstringAt(t *text, position int64, substring *text) condition {
+	end := position + substring.length.maximum
+	if position < 0 || end > t.length.maximum {
+		return never
+	}
+	isEqual := e.testEqualRanges(t, position, substring, 0, end-position)
+	if isEqual == never {
+		return never
+	}
+	return e.And(t.length.testAtLeast(end), isEqual)
+}
+
+// testEqualTexts returns the condition that a == b. It does not fork.
+func (e *evaluator) testEqualTexts(a, b *text) condition {
+	shortest, longest := max(a.length.minimum, b.length.minimum), min(a.length.maximum, b.length.maximum)
+	if a.isBytes != b.isBytes || shortest > longest {
+		return never
+	}
+	conjuncts := []condition{e.testEqualRanges(a, 0, b, 0, shortest)}
+	if conjuncts[0] == never {
+		return never
+	}
+	conjuncts = append(conjuncts, a.length.testAtLeast(shortest), b.length.testAtLeast(shortest))
+	lengths := uniteValues(a.length.clampRange(shortest, longest).listValues(), b.length.clampRange(shortest, longest).listValues())
+	for index, start := range lengths[:len(lengths)-1] {
+		isEqual := e.testEqualRanges(a, start, b, start, lengths[index+1]-start)
+		if isEqual == never {
+			longest = start
+			break
+		}
+		hasA, hasB := a.length.testAtLeast(lengths[index+1]), b.length.testAtLeast(lengths[index+1])
+		conjuncts = append(conjuncts, e.Or(hasA, hasB.Not()), e.Or(hasA.Not(), hasB), e.Or(hasA.Not(), isEqual))
+	}
+	return e.And(append(conjuncts, a.length.testAtLeast(longest+1).Not(), b.length.testAtLeast(longest+1).Not())...)
+}

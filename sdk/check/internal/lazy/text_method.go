@@ -1,0 +1,249 @@
+package lazy
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"go.starlark.net/starlark"
+)
+
+// splitCountLimit is the largest maxsplit for which split forks on the position of each separator.
+const splitCountLimit = 16
+
+func isASCII(content string) bool {
+	return !strings.ContainsFunc(content, func(character rune) bool { return character >= utf8.RuneSelf })
+}
+
+func (e *evaluator) isASCIIText(t *text) bool {
+	result := true
+	e.visitVariants(t, func(_ int64, content string) { result = result && isASCII(content) })
+	return result
+}
+
+func isSpace(character byte) bool { return unicode.IsSpace(rune(character)) }
+
+// callTextMethod returns nil if the method has no lazy form for the arguments.
+func (e *evaluator) callTextMethod(t *text, name string, arguments []value) value {
+	switch {
+	case name == "join" && len(arguments) == 1:
+		return e.joinStrings(e.simplifyText(t), arguments[0])
+	case name == "format":
+		return nil
+	case (name == "elems" || name == "elem_ords") && len(arguments) == 0:
+		return &elementIterator{text: t, methodName: name}
+	}
+	for index, argument := range arguments {
+		callAgain := func(selected value) value {
+			return e.callMethod(e.simplifyText(t), name, replaceOperand(arguments, index, selected), nil)
+		}
+		if _, isNumber := argument.(*number); isNumber {
+			return e.forkOnStock(argument, callAgain)
+		} else if needsFork(argument) {
+			return e.forkOnValue(argument, callAgain)
+		}
+	}
+	if len(arguments) == 1 && (name == "startswith" || name == "endswith") {
+		return e.testAffix(t, name == "endswith", arguments[0])
+	}
+	if t = e.narrowText(t); e.hasFewContents(t) {
+		return nil
+	}
+	if len(arguments) == 0 {
+		return e.callWhitespaceMethod(t, name)
+	}
+	if name == "splitlines" && len(arguments) == 1 && arguments[0] == starlark.True {
+		return e.splitText(t, "\n", true, 1)
+	}
+	substring, isString := arguments[0].(starlark.String)
+	var integers []int64
+	for _, argument := range arguments[1:] {
+		integer, isIndex := asIndex(argument)
+		integers, isString = append(integers, integer), isString && isIndex && integer >= 0
+	}
+	switch {
+	case !isString || substring == "":
+	case slices.Contains([]string{"find", "rfind", "index", "rindex"}, name) && len(integers) <= 2:
+		bounds := append(integers, []int64{0, math.MaxInt32}[len(integers):]...)
+		return e.findSubstring(t, name, string(substring), bounds[0], bounds[1])
+	case (name == "split" || name == "rsplit" && len(substring) == 1) && len(integers) == 1 && integers[0] <= splitCountLimit:
+		return e.splitFewTimes(t, string(substring), name == "rsplit", integers[0], nil)
+	case len(integers) == 0:
+		return e.callSubstringMethod(t, name, string(substring))
+	}
+	return nil
+}
+
+// testAffix implements startswith and endswith.
+func (e *evaluator) testAffix(t *text, isSuffix bool, argument value) value {
+	alternatives, isTuple := argument.(starlark.Tuple)
+	if !isTuple {
+		alternatives = starlark.Tuple{argument}
+	}
+	var matches []condition
+	for _, alternative := range alternatives {
+		affix, isText := asText(alternative)
+		if !isText || affix.isBytes || isSuffix && !affix.length.isConstant() {
+			return nil
+		}
+		if !isSuffix {
+			matches = append(matches, e.testEqualTexts(t.getSubtext(0, e.getMinimum(t.length, affix.length)), affix))
+			continue
+		}
+		for _, length := range e.narrowNumber(t.length).listValues() {
+			if isMatch := e.testSubstringAt(t, length-affix.length.maximum, affix); isMatch != never {
+				matches = append(matches, e.And(isMatch, t.length.testAtLeast(length+1).Not()))
+			}
+		}
+	}
+	return newBoolean(e.Unite(matches...))
+}
+
+func (e *evaluator) callWhitespaceMethod(t *text, name string) value {
+	switch {
+	case name == "splitlines":
+		return e.splitText(t, "\n", true, 0)
+	case strings.HasSuffix(name, "strip") && e.isASCIIText(t):
+		return e.stripText(t, name, isSpace)
+	case strings.HasSuffix(name, "split") && e.isASCIIText(t):
+		starts := e.findRunBounds(t, func(character byte) bool { return !isSpace(character) }, false)
+		for index, start := range starts {
+			if start.position > 0 {
+				starts[index].condition = e.And(start.condition, e.testByte(t, start.position-1, isSpace))
+			}
+		}
+		return e.listFields(t, starts, e.findRunBounds(t, isSpace, false), t.terminator, 0)
+	}
+	return nil
+}
+
+func (e *evaluator) callSubstringMethod(t *text, name, substring string) value {
+	width := int64(len(substring))
+	switch name {
+	case "strip", "lstrip", "rstrip":
+		if isASCII(substring) {
+			return e.stripText(t, name, func(character byte) bool { return strings.IndexByte(substring, character) >= 0 })
+		}
+	case "split", "rsplit":
+		return e.splitText(t, substring, false, 0)
+	case "count":
+		if fields, isList := e.splitText(t, substring, false, 0).(*list); isList {
+			return e.countEntries(fields.entries[1:]).toValue()
+		}
+	case "removeprefix", "removesuffix":
+		start, end := width, int64(math.MaxInt32)
+		if name == "removesuffix" {
+			start, end = 0, -width
+		}
+		return e.forkOnCondition(e.getTruth(e.testAffix(t, name == "removesuffix", starlark.String(substring))),
+			func() value { return e.sliceText(t, start, newConstant(end)) }, func() value { return t })
+	case "partition", "rpartition":
+		return e.partitionText(t, substring, name == "rpartition", func(before, after *text) value {
+			return starlark.Tuple{e.simplifyText(before), starlark.String(substring), e.simplifyText(after)}
+		}, func() value {
+			if name == "rpartition" {
+				return starlark.Tuple{starlark.String(""), starlark.String(""), t}
+			}
+			return starlark.Tuple{t, starlark.String(""), starlark.String("")}
+		})
+	}
+	return nil
+}
+
+// findSubstring implements find, rfind, index and rindex.
+func (e *evaluator) findSubstring(t *text, name, substring string, start, end int64) value {
+	searched := t.getSubtext(start, t.length.clampRange(0, end).addConstant(-start))
+	return e.forkOnSubstring(searched, substring, name[0] == 'r', func(position number) value {
+		return position.addConstant(start).toValue()
+	}, func() value {
+		if strings.HasSuffix(name, "index") {
+			return e.failFlow(name + ": substring not found")
+		}
+		return starlark.MakeInt(-1)
+	})
+}
+
+// partitionText calls onFound with the parts around the first or last separator, and onAbsent where there is none.
+func (e *evaluator) partitionText(t *text, separator string, needsLast bool, onFound func(before, after *text) value, onAbsent func() value) value {
+	return e.forkOnSubstring(t, separator, needsLast, func(position number) value {
+		return e.forkOnNumber(position, func(position int64) value {
+			return onFound(t.getSubtext(0, newConstant(position)), t.getSuffix(position+int64(len(separator))))
+		})
+	}, onAbsent)
+}
+
+// splitFewTimes implements split and rsplit with a maxsplit. fields holds those that were split off so far.
+func (e *evaluator) splitFewTimes(t *text, separator string, isFromEnd bool, remainingCount int64, fields []value) value {
+	finishList := func() value {
+		entries := listEntries(append(slices.Clip(fields), e.simplifyText(t)))
+		if isFromEnd {
+			slices.Reverse(entries)
+		}
+		return e.newList(entries)
+	}
+	if remainingCount == 0 {
+		return finishList()
+	}
+	return e.partitionText(t, separator, isFromEnd, func(field, rest *text) value {
+		if isFromEnd {
+			field, rest = rest, field
+		}
+		return e.splitFewTimes(rest, separator, isFromEnd, remainingCount-1, append(slices.Clip(fields), e.simplifyText(field)))
+	}, finishList)
+}
+
+// splitText returns the fields between separators, each with the first keptLength bytes of the separator
+// after it. It returns nil if two occurrences may overlap.
+func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, keptLength int64) value {
+	width, ends := int64(len(separator)), e.findOccurrences(t, separator, false)
+	starts := []occurrence{{0, always}}
+	for index, end := range ends {
+		for earlier := index - 1; earlier >= 0 && starts[earlier+1].position > end.position; earlier-- {
+			if strings.HasSuffix(separator, separator[:starts[earlier+1].position-end.position]) {
+				return nil
+			}
+		}
+		starts = append(starts, occurrence{end.position + width, end.condition})
+		ends[index].position += keptLength
+	}
+	if omitsEmptyLast {
+		for index, start := range starts {
+			starts[index].condition = e.And(start.condition, t.length.testAtLeast(start.position+1))
+		}
+	}
+	if keptLength > 0 {
+		separator = t.terminator
+	}
+	return e.listFields(t, starts, ends, separator, keptLength)
+}
+
+// listFields returns the list of the texts that run from each of starts to the next of ends, or to the end of t.
+func (e *evaluator) listFields(t *text, starts, ends []occurrence, terminator string, minimumLength int64) value {
+	fields, bounds := e.newList(), listBounds(ends, t.length)
+	for _, start := range starts {
+		e.chargeWork(forkWork)
+		end := e.findFirst(ends[countOccurrencesBefore(ends, start.position+minimumLength):], t.length, bounds)
+		field := t.getSubtext(start.position, end.addConstant(-start.position))
+		field.terminator = terminator
+		fields.entries = append(fields.entries, guarded{start.condition, field})
+	}
+	return fields
+}
+
+// stripText implements strip, lstrip and rstrip for a class of bytes.
+func (e *evaluator) stripText(t *text, name string, isStripped func(byte) bool) value {
+	isKept := func(character byte) bool { return !isStripped(character) }
+	stripped := t
+	if name != "lstrip" {
+		stripped = t.getSubtext(0, e.findLast(e.findRunBounds(t, isKept, true)).addConstant(1))
+	}
+	if name == "rstrip" {
+		return e.simplifyText(stripped)
+	}
+	starts, end := e.findRunBounds(t, isKept, false), newConstant(t.length.maximum)
+	return e.forkOnNumber(e.findFirst(starts, end, listBounds(starts, end)), func(start int64) value {
+		return e.simplifyText(stripped.getSuffix(start))
+	})
+}
