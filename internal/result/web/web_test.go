@@ -116,6 +116,7 @@ func TestBatchIsComparedWithEarlierOnes(t *testing.T) {
 		source.addJobs(day+1, 1, report.Complete,
 			report.Summary{Findings: report.Findings{{ID: id, Layer: "application"}}, Configuration: report.Configuration{WorkloadHash: id}})
 	}
+	source.jobs[1].Report.Name = source.jobs[0].Report.Name
 	const path = "/views/batch?developer=ada&name=day+2&baseline=day+1"
 	_, body := sendRequest(NewHandler(source), http.MethodGet, path)
 	for _, expected := range []string{`"change":"new"`, `"change":"fixed"`, `"earlier_batches":["day 1"]`, `"revision":3`} {
