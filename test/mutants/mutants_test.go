@@ -3,7 +3,6 @@ package mutants
 import (
 	"cmp"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -78,14 +77,15 @@ func TestMutants(t *testing.T) {
 // checkFindings requires the expected cause in every finding, and a witness that replays.
 func checkFindings(t *testing.T, mutant Mutant, targetPath string, flags []string) {
 	witnessDirectory := t.TempDir()
-	expectedOrdering := regexp.MustCompile("^(?:" + mutant.Ordering + ")$")
 	for _, result := range runCheck(t, exitFailed, append(flags, "--witness-directory", witnessDirectory, filepath.Join(workloadDirectory, mutant.Workload))...) {
 		if result.Status != report.Complete || len(result.Findings) > 1+mutant.ExtraFindingCount {
 			t.Errorf("%s is %s with %d findings, expected complete with at most %d", result.Name, result.Status, len(result.Findings), 1+mutant.ExtraFindingCount)
 		}
 		for _, finding := range result.Findings {
-			if ordering := formatOrdering(finding.Orderings[0]); finding.Layer != string(mutant.Expected) || !expectedOrdering.MatchString(ordering) {
-				t.Errorf("%s: layer %s and ordering %q, expected %s and %q", result.Name, finding.Layer, ordering, mutant.Expected, mutant.Ordering)
+			ordering := formatOrdering(finding.Orderings[0])
+			if finding.Layer != string(mutant.Expected) || !mutant.HasExpectedCause(finding.Title, ordering) {
+				t.Errorf("%s: layer %s, title %q and ordering %q, expected %s and %q",
+					result.Name, finding.Layer, finding.Title, ordering, mutant.Expected, cmp.Or(mutant.Title, mutant.Ordering))
 			}
 			checkCrashedServers(t, mutant, finding)
 			runCrashcut(t, exitFailed, "replay", "--target", targetPath, filepath.Join(witnessDirectory, result.Name+"."+finding.ID+".witness"))
@@ -96,6 +96,9 @@ func checkFindings(t *testing.T, mutant Mutant, targetPath string, flags []strin
 // checkCrashedServers relies on each mutant needing at most one lost operation.
 func checkCrashedServers(t *testing.T, mutant Mutant, finding report.Finding) {
 	servers := finding.CrashedServers
+	if mutant.Title != "" && finding.Crash.Restart != nil && len(finding.Crash.Lost) > 0 && len(servers) <= 2 {
+		return // Each of the two crashes may need its own.
+	}
 	switch {
 	case len(servers) > 1, len(servers) > 0 && finding.Orderings[0].Kind == report.Atomicity && mutant.CrashedServer == "":
 		t.Errorf("%q needs a power loss on %q, which is not minimal", finding.Title, servers)
