@@ -32,14 +32,12 @@ func (j judge) checkDirectory(directory *checkpointDirectory) error {
 	if err != nil {
 		return err
 	}
-	step := directory.steps[0]
-	if latest != nil {
-		if step, err = j.findStartedStep(directory, latest); err != nil {
-			return err
-		}
+	step, err := j.checkAge(directory, latest)
+	if err != nil {
+		return err
 	}
-	j.context.ForEach(len(step.ranks), func(context task.Context, rank int) error {
-		return wrapError(judge{history: h, context: context}.checkRestore(directory, latest, rank), damageRestoreFailed, directory.path)
+	j.context.ForEach(len(cmp.Or(step, directory.steps[0]).ranks), func(context task.Context, rank int) error {
+		return wrapError(judge{history: h, context: context}.checkRestore(directory, latest, step, rank), damageRestoreFailed, directory.path)
 	})
 	if latest == nil {
 		return nil
@@ -72,9 +70,8 @@ func describeStep(step *checkpoint.Step) string {
 	return fmt.Sprint("step ", step.Number)
 }
 
-// checkRestore requires that Restore gives a rank its bytes of a step that had started and is no older
-// than the last durable one, or no step if none is durable. latest is the result of FindLatest.
-func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.Step, rank int) error {
+// checkRestore requires that Restore gives a rank its bytes. latest is the result of FindLatest, and step its calls.
+func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.Step, step *savedStep, rank int) error {
 	var restored *checkpoint.Step
 	read := rankRead{judge: j, directory: directory.path, rank: rank, function: checkpoint.Restore}
 	read.readData = func(client *stripefs.Client) (data []byte, err error) {
@@ -82,10 +79,6 @@ func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.S
 		return data, err
 	}
 	if latest != nil {
-		step, err := j.findStartedStep(directory, latest)
-		if err != nil {
-			return err
-		}
 		if err := read.predictFailure(latest, step); err != nil {
 			return err
 		}
@@ -94,15 +87,9 @@ func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.S
 	if err != nil {
 		return read.describeError(err)
 	}
-	step, err := j.checkAge(directory, restored)
-	if err != nil {
-		return err
-	}
-	if own := describeStep(restored); own != describeStep(latest) {
-		// Restore may fall back by itself, if it does so on every rank. Each such rank tests the next.
-		nextRank := (rank + 1) % len(cmp.Or(step, directory.steps[0]).ranks)
-		if next, _, err := checkpoint.Restore(stripefs.NewLocalClient(j.context), directory.path, nextRank); err == nil && describeStep(next) != own {
-			return newFailure(damageCheckpointCorrupt, directory.path, "one step on all ranks", own+" and "+describeStep(next))
+	if describeStep(restored) != describeStep(latest) {
+		if step, err = j.checkFallback(directory, restored, rank); err != nil {
+			return err
 		}
 		read.extent, read.mismatch, read.isIntact = checkpoint.Extent{}, "", false
 	}
@@ -110,6 +97,21 @@ func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.S
 		return nil
 	}
 	return read.compareData(data, step)
+}
+
+// checkFallback accepts that Restore gives a rank another step than FindLatest, if that step is legal
+// and the next rank gets it too. It returns the step's calls.
+func (j judge) checkFallback(directory *checkpointDirectory, restored *checkpoint.Step, rank int) (*savedStep, error) {
+	rankCount := len(directory.steps[0].ranks)
+	if restored != nil {
+		rankCount = max(1, len(restored.Sizes))
+	}
+	next, _, err := checkpoint.Restore(stripefs.NewLocalClient(j.context), directory.path, (rank+1)%rankCount)
+	if own, other := describeStep(restored), describeStep(next); err == nil && own != other {
+		failure := newFailure(damageCheckpointCorrupt, directory.path, "one step on all ranks", own+" and "+other)
+		return nil, attributeError(failure, checkpoint.Restore)
+	}
+	return j.checkAge(directory, restored)
 }
 
 // checkAge returns the calls of the restored step, which may be nil, unless a later step was durable.

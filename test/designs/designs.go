@@ -26,6 +26,9 @@ func ListDesigns() []Design {
 		storageLog,
 		metadataLog,
 		blockChecksums,
+		compressedCheckpoints,
+		incrementalCheckpoints,
+		asynchronousCheckpoints,
 	}
 }
 

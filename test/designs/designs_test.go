@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -88,12 +87,11 @@ func checkFindings(t *testing.T, bug mutants.Mutant, findings []report.Finding) 
 	if len(findings) == 0 || len(findings) > 1+bug.ExtraFindingCount {
 		t.Errorf("%d findings, expected 1 to %d", len(findings), 1+bug.ExtraFindingCount)
 	}
-	expectedOrdering := regexp.MustCompile("^(?:" + bug.Ordering + ")$")
 	for _, finding := range findings {
 		ordering := formatOrdering(finding.Orderings[0])
-		if finding.Layer != string(bug.Expected) || !expectedOrdering.MatchString(ordering) || len(finding.CrashedServers) > 1 {
+		if finding.Layer != string(bug.Expected) || !bug.HasExpectedCause(finding.Title, ordering) || len(finding.CrashedServers) > 1 {
 			t.Errorf("%q has the layer %s and the ordering %q on %q, expected %s and %q on one server",
-				finding.Title, finding.Layer, ordering, finding.CrashedServers, bug.Expected, bug.Ordering)
+				finding.Title, finding.Layer, ordering, finding.CrashedServers, bug.Expected, cmp.Or(bug.Title, bug.Ordering))
 		}
 	}
 }

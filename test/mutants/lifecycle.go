@@ -8,136 +8,132 @@ const (
 	afterRestart, duringRecovery = "second crash after a restart: ", "second crash during recovery or start-up: "
 )
 
-func newEdits(file, function, oldText, newText string) []overlay.Edit {
-	return []overlay.Edit{{File: file, Function: function, Old: oldText, New: newText}}
-}
-
 // lifecycleMutants pass the first read after recovery, or are bugs in the code that runs after a crash.
 var lifecycleMutants = []Mutant{
 	{
 		Name: "restart-reuses-epoch", Description: "a restarted metadata server loads its epoch instead of advancing it",
-		Edits: newEdits("stripefs/metadata.go", "startServer", `return s.reserveEpoch()`, `epoch, err := readNumber(s.disk, formatPath, epochAttribute)
+		Edits: newEdit("stripefs/metadata.go", "startServer", `return s.reserveEpoch()`, `epoch, err := readNumber(s.disk, formatPath, epochAttribute)
 			if s.epoch = uint64(epoch); err != nil || epoch != 0 { return err }; return s.reserveEpoch()`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `new file damaged in stripefs.StartServer`,
 	},
 	{
 		Name: "epoch-not-synced", Description: "a restarted metadata server advances its epoch without a sync",
-		Edits:    newEdits("stripefs/metadata.go", "reserveEpoch", `s.disk.Fsync(formatPath)`, `error(nil)`),
+		Edits: newEdit("stripefs/metadata.go", "reserveEpoch", `s.disk.Fsync(formatPath)`, `error(nil)`), Model: "unordered",
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `new file damaged if .* before setxattr in reserveEpoch`,
 	},
 	{
 		Name: "chunk-existence-cached", Description: "a storage server knows only the chunks that it has created since it started",
-		Edits: append(newEdits(storageFile, "writeChunk", `path, state :=`, `isKnown := s.chunks[in.ID] != nil; path, state :=`),
-			newEdits(storageFile, "writeChunk", `kind == disk.Absent`, `(kind == disk.Absent || !isKnown)`)...),
+		Edits: append(newEdit(storageFile, "writeChunk", `path, state :=`, `isKnown := s.chunks[in.ID] != nil; path, state :=`),
+			newEdit(storageFile, "writeChunk", `kind == disk.Absent`, `(kind == disk.Absent || !isKnown)`)...),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `call failed after a restart in stripefs.storageServer.writeChunk`,
 	},
 	{
 		Name: "peak-size-not-loaded", Description: "after a restart, fsync skips the chunks of a file whose size has not changed",
-		Edits:    newEdits("stripefs/metadata_inode.go", "handleInodeRequest", `state.peakSize = max(state.peakSize, out.Size)`, ``),
+		Edits:    newEdit("stripefs/metadata_inode.go", "handleInodeRequest", `state.peakSize = max(state.peakSize, out.Size)`, ``),
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
 		Title: afterRestart + `durable data lost if write in writeChunk is lost after fsync returned`,
 	},
 	{
 		Name: "start-rejects-used-disk", Description: "a storage server refuses the directory that its first start has made",
-		Edits: newEdits(storageFile, "startServer", `return s.configureLengthTracking(isNew)`,
+		Edits: newEdit(storageFile, "startServer", `return s.configureLengthTracking(isNew)`,
 			`if kind, _ := s.disk.GetKind(chunksPath); !isNew && kind != disk.Absent { return syscall.EEXIST }; return s.configureLengthTracking(isNew)`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `server start failed in stripefs.StartServer`,
 	},
 	{
 		Name: "orphan-chunks-kept", Description: "recovery keeps the chunks of files without a name",
-		Edits:    newEdits(recoveryFile, "repairChunk", `return context.GetDisk(server).Unlink(getChunkPath(id))`, `return nil`),
+		Edits:    newEdit(recoveryFile, "repairChunk", `return context.GetDisk(server).Unlink(getChunkPath(id))`, `return nil`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `space not reclaimed in stripefs.GetRecoveryPhases`,
 	},
 	{
 		Name: "recovery-without-final-sync", Description: "the trims of recovery are never synced",
-		Edits:    newEdits(recoveryFile, "repairDisks", `return syncDisks(disks)`, `return nil`),
+		Edits:    newEdit(recoveryFile, "repairDisks", `return syncDisks(disks)`, `return nil`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `.* in (repairChunk|zeroCutPage).*`,
 	},
 	{
 		Name: "recovery-without-first-sync", Description: "recovery acts on operations that a killed server has not synced",
-		Edits:    newEdits(recoveryFile, "repairDisks", `err := syncDisks(disks)`, `err := error(nil)`),
+		Edits:    newEdit(recoveryFile, "repairDisks", `err := syncDisks(disks)`, `err := error(nil)`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
-		Title: duringRecovery + `durable data lost if \w+ in (repairChunk|zeroCutPage) persists before .*`,
+		Title: duringRecovery + `durable (data|name) lost if \w+ in (repairChunk|zeroCutPage|removeOldName) persists before .*`,
 	},
 	{
 		Name: "recovery-keeps-cut-page", Description: "recovery trims a chunk without zeroing the rest of its page",
-		Edits: newEdits("stripefs/restart.go", "Recover", `zeroingDisk{local}`, `local`), Model: "btrfs",
+		Edits: newEdit("stripefs/restart.go", "Recover", `zeroingDisk{local}`, `local`), Model: "btrfs", CrashedServer: "storage4",
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `(foreign data|durable data lost) .*`,
 	},
 	{
 		Name: "intent-removed-first", Description: "recovery removes an intent before the old name",
-		Edits: newEdits(recoveryFile, "resolveIntent", `err = removeOldName(context, id, text)`,
+		Edits: newEdit(recoveryFile, "resolveIntent", `err = removeOldName(context, id, text)`,
 			`return errors.Join(local.Unlink(getIntentPath(id)), removeOldName(context, id, text))`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
 		Title: duringRecovery + `duplicate name if a crash comes between unlink in resolveIntent and unlink in removeOldName`,
 	},
 	{
 		Name: "old-name-removal-not-synced", Description: "recovery's removal of an intent can persist before that of the old name",
-		Edits: newEdits(recoveryFile, "removeOldName", `source.Fsync(getDirectoryPath(move.directory))`, `nil`), Model: "unordered",
+		Edits: newEdit(recoveryFile, "removeOldName", `source.Fsync(getDirectoryPath(move.directory))`, `nil`), Model: "unordered",
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
 		Title: duringRecovery + `duplicate name if unlink in resolveIntent persists before unlink in removeOldName`,
 	},
 	{
 		Name: "recovery-resets-synced-length", Description: "a second recovery trims every chunk to the length that the first has reset",
-		Edits: newEdits(recoveryFile, "trimStaleData", `local.Trim(path, length)`,
+		Edits: newEdit(recoveryFile, "trimStaleData", `local.Trim(path, length)`,
 			`errors.Join(local.Trim(path, length), local.SetAttribute(path, syncedLengthAttribute, "0"))`), Model: "ext4-writeback",
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: duringRecovery + `durable data lost after setxattr in trimStaleData.*`,
 	},
 	{
 		Name: "recovery-fast-path", Description: "the entry point skips the phases if no intent exists",
-		Edits: newEdits(recoveryFile, "repairDisks", `failures, limits :=`, `first, _ := disks[0].List(intentsPath)
+		Edits: newEdit(recoveryFile, "repairDisks", `failures, limits :=`, `first, _ := disks[0].List(intentsPath)
 			if second, _ := disks[1].List(intentsPath); len(first)+len(second) == 0 { return nil }; failures, limits :=`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `incomplete recovery in stripefs.Recover`,
 	},
 	{
 		Name: "sync-all-skips-storage", Description: "SyncAll reaches only the metadata servers",
-		Edits:    newEdits("stripefs/client_names.go", "SyncAll", `ServerCount`, `MetadataServerCount`),
+		Edits:    newEdit("stripefs/client_names.go", "SyncAll", `ServerCount`, `MetadataServerCount`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
 		Title: afterRestart + `durable data lost if \w+ in \w+Chunk is lost after sync_all returned`,
 	},
 	{
 		Name: "short-stripe-ends-read", Description: "a read of several stripes stops at the first short chunk",
-		Edits: append(newEdits("stripefs/client_data.go", "readStripes", `clear(unit[length:])`, `if length < len(unit) { break }`),
-			newEdits("stripefs/client_data.go", "readStripes", `for stripe, unit :=`, `clear(buffer); for stripe, unit :=`)...),
+		Edits: append(newEdit("stripefs/client_data.go", "readStripes", `clear(unit[length:])`, `if length < len(unit) { break }`),
+			newEdit("stripefs/client_data.go", "readStripes", `for stripe, unit :=`, `clear(buffer); for stripe, unit :=`)...),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `wrong read result in stripefs.Client.Read\w+`,
 	},
 	{
 		Name: "step-mkdir-unconditional", Description: "Save fails on the directory that an interrupted Save of the step has left",
-		Edits: newEdits(saveFile, "makeDurablePath", `entry.Kind != disk.Directory`,
+		Edits: newEdit(saveFile, "makeDurablePath", `entry.Kind != disk.Directory`,
 			`(entry.Kind != disk.Directory || directory == s.step.getDirectory(s.options.Directory))`),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Title: `save failed after a restart in checkpoint.saver.makeDurablePath`,
 	},
 	{
 		Name: "oldest-step-pruned-early", Description: "the oldest of several steps is removed while the manifest lists it",
-		Edits: newEdits(saveFile, "commitStep", `temporaryPath :=`,
+		Edits: newEdit(saveFile, "commitStep", `temporaryPath :=`,
 			`if s.options.Keep > 1 { if err := pruneSteps(s.session, directory, steps); err != nil { return err } }; temporaryPath :=`),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Ordering: `atomicity unlink/unlink rename/rename`,
 	},
 	{
 		Name: "keep-is-one-less", Description: "the library retains one step too few",
-		Edits:    newEdits(saveFile, "commitStep", `s.options.Keep`, `max(1, s.options.Keep-1)`),
+		Edits:    newEdit(saveFile, "commitStep", `s.options.Keep`, `max(1, s.options.Keep-1)`),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Title: `retained step lost after rename.*`,
 	},
 	{
 		Name: "keep-is-one-more", Description: "the library retains one step too many",
-		Edits:    newEdits(saveFile, "commitStep", `s.options.Keep`, `s.options.Keep-1`),
+		Edits:    newEdit(saveFile, "commitStep", `s.options.Keep`, `s.options.Keep-1`),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Title: `step not pruned in checkpoint.Save`,
 	},
 	{
 		Name: "interrupted-step-never-pruned", Description: "Save prunes only the steps that the previous manifest listed",
-		Edits: newEdits(saveFile, "commitStep", `return pruneSteps(s.session, directory, steps)`,
+		Edits: newEdit(saveFile, "commitStep", `return pruneSteps(s.session, directory, steps)`,
 			`for _, old := range s.committedSteps[:len(s.committedSteps)+1-len(steps)] {
 				if err := removeStep(s.session, old.getDirectory(directory)); err != nil { return err } }; return nil`),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Title: `step not pruned in checkpoint.Save`,
 	},
 	{
 		Name: "existing-ancestors-not-synced", Description: "Save syncs only the directories that it has made itself",
-		Edits:    newEdits(saveFile, "makeDurablePath", `if err == nil &&`, `if entry.Kind == disk.Directory { return nil }; if err == nil &&`),
+		Edits:    newEdit(saveFile, "makeDurablePath", `if err == nil &&`, `if entry.Kind == disk.Directory { return nil }; if err == nil &&`),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Ordering: `durability mkdir/\w+ checkpoint`,
 	},
 	{
 		Name: "restore-rejects-temporary", Description: "Restore takes a temporary manifest for a Save in progress",
-		Edits: newEdits("checkpoint/restore.go", "Restore", `if rank < 0`,
+		Edits: newEdit("checkpoint/restore.go", "Restore", `if rank < 0`,
 			`if _, err := client.Open(directory + "/" + temporaryManifestName); err == nil { return nil, nil, fmt.Errorf("busy") }; if rank < 0`),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Title: `restore failed in checkpoint.Restore`,
 	},

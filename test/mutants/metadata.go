@@ -61,7 +61,8 @@ var metadataMutants = []Mutant{
 		Description: "the ID counter is lost and orphans are collected lazily, so a new file gets an orphan's chunks",
 		Edits: append([]overlay.Edit{{File: recoveryFile, Function: "repairChunk", Old: `return context.GetDisk(server).Unlink(getChunkPath(id))`, New: `return nil`}},
 			unsyncedCounterEdits...),
-		Expected: FilesystemFinding, Ordering: `order create/setxattr write/write`,
+		Expected: FilesystemFinding, ExtraFindingCount: 1,
+		Title: `space not reclaimed .*|new file damaged if write in writeChunk persists before setxattr in allocateID`,
 	},
 	{
 		Name:        "intent-not-synced",

@@ -37,7 +37,7 @@ var storageMutants = []Mutant{
 		Name:        "truncate-stays-clean",
 		Description: "a truncate does not mark the chunk as dirty",
 		Edits:       []overlay.Edit{{File: storageFile, Function: "trimChunk", Old: `state.isDirty = true`}},
-		Expected:    FilesystemFinding, Ordering: `durability (truncate|create)/truncate fsync`,
+		Expected:    FilesystemFinding, Ordering: `durability (truncate|create)/truncate fsync|order truncate/truncate truncate/setxattr`,
 	},
 	{
 		Name:        "chunk-name-not-synced",

@@ -20,8 +20,8 @@ import (
 const (
 	// operatorName is the process of a second trace that runs the recovery, and then starts the servers and the clients.
 	operatorName = "operator"
-	// startedLabel is the operator's mark after all servers have started.
-	startedLabel = "servers restarted"
+	// The labels of the operator's marks.
+	beginLabel, startedLabel = "recovery began", "servers restarted"
 	// secondRunBudget limits the runs of one task on a second trace.
 	secondRunBudget = 2048
 )
@@ -36,9 +36,10 @@ type secondTrace struct {
 	recorded *trace.Trace
 
 	// buildGraph sets the remaining fields.
-	graph        *persistence.Graph
-	program      task.Program
-	startedEvent int32
+	graph   *persistence.Graph
+	program task.Program
+	// beginEvent and startedEvent are the operator's marks before the recovery and after the start of the servers.
+	beginEvent, startedEvent int32
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
 	hasExecuted func(event int32) bool
 }
@@ -123,6 +124,8 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 			t.Setup = crashed.AppendSetup(t.Setup, server, persistence.ExposesStaleData(t.Servers[server].Model))
 		}
 	}
+	recoverSite := record.GetFunctionSite(s.runner.program.Recover)
+	s.beginEvent = c.addMark(beginLabel, recoverSite)
 	active := c.operator
 	for _, call := range s.recovery {
 		c.addMessage(active, call.Event.Process)
@@ -132,9 +135,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 	c.addMessage(active, c.operator)
 	c.addStart(startEvents)
 
-	s.startedEvent = int32(len(t.Events))
-	site := c.getSiteIndex(record.GetFunctionSite(s.runner.program.Recover))
-	t.Events = append(t.Events, trace.Event{Op: trace.Mark, Process: c.operator, Call: trace.None, Site: site, Name: startedLabel})
+	s.startedEvent = c.addMark(startedLabel, recoverSite)
 	for process := range c.operator {
 		c.addMessage(c.operator, process)
 	}
@@ -210,6 +211,13 @@ func (c *composer) addMessage(sender, receiver int32) {
 	c.trace.Events, c.messageCount = append(c.trace.Events, send, receive), c.messageCount+1
 }
 
+// addMark appends a mark of the operator, and returns its index.
+func (c *composer) addMark(label string, site trace.Site) int32 {
+	mark := trace.Event{Op: trace.Mark, Process: c.operator, Call: trace.None, Site: c.getSiteIndex(site), Name: label}
+	c.trace.Events = append(c.trace.Events, mark)
+	return int32(len(c.trace.Events) - 1)
+}
+
 func (c *composer) addDiskCall(event trace.Event, site trace.Site) {
 	event.Call, event.Site, event.ConcurrentCount = trace.None, c.getSiteIndex(site), 0
 	c.trace.Events = append(c.trace.Events, event)
@@ -261,7 +269,7 @@ func (s *secondTrace) getDigest() string {
 // else a reason for unexplorable states, or else the zero category.
 func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err error) {
 	table := guard.NewTable(s.graph)
-	domain := explore.Domain{Condition: guard.True, HasExecuted: s.hasExecuted}
+	domain := explore.Domain{Condition: table.NewLiteral(s.graph.GetEventNode(s.beginEvent)), HasExecuted: s.hasExecuted}
 	if s.hasExecuted == nil {
 		domain.Condition = table.NewLiteral(s.graph.GetEventNode(s.startedEvent))
 	}

@@ -3,7 +3,7 @@ ranks = 2
 
 def run(io, rank):
     if rank == 0:
-        for path in ["/out", "/out/logs", "/out/steps"]:
+        for path in ["/out", "/out/logs", "/out/steps", "/out/plots"]:
             io.mkdir(path)
     io.barrier()
     for step in [8, 9, 10]:
