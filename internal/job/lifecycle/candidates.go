@@ -44,7 +44,7 @@ func (s *search) listCandidates() iter.Seq[persistence.Set] {
 				}
 			}
 		}
-		if len(events) == 0 && !s.addFeature("no disk call") {
+		if isFirstSearch := s.addFeature("any trace"); len(events) == 0 && !isFirstSearch {
 			return
 		}
 		for _, crash := range slices.Concat(s.findPathCrashes(), buildFinalCrashes(s.graph)) {
