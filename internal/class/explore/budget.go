@@ -49,6 +49,15 @@ func (x *explorer) getRunShare() int64 {
 	return max(1, x.runBudget*sharedBudgetCount/int64(max(sharedBudgetCount, x.scope.siblingCount)))
 }
 
+// getDepthFirstShare is getRunShare for the depth-first search. Where later phases read the writes of each run, one that
+// cannot finish would only slow those down.
+func (x *explorer) getDepthFirstShare() int64 {
+	if x.scope.kind == taskrules.Task && x.mode == classMode && x.isBlockingPhase(x.rules.PhaseIndex) {
+		return max(1, x.runBudget/maximumBudgetDivisor)
+	}
+	return x.getRunShare()
+}
+
 // budgetUsage is the state of the budget of one function.
 type budgetUsage struct {
 	// runCount and work have been used since the last exhaustion.
@@ -129,7 +138,7 @@ func (x *explorer) chargeRun(run func()) {
 			return
 		}
 	}
-	s.runCount, s.work, s.runLimit, s.dominant = 0, 0, x.getRunShare(), sourceSpan{}
+	s.runCount, s.work, s.runLimit, s.dominant = 0, 0, x.getDepthFirstShare(), sourceSpan{}
 	depth := s.widest.depth
 	if len(s.abandoned)+1 >= maximumExhaustions {
 		depth = 0

@@ -72,6 +72,8 @@ type explorer struct {
 	isExclusive bool
 	// condition is the class of the current task, and recovered the pairs whose recovery has not exceeded a limit so far.
 	condition, recovered guard.Guard
+	// domain is the initial value of recovered.
+	domain guard.Guard
 	// queryCondition is the pairs for which the results of queries are valid.
 	queryCondition guard.Guard
 	// taskLeaves holds the current task's results, relative to its condition. idleLeaves is the empty storage of a ForEach.
@@ -127,7 +129,7 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	x.mode, x.lazyDisks, x.options = classMode, lazyDisks, options
 	x.recovered, x.hasExecuted = domain.Condition, domain.HasExecuted
 	phaseCount, err := x.prepareContinuation()
-	if err == nil {
+	if x.domain = x.recovered; err == nil {
 		err = x.runPhases(0, phaseCount)
 	}
 	x.result.Coverage = x.coverage.values
@@ -211,7 +213,7 @@ func (x *explorer) runPhase() error {
 			if x.isTaskFinished() {
 				continue
 			}
-			x.condition = x.table.And(x.table.Simplify(pending.condition), x.recovered)
+			x.condition = x.table.And(x.table.Simplify(pending.condition), x.getAssumedClass())
 			if !taskrules.ExceedsPhaseLimit(round, taskCount) {
 				x.runTask(key)
 			} else {
@@ -301,6 +303,9 @@ func (x *explorer) describeError(err error) Leaf {
 // addLeaf records a leaf whose guard is relative to x.condition.
 func (x *explorer) addLeaf(leaf Leaf) {
 	leaf.Guard, leaf.IsRecovery = x.table.Intersect(x.condition, leaf.Guard), x.rules.IsInRecovery()
+	if x.recovered != x.getAssumedClass() {
+		leaf.Guard = x.table.And(leaf.Guard, x.recovered)
+	}
 	if leaf.Guard == guard.False {
 		return
 	}
@@ -317,4 +322,13 @@ func (x *explorer) addLeaf(leaf Leaf) {
 // isBlockingPhase reports whether later phases read what a phase writes, so that a limit in it ends the program.
 func (x *explorer) isBlockingPhase(index int) bool {
 	return index < x.rules.RecoveryCount || x.phases[index].IsPrerequisite || x.phases[index].AllowsWrites
+}
+
+// getAssumedClass returns the pairs for which tasks run. Recovery goes on where one of its tasks has exceeded a limit, and
+// only its leaves exclude those pairs: the remaining ones are a large disjunction, which would enter every decision.
+func (x *explorer) getAssumedClass() guard.Guard {
+	if x.mode == classMode && x.rules.IsInRecovery() && x.recovered != guard.False {
+		return x.domain
+	}
+	return x.recovered
 }

@@ -60,7 +60,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 		x.finishRun(run)
 		x.scope.runIndex++
 	}
-	x.scope.runLimit = x.getRunShare()
+	x.scope.runLimit = x.getDepthFirstShare()
 	x.engine.ExplorePaths(run, func() {
 		if keepRun(); x.scope.isCancelled {
 			x.engine.AbandonPaths(0)
