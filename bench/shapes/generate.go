@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -27,7 +29,11 @@ type loop struct {
 	setup, prologue, body []string
 	// callCount and byteCount bound one execution of body.
 	callCount, byteCount int
+	// holeGrowth is the number of bytes per step by which a hole grows that each step makes again.
+	holeGrowth int
 }
+
+var hasGrowingOffset = regexp.MustCompile(`offset = \(?(step|turn)(_count - step\))? \* [0-9]+( |$)`)
 
 func pickOne[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
@@ -71,6 +77,9 @@ func (l *loop) addDataCalls() {
 		pickOne(r, "", "", "", `io.write(file, 0, "%d" % turn)`),
 		pickOne(r, "", "", "", "io.truncate(file, (turn * 7919) % (offset + length))", "io.truncate(file, offset + 2 * length)",
 			"if step % 10 == 9: io.truncate(file, 0)"))
+	if text := strings.Join(l.body, " "); (reopens || strings.Contains(text, "truncate")) && hasGrowingOffset.MatchString(text) {
+		l.holeGrowth = size
+	}
 	l.byteCount += size + 3*maxCallCount
 	if l.addPeriodicCall("io.fsync(file)"); reopens {
 		l.addLines("io.close(file)")
@@ -129,6 +138,7 @@ func generateShape(seed uint64, callCount int) shape {
 	rankCount := min(pickOne(l.random, 1, 1, 1, 2, 4, 16, 64), max(1, callCount/(2*rankCallCount+6)))
 	l.addLines(pickOne(l.random, "", "io.barrier()"))
 	stepCount := min((callCount/rankCount-3)/rankCallCount, maxByteCount/rankCount/max(1, l.byteCount)*s.sectorSize/4096)
+	stepCount = min(stepCount, int(math.Sqrt(float64(2*maxByteCount/max(1, l.holeGrowth))))/rankCount)
 	s.name = fmt.Sprintf("s%d-%s-%d-%s", seed, s.model, s.sectorSize, s.contract)
 	s.script = fmt.Sprintf(scriptFormat, rankCount, max(1, stepCount), strings.Join(append(l.setup, "pass"), "\n    "),
 		strings.Join(l.prologue, "\n    "), strings.Join(l.body, "\n        "))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"lakemoor.example/crashcut/sdk/task"
@@ -49,9 +50,7 @@ func (h *history) indexContent(c *content) {
 		}
 	}
 	c.rankCount = len(ranks)
-	c.largestSize = h.newRegister(c.updates, func(index int) condition {
-		return h.findDataSuperseders(c, c.updates[index:], func(later *update) bool { return later.data == nil })
-	})
+	c.largestSize = h.newRegister(c.updates, h.newSupersederFinder(c, func(later *update) bool { return later.data == nil }))
 
 	boundaries := []int64{0, c.writtenEnd}
 	for _, current := range c.updates {
@@ -69,7 +68,7 @@ func (h *history) indexContent(c *content) {
 	}
 	for segmentIndex, updates := range coveringUpdates {
 		findSuperseders := func(index int) condition {
-			return h.findDataSuperseders(c, updates[index:], func(*update) bool { return true })
+			return h.findDataSuperseders(c, updates[index], updates[index+1:])
 		}
 		c.segments = append(c.segments, segment{
 			boundaries[segmentIndex], boundaries[segmentIndex+1], h.newRegister(updates, findSuperseders), make([]atomic.Pointer[task.Failure], len(updates)),
@@ -95,13 +94,25 @@ func (u *update) getBytes(offset int64, length int) []byte {
 	return u.data[offset-u.call.Offset:][:length]
 }
 
-// findDataSuperseders returns the condition that an update after updates[0] is durable, among those
-// for which isRelevant is true. Each rank's first such update is durable whenever a later one is.
-func (h *history) findDataSuperseders(c *content, updates []*update, isRelevant func(*update) bool) condition {
+// newSupersederFinder returns the findSuperseders of a register of all updates of c, of which only the relevant ones supersede.
+func (h *history) newSupersederFinder(c *content, isRelevant func(*update) bool) func(index int) condition {
+	listRelevant := sync.OnceValue(func() []*update {
+		return slices.DeleteFunc(slices.Clone(c.updates[1:]), func(u *update) bool { return !isRelevant(u) })
+	})
+	return func(index int) condition {
+		earlier, relevant := c.updates[index], listRelevant()
+		first := sort.Search(len(relevant), func(i int) bool { return relevant[i].callIndex > earlier.callIndex })
+		return h.findDataSuperseders(c, earlier, relevant[first:])
+	}
+}
+
+// findDataSuperseders returns the condition that one of laterUpdates follows earlier and is durable. Each rank's
+// first such update is durable whenever a later one is.
+func (h *history) findDataSuperseders(c *content, earlier *update, laterUpdates []*update) condition {
 	var conditions []condition
 	isRankDone := map[int32]bool{}
-	for _, later := range updates[1:] {
-		if !isRelevant(later) || isRankDone[later.call.Rank] || !h.precedesUpdate(updates[0], later) {
+	for _, later := range laterUpdates {
+		if isRankDone[later.call.Rank] || !h.precedesUpdate(earlier, later) {
 			continue
 		}
 		conditions = append(conditions, later.durability)
@@ -156,11 +167,9 @@ func (j judge) isZeroedByOneTruncate(c *content, first *segment, start, end int6
 	tail := register{
 		id:      first.id + "+" + strconv.FormatInt(start, 10),
 		updates: c.updates,
-		findSuperseders: func(index int) condition {
-			return j.findDataSuperseders(c, c.updates[index:], func(later *update) bool {
-				return later.data != nil && later.call.Offset < end && later.extent > start
-			})
-		},
+		findSuperseders: j.newSupersederFinder(c, func(later *update) bool {
+			return later.data != nil && later.call.Offset < end && later.extent > start
+		}),
 	}
 	return j.isExplained(&tail, tail.appendCandidates(nil, isTruncate))
 }
@@ -185,27 +194,25 @@ func (j judge) checkBytes(file *object, s *segment, offset int64, recovered []by
 		return err
 	}
 	// Few of many updates are live together, so the first bytes usually decide.
-	blockLength := max(2, maxComparedByteCount/len(s.updates))
-	for start := 0; start < len(recovered); start += blockLength {
-		block := recovered[start:min(len(recovered), start+blockLength)]
-		if err := j.checkSingleBytes(file, s, offset+int64(start), block, matches, isExplained); err != nil {
+	for block := range j.matches.iterateDistinctBytes(s, offset, recovered, byteBlockLength) {
+		if err := j.checkSingleBytes(file, s, offset, recovered, block, matches, isExplained); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// maxComparedByteCount bounds the comparisons of single bytes that precede a query.
-const maxComparedByteCount = 1 << 14
+// byteBlockLength is the number of single bytes that are compared with all updates before a query.
+const byteBlockLength = 8
 
-// checkSingleBytes judges each byte of recovered by itself. The dead updates in matches explain all of them.
+// checkSingleBytes judges the bytes of recovered at positions. The dead updates in matches explain all of them.
 func (j judge) checkSingleBytes(
-	file *object, s *segment, offset int64, recovered []byte, matches []int, isExplained func(*register, []int) (bool, error),
+	file *object, s *segment, offset int64, recovered []byte, positions, matches []int, isExplained func(*register, []int) (bool, error),
 ) error {
 	// A byte that no further update explains decides the verdict without another query.
 	var candidateSets [][]int
-	for index, value := range recovered {
-		candidates := s.appendCandidates(nil, func(u *update) bool { return u.getBytes(offset+int64(index), 1)[0] == value })
+	for _, index := range positions {
+		candidates := s.appendCandidates(nil, func(u *update) bool { return u.getBytes(offset+int64(index), 1)[0] == recovered[index] })
 		if len(candidates) == len(matches) {
 			return j.describeBytes(file, s, candidates)
 		}
@@ -291,11 +298,9 @@ func (j judge) checkSize(file *object, size int64) error {
 	}
 
 	smallestSize := register{
-		id:      c.largestSize.id + "/" + strconv.FormatInt(size, 10),
-		updates: c.updates,
-		findSuperseders: func(index int) condition {
-			return j.findDataSuperseders(c, c.updates[index:], func(later *update) bool { return later.extent > size })
-		},
+		id:              c.largestSize.id + "/" + strconv.FormatInt(size, 10),
+		updates:         c.updates,
+		findSuperseders: j.newSupersederFinder(c, func(later *update) bool { return later.extent > size }),
 	}
 	candidates = smallestSize.appendCandidates(candidates[:0], func(u *update) bool { return u.data == nil && u.extent <= size })
 	if isLegal, err := j.isExplained(&smallestSize, candidates); isLegal || err != nil {

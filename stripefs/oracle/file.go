@@ -65,26 +65,34 @@ func (j judge) checkFileSize(file *object, handle stripefs.Entry) error {
 	return nil
 }
 
-// maxJointSegmentCount is the number of segments up to which a sector is read whole. A sector that n calls appended to
-// has n contents at n lengths, but each of its segments has only two values.
-const maxJointSegmentCount = 4
+// A sector is read whole unless it has more segments, or more updates after its first segment. A sector that n calls
+// appended to has n contents at n lengths, but each of its segments has only two values.
+const maxJointSegmentCount, maxJointUpdateCount = 4, 32
 
-// listPieceOffsets returns the offsets that divide the bytes below writtenEnd into the pieces that are read by themselves.
-func (h *history) listPieceOffsets(c *content) []int64 {
-	offsets := make([]int64, 0, c.writtenEnd/h.sectorSize+1)
-	for offset, segments := int64(0), c.segments; offset < c.writtenEnd; offset += h.sectorSize {
+// listPieceOffsets returns the offsets that divide the bytes below end into the pieces that are read by themselves.
+func (h *history) listPieceOffsets(c *content, end int64) []int64 {
+	offsets := make([]int64, 0, end/h.sectorSize+1)
+	for offset, segments := int64(0), c.segments; offset < end; offset += h.sectorSize {
 		offsets = append(offsets, offset)
-		count := len(offsets)
-		for ; len(segments) > 0 && segments[0].start < offset+h.sectorSize; segments = segments[1:] {
+		count, updateCount := len(offsets), 0
+		for ; len(segments) > 0 && segments[0].start < min(end, offset+h.sectorSize); segments = segments[1:] {
 			if segments[0].start > offset {
-				offsets = append(offsets, segments[0].start)
+				offsets, updateCount = append(offsets, segments[0].start), updateCount+len(segments[0].updates)
 			}
 		}
-		if len(offsets)-count < maxJointSegmentCount {
+		if len(offsets)-count < maxJointSegmentCount && updateCount <= maxJointUpdateCount {
 			offsets = offsets[:count]
 		}
 	}
-	return append(offsets, c.writtenEnd)
+	return append(offsets, end)
+}
+
+// startsWith reports whether a file stores expected from offset 0, in pieces that checkFileData reads too.
+func (j judge) startsWith(file *object, handle stripefs.Entry, expected string) (bool, error) {
+	sectors, offsets := j.newSectorReader(handle).sectors, j.listPieceOffsets(&file.content, int64(len(expected)))
+	return j.context.AreAllEqual(encodeKey('f', handle.String()), len(offsets)-1, func(index int) (task.Element, string) {
+		return sectors.GetRange(offsets[index], offsets[index+1]), expected[offsets[index]:offsets[index+1]]
+	})
 }
 
 // checkFileData judges each piece independently. Bytes beyond the size read as zeros, which are
@@ -95,7 +103,7 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 		return
 	}
 	h, reader := j.history, j.newSectorReader(handle)
-	offsets := h.listPieceOffsets(&file.content)
+	offsets := h.listPieceOffsets(&file.content, file.content.writtenEnd)
 	j.context.ForEach(len(offsets)-1, func(context task.Context, index int) error {
 		offset := offsets[index]
 		recovered, err := context.EvaluateElement(reader.sectors.GetRange(offset, offsets[index+1]))

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sync"
 
@@ -23,6 +24,8 @@ type matchIndex struct {
 	searchCount int
 	// indexes maps the hash of some bytes to the updates that wrote them.
 	indexes map[uint64][]int
+	// columns holds, for each byte, the hash of the values that the updates gave it.
+	columns []uint64
 }
 
 type matchRange struct {
@@ -59,7 +62,7 @@ func (m *matchIndex) findCandidates(r matchRange, recovered []byte) (candidates 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.matchRange != r {
-		m.matchRange, m.searchCount, m.indexes = r, 0, nil
+		m.matchRange, m.searchCount, m.indexes, m.columns = r, 0, nil, nil
 	}
 	if m.searchCount++; m.searchCount <= unindexedSearchCount {
 		return nil, false
@@ -76,4 +79,54 @@ func (m *matchIndex) findCandidates(r matchRange, recovered []byte) (candidates 
 		}
 	}
 	return slices.Clip(m.indexes[xxh3.Hash(recovered)]), true
+}
+
+// getColumns returns the columns of a range, which it keeps if that range was searched last.
+func (m *matchIndex) getColumns(r matchRange) []uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.matchRange == r && m.columns != nil {
+		return m.columns
+	}
+	columns := make([]uint64, r.length)
+	for _, u := range r.segment.updates {
+		for index, value := range u.getBytes(r.offset, r.length) {
+			hash := (columns[index] + uint64(value) + 1) * 0x9e3779b97f4a7c15
+			columns[index] = hash ^ hash>>32
+		}
+	}
+	if m.matchRange == r {
+		m.columns = columns
+	}
+	return columns
+}
+
+// iterateDistinctBytes yields blocks of indexes in recovered. After the first block, which decides random data, it omits
+// each byte that has the value and the history of an earlier one.
+func (m *matchIndex) iterateDistinctBytes(s *segment, offset int64, recovered []byte, blockLength int) iter.Seq[[]int] {
+	return func(yield func([]int) bool) {
+		var columns []uint64
+		block, isSeen := make([]int, 0, blockLength), map[[2]uint64]bool{}
+		for index, value := range recovered {
+			if index == blockLength {
+				columns = m.getColumns(matchRange{s, offset, len(recovered)})
+			}
+			if columns != nil {
+				key := [2]uint64{columns[index], uint64(value)}
+				if columns[index-1] == key[0] && recovered[index-1] == value || isSeen[key] {
+					continue
+				}
+				isSeen[key] = true
+			}
+			if block = append(block, index); len(block) == blockLength {
+				if !yield(block) {
+					return
+				}
+				block = block[:0]
+			}
+		}
+		if len(block) > 0 {
+			yield(block)
+		}
+	}
 }

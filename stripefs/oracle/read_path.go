@@ -83,7 +83,7 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 		return err
 	}
 	expected := file.getProbeBytes()
-	if isFinal, err := h.newSectorReader(handle).sectors.HoldsData(j.context, encodeKey('f', handle.String()), 0, expected); !isFinal || err != nil {
+	if isFinal, err := j.startsWith(file, handle, expected); !isFinal || err != nil {
 		return err
 	}
 	length, buffer := int64(len(expected)), probeBufferPool.Get().(*[readProbeLength]byte)

@@ -2,11 +2,11 @@ package oracle
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
 	"lakemoor.example/crashcut/sdk/task"
-	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // register is one value that updates overwrite: a range of bytes, a bound on a size or a directory
@@ -109,45 +109,69 @@ func (j judge) isExplained(r *register, candidates []int) (bool, error) {
 		}
 		candidates = candidates[1:]
 		if len(candidates) >= sequentialCandidateCount {
-			return j.isExplainedByAnyRank(r, candidates)
+			return j.isExplainedByAny(r, candidates)
 		}
 	}
 	return false, nil
 }
 
-// isExplainedByAnyRank tests each rank's candidates in a query of its own.
-func (j judge) isExplainedByAnyRank(r *register, candidates []int) (bool, error) {
+// liveInterval is the cuts in which first has started and superseded is not met.
+type liveInterval struct {
+	first      *update
+	superseded *condition
+}
+
+// listLiveIntervals returns the cuts in which a candidate is live. It merges the overlapping intervals of each rank.
+func (h *history) listLiveIntervals(r *register, candidates []int) (intervals []liveInterval) {
+	lastIndexes := map[int32]int{}
+	for _, candidate := range candidates {
+		current := r.updates[candidate]
+		if current.isInitial() {
+			intervals = append(intervals, liveInterval{current, r.getSuperseders(candidate)})
+			continue
+		}
+		index, hasLast := lastIndexes[current.call.Rank]
+		if hasLast && !intervals[index].superseded.isPossible() && h.order.HappensBefore(intervals[index].first.call.Begin, current.call.Begin) {
+			continue
+		}
+		next := liveInterval{current, r.getSuperseders(candidate)}
+		if hasLast && h.extendsInterval(intervals[index], next) {
+			intervals[index].superseded = next.superseded
+		} else {
+			lastIndexes[current.call.Rank], intervals = len(intervals), append(intervals, next)
+		}
+	}
+	return intervals
+}
+
+// extendsInterval reports whether next starts within last, and ends no earlier.
+func (h *history) extendsInterval(last, next liveInterval) bool {
+	hasOnlyEvents := func(c *condition) bool { return !c.isAlwaysMet && len(c.pairs)+len(c.callEnds) == 0 }
+	return hasOnlyEvents(last.superseded) && hasOnlyEvents(next.superseded) &&
+		h.order.HappensBefore(last.first.call.Begin, next.first.call.Begin) &&
+		h.impliesEvents(last.superseded.events, []int32{next.first.call.Begin}) && h.impliesEvents(next.superseded.events, last.superseded.events)
+}
+
+// isExplainedByAny tests each interval in a query of its own.
+func (j judge) isExplainedByAny(r *register, candidates []int) (bool, error) {
 	key := []byte("oracle.dead/" + r.id + "/")
 	if j.decided != nil {
 		key = append(key, j.decided.key...)
 	}
-	var groups [][]int
-	groupIndexes := map[int32]int{}
 	for _, candidate := range candidates {
 		key = binary.AppendUvarint(key, uint64(candidate))
-		rank := int32(trace.None)
-		if current := r.updates[candidate]; !current.isInitial() {
-			rank = current.call.Rank
-		}
-		groupIndex, isKnown := groupIndexes[rank]
-		if !isKnown {
-			groupIndex = len(groups)
-			groupIndexes[rank] = groupIndex
-			groups = append(groups, nil)
-		}
-		groups[groupIndex] = append(groups[groupIndex], candidate)
 	}
-	areAllDead, err := j.context.HoldsForAll(string(key), len(groups), func(context task.Context, groupIndex int) (bool, error) {
-		inner := judge{history: j.history, context: context, decided: j.decided}
-		for _, candidate := range groups[groupIndex] {
-			if !inner.hasStarted(r.updates[candidate]) {
-				break
+	h, decided, copied := j.history, j.decided, slices.Clone(candidates)
+	areAllDead, err := j.context.Evaluate(string(key), func(context task.Context) (string, error) {
+		intervals := h.listLiveIntervals(r, copied)
+		areAllDead, err := context.HoldsForAll(string(key), len(intervals), func(context task.Context, index int) (bool, error) {
+			inner := judge{history: h, context: context, decided: decided}
+			if !inner.hasStarted(intervals[index].first) {
+				return true, nil
 			}
-			if isSuperseded, err := inner.isMet(r.getSuperseders(candidate)); !isSuperseded || err != nil {
-				return false, err
-			}
-		}
-		return true, nil
+			return inner.isMet(intervals[index].superseded)
+		})
+		return strconv.FormatBool(areAllDead), err
 	})
-	return err == nil && !areAllDead, err
+	return err == nil && areAllDead == "false", err
 }

@@ -18,7 +18,9 @@ type bisector struct {
 	operands []Guard
 	// results maps the gates of the circuit that is being restricted or converted to their replacements.
 	results []Guard
-	nodes   []persistence.Node
+	// copies maps terms to the gates of the first circuit.
+	copies []Guard
+	nodes  []persistence.Node
 }
 
 // gate is a term outside the Table. Its operands index the gates of its circuit, of which the first is True.
@@ -38,6 +40,8 @@ const (
 	// is the size of the smallest part that is bisected further.
 	minBisectedSize      = 512
 	minBisectedGateCount = 48
+	// partStepBudget bounds the search of one part. A harder part ends the bisection.
+	partStepBudget = 2000
 )
 
 // solveBisected decides the conjunction of literals and clauses. It returns Unknown at once unless the first median halves them.
@@ -47,24 +51,32 @@ func (b *bisector) solveBisected(literals, clauses []Guard, stepBudget int) Answ
 		b.solver.Assume(literal)
 	}
 	b.gates, b.operands = append(b.gates[:0], gate{node: noNode}), b.operands[:0]
-	whole := b.restrictCircuit(circuit{root: b.copyConjunction(clauses, map[Guard]Guard{True: True})})
+	isCopied := &b.table.values // Nothing else evaluates a guard during the copy.
+	isCopied.startEpoch(len(b.table.terms))
+	if len(b.copies) < len(b.table.terms) {
+		b.copies = make([]Guard, 2*len(b.table.terms))
+	}
+	whole := b.restrictCircuit(circuit{root: b.copyConjunction(clauses, isCopied)})
 	return b.solveCircuit(whole, stepBudget, true)
 }
 
-func (b *bisector) copyConjunction(operands []Guard, copies map[Guard]Guard) Guard {
+// copyConjunction appends the gates of a conjunction. isCopied marks the terms that have an element in b.copies.
+func (b *bisector) copyConjunction(operands []Guard, isCopied *valueCache) Guard {
 	for _, operand := range operands {
-		if _, isCopied := copies[operand&^1]; isCopied {
+		index := int32(operand >> 1)
+		if isCopied.entries[index]>>2 == isCopied.epoch {
 			continue
 		}
-		if node := b.table.terms[operand>>1].node; node != noNode {
-			copies[operand&^1], b.gates = Guard(2*len(b.gates)), append(b.gates, gate{node: node})
+		isCopied.entries[index] = isCopied.epoch << 2
+		if node := b.table.terms[index].node; node != noNode {
+			b.copies[index], b.gates = Guard(2*len(b.gates)), append(b.gates, gate{node: node})
 		} else {
-			copies[operand&^1] = b.copyConjunction(b.table.getTermOperands(int32(operand>>1)), copies)
+			b.copies[index] = b.copyConjunction(b.table.getTermOperands(index), isCopied)
 		}
 	}
 	start := int32(len(b.operands))
 	for _, operand := range operands {
-		b.operands = append(b.operands, copies[operand&^1].copySign(operand))
+		b.operands = append(b.operands, b.copies[operand>>1].copySign(operand))
 	}
 	b.gates = append(b.gates, gate{noNode, start, int32(len(b.operands))})
 	return Guard(2 * (len(b.gates) - 1))
@@ -202,5 +214,24 @@ func (s *Solver) tryBisection(clauses []Guard, stepBudget int) Answer {
 	if t.bisector == nil {
 		t.bisector = &bisector{table: t, solver: t.NewSolver()}
 	}
-	return t.bisector.solveBisected(s.literals, clauses, stepBudget)
+	return t.bisector.solveBisected(s.literals, clauses, min(stepBudget, partStepBudget))
+}
+
+// minSplitSize is the number of literals from which a disjunction is decided one operand at a time.
+const minSplitSize = 1 << 14
+
+// splitDisjunction returns the negated operands of a disjunction that is most of f, such as that of the failures of all
+// sectors, and the conjunction of the rest of f. Deciding them together would propagate each conflict through all of them.
+func (t *Table) splitDisjunction(f Guard) (rest Guard, negatedOperands []Guard) {
+	conjuncts := t.appendConjuncts(nil, f)
+	for index, conjunct := range conjuncts {
+		entry := t.terms[conjunct>>1]
+		if !conjunct.isNegated() || entry.size < minSplitSize || entry.size == maxTermSize || entry.count <= flattenLimit {
+			continue
+		}
+		if restSize := t.sumSizes(conjuncts) - int(entry.size); restSize*int(entry.count) <= 4*int(entry.size) {
+			return t.And(slices.Delete(conjuncts, index, index+1)...), t.getTermOperands(int32(conjunct >> 1))
+		}
+	}
+	return f, nil
 }

@@ -9,6 +9,9 @@ import (
 // processor's cache. Only those beyond the first parentListLimit of an operand go into a hash table.
 const parentListLimit = 8
 
+// maxTermSize is the value at which term.size saturates.
+const maxTermSize = math.MaxInt32 / 2
+
 // overflowIndex is an open-addressing set of term indexes, in which 0 is an empty slot.
 type overflowIndex struct {
 	slots []int32
@@ -55,7 +58,7 @@ func (t *Table) addConjunction(list []Guard) int32 {
 	entry := term{node: noNode, start: int32(len(t.operands)), count: int32(len(list))}
 	for _, operand := range list {
 		part := &t.terms[operand>>1]
-		entry.size = min(entry.size+part.size, math.MaxInt32/2)
+		entry.size = min(entry.size+part.size, maxTermSize)
 		entry.chains |= part.chains
 		entry.hasEvents = entry.hasEvents || part.hasEvents
 		entry.isIntractable = entry.isIntractable || part.isIntractable

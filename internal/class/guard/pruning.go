@@ -2,8 +2,17 @@ package guard
 
 import "slices"
 
-// wideGuardCount is the number of undecided guards above which AppendPossible searches only while that rules some out.
-const wideGuardCount = 16
+const (
+	// wideGuardCount is the number of undecided guards above which AppendPossible searches only while that rules some out.
+	wideGuardCount = 16
+	// relaxedSizeLimit is the size of the largest disjunction that solveRelaxed satisfies.
+	relaxedSizeLimit = 64
+	// After futileSearchLimit full searches that ruled out no small guard, one in futileSearchInterval is decided in full.
+	futileSearchLimit    = 64
+	futileSearchInterval = 61
+	// futileSearchCredit is the number of further full searches that one which rules out a guard pays for.
+	futileSearchCredit = 4
+)
 
 // AppendPossible appends the indexes of the guards that the assumptions may permit, given that the
 // guards partition all sets. An index is omitted only on proof, within stepBudget steps each.
@@ -27,27 +36,55 @@ func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int)
 	for position, index := range undecided {
 		// The last guard holds if no other can, and an undecided literal can unless disjunctions are waiting.
 		isOnly := len(possible) == start && position == len(undecided)-1
-		isFree := s.pendingClauses == (pendingClauses{}) && s.table.terms[guards[index]>>1].node != noNode
-		if !isOnly && !isFree && position >= nextSearch {
-			isWide, solve := len(undecided) > wideGuardCount && s.table.terms[guards[index]>>1].size > smallSize, s.Solve
-			if isWide && !s.hasLargeClause() {
-				solve = s.searchFormula
-			}
-			if solve(guards[index], stepBudget, nil) == Unsatisfiable {
+		isFreeLiteral := s.pendingClauses == (pendingClauses{}) && s.table.terms[guards[index]>>1].node != noNode
+		answer, isWide := Satisfiable, len(undecided) > wideGuardCount
+		if !isOnly && !isFreeLiteral && position >= nextSearch {
+			if answer = s.solveAlternative(guards[index], stepBudget, isWide); answer == Unsatisfiable {
 				searchCount = 0
-				continue
-			}
-			if isWide {
+			} else if isWide {
 				nextSearch, searchCount = position+1<<searchCount, searchCount+1
 			}
 		}
-		possible = append(possible, index)
+		if answer != Unsatisfiable {
+			possible = append(possible, index)
+		}
 	}
 	return possible
 }
 
+// solveRelaxed searches without the large disjunctions. It returns Unknown if it finds a solution but has omitted one.
+func (s *Solver) solveRelaxed(f Guard, stepBudget int) Answer {
+	s.omitsLargeClauses, s.hasOmittedClause = true, false
+	answer := s.searchFormula(f, min(stepBudget, searchStepLimit), nil)
+	if s.omitsLargeClauses = false; answer == Satisfiable && s.hasOmittedClause {
+		return Unknown
+	}
+	return answer
+}
+
+// solveAlternative decides one guard of a partition. It searches the large disjunctions only where they may rule it out.
+func (s *Solver) solveAlternative(f Guard, stepBudget int, isWide bool) Answer {
+	if answer := s.solveRelaxed(f, stepBudget); answer != Unknown {
+		return answer
+	}
+	isSmall := s.table.terms[f>>1].size <= relaxedSizeLimit
+	if isWide && s.hasOmittedClause && !s.hasLargeClause() {
+		return Unknown
+	}
+	if isSmall && s.hasOmittedClause {
+		if s.futileCount++; s.futileCount > futileSearchLimit && s.futileCount%futileSearchInterval != 0 {
+			return Unknown
+		}
+	}
+	answer := s.Solve(f, stepBudget, nil)
+	if isSmall && answer == Unsatisfiable {
+		s.futileCount = max(0, min(s.futileCount, futileSearchLimit)-futileSearchCredit)
+	}
+	return answer
+}
+
 func (s *Solver) hasLargeClause() bool {
-	return slices.ContainsFunc(s.cells, func(c cell) bool { return s.table.terms[c.clause>>1].size > smallSize })
+	return slices.ContainsFunc(s.cells, func(c cell) bool { return c.isLarge })
 }
 
 const (

@@ -146,12 +146,9 @@ func (t *Table) UnionAll(guards []Guard) Guard {
 
 // UniteSeparated is UnionAll for guards that do not merge. Simplify does not try a large result, or a formula that contains it.
 func (t *Table) UniteSeparated(guards []Guard) Guard {
-	if t.sumSizes(guards) <= smallSize {
-		return t.UnionAll(guards)
-	}
 	union := t.Or(guards...)
 	entry := &t.terms[union>>1]
-	entry.isIntractable = entry.isIntractable || entry.size > smallSize
+	entry.isIntractable = entry.isIntractable || entry.size > flattenLimit
 	return union
 }
 

@@ -44,6 +44,9 @@ type Solver struct {
 	remainingSteps int
 	model          *Cube
 
+	// The state of solveRelaxed and solveAlternative.
+	omitsLargeClauses, hasOmittedClause bool
+	futileCount                         int
 	// serials holds a unique number for each element of literals.
 	serials      []uint64
 	serialCount  uint64
@@ -55,6 +58,8 @@ type cell struct {
 	clause Guard
 	next   int32
 	depth  int32 // Number of choices made when the clause was assumed; -1 before the search.
+	// isLarge marks a large clause, or one of a conjunction of many.
+	isLarge bool
 }
 
 type pendingClauses struct{ promoted, ordinary int32 }
@@ -113,13 +118,19 @@ func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 		if depth >= 0 && len(s.promoted) > 0 && s.promoted[f] {
 			head = &s.pendingClauses.promoted
 		}
-		s.cells = append(s.cells, cell{f, *head, depth})
+		s.cells = append(s.cells, cell{f, *head, depth, s.table.terms[f>>1].size > relaxedSizeLimit})
 		*head = int32(len(s.cells) - 1)
 		return f != False
 	}
+	first := len(s.cells)
 	for _, operand := range slices.Backward(operands) {
 		if !s.assumeFormula(operand, depth) {
 			return false
+		}
+	}
+	if added := s.cells[first:]; len(added) > relaxedSizeLimit/2 {
+		for index := range added {
+			added[index].isLarge = true
 		}
 	}
 	return true
@@ -132,6 +143,14 @@ func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	if answer := s.searchFormula(f, min(stepBudget, searchStepLimit), model); answer != Unknown {
 		return answer
+	}
+	if rest, disjuncts := s.table.splitDisjunction(f); disjuncts != nil {
+		for _, disjunct := range disjuncts {
+			if answer := s.Solve(s.table.And(rest, disjunct.Not()), stepBudget, model); answer != Unsatisfiable {
+				return answer
+			}
+		}
+		return Unsatisfiable
 	}
 	if s.table.cdclSolver == nil {
 		s.table.cdclSolver = newCDCLSolver(s.table)
@@ -189,6 +208,10 @@ func (s *Solver) satisfyPendingClauses(depth int32) Answer {
 		}
 		current := s.cells[*head]
 		*head = current.next
+		if s.omitsLargeClauses && current.isLarge {
+			s.hasOmittedClause = true
+			continue
+		}
 		if s.remainingSteps -= int(s.table.terms[current.clause>>1].count); s.remainingSteps < 0 {
 			return Unknown
 		}

@@ -217,13 +217,36 @@ func (r *resolver) getBytes(c *content, x extent) *branch.Variable[string] {
 	return c.latestBytes
 }
 
+// readExtent returns the bytes of x before the current task. In a long history it decides the length first, so that
+// the guard of each version is a few literals, and a read beyond the end resolves no version.
+func (r *resolver) readExtent(c *content, x extent) string {
+	if !c.hasLongHistory() || slices.ContainsFunc(c.layers, func(layer *editLayer) bool { return !layer.isTrimOnly }) {
+		return r.getBytes(c, x).Read(r.engine)
+	}
+	if c.lengths == nil {
+		c.lengths, c.storedBytes = map[extent]*branch.Variable[int64]{}, map[extent]*branch.Variable[string]{}
+	}
+	if c.lengths[x] == nil {
+		r.resolveLength(c, x, c.layers)
+		c.lengths[x] = r.lengthCases.Build(r.table)
+	}
+	if x.end = x.start + c.lengths[x].Read(r.engine); x.end == x.start {
+		return ""
+	}
+	if c.storedBytes[x] == nil {
+		r.resolveStoredBytes(c, x)
+		c.storedBytes[x] = r.byteCases.Build(r.table)
+	}
+	return c.storedBytes[x].Read(r.engine)
+}
+
 // readAt reads one sector at a time, so that each sector is a separate decision.
 func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
 	r.engine.RecordRead(&c.version)
 	position, end := offset, offset+int64(len(buffer))
 	for position < end {
 		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
-		position += int64(copy(buffer[position-offset:], editBytes(r.getBytes(c, x).Read(r.engine), c.local, x)))
+		position += int64(copy(buffer[position-offset:], editBytes(r.readExtent(c, x), c.local, x)))
 		if position < x.end {
 			break
 		}

@@ -122,6 +122,9 @@ type editLog struct {
 	// size and extents cache what the layers give.
 	size    *branch.Variable[int64]
 	extents map[extent]*branch.Variable[string]
+	// lengths and storedBytes replace extents in a long history.
+	lengths     map[extent]*branch.Variable[int64]
+	storedBytes map[extent]*branch.Variable[string]
 	// latestBytes is nil or the element of extents for latestExtent, which the next run usually reads again.
 	latestExtent extent
 	latestBytes  *branch.Variable[string]
@@ -184,5 +187,5 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 		group.condition = table.And(condition, group.condition)
 		layer.unions = append(layer.unions, table.And(condition, union))
 	}
-	l.layers, l.size, l.extents, l.latestBytes = append(l.layers, layer), nil, nil, nil
+	l.layers, l.size, l.extents, l.lengths, l.latestBytes = append(l.layers, layer), nil, nil, nil, nil
 }

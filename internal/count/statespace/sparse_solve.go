@@ -124,11 +124,14 @@ func (s *solver) countConnected(p *problem) Monomial {
 	if folded := p.foldColumns(s.budget); folded != nil {
 		return s.countOrDefer(folded, nil)
 	}
-	if p.moduleCount <= s.maxDenseSize {
+	vertex := s.selectHub(p)
+	if vertex == noVertex && p.moduleCount <= s.maxDenseSize {
 		return s.countDense(p)
 	}
+	if vertex == noVertex {
+		vertex = s.selectVertex(p)
+	}
 	s.budget.SubproblemCount++
-	vertex := s.selectVertex(p)
 	var counts []Monomial
 	for _, value := range p.getValues(vertex) {
 		counts = append(counts, s.countOrDefer(p, []assignment{{vertex, value}}))

@@ -1,6 +1,7 @@
 package statespace
 
 import (
+	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -68,4 +69,50 @@ func (s *solver) selectVertex(p *problem) int32 {
 
 func (p *problem) forbidsFullBelow(a assignment) bool {
 	return p.modules[a.vertex] == nil && a.value == partial
+}
+
+// minHubDegree is the number of successors from which a module is a hub, as a truncate is for the sectors after it.
+const minHubDegree = 4
+
+// selectHub returns the median hub of a large problem on one server, if the hubs nearly form a chain, or else noVertex.
+// Bisecting that chain takes linear time per level, and leaves independent columns.
+func (s *solver) selectHub(p *problem) int32 {
+	if len(p.roots) > 0 || p.moduleCount <= s.maxFinalSize {
+		return noVertex
+	}
+	degrees := make([]int32, len(p.modules))
+	for _, predecessor := range p.predecessors.targets {
+		degrees[predecessor]++
+	}
+	var hubs []int32
+	var first *module
+	for vertex, m := range p.modules {
+		if m == nil {
+			continue
+		}
+		if first = cmp.Or(first, m); m.server != first.server {
+			return noVertex
+		}
+		if degrees[vertex] >= minHubDegree {
+			hubs = append(hubs, int32(vertex))
+		}
+	}
+	if len(hubs) == 0 {
+		return noVertex
+	}
+	median, undecidedCount := hubs[len(hubs)/2], 0
+	for _, value := range [2]moduleValue{empty, full} {
+		s.budget.addPasses(propagatePassCount, p)
+		c := newConditioner(p, []assignment{{median, value}})
+		c.closeValues()
+		for _, hub := range hubs {
+			if c.values[hub] == undecided {
+				undecidedCount++
+			}
+		}
+	}
+	if undecidedCount >= len(hubs)+len(hubs)/8 {
+		return noVertex
+	}
+	return median
 }
