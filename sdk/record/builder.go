@@ -62,13 +62,28 @@ func (b *traceBuilder) addDiskEvents(server, call int32, events []diskEvent) {
 	}
 }
 
+// addConcurrentSyncs appends sync calls that began when the trace had begin events.
+func (b *traceBuilder) addConcurrentSyncs(server, call int32, events []diskEvent, begin int) {
+	end := len(b.trace.Events)
+	b.addDiskEvents(server, call, events)
+	var concurrentCount int32
+	for index := begin; index < len(b.trace.Events); index++ {
+		if event := &b.trace.Events[index]; event.Process == server {
+			if index >= end {
+				event.ConcurrentCount = concurrentCount
+			}
+			concurrentCount++
+		}
+	}
+}
+
 // checkLimits stops a program that never ends, or whose trace could not be read.
 func (b *traceBuilder) checkLimits() error {
 	if max(len(b.trace.Setup), len(b.trace.Events), len(b.trace.Calls), int(b.messageCount)) > trace.MaxEventCount {
-		return fmt.Errorf("the recording exceeds the limit of %d events", trace.MaxEventCount)
+		return rankError{fmt.Errorf("the recording exceeds the limit of %d events", trace.MaxEventCount)}
 	}
 	if b.payloadBytes > trace.MaxPayloadBytes {
-		return fmt.Errorf("the recording exceeds the limit of %d bytes written", int64(trace.MaxPayloadBytes))
+		return rankError{fmt.Errorf("the recording exceeds the limit of %d bytes written", int64(trace.MaxPayloadBytes))}
 	}
 	return nil
 }

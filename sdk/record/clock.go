@@ -13,12 +13,20 @@ const (
 	timePerByte    = time.Nanosecond
 )
 
+const (
+	// syncLatency is the duration of wire.Host.SyncConcurrently.
+	syncLatency = time.Millisecond
+	// With virtualClock.hasStalls, one message in stallPeriod takes up to 2^stallExponent times as long.
+	stallPeriod, stallExponent = 4, 7
+)
+
 // virtualClock runs actions in the order of their virtual time, and of their scheduling on a tie.
 type virtualClock struct {
 	now           time.Duration
 	random        *rand.PCG
 	pending       actionHeap
 	scheduleCount uint64
+	hasStalls     bool
 }
 
 type scheduledAction struct {
@@ -35,6 +43,9 @@ func (c *virtualClock) scheduleAfter(delay time.Duration, run func() error) {
 // scheduleDelivery runs an action when a message of the given size arrives.
 func (c *virtualClock) scheduleDelivery(size int, run func() error) {
 	jitter := time.Duration(c.random.Uint64() % uint64(latencyRange))
+	if c.hasStalls && c.random.Uint64()%stallPeriod == 0 {
+		jitter <<= c.random.Uint64() % (stallExponent + 1)
+	}
 	c.scheduleAfter(minimumLatency+jitter+time.Duration(size)*timePerByte, run)
 }
 

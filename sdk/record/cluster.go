@@ -20,7 +20,7 @@ import (
 )
 
 // StartInProcess starts each server in this process on an empty in-memory disk. It records the same
-// trace as StartProcesses, and is meant for tests that record many workloads.
+// trace as StartProcesses in a fraction of the time.
 func StartInProcess(servers []Server, start func(server int, local disk.Disk) (wire.Handler, error)) ([]Endpoint, error) {
 	empty := &Trace{Servers: servers}
 	for _, server := range servers {
@@ -36,11 +36,11 @@ func StartInProcess(servers []Server, start func(server int, local disk.Disk) (w
 func startOnDisks(servers []Server, disks []disk.Disk, start func(server int, local disk.Disk) (wire.Handler, error)) ([]Endpoint, error) {
 	endpoints := make([]Endpoint, len(servers))
 	for index, server := range servers {
-		handler, err := StartTracedServer(disks[index], func(local disk.Disk) (wire.Handler, error) { return start(index, local) })
+		traced, err := startTracedServer(disks[index], func(local disk.Disk) (wire.Handler, error) { return start(index, local) })
 		if err != nil {
 			return nil, err
 		}
-		endpoints[index] = Endpoint{Server: server, Handler: handler, Disk: disks[index]}
+		endpoints[index] = Endpoint{Server: server, Handler: traced.handleStep, Disk: disks[index], inProcess: traced}
 	}
 	return endpoints, nil
 }

@@ -2,13 +2,11 @@ package record
 
 import (
 	"bytes"
-	"cmp"
 	"go/token"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // diskEvent is a successful disk call that changed or synced something.
@@ -19,42 +17,6 @@ type diskEvent struct {
 	Offset              int64
 	Data                []byte
 	Site                Site
-}
-
-// tracedResponse is a server's response with the disk calls made since its previous one.
-type tracedResponse struct {
-	_        struct{} `cbor:",toarray"`
-	Response []byte
-	Events   []diskEvent
-}
-
-// StartFunction starts one server on a disk.
-type StartFunction func(local disk.Disk) (wire.Handler, error)
-
-// StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
-// The server may use its disk only from the goroutine that starts it or handles a request. An empty
-// request is not passed on: it collects the disk calls, and checks that the server is idle.
-func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, error) {
-	var events []diskEvent
-	traced := &tracedDisk{Disk: local, monitor: newOrderMonitor(), logEvent: func(event diskEvent) { events = append(events, event) }}
-	var handler wire.Handler
-	var err error
-	if traced.monitor.runOrdered(func() { handler, err = start(traced) }); err != nil {
-		return nil, err
-	}
-	return func(request []byte) (response []byte, err error) {
-		if len(request) == 0 {
-			err = traced.monitor.checkIdle()
-		} else {
-			traced.monitor.runOrdered(func() { response, err = handler(request) })
-		}
-		if err := cmp.Or(traced.monitor.getViolation(), err); err != nil {
-			return nil, err
-		}
-		result := tracedResponse{Response: response, Events: events}
-		events = nil
-		return wire.Encode(result)
-	}, nil
 }
 
 // tracedDisk logs all calls but reads.

@@ -1,13 +1,14 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -18,6 +19,8 @@ type Endpoint struct {
 	Handler wire.Handler
 	// Disk is the server's disk. Record reads it at the end.
 	Disk disk.Disk
+	// inProcess, if not nil, replaces Handler and its encoding.
+	inProcess *tracedServer
 }
 
 // Job is a parallel program.
@@ -30,6 +33,8 @@ type Job struct {
 	RankCount int
 	// Seed selects the latencies of the messages.
 	Seed uint64
+	// Placement lets RecordExecutions place directories. The client must then call GetPlacement.
+	Placement Placement
 }
 
 func (j Job) validateFields() error {
@@ -42,29 +47,41 @@ func (j Job) validateFields() error {
 // Record runs job against servers whose disks were empty when they started. It checks that the
 // trace rebuilds their disks. It returns the first error of any rank.
 func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) {
-	recorded, err := recordUnverified(ctx, endpoints, job)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkHoleLimit(recorded); err != nil {
-		return nil, err
-	}
-	if err := verifyDisks(recorded, endpoints); err != nil {
-		return nil, err
-	}
-	return recorded, nil
+	recorded, _, err := recordVerified(ctx, endpoints, job, plan{})
+	return recorded, err
 }
 
-func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) {
-	if err := job.validateFields(); err != nil {
-		return nil, err
+func recordVerified(ctx context.Context, endpoints []Endpoint, job Job, selected plan) (*Trace, *profile, error) {
+	recorded, recordedProfile, err := recordUnverified(ctx, endpoints, job, selected)
+	if err == nil {
+		err = checkHoleLimit(recorded)
 	}
-	r := &recorder{endpoints: endpoints, clock: virtualClock{random: rand.NewPCG(job.Seed, 0)}}
-	r.traceBuilder = traceBuilder{isSetup: true, siteIndexes: map[Site]int32{}, failedCalls: map[int32]bool{}}
+	if err == nil {
+		err = verifyDisks(recorded, endpoints)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return recorded, recordedProfile, nil
+}
+
+func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, selected plan) (*Trace, *profile, error) {
+	if err := job.validateFields(); err != nil {
+		return nil, nil, err
+	}
+	r := &recorder{
+		traceBuilder: traceBuilder{isSetup: true, siteIndexes: map[Site]int32{}, failedCalls: map[int32]bool{}},
+		endpoints:    endpoints, clock: virtualClock{random: rand.NewPCG(job.Seed, selected.stallSeed)},
+		tasks: map[int]activeTask{}, isWaiting: make([]bool, len(endpoints)),
+		directoryServers: selected.directoryServers, isFurtherExecution: selected.idleExchangeLimit > 0,
+	}
 	for server, endpoint := range endpoints {
 		r.trace.Servers, r.trace.Processes = append(r.trace.Servers, endpoint.Server), append(r.trace.Processes, endpoint.Name)
-		if _, err := r.callServer(server, trace.None, nil); err != nil {
-			return nil, err
+		if endpoint.inProcess != nil {
+			defer endpoint.inProcess.stopTasks()
+		}
+		if err := r.runStep(server, stepInput{Kind: checkStep}); err != nil {
+			return nil, nil, err
 		}
 	}
 	for index := range job.RankCount {
@@ -72,30 +89,58 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job) (*Trac
 	}
 	if job.Setup != nil {
 		if err := r.runRanks(ctx, 1, job.Setup); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	r.isSetup, r.messageCount = false, 0
+	r.beginPlan(selected)
 	if err := r.runRanks(ctx, job.RankCount, job.Run); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	r.profile.calls = r.trace.Calls
 	r.removeFailedCalls()
-	return &r.trace, nil
+	return &r.trace, &r.profile, r.checkServers()
 }
 
-// recorder is the state of one Record. Only one of its coroutines runs at a time.
+// recorder is the state of one execution. Only one of its coroutines runs at a time.
 type recorder struct {
 	traceBuilder
-	endpoints []Endpoint
-	clock     virtualClock
-	ranks     []*tracedRank
+	endpoints        []Endpoint
+	clock            virtualClock
+	ranks            []*tracedRank
+	runningRankCount int
 	// gather is the collective call that some ranks have entered, or nil.
 	gather *gather
+
+	// tasks holds the requests and timers in progress, by ID.
+	tasks     map[int]activeTask
+	taskCount int
+	// isWaiting has the last stepOutput.IsWaiting of each server.
+	isWaiting []bool
+	// A timer is parked, with its delay as its deadline, if it exceeds finalGenerationCount.
+	timers, parkedTimers []pendingTimer
+
+	// plan applies from the end of the setup, and directoryServers from its start.
+	plan               plan
+	directoryServers   map[string]int
+	isFurtherExecution bool
+	races              map[segmentID]*activeRace
+	holds              []*hold
+	profile            profile
 }
 
-// runRanks runs function on rankCount ranks until all have returned or one has failed.
+// beginPlan ends the setup.
+func (r *recorder) beginPlan(selected plan) {
+	r.isSetup, r.messageCount, r.profile = false, 0, profile{}
+	r.plan, r.races, r.clock.hasStalls = selected, map[segmentID]*activeRace{}, selected.stallSeed != 0
+	for _, planned := range selected.races {
+		active := &activeRace{race: planned}
+		r.races[planned.outer.segmentID], r.races[planned.inner.segmentID] = active, active
+	}
+}
+
+// runRanks runs function on rankCount ranks until all have returned and the servers are idle, or until an error.
 func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Rank) error) error {
-	r.ranks = make([]*tracedRank, rankCount)
+	r.ranks, r.runningRankCount = make([]*tracedRank, rankCount), rankCount
 	for index := range r.ranks {
 		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index)}
 		var stop func()
@@ -107,30 +152,56 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 		r.ranks[index] = rank
 		r.clock.scheduleDelivery(0, rank.resumeExecution)
 	}
-	for len(r.clock.pending) > 0 {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if err := r.clock.runNextAction(); err != nil {
-			return err
-		}
-	}
-	if r.gather != nil {
-		return r.describeDeadlock()
+	r.restartParkedTimers()
+	switch err := r.runUntilIdle(ctx); {
+	case err != nil:
+		return err
+	case len(r.tasks) > 0:
+		return r.checkServers()
+	case r.gather != nil:
+		return rankError{r.describeDeadlock()}
 	}
 	return nil
 }
 
-// callServer passes a request to a server, and appends the disk calls that it has made.
-func (r *recorder) callServer(server int, call int32, request []byte) ([]byte, error) {
-	var traced tracedResponse
-	message, err := r.endpoints[server].Handler(request)
-	if err == nil {
-		err = wire.Decode(message, &traced)
+// runUntilIdle delivers messages, fires timers and releases holds until none is left.
+func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
+	// timerCount counts the timers that had to fire since a rank last made a request.
+	for timerCount, exchangeCount := 0, 0; err == nil && ctx.Err() == nil; {
+		if r.releaseSatisfiedHolds(); exchangeCount != r.profile.exchangeCount {
+			timerCount, exchangeCount = 0, r.profile.exchangeCount
+		}
+		switch hasMessage := len(r.clock.pending) > 0; {
+		case hasMessage && r.isTimerDue():
+			err = r.fireTimer(0)
+		case hasMessage:
+			err = r.clock.runNextAction()
+		case len(r.timers) > 0 && timerCount < holdTimerCount && slices.Contains(r.isWaiting, true):
+			timerCount++
+			err = r.fireTimer(r.selectTimer())
+		case len(r.holds) > 0:
+			r.releaseFirstHold()
+		case len(r.timers) > 0 && timerCount < deadlockTimerCount:
+			timerCount++
+			err = r.fireTimer(0)
+		default:
+			return nil
+		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("server %s: %w", r.endpoints[server].Name, err)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// checkServers returns an error if a server has a task that waits, or work that the recorder cannot order.
+func (r *recorder) checkServers() error {
+	for server := range r.endpoints {
+		if r.isWaiting[server] {
+			return r.runStep(server, stepInput{Kind: checkStep})
+		}
 	}
-	r.addDiskEvents(int32(server), call, traced.Events)
-	return traced.Response, nil
+	for server := range r.endpoints {
+		if err := r.runStep(server, stepInput{Kind: checkStep}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -21,7 +21,8 @@ func RecordRestart( //nolint:revive // It is the counterpart of Record.
 	if err != nil {
 		return nil, err
 	}
-	return recordUnverified(ctx, endpoints, job)
+	recorded, _, err := recordUnverified(ctx, endpoints, job, plan{})
+	return recorded, err
 }
 
 // DiskCall is a successful call that changed or synced a disk. Event.Process is the index of the disk.

@@ -19,6 +19,13 @@ type tracedRank struct {
 	process  int32
 	// openCalls is the stack of the calls that have begun and not ended.
 	openCalls []int32
+	// segmentIndex and phase are the rank's position, and segment is the last one with an exchange.
+	segmentIndex, phase int
+	segment             *segment
+	// hasBegunPhase is whether the rank has been held for plan.rankOrder in its phase.
+	hasBegunPhase bool
+	// idleExchangeCount counts the exchanges since the rank's last disk call or collective call.
+	idleExchangeCount int
 
 	next   func() (struct{}, bool)
 	yield  func(struct{}) bool
@@ -33,13 +40,16 @@ func (t *tracedRank) resumeExecution() error {
 		return t.locateError(t.recorder.checkLimits())
 	}
 	t.hasReturned = true
-	if t.result == nil && len(t.openCalls) > 0 {
+	t.recorder.runningRankCount--
+	switch {
+	case t.result == nil && len(t.openCalls) > 0:
 		return t.locateError(errors.New("the rank exited inside a call"))
+	case t.result == nil:
+		return nil
+	case len(t.recorder.ranks) > 1:
+		return rankError{fmt.Errorf("%w (rank %d)", t.result, t.index)}
 	}
-	if t.result != nil && len(t.recorder.ranks) > 1 {
-		return fmt.Errorf("%w (rank %d)", t.result, t.index)
-	}
-	return t.result
+	return rankError{t.result}
 }
 
 // suspendExecution waits for the next resume.
@@ -70,47 +80,29 @@ func (t *tracedRank) getCurrentCall() int32 {
 func (t *tracedRank) GetIndex() int { return t.index }
 func (t *tracedRank) GetCount() int { return len(t.recorder.ranks) }
 
-func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
-	r, call := t.recorder, t.getCurrentCall()
-	responses, pendingCount := make([][]byte, len(requests)), len(requests)
-	for index, request := range requests {
-		if request.Server < 0 || request.Server >= len(r.endpoints) || len(request.Message) == 0 {
-			return nil, fmt.Errorf("request of %d bytes to server %d, expected at least 1 byte and a server below %d", len(request.Message), request.Server, len(r.endpoints))
-		}
-		t.sendRequest(request, call, func(response []byte) error {
-			responses[index] = response
-			if pendingCount--; pendingCount > 0 {
-				return nil
-			}
-			return t.resumeExecution()
-		})
-	}
-	if pendingCount == 0 {
-		return nil, nil
-	}
-	return responses, t.suspendExecution()
+// hasLeftSegment reports whether the rank is past a segment of the first execution.
+func (t *tracedRank) hasLeftSegment(s *segment) bool {
+	return t.hasReturned || t.segmentIndex > s.index
 }
 
-// sendRequest schedules the delivery of a request and then that of its response.
-func (t *tracedRank) sendRequest(request wire.Request, call int32, receiveResponse func([]byte) error) {
-	r, server := t.recorder, int32(request.Server)
-	requestMessage := r.addSend(t.process, call)
-	r.clock.scheduleDelivery(len(request.Message), func() error {
-		r.addReceive(server, call, requestMessage)
-		response, err := r.callServer(request.Server, call, request.Message)
-		if err != nil {
-			return t.locateError(err)
-		}
-		responseMessage := r.addSend(server, call)
-		r.clock.scheduleDelivery(len(response), func() error {
-			r.addReceive(t.process, call, responseMessage)
-			return receiveResponse(response)
-		})
-		return nil
-	})
+func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	if len(requests) == 0 {
+		return nil, nil
+	}
+	r := t.recorder
+	e, err := r.sendRequests(t.process, origin{call: t.getCurrentCall(), segment: r.profile.addExchange(t, requests)}, requests)
+	if err != nil {
+		return nil, err
+	}
+	e.resumeSender = t.resumeExecution
+	r.scheduleExchange(t, e)
+	return e.responses, t.suspendExecution()
 }
 
 func (t *tracedRank) Sleep(duration time.Duration) {
+	if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
+		t.recorder.releaseHoldAwaiting(t)
+	}
 	t.recorder.clock.scheduleAfter(duration, t.resumeExecution)
 	_ = t.suspendExecution() // The next Exchange returns errStopped as well.
 }
@@ -123,6 +115,7 @@ func (t *tracedRank) BeginCall(name string, site Site) {
 		Begin: r.addEvent(trace.Event{Op: trace.CallBegin, Process: t.process, Call: index}),
 	})
 	t.openCalls = append(t.openCalls, index)
+	t.segmentIndex++
 }
 
 func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
@@ -131,6 +124,7 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 		panic("record: EndCall without BeginCall")
 	}
 	t.openCalls = t.openCalls[:len(t.openCalls)-1]
+	t.segmentIndex++
 	begun := r.trace.Calls[index]
 	details.Name, details.Rank, details.Parent, details.Site, details.Begin = begun.Name, begun.Rank, begun.Parent, begun.Site, begun.Begin
 	details.End = r.addEvent(trace.Event{Op: trace.CallEnd, Process: t.process, Call: index})

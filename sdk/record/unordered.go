@@ -17,7 +17,7 @@ import (
 // directly runs at a real time that the trace cannot hold, or after the recording. So it is an error.
 
 const (
-	unorderedAdvice = "The recorder cannot order it: do this work inside a request"
+	unorderedAdvice = "The recorder cannot order it: use StartTimer and Exchange of wire.GetHost"
 	// serverLabel is the profiler label that a server's goroutines inherit.
 	serverLabel = "crashcut-server"
 	// goroutineExitTimeout is how long a goroutine may take to exit after the server has stopped waiting for it.
@@ -87,7 +87,7 @@ func (m *orderMonitor) checkCall(skip int) error {
 		return nil
 	}
 	site := GetCallerSite(skip + 1)
-	err := fmt.Errorf("%s:%d: %s uses the disk outside the goroutine of a recorded request. %s", site.File, site.Line, site.Function, unorderedAdvice)
+	err := fmt.Errorf("%s:%d: %s uses the disk outside the goroutine of a request or timer. %s", site.File, site.Line, site.Function, unorderedAdvice)
 	m.violation.CompareAndSwap(nil, &err)
 	return err
 }

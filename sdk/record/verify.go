@@ -31,13 +31,8 @@ func buildFinalDisks(t *Trace) ([]disk.Disk, error) {
 	return image.NewBuilder(graph).Build(everything).GetDisks(), nil
 }
 
-// verifyDisks returns an error unless the servers are idle, and the trace is valid and rebuilds their disks.
+// verifyDisks returns an error unless the trace is valid and rebuilds the servers' disks.
 func verifyDisks(t *Trace, endpoints []Endpoint) error {
-	for _, endpoint := range endpoints {
-		if _, err := endpoint.Handler(nil); err != nil {
-			return fmt.Errorf("server %s: %w", endpoint.Name, err)
-		}
-	}
 	if err := trace.Validate(t); err != nil {
 		return fmt.Errorf("the recorded trace is invalid: %w", err)
 	}

@@ -1,0 +1,135 @@
+package record
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// By default a job has up to baseExecutionLimit executions, and more of a short workload, up to
+// largestDefaultLimit, while they add at most extraEventBudget events. See journal/executions.md.
+const (
+	baseExecutionLimit  = 4
+	largestDefaultLimit = 16
+	extraEventBudget    = 3000
+)
+
+// rankError is an error of the recorded program, and not of a server or the recorder.
+type rankError struct{ error }
+
+func (e rankError) Unwrap() error { return e.error }
+
+// IsFurtherExecution reports whether rank repeats a program that has run before, and so should print nothing.
+func IsFurtherExecution(rank Rank) bool {
+	traced, isTraced := rank.(*tracedRank)
+	return isTraced && traced.recorder.isFurtherExecution
+}
+
+// RecordExecutions is Record, followed by further executions of job that the first one shows to differ in the order
+// of conflicting calls, in the placement of directories or in the timing of background work. startServers
+// returns new servers for each of them. limit bounds the number of executions; 0 selects the default.
+func RecordExecutions( //nolint:revive // It is the counterpart of Record.
+	ctx context.Context, endpoints []Endpoint, startServers func() ([]Endpoint, error), job Job, limit int,
+) ([]*Trace, error) {
+	if limit < 0 || limit > trace.MaxExecutionCount {
+		return nil, fmt.Errorf("the number of executions is %d, expected 1 to %d", limit, trace.MaxExecutionCount)
+	}
+	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{})
+	if err != nil {
+		return nil, err
+	}
+	set := executionSet{job: job, startServers: startServers, profile: firstProfile, executions: []*Trace{first}}
+	if limit != 1 {
+		err = set.addExecutions(ctx, limit)
+	}
+	return set.executions, err
+}
+
+// executionSet collects the distinct executions of one job.
+type executionSet struct {
+	job          Job
+	startServers func() ([]Endpoint, error)
+	profile      *profile
+	executions   []*Trace
+	signatures   []xxh3.Uint128
+}
+
+func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) error {
+	first, limit := s.executions[0], requestedCount
+	if limit == 0 {
+		limit = min(baseExecutionLimit+extraEventBudget/(len(first.Events)+1), largestDefaultLimit)
+		if s.profile.hasServerWaits {
+			limit++
+		}
+	}
+	// A plan may fail, or repeat an execution.
+	attemptLimit, assignments := 2*limit, s.job.Placement.listAssignments(first)
+	plans, classCount := s.profile.listPlans(first, assignments, attemptLimit)
+	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
+		plans = append(plans, s.profile.newRandomPlan(index, assignments))
+	}
+	first.Execution.UntriedRaceCount = classCount
+	for index := 0; index < len(plans) && len(s.executions) < limit; index++ {
+		if err := s.addExecution(ctx, plans[index]); err != nil {
+			return fmt.Errorf("if %s: %w", plans[index].describeDifferences(), err)
+		}
+		first.Execution.UntriedRaceCount -= len(plans[index].races)
+	}
+	return nil
+}
+
+// addExecution records one plan. It only notes an error of the program, which is then no execution of it.
+func (s *executionSet) addExecution(ctx context.Context, selected plan) error {
+	endpoints, err := s.startServers()
+	if err != nil {
+		return err
+	}
+	first := s.executions[0]
+	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
+	recorded, _, err := recordVerified(ctx, endpoints, s.job, selected)
+	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
+		if !slices.Contains(first.Execution.Errors, err.Error()) {
+			first.Execution.Errors = append(first.Execution.Errors, err.Error())
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if s.signatures == nil {
+		s.signatures = []xxh3.Uint128{computeSignature(first)}
+	}
+	if signature := computeSignature(recorded); !slices.Contains(s.signatures, signature) {
+		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
+		s.executions, s.signatures = append(s.executions, recorded), append(s.signatures, signature)
+	}
+	return nil
+}
+
+// computeSignature returns a hash that is equal for two executions in which each server has the same history.
+func computeSignature(t *Trace) xxh3.Uint128 {
+	histories, senders := make([][]byte, len(t.Servers)), make([]int32, len(t.Events))
+	for index := range t.Events {
+		event := &t.Events[index]
+		value := event.Offset
+		switch event.Op { //nolint:exhaustive // The other operations name no message.
+		case trace.Send:
+			senders[event.Message] = event.Process
+		case trace.Receive:
+			value = int64(senders[event.Message])
+		}
+		if int(event.Process) < len(histories) {
+			history := binary.AppendVarint(append(histories[event.Process], byte(event.Op), byte(event.Process)), value)
+			histories[event.Process] = append(binary.AppendVarint(history, int64(event.ConcurrentCount)), event.Path...)
+			if event.Call != trace.None {
+				histories[event.Process] = append(histories[event.Process], byte(t.Calls[event.Call].Rank))
+			}
+		}
+	}
+	return xxh3.Hash128(slices.Concat(histories...))
+}

@@ -1,0 +1,155 @@
+package record
+
+import (
+	"fmt"
+
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// origin is what a request or a server's task is part of.
+type origin struct {
+	// call is the client call, or trace.None.
+	call int32
+	// segment is nil for background work.
+	segment *segment
+	// generation is the number of timers that have led to the task since the ranks returned.
+	generation int
+}
+
+// activeTask is the recorder's record of a serverTask.
+type activeTask struct {
+	origin
+	// sendResponse is nil for a timer.
+	sendResponse func([]byte)
+}
+
+// exchange is a set of concurrent requests of one process.
+type exchange struct {
+	origin
+	sender   int32
+	requests []wire.Request
+	// messages holds the trace's number of each request.
+	messages     []int32
+	responses    [][]byte
+	pendingCount int
+	// resumeSender is called after the last response.
+	resumeSender func() error
+}
+
+// sendRequests appends the sends of an exchange. The caller then passes each request to deliverRequests.
+func (r *recorder) sendRequests(sender int32, from origin, requests []wire.Request) (*exchange, error) {
+	e := &exchange{origin: from, sender: sender, requests: requests, responses: make([][]byte, len(requests)), pendingCount: len(requests)}
+	for _, request := range requests {
+		if request.Server < 0 || request.Server >= len(r.endpoints) || len(request.Message) == 0 {
+			return nil, fmt.Errorf("request of %d bytes to server %d, expected at least 1 byte and a server below %d",
+				len(request.Message), request.Server, len(r.endpoints))
+		}
+		e.messages = append(e.messages, r.addSend(sender, from.call))
+	}
+	return e, nil
+}
+
+// deliverRequests schedules the arrival of e.requests[start:end].
+func (r *recorder) deliverRequests(e *exchange, start, end int) {
+	for index := start; index < end; index++ {
+		r.clock.scheduleDelivery(len(e.requests[index].Message), func() error {
+			err := r.handleRequest(e, index)
+			if err != nil && e.segment != nil {
+				return r.ranks[e.segment.rank].locateError(err)
+			}
+			return err
+		})
+	}
+}
+
+func (r *recorder) handleRequest(e *exchange, index int) error {
+	request := e.requests[index]
+	r.addReceive(int32(request.Server), e.call, e.messages[index])
+	sendResponse := func(response []byte) {
+		message := r.addSend(int32(request.Server), e.call)
+		r.clock.scheduleDelivery(len(response), func() error {
+			r.addReceive(e.sender, e.call, message)
+			e.responses[index] = response
+			if e.pendingCount--; e.pendingCount > 0 {
+				return nil
+			}
+			return e.resumeSender()
+		})
+	}
+	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{e.origin, sendResponse}), Messages: [][]byte{request.Message}}
+	if err := r.runStep(request.Server, input); err != nil || e.segment == nil {
+		return err
+	}
+	return r.fireEarlyTimers(request.Server)
+}
+
+func (r *recorder) addTask(task activeTask) int {
+	r.taskCount++
+	r.tasks[r.taskCount] = task
+	return r.taskCount
+}
+
+// runStep advances a server, and applies what its tasks have done.
+func (r *recorder) runStep(server int, input stepInput) error {
+	output, err := r.endpoints[server].runStep(input)
+	for index := 0; err == nil && index < len(output.Actions); index++ {
+		err = r.applyAction(server, &output.Actions[index])
+	}
+	if err != nil {
+		return fmt.Errorf("server %s: %w", r.endpoints[server].Name, err)
+	}
+	r.isWaiting[server] = output.IsWaiting
+	return r.checkLimits()
+}
+
+func (e Endpoint) runStep(input stepInput) (output stepOutput, err error) {
+	if e.inProcess != nil {
+		return e.inProcess.runStep(input)
+	}
+	message, err := wire.Encode(input)
+	if err == nil {
+		message, err = e.Handler(message)
+	}
+	if err == nil {
+		err = wire.Decode(message, &output)
+	}
+	return output, err
+}
+
+func (r *recorder) applyAction(server int, action *serverAction) error {
+	task, isActive := r.tasks[action.Task]
+	if !isActive { // It is the server's start.
+		task.call = trace.None
+	}
+	if task.segment != nil && len(action.Events) > 0 {
+		task.segment.usesDisk, r.ranks[task.segment.rank].idleExchangeCount = true, 0
+	}
+	switch action.Kind {
+	case diskAction:
+		r.addDiskEvents(int32(server), task.call, action.Events)
+	case endAction:
+		if delete(r.tasks, action.Task); task.sendResponse != nil {
+			task.sendResponse(action.Message)
+		}
+	case timerAction:
+		r.addTimer(server, action, task.generation)
+	case syncAction:
+		begin := len(r.trace.Events)
+		completeSync := func() error {
+			r.addConcurrentSyncs(int32(server), task.call, action.Events, begin)
+			return r.runStep(server, stepInput{Kind: resumeStep, Task: action.Task})
+		}
+		r.scheduleServerWait(func() { r.clock.scheduleAfter(syncLatency, completeSync) })
+	case exchangeAction:
+		e, err := r.sendRequests(int32(server), task.origin, action.Requests)
+		if err != nil {
+			return err
+		}
+		e.resumeSender = func() error {
+			return r.runStep(server, stepInput{Kind: resumeStep, Task: action.Task, Messages: e.responses})
+		}
+		r.scheduleServerWait(func() { r.deliverRequests(e, 0, len(e.requests)) })
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package record
+
+import (
+	"slices"
+	"strings"
+)
+
+// plan says how one execution differs from the first. The zero value is the first.
+type plan struct {
+	// rankOrder, unless 0, runs the ranks one after another between collective calls: 1 from the highest rank
+	// down, and -1 from rank 0 up. The two orders put each call of a rank before and after each unordered call
+	// of every other rank.
+	rankOrder int
+	races     []race
+	// directoryServers maps the path of a new directory to its server.
+	directoryServers map[string]int
+	timers           timerPolicy
+	// reversesServerWaits ends the latest wait of a server first, once nothing else can run.
+	reversesServerWaits bool
+	// stallSeed, unless 0, selects random long delays.
+	stallSeed uint64
+	// idleExchangeLimit is that of recorder.detectPolling.
+	idleExchangeLimit int
+}
+
+// getTimerPolicy returns the policy of the further execution with the given index, from 0.
+func getTimerPolicy(index int) timerPolicy {
+	return [...]timerPolicy{earlyTimers, lateTimers, randomTimers}[index%int(randomTimers)]
+}
+
+// listPlans returns up to count plans, the most promising first, and the number of race classes in all.
+func (p *profile) listPlans(first *Trace, assignments []map[string]int, count int) (plans []plan, classCount int) {
+	var racePlans []plan
+	if p.hasSharedServer() {
+		plans = []plan{{rankOrder: 1}, {rankOrder: -1}}
+		classes := p.listRaces()
+		for classCount = len(classes); len(classes) > 0 && len(racePlans) < count; {
+			var races []race
+			races, classes = packRaces(classes)
+			for index := range races {
+				races[index].description = p.describeRace(races[index], first.Sites)
+			}
+			racePlans = append(racePlans, plan{races: races})
+		}
+	}
+	// A race keeps the first placement, which the number of exchanges in a call depends on.
+	var otherPlans []plan
+	if p.hasServerWaits {
+		otherPlans = []plan{{reversesServerWaits: true}}
+	}
+	for index := 0; index < len(plans) && len(assignments) > 0; index++ {
+		plans[index].directoryServers = assignments[index%len(assignments)]
+	}
+	for _, assignment := range assignments[min(len(plans), len(assignments)):] {
+		otherPlans = append(otherPlans, plan{directoryServers: assignment})
+	}
+	for index := range max(len(racePlans), len(otherPlans)) {
+		for _, list := range [][]plan{racePlans, otherPlans} {
+			plans = append(plans, list[min(index, len(list)):min(index+1, len(list))]...)
+		}
+	}
+	if p.hasBackgroundWork {
+		plans = append(plans, make([]plan, max(0, int(randomTimers)-len(plans)))...)
+		for index := range plans {
+			plans[index].timers = getTimerPolicy(index)
+		}
+	}
+	return plans[:min(len(plans), count)], classCount
+}
+
+// newRandomPlan returns the plan with the given index, from 0, that follows the chosen ones.
+func (p *profile) newRandomPlan(index int, assignments []map[string]int) plan {
+	random := plan{stallSeed: uint64(index + 1), directoryServers: append(slices.Clip(assignments), nil)[index%(len(assignments)+1)]}
+	if p.hasBackgroundWork {
+		random.timers = randomTimers
+	}
+	return random
+}
+
+func (p plan) describeDifferences() string {
+	var parts []string
+	for _, difference := range []struct {
+		applies bool
+		text    string
+	}{
+		{p.rankOrder > 0, "higher ranks run ahead of lower ones"},
+		{p.rankOrder < 0, "lower ranks run ahead of higher ones"},
+		{len(p.races) > 0, "conflicting calls are reordered"},
+		{p.stallSeed != 0, "random messages are delayed"},
+		{p.reversesServerWaits, "the waits of servers end in reverse order"},
+		{len(p.directoryServers) > 0, "directories are placed on other servers"},
+		{p.timers == earlyTimers, "background work runs after every request"},
+		{p.timers == lateTimers, "background work runs last"},
+		{p.timers == randomTimers, "background work runs after random requests"},
+	} {
+		if difference.applies {
+			parts = append(parts, difference.text)
+		}
+	}
+	return strings.Join(parts, ", and ")
+}

@@ -1,0 +1,83 @@
+package record
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// segmentID names a part of a rank's program in every execution that takes the same path through it.
+type segmentID struct {
+	// index counts the beginnings and ends of the rank's calls, and its collective calls.
+	rank, index int
+}
+
+// segment is the exchanges of a rank between two consecutive call boundaries: an innermost call, or untraced reads.
+type segment struct {
+	segmentID
+	// phase counts the collective calls before the segment. Nothing orders the segments of two ranks in one phase.
+	phase int
+	// sequence is the segment's index in profile.segments.
+	sequence int
+	// call indexes profile.calls, or is trace.None.
+	call int32
+	// exchangeSizes has the number of requests of each exchange.
+	exchangeSizes []int
+	servers       []int
+	// usesDisk is whether a request has changed or synced a disk.
+	usesDisk bool
+}
+
+// profile is what the choice of further executions needs to know about the first.
+type profile struct {
+	// segments is in the order of their first exchanges.
+	segments []*segment
+	// calls includes the calls that failed.
+	calls         []Call
+	exchangeCount int
+	// idleExchangeCount is the longest run of a rank's exchanges without a disk call.
+	idleExchangeCount int
+	// hasBackgroundWork is whether a timer has had an effect, and hasServerWaits whether a server has waited for
+	// another one or for a concurrent sync.
+	hasBackgroundWork, hasServerWaits bool
+}
+
+// addExchange returns the rank's current segment, with requests added to it.
+func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segment {
+	p.exchangeCount++
+	current := rank.segment
+	if current == nil || current.index != rank.segmentIndex {
+		current = &segment{
+			segmentID: segmentID{rank.index, rank.segmentIndex}, phase: rank.phase, sequence: len(p.segments), call: rank.getCurrentCall(),
+		}
+		rank.segment, p.segments = current, append(p.segments, current)
+	}
+	current.exchangeSizes = append(current.exchangeSizes, len(requests))
+	for _, request := range requests {
+		if !slices.Contains(current.servers, request.Server) {
+			current.servers = append(current.servers, request.Server)
+		}
+	}
+	return current
+}
+
+// hasSharedServer reports whether two ranks use one server in a phase with a disk call. Otherwise every
+// schedule of the ranks gives the same happens-before order.
+func (p *profile) hasSharedServer() bool {
+	type phaseServer struct{ phase, server int }
+	users, isShared, usesDisk := map[phaseServer]int{}, map[int]bool{}, map[int]bool{}
+	for _, current := range p.segments {
+		usesDisk[current.phase] = usesDisk[current.phase] || current.usesDisk
+		for _, server := range current.servers {
+			key := phaseServer{current.phase, server}
+			if rank, isUsed := users[key]; isUsed && rank != current.rank {
+				isShared[current.phase] = true
+			}
+			users[key] = current.rank
+		}
+		if isShared[current.phase] && usesDisk[current.phase] {
+			return true
+		}
+	}
+	return false
+}

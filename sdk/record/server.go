@@ -1,0 +1,176 @@
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// The recorder advances a server in steps. A step starts or resumes one task, and ends when every task has
+// ended or waits.
+
+type stepKind uint8
+
+const (
+	// checkStep runs no task. It fails unless the server is idle.
+	checkStep stepKind = iota
+	requestStep
+	timerStep
+	// resumeStep ends the Exchange or the SyncConcurrently of a task.
+	resumeStep
+)
+
+type stepInput struct {
+	_           struct{} `cbor:",toarray"`
+	Kind        stepKind
+	Task, Timer int
+	// Messages holds the request, or the responses to an Exchange.
+	Messages [][]byte
+}
+
+type actionKind uint8
+
+const (
+	diskAction actionKind = iota
+	// endAction ends a task with the response Message.
+	endAction
+	exchangeAction
+	timerAction
+	// syncAction begins the Events, which complete before the task resumes.
+	syncAction
+)
+
+// serverAction is something that a task has done in a step.
+type serverAction struct {
+	_           struct{} `cbor:",toarray"`
+	Kind        actionKind
+	Task, Timer int
+	Events      []diskEvent
+	Message     []byte
+	Requests    []wire.Request
+	Delay       time.Duration
+}
+
+type stepOutput struct {
+	_       struct{} `cbor:",toarray"`
+	Actions []serverAction
+	// IsWaiting is whether a task is in WaitUntil.
+	IsWaiting bool
+}
+
+// StartFunction starts one server on a disk.
+type StartFunction func(local disk.Disk) (wire.Handler, error)
+
+// StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
+// The server may use its disk only while it starts, and in the tasks of its wire.Host.
+func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, error) {
+	server, err := startTracedServer(local, start)
+	return server.handleStep, err
+}
+
+// tracedServer runs the steps of one server, and is its wire.Host.
+type tracedServer struct {
+	handler wire.Handler
+	monitor *orderMonitor
+	// usesHost is whether the server has called wire.GetHost. Only then do its tasks run as coroutines.
+	usesHost bool
+	// current is the running task. That of the start has the ID 0.
+	current *serverTask
+	// suspended holds the tasks that wait, in the order in which they began to.
+	suspended  []*serverTask
+	timers     map[int]func() error
+	timerCount int
+	actions    []serverAction
+}
+
+func startTracedServer(local disk.Disk, start StartFunction) (s *tracedServer, err error) {
+	s = &tracedServer{monitor: newOrderMonitor(), current: &serverTask{}}
+	hosted := wire.AttachHost(&tracedDisk{Disk: local, monitor: s.monitor, logEvent: s.logEvent}, func() wire.Host {
+		s.usesHost = true
+		return s
+	})
+	s.monitor.runOrdered(func() { s.handler, err = start(hosted) })
+	return s, err
+}
+
+func (s *tracedServer) addAction(action serverAction) {
+	action.Task = s.current.id
+	s.actions = append(s.actions, action)
+}
+
+func (s *tracedServer) logEvent(event diskEvent) {
+	last := len(s.actions) - 1
+	if !s.current.isSyncing && (last < 0 || s.actions[last].Kind != diskAction || s.actions[last].Task != s.current.id) {
+		s.addAction(serverAction{Kind: diskAction})
+		last++
+	}
+	s.actions[last].Events = append(s.actions[last].Events, event)
+}
+
+// handleStep is runStep for encoded messages. The empty message is a checkStep.
+func (s *tracedServer) handleStep(message []byte) ([]byte, error) {
+	var input stepInput
+	if len(message) > 0 {
+		if err := wire.Decode(message, &input); err != nil {
+			return nil, err
+		}
+	}
+	output, err := s.runStep(input)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Encode(output)
+}
+
+func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
+	switch {
+	case input.Kind != checkStep:
+		s.monitor.runOrdered(func() { err = s.runTasks(input) })
+	case len(s.suspended) > 0:
+		site := s.suspended[0].site
+		err = fmt.Errorf("%s:%d: deadlock: %s waits for a condition that no task establishes", site.File, site.Line, site.Function)
+	default:
+		err = s.monitor.checkIdle()
+	}
+	output.Actions, s.actions = s.actions, nil
+	output.IsWaiting = slices.ContainsFunc(s.suspended, func(task *serverTask) bool { return task.condition != nil })
+	return output, cmp.Or(s.monitor.getViolation(), err)
+}
+
+func (s *tracedServer) runTasks(input stepInput) (err error) {
+	switch input.Kind {
+	case requestStep:
+		err = s.startTask(input.Task, func() ([]byte, error) { return s.handler(input.Messages[0]) })
+	case timerStep:
+		function := s.timers[input.Timer]
+		delete(s.timers, input.Timer)
+		err = s.startTask(input.Task, func() ([]byte, error) { return nil, function() })
+	default:
+		task := s.removeSuspended(func(task *serverTask) bool { return task.id == input.Task })
+		task.responses = input.Messages
+		err = s.resumeTask(task)
+	}
+	for err == nil {
+		task := s.removeSuspended(func(task *serverTask) bool { return task.condition != nil && task.condition() })
+		if task == nil {
+			break
+		}
+		err = s.resumeTask(task)
+	}
+	return err
+}
+
+// removeSuspended returns the first suspended task that matches, or nil.
+func (s *tracedServer) removeSuspended(matches func(*serverTask) bool) *serverTask {
+	index := slices.IndexFunc(s.suspended, matches)
+	if index < 0 {
+		return nil
+	}
+	task := s.suspended[index]
+	s.suspended = slices.Delete(s.suspended, index, index+1)
+	return task
+}

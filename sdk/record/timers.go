@@ -1,0 +1,104 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+const (
+	// minimumTimerDelay lets virtual time pass between the timers of a periodic task.
+	minimumTimerDelay = 10 * time.Microsecond
+	// finalGenerationCount is how often a periodic task runs after the ranks have returned.
+	finalGenerationCount = 16
+	// A wait that only timers can end is given holdTimerCount of them before a hold is released, and
+	// deadlockTimerCount in all.
+	holdTimerCount, deadlockTimerCount = 64, 1 << 20
+	// randomTimerPeriod is the mean number of a server's requests per timer under randomTimers.
+	randomTimerPeriod = 3
+)
+
+// timerPolicy says when the timers of servers fire.
+type timerPolicy uint8
+
+const (
+	// punctualTimers fire at their deadlines in virtual time.
+	punctualTimers timerPolicy = iota
+	// earlyTimers also fire after each request of a client, as if the clients paused between requests.
+	earlyTimers
+	// lateTimers fire only when nothing else can run.
+	lateTimers
+	// randomTimers also fire after some requests.
+	randomTimers
+)
+
+type pendingTimer struct {
+	server, id, generation int
+	deadline               time.Duration
+}
+
+// addTimer keeps r.timers sorted by deadline. generation is that of the task which has started the timer.
+func (r *recorder) addTimer(server int, action *serverAction, generation int) {
+	timer := pendingTimer{server: server, id: action.Timer, deadline: max(action.Delay, minimumTimerDelay)}
+	if r.runningRankCount == 0 {
+		timer.generation = generation + 1
+	}
+	if timer.generation > finalGenerationCount {
+		r.parkedTimers = append(r.parkedTimers, timer)
+		return
+	}
+	timer.deadline += r.clock.now
+	index := len(r.timers)
+	for index > 0 && r.timers[index-1].deadline > timer.deadline {
+		index--
+	}
+	r.timers = slices.Insert(r.timers, index, timer)
+}
+
+// restartParkedTimers continues the periodic tasks that were stopped at the end of the setup.
+func (r *recorder) restartParkedTimers() {
+	for _, timer := range r.parkedTimers {
+		r.addTimer(timer.server, &serverAction{Timer: timer.id, Delay: timer.deadline}, 0)
+	}
+	r.parkedTimers = nil
+}
+
+// isTimerDue reports whether the first timer precedes the next message.
+func (r *recorder) isTimerDue() bool {
+	return len(r.timers) > 0 && r.plan.timers != lateTimers && r.timers[0].deadline <= r.clock.pending[0].time
+}
+
+// selectTimer returns the index of the first timer of a server on which a task waits, or else 0.
+func (r *recorder) selectTimer() int {
+	return max(0, slices.IndexFunc(r.timers, func(timer pendingTimer) bool { return r.isWaiting[timer.server] }))
+}
+
+// fireTimer runs r.timers[index].
+func (r *recorder) fireTimer(index int) error {
+	timer, eventCount := r.timers[index], len(r.trace.Events)
+	r.timers = slices.Delete(r.timers, index, index+1)
+	if len(r.clock.pending) == 0 || timer.deadline <= r.clock.pending[0].time {
+		r.clock.now = max(r.clock.now, timer.deadline)
+	}
+	task := r.addTask(activeTask{origin: origin{call: trace.None, generation: timer.generation}})
+	err := r.runStep(timer.server, stepInput{Kind: timerStep, Task: task, Timer: timer.id})
+	_, isActive := r.tasks[task]
+	r.profile.hasBackgroundWork = r.profile.hasBackgroundWork || isActive || len(r.trace.Events) > eventCount
+	return err
+}
+
+// fireEarlyTimers applies the timer policy after a server has received a request.
+func (r *recorder) fireEarlyTimers(server int) error {
+	if policy := r.plan.timers; policy != earlyTimers && (policy != randomTimers || r.clock.random.Uint64()%randomTimerPeriod != 0) {
+		return nil
+	}
+	for _, timer := range slices.Clone(r.timers) {
+		if timer.server == server {
+			if err := r.fireTimer(slices.Index(r.timers, timer)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
