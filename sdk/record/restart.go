@@ -3,6 +3,7 @@ package record
 import (
 	"context"
 	"reflect"
+	"sync"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -31,11 +32,14 @@ type DiskCall struct {
 	Site  Site
 }
 
-// TraceDisks runs function, which must use the disks from one goroutine at a time, and returns its calls in order.
+// TraceDisks runs function, and returns its calls in order.
 func TraceDisks(disks []disk.Disk, function func([]disk.Disk) error) (calls []DiskCall, err error) {
+	var mutex sync.Mutex // Recovery may sync the disks concurrently.
 	traced := make([]disk.Disk, len(disks))
 	for server, local := range disks {
 		traced[server] = &tracedDisk{Disk: local, logEvent: func(event diskEvent) {
+			mutex.Lock()
+			defer mutex.Unlock()
 			calls = append(calls, DiskCall{Site: event.Site, Event: trace.Event{
 				Op: event.Op, Process: int32(server), Call: trace.None, Site: trace.None,
 				Path: event.Path, NewPath: event.NewPath, Name: event.Name, Offset: event.Offset, Data: event.Data,

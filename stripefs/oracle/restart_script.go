@@ -3,7 +3,6 @@ package oracle
 import (
 	"errors"
 
-	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -16,11 +15,8 @@ const restartPhase = "oracle-restart"
 
 func (h *history) buildRestartPhase(loaded *workload.Script) task.Phase {
 	run := func(context task.Context, _ string) error {
-		holdsData := func(path string, offset int64, expected string) (bool, error) {
-			return h.newView(context).HoldsData(path, offset, expected, fsview.NewBlob)
-		}
 		session := stripefs.NewSession(&localRank{history: h, disks: context})
-		return describeRestartError(loaded.RunRestart(session, workload.RestartHooks{SetSource: context.SetSource, HoldsData: holdsData}))
+		return describeRestartError(loaded.RunRestart(session, new(h.newView(context))))
 	}
 	return task.Phase{Name: restartPhase, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: run}
 }
@@ -37,7 +33,7 @@ func describeRestartError(err error) error {
 func (h *history) buildScriptScenario(loaded *workload.Script, oracle []task.Phase) task.Scenario {
 	run := func(recovered task.Restart) (*trace.Trace, error) {
 		t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
-			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), workload.RestartHooks{}))
+			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), nil))
 		}})
 		if err == nil {
 			t.Workload = h.trace.Workload

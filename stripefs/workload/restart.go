@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync/atomic"
 	"syscall"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
 
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
@@ -21,28 +23,23 @@ const RestartName = "restart"
 // restartStepLimit bounds the interpreter steps of one run of restart. A call of an io method adds restartStepsPerCall.
 const restartStepLimit, restartStepsPerCall = 20_000_000, 100
 
-// RestartHooks adapt a run of restart to the class engine. The zero value suits whole disks.
-type RestartHooks struct {
-	// SetSource receives the script line of each call of an io method.
-	SetSource func(source string)
-	// HoldsData implements io.holds.
-	HoldsData func(path string, offset int64, expected string) (bool, error)
-}
-
 // RunRestart calls the script's restart function. It returns a *task.LimitError if that exceeds its step limit.
-func (s *Script) RunRestart(session *stripefs.Session, hooks RestartHooks) error {
-	if hooks.HoldsData == nil {
-		hooks.HoldsData = liveReader{session.GetClient()}.holdsData
+// In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
+func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View) error {
+	var reader restartReader = liveReader{session.GetClient()}
+	if view != nil {
+		reader = viewReader{view: *view}
 	}
 	methods := newSessionMethods(session, new(atomic.Int64))
 	delete(methods, "barrier")
 	delete(methods, "mark")
-	holds := map[string]script.Method[RestartHooks]{"holds": callHolds}
-	methods["holds"] = script.NewMethods(holds, func(*starlark.Thread) RestartHooks { return hooks })["holds"]
+	maps.Copy(methods, script.NewReadMethods(func(*starlark.Thread) script.Reader { return reader }))
+	holds := map[string]script.Method[restartReader]{"holds": callHolds}
+	maps.Copy(methods, script.NewMethods(holds, func(*starlark.Thread) restartReader { return reader }))
 	for name, method := range methods {
 		call := func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
-			if thread.Steps += restartStepsPerCall; hooks.SetSource != nil {
-				hooks.SetSource(script.FormatSource(thread.CallFrame(1).Pos))
+			if thread.Steps += restartStepsPerCall; view != nil {
+				view.Context.SetSource(script.FormatSource(thread.CallFrame(1).Pos))
 			}
 			return method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
 		}
@@ -65,14 +62,49 @@ func (s *Script) RunRestart(session *stripefs.Session, hooks RestartHooks) error
 	return script.LocateError(err)
 }
 
-func callHolds(hooks RestartHooks, arguments script.Arguments) (starlark.Value, error) {
+type restartReader interface {
+	script.Reader
+	holdsData(path string, offset int64, expected string) (bool, error)
+}
+
+// viewReader replaces the methods of liveReader that use its client.
+type viewReader struct {
+	liveReader
+	view fsview.View
+}
+
+func (r viewReader) HasPath(path string) (starlark.Value, error) {
+	exists, err := r.view.HasPath(path)
+	return starlark.Bool(exists), err
+}
+
+func (r viewReader) GetSize(path string) (starlark.Value, error) {
+	size, err := r.view.GetSize(path)
+	return starlark.MakeInt64(size), err
+}
+
+func (r viewReader) ListDirectory(path string) (starlark.Value, error) {
+	names, err := r.view.ListDirectory(path)
+	return script.NewStringList(names), err
+}
+
+func (r viewReader) ReadFile(path string, offset, length int64) (starlark.Value, error) {
+	data, err := r.view.ReadFile(path, offset, length)
+	return starlark.Bytes(data), err
+}
+
+func (r viewReader) holdsData(path string, offset int64, expected string) (bool, error) {
+	return r.view.HoldsData(path, offset, expected, fsview.NewBlob)
+}
+
+func callHolds(reader restartReader, arguments script.Arguments) (starlark.Value, error) {
 	var path string
 	var offset int64
 	var data script.Data
 	if err := arguments.Unpack("path", &path, "offset", &offset, "data", &data); err != nil {
 		return nil, err
 	}
-	holds, err := hooks.HoldsData(path, offset, string(data))
+	holds, err := reader.holdsData(path, offset, string(data))
 	return starlark.Bool(holds), err
 }
 

@@ -32,28 +32,29 @@ type callArguments struct {
 	offset int64
 }
 
-// listCandidates yields crashes around the first occurrences of each callPoint, then one per path
-// through a recovery task, and then those after the last event.
+// listCandidates yields one crash per path through a recovery task. In the first execution of a workload,
+// it continues with those around the first occurrences of each callPoint, and those after the last event.
 func (s *search) listCandidates() iter.Seq[persistence.Set] {
 	return func(yield func(persistence.Set) bool) {
-		events := s.selectEvents()
-		for _, event := range events {
-			for _, crash := range buildEventCrashes(s.graph, event) {
-				if !yield(crash) {
-					return
-				}
-			}
+		yieldAll := func(crashes []persistence.Set) bool {
+			return !slices.ContainsFunc(crashes, func(crash persistence.Set) bool { return !yield(crash) })
 		}
-		if isFirstSearch := s.addFeature("any trace"); len(events) == 0 && !isFirstSearch {
+		events, isFirstSearch := s.selectEvents(), s.addFeature("any trace")
+		if len(events) == 0 && !isFirstSearch || !yieldAll(s.findPathCrashes()) || s.isFurtherExecution() {
 			return
 		}
-		for _, crash := range slices.Concat(s.findPathCrashes(), buildFinalCrashes(s.graph)) {
-			if !yield(crash) {
+		for _, event := range events {
+			if !yieldAll(buildEventCrashes(s.graph, event)) {
 				return
 			}
 		}
+		yieldAll(buildFinalCrashes(s.graph))
 	}
 }
+
+// isFurtherExecution reports whether the trace repeats a workload in another schedule or placement. That can
+// give recovery another path, but gives the restarted servers nothing new.
+func (s *search) isFurtherExecution() bool { return s.graph.Trace.Execution.Index > 0 }
 
 // selectEvents returns the disk calls that change or sync something at a new callPoint.
 func (s *search) selectEvents() (events []int32) {
@@ -84,7 +85,7 @@ func (s *search) selectEvents() (events []int32) {
 		occurrences[point] = append(known, arguments)
 		diskSite, librarySite := getSite(t, point.diskSite), getSite(t, point.librarySite)
 		point.diskSite, point.librarySite = int32(diskSite.Line), int32(librarySite.Line) // Site indexes differ between traces.
-		if s.addFeature(fmt.Sprint(point, diskSite.File, librarySite.File, len(known))) {
+		if s.addFeature(fmt.Sprint(point, diskSite.File, librarySite.File, len(known), s.isFurtherExecution())) {
 			events = append(events, int32(index))
 		}
 	}

@@ -181,7 +181,7 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 	changes = append(changes, s.listVolatileChanges(crash, calls, changes)...)
 	for index := range s.program.Scenarios {
 		scenario := &s.program.Scenarios[index]
-		if scenario.Layer.GetIndex() >= s.layerLimit {
+		if scenario.Layer.GetIndex() >= s.layerLimit || s.isFurtherExecution() && !scenario.KeepsFirstCut {
 			continue
 		}
 		features := []string{""}

@@ -22,8 +22,6 @@ const (
 	operatorName = "operator"
 	// The labels of the operator's marks.
 	beginLabel, startedLabel = "recovery began", "servers restarted"
-	// secondRunBudget limits the runs of one task on a second trace.
-	secondRunBudget = 2048
 )
 
 // secondTrace is the recovery from one crash, followed by one scenario.
@@ -273,7 +271,7 @@ func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err
 	if s.hasExecuted == nil {
 		domain.Condition = table.NewLiteral(s.graph.GetEventNode(s.startedEvent))
 	}
-	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{RunBudget: secondRunBudget}, domain)
+	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{}, domain)
 	if err != nil || len(classes.Leaves) == 0 {
 		return found, classes.RunCount, err
 	}
