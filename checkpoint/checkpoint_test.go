@@ -62,7 +62,12 @@ func TestPruningKeepsRecentStepsAndForeignFiles(t *testing.T) {
 		RankCount: 2,
 		Setup: func(session *stripefs.Session) error {
 			// Step 9 stands for a save that a crash has interrupted.
-			return errors.Join(session.Mkdir("/model"), session.Mkdir(directory), session.Mkdir(directory+"/step-1"), session.Mkdir(directory+"/step-9.checkpoint"))
+			return errors.Join(
+				session.Mkdir("/model"),
+				session.Mkdir(directory),
+				session.Mkdir(directory+"/step-1"),
+				session.Mkdir(directory+"/step-9.checkpoint"),
+			)
 		},
 		Run: func(session *stripefs.Session) error {
 			if step, _, err := checkpoint.Restore(session.GetClient(), directory, 0); step != nil || err != nil {
@@ -70,7 +75,10 @@ func TestPruningKeepsRecentStepsAndForeignFiles(t *testing.T) {
 			}
 			err := saveSteps(session, func(step int64) checkpoint.Layout { return layouts[step%2] }, 2)
 			names, listErr := session.GetClient().ListPath(directory)
-			if expected := []string{"manifest.checkpoint", "step-1", "step-3.checkpoint", "step-4.checkpoint"}; !slices.Equal(names, expected) {
+			if expected := []string{"manifest.checkpoint", "step-1", "step-3.checkpoint", "step-4.checkpoint"}; !slices.Equal(
+				names,
+				expected,
+			) {
 				t.Errorf("the directory holds %q, expected %q", names, expected)
 			}
 			steps, stepsErr := checkpoint.ListSteps(session.GetClient(), directory)

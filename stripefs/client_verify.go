@@ -41,7 +41,14 @@ func (c *Client) verifyRange(algorithm checksum.Algorithm, r ChecksummedRange) (
 	}
 	if context, isInTask := c.local.disks.(task.Context); isInTask && r.Length > 0 {
 		sectorSize := verified.OpenDiskFile(context, MetadataServerCount, formatPath).SectorSize
-		return verified.VerifyRange(context, fsview.NewFile(file.String(), sectorSize, taskReader{file}), r.Offset, r.Length, algorithm, r.Sum)
+		return verified.VerifyRange(
+			context,
+			fsview.NewFile(file.String(), sectorSize, taskReader{file}),
+			r.Offset,
+			r.Length,
+			algorithm,
+			r.Sum,
+		)
 	}
 	data, err := c.ReadAll(file, r.Offset, r.Length)
 	return int64(len(data)) == r.Length && verified.ComputeSum(algorithm, data) == r.Sum, err

@@ -84,7 +84,11 @@ func (r *racingRank) makeCall() error {
 
 func isExpectedError(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
-	return err == nil || slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.EINVAL, syscall.EBUSY, syscall.ESTALE}, errno)
+	return err == nil ||
+		slices.Contains(
+			[]syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.EINVAL, syscall.EBUSY, syscall.ESTALE},
+			errno,
+		)
 }
 
 func setUpTree(session *stripefs.Session) error {
@@ -160,7 +164,11 @@ func TestNarrowCrashWindows(t *testing.T) {
 		},
 	} {
 		for _, model := range persistence.GetModelNames() {
-			recorded := stripefstest.Record(t, workload.Options{MetadataModel: model, StorageModel: model}, stripefstest.Program{RankCount: 1, Setup: setUpTree, Run: run})
+			recorded := stripefstest.Record(
+				t,
+				workload.Options{MetadataModel: model, StorageModel: model},
+				stripefstest.Program{RankCount: 1, Setup: setUpTree, Run: run},
+			)
 			if err := stripefstest.JudgeCrashes(recorded, 10); err != nil {
 				t.Errorf("%s, on %s: %v", name, model, err)
 			}

@@ -64,7 +64,9 @@ func listLeaks(t *testing.T, disks diskList) (leaks []string) {
 func TestRecoveryLeavesNoOrphans(t *testing.T) {
 	leakCount := 0
 	for seed := range uint64(6) {
-		graph, err := persistence.Build(stripefstest.Record(t, workload.Options{MetadataModel: "unordered", Seed: seed}, newRacingProgram(seed)))
+		graph, err := persistence.Build(
+			stripefstest.Record(t, workload.Options{MetadataModel: "unordered", Seed: seed}, newRacingProgram(seed)),
+		)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -88,21 +88,25 @@ func TestCallsAgreeWithTheLocalFileSystem(t *testing.T) {
 	for seed := range uint64(4) {
 		root, random := t.TempDir(), rand.New(rand.NewPCG(seed, 0))
 		model := []string{"ext4-ordered", "posix"}[seed%2]
-		stripefstest.Record(t, workload.Options{MetadataModel: model, StorageModel: model}, stripefstest.Program{RankCount: 1, Run: func(session *stripefs.Session) error {
-			for index := range 400 {
-				description, actual, expected := callBoth(session, root, random)
-				actualErrno, _ := errors.AsType[syscall.Errno](actual)
-				expectedErrno, _ := errors.AsType[syscall.Errno](expected)
-				// POSIX does not say which error a rename returns if several apply.
-				if (actual == nil) != (expected == nil) || actualErrno != expectedErrno && !strings.HasPrefix(description, "rename") {
-					t.Fatalf("seed %d, call %d: %s returned %v, expected %v", seed, index, description, actual, expected)
+		stripefstest.Record(
+			t,
+			workload.Options{MetadataModel: model, StorageModel: model},
+			stripefstest.Program{RankCount: 1, Run: func(session *stripefs.Session) error {
+				for index := range 400 {
+					description, actual, expected := callBoth(session, root, random)
+					actualErrno, _ := errors.AsType[syscall.Errno](actual)
+					expectedErrno, _ := errors.AsType[syscall.Errno](expected)
+					// POSIX does not say which error a rename returns if several apply.
+					if (actual == nil) != (expected == nil) || actualErrno != expectedErrno && !strings.HasPrefix(description, "rename") {
+						t.Fatalf("seed %d, call %d: %s returned %v, expected %v", seed, index, description, actual, expected)
+					}
+					if err := compareTrees(session.GetClient(), root, "/"); err != nil {
+						return fmt.Errorf("seed %d, call %d: %s: %w", seed, index, description, err)
+					}
 				}
-				if err := compareTrees(session.GetClient(), root, "/"); err != nil {
-					return fmt.Errorf("seed %d, call %d: %s: %w", seed, index, description, err)
-				}
-			}
-			return nil
-		}})
+				return nil
+			}},
+		)
 	}
 }
 

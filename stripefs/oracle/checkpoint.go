@@ -37,7 +37,11 @@ func (j judge) checkDirectory(directory *checkpointDirectory) error {
 		return err
 	}
 	j.context.ForEach(len(cmp.Or(step, directory.steps[0]).ranks), func(context task.Context, rank int) error {
-		return wrapError(judge{history: h, context: context}.checkRestore(directory, latest, step, rank), damageRestoreFailed, directory.path)
+		return wrapError(
+			judge{history: h, context: context}.checkRestore(directory, latest, step, rank),
+			damageRestoreFailed,
+			directory.path,
+		)
 	})
 	if latest == nil {
 		return nil

@@ -79,7 +79,8 @@ func (r *rankRead) describeSavedData(step *savedStep) string {
 
 func (r *rankRead) newMismatchFailure() error {
 	expected, description := r.step.ranks[r.rank].getBlob(), r.describeSavedData(r.step)
-	return r.newView(r.context).NewMismatchFailure(damageCheckpointCorrupt, r.extent.Path, r.extent.Offset, expected, description, r.mismatch)
+	return r.newView(r.context).
+		NewMismatchFailure(damageCheckpointCorrupt, r.extent.Path, r.extent.Offset, expected, description, r.mismatch)
 }
 
 // describeError returns the failure for an error of readData. If the extent is intact, it names the library's last read.

@@ -33,9 +33,20 @@ def run(io, rank):
 		t.Run(layout, func(t *testing.T) {
 			runScenarios(t, []scenario{
 				{name: "correct", script: script},
-				{name: "data not synced", script: script, changeTrace: removeCalls("fsync", "step-"), expected: []string{"checkpoint corrupt"},
-					message: "the 70000 bytes that rank 1 saved in step"},
-				{name: "manifest not synced", script: script, changeTrace: removeCalls("fsync", "manifest"), expected: []string{"restore failed"}, message: "is corrupt"},
+				{
+					name:        "data not synced",
+					script:      script,
+					changeTrace: removeCalls("fsync", "step-"),
+					expected:    []string{"checkpoint corrupt"},
+					message:     "the 70000 bytes that rank 1 saved in step",
+				},
+				{
+					name:        "manifest not synced",
+					script:      script,
+					changeTrace: removeCalls("fsync", "manifest"),
+					expected:    []string{"restore failed"},
+					message:     "is corrupt",
+				},
 				{name: "other data", script: script, expected: []string{"checkpoint corrupt"}, changeTrace: func(recorded *trace.Trace) {
 					for index := range recorded.Calls {
 						if call := &recorded.Calls[index]; call.Name == "checkpoint" && call.Rank == 2 && call.Offset == 2 {
@@ -58,7 +69,19 @@ def run(io, rank):
 	first := `io.checkpoint("/saved", 1, "first")`
 	runScenarios(t, []scenario{
 		{name: "step in the setup", script: fmt.Sprintf(script, first)},
-		{name: "no step", script: fmt.Sprintf(script, "pass"), changeTrace: removeCalls("fsync_dir", ""), expected: []string{"checkpoint lost"}, message: "found no step"},
-		{name: "older step", script: fmt.Sprintf(script, first), changeTrace: removeCalls("fsync_dir", ""), expected: []string{"checkpoint lost"}, message: "the older step 1"},
+		{
+			name:        "no step",
+			script:      fmt.Sprintf(script, "pass"),
+			changeTrace: removeCalls("fsync_dir", ""),
+			expected:    []string{"checkpoint lost"},
+			message:     "found no step",
+		},
+		{
+			name:        "older step",
+			script:      fmt.Sprintf(script, first),
+			changeTrace: removeCalls("fsync_dir", ""),
+			expected:    []string{"checkpoint lost"},
+			message:     "the older step 1",
+		},
 	})
 }

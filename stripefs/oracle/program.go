@@ -38,8 +38,13 @@ func BuildProgram(t *trace.Trace, contractName string) (task.Program, error) {
 	}
 	directories, recoveryScenarios := h.indexCheckpoints(), []task.Scenario{h.buildRecoveryScenario()}
 	return task.Program{
-		Recovery:  stripefs.GetRecoveryPhases(),
-		Oracle:    slices.Concat(h.buildFileSystemPhases(), h.buildCheckpointPhases(directories), scriptPhases, []task.Phase{h.buildNewFilePhase()}),
+		Recovery: stripefs.GetRecoveryPhases(),
+		Oracle: slices.Concat(
+			h.buildFileSystemPhases(),
+			h.buildCheckpointPhases(directories),
+			scriptPhases,
+			[]task.Phase{h.buildNewFilePhase()},
+		),
 		Recover:   stripefs.Recover,
 		Scenarios: slices.Concat(recoveryScenarios, h.buildFileScenarios(), h.buildCheckpointScenarios(directories), scriptScenarios),
 	}, nil

@@ -138,7 +138,9 @@ func prependSetupCalls(t *trace.Trace, calls []trace.Call) {
 // buildRecoveryScenario only starts the servers. Its oracle evaluates the crashes that interrupt the recovery or the start.
 func (h *history) buildRecoveryScenario() task.Scenario {
 	run := func(recovered task.Restart) (*trace.Trace, error) {
-		return (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }})
+		return (&restartedCluster{history: h, Restart: recovered}).recordJob(
+			record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }},
+		)
 	}
 	buildOracle := func(_ *trace.Trace, restart task.Restart) ([]task.Phase, error) {
 		isFile := func(candidate *object) bool { return !candidate.isDirectory }

@@ -38,7 +38,12 @@ var compressedCheckpoints = Design{
 		addSource("checkpoint/compress.go"),
 		restoreWithReadData,
 		{File: saveFile, Function: "Save", Old: `data: data}`, New: `data: compressData(data)}`},
-		{File: saveFile, Function: "commitStep", Old: `directory := s.options.Directory`, New: createMarker + `directory := s.options.Directory`},
+		{
+			File:     saveFile,
+			Function: "commitStep",
+			Old:      `directory := s.options.Directory`,
+			New:      createMarker + `directory := s.options.Directory`,
+		},
 	},
 	Bugs: []mutants.Mutant{
 		{
@@ -69,12 +74,18 @@ var incrementalCheckpoints = Design{
 		restoreWithReadData,
 		{File: saveFile, Old: `type saver struct {`, New: `type saver struct { header Header`},
 		{File: saveFile, Old: `s.options.validateFields,`, New: `s.options.validateFields, s.omitHeader,`},
-		{File: saveFile, Old: `pruneSteps(s.session, directory, steps)`, New: `pruneSteps(s.session, directory, appendBaseSteps(steps, steps))`},
+		{
+			File: saveFile,
+			Old:  `pruneSteps(s.session, directory, steps)`,
+			New:  `pruneSteps(s.session, directory, appendBaseSteps(steps, steps))`,
+		},
 	}),
 	Bugs: []mutants.Mutant{
 		{
 			Name: "older-base-pruned", Description: "pruning keeps only the base of the newest step",
-			Edits:    []overlay.Edit{{File: saveFile, Old: `appendBaseSteps(steps, steps)`, New: `appendBaseSteps(steps, steps[len(steps)-1:])`}},
+			Edits: []overlay.Edit{
+				{File: saveFile, Old: `appendBaseSteps(steps, steps)`, New: `appendBaseSteps(steps, steps[len(steps)-1:])`},
+			},
 			Workload: stepsWorkload, Expected: mutants.CheckpointFinding, Ordering: `atomicity unlink/unlink \S+`,
 		},
 		{

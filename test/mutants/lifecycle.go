@@ -12,8 +12,13 @@ const (
 var lifecycleMutants = []Mutant{
 	{
 		Name: "restart-reuses-epoch", Description: "a restarted metadata server loads its epoch instead of advancing it",
-		Edits: newEdit("stripefs/metadata.go", "startServer", `return s.reserveEpoch()`, `epoch, err := readNumber(s.disk, formatPath, epochAttribute)
-			if s.epoch = uint64(epoch); err != nil || epoch != 0 { return err }; return s.reserveEpoch()`),
+		Edits: newEdit(
+			"stripefs/metadata.go",
+			"startServer",
+			`return s.reserveEpoch()`,
+			`epoch, err := readNumber(s.disk, formatPath, epochAttribute)
+			if s.epoch = uint64(epoch); err != nil || epoch != 0 { return err }; return s.reserveEpoch()`,
+		),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `new file damaged in stripefs.StartServer`,
 	},
 	{
@@ -35,8 +40,12 @@ var lifecycleMutants = []Mutant{
 	},
 	{
 		Name: "start-rejects-used-disk", Description: "a storage server refuses the directory that its first start has made",
-		Edits: newEdit(storageFile, "startServer", `return s.configureLengthTracking(isNew)`,
-			`if kind, _ := s.disk.GetKind(chunksPath); !isNew && kind != disk.Absent { return syscall.EEXIST }; return s.configureLengthTracking(isNew)`),
+		Edits: newEdit(
+			storageFile,
+			"startServer",
+			`return s.configureLengthTracking(isNew)`,
+			`if kind, _ := s.disk.GetKind(chunksPath); !isNew && kind != disk.Absent { return syscall.EEXIST }; return s.configureLengthTracking(isNew)`,
+		),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `server start failed in stripefs.StartServer`,
 	},
 	{
@@ -128,13 +137,22 @@ var lifecycleMutants = []Mutant{
 	},
 	{
 		Name: "existing-ancestors-not-synced", Description: "Save syncs only the directories that it has made itself",
-		Edits:    newEdit(saveFile, "makeDurablePath", `if err == nil &&`, `if entry.Kind == disk.Directory { return nil }; if err == nil &&`),
+		Edits: newEdit(
+			saveFile,
+			"makeDurablePath",
+			`if err == nil &&`,
+			`if entry.Kind == disk.Directory { return nil }; if err == nil &&`,
+		),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Ordering: `durability mkdir/\w+ checkpoint`,
 	},
 	{
 		Name: "restore-rejects-temporary", Description: "Restore takes a temporary manifest for a Save in progress",
-		Edits: newEdit("checkpoint/restore.go", "Restore", `if rank < 0`,
-			`if _, err := client.Open(directory + "/" + temporaryManifestName); err == nil { return nil, nil, fmt.Errorf("busy") }; if rank < 0`),
+		Edits: newEdit(
+			"checkpoint/restore.go",
+			"Restore",
+			`if rank < 0`,
+			`if _, err := client.Open(directory + "/" + temporaryManifestName); err == nil { return nil, nil, fmt.Errorf("busy") }; if rank < 0`,
+		),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Title: `restore failed in checkpoint.Restore`,
 	},
 	{

@@ -14,11 +14,15 @@ func TestRestartFunctionRunsBeforeCheck(t *testing.T) {
 	runCheck(t, exitPassed, journalExample)
 	source := readFile(t, journalExample)
 	withoutRedo := strings.Replace(source, `if not io.exists("/journal"):`, "if True:", 1)
-	if found := runCheck(t, exitFailed, writeWorkload(t, withoutRedo))[0].Findings[0]; found.Damage != "check failed" || found.Crash.Restart != nil {
+	if found := runCheck(t, exitFailed, writeWorkload(t, withoutRedo))[0].Findings[0]; found.Damage != "check failed" ||
+		found.Crash.Restart != nil {
 		t.Errorf("the finding is %+v, expected a failed check after one crash", found)
 	}
 	failing := strings.Replace(source, `if not io.exists("/journal"):`, "if False:", 1)
-	if found := runCheck(t, exitFailed, writeWorkload(t, failing))[0].Findings[0]; !strings.Contains(found.Message, "workload.star:26: unlink /journal") {
+	if found := runCheck(t, exitFailed, writeWorkload(t, failing))[0].Findings[0]; !strings.Contains(
+		found.Message,
+		"workload.star:26: unlink /journal",
+	) {
 		t.Errorf("the message is %q, expected the line of restart that fails", found.Message)
 	}
 }
@@ -36,7 +40,14 @@ func TestSecondCrashInterruptsRestartFunction(t *testing.T) {
 func TestWitnessOfTwoCrashesReplays(t *testing.T) {
 	t.Parallel()
 	targetPath, directory := buildMutant(t, "intent-removed-first"), t.TempDir()
-	found := requireOneFinding(t, "--target", targetPath, "--witness-directory", directory, filepath.Join(workloadDirectory, lifecycleFiles))
+	found := requireOneFinding(
+		t,
+		"--target",
+		targetPath,
+		"--witness-directory",
+		directory,
+		filepath.Join(workloadDirectory, lifecycleFiles),
+	)
 	witnessPath, imageDirectory := filepath.Join(directory, "files."+found.ID+".witness"), filepath.Join(directory, "image")
 	runCrashcut(t, exitFailed, "replay", "--target", targetPath, "--output-directory", imageDirectory, witnessPath)
 	if _, err := os.Stat(filepath.Join(imageDirectory, "recovered/second-crash/metadata0/format")); err != nil {

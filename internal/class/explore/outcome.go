@@ -81,7 +81,17 @@ func AppendError(data []byte, rejection Rejection) []byte {
 
 func appendTextFields(fields []*string, rejection Rejection) []*string {
 	if f := rejection.Failure; f != nil {
-		return append(fields, (*string)(&f.Layer), &f.Damage, &f.File, &f.Message, &f.Expected, &f.Recovered, &f.Site.Function, &f.Site.Function)
+		return append(
+			fields,
+			(*string)(&f.Layer),
+			&f.Damage,
+			&f.File,
+			&f.Message,
+			&f.Expected,
+			&f.Recovered,
+			&f.Site.Function,
+			&f.Site.Function,
+		)
 	}
 	return append(fields, &rejection.Limit.Reason, &rejection.Limit.Source)
 }

@@ -25,7 +25,11 @@ func (s *search) explainFailure(
 	crash persistence.Set, failure task.Failure, defaultSite trace.Site, evaluate func(persistence.Set) []task.Failure,
 ) report.Finding {
 	isSame := func(other task.Failure) bool { return other.Damage == failure.Damage && other.Site == failure.Site }
-	witness, cause := finding.Explain(s.graph, crash, func(other persistence.Set) bool { return slices.ContainsFunc(evaluate(other), isSame) })
+	witness, cause := finding.Explain(
+		s.graph,
+		crash,
+		func(other persistence.Set) bool { return slices.ContainsFunc(evaluate(other), isSame) },
+	)
 	failures := evaluate(witness)
 	if index := slices.IndexFunc(failures, isSame); index >= 0 {
 		failure = failures[index]
@@ -74,7 +78,10 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 	for server := range int32(len(s.graph.Trace.Servers)) {
 		crash := s.graph.EncodeCrash(second.firstCrash)
 		lostCount := len(crash.Lost)
-		crash.Lost = slices.DeleteFunc(crash.Lost, func(lost report.LostRange) bool { return s.graph.Trace.Events[lost.Event].Process == server })
+		crash.Lost = slices.DeleteFunc(
+			crash.Lost,
+			func(lost report.LostRange) bool { return s.graph.Trace.Events[lost.Event].Process == server },
+		)
 		set, err := s.graph.DecodeCrash(crash)
 		if len(crash.Lost) == lostCount || err != nil {
 			continue

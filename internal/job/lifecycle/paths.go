@@ -45,7 +45,8 @@ func (s *search) findPathCrashes() (crashes []persistence.Set) {
 	solver := table.NewSolver()
 	for _, leaf := range classes.Leaves {
 		var cube guard.Cube
-		if leaf.Failure != nil && !s.hasFeature(leaf.Failure.Damage) && solver.Solve(leaf.Guard, pathSolverBudget, &cube) == guard.Satisfiable {
+		if leaf.Failure != nil && !s.hasFeature(leaf.Failure.Damage) &&
+			solver.Solve(leaf.Guard, pathSolverBudget, &cube) == guard.Satisfiable {
 			s.addFeature(leaf.Failure.Damage)
 			crashes = append(crashes, buildCrash(s.graph, cube.In, cube.Out))
 		}

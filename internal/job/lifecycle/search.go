@@ -17,7 +17,7 @@ import (
 // The budgets of a search. See journal/life-cycle.md.
 const (
 	// The candidates together may have baseProbeBudget nodes, plus probeBudgetFactor times those of the graph.
-	baseProbeBudget, probeBudgetFactor = 60_000, 2
+	baseProbeBudget, probeBudgetFactor = 150_000, 2
 	// The scenarios together may cost baseScenarioBudget task runs and events, plus 1/scenarioBudgetDivisor per node of the graph.
 	baseScenarioBudget, scenarioBudgetDivisor = 30_000, 4
 	// imageCostDivisor converts the nodes of a first crash to the cost of copying its image.
@@ -57,7 +57,12 @@ type search struct {
 // Search evaluates the life cycle after representative crashes, and returns at most one finding per
 // layer. It adds to features. A program without Recover has no life cycle.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
-	s := &search{Runner: r, features: features, layerLimit: task.LayerCount, representatives: make([][]representative, len(r.program.Scenarios))}
+	s := &search{
+		Runner:          r,
+		features:        features,
+		layerLimit:      task.LayerCount,
+		representatives: make([][]representative, len(r.program.Scenarios)),
+	}
 	if r.program.Recover == nil {
 		s.addCoverage("second crashes were not searched, because the target declares no Recover function", 0, "")
 		return s.result, nil
@@ -220,7 +225,7 @@ func (s *search) addRepresentative(scenarioIndex int, added representative, allF
 			added.features = append(added.features, earlier.features...)
 		}
 	}
-	s.representatives[scenarioIndex] = append(kept, added) //nolint:gocritic // kept replaces the list.
+	s.representatives[scenarioIndex] = append(kept, added)
 }
 
 // runScenario restarts after crash, evaluates all second crashes, and returns the cost.

@@ -78,7 +78,13 @@ func newTestProgram(servers []trace.Server, recoverDisks func([]disk.Disk) error
 		Name: "start", Layer: task.Filesystem, FollowsRecovery: true, KeepsFirstCut: true,
 		Run: func(restart task.Restart) (*trace.Trace, error) {
 			job := record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }}
-			return record.RecordRestart(context.Background(), servers, restart.Disks, func(int, disk.Disk) (wire.Handler, error) { return nil, nil }, job)
+			return record.RecordRestart(
+				context.Background(),
+				servers,
+				restart.Disks,
+				func(int, disk.Disk) (wire.Handler, error) { return nil, nil },
+				job,
+			)
 		},
 		BuildOracle: func(*trace.Trace, task.Restart) ([]task.Phase, error) { return oracle, nil },
 	}

@@ -20,7 +20,12 @@ func listValidSteps(client *stripefs.Client, directory string) ([]Step, error) {
 	ranges := make([]stripefs.ChecksummedRange, len(last.Checksums))
 	for rank, value := range last.Checksums {
 		extent := last.GetExtent(directory, rank)
-		ranges[rank] = stripefs.ChecksummedRange{Path: extent.Path, Offset: extent.Offset, Length: extent.Length, Sum: checksum.NewCRCSum(value)}
+		ranges[rank] = stripefs.ChecksummedRange{
+			Path:   extent.Path,
+			Offset: extent.Offset,
+			Length: extent.Length,
+			Sum:    checksum.NewCRCSum(value),
+		}
 	}
 	if isValid, err := client.VerifyRanges(checksum.CRC32, ranges); !isValid {
 		return steps[:len(steps)-1], err
