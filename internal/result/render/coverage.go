@@ -1,6 +1,7 @@
 package render
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,6 +22,50 @@ func DescribeCoverage(coverage report.Coverage) []Field {
 	return []Field{{"Coverage", strings.Join(lines, "\n")}}
 }
 
+// selectCheckCoverage returns the entries that suggest a mistake in the job's own check.
+func selectCheckCoverage(coverage report.Coverage) report.Coverage {
+	return slices.DeleteFunc(slices.Clone(coverage), func(entry report.CoverageEntry) bool { return !isAboutCheck(entry) })
+}
+
+func isAboutCheck(entry report.CoverageEntry) bool {
+	return entry.Kind == report.NoCheck || entry.Kind == report.UnmarkedLabels
+}
+
+// describeBatchCoverage merges the entries of all reports that selectCheckCoverage omits.
+func describeBatchCoverage(reports []report.Report) []Field {
+	var merged report.Summary
+	jobCounts := map[string]int{}
+	for _, jobReport := range reports {
+		entries := slices.DeleteFunc(slices.Clone(jobReport.Coverage), isAboutCheck)
+		merged.AddCoverage(entries...)
+		for _, entry := range entries {
+			jobCounts[entry.Text]++
+		}
+	}
+	for index, entry := range merged.Coverage {
+		merged.Coverage[index].Text = "in " + FormatQuantity(jobCounts[entry.Text], "job") + ", " + entry.Text
+	}
+	return DescribeCoverage(merged.Coverage)
+}
+
+// describeRestart returns what must follow the first crash of a witness, or "" if restart is nil.
+func describeRestart(restart *report.Restart) string {
+	if restart == nil {
+		return ""
+	}
+	text := "recovery"
+	if restart.Scenario != "" {
+		text += " and the scenario " + strconv.Quote(restart.Scenario)
+	}
+	switch {
+	case restart.Crash == nil:
+		return text + ", with no second crash"
+	case len(restart.Crash.Lost) == 0:
+		return text + ", with a process kill as the second crash"
+	}
+	return text + ", with a power loss as the second crash"
+}
+
 func formatCoverageEntry(entry report.CoverageEntry) string {
 	var values []string
 	if entry.Count != 0 {
@@ -29,8 +74,10 @@ func formatCoverageEntry(entry report.CoverageEntry) string {
 	if entry.Level != nil {
 		values = append(values, strconv.Itoa(*entry.Level))
 	}
-	if len(entry.Items) > 0 {
-		values = append(values, formatList(entry.Items, maximumListedItems))
+	if items := formatList(entry.Items, maximumListedItems); items != "" && len(values) > 0 {
+		values[len(values)-1] += " (" + items + ")"
+	} else if items != "" {
+		values = []string{items}
 	}
 	if len(values) == 0 {
 		return EscapeText(entry.Text)

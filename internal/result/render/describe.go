@@ -124,6 +124,9 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	add(ExpectedLabel, finding.Expected)
 	add(RecoveredLabel, finding.Recovered)
 	add("Crash", describeCrash(finding.CrashedServers))
+	if finding.Crash != nil {
+		add("Then", describeRestart(finding.Crash.Restart))
+	}
 	for _, ordering := range finding.Orderings {
 		add("Cause", describeOrdering(ordering, cmp.Or(ordering.Crash, finding.Crash)))
 	}
@@ -166,7 +169,7 @@ func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
 	case report.Atomicity:
 	}
 	isFirst := func(lost report.LostRange) bool { return lost.Event == ordering.First.Event }
-	if ordering.Kind == report.Durability && crash != nil && !slices.ContainsFunc(crash.Lost, isFirst) {
+	if ordering.Kind == report.Durability && crash != nil && ordering.First.Event >= 0 && !slices.ContainsFunc(crash.Lost, isFirst) {
 		firstRole, requirement = "pending", "the pending operation must run and persist before the other returns"
 	}
 	text := fmt.Sprintf("%s: %s\n%s\n%s", ordering.Kind, requirement,

@@ -123,3 +123,22 @@ func TestProgressPrintsOnePlainLinePerFinishedJob(t *testing.T) {
 		t.Errorf("output = %q, expected %q", output.String(), expected)
 	}
 }
+
+func TestBatchShowsSharedCoverageOnce(t *testing.T) {
+	restart := &report.Restart{Scenario: "extend", Crash: &report.Crash{}}
+	summary := report.Summary{
+		Findings: report.Findings{{Crash: &report.Crash{Restart: restart}}},
+		Coverage: report.Coverage{{Kind: report.NoCheck, Text: "no check"}, {Text: "restarts", Count: 2, Items: []string{"extend"}}},
+	}
+	var text strings.Builder
+	if err := WriteText(&text, Batch{Reports: []report.Report{{Summary: summary}, {Summary: summary}}}, false); err != nil {
+		t.Fatal(err)
+	}
+	for part, expectedCount := range map[string]int{
+		"no check": 2, "restarts": 1, "in 2 jobs, restarts: 4 (extend)": 1, `"extend", with a process kill as the second crash`: 2,
+	} {
+		if count := strings.Count(text.String(), part); count != expectedCount {
+			t.Errorf("%q occurs %d times, expected %d:\n%s", part, count, expectedCount, &text)
+		}
+	}
+}

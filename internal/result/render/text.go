@@ -28,12 +28,14 @@ type textWriter struct {
 	strings.Builder
 	batch    Batch
 	hasColor bool
+	// mergesCoverage is whether the summary shows the coverage of all jobs together.
+	mergesCoverage bool
 }
 
 // WriteText prints one line for each job that passed, then the other jobs in full, then a summary
 // if there are several jobs or an earlier batch.
 func WriteText(output io.Writer, batch Batch, hasColor bool) error {
-	w := textWriter{batch: batch, hasColor: hasColor}
+	w := textWriter{batch: batch, hasColor: hasColor, mergesCoverage: len(batch.Reports) > 1}
 	var others []report.Report
 	for _, jobReport := range batch.Reports {
 		if batch.Risks.GetConclusion(jobReport) == triage.Passed {
@@ -86,6 +88,9 @@ func (w *textWriter) writeJob(jobReport report.Report) {
 	fmt.Fprintf(w, "%s %s: %s\n", w.applyStyle(conclusionStyles[conclusion], strings.ToUpper(string(conclusion))), EscapeText(jobReport.Name), DescribeJob(jobReport))
 	w.WriteString(FormatFields(DescribeReuse(jobReport)))
 	w.WriteString(FormatFields(DescribeLimits(jobReport)))
+	if w.mergesCoverage {
+		jobReport.Coverage = selectCheckCoverage(jobReport.Coverage)
+	}
 	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
 	for _, finding := range jobReport.Findings {
 		w.startParagraph()
@@ -102,6 +107,9 @@ func (w *textWriter) writeHeading(findingID, layer, title string) {
 func (w *textWriter) writeSummary() {
 	w.startParagraph()
 	fmt.Fprintln(w, w.applyStyle(styleBold, w.batch.DescribeConclusions()))
+	if w.mergesCoverage {
+		w.WriteString(FormatFields(describeBatchCoverage(w.batch.Reports)))
+	}
 	for _, cause := range w.batch.Causes {
 		w.writeHeading(cause.ID, cause.Layer, cause.Title)
 		fmt.Fprintf(w, "      %s\n", EscapeText(DescribeJobs(cause)))
