@@ -258,9 +258,11 @@ func (e *explainer) explainRemainder(c *cause, leaves []explore.Leaf, leaf explo
 			other := e.addWitness(leaves, []explore.Leaf{part}, found)
 			other.guards, other.files = append(other.guards, part.Guard), append(other.files, leaf.Failure.File)
 			others = e.table.Or(others, part.Guard)
-		} else if !e.table.Evaluate(leaf.Guard, found.Witness) && finding.IsProcessKill(g, found.Witness) {
-			break // A process kill in another leaf is explained with that leaf.
-		} else if !e.addExample(c, example{found, *leaf.Failure}) {
+			continue
+		}
+		// A process kill in another leaf is explained with that leaf.
+		isKillElsewhere := !e.table.Evaluate(leaf.Guard, found.Witness) && finding.IsProcessKill(g, found.Witness)
+		if isKillElsewhere || !e.addExample(c, example{found, *leaf.Failure}) {
 			break
 		}
 	}

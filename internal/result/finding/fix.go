@@ -107,11 +107,12 @@ func (o ordering) isAcrossRanks() bool {
 // describeSync returns the sync call that makes the operation durable, or "" if there is none.
 func (s side) describeSync(layer task.Layer) string {
 	name, oldPath, newPath, syncDirectory := s.Call, s.Path, s.getNewPath(), "fsync_dir on "
-	if s.isDiskLevel(layer) {
+	switch {
+	case s.isDiskLevel(layer):
 		name, oldPath, newPath, syncDirectory = s.DiskCall, s.DiskPath, s.event.NewPath, "fsync on the directory "
-	} else if s.hasDeclaredCall {
+	case s.hasDeclaredCall:
 		return s.declaredSync
-	} else if name == "create" && s.call != nil && !s.call.Created {
+	case name == "create" && s.call != nil && !s.call.Created:
 		name = "truncate"
 	}
 	switch name {
