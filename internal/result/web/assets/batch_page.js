@@ -1,10 +1,11 @@
 // The causes and the jobs of one batch, or of a report file.
 
+const NOT_FULLY_JUDGED = 'not fully judged';
 /**
  * The selections that cut across JOB_STATES.
  * @type {Map<string, (job: JobRow) => boolean>}
  */
-const JOB_GROUPS = new Map([['with findings', job => Boolean(job.finding_ids)], ['not fully judged', job => Boolean(job.limits)]]);
+const JOB_GROUPS = new Map([['with findings', job => Boolean(job.finding_ids)], [NOT_FULLY_JUDGED, job => Boolean(job.limits)]]);
 
 /**
  * Returns the state of job and its JOB_GROUPS. A replaced job is in no group.
@@ -24,8 +25,8 @@ function getBatchRouteKey({batch, developer}) {
  * @param {{batch: string, developer: string}} owner
  */
 function getLastBatchRoute({batch, developer}) {
-  const last = new URLSearchParams(sessionStorage.getItem(getBatchRouteKey({batch, developer})) ?? '');
-  return {batch, developer, ...Object.fromEntries(last)};
+  const last = sessionStorage.getItem(getBatchRouteKey({batch, developer}));
+  return last === null ? {batch, developer} : Object.fromEntries(new URLSearchParams(last));
 }
 
 /** @param {BatchView} view */
@@ -39,7 +40,7 @@ function createBaselineSelector(view) {
   const baseline = getParameter('baseline'), names = new Set(['', ...view.earlier_batches ?? [], baseline]);
   const options = [...names].map(name =>
     createElement('option', {key: name, value: name, defaultSelected: name === baseline}, name || 'no earlier batch'));
-  return createElement('p', {}, createElement('label', {}, 'Compare with ', createElement('select', {oninput}, options)));
+  return createElement('label', {}, 'Compare with ', createElement('select', {oninput}, options));
 }
 
 /** @type {(causes: CauseView[], jobs: JobRow[]) => Child} */
@@ -100,6 +101,21 @@ function createJobSection(jobs) {
     ]}))));
 }
 
+/**
+ * Returns buttons that lead past the causes to the list of jobs.
+ * @param {JobRow[]} jobs
+ */
+function createShortcuts(jobs) {
+  /** @type {(selection: string, label: string) => Child} */
+  const createButton = (selection, label) => createElement('button', {key: selection, type: 'button', onclick: () => {
+    setParameter('show', selection);
+    document.getElementById('jobs').scrollIntoView();
+    document.getElementById('jobs').querySelector('input').focus({preventScroll: true});
+  }}, label);
+  const limitedCount = jobs.filter(job => listSelections(job).includes(NOT_FULLY_JUDGED)).length;
+  return [createButton('', 'List the jobs'), limitedCount > 0 && createButton(NOT_FULLY_JUDGED, `${limitedCount} ${NOT_FULLY_JUDGED}`)];
+}
+
 /** @param {BatchView} view */
 function renderBatch(view) {
   sessionStorage.setItem(getBatchRouteKey({batch: view.name, developer: view.developer}), String(getRoute()));
@@ -109,7 +125,9 @@ function renderBatch(view) {
     createElement('h1', {}, config.title ?? (view.name || 'Jobs without a batch')),
     view.submitted_at && createNote(`Submitted ${formatTime(view.submitted_at)}`, view.developer && ` by ${view.developer}`),
     createElement('p', {key: 'summary'}, createProgressBar(counts), `${formatQuantity(jobs.length, 'job')}: ${summary}`),
-    !isFile && createBaselineSelector(view), view.causes && createCauseTable(view.causes, jobs), createJobSection(jobs));
+    createElement('div', {className: 'toolbar', key: 'tools'},
+      !isFile && createBaselineSelector(view), view.causes && createShortcuts(jobs)),
+    view.causes && createCauseTable(view.causes, jobs), createJobSection(jobs));
 }
 
 /** @returns {Page<BatchView>} */

@@ -93,7 +93,7 @@ function createClusterPage() {
     load: signal => loadView('views/cluster', signal),
     render: view => updateChildren(content,
       createElement('h1', {}, 'Batches'),
-      createFilteredTable('batches', ['Batch', 'Developer', 'Submitted', 'Jobs', 'Jobs with findings'],
+      createFilteredTable('batches', ['Batch', 'Developer', 'Submitted', 'Progress', 'Jobs with findings'],
         view.batches ?? [], batch => [batch.name, batch.developer], createBatchRow),
       createWorkerSection(view),
       createElement('h2', {}, view.storage_nodes ? 'Coordinators and storage nodes' : 'Coordinators'),
