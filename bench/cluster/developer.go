@@ -25,6 +25,7 @@ func newDeveloper(ctx context.Context, authority *credentials.Authority, name st
 		return nil, err
 	}
 	connection := submit.NewConnection(credential)
+	connection.DisableDeltaUploads()
 	return &developer{connection, connection.NewSubmitter(ctx, "")}, nil
 }
 

@@ -29,6 +29,10 @@ const (
 // Client uploads and downloads blobs. It is safe for concurrent use. An operation tries every storage
 // node, and leaves later retries to the caller.
 type Client struct {
+	// UsesDeltas makes an upload send only its differences from a similar blob. It is initially set for
+	// developers and operators, and may be changed before the first upload.
+	UsesDeltas bool
+
 	httpClient   *http.Client
 	coordinators []string
 	// getNodes returns the addresses of all storage nodes.
@@ -49,6 +53,7 @@ type Client struct {
 // NewClient returns a client of the cluster that credential names.
 func NewClient(credential *credentials.Credential) *Client {
 	client := &Client{
+		UsesDeltas:   !credential.GetIdentity().Role.IsNode(),
 		httpClient:   credential.NewHTTPClient(credentials.Coordinator),
 		coordinators: credential.Coordinators,
 		uploadSlots:  semaphore.NewWeighted(maximumConcurrentBlobs),

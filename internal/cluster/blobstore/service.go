@@ -55,6 +55,7 @@ type Service struct {
 	store            *store
 	client           *Client
 	tracker          tracker
+	features         featureIndex
 	repair           repairStatus
 	mux              *http.ServeMux
 	metrics          serviceMetrics
@@ -90,6 +91,9 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.mux.Handle("PUT "+blobPattern+copySuffix, credentials.RequireRole(handleBlob(s.handleCopy), credentials.Coordinator))
 	s.mux.HandleFunc("POST "+retainPath, s.handleProbes)
 	s.mux.Handle("POST "+blobPattern+verifySuffix, handleBlob(s.handleVerify))
+	s.mux.Handle("POST "+blobPattern+featureInfix+"{feature}", handleBlob(s.handleFeature))
+	s.mux.Handle("GET "+blobPattern+chunksSuffix, handleBlob(s.handleChunks))
+	s.mux.Handle("PUT "+blobPattern+deltaInfix+"{base}", handleBlob(s.handleDelta))
 	return s, nil
 }
 

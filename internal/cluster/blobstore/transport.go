@@ -23,6 +23,9 @@ const (
 	retainPath   = PathPrefix + "retain"
 	verifySuffix = "/verify"
 	copySuffix   = "/copy"
+	chunksSuffix = "/chunks"
+	deltaInfix   = "/delta/"
+	featureInfix = "/feature/"
 
 	encodedContentType = "application/zstd"
 

@@ -72,15 +72,24 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content 
 	if isDurable || err != nil {
 		return err
 	}
-	nodes, err := c.rankNodes(ctx, hash)
-	if err != nil {
-		return err
-	}
 	if err := c.uploadSlots.Acquire(ctx, 1); err != nil {
 		return errors.Join(ErrUnavailable, err)
 	}
 	defer c.uploadSlots.Release(1)
-	encoded, release, err := encodeForUpload(content)
+	uploadWhole := func() error { return c.uploadWhole(ctx, hash, content, responsive) }
+	if c.UsesDeltas && content.Size() >= minimumDeltaBytes {
+		return c.uploadWithDelta(ctx, hash, content, uploadWhole)
+	}
+	return uploadWhole()
+}
+
+// uploadWhole sends content to one node after another until one has made it durable.
+func (c *Client) uploadWhole(ctx context.Context, hash digest.Hash, content *io.SectionReader, responsive []string) error {
+	nodes, err := c.rankNodes(ctx, hash)
+	if err != nil {
+		return err
+	}
+	encoded, release, err := encodeForUpload(io.NewSectionReader(content, 0, content.Size()), content.Size())
 	if err != nil {
 		return err
 	}
@@ -100,10 +109,9 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content 
 	return summarizeErrors(hash, failures)
 }
 
-// encodeForUpload compresses content. The result is valid until release is called.
-func encodeForUpload(content *io.SectionReader) (encoded *io.SectionReader, release func(), err error) {
-	source := io.NewSectionReader(content, 0, content.Size())
-	if content.Size() <= maximumBufferedBytes {
+// encodeForUpload compresses source, which has about size bytes. The result is valid until release is called.
+func encodeForUpload(source io.Reader, size int64) (encoded *io.SectionReader, release func(), err error) {
+	if size <= maximumBufferedBytes {
 		var buffer bytes.Buffer
 		err := encodeBlob(&buffer, source)
 		return io.NewSectionReader(bytes.NewReader(buffer.Bytes()), 0, int64(buffer.Len())), func() {}, err
