@@ -76,10 +76,21 @@ func (b *traceBuilder) addSave(rank, parent int32, function, file string) saveEv
 		b.Setup = append(b.Setup, trace.Event{Op: trace.Create, Process: server, Path: name + ".tmp", Call: trace.None, Site: trace.None})
 	}
 	var events saveEvents
-	events.write = b.addCall(trace.Call{Name: "write", Rank: rank, Parent: parent, Path: "/run" + name + ".tmp", Site: b.addSite(function, file, 1)},
-		trace.Event{Op: trace.Write, Process: storage, Path: name + ".tmp", Data: make([]byte, 1024)})
-	events.rename = b.addCall(trace.Call{Name: "rename", Rank: rank, Parent: parent, Path: "/run" + name + ".tmp", NewPath: "/out" + name, Site: b.addSite(function, file, 2)},
-		trace.Event{Op: trace.Rename, Process: metadata, Path: name + ".tmp", NewPath: name})
+	events.write = b.addCall(
+		trace.Call{Name: "write", Rank: rank, Parent: parent, Path: "/run" + name + ".tmp", Site: b.addSite(function, file, 1)},
+		trace.Event{Op: trace.Write, Process: storage, Path: name + ".tmp", Data: make([]byte, 1024)},
+	)
+	events.rename = b.addCall(
+		trace.Call{
+			Name:    "rename",
+			Rank:    rank,
+			Parent:  parent,
+			Path:    "/run" + name + ".tmp",
+			NewPath: "/out" + name,
+			Site:    b.addSite(function, file, 2),
+		},
+		trace.Event{Op: trace.Rename, Process: metadata, Path: name + ".tmp", NewPath: name},
+	)
 	events.renameEnd = int32(len(b.Events) - 1)
 	return events
 }
@@ -102,7 +113,13 @@ func getFirstPersistNode(g *persistence.Graph, event int32) persistence.Node {
 }
 
 // explainFailure starts from the crash that executes everything and persists only the given nodes.
-func explainFailure(t *testing.T, g *persistence.Graph, layer task.Layer, fails func(persistence.Set) bool, persisted ...persistence.Node) report.Finding {
+func explainFailure(
+	t *testing.T,
+	g *persistence.Graph,
+	layer task.Layer,
+	fails func(persistence.Set) bool,
+	persisted ...persistence.Node,
+) report.Finding {
 	t.Helper()
 	for event := range int32(len(g.Trace.Events)) {
 		persisted = append(persisted, g.GetEventNode(event))
@@ -137,8 +154,12 @@ func TestOneMissingFsyncHasOneID(t *testing.T) {
 		for rank, events := range saves {
 			result := explainMissingFsync(t, g, task.Application, events)
 			ids[result.ID] = true
-			expectedFix := fmt.Sprintf("Call fsync on /run/part%[1]d.tmp after the write of /run/part%[1]d.tmp (save.star:%d) and before the rename of /run/part%[1]d.tmp (save.star:%[3]d).",
-				rank, firstLine+1, firstLine+2)
+			expectedFix := fmt.Sprintf(
+				"Call fsync on /run/part%[1]d.tmp after the write of /run/part%[1]d.tmp (save.star:%d) and before the rename of /run/part%[1]d.tmp (save.star:%[3]d).",
+				rank,
+				firstLine+1,
+				firstLine+2,
+			)
 			if result.Fix != expectedFix || result.Title != "data lost if rename persists before write (/out/part*)" {
 				t.Fatalf("title %q and fix %q, expected the fix %q", result.Title, result.Fix, expectedFix)
 			}
@@ -163,7 +184,10 @@ func TestIDSeparatesTheFunctionsOfTheLayerAtFault(t *testing.T) {
 	if result.ID != explainMissingFsync(t, g, task.Filesystem, second).ID {
 		t.Error("one server function has two file system findings")
 	}
-	if expected := "Call fsync on /part0.tmp after the write at offset 0 of /part0.tmp on storage (server.go:1)"; !strings.HasPrefix(result.Fix, expected) {
+	if expected := "Call fsync on /part0.tmp after the write at offset 0 of /part0.tmp on storage (server.go:1)"; !strings.HasPrefix(
+		result.Fix,
+		expected,
+	) {
 		t.Errorf("fix %q, expected the prefix %q", result.Fix, expected)
 	}
 }
@@ -210,7 +234,8 @@ func TestKindsOfCause(t *testing.T) {
 			return (test.in == NoNode || crash.Contains(test.in)) && (test.out == NoNode || !crash.Contains(test.out))
 		}
 		result := explainFailure(t, g, task.Application, fails, max(test.in, 0))
-		if strings.Split(result.Title, " (")[0] != "data lost "+test.title || !strings.Contains(result.Fix, test.fix) || !slices.Equal(result.CrashedServers, test.expectedCrashedServers) {
+		if strings.Split(result.Title, " (")[0] != "data lost "+test.title || !strings.Contains(result.Fix, test.fix) ||
+			!slices.Equal(result.CrashedServers, test.expectedCrashedServers) {
 			t.Errorf("title %q, fix %q and servers %q, expected %+v", result.Title, result.Fix, result.CrashedServers, test)
 		}
 	}

@@ -31,7 +31,11 @@ func formatFix(o ordering) string {
 	case o.first.event == nil:
 		return fmt.Sprintf("The initial disks fail until %s. Make recovery accept them, or move that call to the setup.", second)
 	case o.second.event == nil && o.kind == report.Atomicity:
-		return fmt.Sprintf("The failure starts with %s and remains when nothing is lost, so no sync removes it. Correct that call or %s.", first, o.describeRestartCode())
+		return fmt.Sprintf(
+			"The failure starts with %s and remains when nothing is lost, so no sync removes it. Correct that call or %s.",
+			first,
+			o.describeRestartCode(),
+		)
 	case o.kind == report.Atomicity && o.layer == task.Filesystem:
 		return formatRecoveryFix(o)
 	case o.kind == report.Atomicity:

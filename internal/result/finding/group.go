@@ -137,5 +137,8 @@ func listSufficientSyncs(g *persistence.Graph, layer task.Layer, cause Cause) []
 	if GetSyncName(call) != "fsync" {
 		syncedPath = path.Dir(cmp.Or(call.NewPath, call.Path))
 	}
-	return append(syncs, MissingSync{layer: layer, sites: GetSites(g, layer, cause.Second), isBefore: true, pathPattern: GetPathPattern(syncedPath)})
+	return append(
+		syncs,
+		MissingSync{layer: layer, sites: GetSites(g, layer, cause.Second), isBefore: true, pathPattern: GetPathPattern(syncedPath)},
+	)
 }

@@ -48,7 +48,15 @@ func DescribeJob(jobReport report.Report) string {
 	case jobReport.Status != report.Complete:
 		parts = append(parts, fmt.Sprintf("%s of %s crash states processed", FormatShare(states.GetReportedCount(), states.Total), total))
 	case !states.Failed.IsZero():
-		parts = append(parts, fmt.Sprintf("%s of %s crash states fail (%s)", formatFailedCount(jobReport, states.Failed), total, FormatShare(states.Failed, states.Total)))
+		parts = append(
+			parts,
+			fmt.Sprintf(
+				"%s of %s crash states fail (%s)",
+				formatFailedCount(jobReport, states.Failed),
+				total,
+				FormatShare(states.Failed, states.Total),
+			),
+		)
 	case states.Unexplorable.IsZero() && total == "1":
 		parts = append(parts, "its only crash state passes, because the trace changes no disk")
 	case states.Unexplorable.IsZero():
@@ -57,7 +65,10 @@ func DescribeJob(jobReport report.Report) string {
 		parts = append(parts, fmt.Sprintf("%s of %s crash states pass", FormatCount(states.Passed), total))
 	}
 	if !states.Unexplorable.IsZero() {
-		parts = append(parts, fmt.Sprintf("%s unexplorable (%s)", FormatCount(states.Unexplorable), FormatShare(states.Unexplorable, states.Total)))
+		parts = append(
+			parts,
+			fmt.Sprintf("%s unexplorable (%s)", FormatCount(states.Unexplorable), FormatShare(states.Unexplorable, states.Total)),
+		)
 	}
 	if len(jobReport.Findings) > 0 {
 		parts = append(parts, FormatQuantity(len(jobReport.Findings), "finding"))
@@ -92,7 +103,10 @@ func DescribeLimits(jobReport report.Report) []Field {
 		fields = append(fields, Field{"Unexplorable", DescribeUnexplorable(entry)})
 	}
 	if len(jobReport.Unexplorable) > 0 && triage.HasAllFindings(jobReport) {
-		fields = append(fields, Field{"Note", "The findings are complete; only their counts are lower bounds. Raise --tally-budget for exact counts."})
+		fields = append(
+			fields,
+			Field{"Note", "The findings are complete; only their counts are lower bounds. Raise --tally-budget for exact counts."},
+		)
 	}
 	return fields
 }
@@ -183,7 +197,12 @@ func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
 func describeOperation(role string, operation report.Operation) string {
 	text := fmt.Sprintf("%-9s %s", role, FormatCall(operation.Call, operation.Path, operation.Source))
 	if operation.Server != "" {
-		text += fmt.Sprintf("\n%-9s on %s: %s", "", EscapeText(operation.Server), FormatCall(operation.DiskCall, operation.DiskPath, operation.DiskSource))
+		text += fmt.Sprintf(
+			"\n%-9s on %s: %s",
+			"",
+			EscapeText(operation.Server),
+			FormatCall(operation.DiskCall, operation.DiskPath, operation.DiskSource),
+		)
 	}
 	return text
 }

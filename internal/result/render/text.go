@@ -85,7 +85,13 @@ func (w *textWriter) applyStyle(style, text string) string {
 
 func (w *textWriter) writeJob(jobReport report.Report) {
 	conclusion := w.batch.Risks.GetConclusion(jobReport)
-	fmt.Fprintf(w, "%s %s: %s\n", w.applyStyle(conclusionStyles[conclusion], strings.ToUpper(string(conclusion))), EscapeText(jobReport.Name), DescribeJob(jobReport))
+	fmt.Fprintf(
+		w,
+		"%s %s: %s\n",
+		w.applyStyle(conclusionStyles[conclusion], strings.ToUpper(string(conclusion))),
+		EscapeText(jobReport.Name),
+		DescribeJob(jobReport),
+	)
 	w.WriteString(FormatFields(DescribeReuse(jobReport)))
 	w.WriteString(FormatFields(DescribeLimits(jobReport)))
 	if w.mergesCoverage {

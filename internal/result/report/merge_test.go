@@ -106,7 +106,8 @@ func TestMergeKeepsTheSimplestWitness(t *testing.T) {
 		{ID: "x", Message: "process kill", Crash: &Crash{}, FailedStates: newSmallCount(2), Files: []string{"/a"}},
 	}})
 	actual := merged.Findings[0]
-	if len(merged.Findings) != 1 || actual.Message != "process kill" || actual.FailedStates.String() != "7" || !slices.Equal(actual.Files, []string{"/a", "/b"}) {
+	if len(merged.Findings) != 1 || actual.Message != "process kill" || actual.FailedStates.String() != "7" ||
+		!slices.Equal(actual.Files, []string{"/a", "/b"}) {
 		t.Errorf("findings = %s", encodeJSON(merged.Findings))
 	}
 }

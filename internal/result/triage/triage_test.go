@@ -29,12 +29,25 @@ func addUnexplorable(jobReport report.Report, reason string) report.Report {
 
 func TestCompareBatches(t *testing.T) {
 	earlier := []report.Report{
-		newReport("a", report.Complete, "known", "fixed", "partly"), newReport("missing", report.Complete, "partly"),
-		newReport("stopped", report.Complete, "stopped"), newReport("limited", report.Complete, "limited"), newReport("tally", report.Complete, "tally"),
+		newReport("a", report.Complete, "known", "fixed", "partly"),
+		newReport("missing", report.Complete, "partly"),
+		newReport(
+			"stopped",
+			report.Complete,
+			"stopped",
+		),
+		newReport("limited", report.Complete, "limited"),
+		newReport("tally", report.Complete, "tally"),
 	}
 	current := []report.Report{
-		newReport("b", report.Complete, "known", "new"), newReport("a", report.Complete, "known"), newReport("stopped", report.Incomplete),
-		addUnexplorable(newReport("limited", report.Complete), "run budget"), addUnexplorable(newReport("tally", report.Complete), report.TallyBudgetReason),
+		newReport("b", report.Complete, "known", "new"),
+		newReport("a", report.Complete, "known"),
+		newReport("stopped", report.Incomplete),
+		addUnexplorable(
+			newReport("limited", report.Complete),
+			"run budget",
+		),
+		addUnexplorable(newReport("tally", report.Complete), report.TallyBudgetReason),
 	}
 	expected := []Cause{
 		{ID: "new", Layer: "application", Change: New, Jobs: []string{"b"}},
