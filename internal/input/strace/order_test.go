@@ -154,12 +154,22 @@ func TestUnusableLogsAreErrors(t *testing.T) {
 		"1 sync() = 0\n2 sync() = 0\n":                                      "no traced call created it",
 		"1 io_uring_setup(8, {flags=0}) = 3\n":                              "io_uring_setup by strace: asynchronous I/O",
 		"1 unlink(\"`/a/f`\") = 0\n":                                        "untraced process",
-		"1 write(3<`socket:[7]`>, \"`x`\", 1) = 1\n":                        "cannot name the ends",
 		open + "1 write(3<`/a/f`>, \"`x`\"..., 9) = 9\n":                    "longer than the limit",
 		open + "1 splice(0<`pipe:[5]`>, NULL, 3<`/a/f`>, NULL, 1, 0) = 1\n": "neither traced nor an unchanged file",
 	} {
 		if _, err := modelLog(log); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error %v, expected %q", log, err, expected)
 		}
+	}
+}
+
+func TestUndecodedSocketFollowsEveryEarlierSend(t *testing.T) {
+	recorded, err := modelLog("1 fork() = 2\n1 mkdir(\"`/a/x`\", 0777) = 0\n1 write(3<TCP:[127.0.0.1:1->127.0.0.1:2]>, \"`x`\", 1) = 1\n" +
+		"2 read(4<`socket:[7]`>, \"`x`\", 1) = 1\n2 mkdir(\"`/b/y`\", 0777) = 0\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if pairs := listOrderedPairs(t, recorded); !slices.Equal(pairs, []string{"x<y"}) {
+		t.Errorf("ordered pairs %q, expected x<y", pairs)
 	}
 }

@@ -123,6 +123,8 @@ func parseLine(line string, lineNumber int, unfinished map[int]unfinishedCall) (
 
 // parseText fills c from "name(arguments) = result". It returns nil if no handler needs the call.
 func (c *call) parseText(text string) (*call, error) {
+	// Older versions of strace have no name for the protocol that newer kernels call UNIX-STREAM.
+	text = strings.ReplaceAll(text, "<(null):[", "<UNIX:[")
 	// With -xx, no string and no path contains a space.
 	resultIndex := strings.LastIndex(text, " = ")
 	if resultIndex < 0 {

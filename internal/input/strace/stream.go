@@ -78,11 +78,8 @@ func (m *model) sendBuffer(t *thread, c *call) {
 // sendBytes lets the readers of d observe the bytes that c transfers.
 func (m *model) sendBytes(t *thread, c *call, d descriptor) {
 	switch protocol := getProtocol(d.target); {
-	case protocol == "socket" && len(m.roots) > 1:
-		c.setError("strace cannot name the ends of %s, so events on different servers cannot be ordered; "+
-			"the kernel needs its socket diagnostics modules", d.target)
 	case protocol != "":
-		m.releaseChannel(t, protocolChannel(protocol))
+		m.releaseProtocol(t, protocol)
 	case d.isEventfd():
 		m.releaseChannel(t, eventfdChannel{d.description})
 	default:
@@ -102,6 +99,14 @@ func (m *model) sendBytes(t *thread, c *call, d descriptor) {
 	s.unread = append(s.unread, streamWrite{length, c.sentClock})
 }
 
+// unknownProtocol is that of a socket that strace cannot decode, as an old version cannot on a new kernel.
+const unknownProtocol, anyProtocol = "socket", "*"
+
+func (m *model) releaseProtocol(t *thread, protocol string) {
+	m.releaseChannel(t, protocolChannel(protocol))
+	m.releaseChannel(t, protocolChannel(anyProtocol))
+}
+
 // receiveBytes orders what t does next after the writes that gave it length bytes from d. A length of 0 is the end of the data.
 func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool) {
 	if s := m.findStream(d.target, false); s != nil {
@@ -116,8 +121,11 @@ func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool)
 		}
 	}
 	switch protocol := getProtocol(d.target); {
+	case protocol == unknownProtocol:
+		m.acquireChannel(t, protocolChannel(anyProtocol))
 	case protocol != "":
 		m.acquireChannel(t, protocolChannel(protocol))
+		m.acquireChannel(t, protocolChannel(unknownProtocol))
 	case d.isEventfd():
 		m.acquireChannel(t, eventfdChannel{d.description})
 	case d.target == "anon_inode:inotify":
@@ -195,7 +203,7 @@ func (m *model) spliceFromPipe(t *thread, c *call) {
 // closeStream lets the reader of what target sends observe the end of the data.
 func (m *model) closeStream(t *thread, target string) {
 	if protocol := getProtocol(target); protocol != "" {
-		m.releaseChannel(t, protocolChannel(protocol))
+		m.releaseProtocol(t, protocol)
 	}
 	if s := m.findStream(target, true); s != nil {
 		if s.closeClock == nil {
