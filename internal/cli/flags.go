@@ -119,7 +119,7 @@ type optionFlags struct{ job.Options }
 
 func (f *optionFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	addChoiceFlag(command, &f.Engine, "engine", []string{analysis.ClassEngine, analysis.ExplicitEngine}, "`ENGINE`: %s (default: classes, where the trace has a target)")
+	addChoiceFlag(command, &f.Engine, "engine", []string{analysis.ClassEngine, analysis.ExplicitEngine}, "`ENGINE`: %s (default: classes)")
 	flags.StringVar(&f.Contract, "contract", "", "a `CONTRACT` of the target; stripefs has commit (its default), close, strict and causal")
 	f.addBudgetFlags(command)
 	flags.BoolVar(&f.DisableSharedTable, "disable-shared-table", false, "do not share image verdicts between work units; only for measurements")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,7 +107,8 @@ func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOpti
 	config.SlotCount, config.UnitTimeout = options.slotCount, options.unitTimeout
 	config.CacheBytes, config.ScratchParent = options.cacheMebibytes<<20, options.scratchParent
 	if !options.isSandboxDisabled {
-		config.Sandbox = &sandbox.Limits{MemoryBytes: options.memoryMebibytes << 20, ScratchBytes: options.scratchMebibytes << 20, ReadablePaths: options.readablePaths}
+		config.Sandbox = &sandbox.Limits{MemoryBytes: options.memoryMebibytes << 20, ScratchBytes: options.scratchMebibytes << 20}
+		config.Sandbox.ReadablePaths = slices.Concat(options.readablePaths, sandbox.ListActiveEnvironments())
 	}
 	// Workers that share a machine must not each collect garbage on all its cores. The extra thread
 	// keeps heartbeats and shared table requests from waiting behind the units.

@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -62,17 +63,31 @@ type Runner struct {
 	updater        image.Updater
 
 	launcher protocol.Launcher
-	shell    *exec.Cmd
+	// server runs the checker once per byte of requests.
+	server   *exec.Cmd
 	cancel   context.CancelFunc
 	requests io.WriteCloser
 	replies  *bufio.Reader
 	stderr   strings.Builder
+
+	readReply func() (observer.Run, error)
+	lastRun   observer.Run
 }
 
 // Start returns a runner of the executable file content program. Images are built at
 // imageDirectory, which must be writable by the launcher's commands, as its parent must be.
-func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string) (_ *Runner, err error) {
+func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string) (*Runner, error) {
+	return startServer(ctx, launcher, program, imageDirectory, func(directory, imageDirectory string) []string {
+		return []string{"/bin/sh", "-c", shellScript, "sh", directory, imageDirectory}
+	})
+}
+
+// startServer starts the server whose command line getCommand returns for the runner's directory and the image directory.
+func startServer(
+	ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string, getCommand func(string, string) []string,
+) (_ *Runner, err error) {
 	r := &Runner{Timeout: DefaultTimeout, launcher: launcher}
+	r.readReply = r.readShellReply
 	ctx, r.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -100,20 +115,21 @@ func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imag
 	if err != nil {
 		return nil, err
 	}
-	shell := launcher.NewCommand(ctx, "/bin/sh", "-c", shellScript, "sh", directory, r.imageDirectory)
-	shell.Stderr, shell.WaitDelay = &r.stderr, time.Second
-	requests, err := shell.StdinPipe()
+	command := getCommand(directory, r.imageDirectory)
+	server := launcher.NewCommand(ctx, command[0], command[1:]...)
+	server.Stderr, server.WaitDelay = &r.stderr, time.Second
+	requests, err := server.StdinPipe()
 	if err != nil {
 		return nil, err
 	}
-	replies, err := shell.StdoutPipe()
+	replies, err := server.StdoutPipe()
 	if err != nil {
 		return nil, err
 	}
-	if err := shell.Start(); err != nil {
+	if err := server.Start(); err != nil {
 		return nil, err
 	}
-	r.shell, r.requests, r.replies = shell, requests, bufio.NewReader(replies)
+	r.server, r.requests, r.replies = server, requests, bufio.NewReader(replies)
 	return r, nil
 }
 
@@ -121,6 +137,7 @@ func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imag
 // returns nil if the checker passes. A checker that times out, is killed, lacks a program or may
 // have lacked space gives an error, never a verdict. After an error, only Close is valid.
 func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
+	r.updater.IsDirectoryUnchanged = !r.lastRun.HasModifiedImage
 	if err := r.updater.UpdateDirectory(r.imageParent, filepath.Base(r.imageDirectory), img); errors.Is(err, image.ErrLinkLeavesImage) {
 		return nil, &protocol.TargetError{Message: strings.ReplaceAll(err.Error(), r.imageDirectory, "IMAGE")}
 	} else if err != nil {
@@ -157,19 +174,24 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 // runProgram returns the checker's exit status.
 func (r *Runner) runProgram() (int, error) {
 	timer := time.AfterFunc(r.Timeout, r.cancel)
-	var reply string
 	_, err := io.WriteString(r.requests, "\n")
 	if err == nil {
-		reply, err = r.replies.ReadString('\n')
+		r.lastRun, err = r.readReply()
 	}
 	if !timer.Stop() {
 		return 0, fmt.Errorf("the checker did not finish within %v", r.Timeout)
 	}
 	if err != nil {
-		r.stopShell()
-		return 0, fmt.Errorf("the checker's shell stopped (%v): %.1000s", r.shell.ProcessState, strings.TrimSpace(r.stderr.String()))
+		r.stopServer()
+		return 0, fmt.Errorf("the process that starts the checker stopped (%v): %.1000s", r.server.ProcessState, strings.TrimSpace(r.stderr.String()))
 	}
-	return strconv.Atoi(strings.TrimSpace(reply))
+	return r.lastRun.Status, nil
+}
+
+func (r *Runner) readShellReply() (observer.Run, error) {
+	reply, readErr := r.replies.ReadString('\n')
+	status, err := strconv.Atoi(strings.TrimSpace(reply))
+	return observer.Run{Status: status, HasModifiedImage: true}, cmp.Or(readErr, err)
 }
 
 // readLog returns the end of the checker's output, without the paths that differ between runs.
@@ -192,18 +214,18 @@ func (r *Runner) readLog() (string, error) {
 	return strings.ToValidUTF8(text[max(len(text)-maxMessageLength, 0):], "?"), nil
 }
 
-func (r *Runner) stopShell() {
-	if r.shell.ProcessState == nil {
+func (r *Runner) stopServer() {
+	if r.server.ProcessState == nil {
 		_ = r.requests.Close() // The shell exits at the end of its input, with the times of its children.
-		_ = r.shell.Wait()     // The exit status stays in ProcessState.
+		_ = r.server.Wait()    // The exit status stays in ProcessState.
 	}
 }
 
 // Close ends the runner and returns the processor time of its checkers. It leaves the last image.
 func (r *Runner) Close() (cpuSeconds float64) {
-	if r.shell != nil {
-		r.stopShell()
-		cpuSeconds = (r.shell.ProcessState.UserTime() + r.shell.ProcessState.SystemTime()).Seconds()
+	if r.server != nil {
+		r.stopServer()
+		cpuSeconds = (r.server.ProcessState.UserTime() + r.server.ProcessState.SystemTime()).Seconds()
 	}
 	r.cancel()
 	if r.directory != nil {

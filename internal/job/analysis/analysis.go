@@ -2,6 +2,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit"
+	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -45,6 +47,8 @@ func listHandlers() []job.Handler {
 		newClassHandler(shardKind, (*classUnit).executeShard),
 		newClassHandler(totalKind, (*classUnit).executeTotal),
 		newClassHandler(joinKind, (*classUnit).executeJoin),
+		newClassHandler(checkerRunsKind, (*classUnit).executeCheckerRuns),
+		newClassHandler(checkerStepKind, (*classUnit).executeCheckerStep),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),
 	}
@@ -103,8 +107,10 @@ func SelectEngine(header trace.Header, spec job.Spec) (string, error) {
 	switch engine := spec.Options.Engine; {
 	case engine != "" && engine != ClassEngine && engine != ExplicitEngine:
 		return "", fmt.Errorf("engine %q is neither %q nor %q", engine, ClassEngine, ExplicitEngine)
+	case header.HasChecker && observer.IsSupported:
+		return cmp.Or(engine, ClassEngine), nil
 	case header.HasChecker && engine == ClassEngine:
-		return "", fmt.Errorf("a trace with a checker needs the engine %q", ExplicitEngine)
+		return "", fmt.Errorf("on %s, a trace with a checker needs the engine %q", runtime.GOARCH, ExplicitEngine)
 	case header.HasChecker:
 		return ExplicitEngine, nil
 	case header.Target == "":

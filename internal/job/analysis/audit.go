@@ -27,6 +27,9 @@ func (u *classUnit) startAuditor() (err error) {
 }
 
 func (u *classUnit) replayImage(request protocol.ReplayRequest) (protocol.ReplayResult, error) {
+	if u.replayWithChecker != nil {
+		return u.replayWithChecker(request)
+	}
 	if err := u.startAuditor(); err != nil {
 		return protocol.ReplayResult{}, err
 	}

@@ -55,6 +55,8 @@ type classUnit struct {
 	// auditor is the process that replays whole images. It is not the one that explored, so it has
 	// none of the memory that the exploration may have left in the target.
 	auditor *protocol.Client
+	// replayWithChecker replaces the auditor once the classes of the trace's checker are known.
+	replayWithChecker func(protocol.ReplayRequest) (protocol.ReplayResult, error)
 	// summary holds the confirmed findings and the statistics.
 	summary report.Summary
 }
@@ -118,6 +120,9 @@ func (u *classUnit) countShards() int {
 }
 
 func (u *classUnit) executeRoot() (job.Result, error) {
+	if u.spec.Target.IsZero() {
+		return u.joinShards(nil, tally.Precount{})
+	}
 	whole := shard{Index: 0, Count: 1}
 	partCount := u.countShards()
 	if partCount == 1 {
@@ -226,6 +231,9 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 
 // joinShards explains the classes of all shards, audits them with whole images, and then starts to count.
 func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (job.Result, error) {
+	if len(u.graph.Trace.Checker) > 0 && u.replayWithChecker == nil {
+		return u.runWithChecker(checkerState{Shards: shards, Precount: precount}, (*checkerUnit).continueSearch)
+	}
 	var explorations []explore.ExportedResult
 	var samples []sample
 	for _, explored := range shards {

@@ -11,6 +11,9 @@ import (
 // searchLifecycle adds the findings of restarts and second crashes to explanation, for the audit to confirm.
 // It reports whether the recovery entry point fails where the phases pass, which explains such samples.
 func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []sample) (isEntryPointFaulty bool, err error) {
+	if u.spec.Target.IsZero() {
+		return false, nil
+	}
 	var request protocol.LifecycleRequest
 	for _, category := range explanation.Categories {
 		if category.Finding == nil {

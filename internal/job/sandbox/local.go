@@ -54,6 +54,28 @@ func listInstallationPaths(directory string) []string {
 	return paths
 }
 
+// ListActiveEnvironments returns the prefixes of the conda and Python virtual environments on PATH.
+func ListActiveEnvironments() (prefixes []string) {
+	for _, directory := range filepath.SplitList(os.Getenv("PATH")) {
+		prefix := filepath.Dir(directory)
+		if filepath.IsAbs(prefix) && (pathExists(filepath.Join(prefix, "conda-meta")) || pathExists(filepath.Join(prefix, "pyvenv.cfg"))) {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
+}
+
+// formatSearchPath returns the default PATH of a sandbox: the bin directories of readablePaths, and then the system's.
+func formatSearchPath(readablePaths []string) string {
+	var directories []string
+	for _, path := range readablePaths {
+		if directory := filepath.Join(path, "bin"); pathExists(directory) {
+			directories = append(directories, directory)
+		}
+	}
+	return strings.Join(append(directories, "/usr/local/bin:/usr/bin:/bin"), ":")
+}
+
 func pathExists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil

@@ -30,6 +30,8 @@ const ExitAborted = 125
 
 const (
 	initProgramName = "crashcut-sandbox"
+	// ownProgramPath names the running program inside a sandbox too.
+	ownProgramPath = "/proc/self/exe"
 	// unprivilegedID is the user and group ID inside the sandbox.
 	unprivilegedID = 65534
 	// pipeCloseDelay bounds Wait when a process outside the command still holds its pipes.
@@ -64,12 +66,15 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 	if command.Err != nil {
 		return command
 	}
-	limits.ReadablePaths = append(append([]string{command.Path}, readablePaths...), limits.ReadablePaths...)
+	searchPath := formatSearchPath(limits.ReadablePaths)
+	if limits.ReadablePaths = slices.Concat(readablePaths, limits.ReadablePaths); command.Path != ownProgramPath {
+		limits.ReadablePaths = append(limits.ReadablePaths, command.Path)
+	}
 	encodedPolicy, err := json.Marshal(policy{Limits: limits, ScratchDirectory: scratchDirectory, UserID: os.Geteuid(), GroupID: os.Getegid()})
 	command.Args = append([]string{initProgramName, string(encodedPolicy), command.Path}, arguments...)
-	command.Path, command.Err = "/proc/self/exe", err
+	command.Path, command.Err = ownProgramPath, err
 	command.Env = []string{
-		"PATH=/usr/local/bin:/usr/bin:/bin", "LANG=C.UTF-8", "HOME=" + scratchDirectory, "TMPDIR=" + scratchDirectory,
+		"PATH=" + searchPath, "LANG=C.UTF-8", "HOME=" + scratchDirectory, "TMPDIR=" + scratchDirectory,
 		// A Go program keeps to the one core of its slot, and collects garbage before the limit.
 		"GOMAXPROCS=1", "GOMEMLIMIT=" + strconv.FormatInt(limits.MemoryBytes/4*3, 10),
 	}

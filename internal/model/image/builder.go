@@ -24,6 +24,8 @@ type Builder struct {
 	staleInodes []persistence.Inode
 	hasher      hasher
 	localStates localStates
+	// locations is nil until FindDependencies needs it.
+	locations *locationIndex
 }
 
 // NewBuilder returns a builder. It takes time linear in the size of g.

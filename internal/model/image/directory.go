@@ -29,13 +29,19 @@ const (
 // returns ErrLinkLeavesImage instead of creating one that leads out of the directory.
 // The zero Updater is ready for use, and is not safe for concurrent use.
 type Updater struct {
+	// IsDirectoryUnchanged states that the directory is as the last update, which succeeded, has left it.
+	// The next update then visits only the chunks in which the two images differ.
+	IsDirectoryUnchanged bool
+
 	image  *Image
 	source *memoryDisk
 	// root is the descriptor of source's directory.
 	root int
 	// firstPaths holds the path from root of each inode that is up to date.
-	firstPaths       map[persistence.Inode]string
-	expected, actual [chunkSize]byte
+	firstPaths map[persistence.Inode]string
+	// files holds the regular files of this update by server and first path, and previousFiles those of the last, if they are valid.
+	files, previousFiles map[[2]string]*inode
+	expected, actual     [chunkSize]byte
 }
 
 // UpdateDirectory makes the entry name of parent a directory that holds exactly one subdirectory
@@ -73,6 +79,9 @@ func (i *Image) WriteDirectory(directory string) error {
 }
 
 func (u *Updater) updateDisks(directory int, directoryPath string, image *Image) error {
+	if u.files, u.previousFiles = map[[2]string]*inode{}, u.files; !u.IsDirectoryUnchanged {
+		u.previousFiles = nil
+	}
 	for index := range image.disks {
 		u.image, u.source, u.firstPaths = image, &image.disks[index], map[persistence.Inode]string{}
 		if err := u.updateEntry(directory, u.source.name, u.source.root, "."); err != nil {
@@ -101,7 +110,13 @@ func (u *Updater) updateEntry(parent int, name string, id persistence.Inode, ent
 	case n.kind == disk.Symlink:
 		err = u.updateSymbolicLink(parent, name, n, entryPath)
 	default:
-		err = u.updateFile(parent, name, n)
+		key := [2]string{u.source.name, entryPath}
+		if previous := u.previousFiles[key]; previous != n {
+			err = u.updateFile(parent, name, n, previous)
+		}
+		if !n.isPrivate {
+			u.files[key] = n
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", entryPath, err)
@@ -260,8 +275,8 @@ func (u *Updater) removeEntry(parent int, name string) error {
 	return errors.Join(u.removeOtherEntries(directory, &inode{}), unix.Close(directory), unix.Unlinkat(parent, name, unix.AT_REMOVEDIR))
 }
 
-// updateFile writes the chunks in which a regular file differs from n.
-func (u *Updater) updateFile(parent int, name string, n *inode) error {
+// updateFile writes the chunks in which a regular file differs from n. previous is nil, or the content that it has.
+func (u *Updater) updateFile(parent int, name string, n, previous *inode) error {
 	descriptor, oldSize, err := u.openEntry(parent, name, unix.S_IFREG|fileMode, n)
 	if err != nil {
 		return err
@@ -276,6 +291,9 @@ func (u *Updater) updateFile(parent int, name string, n *inode) error {
 			offset = n.sectors[index].key
 		}
 		expected := u.expected[:min(chunkSize, n.size-offset)]
+		if offset < oldSize && previous != nil && slices.Equal(n.getChunkSectors(offset), previous.getChunkSectors(offset)) {
+			continue
+		}
 		n.readData(expected, offset, u.source.sectorSize)
 		if offset < oldSize {
 			if length, err := unix.Pread(descriptor, u.actual[:len(expected)], offset); err == nil && bytes.Equal(u.actual[:length], expected) {
@@ -294,4 +312,10 @@ func (u *Updater) updateFile(parent int, name string, n *inode) error {
 		return nil
 	}
 	return unix.Ftruncate(descriptor, n.size)
+}
+
+func (n *inode) getChunkSectors(offset int64) sortedMap[int64, *sector] {
+	first, _ := n.sectors.findKey(offset)
+	end, _ := n.sectors.findKey(offset + chunkSize)
+	return n.sectors[first:end]
 }

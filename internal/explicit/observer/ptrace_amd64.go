@@ -1,0 +1,248 @@
+package observer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	launcherArgument = "crashcut-launch"
+	exitNotFound     = 127
+	// maxTemplateOutputLength bounds what each run repeats of the output of a template.
+	maxTemplateOutputLength = 1 << 20
+
+	basicOptions = unix.PTRACE_O_TRACESECCOMP | unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_EXITKILL
+	allOptions   = basicOptions | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC
+	// returnSignal marks the stop at the return of a system call.
+	returnSignal = unix.SIGTRAP | 0x80
+	// instructionLength is that of the instruction syscall.
+	instructionLength = 2
+)
+
+// singleThreadEnvironment keeps numerical libraries from starting threads when they are loaded.
+var singleThreadEnvironment = []string{"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1"}
+
+type taskStatus struct {
+	id     int
+	status unix.WaitStatus
+}
+
+// tracer receives the status changes of all traced tasks.
+type tracer struct {
+	// deferred holds those that arrived during a wait for another task.
+	deferred []taskStatus
+}
+
+func receiveStatus() (next taskStatus, err error) {
+	for {
+		if next.id, err = unix.Wait4(-1, &next.status, unix.WALL, nil); !errors.Is(err, unix.EINTR) {
+			return next, err
+		}
+	}
+}
+
+func (t *tracer) waitForAnyTask() (next taskStatus, err error) {
+	if len(t.deferred) == 0 {
+		return receiveStatus()
+	}
+	next, t.deferred = t.deferred[0], t.deferred[1:]
+	return next, nil
+}
+
+// waitForTask reaps other tasks meanwhile, because the end of a leader is reported only after that of its threads.
+func (t *tracer) waitForTask(id int) (unix.WaitStatus, error) {
+	for {
+		if index := slices.IndexFunc(t.deferred, func(other taskStatus) bool { return other.id == id }); index >= 0 {
+			status := t.deferred[index].status
+			t.deferred = slices.Delete(t.deferred, index, index+1)
+			return status, nil
+		}
+		next, err := receiveStatus()
+		if err != nil {
+			return 0, err
+		}
+		t.deferred = append(t.deferred, next)
+	}
+}
+
+// stepTask resumes a task until its next event, or the return of its system call.
+func (t *tracer) stepTask(id int) (unix.WaitStatus, error) {
+	if err := unix.PtraceSyscall(id, 0); err != nil {
+		return 0, err
+	}
+	return t.waitForTask(id)
+}
+
+// completeCall resumes a task, and returns when its system call has.
+func (t *tracer) completeCall(id int) error {
+	status, err := t.stepTask(id)
+	if err != nil {
+		return err
+	}
+	if status.StopSignal() == returnSignal {
+		return unix.PtraceCont(id, 0)
+	}
+	t.deferred = append(t.deferred, taskStatus{id, status})
+	return nil
+}
+
+// resumeUntilCall resumes a template until the seccomp filter stops it. It discards signals.
+func (t *tracer) resumeUntilCall(id int) error {
+	for {
+		if err := unix.PtraceCont(id, 0); err != nil {
+			return err
+		}
+		if status, err := t.waitForTask(id); err != nil || status.TrapCause() == unix.PTRACE_EVENT_SECCOMP {
+			return err
+		}
+	}
+}
+
+// template is a process that stays stopped before a system call, which each of its forks then makes.
+type template struct {
+	pid       int
+	registers unix.PtraceRegs
+	// output is what the process has printed.
+	output []byte
+}
+
+// sharedMappingPattern matches a writable shared mapping in /proc/PID/maps.
+var sharedMappingPattern = regexp.MustCompile(`(?m)^\S+ .w.s `)
+
+// hasOnlyPrivateState reports whether the forks of a process would share nothing but log and /dev/null, and lose no child.
+func hasOnlyPrivateState(pid int, log *os.File) bool {
+	directory := fmt.Sprint("/proc/", pid)
+	descriptors, descriptorsErr := os.ReadDir(directory + "/fd")
+	mappings, mappingsErr := os.ReadFile(directory + "/maps")
+	logInfo, logErr := log.Stat()
+	children, _ := os.ReadFile(fmt.Sprint(directory, "/task/", pid, "/children")) // Some kernels lack the file.
+	if errors.Join(descriptorsErr, mappingsErr, logErr) != nil || len(children) > 0 || sharedMappingPattern.Match(mappings) {
+		return false
+	}
+	return !slices.ContainsFunc(descriptors, func(entry os.DirEntry) bool {
+		info, err := os.Stat(directory + "/fd/" + entry.Name())
+		return err != nil || !os.SameFile(info, logInfo) && info.Mode()&os.ModeCharDevice == 0
+	})
+}
+
+// startLauncher returns a template that is about to execute command under the seccomp filter.
+func (t *tracer) startLauncher(command []string, log *os.File) (*template, error) {
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		return nil, err
+	}
+	defer null.Close()
+	launcher := &template{}
+	launcher.pid, err = syscall.ForkExec(ProgramPath, append([]string{ProgramPath, launcherArgument}, command...), &syscall.ProcAttr{
+		Env: append(os.Environ(), singleThreadEnvironment...), Files: []uintptr{null.Fd(), log.Fd(), log.Fd()},
+		Sys: &syscall.SysProcAttr{Ptrace: true},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, err = t.waitForTask(launcher.pid); err == nil {
+		err = unix.PtraceSetOptions(launcher.pid, basicOptions) // The other threads of its Go runtime stay untraced.
+	}
+	for err == nil && launcher.registers.Orig_rax != unix.SYS_EXECVE {
+		err = errors.Join(t.resumeUntilCall(launcher.pid), unix.PtraceGetRegs(launcher.pid, &launcher.registers))
+	}
+	return launcher, errors.Join(err, unix.PtraceSetOptions(launcher.pid, allOptions))
+}
+
+// forkTemplate makes source call clone, and returns the ID of the running child, whose parent is this process.
+func (t *tracer) forkTemplate(source *template) (int, error) {
+	clone, restart := source.registers, source.registers
+	clone.Orig_rax, clone.Rdi, clone.Rsi = unix.SYS_CLONE, unix.CLONE_PARENT|uint64(unix.SIGCHLD), 0
+	restart.Rip, restart.Rax, restart.Orig_rax = restart.Rip-instructionLength, restart.Orig_rax, ^uint64(0)
+	var childID uint
+	for childID == 0 {
+		if err := unix.PtraceSetRegs(source.pid, &clone); err != nil {
+			return 0, err
+		}
+		status, err := t.stepTask(source.pid)
+		if err == nil && status.TrapCause() == unix.PTRACE_EVENT_FORK {
+			if childID, err = unix.PtraceGetEventMsg(source.pid); err == nil {
+				_, err = t.stepTask(source.pid)
+			}
+		} else if err == nil {
+			err = getCloneError(source.pid)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if err := errors.Join(unix.PtraceSetRegs(source.pid, &restart), t.resumeUntilCall(source.pid)); err != nil {
+			return 0, err
+		}
+	}
+	_, err := t.waitForTask(int(childID))
+	return int(childID), errors.Join(err, unix.PtraceSetRegs(int(childID), &restart), unix.PtraceCont(int(childID), 0))
+}
+
+// getCloneError returns the error of the clone that has failed in a task, or nil if a signal has interrupted it.
+func getCloneError(id int) error {
+	const restartCode = 513 // ERESTARTNOINTR
+	var registers unix.PtraceRegs
+	if err := unix.PtraceGetRegs(id, &registers); err != nil || -registers.Rax == restartCode {
+		return err
+	}
+	return syscall.Errno(-registers.Rax)
+}
+
+// launchChecker is the body of the launcher.
+func launchChecker(command []string) error {
+	arguments, argumentsErr := syscall.SlicePtrFromStrings(command)
+	environment, environmentErr := syscall.SlicePtrFromStrings(os.Environ())
+	message := []byte("the checker or its interpreter cannot be executed\n")
+	if err := errors.Join(argumentsErr, environmentErr, installFilter()); err != nil {
+		return err
+	}
+	executeOrExit(&arguments[0], &environment[0], message)
+	return nil
+}
+
+// executeOrExit continues in a fork that has only this thread, so it must not enter the Go scheduler.
+//
+//go:nosplit
+//go:norace
+func executeOrExit(arguments, environment **byte, message []byte) {
+	path := *arguments
+	_, _, _ = syscall.RawSyscall(unix.SYS_EXECVE,
+		uintptr(unsafe.Pointer(path)), uintptr(unsafe.Pointer(arguments)), uintptr(unsafe.Pointer(environment)))
+	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, 2, uintptr(unsafe.Pointer(unsafe.SliceData(message))), uintptr(len(message)))
+	_, _, _ = syscall.RawSyscall(unix.SYS_EXIT_GROUP, exitNotFound, 0, 0)
+}
+
+// installFilter makes this thread and its descendants stop at each call that has a handler, is newer
+// than lastKnownCall or uses another ABI.
+func installFilter() error {
+	const (
+		load, jumpIfEqual                = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
+		numberOffset, architectureOffset = 0, 4
+	)
+	stop := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_TRACE}
+	filter := []unix.SockFilter{
+		{Code: load, K: architectureOffset}, {Code: jumpIfEqual, K: unix.AUDIT_ARCH_X86_64, Jt: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_TRACE | foreignABIMessage},
+		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JGT, K: lastKnownCall, Jf: 1}, stop,
+	}
+	for number := range handlers {
+		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: uint32(number), Jf: 1}, stop)
+	}
+	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW})
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+		uintptr(unsafe.Pointer(&program))); errno != 0 {
+		return errno
+	}
+	return nil
+}

@@ -1,0 +1,253 @@
+package observer
+
+import (
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// IsSupported is whether the observer knows the system calls and registers of this architecture.
+const IsSupported = true
+
+const exitSignalBase = 128
+
+// init takes over an observer or a launcher process, in test binaries too.
+func init() {
+	var err error
+	switch {
+	case len(os.Args) == 6 && os.Args[1] == observerArgument:
+		runtime.LockOSThread() // A tracer is a thread.
+		err = serveRuns(os.Args[2:5], os.Args[5])
+	case len(os.Args) > 2 && os.Args[1] == launcherArgument:
+		runtime.LockOSThread()
+		err = launchChecker(os.Args[2:])
+	default:
+		return
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "observer:", err)
+		syscall.Exit(1)
+	}
+	syscall.Exit(0)
+}
+
+// server runs one checker repeatedly.
+type server struct {
+	tracer
+	imageDirectory, outputPath string
+	log                        *os.File
+	// launcher is about to execute the checker. warmed is nil, or a checker that is about to touch its inputs.
+	launcher, warmed *template
+}
+
+func serveRuns(command []string, logPath string) (err error) {
+	s := &server{outputPath: command[2]}
+	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
+	if err != nil {
+		return err
+	}
+	s.imageDirectory = filepath.Join(parent, filepath.Base(command[1]))
+	// The checker inherits no descriptor of the user's shell.
+	descriptors, err := os.ReadDir("/proc/self/fd")
+	if err != nil {
+		return err
+	}
+	for _, entry := range descriptors {
+		if descriptor, err := strconv.Atoi(entry.Name()); err == nil {
+			unix.CloseOnExec(descriptor)
+		}
+	}
+	if s.log, err = os.OpenFile(logPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return err
+	}
+	if s.launcher, err = s.startLauncher(command, s.log); err != nil {
+		return fmt.Errorf("start the checker under ptrace (--engine explicit does not need it): %w", err)
+	}
+	defer func() {
+		// Their processor time counts as the observer's only once it has reaped them.
+		for _, suspended := range []*template{s.launcher, s.warmed} {
+			if suspended != nil && unix.Kill(suspended.pid, unix.SIGKILL) == nil {
+				_, _ = s.waitForTask(suspended.pid)
+			}
+		}
+	}()
+	replies := gob.NewEncoder(os.Stdout)
+	for {
+		if _, err := os.Stdin.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		result, err := s.runChecker()
+		if err == nil {
+			err = replies.Encode(result)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// execution is the state of one run.
+type execution struct {
+	*server
+	*inputs
+	rootID int
+	root   *process
+	// tasks maps the ID of each live thread to its process.
+	tasks map[int]*process
+	// earlyTasks have stopped before their creator reported them.
+	earlyTasks map[int]bool
+	// hasSideEffect is whether the checker has done something that a fork would not repeat.
+	hasSideEffect, asksForFork bool
+}
+
+func (s *server) runChecker() (Run, error) {
+	e := &execution{server: s, root: &process{}, earlyTasks: map[int]bool{}}
+	var err error
+	if e.inputs, err = indexInputs(s.imageDirectory, s.outputPath); err != nil {
+		return Run{}, err
+	}
+	defer e.releaseInodes()
+	defer s.pinToCurrentCore()()
+	if err := e.forkRoot(); err != nil {
+		return Run{}, err
+	}
+	var rootStatus unix.WaitStatus
+	for len(e.tasks) > 0 {
+		stop, err := s.waitForAnyTask()
+		switch {
+		case err != nil:
+		case stop.status.Stopped() && e.tasks[e.rootID] == nil:
+			err = unix.Kill(stop.id, unix.SIGKILL)
+		case stop.status.Stopped():
+			err = e.handleStop(stop)
+		case stop.id == e.rootID:
+			rootStatus = stop.status
+			delete(e.tasks, stop.id)
+			for id := range e.tasks {
+				_ = unix.Kill(id, unix.SIGKILL) // It may have ended.
+			}
+		default:
+			delete(e.tasks, stop.id)
+		}
+		if err != nil && !errors.Is(err, unix.ESRCH) { // A stopped task can be killed at any time.
+			return Run{}, err
+		}
+	}
+	result := Run{Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified}
+	if rootStatus.Signaled() {
+		result.Status = exitSignalBase + int(rootStatus.Signal())
+	}
+	return result, nil
+}
+
+// pinToCurrentCore keeps the observer and the next checker on one core, until the result is called. They never run
+// at the same time, and a wake-up on another core would take longer than most system calls. Errors only cost time.
+func (s *server) pinToCurrentCore() (unpin func()) {
+	var permitted, current unix.CPUSet
+	var core uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
+	current.Set(int(core))
+	_ = errors.Join(unix.SchedGetaffinity(0, &permitted), unix.SchedSetaffinity(0, &current),
+		unix.SchedSetaffinity(cmp.Or(s.warmed, s.launcher).pid, &current))
+	return func() { _ = unix.SchedSetaffinity(0, &permitted) }
+}
+
+// forkRoot starts the checker's first process from the most advanced template.
+func (e *execution) forkRoot() (err error) {
+	source := cmp.Or(e.warmed, e.launcher)
+	if err := e.log.Truncate(0); err != nil {
+		return err
+	}
+	if _, err := e.log.Write(source.output); err != nil {
+		return err
+	}
+	if e.rootID, err = e.forkTemplate(source); err != nil {
+		return fmt.Errorf("fork the checker: %s", err.Error()) // ESRCH is fatal here, so it is not wrapped.
+	}
+	e.tasks = map[int]*process{e.rootID: e.root}
+	return nil
+}
+
+// handleStop resumes a task, unless it is unknown or becomes a template.
+func (e *execution) handleStop(stop taskStatus) error {
+	owner := e.tasks[stop.id]
+	if owner == nil {
+		e.earlyTasks[stop.id] = true
+		return nil
+	}
+	switch event := stop.status.TrapCause(); event {
+	case unix.PTRACE_EVENT_SECCOMP:
+		return e.handleCall(stop.id, owner)
+	case unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK, unix.PTRACE_EVENT_CLONE, unix.PTRACE_EVENT_EXEC:
+		otherID, err := unix.PtraceGetEventMsg(stop.id)
+		if err == nil && event != unix.PTRACE_EVENT_EXEC {
+			err = e.addTask(stop.id, int(otherID))
+		} else if int(otherID) != stop.id {
+			delete(e.tasks, int(otherID)) // A thread that calls execve takes the ID of its group's leader.
+		}
+		return errors.Join(err, unix.PtraceCont(stop.id, 0))
+	}
+	if stop.status.StopSignal() == unix.SIGPIPE {
+		owner.isInterrupted = true
+	}
+	return unix.PtraceCont(stop.id, int(stop.status.StopSignal()))
+}
+
+// addTask registers and starts a new thread or process.
+func (e *execution) addTask(creatorID, id int) error {
+	owner := e.tasks[creatorID]
+	if unix.Access(fmt.Sprintf("/proc/%d/task/%d", creatorID, id), unix.F_OK) == nil {
+		owner.hasThreads = true
+	} else {
+		owner = owner.addChild()
+	}
+	e.tasks[id] = owner
+	if !e.earlyTasks[id] {
+		if status, err := e.waitForTask(id); err != nil || !status.Stopped() {
+			delete(e.tasks, id)
+			return err
+		}
+	}
+	delete(e.earlyTasks, id)
+	return unix.PtraceCont(id, 0)
+}
+
+// handleCall records the accesses of the system call that a task is about to make.
+func (e *execution) handleCall(id int, owner *process) error {
+	c := &call{execution: e, taskID: id, owner: owner}
+	if err := unix.PtraceGetRegs(id, &c.registers); err != nil {
+		return err
+	}
+	wasTouched := e.isTouched
+	c.recordAccesses()
+	if e.warmed == nil && !wasTouched && id == e.rootID && (e.asksForFork || e.isTouched && e.canForkRoot()) {
+		output, err := io.ReadAll(io.NewSectionReader(e.log, 0, maxTemplateOutputLength))
+		if err != nil {
+			return err
+		}
+		e.warmed, e.root = &template{pid: id, registers: c.registers, output: output}, &process{}
+		return e.forkRoot()
+	}
+	if c.usesPosition {
+		// No other task that shares the file position starts a read before this one has returned.
+		return e.completeCall(id)
+	}
+	return unix.PtraceCont(id, 0)
+}
+
+// canForkRoot reports whether a fork of the first process behaves as a new checker would at this point.
+func (e *execution) canForkRoot() bool {
+	return !e.hasSideEffect && len(e.tasks) == 1 && hasOnlyPrivateState(e.rootID, e.log)
+}

@@ -1,0 +1,17 @@
+// Package readset finds the classes of a checker that is an ordinary program. It is a generational search, as in
+// concolic testing, whose path conditions come from the system calls of the checker.
+//
+// A region is a cube: the (cut, state) pairs that have some nodes and lack others. The checker runs on the largest
+// pair of a region. Its read set depends on a few nodes, and its verdict holds in the class of all pairs that agree on
+// those. If n1 to nk are the nodes that the class needs and the region leaves open, the rest of the region is the k
+// disjoint regions "n1 to n(i-1) are in, and ni is out". The search is complete when no region is left.
+//
+// A program that writes, syncs and renames a file needs three runs at any size. The first sees the new name, whose
+// node implies all data. The other two lack the rename, once as a call and once as a micro-operation.
+//
+// The level of a region is the least number of micro-operations that one of its pairs has lost. Regions run in the order
+// of their levels. If the budget ends the search, probes crash at and lose each kind of call, wherever it occurs.
+//
+// Runs happen in rounds, whose contents depend only on the results of earlier rounds. Measured times decide only how
+// a round is divided into work units.
+package readset

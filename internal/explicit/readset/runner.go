@@ -1,0 +1,251 @@
+package readset
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/explicit/checker"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// nodesPerCost is the number of dependencies that cost as much as the rest of a run.
+const nodesPerCost = 4096
+
+// Source gives the files that a checker sees. An *image.Builder is one.
+type Source interface {
+	// Build returns nil for a pair that has no files to check.
+	Build(pair persistence.Set) *image.Image
+	// Hash is equal for two pairs only if their files are.
+	Hash(pair persistence.Set) digest.Hash
+	FindDependencies(pair persistence.Set, accesses []image.Access) image.Dependencies
+}
+
+// Timing is the measured cost of a checker.
+type Timing struct {
+	// Start is the time of a runner's first run, and Total that of its RunCount later ones.
+	Start, Total time.Duration
+	RunCount     int64
+}
+
+// MergeTiming returns the timing of two runners together.
+func (t Timing) MergeTiming(other Timing) Timing {
+	return Timing{min(cmp.Or(t.Start, other.Start), cmp.Or(other.Start, t.Start)), t.Total + other.Total, t.RunCount + other.RunCount}
+}
+
+// GetRunTime returns the positive mean time of a run.
+func (t Timing) GetRunTime() time.Duration {
+	if t.RunCount == 0 {
+		return t.Start + 1
+	}
+	return t.Total/time.Duration(t.RunCount) + 1
+}
+
+// GetStartTime returns the time that only a runner's first run takes.
+func (t Timing) GetStartTime() time.Duration { return max(t.Start-t.GetRunTime(), 0) }
+
+// Runner runs the checker of one trace within one work unit. It is not safe for concurrent use.
+type Runner struct {
+	Timing Timing
+	// ReplayCount is the number of runs that the shared table did not save.
+	ReplayCount int64
+
+	graph       *persistence.Graph
+	source      Source
+	spec        job.Spec
+	environment job.Environment
+	marks       []persistence.Node
+	class       *persistence.Class
+	checker     *checker.Runner
+}
+
+// NewRunner returns a runner that starts the checker at its first use.
+func NewRunner(g *persistence.Graph, source Source, spec job.Spec, environment job.Environment) *Runner {
+	return &Runner{graph: g, source: source, spec: spec, environment: environment, marks: checker.ListMarks(g), class: g.NewClass()}
+}
+
+// Close ends the checker's processes, and returns the processor time that they used.
+func (r *Runner) Close() (cpuSeconds float64) {
+	if r.checker == nil {
+		return 0
+	}
+	return r.checker.Close()
+}
+
+// outcome is what the shared table holds for one image and output.
+type outcome struct {
+	Failure  *task.Failure
+	Accesses []image.Access
+}
+
+// maxSharedOutcomeLength bounds an entry of the shared table.
+const maxSharedOutcomeLength = 32 << 10
+
+// CheckPair returns the failure of one pair, or nil.
+func (r *Runner) CheckPair(ctx context.Context, pair persistence.Set) (*task.Failure, error) {
+	result, err := r.getOutcome(ctx, pair)
+	return result.Failure, err
+}
+
+// getOutcome runs the checker, unless some unit of the job has run it on equal files and output.
+func (r *Runner) getOutcome(ctx context.Context, pair persistence.Set) (result outcome, err error) {
+	output := checker.AppendOutput(nil, r.graph, r.marks, pair)
+	if r.spec.Options.DisableSharedTable {
+		return r.runChecker(ctx, pair, output)
+	}
+	imageHash := r.source.Hash(pair)
+	keys := []digest.Hash{digest.HashBytes(slices.Concat([]byte("crashcut-read-set 1"), r.spec.Trace[:], r.spec.Target[:], imageHash[:], output))}
+	if value := r.environment.Exchange(ctx, job.TableRequest{Keys: keys})[0]; value != nil && codec.Unmarshal(value, &result) == nil {
+		return result, nil
+	}
+	if result, err = r.runChecker(ctx, pair, output); err != nil {
+		return result, err
+	}
+	if value := codec.MustMarshal(result); len(value) <= maxSharedOutcomeLength {
+		r.environment.Exchange(ctx, job.TableRequest{StoredKeys: keys, StoredValues: [][]byte{value}})
+	}
+	return result, nil
+}
+
+func (r *Runner) runChecker(ctx context.Context, pair persistence.Set, output []byte) (result outcome, err error) {
+	files := r.source.Build(pair)
+	if files == nil {
+		return result, nil
+	}
+	if r.checker == nil {
+		defer func(start time.Time) { r.Timing.Start = time.Since(start) }(time.Now())
+		if r.checker, err = checker.StartObserved(ctx, r.environment, r.graph.Trace.Checker, r.environment.GetScratchDirectory()); err != nil {
+			return result, err
+		}
+	}
+	r.ReplayCount++
+	result.Failure, err = r.checker.Run(files, output)
+	result.Accesses = r.checker.GetAccesses()
+	return result, err
+}
+
+// RunRequests runs the leading requests of s.Round[first:end] until deadline, and at least one.
+func (r *Runner) RunRequests(ctx context.Context, s *Search, first, end int, deadline time.Time) ([]Run, error) {
+	var runs []Run
+	for _, request := range s.Round[first:end] {
+		start, isStarted := time.Now(), r.checker != nil
+		if len(runs) > 0 && start.After(deadline) {
+			break
+		}
+		run, err := r.runRequest(ctx, s, request)
+		if err != nil {
+			return nil, err
+		}
+		if runs = append(runs, run); isStarted {
+			r.Timing.Total += time.Since(start)
+			r.Timing.RunCount++
+		}
+	}
+	return runs, nil
+}
+
+func (r *Runner) runRequest(ctx context.Context, s *Search, request Request) (Run, error) {
+	var included, excluded []persistence.Node
+	excludedSet := r.graph.NewSet()
+	for ancestor := request; ancestor.Parent != noParent; ancestor = s.Runs[ancestor.Parent].Request {
+		splits := s.Runs[ancestor.Parent].Splits
+		included, excluded = append(included, splits[:ancestor.Split]...), append(excluded, splits[ancestor.Split])
+		excludedSet.Add(splits[ancestor.Split])
+	}
+	pair := buildLargestPair(r.graph, excludedSet)
+	if request.Probe != nil {
+		pair = request.Probe.buildPair(r.graph)
+	}
+	result, err := r.getOutcome(ctx, pair)
+	if err != nil {
+		return Run{}, err
+	}
+	dependencies := r.findDependencies(pair, result.Accesses)
+	run := Run{Request: request}
+	if result.Failure != nil {
+		run.Damage = result.Failure.Damage
+	}
+	run.In, run.Out = r.reduceDependencies(dependencies)
+	if request.Probe == nil {
+		run.Splits, run.Levels = r.splitRegion(included, excluded, dependencies.In)
+	}
+	sectorCount := 0
+	for _, node := range dependencies.In {
+		if effects := r.graph.GetEffects(node); len(effects) > 0 && effects[0].Kind == persistence.SetSector {
+			sectorCount++
+		}
+	}
+	run.Cost = 1 + int64(sectorCount+len(run.Splits))/nodesPerCost
+	return run, nil
+}
+
+// findDependencies puts the marks first, because each of them implies all that was synced before it.
+func (r *Runner) findDependencies(pair persistence.Set, accesses []image.Access) image.Dependencies {
+	var output image.Dependencies
+	if slices.Contains(accesses, image.Access{Kind: image.OutputAccess}) {
+		for _, mark := range r.marks {
+			if pair.Contains(mark) {
+				output.In = append(output.In, mark)
+			} else {
+				output.Out = append(output.Out, mark)
+			}
+		}
+	}
+	files := r.source.FindDependencies(pair, accesses)
+	return image.Dependencies{In: append(output.In, files.In...), Out: append(output.Out, files.Out...)}
+}
+
+// reduceDependencies returns the maximal nodes of dependencies.In and the minimal ones of dependencies.Out.
+func (r *Runner) reduceDependencies(dependencies image.Dependencies) (in, out []persistence.Node) {
+	defer r.class.Undo(0)
+	for _, node := range slices.Backward(slices.Sorted(slices.Values(dependencies.In))) {
+		if r.class.GetValue(node) == persistence.Undecided && r.class.Include(node) {
+			in = append(in, node)
+		}
+	}
+	for _, node := range slices.Sorted(slices.Values(dependencies.Out)) {
+		if r.class.GetValue(node) == persistence.Undecided && r.class.Exclude(node) {
+			out = append(out, node)
+		}
+	}
+	return in, out
+}
+
+// splitRegion returns the nodes of required that a region leaves open, and the level of the part that first lacks each.
+// A micro-operation follows its event, so that the crashes before a call are apart from those that lose a part of it.
+func (r *Runner) splitRegion(included, excluded, required []persistence.Node) (splits []persistence.Node, levels []uint8) {
+	defer r.class.Undo(0)
+	g := r.graph
+	for _, node := range included {
+		r.class.Include(node)
+	}
+	slices.Sort(excluded)
+	excluded = slices.DeleteFunc(excluded, func(node persistence.Node) bool {
+		return r.class.GetValue(node) != persistence.Undecided || !r.class.Exclude(node)
+	})
+	isLost := func(node persistence.Node) bool {
+		return g.IsPersist(node) && r.class.GetValue(g.GetEventNode(g.GetEvent(node))) == persistence.In
+	}
+	for _, node := range required {
+		for _, split := range [...]persistence.Node{g.GetEventNode(g.GetEvent(node)), node} {
+			if r.class.GetValue(split) != persistence.Undecided {
+				continue
+			}
+			level := 0
+			for _, other := range append(excluded, split) {
+				if isLost(other) && (other == split || !g.Precedes(split, other)) {
+					level++
+				}
+			}
+			splits, levels = append(splits, split), append(levels, uint8(min(level, maxLevel)))
+			r.class.Include(split)
+		}
+	}
+	return splits, levels
+}

@@ -1,0 +1,254 @@
+package analysis
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/count/tally"
+	"lakemoor.example/crashcut/internal/explicit/checker"
+	"lakemoor.example/crashcut/internal/explicit/readset"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+const (
+	// checkerRunsKind runs a part of a round. checkerStepKind joins those parts, and plans the next round or explains.
+	checkerRunsKind job.Kind[checkerRuns] = "checker-runs"
+	checkerStepKind job.Kind[digest.Hash] = "checker-step"
+)
+
+const (
+	// checkerUnitTime is the time after which a unit starts no further run, and leaves the rest to other units.
+	checkerUnitTime = 20 * time.Second
+	// minCheckerUnitTime is the least work for which another unit pays.
+	minCheckerUnitTime = 200 * time.Millisecond
+	// measuredRunCount is the number of runs, after the first, whose times decide the first division of a round.
+	measuredRunCount = 2
+	// maxCheckerPartCount bounds the children of one unit.
+	maxCheckerPartCount = 256
+)
+
+// checkerState is the blob that passes from one step of a job with a checker to the next.
+type checkerState struct {
+	Search readset.Search
+	Timing readset.Timing
+	// Shards and Precount are the results of the target, if the trace has one.
+	Shards   []shardResult
+	Precount tally.Precount
+	// Replays holds the whole images of the explanation and the audit so far, by the hash of the request.
+	Replays map[digest.Hash]protocol.ReplayResult
+}
+
+// checkerRuns selects the requests from First up to End in the round of a checkerState.
+type checkerRuns struct {
+	State      digest.Hash
+	First, End int
+}
+
+type checkerOutput struct {
+	First  int
+	Runs   []readset.Run
+	Timing readset.Timing
+}
+
+// checkerUnit is a classUnit that runs the trace's checker.
+type checkerUnit struct {
+	*classUnit
+	checkerState
+	// graphWithData is graph with the content of the writes.
+	graphWithData *persistence.Graph
+	runner        *readset.Runner
+	deadline      time.Time
+	// hasProgressed is whether the unit has added a run or a replay to the state.
+	hasProgressed bool
+}
+
+var errUnitDeadline = errors.New("the unit has reached its deadline")
+
+func (u *classUnit) loadValue(hash digest.Hash, value any) error {
+	encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
+	if err != nil {
+		return err
+	}
+	return codec.Unmarshal(encoded, value)
+}
+
+// runWithChecker calls execute with a checkerUnit in state.
+func (u *classUnit) runWithChecker(state checkerState, execute func(*checkerUnit) (job.Result, error)) (result job.Result, err error) {
+	c := &checkerUnit{classUnit: u, checkerState: state, deadline: time.Now().Add(checkerUnitTime)}
+	if c.graphWithData, err = graphs.getGraph(u.spec.Trace, u.tracePath); err != nil {
+		return describeInputError(err)
+	}
+	c.runner = readset.NewRunner(c.graphWithData, image.NewBuilder(c.graphWithData), u.spec, u.environment)
+	defer func() {
+		u.summary.Statistics.CPUSeconds += c.runner.Close()
+		u.summary.Statistics.ReplayCount += c.runner.ReplayCount
+	}()
+	return execute(c)
+}
+
+func (u *classUnit) executeCheckerRuns(part checkerRuns) (job.Result, error) {
+	var state checkerState
+	if err := u.loadValue(part.State, &state); err != nil {
+		return job.Result{}, err
+	}
+	return u.runWithChecker(state, func(c *checkerUnit) (job.Result, error) {
+		runs, err := c.runner.RunRequests(u.ctx, &c.Search, part.First, part.End, c.deadline)
+		if err != nil {
+			return job.Result{}, err
+		}
+		hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(checkerOutput{part.First, runs, c.runner.Timing}))
+		part.First += len(runs)
+		return job.Result{Outputs: []digest.Hash{hash}, Children: c.splitRuns(part, len(runs)/2+1)}, err
+	})
+}
+
+func (u *classUnit) executeCheckerStep(stateHash digest.Hash) (job.Result, error) {
+	var state checkerState
+	if err := u.loadValue(stateHash, &state); err != nil {
+		return job.Result{}, err
+	}
+	var outputs []checkerOutput
+	for _, hash := range u.blobs {
+		if !slices.Contains(state.listBlobs(stateHash), hash) {
+			outputs = append(outputs, checkerOutput{})
+			if err := u.loadValue(hash, &outputs[len(outputs)-1]); err != nil {
+				return job.Result{}, err
+			}
+		}
+	}
+	slices.SortFunc(outputs, func(a, b checkerOutput) int { return cmp.Compare(a.First, b.First) })
+	var runs []readset.Run
+	for _, output := range outputs {
+		runs, state.Timing = append(runs, output.Runs...), state.Timing.MergeTiming(output.Timing)
+	}
+	if len(runs) != len(state.Search.Round) {
+		return job.Result{Error: fmt.Sprintf("a round has %d runs of the checker, expected %d", len(runs), len(state.Search.Round))}, nil
+	}
+	state.Search.AddRuns(runs)
+	return u.runWithChecker(state, (*checkerUnit).continueSearch)
+}
+
+// listBlobs returns the blobs that a unit reads if s is stored as stateHash.
+func (s *checkerState) listBlobs(stateHash digest.Hash) []digest.Hash {
+	return []digest.Hash{stateHash}
+}
+
+func (c *checkerUnit) splitRuns(whole checkerRuns, partLength int) (units []job.Unit) {
+	partLength = max(partLength, (whole.End-whole.First)/maxCheckerPartCount+1)
+	for first := whole.First; first < whole.End; first += partLength {
+		part := checkerRuns{whole.State, first, min(first+partLength, whole.End)}
+		units = append(units, checkerRunsKind.NewUnit(part, c.listBlobs(whole.State)...))
+	}
+	return units
+}
+
+// continueSearch runs small rounds itself, and leaves the first large one to other units.
+func (c *checkerUnit) continueSearch() (job.Result, error) {
+	for {
+		if c.Search.PlanRound(c.graphWithData, c.spec.Options); len(c.Search.Round) == 0 {
+			return c.explainSearch()
+		}
+		// A unit spends at most a fifth of its time on starting the checker.
+		timing := c.Timing.MergeTiming(c.runner.Timing)
+		partLength := int(max(4*timing.GetStartTime(), minCheckerUnitTime)/timing.GetRunTime()) + 1
+		runCount := len(c.Search.Round)
+		if timing.RunCount < measuredRunCount {
+			runCount = 1
+		}
+		if runCount > partLength*3/2 || c.isPastDeadline() {
+			return c.storeState(partLength)
+		}
+		runs, err := c.runner.RunRequests(c.ctx, &c.Search, 0, runCount, c.deadline)
+		if err != nil {
+			return job.Result{}, err
+		}
+		c.Search.AddRuns(runs)
+		c.hasProgressed = true
+	}
+}
+
+func (c *checkerUnit) isPastDeadline() bool { return c.hasProgressed && time.Now().After(c.deadline) }
+
+// storeState returns the units that run the current round in parts of partLength, and then continue.
+func (c *checkerUnit) storeState(partLength int) (job.Result, error) {
+	c.Timing = c.Timing.MergeTiming(c.runner.Timing)
+	hash, err := c.environment.PutBlob(c.ctx, codec.MustMarshal(c.checkerState))
+	step := checkerStepKind.NewUnit(hash, c.listBlobs(hash)...)
+	if len(c.Search.Round) == 0 {
+		return job.Result{Children: []job.Unit{step}}, err
+	}
+	return job.Result{Children: c.splitRuns(checkerRuns{hash, 0, len(c.Search.Round)}, partLength), Join: &step}, err
+}
+
+// explainSearch joins the classes of the checker with those of the target. The explanation is deterministic, so a
+// unit that reaches its deadline stores its replays, and the next one repeats it up to that point without any.
+func (c *checkerUnit) explainSearch() (job.Result, error) {
+	table := guard.NewTable(c.graph)
+	classes := c.Search.GetClasses(table, c.spec.Options)
+	pairs := explain.SelectSamples(table, classes.SampledPaths, 0, 1)
+	shards := slices.Clone(c.Shards)
+	for index := range shards {
+		for _, s := range shards[index].Samples {
+			if len(s.Verdict.Failures) > 0 {
+				pairs = append(pairs, s.Pair)
+			}
+		}
+		shards[index].Samples = nil // They lack the checker's verdict.
+	}
+	c.replayWithChecker = c.replayOnce
+	samples, err := c.replaySamples(pairs)
+	if err == nil { // One sample runs the checker as a user does, without the observer.
+		samples[0].Verdict, err = c.replayOnDisk(samples[0].Pair, nil)
+	}
+	var result job.Result
+	if err == nil {
+		result, err = c.joinShards(append(shards, shardResult{Exploration: classes.Export(table), Samples: samples}), c.Precount)
+	}
+	if errors.Is(err, errUnitDeadline) {
+		c.summary.Findings, c.summary.Coverage = nil, nil
+		return c.storeState(0)
+	}
+	c.summary.Statistics.RunCount += int64(len(c.Search.Runs))
+	return result, err
+}
+
+// replayOnce returns the verdict of a whole image, from c.Replays if possible.
+func (c *checkerUnit) replayOnce(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	key := digest.HashBytes(codec.MustMarshal([]any{request.Set, request.Restart, request.Directory != ""}))
+	if known, isKnown := c.Replays[key]; isKnown {
+		return known, nil
+	}
+	if c.isPastDeadline() {
+		return result, errUnitDeadline
+	}
+	if result, err = c.replayRequest(request); err != nil {
+		return result, err
+	}
+	if c.Replays == nil {
+		c.Replays = map[digest.Hash]protocol.ReplayResult{}
+	}
+	c.Replays[key], c.hasProgressed = result, true
+	return result, nil
+}
+
+func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	if request.Directory != "" {
+		c.summary.Statistics.ReplayCount++
+		return checker.Replay(c.ctx, c.environment, c.graphWithData, request.Set, request.Directory)
+	}
+	failure, err := c.runner.CheckPair(c.ctx, request.Set)
+	if failure != nil {
+		result.Failures = append(result.Failures, *failure)
+	}
+	return result, err
+}
