@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -68,6 +69,9 @@ func selectPattern(o ordering) string {
 		return replaceDirectoryPattern
 	case isRemoval:
 		return deleteLastPattern
+	case first.Call == "mkdir" && strings.HasPrefix(cmp.Or(destination, second.Path), first.Path+"/"):
+		return "Publish the files with one directory rename: fill a directory with a temporary name that the restart ignores, " +
+			"sync its files and the directory, wait for all ranks, rename it to the final name, and sync its parent."
 	case o.isSameFile() && first.Call == "write" && first.Source != second.Source:
 		return "If the first call is a header or count that announces the second, it is a commit marker. " + commitMarkerPattern +
 			" Otherwise: " + temporaryFilePattern
