@@ -25,6 +25,8 @@ type call struct {
 	registers unix.PtraceRegs
 	// usesPosition is whether the call reads an input at the file position, or moves that position.
 	usesPosition bool
+	// editResult, if not nil, runs when such a call returns.
+	editResult func() error
 }
 
 func (c *call) recordAccesses() {

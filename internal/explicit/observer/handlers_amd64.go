@@ -65,7 +65,7 @@ var handlers = map[uint64]func(*call){
 	unix.SYS_LLISTXATTR: handlePath(readsAttributes),
 	unix.SYS_FGETXATTR:  handleDescriptor(0, readsAttributes),
 	unix.SYS_FLISTXATTR: handleDescriptor(0, readsAttributes),
-	unix.SYS_GETDENTS:   (*call).listDirectory,
+	unix.SYS_GETDENTS:   func(c *call) { c.addAccess(c.findDescriptorInput(0), image.Access{Kind: image.ListingAccess}) },
 	unix.SYS_GETDENTS64: (*call).listDirectory,
 
 	unix.SYS_READ:             handleRead(false, noArgument),
@@ -228,10 +228,6 @@ func (c *call) openWithOptions() {
 	} else {
 		c.usePath(0, 1, getOpenUse(binary.NativeEndian.Uint64(how)))
 	}
-}
-
-func (c *call) listDirectory() {
-	c.addAccess(c.findDescriptorInput(0), image.Access{Kind: image.ListingAccess})
 }
 
 func handleRead(isVectored bool, offsetIndex int) func(*call) {

@@ -80,14 +80,17 @@ func (t *tracer) stepTask(id int) (unix.WaitStatus, error) {
 	return t.waitForTask(id)
 }
 
-// completeCall resumes a task, and returns when its system call has.
-func (t *tracer) completeCall(id int) error {
+// completeCall resumes a task, and returns when its system call has. editResult may be nil.
+func (t *tracer) completeCall(id int, editResult func() error) error {
 	status, err := t.stepTask(id)
 	if err != nil {
 		return err
 	}
 	if status.StopSignal() == returnSignal {
-		return unix.PtraceCont(id, 0)
+		if editResult != nil {
+			err = editResult()
+		}
+		return errors.Join(err, unix.PtraceCont(id, 0))
 	}
 	t.deferred = append(t.deferred, taskStatus{id, status})
 	return nil

@@ -108,12 +108,14 @@ type execution struct {
 	tasks map[int]*process
 	// earlyTasks have stopped before their creator reported them.
 	earlyTasks map[int]bool
+	// listings holds the records that each open directory has yet to return.
+	listings map[listingKey][][]byte
 	// hasSideEffect is whether the checker has done something that a fork would not repeat.
 	hasSideEffect, asksForFork bool
 }
 
 func (s *server) runChecker() (Run, error) {
-	e := &execution{server: s, root: &process{}, earlyTasks: map[int]bool{}}
+	e := &execution{server: s, root: &process{}, earlyTasks: map[int]bool{}, listings: map[listingKey][][]byte{}}
 	var err error
 	if e.inputs, err = indexInputs(s.imageDirectory, s.outputPath); err != nil {
 		return Run{}, err
@@ -242,7 +244,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 	}
 	if c.usesPosition {
 		// No other task that shares the file position starts a read before this one has returned.
-		return e.completeCall(id)
+		return e.completeCall(id, c.editResult)
 	}
 	return unix.PtraceCont(id, 0)
 }

@@ -101,7 +101,7 @@ func TestNoAccessEscapesTheObserver(t *testing.T) {
 	for _, command := range []string{
 		"cat f", "cat link", "tail -c 4 f", "read -r line <f; echo \"$line\"", "(sh -c 'cat f' &) | cat", "cp f $TMPDIR/copy; cat $TMPDIR/copy",
 		"mv f $TMPDIR/moved; cat $TMPDIR/moved", "ln -sf \"$PWD/f\" $TMPDIR/alias; cat $TMPDIR/alias", "exec 3<f; rm f; cat /proc/self/fd/3",
-		"cat /dev/stdin <f", "chmod +x f; ./f", "test -r d/e; echo $?", "test -r /proc/self/cwd/d/e; echo $?", "cd d/e/..; echo $?",
+		"cat /dev/stdin <f", "chmod +x f; ./f", "test -r d/e; echo $?", "test -r /proc/self/cwd/d/e; echo $?", "cd -P d/e/..; echo $?",
 		"echo d/*", "rmdir d; echo $?", "mkdir d/e; echo $?", "mv d moved; echo moved/*", "mkdir new; mv -T new d; echo $?",
 		"stat -c %s log", "stat -c %h f", "wc -c <log", "echo x >>log; head -c 1 log", "test f -ef g; echo $?",
 		python + "print(mmap.mmap(f, 15, prot=1)[:])'", python + "b = [bytearray(9), bytearray(9)]; os.readv(f, b); print(b)'",
@@ -212,5 +212,16 @@ func TestPythonCheckerStartsOnceUnlessItHasSideEffects(t *testing.T) {
 		if runner.Close(); (first.Message == second.Message) != isForked || second.Damage != "checker exits with status 7" {
 			t.Errorf("after %q, two runs give %+v and %+v", prelude, *first, *second)
 		}
+	}
+}
+
+func TestListingsAreSorted(t *testing.T) {
+	var setup []trace.Event
+	for index := range 2000 {
+		setup = append(setup, trace.Event{Op: trace.Create, Path: fmt.Sprint("/file", index)})
+	}
+	const program = "#!/bin/sh\ncd \"$1/server0\"; ls -U | LC_ALL=C sort -cu && test $(ls -U | wc -l) = 2000\n"
+	if run := runSearch(t, buildGraph(t, trace.DefaultModel, program, setup, nil), 0).Runs[0]; run.Damage != "" {
+		t.Error(run.Damage)
 	}
 }

@@ -260,6 +260,7 @@ func (u *Updater) removeEntry(parent int, name string) error {
 	if !errors.Is(err, unix.EISDIR) {
 		return err
 	}
+	u.previousFiles = nil // Those below the directory are removed with it.
 	handle, err := unix.Openat(parent, name, unix.O_PATH|unix.O_DIRECTORY|openFlags, 0)
 	if err != nil {
 		return err

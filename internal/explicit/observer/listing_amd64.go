@@ -1,0 +1,77 @@
+package observer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/model/image"
+)
+
+// The order of a real listing depends on the file system and on the images that it held before. It would decide
+// the order of the checker's reads, and so the course of the search. The observer therefore sorts listings.
+
+// listingKey identifies an open directory of the image.
+type listingKey struct {
+	owner      *process
+	descriptor int32
+	directory  *input
+}
+
+// listDirectory handles getdents64.
+func (c *call) listDirectory() {
+	key := listingKey{c.owner, int32(c.getArgument(0)), c.findDescriptorInput(0)}
+	if key.directory == nil {
+		return
+	}
+	c.addAccess(key.directory, image.Access{Kind: image.ListingAccess})
+	if c.getPosition() == 0 {
+		c.listings[key] = readSortedRecords(c.getDescriptorPath(key.descriptor))
+	}
+	if c.listings[key] != nil {
+		c.editResult = func() error { return c.returnRecords(key) }
+	}
+}
+
+// readSortedRecords returns the directory records at directoryPath by name, or nil on an error.
+func readSortedRecords(directoryPath string) (records [][]byte) {
+	const lengthOffset, nameOffset = unsafe.Offsetof(unix.Dirent{}.Reclen), unsafe.Offsetof(unix.Dirent{}.Name)
+	descriptor, err := unix.Open(directoryPath, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	for length := 1; length > 0; {
+		buffer := make([]byte, 1<<14)
+		if length, err = unix.Getdents(descriptor, buffer); err != nil {
+			return nil
+		}
+		for buffer = buffer[:length]; len(buffer) > 0; {
+			recordLength := binary.NativeEndian.Uint16(buffer[lengthOffset:])
+			records, buffer = append(records, buffer[:recordLength]), buffer[recordLength:]
+		}
+	}
+	slices.SortFunc(records, func(a, b []byte) int { return bytes.Compare(a[nameOffset:], b[nameOffset:]) })
+	return records
+}
+
+// returnRecords replaces the result of a getdents64 that has succeeded with the next sorted records.
+func (c *call) returnRecords(key listingKey) error {
+	var registers unix.PtraceRegs
+	if err := unix.PtraceGetRegs(c.taskID, &registers); err != nil || int64(registers.Rax) < 0 {
+		return err
+	}
+	var data []byte
+	records := c.listings[key]
+	for ; len(records) > 0 && len(data)+len(records[0]) <= int(uint32(c.getArgument(2))); records = records[1:] {
+		data = append(data, records[0]...)
+	}
+	c.listings[key], registers.Rax = records, uint64(len(data))
+	local := unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
+	_, err := unix.ProcessVMWritev(c.taskID, []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(c.getArgument(1)), Len: len(data)}}, 0)
+	return errors.Join(err, unix.PtraceSetRegs(c.taskID, &registers))
+}
