@@ -121,6 +121,7 @@ func (f *optionFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	addChoiceFlag(command, &f.Engine, "engine", []string{analysis.ClassEngine, analysis.ExplicitEngine}, "`ENGINE`: %s (default: classes)")
 	flags.StringVar(&f.Contract, "contract", "", "a `CONTRACT` of the target; stripefs has commit (its default), close, strict and causal")
+	_ = command.RegisterFlagCompletionFunc("contract", completeContracts) // It fails only for a missing flag.
 	f.addBudgetFlags(command)
 	flags.BoolVar(&f.DisableSharedTable, "disable-shared-table", false, "do not share image verdicts between work units; only for measurements")
 }

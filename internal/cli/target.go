@@ -46,3 +46,13 @@ func downloadExecutable(ctx context.Context, command *cobra.Command, hash digest
 		return err
 	})
 }
+
+// completeContracts asks the local target for its contracts.
+func completeContracts(command *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
+	target, err := input.FindTarget(command.Flag("target").Value.String())
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	declared, _ := new(input.Finder).DescribeTarget(command.Context(), target) // An error leaves no contracts.
+	return declared.Contracts, cobra.ShellCompDirectiveNoFileComp
+}

@@ -82,7 +82,7 @@ func (f *Finder) SelectTarget(ctx context.Context, hash digest.Hash, header trac
 		return target, err
 	}
 	// The target itself tests a trace that names no format.
-	declared, err := f.describeTarget(ctx, target)
+	declared, err := f.DescribeTarget(ctx, target)
 	if err == nil && (declared.DiskFormat == "" || header.DiskFormat != "" && header.DiskFormat != declared.DiskFormat) {
 		err = fmt.Errorf("its disk format is %.40q, expected %.40q", declared.DiskFormat, header.DiskFormat)
 	}
@@ -93,7 +93,8 @@ func (f *Finder) SelectTarget(ctx context.Context, hash digest.Hash, header trac
 	return target, nil
 }
 
-func (f *Finder) describeTarget(ctx context.Context, target Target) (protocol.Declarations, error) {
+// DescribeTarget runs target once to get its declarations.
+func (f *Finder) DescribeTarget(ctx context.Context, target Target) (protocol.Declarations, error) {
 	return f.declarations.getValue(target.Hash, func() (protocol.Declarations, error) {
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 		defer cancel()
@@ -111,7 +112,7 @@ func (f *Finder) SelectContract(ctx context.Context, target Target, name string)
 	if target.Path == "" {
 		return cmp.Or(name, fallbackContract), nil
 	}
-	switch declared, err := f.describeTarget(ctx, target); {
+	switch declared, err := f.DescribeTarget(ctx, target); {
 	case err != nil:
 		return name, nil //nolint:nilerr // The target may run only on the workers, where it validates the name itself.
 	case len(declared.Contracts) == 0:
