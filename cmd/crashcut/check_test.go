@@ -29,7 +29,8 @@ func TestFindingIsReportedReplayedAndVerified(t *testing.T) {
 	w.requireText(w.runCommand(2, "replay", witnessPath, "--output-directory", "image").stderr, "image/crashed", "already exists")
 
 	otherTarget := filepath.Join(binaryDirectory, otherTargetName)
-	w.requireText(w.runCommand(2, "replay", witnessPath, "--target", otherTarget).stderr, witnessPath+": wrong target")
+	w.runCommand(1, "replay", witnessPath, "--target", otherTarget)
+	w.requireText(w.runCommand(2, "replay", witnessPath, "--target", "/bin/true").stderr, witnessPath+": wrong target")
 	repeated := w.runCommand(1, "verify", witnessPath, "--target", otherTarget)
 	headline, _, _ := strings.Cut(repeated.stdout, "\n")
 	w.requireText(result.stdout, headline) // Equal counts show that the disks are those of the witness.
@@ -118,7 +119,7 @@ func TestInvalidInputsDoNotStopTheOthers(t *testing.T) {
 	}
 
 	w.requireText(w.runCommand(2, "check", "fixed.trace", "--target", "absent").stderr, "fixed.trace: target absent: no such file")
-	w.requireText(w.runCommand(2, "check", "in/fixed.star", "--target", "/bin/true").stderr, "in/fixed.star: ", "not a build of stripefs")
+	w.requireText(w.runCommand(2, "check", "in/fixed.star", "--target", "/bin/true").stderr, "in/fixed.star: ", "not a target")
 	w.requireText(w.runCommand(2, "record", "syntax.star", "in/broken.star").stdout, "broken.trace")
 }
 

@@ -62,7 +62,7 @@ func TestMediumTraceGetsShardsOnlyIfItExhaustsTheRunBudget(t *testing.T) {
 	w.writeFile("checksum.star", medium+`    elif io.exists("/tmp.%d" % rank):
         io.read_file("/tmp.%d" % rank, 0, 512 * 20)[::2]
 `)
-	output := w.runCommand(3, "check", "compare.star", "checksum.star", "--sector-size", "512", "--run-budget", "10000", "--json").stdout
+	output := w.runCommand(3, "check", "compare.star", "checksum.star", "--sector-size", "512", "--run-budget", "10000", "--json", "--executions", "1").stdout
 	for _, actual := range w.parseReports(output, 2) {
 		isChecksum := actual.Name == "checksum"
 		if (actual.Statistics.UnitCount >= 4) != isChecksum || actual.States.Unexplorable.IsZero() == isChecksum {

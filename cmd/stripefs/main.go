@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/sdk/target"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/oracle"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 // exitFailure is the exit status of every error, and crashcut's status for bad usage or input.
@@ -27,7 +28,10 @@ func main() {
 }
 
 func newDefinition() target.Definition {
-	return target.Definition{DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildProgram}
+	return target.Definition{
+		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildProgram,
+		RecordWorkload: workload.RecordSource,
+	}
 }
 
 func newRootCommand() *cobra.Command {

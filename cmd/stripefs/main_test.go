@@ -74,12 +74,15 @@ func TestProcessesRecordTheSameTraceAsOneProcess(t *testing.T) {
 
 	script, err := workload.ReadScript(t.Context(), everyCallScript)
 	requireNoError(t, err)
-	recorded, err := workload.Record(t.Context(), script, workload.Options{MetadataModel: "unordered", StorageModel: "posix", SectorSize: 512, Seed: 7})
+	options := workload.Options{MetadataModel: "unordered", StorageModel: "posix", SectorSize: 512, Seed: 7}
+	executions, err := workload.RecordExecutions(t.Context(), script, options)
 	requireNoError(t, err)
 	targetHash, err := digest.HashFile(stripefsPath)
 	requireNoError(t, err)
-	recorded.Target = targetHash.String()
-	expected, err := trace.Encode(recorded)
+	for _, recorded := range executions {
+		recorded.Target, recorded.System.DiskFormat = targetHash.String(), stripefs.DiskFormat
+	}
+	expected, err := trace.EncodeExecutions(executions)
 	requireNoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Errorf("the trace of %d bytes differs from the in-process trace of %d bytes", len(actual), len(expected))

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -32,9 +33,13 @@ func newCountCommand() *cobra.Command {
 			}
 			count, err := runUntilInterrupt(command.Context(), func() (*big.Int, error) {
 				if countsImages {
-					return countImages(path, stateLimit)
+					return sumExecutions(path, trace.ReadExecutionWithData, func(graph *persistence.Graph) (*big.Int, error) {
+						return countImages(graph, stateLimit)
+					})
 				}
-				return countStates(path)
+				return sumExecutions(path, trace.ReadExecution, func(graph *persistence.Graph) (*big.Int, error) {
+					return statespace.CountStates(graph), nil
+				})
 			})
 			if err != nil {
 				return input.NameFile(path, err)
@@ -65,19 +70,34 @@ func runUntilInterrupt(ctx context.Context, compute func() (*big.Int, error)) (*
 	}
 }
 
-func countStates(path string) (*big.Int, error) {
-	graph, err := persistence.ReadGraphWithoutData(path)
+// sumExecutions adds up the results of count for all executions of a trace file.
+func sumExecutions(
+	path string, read func(string, int) (*trace.Trace, error), count func(*persistence.Graph) (*big.Int, error),
+) (*big.Int, error) {
+	header, err := trace.ReadHeader(path)
 	if err != nil {
 		return nil, err
 	}
-	return statespace.CountStates(graph), nil
+	sum := new(big.Int)
+	for index := range header.ExecutionCount {
+		recorded, err := read(path, index)
+		if err != nil {
+			return nil, err
+		}
+		graph, err := persistence.Build(recorded)
+		if err != nil {
+			return nil, err
+		}
+		term, err := count(graph)
+		if err != nil {
+			return nil, err
+		}
+		sum.Add(sum, term)
+	}
+	return sum, nil
 }
 
-func countImages(path string, stateLimit int) (*big.Int, error) {
-	graph, err := persistence.ReadGraph(path)
-	if err != nil {
-		return nil, err
-	}
+func countImages(graph *persistence.Graph, stateLimit int) (*big.Int, error) {
 	if stateCount := statespace.CountStates(graph); stateCount.Cmp(big.NewInt(int64(stateLimit))) > 0 {
 		return nil, fmt.Errorf("--images enumerates all states, but the trace has %s and --state-budget is %d", render.FormatCount(report.NewCount(stateCount)), stateLimit)
 	}

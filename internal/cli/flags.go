@@ -77,6 +77,8 @@ func (f *inputFlags) addFlags(command *cobra.Command) {
 	addChoiceFlag(command, &f.disks.StorageModel, "storage-model", models, "`MODEL` of the storage servers (default: --model)%.0s")
 	flags.IntVar(&f.disks.SectorSize, "sector-size", trace.PageSize, "`BYTES` that a disk writes atomically: 512, 1024, 2048 or 4096")
 	flags.Uint64Var(&f.seed, "seed", 0, "`NUMBER` that selects the schedule of a workload")
+	flags.IntVar(&f.disks.ExecutionLimit, "executions", 0,
+		"record `N` schedules and placements in each job, if that many differ (default: a few, chosen from the first)")
 	flags.IntVar(&f.seedCount, "seeds", 1, "record `N` schedules of each workload, from --seed on, as NAME.seedK")
 	flags.IntVarP(&f.parallelism, "parallelism", "j", runtime.GOMAXPROCS(0), "use up to `N` cores of this machine")
 	command.ValidArgsFunction = completeExtensions("star", "trace")
@@ -88,6 +90,8 @@ func (f *inputFlags) validateFlags() error {
 		return fmt.Errorf("--sector-size is %d; expected 512, 1024, 2048 or 4096", size)
 	case f.seedCount < 1 || f.seedCount > maximumSeedCount:
 		return fmt.Errorf("--seeds is %d; expected 1 to %d", f.seedCount, maximumSeedCount)
+	case f.disks.ExecutionLimit < 0 || f.disks.ExecutionLimit > trace.MaxExecutionCount:
+		return fmt.Errorf("--executions is %d; expected 1 to %d", f.disks.ExecutionLimit, trace.MaxExecutionCount)
 	case f.parallelism < 1:
 		return fmt.Errorf("--parallelism is %d; expected at least 1", f.parallelism)
 	}
@@ -99,7 +103,7 @@ func (f *inputFlags) listSources(command *cobra.Command, arguments []string) ([]
 	sources, failures := input.ListSources(arguments, f.seed, f.seedCount)
 	printSkippedFiles(command, arguments)
 	if slices.ContainsFunc(sources, func(source input.Source) bool { return !source.IsWorkload() }) {
-		for _, name := range []string{"model", "metadata-model", "storage-model", "sector-size", "seed", "seeds"} {
+		for _, name := range []string{"model", "metadata-model", "storage-model", "sector-size", "seed", "seeds", "executions"} {
 			if command.Flags().Changed(name) {
 				fmt.Fprintf(command.ErrOrStderr(), "crashcut: warning: --%s has no effect on .trace inputs, which keep what they were recorded with\n", name)
 			}

@@ -192,7 +192,7 @@ func (c *statesCommand) listJob(current api.Job) error {
 	if err != nil {
 		return err
 	}
-	listed := listing.Job{Spec: current.Spec, Summary: current.Report.Summary, IsExplicit: engine == analysis.ExplicitEngine}
+	listed := listing.Job{Summary: current.Report.Summary, IsExplicit: engine == analysis.ExplicitEngine}
 	if listed.IsExplicit {
 		if err := c.addTarget(current.Spec.Target); err != nil {
 			return err
@@ -203,8 +203,14 @@ func (c *statesCommand) listJob(current api.Job) error {
 		return err
 	}
 	defer environment.Close()
-	if err := listed.Open(c.Context(), environment); err != nil {
-		return err
+	for index := range header.ExecutionCount {
+		spec, opened, err := analysis.OpenExecution(c.Context(), current.Spec, environment, index)
+		if err == nil {
+			err = listed.AddExecution(c.Context(), spec, opened)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if !c.isJSON {
 		fmt.Fprintf(c.OutOrStdout(), "%s: %s %s states\n", render.EscapeText(current.Report.Name), render.FormatCount(listed.GetCount(c.request.Verdict)), c.verdict)
@@ -223,7 +229,7 @@ func (c *statesCommand) listJob(current api.Job) error {
 				Witness string `json:"witness,omitempty"`
 			}{entry, witnessPath})
 		}
-		return c.printEntry(c.OutOrStdout(), listed.Graph.Trace, entry, witnessPath)
+		return c.printEntry(c.OutOrStdout(), listed.Executions[entry.Crash.Execution].Graph.Trace, entry, witnessPath)
 	})
 }
 
@@ -249,7 +255,7 @@ func (c *statesCommand) printEntry(output io.Writer, recorded *trace.Trace, entr
 	fields := []render.Field{
 		{Label: "Finding", Text: entry.FindingID}, {Label: "Reason", Text: entry.Reason}, {Label: "Source", Text: entry.Source},
 		{Label: "Cut", Text: listing.DescribeCut(recorded, entry.Crash)}, {Label: "Lost", Text: listing.DescribeLost(recorded, entry.Crash)},
-		{Label: "Witness", Text: witnessPath},
+		{Label: "Execution", Text: recorded.Execution.Description}, {Label: "Witness", Text: witnessPath},
 	}
 	fields = slices.DeleteFunc(fields, func(field render.Field) bool { return field.Text == "" })
 	for index := range fields {

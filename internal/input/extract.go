@@ -29,7 +29,7 @@ func ExtractWorkload(recorded *trace.Trace, directory string) (Source, Disks, er
 			return Source{}, Disks{}, err
 		}
 	}
-	var disks Disks
+	disks := Disks{ExecutionLimit: workload.ExecutionLimit}
 	for _, server := range recorded.Servers {
 		if disks.SectorSize = server.SectorSize; strings.HasPrefix(server.Name, metadataServerPrefix) {
 			disks.MetadataModel = server.Model

@@ -66,7 +66,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if err != nil {
 		return Job{}, err
 	}
-	prepared.Cost = estimateCost(prepared.TracePath, header)
+	prepared.Cost = estimateCost(prepared.TracePath, header) * int64(header.ExecutionCount)
 	var target Target
 	if header.Target != "" {
 		hash, err := digest.ParseHash(header.Target)

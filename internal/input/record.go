@@ -16,17 +16,19 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // terminationTimeout is how long an interrupted recorder may take to stop its servers.
 const terminationTimeout = 5 * time.Second
 
-// Disks describes the disks of the servers. A zero field means the target's default.
+// Disks describes the disks of the servers and the executions of a recording. A zero field means the target's default.
 type Disks struct {
 	// MetadataModel and StorageModel take precedence over Model.
 	Model, MetadataModel, StorageModel string
 	SectorSize                         int
+	ExecutionLimit                     int
 }
 
 // formatFlags returns the flags of the target's record command.
@@ -39,6 +41,9 @@ func (d Disks) formatFlags() []string {
 	}
 	if d.SectorSize != 0 {
 		flags = append(flags, "--sector-size", strconv.Itoa(d.SectorSize))
+	}
+	if d.ExecutionLimit != 0 {
+		flags = append(flags, "--executions", strconv.Itoa(d.ExecutionLimit))
 	}
 	return flags
 }
@@ -57,7 +62,14 @@ func (t Target) NewRecordCommand(ctx context.Context, disks Disks, seed uint64, 
 // Record runs a workload on the target and writes its trace to outputPath. What the script prints
 // goes to messages in one write.
 func (t Target) Record(ctx context.Context, source Source, disks Disks, outputPath string, messages io.Writer) error {
-	command := t.NewRecordCommand(ctx, disks, source.Seed, outputPath, protectPath(source.Path))
+	scriptPath := protectPath(source.Path)
+	if t.IsFetched {
+		var err error
+		if scriptPath, t.Launcher.ReadablePaths, err = listScriptFiles(ctx, source.Path); err != nil {
+			return NameFile(source.Path, err)
+		}
+	}
+	command := t.NewRecordCommand(ctx, disks, source.Seed, outputPath, scriptPath)
 	// A terminal's interrupt reaches only this process, which then ends ctx.
 	command.SysProcAttr = cmp.Or(command.SysProcAttr, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM})
 	output, err := command.CombinedOutput()
@@ -97,4 +109,19 @@ func protectPath(path string) string {
 		return "." + string(filepath.Separator) + path
 	}
 	return path
+}
+
+// listScriptFiles returns the absolute paths of a script and of all the files that it consists of.
+func listScriptFiles(ctx context.Context, path string) (scriptPath string, filePaths []string, err error) {
+	if scriptPath, err = filepath.Abs(path); err != nil {
+		return "", nil, err
+	}
+	loaded, err := script.Read(ctx, scriptPath)
+	if err != nil {
+		return "", nil, err
+	}
+	for name := range loaded.Source.Files {
+		filePaths = append(filePaths, filepath.Join(filepath.Dir(scriptPath), name))
+	}
+	return scriptPath, filePaths, nil
 }

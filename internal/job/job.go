@@ -7,6 +7,7 @@ import (
 	"context"
 	"os/exec"
 	"slices"
+	"strconv"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -20,6 +21,8 @@ type Spec struct {
 	Options Options     `json:"options"`
 	// HasChecker is set if the trace carries a checker in addition to Target.
 	HasChecker bool `json:"has_checker,omitempty"`
+	// Execution is set only inside the units of a further execution, where Trace holds that execution alone.
+	Execution int `json:"-"`
 }
 
 // IsHermetic reports whether the spec names all the code that produces its verdicts. A checker calls
@@ -54,6 +57,9 @@ type Unit struct {
 	Payload []byte `json:"payload,omitempty"`
 	// Blobs are read by the unit in addition to the trace and the target.
 	Blobs []digest.Hash `json:"blobs,omitempty"`
+	// Group is that of the result whose Join the unit is. In a waiting unit, OtherGroups has the joins of the other groups.
+	Group       int    `json:"group,omitempty"`
+	OtherGroups []Unit `json:"other_groups,omitempty"`
 }
 
 // Result is a deterministic function of a Spec and a Unit, apart from Summary.Statistics.
@@ -63,13 +69,22 @@ type Result struct {
 	// Children partition the work that remains of the unit.
 	Children []Unit `json:"children,omitempty"`
 	// Join, if not nil, is a unit that waits until the job has no other. Its Blobs then also hold the
-	// Outputs of all units that finished meanwhile, sorted. A job has one waiting unit at most.
+	// Outputs of all results of its Group meanwhile, sorted. A group has one waiting unit at most.
 	Join    *Unit         `json:"join,omitempty"`
 	Outputs []digest.Hash `json:"outputs,omitempty"`
+	Group   int           `json:"group,omitempty"`
 	// Advice replaces that of the job's findings, by their IDs.
 	Advice map[string]report.Advice `json:"advice,omitempty"`
 	// Error, if not empty, ends the job with the status error after Summary is added.
 	Error string `json:"error,omitempty"`
+}
+
+// GetArtifactName returns the name under which a job stores an artifact of one execution.
+func GetArtifactName(name string, execution int) string {
+	if execution == 0 {
+		return name
+	}
+	return name + "." + strconv.Itoa(execution)
 }
 
 // ListBlobs returns each blob that the result names, once.

@@ -2,6 +2,7 @@ package job
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -12,18 +13,34 @@ import (
 // waiting join unit, which may be nil. It returns the units that become pending, and the join unit
 // that waits from now on. It does not modify waiting.
 func Advance(waiting *Unit, result Result, pendingCount int) (pending []Unit, stillWaiting *Unit) {
+	joins := waiting.ListJoins()
 	if result.Join != nil {
-		waiting = result.Join
+		joins = slices.DeleteFunc(joins, func(join Unit) bool { return join.Group == result.Group })
+		joins = append(joins, Unit{Payload: result.Join.Payload, Blobs: result.Join.Blobs, Group: result.Group})
+		slices.SortFunc(joins, func(a, b Unit) int { return cmp.Compare(a.Group, b.Group) })
 	}
-	if waiting == nil {
+	if len(joins) == 0 {
 		return result.Children, nil
 	}
-	join := Unit{Payload: waiting.Payload, Blobs: slices.Concat(waiting.Blobs, result.Outputs)}
-	if pendingCount+len(result.Children) > 0 {
-		return result.Children, &join
+	if index := slices.IndexFunc(joins, func(join Unit) bool { return join.Group == result.Group }); index >= 0 {
+		joins[index].Blobs = slices.Concat(joins[index].Blobs, result.Outputs)
 	}
-	slices.SortFunc(join.Blobs, func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
-	return []Unit{join}, nil
+	if pendingCount+len(result.Children) > 0 {
+		joins[0].OtherGroups = append([]Unit(nil), joins[1:]...)
+		return result.Children, &joins[0]
+	}
+	for index, join := range joins {
+		joins[index].Blobs = slices.SortedFunc(slices.Values(join.Blobs), func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
+	}
+	return joins, nil
+}
+
+// ListJoins returns a new list of the joins that a waiting unit stands for, or none if it is nil.
+func (u *Unit) ListJoins() []Unit {
+	if u == nil {
+		return nil
+	}
+	return append([]Unit{{Payload: u.Payload, Blobs: u.Blobs, Group: u.Group}}, u.OtherGroups...)
 }
 
 // Transition is the state of a job's unit tree after one result.

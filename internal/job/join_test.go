@@ -22,3 +22,19 @@ func TestJoinRunsLastWithAllOutputsInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestEachGroupJoinsItsOwnOutputs(t *testing.T) {
+	var pending []Unit
+	var waiting *Unit
+	results := []Result{
+		{Group: 2, Join: &Unit{Payload: []byte("b")}}, {Group: 2, Outputs: []digest.Hash{{3}}}, {Join: &Unit{Payload: []byte("a")}},
+		{Outputs: []digest.Hash{{1}}}, {Group: 2, Outputs: []digest.Hash{{2}}},
+	}
+	for index, result := range results {
+		pending, waiting = Advance(waiting, result, len(results)-1-index)
+	}
+	expected := []Unit{{Payload: []byte("a"), Blobs: []digest.Hash{{1}}}, {Payload: []byte("b"), Blobs: []digest.Hash{{2}, {3}}, Group: 2}}
+	if !reflect.DeepEqual(pending, expected) || waiting != nil {
+		t.Errorf("%+v are pending and %+v waits, expected %+v and none", pending, waiting, expected)
+	}
+}

@@ -3,12 +3,15 @@ package target
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"lakemoor.example/crashcut/internal/base/version"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -23,12 +26,32 @@ type Definition struct {
 	// CallTypes is trace.System.CallTypes.
 	CallTypes    []trace.CallType
 	BuildProgram ProgramBuilder
+	// RecordWorkload, if not nil, returns the executions of a script on servers in this process. Workers need it
+	// to test fixes and to run suites.
+	RecordWorkload func(ctx context.Context, workload trace.Workload, servers []trace.Server) ([]*trace.Trace, error)
 }
 
 // WriteTrace is record.WriteTrace for a trace that also names the disk format and the calls.
-func (d Definition) WriteTrace(path string, recorded *trace.Trace) error {
-	recorded.System = trace.System{DiskFormat: d.DiskFormat, CallTypes: d.CallTypes}
-	return record.WriteTrace(path, recorded)
+func (d Definition) WriteTrace(path string, executions ...*trace.Trace) error {
+	for _, recorded := range executions {
+		recorded.System = trace.System{DiskFormat: d.DiskFormat, CallTypes: d.CallTypes}
+	}
+	return record.WriteTrace(path, executions[0], executions[1:]...)
+}
+
+func (s *service) RecordWorkload(request protocol.RecordRequest) error {
+	if s.definition.RecordWorkload == nil {
+		return errors.New("the target cannot record a workload in its own process")
+	}
+	executions, err := s.definition.RecordWorkload(context.Background(), request.Workload, request.Servers)
+	if err != nil {
+		return err
+	}
+	err = s.definition.WriteTrace(request.OutputPath, executions...)
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return protocol.MarkTransient(err)
+	}
+	return err
 }
 
 // GetVersion returns the version of the running program and that of the engine which it links.

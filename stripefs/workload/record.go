@@ -18,6 +18,8 @@ type Options struct {
 	MetadataModel, StorageModel string
 	SectorSize                  int
 	Seed                        uint64
+	// ExecutionLimit is the limit of record.RecordExecutions.
+	ExecutionLimit int
 }
 
 // GetServers returns the disks of a stripefs cluster, in server order.
@@ -40,8 +42,7 @@ func (o Options) GetServers() ([]record.Server, error) {
 	return servers, nil
 }
 
-// Record records a script with all servers in this process, on in-memory disks. The trace is the
-// one that `stripefs record` writes, except that its Target is empty.
+// Record records the first execution of a script with all servers in this process, on in-memory disks.
 func Record(ctx context.Context, script *Script, options Options) (*record.Trace, error) {
 	recorded, err := RecordJob(ctx, options, script.NewJob(ctx))
 	if err != nil {
@@ -58,12 +59,64 @@ func RecordJob(ctx context.Context, options Options, job record.Job) (*record.Tr
 	if err != nil {
 		return nil, err
 	}
-	endpoints, err := record.StartInProcess(servers, func(server int, local disk.Disk) (wire.Handler, error) {
-		return stripefs.StartServer(server, local, servers[server].Model)
-	})
+	endpoints, err := StartServers(servers)
 	if err != nil {
 		return nil, err
 	}
 	job.Seed = options.Seed
 	return record.Record(ctx, endpoints, job)
+}
+
+// StartServers starts a cluster in this process, on in-memory disks.
+func StartServers(servers []record.Server) ([]record.Endpoint, error) {
+	if len(servers) != stripefs.ServerCount {
+		return nil, fmt.Errorf("%d servers, expected %d", len(servers), stripefs.ServerCount)
+	}
+	return record.StartInProcess(servers, func(server int, local disk.Disk) (wire.Handler, error) {
+		return stripefs.StartServer(server, local, servers[server].Model)
+	})
+}
+
+// RecordExecutions is Record for all the executions that `stripefs record` writes.
+func RecordExecutions(ctx context.Context, script *Script, options Options) ([]*record.Trace, error) {
+	servers, err := options.GetServers()
+	if err != nil {
+		return nil, err
+	}
+	source := script.Source
+	source.Seed, source.ExecutionLimit = options.Seed, options.ExecutionLimit
+	return script.recordExecutions(ctx, source, servers)
+}
+
+// RecordSource is RecordExecutions for a script that is not loaded yet.
+func RecordSource(ctx context.Context, source trace.Workload, servers []record.Server) ([]*record.Trace, error) {
+	script, err := LoadScript(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	return script.recordExecutions(ctx, source, servers)
+}
+
+func (s *Script) recordExecutions(ctx context.Context, source trace.Workload, servers []record.Server) ([]*record.Trace, error) {
+	endpoints, err := StartServers(servers)
+	if err != nil {
+		return nil, err
+	}
+	return RecordOnEndpoints(ctx, endpoints, s.NewJob(ctx), source)
+}
+
+// RecordOnEndpoints records the first execution of job on endpoints and the others in this process, with the seed
+// and the limit of source.
+func RecordOnEndpoints(ctx context.Context, endpoints []record.Endpoint, job record.Job, source trace.Workload) ([]*record.Trace, error) {
+	servers := make([]record.Server, len(endpoints))
+	for index, endpoint := range endpoints {
+		servers[index] = endpoint.Server
+	}
+	job.Seed, job.Placement = source.Seed, stripefs.GetPlacement()
+	startServers := func() ([]record.Endpoint, error) { return StartServers(servers) }
+	executions, err := record.RecordExecutions(ctx, endpoints, startServers, job, source.ExecutionLimit)
+	for _, recorded := range executions {
+		recorded.Workload = source
+	}
+	return executions, err
 }

@@ -35,13 +35,13 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 
 // runSetup calls the script's setup function, if there is one, and then syncs everything.
 func (s *Script) runSetup(ctx context.Context, rank record.Rank, callCount *atomic.Int64) error {
-	session := stripefs.NewSession(rank)
+	callCount.Store(0) // The limit applies to each execution.
 	if setup := s.GetFunction("setup"); setup != nil {
-		if err := callFunction(ctx, session, callCount, setup); err != nil {
+		if err := callFunction(ctx, rank, callCount, setup); err != nil {
 			return err
 		}
 	}
-	return session.GetClient().SyncAll()
+	return stripefs.NewClient(rank).SyncAll()
 }
 
 // runRank calls the script's run function as one rank.
@@ -50,14 +50,19 @@ func (s *Script) runRank(ctx context.Context, rank record.Rank, callCount *atomi
 	if run == nil {
 		return fmt.Errorf("%s: run is not defined, expected def run(io, rank)", s.Source.Main)
 	}
-	return callFunction(ctx, stripefs.NewSession(rank), callCount, run, starlark.MakeInt(rank.GetIndex()))
+	return callFunction(ctx, rank, callCount, run, starlark.MakeInt(rank.GetIndex()))
 }
 
 // callFunction calls function with io and the given arguments, and adds its calls of io methods to callCount.
-func callFunction(ctx context.Context, session *stripefs.Session, callCount *atomic.Int64, function *starlark.Function, arguments ...starlark.Value) error {
+func callFunction(
+	ctx context.Context, rank record.Rank, callCount *atomic.Int64, function *starlark.Function, arguments ...starlark.Value,
+) error {
 	thread, release := script.NewThread(ctx, function.Name())
 	defer release()
-	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(session, callCount)}
+	if record.IsFurtherExecution(rank) {
+		thread.Print = func(*starlark.Thread, string) {}
+	}
+	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(stripefs.NewSession(rank), callCount)}
 	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
 	return script.LocateError(err)
 }

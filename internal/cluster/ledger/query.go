@@ -108,9 +108,7 @@ func (l *Ledger) ListLiveBlobs() []digest.Hash {
 			}
 		}
 		units := slices.Collect(maps.Values(record.Pending))
-		if record.Join != nil {
-			units = append(units, *record.Join)
-		}
+		units = append(units, record.Join.ListJoins()...)
 		for _, unit := range units {
 			for _, hash := range unit.Blobs {
 				live[hash] = true

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/explicit"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -53,20 +54,26 @@ func (e Entry) FormatName() string {
 
 // Job is a complete job.
 type Job struct {
-	Spec    job.Spec
-	Summary report.Summary
-	Graph   *persistence.Graph
+	Summary    report.Summary
+	IsExplicit bool
+	// Executions are listed one after another.
+	Executions []Execution
+}
+
+// Execution is one execution of a Job.
+type Execution struct {
+	Spec  job.Spec
+	Graph *persistence.Graph
 	// Environment provides the artifacts and, for the explicit engine, the trace and the target.
 	Environment job.Environment
-	IsExplicit  bool
 }
 
 // slowSubproblemCount is the size of a tally that takes seconds to repeat.
 const slowSubproblemCount = 100_000
 
-// getClassesHash returns the zero hash for a job without the artifact, in which every state passed.
-func getClassesHash(summary report.Summary) (hash digest.Hash, err error) {
-	if text, exists := summary.Artifacts[tally.ClassesArtifact]; exists {
+// getClassesHash returns the zero hash for an execution without the artifact, in which every state passed.
+func getClassesHash(summary report.Summary, execution int) (hash digest.Hash, err error) {
+	if text, exists := summary.Artifacts[job.GetArtifactName(tally.ClassesArtifact, execution)]; exists {
 		err = hash.UnmarshalText([]byte(text))
 	}
 	return hash, err
@@ -74,13 +81,20 @@ func getClassesHash(summary report.Summary) (hash digest.Hash, err error) {
 
 // ListBlobs returns the blobs that a listing reads, apart from the target.
 func ListBlobs(spec job.Spec, summary report.Summary) ([]digest.Hash, error) {
-	classesHash, err := getClassesHash(summary)
-	return slices.DeleteFunc([]digest.Hash{spec.Trace, classesHash}, digest.Hash.IsZero), err
+	hashes := []digest.Hash{spec.Trace}
+	for execution := range trace.MaxExecutionCount {
+		hash, err := getClassesHash(summary, execution)
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, hash)
+	}
+	return slices.DeleteFunc(hashes, digest.Hash.IsZero), nil
 }
 
-// Open sets the Environment and the Graph. Only the explicit engine needs the data that was written.
-func (j *Job) Open(ctx context.Context, environment job.Environment) error {
-	tracePath, err := environment.GetBlobPath(ctx, j.Spec.Trace)
+// AddExecution appends the execution in spec.Trace. Only the explicit engine needs the data that was written.
+func (j *Job) AddExecution(ctx context.Context, spec job.Spec, environment job.Environment) error {
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 	if err != nil {
 		return err
 	}
@@ -88,8 +102,8 @@ func (j *Job) Open(ctx context.Context, environment job.Environment) error {
 	if j.IsExplicit {
 		readGraph = persistence.ReadGraph
 	}
-	j.Environment = environment
-	j.Graph, err = readGraph(tracePath)
+	graph, err := readGraph(tracePath)
+	j.Executions = append(j.Executions, Execution{spec, graph, environment})
 	return err
 }
 
@@ -100,8 +114,13 @@ func (j *Job) IsSlow() bool {
 
 // GetCount returns the reported number of states with the verdict.
 func (j *Job) GetCount(verdict tally.Verdict) report.Count {
-	states := j.Summary.States
-	return map[tally.Verdict]report.Count{tally.Passed: states.Passed, tally.Failed: states.Failed, tally.Unexplorable: states.Unexplorable}[verdict]
+	return selectCount(j.Summary.States, verdict)
+}
+
+func selectCount(states report.States, verdict tally.Verdict) report.Count {
+	return map[tally.Verdict]report.Count{
+		tally.Passed: states.Passed, tally.Failed: states.Failed, tally.Unexplorable: states.Unexplorable,
+	}[verdict]
 }
 
 // List passes the entries of request to emit in index order. It stops at the first error of emit.
@@ -110,7 +129,7 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 		return nil
 	}
 	var emitErr error
-	visitClass := func(class tally.StateRange) bool {
+	visitClass := func(execution Execution, class tally.StateRange) bool {
 		entry := Entry{Verdict: request.Verdict, FindingID: class.Category.FindingID, Reason: class.Category.Reason, Source: class.Category.Source}
 		position, step := new(big.Int).Sub(request.Offset, class.First), big.NewInt(1)
 		if request.ListsClasses {
@@ -121,7 +140,8 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 		}
 		for ; position.Cmp(class.Count) < 0; position.Add(position, step) {
 			entry.Index, entry.Count = report.NewCount(new(big.Int).Add(class.First, position)), report.NewCount(step)
-			entry.Crash = j.Graph.EncodeCrash(class.GetCrash(position))
+			entry.Crash = execution.Graph.EncodeCrash(class.GetCrash(position))
+			entry.Crash.Execution = execution.Spec.Execution
 			if emitErr = context.Cause(ctx); emitErr == nil {
 				emitErr = emit(entry)
 			}
@@ -141,60 +161,95 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 	return emitErr
 }
 
-func (j *Job) visitTalliedClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
-	classesHash, err := getClassesHash(j.Summary)
+// classVisitor receives classes whose First is an index of the job, and returns false to stop.
+type classVisitor func(Execution, tally.StateRange) bool
+
+func (e Execution) newCatalog(ctx context.Context, summary report.Summary) (*tally.Catalog, error) {
+	classesHash, err := getClassesHash(summary, e.Spec.Execution)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	classes, err := tally.LoadClasses(ctx, j.Environment, classesHash)
+	classes, err := tally.LoadClasses(ctx, e.Environment, classesHash)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	catalog, err := tally.NewCatalog(ctx, j.Graph, classes, j.Spec.Options)
-	if err != nil {
-		return err
+	return tally.NewCatalog(ctx, e.Graph, classes, e.Spec.Options)
+}
+
+func (j *Job) visitTalliedClasses(ctx context.Context, request Request, visit classVisitor) (err error) {
+	catalogs := make([]*tally.Catalog, len(j.Executions))
+	// earlierStates[i] is the sum over the executions before i.
+	earlierStates := make([]report.States, len(catalogs)+1)
+	for index, execution := range j.Executions {
+		if catalogs[index], err = execution.newCatalog(ctx, j.Summary); err != nil {
+			return err
+		}
+		earlierStates[index+1] = earlierStates[index].Add(catalogs[index].GetStates())
 	}
-	if actual, reported := catalog.GetStates(), j.Summary.States; fmt.Sprint(actual) != fmt.Sprint(reported) {
+	if actual, reported := earlierStates[len(catalogs)], j.Summary.States; fmt.Sprint(actual) != fmt.Sprint(reported) {
 		return fmt.Errorf("this build of crashcut tallies the states as %.200v, but the job reported %.200v", actual, reported)
 	}
-	catalog.ListClasses(request.Verdict, request.Offset)(visit)
+	for index, catalog := range catalogs {
+		first := selectCount(earlierStates[index], request.Verdict).ToInt()
+		offset := new(big.Int).Sub(request.Offset, first)
+		if offset.Sign() < 0 {
+			offset.SetInt64(0)
+		}
+		for class := range catalog.ListClasses(request.Verdict, offset) {
+			if class.First = new(big.Int).Add(class.First, first); !visit(j.Executions[index], class) {
+				return nil
+			}
+		}
+	}
 	return nil
 }
 
-// visitExplicitClasses judges the job's states again. Each is a class of its own, and the states past the
-// state budget are one class after them.
-func (j *Job) visitExplicitClasses(ctx context.Context, request Request, visit func(tally.StateRange) bool) error {
-	unjudged := statespace.NewSpace(j.Graph, nil, nil).NewList(statespace.Selection{})
-	next, one, continues := new(big.Int), big.NewInt(1), true
-	err := explicit.VisitJudgedStates(ctx, j.Graph, j.Spec, j.Environment, func(judged explicit.JudgedState) bool {
+// visitExplicitClasses evaluates the job's states again. Each is a class of its own, and the states of an execution
+// past the state budget are one class after them.
+func (j *Job) visitExplicitClasses(ctx context.Context, request Request, visit classVisitor) (err error) {
+	next, continues := new(big.Int), true
+	for index := 0; index < len(j.Executions) && continues && err == nil; index++ {
+		execution := j.Executions[index]
+		err = execution.visitExplicitClasses(ctx, j.Summary, request.Verdict, func(class tally.StateRange) bool {
+			class.First, next = next, new(big.Int).Add(next, class.Count)
+			continues = next.Cmp(request.Offset) <= 0 || visit(execution, class)
+			return continues
+		})
+	}
+	return err
+}
+
+// visitExplicitClasses does not set the First of a class.
+func (e Execution) visitExplicitClasses(
+	ctx context.Context, summary report.Summary, verdict tally.Verdict, visit func(tally.StateRange) bool,
+) error {
+	unjudged := statespace.NewSpace(e.Graph, nil, nil).NewList(statespace.Selection{})
+	judgedCount, continues := int64(0), true
+	err := explicit.VisitJudgedStates(ctx, e.Graph, e.Spec, e.Environment, func(judged explicit.JudgedState) bool {
 		category := tally.Category{FindingID: judged.FindingID}
 		if judged.FindingID == "" && judged.Limit != nil {
 			category.Reason, category.Source = judged.Limit.Reason, judged.Limit.Source
 		}
-		if request.Verdict == tally.Unexplorable {
+		if judgedCount++; verdict == tally.Unexplorable {
 			unjudged.Omit(judged.State)
 		}
-		if category.GetVerdict() != request.Verdict {
-			return true
-		}
-		if next.Cmp(request.Offset) >= 0 {
-			continues = visit(tally.StateRange{Category: category, First: next, Count: one, GetCrash: func(*big.Int) persistence.Set { return judged.GetCrash() }})
-		}
-		next.Add(next, one)
+		getCrash := func(*big.Int) persistence.Set { return judged.GetCrash() }
+		continues = category.GetVerdict() != verdict || visit(tally.StateRange{Category: category, Count: big.NewInt(1), GetCrash: getCrash})
 		return continues
 	})
-	index := slices.IndexFunc(j.Summary.Unexplorable, func(entry report.Unexplorable) bool { return entry.Reason == explicit.BudgetReason })
-	if err != nil || !continues || index < 0 || request.Verdict != tally.Unexplorable {
+	index := slices.IndexFunc(summary.Unexplorable, func(entry report.Unexplorable) bool { return entry.Reason == explicit.BudgetReason })
+	if err != nil || !continues || index < 0 || verdict != tally.Unexplorable {
 		return err
 	}
-	entry := j.Summary.Unexplorable[index]
-	visit(tally.StateRange{
-		Category: tally.Category{Reason: entry.Reason, Source: entry.Source}, First: next, Count: entry.States.ToInt(),
-		GetCrash: func(position *big.Int) persistence.Set {
-			crash := unjudged.GetState(position)
-			j.Graph.CloseDownward(crash)
-			return crash
-		},
-	})
+	if count := new(big.Int).Sub(statespace.CountStates(e.Graph), big.NewInt(judgedCount)); count.Sign() > 0 {
+		visit(tally.StateRange{
+			Category: tally.Category{Reason: explicit.BudgetReason, Source: summary.Unexplorable[index].Source}, Count: count,
+			GetCrash: func(position *big.Int) persistence.Set {
+				crash := unjudged.GetState(position)
+				e.Graph.CloseDownward(crash)
+				return crash
+			},
+		})
+	}
 	return nil
 }

@@ -49,6 +49,7 @@ func listHandlers() []job.Handler {
 		newClassHandler(joinKind, (*classUnit).executeJoin),
 		newClassHandler(checkerRunsKind, (*classUnit).executeCheckerRuns),
 		newClassHandler(checkerStepKind, (*classUnit).executeCheckerStep),
+		executionKind.NewHandler(executeExecutionUnit),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),
 	}
@@ -69,6 +70,9 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	engine, err := SelectEngine(header, spec)
 	if err != nil {
 		return describeInputError(err)
+	}
+	if header.ExecutionCount > 1 {
+		return splitExecutions(header.ExecutionCount), nil
 	}
 	spec.Options.Engine = engine
 	return executeRootUnit(ctx, spec, tracePath, environment)

@@ -29,6 +29,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 	}
 	if spec.Target != (digest.Hash{}) {
 		configuration.Target = spec.Target.String()
+		summary.AddCoverage(listExecutionCoverage(recorded)...)
 		if recorded.Target != configuration.Target {
 			const text = "the target supplied only recovery and the oracle; the calls before the crash are those of the build"
 			summary.AddCoverage(report.CoverageEntry{Kind: otherBuild, Text: text, Items: []string{recorded.Target}})

@@ -13,8 +13,9 @@ import (
 // Target answers the requests of a Client, one at a time. Its errors have the code DeterministicError,
 // unless they come from MarkTransient.
 type Target interface {
-	// Describe needs no previous Open.
+	// Describe and RecordWorkload need no previous Open.
 	Describe() Declarations
+	RecordWorkload(request RecordRequest) error
 	Open(request OpenRequest) (Declarations, error)
 	Explore(options explore.Options) (explore.ExportedResult, error)
 	// JudgeImages returns one result of explore.EncodeOutcome per state.

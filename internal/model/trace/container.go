@@ -39,8 +39,9 @@ type Header struct {
 	// DiskFormat is that of Trace.System.
 	DiskFormat string
 	HasChecker bool
-	// EventCount and CallCount are the lengths of Trace.Events and Trace.Calls.
+	// EventCount and CallCount are the lengths of Trace.Events and Trace.Calls in the first execution.
 	EventCount, CallCount int
+	ExecutionCount        int
 	// IsVersion1 is Trace.IsVersion1.
 	IsVersion1 bool
 }
@@ -48,7 +49,7 @@ type Header struct {
 func getHeader(t *Trace) Header {
 	return Header{
 		Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls),
-		DiskFormat: t.System.DiskFormat, IsVersion1: t.IsVersion1,
+		DiskFormat: t.System.DiskFormat, ExecutionCount: 1, IsVersion1: t.IsVersion1,
 	}
 }
 
@@ -128,7 +129,10 @@ func openContainer(content []byte) (header Header, sections *reader, err error) 
 		return header, nil, errors.New("the trace is corrupt: its checksum does not match")
 	}
 	sections = &reader{data: content[preambleLength:end]}
-	codeHeader(sections, &header)
+	header.ExecutionCount = 1
+	if codeHeader(sections, &header); header.ExecutionCount < 1 || header.ExecutionCount > MaxExecutionCount {
+		sections.setError(fmt.Errorf("%d executions, expected 1 to %d", header.ExecutionCount, MaxExecutionCount))
+	}
 	return header, sections, sections.getError()
 }
 
@@ -160,7 +164,7 @@ func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, erro
 	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1}
 	t.System.DiskFormat = header.DiskFormat
 	decodeRecords(records, payloads, t)
-	if len(records.data) > 0 || getHeader(t) != header {
+	if header.ExecutionCount = 1; len(records.data) > 0 || getHeader(t) != header {
 		records.setError(errors.New("the records do not match the header"))
 	}
 	if err := records.getError(); err != nil {

@@ -91,7 +91,7 @@ func TestFileRoundTrips(t *testing.T) {
 	if !bytes.Equal(encodeTrace(t, decoded), encodeTrace(t, original)) {
 		t.Error("equal traces have different encodings")
 	}
-	if header, err := ReadHeader(path); header != (Header{Target: original.Target, HasChecker: true, EventCount: 15, CallCount: 3, IsVersion1: false}) {
+	if header, err := ReadHeader(path); header != (Header{Target: original.Target, HasChecker: true, ExecutionCount: 1, EventCount: 15, CallCount: 3, IsVersion1: false}) {
 		t.Errorf("the header is %+v (%v)", header, err)
 	}
 	if &decoded.Events[6].Data[0] != &decoded.Calls[1].Data[11] || &decoded.Events[4].Data[0] != &decoded.Calls[2].Data[3996] || &decoded.Events[5].Data[0] != &decoded.Setup[1].Data[0] {

@@ -15,7 +15,7 @@ import (
 // MaxEncodedBytes limits the size of a .trace or .jsonl file.
 const MaxEncodedBytes = 1 << 32
 
-// ReadFile returns the validated trace in a file: JSON Lines if the name ends in .jsonl, and
+// ReadFile returns the validated first execution in a file: JSON Lines if the name ends in .jsonl, and
 // otherwise the binary format. Payloads may share memory, so the caller must not modify them.
 func ReadFile(path string) (*Trace, error) { return readFile(path, true) }
 
@@ -84,10 +84,10 @@ func readContent(path string) ([]byte, error) {
 	return content.Bytes(), nil
 }
 
-// WriteFile stores t in the binary format. A reader sees the previous file or the whole new one.
-// It does not sync: a trace can be recorded again, and the checksum detects a torn one.
-func WriteFile(path string, t *Trace) error {
-	content, err := Encode(t)
+// WriteFile stores the executions of one workload in the binary format.
+// A reader sees the previous file or the whole new one. It does not sync: a trace can be recorded again, and the checksum detects a torn one.
+func WriteFile(path string, executions ...*Trace) error {
+	content, err := EncodeExecutions(executions)
 	if err == nil {
 		err = durable.ReplaceFile(path, func(file *os.File) error {
 			_, err := file.Write(content)

@@ -13,6 +13,7 @@ func codeHeader(c coder, header *Header) {
 	codeIntegers(c, &header.EventCount, &header.CallCount)
 	if !header.IsVersion1 {
 		c.codeString(&header.DiskFormat)
+		codeIntegers(c, &header.ExecutionCount)
 	}
 }
 
@@ -41,7 +42,7 @@ func decodeRecords(r *reader, payloads *payloadDecoder, t *Trace) {
 }
 
 // The smallest encoded sizes of the records, one byte per field.
-const serverSize, siteSize, eventSize, callSize, callTypeSize = 3, 3, 11, 14, 2
+const serverSize, siteSize, eventSize, callSize, callTypeSize, raceSize = 3, 3, 11, 14, 2, 3
 
 func codeTrace(c coder, t *Trace) {
 	codeList(c, &t.Servers, serverSize, func(server, _ *Server) {
@@ -76,7 +77,19 @@ func codeTrace(c coder, t *Trace) {
 			c.codeString(&callType.Name)
 			c.codeString(&callType.SyncName)
 		})
+		codeIntegers(c, &t.Workload.ExecutionLimit)
+		codeExecution(c, &t.Execution)
 	}
+}
+
+func codeExecution(c coder, execution *sdktrace.Execution) {
+	codeIntegers(c, &execution.Index, &execution.UntriedRaceCount)
+	c.codeString(&execution.Description)
+	codeList(c, &execution.Errors, 1, func(text, _ *string) { c.codeString(text) })
+	codeList(c, &execution.Races, raceSize, func(race, _ *sdktrace.Race) {
+		c.codeString(&race.Description)
+		codeIntegers(c, &race.OuterMessage, &race.InnerMessage)
+	})
 }
 
 func codeCall(c coder, call, previous *Call) {

@@ -18,31 +18,32 @@ type (
 
 // The constants of package sdk/trace.
 const (
-	Create          = trace.Create
-	Mkdir           = trace.Mkdir
-	Link            = trace.Link
-	Unlink          = trace.Unlink
-	Rmdir           = trace.Rmdir
-	Rename          = trace.Rename
-	Write           = trace.Write
-	Setxattr        = trace.Setxattr
-	Truncate        = trace.Truncate
-	Fsync           = trace.Fsync
-	Fdatasync       = trace.Fdatasync
-	Syncfs          = trace.Syncfs
-	Send            = trace.Send
-	Receive         = trace.Receive
-	Mark            = trace.Mark
-	CallBegin       = trace.CallBegin
-	CallEnd         = trace.CallEnd
-	Symlink         = trace.Symlink
-	None            = trace.None
-	PageSize        = trace.PageSize
-	MinSectorSize   = trace.MinSectorSize
-	MaxProcessCount = trace.MaxProcessCount
-	MaxEventCount   = trace.MaxEventCount
-	MaxFileSize     = trace.MaxFileSize
-	DefaultModel    = trace.DefaultModel
+	MaxExecutionCount = trace.MaxExecutionCount
+	Create            = trace.Create
+	Mkdir             = trace.Mkdir
+	Link              = trace.Link
+	Unlink            = trace.Unlink
+	Rmdir             = trace.Rmdir
+	Rename            = trace.Rename
+	Write             = trace.Write
+	Setxattr          = trace.Setxattr
+	Truncate          = trace.Truncate
+	Fsync             = trace.Fsync
+	Fdatasync         = trace.Fdatasync
+	Syncfs            = trace.Syncfs
+	Send              = trace.Send
+	Receive           = trace.Receive
+	Mark              = trace.Mark
+	CallBegin         = trace.CallBegin
+	CallEnd           = trace.CallEnd
+	Symlink           = trace.Symlink
+	None              = trace.None
+	PageSize          = trace.PageSize
+	MinSectorSize     = trace.MinSectorSize
+	MaxProcessCount   = trace.MaxProcessCount
+	MaxEventCount     = trace.MaxEventCount
+	MaxFileSize       = trace.MaxFileSize
+	DefaultModel      = trace.DefaultModel
 )
 
 // BuildOrder is that of package sdk/trace.

@@ -144,6 +144,10 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	for _, ordering := range finding.Orderings {
 		add("Cause", describeOrdering(ordering, cmp.Or(ordering.Crash, finding.Crash)))
 	}
+	if finding.Schedule != "" && finding.Crash != nil {
+		add("Execution", fmt.Sprintf("%d, in which %s", finding.Crash.Execution, EscapeText(finding.Schedule)))
+	}
+	add("Unordered", EscapeText(finding.MissingSynchronization))
 	if finding.IsFixVerified {
 		add("Fix (tested)", finding.Fix)
 	} else {

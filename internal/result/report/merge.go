@@ -104,7 +104,9 @@ func cloneFinding(finding Finding) Finding {
 	finding.CrashedServers = slices.Clone(finding.CrashedServers)
 	finding.Orderings = slices.Clone(finding.Orderings)
 	if finding.Crash != nil {
-		finding.Crash = &Crash{Cut: slices.Clone(finding.Crash.Cut), Lost: slices.Clone(finding.Crash.Lost), Restart: finding.Crash.Restart}
+		crash := *finding.Crash
+		crash.Cut, crash.Lost = slices.Clone(crash.Cut), slices.Clone(crash.Lost)
+		finding.Crash = &crash
 	}
 	return finding
 }
@@ -132,6 +134,7 @@ func compareDescriptions(a, b Finding) int {
 	switch {
 	case a.Crash != nil && b.Crash != nil:
 		order = cmp.Or(
+			cmp.Compare(a.Crash.Execution, b.Crash.Execution),
 			cmp.Compare(len(a.CrashedServers), len(b.CrashedServers)),
 			cmp.Compare(a.Crash.GetLostCount(), b.Crash.GetLostCount()),
 			slices.Compare(a.Crash.Cut, b.Crash.Cut),

@@ -66,6 +66,10 @@ type Finding struct {
 	// Expected and Recovered describe the damaged content, where the oracle compared any.
 	Expected  string `json:"expected,omitempty"`
 	Recovered string `json:"recovered,omitempty"`
+	// Schedule says how the witness's execution differs from the first, in which the finding then does not occur.
+	Schedule string `json:"schedule,omitempty"`
+	// MissingSynchronization names calls of the witness that nothing orders.
+	MissingSynchronization string `json:"missing_synchronization,omitempty"`
 	Advice
 	// Crash is the witness. It is nil in a partial result that only adds to FailedStates or Files.
 	Crash *Crash `json:"crash,omitempty"`
@@ -73,6 +77,8 @@ type Finding struct {
 
 // Crash identifies one cut and one crash state of a trace.
 type Crash struct {
+	// Execution is the index of the execution in the job's trace file.
+	Execution int `json:"execution,omitempty"`
 	// Cut is the number of executed events of each process.
 	Cut []int32 `json:"cut"`
 	// Lost lists the micro-operations that were executed but did not persist.

@@ -1,0 +1,134 @@
+package analysis
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// executionKind wraps a unit of one execution. The units of each execution are those of a job that has no other,
+// so the states of a job are the disjoint union of theirs.
+const executionKind job.Kind[executionArguments] = "execution"
+
+type executionArguments struct {
+	Index   int
+	Payload []byte
+}
+
+func wrapUnit(index int, unit job.Unit) job.Unit {
+	return executionKind.NewUnit(executionArguments{index, unit.Payload}, unit.Blobs...)
+}
+
+// splitExecutions returns the result of the root unit of a trace with count executions.
+func splitExecutions(count int) (result job.Result) {
+	for index := range count {
+		result.Children = append(result.Children, wrapUnit(index, job.Unit{}))
+	}
+	return result
+}
+
+// executionEnvironment serves the trace file of one execution, which is not a stored blob.
+type executionEnvironment struct {
+	job.Environment
+	hash      digest.Hash
+	writeFile func() (string, error)
+}
+
+func (e executionEnvironment) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
+	if hash == e.hash {
+		return e.writeFile()
+	}
+	return e.Environment.GetBlobPath(ctx, hash)
+}
+
+// OpenExecution returns the spec and the environment of a job whose trace is one execution of spec.Trace.
+func OpenExecution(ctx context.Context, spec job.Spec, environment job.Environment, index int) (job.Spec, job.Environment, error) {
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return spec, nil, err
+	}
+	content, err := trace.ReadExecutionFile(tracePath, index)
+	if err != nil {
+		return spec, nil, err
+	}
+	spec.Trace, spec.Execution = digest.HashBytes(content), index
+	path := filepath.Join(environment.GetScratchDirectory(), spec.Trace.String())
+	writeFile := sync.OnceValues(func() (string, error) { return path, os.WriteFile(path, content, 0o644) })
+	return spec, executionEnvironment{environment, spec.Trace, writeFile}, nil
+}
+
+func executeExecutionUnit(
+	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments executionArguments,
+) (job.Result, error) {
+	index := arguments.Index
+	spec, environment, err := OpenExecution(ctx, spec, environment, index)
+	if err != nil {
+		return job.Result{}, err
+	}
+	result, err := dispatchUnit(ctx, spec, job.Unit{Payload: arguments.Payload, Blobs: unit.Blobs}, environment)
+	if err == nil {
+		err = describeExecutions(ctx, spec, environment, result.Summary.Findings)
+	}
+	if err != nil {
+		return job.Result{}, err
+	}
+	for child := range result.Children {
+		result.Children[child] = wrapUnit(index, result.Children[child])
+	}
+	if result.Group = index; result.Join != nil {
+		result.Join = new(wrapUnit(index, *result.Join))
+	}
+	artifacts := map[string]string{}
+	for name, hash := range result.Summary.Artifacts {
+		artifacts[job.GetArtifactName(name, index)] = hash
+	}
+	result.Summary.Artifacts = artifacts
+	return result, nil
+}
+
+// describeExecutions makes each witness among findings name the execution in spec.Trace.
+func describeExecutions(ctx context.Context, spec job.Spec, environment job.Environment, findings []report.Finding) error {
+	if !slices.ContainsFunc(findings, func(found report.Finding) bool { return found.Crash != nil }) {
+		return nil
+	}
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return err
+	}
+	recorded, err := trace.ReadFileWithoutData(tracePath)
+	for index := 0; err == nil && index < len(findings); index++ {
+		if findings[index].Crash != nil {
+			finding.DescribeExecution(recorded, &findings[index])
+		}
+	}
+	return err
+}
+
+// listExecutionCoverage returns the coverage entries of one execution of a workload.
+func listExecutionCoverage(recorded *trace.Trace) []report.CoverageEntry {
+	entries := []report.CoverageEntry{{Kind: report.Executions, Text: "recorded schedules and placements", Count: 1}}
+	if count := recorded.Execution.UntriedRaceCount; count > 0 {
+		const text = "kinds of races between calls that need more --executions"
+		entries = append(entries, report.CoverageEntry{Kind: untriedRaces, Text: text, Count: int64(count)})
+	}
+	if messages := recorded.Execution.Errors; len(messages) > 0 {
+		const text = "other schedules were not evaluated, because the workload ends with an error in them"
+		entries = append(entries, report.CoverageEntry{Kind: scheduleErrors, Text: text, Items: slices.Sorted(slices.Values(messages))})
+	}
+	return entries
+}
+
+const (
+	// untriedRaces has trace.Execution.UntriedRaceCount in Count.
+	untriedRaces report.CoverageKind = "untried_races"
+	// scheduleErrors has trace.Execution.Errors in Items.
+	scheduleErrors report.CoverageKind = "schedule_errors"
+)

@@ -1,0 +1,22 @@
+package protocol
+
+import "lakemoor.example/crashcut/sdk/trace"
+
+// RecordRequest asks for the executions of a script on servers in the target's process.
+type RecordRequest struct {
+	Workload trace.Workload
+	Servers  []trace.Server
+	// OutputPath receives the trace file.
+	OutputPath string
+}
+
+// RecordWorkload needs no opened trace. An error of the script is a *TargetError.
+func (c *Client) RecordWorkload(request RecordRequest) error {
+	_, err := callMethod[bool](c, "RecordWorkload", request)
+	return err
+}
+
+func (r receiver) RecordWorkload(request RecordRequest, reply *Reply[bool]) error {
+	*reply = newReply(true, r.target.RecordWorkload(request))
+	return nil
+}

@@ -1,0 +1,77 @@
+package finding
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// DescribeExecution adds to found, whose witness is a crash of t, the execution and the synchronization that it lacks.
+func DescribeExecution(t *trace.Trace, found *report.Finding) {
+	crash := *found.Crash
+	crash.Execution = t.Execution.Index
+	found.Crash, found.Schedule = &crash, t.Execution.Description
+	if race, isFound := findRace(t, *found); isFound {
+		found.MissingSynchronization = race.Description
+		return
+	}
+	for _, o := range found.Orderings {
+		first, second := getEventCall(t, o.First.Event), getEventCall(t, o.Second.Event)
+		if first != nil && second != nil && first.Rank != second.Rank && countBarriers(t, first) == countBarriers(t, second) {
+			found.MissingSynchronization = fmt.Sprintf("no barrier is between rank %d's %s of %s (%s) and rank %d's %s of %s (%s)",
+				first.Rank, o.First.Call, o.First.Path, o.First.Source, second.Rank, o.Second.Call, o.Second.Path, o.Second.Source)
+			return
+		}
+	}
+}
+
+// getEventCall returns the call that caused an event, or nil.
+func getEventCall(t *trace.Trace, event int32) *trace.Call {
+	if event == trace.None || t.Events[event].Call == trace.None {
+		return nil
+	}
+	return &t.Calls[t.Events[event].Call]
+}
+
+// countBarriers returns the number of barriers that the rank of call has passed before it.
+func countBarriers(t *trace.Trace, call *trace.Call) (count int) {
+	for index := range t.Calls {
+		if other := &t.Calls[index]; other.Name == "barrier" && other.Rank == call.Rank && other.End != trace.None && other.End < call.Begin {
+			count++
+		}
+	}
+	return count
+}
+
+// findRace returns the race that has begun in the cut of found and has the most calls in common with its orderings
+// and files. It prefers later races.
+func findRace(t *trace.Trace, found report.Finding) (best trace.Race, isFound bool) {
+	sendingCalls, remainingCounts := map[int32]*trace.Call{}, slices.Clone(found.Crash.Cut)
+	for index := range t.Events {
+		event := &t.Events[index]
+		if remainingCounts[event.Process]--; event.Op == trace.Send && remainingCounts[event.Process] >= 0 {
+			sendingCalls[event.Message] = getEventCall(t, int32(index))
+		}
+	}
+	countMatches := func(call *trace.Call) (count int) {
+		for _, o := range found.Orderings {
+			if call != nil && (call == getEventCall(t, o.First.Event) || call == getEventCall(t, o.Second.Event)) {
+				count += 2
+			}
+		}
+		if call != nil && slices.Contains(found.Files, call.Path) {
+			count++
+		}
+		return count
+	}
+	bestCount := 0
+	for _, race := range t.Execution.Races {
+		inner, hasBegun := sendingCalls[race.InnerMessage]
+		if count := countMatches(inner) + countMatches(sendingCalls[race.OuterMessage]); hasBegun && count >= bestCount {
+			best, bestCount, isFound = race, count, true
+		}
+	}
+	return best, isFound
+}
