@@ -61,6 +61,20 @@ func (s *search) listChanges(crash persistence.Set, calls []record.DiskCall) (ch
 	return slices.Compact(changes)
 }
 
+// listChangePairs returns the sites of consecutive changes, between which a second crash can interrupt a recovery.
+func listChangePairs(calls []record.DiskCall) (pairs []string) {
+	previous := ""
+	for index := range calls {
+		if calls[index].Event.Op.IsSync() {
+			continue
+		}
+		change := describeChange(&calls[index])
+		pairs, previous = append(pairs, previous+" before "+change), change
+	}
+	slices.Sort(pairs)
+	return slices.Compact(pairs)
+}
+
 // isRedundant reports whether event stores what local holds already.
 func isRedundant(local disk.Disk, event *trace.Event) bool {
 	switch event.Op {

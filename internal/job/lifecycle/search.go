@@ -193,6 +193,9 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 		if scenario.FollowsRecovery {
 			features = append(features, changes...)
 		}
+		if scenario.FollowsRecovery && scenario.KeepsFirstCut {
+			features = append(features, listChangePairs(calls)...)
+		}
 		if scenario.ListFeatures != nil {
 			result = runAsTask(scenario.Name, scenario.Layer, disks, func(limited []disk.Disk) error {
 				restart.Disks = limited
