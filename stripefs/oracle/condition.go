@@ -13,14 +13,11 @@ type condition struct {
 	events []int32
 	// pairs is met if the cut contains an event of both lists of one pair.
 	pairs [][2][]int32
-	// callEnds is met if the call that ends at one of these events happens before a call that
-	// survived the crash. Only the causal contract has any.
-	callEnds []int32
 }
 
 // isPossible reports whether some crash can meet c.
 func (c *condition) isPossible() bool {
-	return c.isAlwaysMet || len(c.events)+len(c.pairs)+len(c.callEnds) > 0
+	return c.isAlwaysMet || len(c.events)+len(c.pairs) > 0
 }
 
 // uniteConditions returns the disjunction of conditions, without the terms that imply another term.
@@ -34,10 +31,8 @@ func (h *history) uniteConditions(conditions ...condition) condition {
 			return term
 		}
 		union.events = append(union.events, term.events...)
-		union.callEnds = append(union.callEnds, term.callEnds...)
 	}
 	union.events = h.keepEarliest(union.events)
-	union.callEnds = h.keepFirstPerProcess(union.callEnds)
 	for _, term := range conditions {
 		for _, pair := range term.pairs {
 			if !h.impliesEvents(pair[0], union.events) && !h.impliesEvents(pair[1], union.events) {

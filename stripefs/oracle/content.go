@@ -133,7 +133,7 @@ func (c *content) findSegment(offset int64) int {
 func (j judge) checkSector(file *object, offset int64, recovered []byte) error {
 	segments := file.content.segments
 	end := offset + int64(len(recovered))
-	isTailTested := j.isCollecting
+	isTailTested := false
 	for index := file.content.findSegment(offset); index < len(segments) && segments[index].start < end; index++ {
 		current := &segments[index]
 		start := max(offset, current.start)
@@ -179,23 +179,18 @@ func (j judge) isZeroedByOneTruncate(c *content, first *segment, start, end int6
 func (j judge) checkBytes(file *object, s *segment, offset int64, recovered []byte) error {
 	var storage [8]int
 	// The first match is usually live, and comparing with each later update would miss the processor's cache.
-	if first := j.matches.appendMatches(storage[:0], s, offset, recovered, 1); len(first) > 0 && !j.isCollecting {
+	if first := j.matches.appendMatches(storage[:0], s, offset, recovered, 1); len(first) > 0 {
 		if isLive, err := j.isLive(&s.register, first[0]); isLive || err != nil {
 			return err
 		}
 	}
 	matches := j.matches.appendMatches(storage[:0], s, offset, recovered, len(s.updates))
-	isExplained := j.isExplained
-	if j.round > 0 && !s.hasDistinctiveByte(len(matches), offset, recovered) {
-		// Round 0 may have stopped at a match that is superseded now, while the single bytes have other explanations.
-		isExplained = j.collectSurvivors
-	}
-	if isLegal, err := isExplained(&s.register, matches); isLegal || err != nil {
+	if isLegal, err := j.isExplained(&s.register, matches); isLegal || err != nil {
 		return err
 	}
 	// Few of many updates are live together, so the first bytes usually decide.
 	for block := range j.matches.iterateDistinctBytes(s, offset, recovered, byteBlockLength) {
-		if err := j.checkSingleBytes(file, s, offset, recovered, block, matches, isExplained); err != nil {
+		if err := j.checkSingleBytes(file, s, offset, recovered, block, matches); err != nil {
 			return err
 		}
 	}
@@ -207,7 +202,7 @@ const byteBlockLength = 8
 
 // checkSingleBytes judges the bytes of recovered at positions. The dead updates in matches explain all of them.
 func (j judge) checkSingleBytes(
-	file *object, s *segment, offset int64, recovered []byte, positions, matches []int, isExplained func(*register, []int) (bool, error),
+	file *object, s *segment, offset int64, recovered []byte, positions, matches []int,
 ) error {
 	// A byte that no further update explains decides the verdict without another query.
 	var candidateSets [][]int
@@ -220,15 +215,9 @@ func (j judge) checkSingleBytes(
 			candidateSets = append(candidateSets, candidates)
 		}
 	}
-	if j.contract == causalContract {
-		// Bytes that equal a started update are that update's, and it is superseded.
-		if index := slices.IndexFunc(matches, func(match int) bool { return j.hasStarted(s.updates[match]) }); index >= 0 {
-			return j.describeBytes(file, s, matches[index:])
-		}
-	}
 	slices.SortStableFunc(candidateSets, func(a, b []int) int { return len(a) - len(b) })
 	for _, candidates := range candidateSets {
-		isLegal, err := isExplained(&s.register, candidates)
+		isLegal, err := j.isExplained(&s.register, candidates)
 		if err != nil {
 			return err
 		}
@@ -237,17 +226,6 @@ func (j judge) checkSingleBytes(
 		}
 	}
 	return nil
-}
-
-// hasDistinctiveByte reports whether some byte is explained only by the matchCount updates that explain all bytes.
-func (s *segment) hasDistinctiveByte(matchCount int, offset int64, recovered []byte) bool {
-	var storage [8]int
-	for index, value := range recovered {
-		if len(s.appendCandidates(storage[:0], func(u *update) bool { return u.getBytes(offset+int64(index), 1)[0] == value })) == matchCount {
-			return true
-		}
-	}
-	return false
 }
 
 // describeBytes returns the failure for bytes that only the dead candidates wrote.
@@ -297,16 +275,21 @@ func (j judge) checkSize(file *object, size int64) error {
 		return newFailure(damageSizeTooLarge, file.path, "at most the largest size since the last durable one", describeSize(size))
 	}
 
-	smallestSize := register{
-		id:              c.largestSize.id + "/" + strconv.FormatInt(size, 10),
-		updates:         c.updates,
-		findSuperseders: j.newSupersederFinder(c, func(later *update) bool { return later.extent > size }),
-	}
-	candidates = smallestSize.appendCandidates(candidates[:0], func(u *update) bool { return u.data == nil && u.extent <= size })
-	if isLegal, err := j.isExplained(&smallestSize, candidates); isLegal || err != nil {
+	smallestSize, candidates := j.newSmallestSize(c, size)
+	if isLegal, err := j.isExplained(smallestSize, candidates); isLegal || err != nil {
 		return err
 	}
 	return newFailure(damageDataLost, file.path, "a size that covers all durable data", describeSize(size))
+}
+
+// newSmallestSize returns the register in which larger sizes supersede, and the updates that made the file at most size long.
+func (h *history) newSmallestSize(c *content, size int64) (r *register, candidates []int) {
+	r = &register{
+		id:              c.largestSize.id + "/" + strconv.FormatInt(size, 10),
+		updates:         c.updates,
+		findSuperseders: h.newSupersederFinder(c, func(later *update) bool { return later.extent > size }),
+	}
+	return r, r.appendCandidates(nil, func(u *update) bool { return u.data == nil && u.extent <= size })
 }
 
 func describeSize(size int64) string { return "a size of " + strconv.FormatInt(size, 10) + " bytes" }

@@ -153,7 +153,7 @@ def run(io, rank):
     io.write(b, 0, "NEW")
     io.write(a, 0, "old")
 `},
-		{name: "removed name", contract: "causal", expected: []string{dataLost, nameLost}, script: setup + `
+		{name: "removed name", contract: "causal", expected: []string{nameLost}, script: setup + `
     io.create("/log")
     io.write(a, 0, "NEW"); io.fsync(a)
     io.write(b, 0, "NEW")
@@ -163,7 +163,7 @@ def run(io, rank):
 }
 
 // Either rank's write to /shared explains its bytes, and implies that rank's earlier write.
-func TestCausalContractDoesNotPassAmbiguousSurvivors(t *testing.T) {
+func TestCausalContractAcceptsEitherOfTwoRacingSurvivors(t *testing.T) {
 	const script = `ranks = 2
 def setup(io):
     for path in ["/0", "/1", "/shared"]: io.write(io.create(path, stripe_count = 1), 0, "old")
@@ -175,7 +175,7 @@ def run(io, rank):
     io.write(shared, 0, "NEW")
 `
 	runScenarios(t, []scenario{
-		{name: "unsynced", contract: "causal", script: fmt.Sprintf(script, "pass"), expected: []string{dataLost, "test.star:9"}, message: "which calls survived"},
+		{name: "unsynced", contract: "causal", script: fmt.Sprintf(script, "pass"), expected: []string{"earlier call lost"}},
 		{name: "synced", contract: "causal", script: fmt.Sprintf(script, "io.fsync(file)")},
 	})
 }

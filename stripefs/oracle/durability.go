@@ -54,8 +54,5 @@ func (h *history) getDurability(call *trace.Call, changesName bool) condition {
 	if h.contract == closeContract && call.Name != "unlink" {
 		durability = h.uniteConditions(durability, condition{events: h.findCommits(call, target.closes)})
 	}
-	if h.contract == causalContract {
-		durability.callEnds = []int32{call.End}
-	}
 	return durability
 }

@@ -51,7 +51,7 @@ func (j judge) checkFileSize(file *object, handle stripefs.Entry) error {
 	if err != nil {
 		return err
 	}
-	if err := j.checkSize(file, size); err != nil || j.isCollecting {
+	if err := j.checkSize(file, size); err != nil {
 		return err
 	}
 	h := j.history
@@ -98,10 +98,6 @@ func (j judge) startsWith(file *object, handle stripefs.Entry, expected string) 
 // checkFileData judges each piece independently. Bytes beyond the size read as zeros, which are
 // legal wherever the size is.
 func (j judge) checkFileData(file *object, handle stripefs.Entry) {
-	if j.contract == causalContract {
-		j.checkCausalData(file, handle)
-		return
-	}
 	h, reader := j.history, j.newSectorReader(handle)
 	offsets := h.listPieceOffsets(&file.content, file.content.writtenEnd)
 	j.context.ForEach(len(offsets)-1, func(context task.Context, index int) error {
@@ -112,15 +108,6 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 		}
 		return wrapError(err, damageUnreadable, file.path)
 	})
-}
-
-// checkFileSector reads a sector itself, for the causal contract, whose writes would empty the cache of elements.
-func (j judge) checkFileSector(reader *sectorReader, offset int64) error {
-	recovered, err := reader.ReadPiece(j.context, offset, j.sectorSize)
-	if err != nil {
-		return err
-	}
-	return j.checkSector(reader.file, offset, viewBytes(recovered))
 }
 
 // checkResidue requires zeros, below storedEnd, beyond all writes and beyond the size. Other bytes

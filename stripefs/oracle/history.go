@@ -27,8 +27,6 @@ type history struct {
 	locations      []*location
 	directoryCount int
 	registerCount  int
-	// updatesByProcess holds the first update of each traced call, in program order.
-	updatesByProcess [][]*update
 	// tracedUpdates lists the updates outside the setup.
 	tracedUpdates []*update
 }
@@ -117,7 +115,6 @@ func buildHistory(t *trace.Trace, selected contract, rootID uint64) (*history, e
 	for _, server := range t.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}
-	h.updatesByProcess = make([][]*update, len(t.Processes))
 	h.root = h.addObject(rootID, true, "/")
 	// A call can begin before the creation of the object that it acts on, so each pass is complete
 	// before the next one starts.
@@ -261,10 +258,6 @@ func (h *history) newUpdate(callIndex int, changesName bool) *update {
 	added := &update{call: call, callIndex: callIndex, durability: h.getDurability(call, changesName)}
 	if !added.isInitial() {
 		h.tracedUpdates = append(h.tracedUpdates, added)
-		process := h.trace.Events[call.End].Process
-		if updates := h.updatesByProcess[process]; len(updates) == 0 || updates[len(updates)-1].call != call {
-			h.updatesByProcess[process] = append(updates, added)
-		}
 	}
 	return added
 }

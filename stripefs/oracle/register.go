@@ -60,12 +60,6 @@ func (r *register) appendCandidates(candidates []int, isCandidate func(*update) 
 type judge struct {
 	*history
 	context task.Context
-	// isCollecting selects one round of the causal contract, which derives survivors from the values
-	// that it observes and reads only the table of the previous round.
-	isCollecting bool
-	round        int
-	// decided, if not nil, replaces the survivor table.
-	decided *decidedUpdates
 }
 
 // isMet evaluates a condition.
@@ -78,7 +72,7 @@ func (j judge) isMet(c *condition) (bool, error) {
 			return true, nil
 		}
 	}
-	return j.precedesSurvivor(c.callEnds)
+	return false, nil
 }
 
 func (j judge) hasStarted(u *update) bool {
@@ -97,12 +91,6 @@ const sequentialCandidateCount = 3
 // isExplained reports whether one of the candidates, which index r.updates, is live. The most
 // likely candidate should be the first, and the others must be in ascending order.
 func (j judge) isExplained(r *register, candidates []int) (bool, error) {
-	if j.round > 0 {
-		return j.refineSurvivors(r, candidates)
-	}
-	if j.isCollecting {
-		return j.collectSurvivors(r, candidates)
-	}
 	for len(candidates) > 0 {
 		if isLive, err := j.isLive(r, candidates[0]); isLive || err != nil {
 			return isLive, err
@@ -146,7 +134,7 @@ func (h *history) listLiveIntervals(r *register, candidates []int) (intervals []
 
 // extendsInterval reports whether next starts within last, and ends no earlier.
 func (h *history) extendsInterval(last, next liveInterval) bool {
-	hasOnlyEvents := func(c *condition) bool { return !c.isAlwaysMet && len(c.pairs)+len(c.callEnds) == 0 }
+	hasOnlyEvents := func(c *condition) bool { return !c.isAlwaysMet && len(c.pairs) == 0 }
 	return hasOnlyEvents(last.superseded) && hasOnlyEvents(next.superseded) &&
 		h.order.HappensBefore(last.first.call.Begin, next.first.call.Begin) &&
 		h.impliesEvents(last.superseded.events, []int32{next.first.call.Begin}) && h.impliesEvents(next.superseded.events, last.superseded.events)
@@ -155,17 +143,14 @@ func (h *history) extendsInterval(last, next liveInterval) bool {
 // isExplainedByAny tests each interval in a query of its own.
 func (j judge) isExplainedByAny(r *register, candidates []int) (bool, error) {
 	key := []byte("oracle.dead/" + r.id + "/")
-	if j.decided != nil {
-		key = append(key, j.decided.key...)
-	}
 	for _, candidate := range candidates {
 		key = binary.AppendUvarint(key, uint64(candidate))
 	}
-	h, decided, copied := j.history, j.decided, slices.Clone(candidates)
+	h, copied := j.history, slices.Clone(candidates)
 	areAllDead, err := j.context.Evaluate(string(key), func(context task.Context) (string, error) {
 		intervals := h.listLiveIntervals(r, copied)
 		areAllDead, err := context.HoldsForAll(string(key), len(intervals), func(context task.Context, index int) (bool, error) {
-			inner := judge{history: h, context: context, decided: decided}
+			inner := judge{history: h, context: context}
 			if !inner.hasStarted(intervals[index].first) {
 				return true, nil
 			}

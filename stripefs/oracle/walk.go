@@ -13,8 +13,7 @@ import (
 const (
 	// walkPhase has one task per directory entry. It fills the tables of names.go and spawns the
 	// tasks of the later phases by identity, so that a file's names share one task for its data.
-	walkPhase = "oracle-walk"
-	// Under the causal contract, the phases of survivors.go precede contractPhase and repeat its tasks.
+	walkPhase     = "oracle-walk"
 	contractPhase = "oracle-contract"
 )
 
@@ -24,19 +23,16 @@ const (
 	entryTask = 'e' // directory index, depth; name
 )
 
-// The kinds of task in the survivor phases and contractPhase.
+// The kinds of task in contractPhase.
 const (
 	occupantTask     = 'o' // location index, object index
 	vacancyTask      = 'v' // location index
-	durableTask      = 'u' // index in history.tracedUpdates
-	boundTask        = 'b' // process
 	existenceTask    = 'x' // object index
 	sizeTask         = 's' // object index; entry
 	dataTask         = 'd' // object index; entry
 	longReadTask     = 'r' // object index; entry
 	boundaryReadTask = 'y' // object index; entry
 	listingTask      = 'l' // object index
-	sectorTask       = 'c' // object index, offset; entry
 )
 
 func (h *history) buildContractPhases() []task.Phase {
@@ -51,18 +47,19 @@ func (h *history) buildContractPhases() []task.Phase {
 			existenceKeys = append(existenceKeys, encodeKey(existenceTask, "", int64(target.index)))
 		}
 	}
-	if h.contract == causalContract {
-		phases = append(phases, h.buildSurvivorPhases(keys, existenceKeys)...)
-	}
 	keys = slices.Concat(keys, existenceKeys)
 	for _, target := range h.objectList {
 		if target.listing.nameCount > 0 {
 			keys = append(keys, encodeKey(listingTask, "", int64(target.index)))
 		}
 	}
-	return append(phases, task.Phase{Name: contractPhase, Layer: task.Filesystem, Keys: keys, Run: func(context task.Context, key string) error {
+	phases = append(phases, task.Phase{Name: contractPhase, Layer: task.Filesystem, Keys: keys, Run: func(context task.Context, key string) error {
 		return judge{history: h, context: context}.runTask(decodeKey(key))
 	}})
+	if h.contract == causalContract {
+		phases = append(phases, h.buildCausalPhase())
+	}
+	return phases
 }
 
 func (h *history) runWalkTask(context task.Context, encodedKey string) error {
@@ -87,11 +84,14 @@ func (h *history) runWalkTask(context task.Context, encodedKey string) error {
 		return newFailure(damageUnknownName, entry.path, "a file or directory that has had this name", "another one")
 	}
 	recordEntry(context, entry, target)
-	h.spawnJudgment(context, encodeKey(occupantTask, "", int64(entry.index), int64(target.index)))
+	context.Spawn(contractPhase, encodeKey(occupantTask, "", int64(entry.index), int64(target.index)))
 	if target.isDirectory {
 		return h.spawnEntries(context, target, depth+1)
 	}
-	h.spawnJudgment(context, encodeKey(sizeTask, recovered.String(), int64(target.index)))
+	if h.contract == causalContract {
+		recordLayout(context, target, recovered.Layout)
+	}
+	context.Spawn(contractPhase, encodeKey(sizeTask, recovered.String(), int64(target.index)))
 	if target.getProbeBytes != nil {
 		context.Spawn(contractPhase, encodeKey(longReadTask, recovered.String(), int64(target.index)))
 	}
@@ -99,7 +99,7 @@ func (h *history) runWalkTask(context task.Context, encodedKey string) error {
 		context.Spawn(contractPhase, encodeKey(boundaryReadTask, recovered.String(), int64(target.index)))
 	}
 	if target.content.writtenEnd > 0 {
-		h.spawnJudgment(context, encodeKey(dataTask, recovered.String(), int64(target.index)))
+		context.Spawn(contractPhase, encodeKey(dataTask, recovered.String(), int64(target.index)))
 	}
 	return nil
 }
@@ -114,34 +114,17 @@ func (h *history) spawnEntries(context task.Context, directory *object, depth in
 	return wrapError(err, damageUnreadable, directory.path)
 }
 
-func (h *history) spawnJudgment(context task.Context, key string) {
-	if h.contract == causalContract {
-		for round := range verificationRound + 1 {
-			context.Spawn(getSurvivorPhase(round), key)
-		}
-	}
-	context.Spawn(contractPhase, key)
-}
-
-// runTask runs a task of a survivor phase or contractPhase.
+// runTask runs a task of contractPhase.
 func (j judge) runTask(key decodedKey) error {
 	switch key.kind {
 	case occupantTask:
 		return j.checkOccupant(j.locations[key.numbers[0]], j.objectList[key.numbers[1]])
 	case vacancyTask:
 		return j.checkVacancy(j.locations[key.numbers[0]])
-	case durableTask:
-		return j.collectDurableUpdate(j.tracedUpdates[key.numbers[0]])
 	case listingTask:
 		directory := j.objectList[key.numbers[0]]
 		return wrapError(j.checkListing(directory), damageUnreadable, directory.path)
-	case boundTask:
-		j.copyBound(key.numbers[0])
-		return nil
 	case existenceTask:
-		if j.isCollecting {
-			return j.collectRemovals(j.objectList[key.numbers[0]])
-		}
 		return j.checkExistence(j.objectList[key.numbers[0]])
 	}
 	file := j.objectList[key.numbers[0]]
@@ -159,8 +142,6 @@ func (j judge) runTask(key decodedKey) error {
 		err = j.checkLongReads(file, handle)
 	case boundaryReadTask:
 		j.checkBoundaryReads(file, handle)
-	case sectorTask:
-		err = j.checkFileSector(j.newSectorReader(handle), key.numbers[1])
 	}
 	return wrapError(err, damageUnreadable, file.path)
 }
