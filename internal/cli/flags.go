@@ -127,6 +127,7 @@ func (f *optionFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.Contract, "contract", "", "a `CONTRACT` of the target; stripefs has commit (its default), close, strict and causal")
 	_ = command.RegisterFlagCompletionFunc("contract", completeContracts) // It fails only for a missing flag.
 	f.addBudgetFlags(command)
+	flags.BoolVar(&f.SkipFixTests, "skip-fix-tests", false, "print untested fixes instead of evaluating the changed workloads")
 	flags.BoolVar(&f.DisableSharedTable, "disable-shared-table", false, "do not share image verdicts between work units; only for measurements")
 }
 

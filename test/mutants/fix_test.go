@@ -12,88 +12,46 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// The sentences of a fix that applyFix can carry out.
-var (
-	syncSentence   = regexp.MustCompile(`Call (fsync|fsync_dir) on \S+(?: and on \S+)? after the (\w+) of \S+ \(\S+:(\d+)\)`)
-	moveSentence   = regexp.MustCompile(`Move the (\w+) of \S+ \(\S+:(\d+)\) before the \w+ of \S+ \(\S+:(\d+)\) and make it durable there with (fsync|fsync_dir) on`)
-	renameSentence = regexp.MustCompile(`see the create of (\S+) \(\S+:(\d+)\) without the write of \S+ \(\S+:(\d+)\)\. Write the new content to a temporary file, fsync it and rename it`)
-)
-
-// syncFunctions are appended to a script, so that a sync is added without moving any line.
-const syncFunctions = `
-def sync_parent(io, path):
-    io.fsync_dir(path.rpartition("/")[0] or "/")
-
-def write_with_fsync(io, file, offset, data):
-    io.write(file, offset, data)
-    io.fsync(file)
-
-def create_with_fsync_dir(io, path, **layout):
-    file = io.create(path, **layout)
-    sync_parent(io, path)
-    return file
-
-def rename_with_fsync_dir(io, old_path, new_path):
-    io.rename(old_path, new_path)
-    sync_parent(io, new_path)
-    sync_parent(io, old_path)
-
-def write_with_rename(io, path, file, offset, data):
-    write_with_fsync(io, file, offset, data)
-    io.rename(path + ".new", path)
-`
-
-// script is a workload that is being edited. Line numbers are those of the original.
-type script struct {
-	*testing.T
-	lines []string
+// applyEdits returns source with edits, which are sorted by position.
+func applyEdits(source string, edits []report.SourceEdit) string {
+	lines := strings.Split(source, "\n")
+	for _, edit := range slices.Backward(edits) {
+		line := []rune(lines[edit.Line-1])
+		lines[edit.Line-1] = string(line[:edit.Column-1]) + edit.Text + string(line[edit.Column-1:])
+	}
+	return strings.Join(lines, "\n")
 }
 
-func (s script) getLine(number string) *string {
-	index, err := strconv.Atoi(number)
-	if err != nil {
-		s.Fatal(err)
-	}
-	return &s.lines[index-1]
-}
-
-func (s script) addSync(number, call, sync string) {
-	line := s.getLine(number)
-	*line = strings.Replace(*line, "io."+call+"(", call+"_with_"+sync+"(io, ", 1)
-}
-
-// applyFix returns source with the changes that the text of a finding's fix asks for.
-func applyFix(t *testing.T, source, fix string) string {
-	s := script{t, strings.Split(source, "\n")}
-	for _, match := range syncSentence.FindAllStringSubmatch(fix, -1) {
-		s.addSync(match[3], match[2], match[1])
-	}
-	if match := renameSentence.FindStringSubmatch(fix); match != nil {
-		create, write := s.getLine(match[2]), s.getLine(match[3])
-		*create = strings.Replace(*create, strconv.Quote(match[1]), strconv.Quote(match[1]+".new"), 1)
-		*write = strings.Replace(*write, "io.write(", "write_with_rename(io, "+strconv.Quote(match[1])+", ", 1)
-	}
-	if match := moveSentence.FindStringSubmatch(fix); match != nil {
-		// The earlier call moves down instead, so that the other stays after the calls that it needs.
-		s.addSync(match[2], match[1], match[4])
-		later, earlier := s.getLine(match[2]), s.getLine(match[3])
-		*later, *earlier = *later+"\n"+*earlier, ""
-	}
-	fixed := strings.Join(s.lines, "\n")
-	if fixed == source {
-		t.Fatalf("the fix %q changes nothing", fix)
-	}
-	return fixed + syncFunctions
-}
-
-// requireWorkingFixes applies the fixes of all findings at once, and requires that every state passes.
-func requireWorkingFixes(t *testing.T, source string, findings []report.Finding) {
-	var fixes []string
+// requireWorkingFixes applies the verified fixes of all findings at once, requires that every state passes, and returns the edits.
+func requireWorkingFixes(t *testing.T, source string, findings []report.Finding) (edits []report.SourceEdit) {
 	for _, finding := range findings {
-		fixes = append(fixes, finding.Fix)
+		if t.Log(finding.Fix); !finding.IsFixVerified || finding.IsFixPending {
+			t.Fatalf("the fix of %q is not verified", finding.Title)
+		}
+		for _, edit := range finding.FixEdits {
+			if !slices.Contains(edits, edit) {
+				edits = append(edits, edit)
+			}
+		}
 	}
-	t.Log(fixes)
-	runCheck(t, exitPassed, writeWorkload(t, applyFix(t, source, strings.Join(fixes, " "))))
+	slices.SortStableFunc(edits, report.SourceEdit.ComparePositions)
+	runCheck(t, exitPassed, writeWorkload(t, applyEdits(source, edits)))
+	return edits
+}
+
+// Each workload in testdata/repair starts with the smallest number of statements that repair it.
+func TestVerifiedFixesAreSmallest(t *testing.T) {
+	t.Parallel()
+	const directory = "testdata/repair"
+	for _, result := range runCheck(t, exitFailed, directory) {
+		t.Run(result.Name, func(t *testing.T) {
+			source := readFile(t, filepath.Join(directory, result.Name+".star"))
+			edits := requireWorkingFixes(t, source, result.Findings)
+			if !strings.HasPrefix(source, "# Insertions: "+strconv.Itoa(len(edits))+".") {
+				t.Errorf("%d insertions, expected the number in %.20q", len(edits), source)
+			}
+		})
+	}
 }
 
 // expectedPatterns has the advice for each reported bug that no sync repairs.

@@ -32,6 +32,7 @@ func ExecuteUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment 
 	result, err := dispatchUnit(ctx, spec, unit, environment)
 	result.Summary.Statistics.CPUSeconds += (getThreadTime() - start).Seconds()
 	result.Summary.Statistics.UnitCount = 1
+	markPendingFixes(spec, result.Summary.Findings)
 	return result, err
 }
 
@@ -50,6 +51,9 @@ func listHandlers() []job.Handler {
 		newClassHandler(checkerRunsKind, (*classUnit).executeCheckerRuns),
 		newClassHandler(checkerStepKind, (*classUnit).executeCheckerStep),
 		executionKind.NewHandler(executeExecutionUnit),
+		newFixHandler(job.FixKind, (*fixUnit).startSearch),
+		newFixHandler(trialJoinKind, (*fixUnit).joinRound),
+		trialStepKind.NewHandler(executeTrialStep),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),
 	}

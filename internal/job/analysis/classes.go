@@ -110,6 +110,9 @@ func executeClassUnit(
 }
 
 func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
+	if u.spec.Options.SkipCounting {
+		return job.Result{}, nil
+	}
 	precount, subproblemCount := tally.PrecountTotal(u.graph)
 	u.summary.Statistics.SubproblemCount += subproblemCount
 	return u.storeOutput(shardResult{Precount: &precount})
@@ -209,6 +212,7 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 		return shardResult{}, err
 	}
 	request := explore.Options{RunBudget: u.spec.Options.RunBudget, Shard: s.Index, ShardCount: s.Count}
+	request.IsOracleValid = u.spec.Options.SkipCounting
 	if s.Count <= initialShardLimit {
 		request.MaximumSplit = maximumShardCount / s.Count
 	}
@@ -251,6 +255,9 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 		return job.Result{}, err
 	}
 	u.closeAuditor()
+	if u.spec.Options.SkipCounting {
+		return summarizeLimits(explanation), nil
+	}
 	return tally.StartCounting(u.ctx, u.graph, convertClasses(explanation, precount), u.spec, u.environment)
 }
 

@@ -52,6 +52,7 @@ func (s States) Validate() error {
 func (s Statistics) Add(other Statistics) Statistics {
 	s.ReplayCount += other.ReplayCount
 	s.RunCount += other.RunCount
+	s.FixTrialCount += other.FixTrialCount
 	s.SubproblemCount += other.SubproblemCount
 	s.UnitCount += other.UnitCount
 	s.ReusedUnitCount += other.ReusedUnitCount

@@ -163,6 +163,8 @@ type Statistics struct {
 	SubproblemCount int64   `json:"subproblem_count"`
 	UnitCount       int64   `json:"unit_count"`
 	CPUSeconds      float64 `json:"cpu_seconds"`
+	// FixTrialCount is the number of changed workloads that were evaluated to test fixes.
+	FixTrialCount int64 `json:"fix_trial_count,omitempty"`
 	// ReusedUnitCount is the number of units whose result was read from a cache directory.
 	ReusedUnitCount int64 `json:"reused_unit_count,omitempty"`
 }

@@ -1,0 +1,176 @@
+package analysis
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/repair"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// fixSearch is what the units that test the fixes of one job pass on.
+type fixSearch struct {
+	// Untested holds the advice that each pending finding was reported with, by ID.
+	Untested map[string]report.Advice
+	// Trials starts with that of the unchanged script.
+	Trials []repair.Trial
+}
+
+// fixUnit is one execution of a unit that advances a fixSearch.
+type fixUnit struct {
+	ctx         context.Context
+	spec        job.Spec
+	environment job.Environment
+	// original is the first execution of the job, and source its script.
+	original   *trace.Trace
+	source     *script.Script
+	statistics report.Statistics
+}
+
+// markPendingFixes makes the job start a unit of job.FixKind after all its others, if a fix of one of findings can be tested.
+func markPendingFixes(spec job.Spec, findings report.Findings) {
+	for index, found := range findings {
+		findings[index].IsFixPending = !spec.Options.SkipFixTests && spec.IsHermetic() && repair.IsRepairable(found)
+	}
+}
+
+// newFixHandler returns the handler that runs the units of kind with a method of fixUnit.
+func newFixHandler[T any](kind job.Kind[T], execute func(*fixUnit, T, job.Unit) (job.Result, error)) job.Handler {
+	return kind.NewHandler(
+		func(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments T) (result job.Result, err error) {
+			u := &fixUnit{ctx: ctx, spec: spec, environment: environment}
+			if u.original, err = u.readExecution(spec.Trace, 0); err != nil {
+				return result, err
+			}
+			u.source = script.ParseWorkload(u.original.Workload)
+			result, err = execute(u, arguments, unit)
+			result.Summary.Statistics = u.statistics
+			return result, err
+		})
+}
+
+func (u *fixUnit) readExecution(hash digest.Hash, execution int) (*trace.Trace, error) {
+	if hash == u.spec.Trace && execution == 0 && u.original != nil {
+		return u.original, nil
+	}
+	path, err := u.environment.GetBlobPath(u.ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	return trace.ReadExecution(path, execution)
+}
+
+func (u *fixUnit) startSearch(findings report.Findings, _ job.Unit) (job.Result, error) {
+	search := fixSearch{Untested: map[string]report.Advice{}}
+	for _, found := range findings {
+		if found.IsFixPending {
+			search.Untested[found.ID] = report.Advice{Fix: found.Fix}
+		}
+	}
+	if u.source.FormatReachableCode("run") == "" {
+		return job.Result{Advice: search.Untested}, nil
+	}
+	defects, err := u.diagnoseFindings(findings, u.spec.Trace, nil)
+	if err != nil {
+		return job.Result{}, err
+	}
+	search.Trials = []repair.Trial{{Defects: defects}}
+	return u.startNextTrial(search)
+}
+
+// diagnoseFindings returns the defects of the trace with the given hash, which was recorded with insertions.
+func (u *fixUnit) diagnoseFindings(findings report.Findings, hash digest.Hash, insertions repair.Change) ([]repair.Defect, error) {
+	var defects []repair.Defect
+	for _, found := range findings {
+		recorded, err := u.readExecution(hash, found.Crash.Execution)
+		if err != nil {
+			return nil, err
+		}
+		defects = append(defects, repair.DiagnoseFinding(found, recorded, u.source, insertions))
+	}
+	return defects, nil
+}
+
+// startNextTrial records the script that the search needs next, or returns the final advice if it needs none.
+func (u *fixUnit) startNextTrial(search fixSearch) (job.Result, error) {
+	advice, insertions := repair.FindAdvice(slices.Sorted(maps.Keys(search.Untested)), search.Trials)
+	if insertions != nil {
+		return u.startTrial(search, insertions)
+	}
+	final := maps.Clone(search.Untested)
+	maps.Copy(final, advice)
+	return job.Result{Advice: final}, nil
+}
+
+func (u *fixUnit) startTrial(search fixSearch, insertions repair.Change) (job.Result, error) {
+	hash, err := u.recordScript(insertions)
+	if isTargetError(err) {
+		// A target of an earlier release, or one without an in-process recorder, rejects the unchanged script too.
+		if _, err = u.recordScript(nil); isTargetError(err) {
+			return job.Result{Advice: search.Untested}, nil
+		} else if err == nil {
+			search.Trials = append(search.Trials, repair.Trial{Insertions: insertions, IsRejected: true})
+			return u.startNextTrial(search)
+		}
+	}
+	if err != nil {
+		return job.Result{}, err
+	}
+	return u.scheduleUnits(trialState{Search: search, Insertions: insertions, Trace: hash}, []job.Unit{{}})
+}
+
+func isTargetError(err error) bool {
+	_, isTarget := errors.AsType[*protocol.TargetError](err)
+	return isTarget
+}
+
+// recordScript records the job's workload again with insertions, and stores the trace.
+func (u *fixUnit) recordScript(insertions repair.Change) (digest.Hash, error) {
+	targetPath, err := u.environment.GetBlobPath(u.ctx, u.spec.Target)
+	if err != nil {
+		return digest.Hash{}, err
+	}
+	client, err := protocol.StartTarget(u.ctx, u.environment, targetPath)
+	if err != nil {
+		return digest.Hash{}, err
+	}
+	request := protocol.RecordRequest{
+		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(u.environment.GetScratchDirectory(), "fix.trace"),
+	}
+	request.Workload.Files = u.source.ApplyInsertions(insertions)
+	err = client.RecordWorkload(request)
+	client.Close()
+	if u.statistics.CPUSeconds += client.GetCPUSeconds(); err != nil {
+		return digest.Hash{}, err
+	}
+	content, err := os.ReadFile(request.OutputPath)
+	if err != nil {
+		return digest.Hash{}, err
+	}
+	return u.environment.PutBlob(u.ctx, content)
+}
+
+// finishTrial adds the trial of state, whose job has ended with status, to the search.
+func (u *fixUnit) finishTrial(state trialState, status report.Status) (job.Result, error) {
+	defects, err := u.diagnoseFindings(state.Summary.Findings, state.Trace, state.Insertions)
+	if err != nil {
+		return job.Result{}, err
+	}
+	state.Search.Trials = append(state.Search.Trials, repair.Trial{
+		Insertions: state.Insertions,
+		IsRejected: status != report.Complete,
+		IsPartial:  slices.ContainsFunc(state.Summary.Unexplorable, report.Unexplorable.MayHideFindings),
+		Defects:    defects,
+	})
+	u.statistics.FixTrialCount++
+	return u.startNextTrial(state.Search)
+}
