@@ -8,6 +8,8 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
+
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
@@ -50,7 +52,7 @@ func ReadRecord(context task.Context, file *fsview.File, offset int64) (payload 
 	}
 	var result string
 	if hasLazyDisks(context) {
-		result, err = context.Evaluate("verified.record/"+strconv.FormatInt(offset, 10)+"/"+file.Key, read)
+		result, err = getClassContext(context).EvaluateRecord("verified.record/"+strconv.FormatInt(offset, 10)+"/"+file.Key, read)
 	} else {
 		result, err = read(context)
 	}
@@ -76,12 +78,12 @@ func readRecordFields(context task.Context, file *fsview.File, offset int64) (st
 // ScanRecords calls visit for each record before the first invalid one, and returns the offset after them. The class
 // engine runs the caller once per number of valid records, so a long log is cheaper to replay with NewReplayPhase.
 func ScanRecords(context task.Context, file *fsview.File, visit func(payload []byte) error) (endOffset int64, err error) {
-	return scanRange(context, file, 0, math.MaxInt64, visit)
+	return scanBatch(context, file, 0, math.MaxInt, visit)
 }
 
-// scanRange is ScanRecords for the records that start from offset on, and before limit.
-func scanRange(context task.Context, file *fsview.File, offset, limit int64, visit func(payload []byte) error) (int64, error) {
-	for offset < limit {
+// scanBatch is ScanRecords for at most recordCount records from offset on.
+func scanBatch(context task.Context, file *fsview.File, offset int64, recordCount int, visit func([]byte) error) (int64, error) {
+	for range recordCount {
 		payload, nextOffset, err := ReadRecord(context, file, offset)
 		if nextOffset == offset {
 			return offset, err
@@ -100,34 +102,45 @@ type Log struct {
 	Path   string
 }
 
-// The bytes of records that one task replays. The class engine's work is quadratic in the records of a task.
-const classBatchLength, productionBatchLength = 256, 16 << 20
+// getBatchSize returns the number of records that a task replays. The class engine is fastest with one, and later
+// batches grow, so that a log of any length stays within task.MaximumRounds.
+func getBatchSize(context task.Context, round int) int {
+	const productionBatchSize, doublingInterval = 1 << 16, 64
+	if !hasLazyDisks(context) {
+		return productionBatchSize
+	}
+	return 1 << (max(0, round-task.MaximumRounds*3/4) / doublingInterval)
+}
 
 // NewReplayPhase returns a recovery phase that calls applyRecord for each record of logs, up to the first invalid
 // one of each. The records of one log are applied in order, and those of different logs in any order.
 func NewReplayPhase(name string, logs []Log, applyRecord func(context task.Context, log Log, payload []byte) error) task.Phase {
-	const keyFormat = "%d %d"
+	// A key is the log's index, the round, the offset, and a hash of the previous record. The hash keeps the
+	// generations of a reused log in separate tasks.
+	const keyFormat = "%d %d %d %d"
 	phase := task.Phase{Name: name, Layer: task.Filesystem, Run: func(context task.Context, key string) error {
-		var logIndex int
-		var offset int64
-		if _, err := fmt.Sscanf(key, keyFormat, &logIndex, &offset); err != nil {
+		var (
+			logIndex, round int
+			offset          int64
+			hash            uint64
+		)
+		if _, err := fmt.Sscanf(key, keyFormat, &logIndex, &round, &offset, &hash); err != nil {
 			return err
 		}
-		log, limit := logs[logIndex], offset+productionBatchLength
-		if hasLazyDisks(context) {
-			// Batches grow with the offset, so that a log of any length stays within task.MaximumRounds.
-			limit = offset + max(classBatchLength, offset/classBatchLength)
-		}
-		end, err := scanRange(context, OpenDiskFile(context, log.Server, log.Path), offset, limit, func(payload []byte) error {
+		log, batchSize, recordCount := logs[logIndex], getBatchSize(context, round), 0
+		end, err := scanBatch(context, OpenDiskFile(context, log.Server, log.Path), offset, batchSize, func(payload []byte) error {
+			if recordCount++; recordCount == batchSize {
+				hash = xxh3.Hash(payload)
+			}
 			return applyRecord(context, log, payload)
 		})
-		if err == nil && end >= limit {
-			context.Spawn(name, fmt.Sprintf(keyFormat, logIndex, end))
+		if err == nil && recordCount == batchSize {
+			context.Spawn(name, fmt.Sprintf(keyFormat, logIndex, round+1, end, hash))
 		}
 		return err
 	}}
 	for index := range logs {
-		phase.Keys = append(phase.Keys, fmt.Sprintf(keyFormat, index, 0))
+		phase.Keys = append(phase.Keys, fmt.Sprintf(keyFormat, index, 0, 0, 0))
 	}
 	return phase
 }

@@ -20,6 +20,7 @@ import (
 type classContext interface {
 	HasLazyDisks() bool
 	GetSectorSize(server int) int64
+	EvaluateRecord(key string, function func(task.Context) (string, error)) (string, error)
 	MatchChecksum(
 		key string, algorithm checksum.Algorithm, sum checksum.Sum, listElements, listFollowing func() []task.Element,
 	) (content checksum.Content, isMatch, isDecided bool)

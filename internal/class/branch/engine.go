@@ -74,7 +74,7 @@ type Engine struct {
 
 // NewEngine returns an engine with no assumptions.
 func NewEngine(table *guard.Table) *Engine {
-	outermost := &search{solver: table.NewSolver()}
+	outermost := &search{solver: table.NewPruningSolver()}
 	return &Engine{Table: table, search: outermost, outermost: outermost, tests: map[guard.Guard]*Variable[bool]{}}
 }
 
@@ -146,7 +146,7 @@ func (e *Engine) RunWithOnlyAssumption(condition guard.Guard, explore func()) {
 	if count := len(e.idleSearches); count > 0 {
 		e.search, e.idleSearches = e.idleSearches[count-1], e.idleSearches[:count-1]
 	} else {
-		e.search = &search{solver: e.Table.NewSolver()}
+		e.search = &search{solver: e.Table.NewPruningSolver()}
 	}
 	e.isRepeating = false
 	mark := e.solver.GetMark()

@@ -3,6 +3,7 @@ package explore
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/task"
@@ -124,4 +125,21 @@ func (x *explorer) getLatestContent(elements []task.Element) (content checksum.C
 		}
 	}
 	return content
+}
+
+// EvaluateRecord is Evaluate for the read of a log record. The guard of each result that is not empty becomes an atom.
+func (x *explorer) EvaluateRecord(key string, function func(task.Context) (string, error)) (string, error) {
+	return x.readText(getQueryResult(x, queryKey{textQuery, key}, func() *textVariable {
+		var cases branch.Cases[queryResult[string]]
+		isEmpty := guard.True
+		for result, condition := range x.exploreText(true, function).VisitCases {
+			if result != (queryResult[string]{}) {
+				condition = x.table.NewAtom(condition)
+				cases.Add(result, condition)
+				isEmpty = x.table.And(isEmpty, condition.Not())
+			}
+		}
+		cases.Add(queryResult[string]{}, isEmpty)
+		return cases.Build(x.table).MakeOpaque()
+	}))
 }

@@ -282,7 +282,7 @@ func (x *explorer) runTask(key string) {
 		if !isOwned {
 			return
 		}
-		if condition := x.table.Intersect(x.condition, paths); condition != guard.False {
+		if condition := x.table.ExtendAtom(guard.True, x.table.Intersect(x.condition, paths)); condition != guard.False {
 			x.addTask(s.phaseIndex, pendingTask{s.key, condition, isExclusive, phase.IsIndependent && !x.isIndexFinished(noIndex), siblingCount})
 			if phase.IsIndependent && x.mode == classMode {
 				hash := xxh3.HashString(s.key)

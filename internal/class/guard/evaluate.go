@@ -8,10 +8,12 @@ type valueCache struct {
 	entries []uint64 // epoch<<2 | value, by term index.
 	// stepCount is the number of operands that have been evaluated.
 	stepCount int
+	// pruningSolver, if set, decides the atoms in this epoch.
+	pruningSolver *Solver
 }
 
 func (c *valueCache) startEpoch(termCount int) {
-	c.epoch++
+	c.epoch, c.pruningSolver = c.epoch+1, nil
 	if len(c.entries) < termCount {
 		c.entries = make([]uint64, 2*termCount) // Those of earlier epochs are void.
 	}
@@ -29,6 +31,13 @@ const (
 // evaluateTerm computes f from the values of its literals, which it does not relate to each other.
 func (t *Table) evaluateTerm(f Guard, getValue func(persistence.Node) truth) truth {
 	entry := &t.terms[f>>1]
+	if (entry.isAtom || entry.isInAtom) && t.values.pruningSolver != nil {
+		if value := t.values.pruningSolver.getAbstractValue(f &^ 1); value != truthUnknown {
+			return value ^ truth(f&1)
+		} else if entry.isAtom {
+			return value
+		}
+	}
 	value := truthTrue
 	if entry.node != noNode {
 		value = getValue(entry.node)

@@ -44,6 +44,8 @@ type term struct {
 	hasEvents                bool
 	// isIntractable means that Simplify has given up on the term, or on one that it contains.
 	isIntractable bool
+	// isAtom marks an atom, and isInAtom an operand of the definition of one.
+	isAtom, isInAtom bool
 }
 
 // Table owns formulas over one graph. It is not safe for concurrent use.
@@ -60,6 +62,7 @@ type Table struct {
 	cdclSolver *cdclSolver
 	unions     map[[2]Guard]Guard
 	values     valueCache
+	atomTable
 }
 
 // NewTable returns a table that holds only the constants.
@@ -138,7 +141,7 @@ func (t *Table) conjoinOperands(operands []Guard, sign Guard) Guard {
 		if operand == False {
 			return False
 		}
-		if entry := &t.terms[operand>>1]; entry.node == noNode && !operand.isNegated() && entry.count <= flattenLimit {
+		if entry := &t.terms[operand>>1]; entry.node == noNode && !operand.isNegated() && entry.count <= flattenLimit && !entry.isAtom {
 			list = append(list, t.operands[entry.start:entry.start+entry.count]...)
 		} else {
 			list = append(list, operand)

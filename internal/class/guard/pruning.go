@@ -21,7 +21,7 @@ const (
 // search that rules nothing out doubles the number of guards that are kept without one.
 func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int) []int32 {
 	start := len(indexes)
-	s.table.values.startEpoch(len(s.table.terms))
+	s.startEvaluation()
 	for index, f := range guards {
 		switch s.table.evaluateTerm(f, s.getValue) {
 		case truthTrue:
@@ -115,6 +115,14 @@ func (s *Solver) restrictTerm(f Guard) Guard {
 	if entry.node != noNode {
 		if value := s.getValue(entry.node); value != truthUnknown {
 			return False.copySign(Guard(value)).copySign(f)
+		}
+		return f
+	}
+	if entry.isAtom {
+		// The cache of restrictions is keyed by the assumed literals alone, so only the bounds may decide.
+		s.table.values.startEpoch(len(s.table.terms))
+		if s.table.evaluateTerm(s.table.atoms[f&^1].lowerBound, s.getValue) == truthTrue {
+			return True.copySign(f)
 		}
 		return f
 	}

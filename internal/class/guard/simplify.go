@@ -25,10 +25,8 @@ func (entry *term) getStepBudget() int {
 // of path decide most of a large context.
 func (t *Table) Intersect(context, path Guard) Guard {
 	if t.terms[context>>1].size > flattenLimit && t.terms[path>>1].size <= restrictSizeLimit {
-		if t.restrictor == nil {
-			t.restrictor = t.NewSolver()
-		}
-		defer t.restrictor.Undo(t.restrictor.GetMark())
+		mark := t.getRestrictor().GetMark()
+		defer t.restrictor.Undo(mark)
 		if !t.restrictor.Assume(path) {
 			return False
 		}
@@ -86,7 +84,7 @@ func (t *Table) Union(f, g Guard) Guard {
 }
 
 func (t *Table) appendConjuncts(list []Guard, f Guard) []Guard {
-	if operands, isNegated := t.GetOperands(f); !isNegated && len(operands) > 0 && len(operands) <= 4*flattenLimit {
+	if operands, isNegated := t.GetOperands(f); !isNegated && len(operands) > 1 && len(operands) <= 4*flattenLimit {
 		return append(list, operands...)
 	}
 	return append(list, f)

@@ -48,9 +48,12 @@ type Solver struct {
 	omitsLargeClauses, hasOmittedClause bool
 	futileCount                         int
 	// serials holds a unique number for each element of literals.
-	serials      []uint64
-	serialCount  uint64
-	restrictions [251]restriction
+	serials []uint64
+	// abstractTerms holds the assumed terms with isAtom or isInAtom, if abstractsAtoms is set.
+	abstractTerms  []Guard
+	abstractsAtoms bool
+	serialCount    uint64
+	restrictions   [251]restriction
 }
 
 // cell is an element of a persistent list of disjunctions. Index 0 ends a list.
@@ -66,8 +69,8 @@ type pendingClauses struct{ promoted, ordinary int32 }
 
 // Mark is a position in a Solver's stack of assumptions.
 type Mark struct {
-	class, literalCount, cellCount int
-	pendingClauses                 pendingClauses
+	class, literalCount, cellCount, abstractCount int
+	pendingClauses                                pendingClauses
 }
 
 // NewSolver returns a solver with no assumptions.
@@ -88,12 +91,13 @@ func (t *Table) NewSolver() *Solver {
 
 // GetMark returns the current position.
 func (s *Solver) GetMark() Mark {
-	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), s.pendingClauses}
+	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), len(s.abstractTerms), s.pendingClauses}
 }
 
 // Undo retracts the assumptions made since mark.
 func (s *Solver) Undo(mark Mark) {
 	s.class.Undo(mark.class)
+	s.abstractTerms = s.abstractTerms[:mark.abstractCount]
 	s.serials = s.serials[:mark.literalCount]
 	s.literals, s.cells, s.pendingClauses = s.literals[:mark.literalCount], s.cells[:mark.cellCount], mark.pendingClauses
 }
@@ -104,6 +108,11 @@ func (s *Solver) Assume(f Guard) bool { return s.assumeFormula(f, -1) }
 
 func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 	s.remainingSteps--
+	if entry := &s.table.terms[f>>1]; (entry.isAtom || entry.isInAtom) && s.abstractsAtoms {
+		if isPossible := s.assumeAbstractly(f, depth); !isPossible || entry.isAtom {
+			return isPossible
+		}
+	}
 	if node, isIn, isLiteral := s.table.GetLiteral(f); isLiteral {
 		s.serialCount++
 		s.literals, s.serials = append(s.literals, f), append(s.serials, s.serialCount)
@@ -158,7 +167,7 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	mark := s.GetMark()
 	defer s.Undo(mark)
 	s.Assume(f) // It succeeded in the search.
-	assumptions := slices.Clone(s.literals)
+	assumptions := slices.Concat(s.literals, s.abstractTerms)
 	for _, waiting := range s.cells[1:] {
 		assumptions = append(assumptions, waiting.clause)
 	}
@@ -247,7 +256,7 @@ func (s *Solver) satisfyPendingClauses(depth int32) Answer {
 // early, if one is known to be true.
 func (s *Solver) appendCandidates(clause Guard) bool {
 	operands, _ := s.table.GetOperands(clause)
-	s.table.values.startEpoch(len(s.table.terms))
+	s.startEvaluation()
 	defer func(before int) { s.remainingSteps -= s.table.values.stepCount - before }(s.table.values.stepCount)
 	for _, operand := range operands {
 		switch s.table.evaluateTerm(operand.Not(), s.getValue) {

@@ -49,8 +49,6 @@ type resolver struct {
 	bytes           branch.Variable[string]
 	lengthChanges   []assignment[int64]
 	byteAssignments []assignment[string]
-	selectedLayers  []*editLayer
-	extensionRuns   []extensionRun
 }
 
 func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
@@ -104,7 +102,7 @@ func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
 	r.lengthCases.Clear()
 	r.lengthCases.AreSeparated = c.hasLongHistory()
 	addAssignments(r.table, &r.lengthCases, initial, changes)
-	for _, layer := range layers {
+	for layer := range iterateFamilies(r.table, layers, x) {
 		applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
 	}
 }
@@ -185,7 +183,7 @@ func (r *resolver) resolveBytes(c *content, x extent) *branch.Variable[string] {
 			cases.Add(data[:length], r.table.And(hasLength, hasData))
 		}
 	}
-	for _, layer := range r.selectLayers(c.layers[trimCount:], x) {
+	for layer := range iterateFamilies(r.table, c.layers[trimCount:], x) {
 		applyLayer(r.table, cases, &r.bytes, layer, x, editBytes)
 	}
 	return cases.Build(r.table)

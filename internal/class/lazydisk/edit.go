@@ -20,6 +20,10 @@ type edit struct {
 	data   string
 }
 
+func (e edit) coversExtent(x extent) bool {
+	return e.offset <= x.start && e.offset+int64(len(e.data)) >= x.end
+}
+
 // editLength returns how many bytes of x a file has after edits, given how many it had before.
 func editLength(length int64, edits []edit, x extent) int64 {
 	for _, e := range edits {
@@ -35,7 +39,7 @@ func editLength(length int64, edits []edit, x extent) int64 {
 // editBytes returns the bytes of x after edits, given those before. x is inside one sector.
 func editBytes(data string, edits []edit, x extent) string {
 	for index, e := range edits {
-		if e.offset <= x.start && e.offset+int64(len(e.data)) >= x.end {
+		if e.coversExtent(x) {
 			data = e.data[x.start-e.offset : x.end-e.offset]
 			continue
 		}
@@ -62,6 +66,8 @@ type editLayer struct {
 	isTrimOnly bool
 	// written contains all edits. It is wholeFile if one is a trim.
 	written extent
+	// continuesFamily means that the layer has one group, whose condition implies that of the previous layer.
+	continuesFamily bool
 }
 
 // applyLayer replaces cases, the value of x before layer, by its value after layer, given the effect
@@ -69,7 +75,7 @@ type editLayer struct {
 func applyLayer[T comparable](
 	table *guard.Table, cases *branch.Cases[T], before *branch.Variable[T], layer *editLayer, x extent, applyEdits func(T, []edit, extent) T,
 ) {
-	groups, edited := layer.groups, layer.unions[len(layer.groups)]
+	groups, edited := layer.groups, layer.getUnion()
 	if layer.isTrimOnly {
 		// Recovery can trim a file to thousands of sizes. All those before x act alike, and those after it not at all.
 		first := sort.Search(len(groups), func(index int) bool { return groups[index].edits[0].offset > x.start })
@@ -184,8 +190,9 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 	for index := range layer.groups {
 		group := &layer.groups[index]
 		union = table.Union(union, group.condition)
-		group.condition = table.And(condition, group.condition)
-		layer.unions = append(layer.unions, table.And(condition, union))
+		group.condition = table.ExtendAtom(condition, group.condition)
+		layer.unions = append(layer.unions, table.ExtendAtom(condition, union))
 	}
-	l.layers, l.size, l.extents, l.lengths, l.latestBytes = append(l.layers, layer), nil, nil, nil, nil
+	l.addLayer(table, layer)
+	l.size, l.extents, l.lengths, l.latestBytes = nil, nil, nil, nil
 }

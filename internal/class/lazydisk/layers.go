@@ -1,56 +1,80 @@
 package lazydisk
 
 import (
+	"iter"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
 )
 
-// extensionRun is consecutive layers that only write beyond an extent, with the one layer that has their effect on it.
-type extensionRun struct {
-	layers []*editLayer
-	merged *editLayer
+// The replay of a log adds one layer per record, each under a condition that implies the one before. Such layers
+// form a family, and a crash applies a prefix of it. Applying them in turn would form every combination instead.
+
+// familySearchLimit is the number of families that a new layer may join. A reused log has one per generation.
+const familySearchLimit = 32
+
+// addLayer appends layer, or inserts it at the end of its family if no crash applies it together with a later layer.
+func (l *editLog) addLayer(table *guard.Table, layer *editLayer) {
+	condition, end := layer.getUnion(), len(l.layers)
+	for range familySearchLimit {
+		if end == 0 || len(layer.groups) > 1 {
+			break
+		}
+		if last := l.layers[end-1]; len(last.groups) == 1 && table.IsEvidentImplication(condition, last.getUnion()) {
+			layer.continuesFamily, l.layers = true, slices.Insert(l.layers, end, layer)
+			return
+		}
+		for end--; l.layers[end].continuesFamily; {
+			end--
+		}
+		if !table.IsEvidentImplication(condition, l.layers[end].getUnion().Not()) {
+			break
+		}
+	}
+	l.layers = append(l.layers, layer)
 }
 
-// selectLayers returns few layers with the effect of layers on x. They are valid until the next call. The replay
-// of a log adds one layer per record, of which nearly all write before x, or extend the file beyond it.
-func (r *resolver) selectLayers(layers []*editLayer, x extent) []*editLayer {
-	selected, runStart, runCount := r.selectedLayers[:0], 0, 0
-	endRun := func() {
-		if run := selected[runStart:]; len(run) > 1 {
-			selected, runCount = append(selected[:runStart], r.mergeExtensions(runCount, run)), runCount+1
+func (l *editLayer) getUnion() guard.Guard { return l.unions[len(l.unions)-1] }
+
+// iterateFamilies yields one layer per family, with the effect of that family on x.
+func iterateFamilies(table *guard.Table, layers []*editLayer, x extent) iter.Seq[*editLayer] {
+	return func(yield func(*editLayer) bool) {
+		for len(layers) > 0 {
+			combined, count := layers[0], 1
+			for count < len(layers) && layers[count].continuesFamily {
+				count++
+			}
+			if count > 1 {
+				combined = combineFamily(table, layers[:count], x)
+			}
+			if layers = layers[count:]; combined.written.end > x.start && !yield(combined) {
+				return
+			}
 		}
 	}
-	for _, layer := range layers {
-		switch {
-		case layer.written.end <= x.start:
-		case layer.written.start >= x.end:
-			selected = append(selected, layer)
-		default:
-			endRun()
-			selected = append(selected, layer)
-			runStart = len(selected)
-		}
-	}
-	endRun()
-	r.selectedLayers = selected
-	return selected
 }
 
-// mergeExtensions returns the layer for one run of an extent, which is usually that of the previous extent.
-func (r *resolver) mergeExtensions(runIndex int, layers []*editLayer) *editLayer {
-	if runIndex == len(r.extensionRuns) {
-		r.extensionRuns = append(r.extensionRuns, extensionRun{})
-	}
-	run := &r.extensionRuns[runIndex]
-	if !slices.Equal(run.layers, layers) {
-		start, conditions := layers[0].written.start, make([]guard.Guard, len(layers))
-		for index, layer := range layers {
-			start, conditions[index] = min(start, layer.written.start), layer.unions[len(layer.groups)]
+// combineFamily returns a layer with one group per prefix of family that has another effect on x.
+func combineFamily(table *guard.Table, family []*editLayer, x extent) *editLayer {
+	combined := new(editLayer)
+	var edits []edit
+	// minimumLength is how many bytes of x the file has after edits, whatever it had before.
+	var minimumLength int64
+	for _, layer := range family {
+		if layer.written.end <= x.start || layer.written.start >= x.end && minimumLength == x.end-x.start {
+			continue
 		}
-		union := r.table.UniteNested(conditions)
-		merged := &editLayer{groups: []editGroup{{[]edit{{offset: start}}, union}}, unions: []guard.Guard{guard.False, union}}
-		*run = extensionRun{slices.Clone(layers), merged}
+		added, condition := layer.groups[0].edits, layer.getUnion()
+		if last := len(combined.groups) - 1; last >= 0 {
+			combined.groups[last].condition = table.And(combined.groups[last].condition, condition.Not())
+		} else {
+			combined.unions, combined.written = []guard.Guard{condition}, wholeFile
+		}
+		if added[0].coversExtent(x) {
+			edits = nil
+		}
+		edits, minimumLength = append(edits, added...), editLength(minimumLength, added, x)
+		combined.groups = append(combined.groups, editGroup{edits, condition})
 	}
-	return run.merged
+	return combined
 }
