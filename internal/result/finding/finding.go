@@ -34,7 +34,7 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 	result := report.Finding{
 		ID:             GetID(g, failure, examples[0].Cause),
 		Layer:          string(failure.Layer),
-		Title:          formatTitle(failure.Damage, primary) + formatSubject(g, primary, examples[0].Cause),
+		Title:          formatTitle(failure.Damage, primary) + formatSubject(g, primary),
 		CrashedServers: ListCrashedServers(g.Trace, crash),
 		Damage:         failure.Damage,
 		Message:        failure.Message,

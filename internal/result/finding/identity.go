@@ -39,7 +39,7 @@ func GetID(g *persistence.Graph, failure task.Failure, cause Cause) string {
 	o := resolveCause(g, failure.Layer, cause)
 	fields := []string{string(failure.Layer), failure.Damage}
 	if failure.Layer == task.Application {
-		fields = append(fields, identifyApplicationCause(g, o, cause)...)
+		fields = append(fields, identifyApplicationCause(g, o)...)
 	} else {
 		fields = append(fields, o.listFunctions()...)
 	}
@@ -63,9 +63,9 @@ func (o ordering) listFunctions() []string {
 
 // identifyApplicationCause describes the one call that the fix belongs to. The other side of the cause
 // is one of several consequences, and which of them a witness shows depends on the schedule.
-func identifyApplicationCause(g *persistence.Graph, o ordering, cause Cause) []string {
+func identifyApplicationCause(g *persistence.Graph, o ordering) []string {
 	t := g.Trace
-	role, s := selectFaultySide(g, o, cause)
+	role, s := selectFaultySide(g, o)
 	switch {
 	case s.event == nil:
 		return append([]string{digest.HashBytes(t.Checker).String()}, script.ParseWorkload(t.Workload).FormatReachableCode("check"))
@@ -92,29 +92,33 @@ const (
 	lateRole faultRole = "late"
 )
 
-func selectFaultySide(g *persistence.Graph, o ordering, cause Cause) (faultRole, side) {
+func selectFaultySide(g *persistence.Graph, o ordering) (faultRole, side) {
 	switch {
 	case o.first.event == nil:
 		return lateRole, o.second
 	case o.kind == report.Atomicity:
 		return earlyRole, o.first
-	case o.second.event != nil && (!g.Order.HappensBefore(o.first.Event, o.second.Event) || isSyncPending(g, o, cause.First)):
+	case o.second.event != nil && (!g.Order.HappensBefore(o.first.Event, o.second.Event) || isSyncPending(g.Trace, o)):
 		return earlyRole, o.second
 	}
 	return unsyncedRole, o.first
 }
 
-// isSyncPending reports whether the rank of lost syncs it before its next barrier, while the second
-// side is on another rank. The sync then exists, and only the wait for it is missing.
-func isSyncPending(g *persistence.Graph, o ordering, lost persistence.Node) bool {
-	t, forcing := g.Trace, g.GetForcingEvent(lost)
-	if !o.isAcrossRanks() || forcing == trace.None || t.Events[forcing].Call == trace.None {
+// isSyncPending reports whether the rank of the first side syncs it before its next barrier, while the
+// second side is on another rank. The sync then exists, and only the wait for it is missing.
+func isSyncPending(t *trace.Trace, o ordering) bool {
+	if !o.isAcrossRanks() {
 		return false
 	}
-	first, sync := o.first.call, &t.Calls[t.Events[forcing].Call]
-	return sync.Rank == first.Rank && !slices.ContainsFunc(t.Calls, func(call trace.Call) bool {
-		return call.Name == "barrier" && call.Rank == first.Rank && first.Begin < call.Begin && call.Begin < sync.Begin
+	first := o.first.call
+	index := slices.IndexFunc(t.Calls, func(call trace.Call) bool {
+		return call.Rank == first.Rank && call.Begin > first.Begin && (call.Name == "barrier" || isSyncOf(&call, first))
 	})
+	return index >= 0 && t.Calls[index].Name != "barrier"
+}
+
+func isSyncOf(sync, call *trace.Call) bool {
+	return sync.Name == GetSyncName(call) && slices.Contains([]uint64{call.FileID, call.DirectoryID, call.NewDirectoryID}, sync.FileID)
 }
 
 // isSameSite reports whether call is a traced call with the name and the site of other.
@@ -140,8 +144,7 @@ func findFirstUnsyncedCall(t *trace.Trace, call *trace.Call) *trace.Call {
 	for index := len(t.Calls) - 1; index >= 0 && t.Calls[index].Begin != trace.None; index-- {
 		switch other := &t.Calls[index]; {
 		case other.Rank != call.Rank || other.Parent != trace.None || other.Begin >= call.Begin:
-		case other.Name == "barrier" || other.Name == "mark",
-			other.Name == syncName && slices.Contains([]uint64{call.FileID, call.DirectoryID, call.NewDirectoryID}, other.FileID):
+		case other.Name == "barrier" || other.Name == "mark" || isSyncOf(other, call):
 			return first
 		case syncName != "" && other.FileID == call.FileID && GetSyncName(other) == syncName:
 			first = other

@@ -11,8 +11,8 @@ import (
 )
 
 // formatSubject returns the end of a title, which tells equal mistakes in different code apart.
-func formatSubject(g *persistence.Graph, o ordering, cause Cause) string {
-	_, s := selectFaultySide(g, o, cause)
+func formatSubject(g *persistence.Graph, o ordering) string {
+	_, s := selectFaultySide(g, o)
 	switch {
 	case s.event == nil || o.layer == task.Filesystem:
 		return ""
