@@ -61,7 +61,7 @@ var lifecycleMutants = []Mutant{
 	{
 		Name: "recovery-without-first-sync", Description: "recovery acts on operations that a killed server has not synced",
 		Edits:    newEdit(recoveryFile, "repairDisks", `err := syncDisks(disks)`, `err := error(nil)`),
-		Workload: lifecycleFiles, Expected: FilesystemFinding,
+		Workload: lifecycleFiles, Expected: FilesystemFinding, ExtraFindingCount: 1,
 		Title: duringRecovery + `durable (data|name) lost if \w+ in (repairChunk|zeroCutPage|removeOldName) persists before .*`,
 	},
 	{

@@ -127,7 +127,7 @@ func (d *Disk) GetAttribute(path, name string) (string, error) {
 	return "", disk.WrapError("getxattr", path, syscall.ENODATA)
 }
 
-// Fsync implements disk.Disk. A second crash is out of scope, so it only checks the path.
+// Fsync implements disk.Disk. A second crash has a trace of its own, so it only checks the path.
 func (d *Disk) Fsync(path string) error {
 	_, err := namerules.OpenInode(d, path, disk.Absent)
 	return disk.WrapError("fsync", path, err)
