@@ -57,6 +57,7 @@ Exit status, the first that applies:
 		newReportCommand(),
 		newCancelCommand(),
 		newResumeCommand(),
+		newContinueCommand(),
 		newStatesCommand(),
 		newReplayCommand(),
 		newVerifyCommand(),

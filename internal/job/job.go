@@ -21,6 +21,8 @@ type Spec struct {
 	Options Options     `json:"options"`
 	// HasChecker is set if the trace carries a checker in addition to Target.
 	HasChecker bool `json:"has_checker,omitempty"`
+	// Continuation, unless zero, is a blob with what an earlier job has explored of the same trace.
+	Continuation digest.Hash `json:"continuation,omitzero"`
 	// Execution is set only inside the units of a further execution, where Trace holds that execution alone.
 	Execution int `json:"-"`
 }

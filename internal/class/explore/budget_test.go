@@ -35,10 +35,9 @@ func exploreAndImport(t *testing.T, table *guard.Table, program task.Program, op
 }
 
 func continueExploration(t *testing.T, table *guard.Table, program task.Program, earlier explore.Result, runBudget int64) explore.Result {
-	parts, finalLeaves := explore.PlanContinuation(table, earlier.Leaves, 4)
-	continued := explore.Result{Leaves: finalLeaves}
-	for _, part := range parts {
-		result := exploreAndImport(t, table, program, explore.Options{RunBudget: runBudget, Continuation: &part})
+	plan, continued := explore.PlanContinuation(table, earlier, 4)
+	for partIndex := range plan.Origins {
+		result := exploreAndImport(t, table, program, plan.GetOptions(partIndex, runBudget))
 		continued.Leaves, continued.RunCount = append(continued.Leaves, result.Leaves...), continued.RunCount+result.RunCount
 	}
 	return continued

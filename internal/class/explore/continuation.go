@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // noIndex is the Origin.Index of a task's own function.
@@ -32,30 +34,56 @@ func (o *Origin) getKey() (key [3]uint64) {
 	return key
 }
 
-// Continuation restricts an exploration to one part of what an earlier one has left over the run budget.
-// Only the phases whose writes that work may read are repeated, and only for the pairs of the part.
+// Plan divides what an exploration has left over the run budget into parts.
+type Plan struct {
+	// Origins has one element per part, and Classes one root. The parts of one origin are adjacent and disjoint.
+	Origins []Origin
+	Classes guard.Exported
+}
+
+// Continuation restricts an exploration to one part of a plan. Only the phases whose writes its work may
+// read are repeated, and only for the pairs of the part.
 type Continuation struct {
 	Origin Origin
 	// Class has the part's guard as its only root.
 	Class guard.Exported
-	// SiblingCount is the number of parts of the whole continuation.
+	// SiblingCount is the number of parts of the plan.
 	SiblingCount int
+}
+
+// imbalanceFactor is how much larger than the mean of its origin a part may be.
+const imbalanceFactor = 8
+
+// GetOptions returns the options that explore one part. runBudget is that of all parts of its origin together.
+func (p Plan) GetOptions(partIndex int, runBudget int64) Options {
+	origin, partCount := p.Origins[partIndex], int64(0)
+	for _, other := range p.Origins {
+		if other.getKey() == origin.getKey() {
+			partCount++
+		}
+	}
+	class := guard.Exported{Terms: p.Classes.Terms, Roots: p.Classes.Roots[partIndex : partIndex+1]}
+	return Options{
+		RunBudget:     max(1, cmp.Or(runBudget, DefaultRunBudget)/max(1, partCount/imbalanceFactor)),
+		Continuation:  &Continuation{Origin: origin, Class: class, SiblingCount: len(p.Origins)},
+		IsOracleValid: true,
+	}
 }
 
 // maximumPartCount limits the parts into which PlanContinuation divides the classes, unless there are more origins.
 const maximumPartCount = 1024
 
 // PlanContinuation divides the leaves that are over the run budget, those of each origin into about partCount parts.
-// It also returns the other leaves, which are final.
-func PlanContinuation(table *guard.Table, leaves []Leaf, partCount int) (parts []Continuation, finalLeaves []Leaf) {
+// It also returns the rest of earlier, which is final.
+func PlanContinuation(table *guard.Table, earlier Result, partCount int) (plan Plan, final Result) {
 	var (
 		origins []Origin
 		classes []guard.Guard
 		keys    branch.Interner[[3]uint64]
 	)
-	for _, leaf := range leaves {
+	for _, leaf := range earlier.Leaves {
 		if leaf.Origin == nil {
-			finalLeaves = append(finalLeaves, leaf)
+			final.Leaves = append(final.Leaves, leaf)
 			continue
 		}
 		index := int(keys.InternValue(leaf.Origin.getKey()))
@@ -66,20 +94,22 @@ func PlanContinuation(table *guard.Table, leaves []Leaf, partCount int) (parts [
 		slices.Sort(hashes)
 		origins[index].AncestorHashes, classes[index] = slices.Compact(hashes), table.Or(classes[index], leaf.Guard)
 	}
+	var roots []guard.Guard
 	for index, origin := range origins {
 		for _, class := range divideClass(table, classes[index], min(partCount, maximumPartCount/len(origins))) {
-			parts = append(parts, Continuation{Origin: origin, Class: table.Export([]guard.Guard{class})})
+			plan.Origins, roots = append(plan.Origins, origin), append(roots, class)
 		}
 	}
-	for index := range parts {
-		parts[index].SiblingCount = len(parts)
-	}
-	return parts, finalLeaves
+	plan.Classes = table.Export(roots)
+	final.Coverage = slices.DeleteFunc(slices.Clone(earlier.Coverage), func(coverage task.Coverage) bool {
+		return slices.ContainsFunc(levelCoverage[:], func(level task.Coverage) bool { return level.Kind == coverage.Kind })
+	})
+	return plan, final
 }
 
 // divideClass partitions class into at most partCount parts, by whether sectors persist that the function has read.
 func divideClass(table *guard.Table, class guard.Guard, partCount int) []guard.Guard {
-	const stepBudget = 2000
+	const stepBudget, sectorLimit = 2000, 32
 	graph, solver := table.GetGraph(), table.NewSolver()
 	sectors := graph.NewSet()
 	table.VisitLiterals(class, func(node persistence.Node, _ bool) {
@@ -88,8 +118,8 @@ func divideClass(table *guard.Table, class guard.Guard, partCount int) []guard.G
 		}
 	})
 	parts := []guard.Guard{class}
-	for node := range sectors.GetNodes() {
-		if 2*len(parts) > partCount || len(parts) == 0 {
+	for index, node := range slices.Collect(sectors.GetNodes()) {
+		if 2*len(parts) > partCount || index == sectorLimit {
 			break
 		}
 		var halves []guard.Guard

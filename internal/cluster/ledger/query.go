@@ -101,7 +101,7 @@ func (l *Ledger) ListBatches() []api.Batch {
 func (l *Ledger) ListLiveBlobs() []digest.Hash {
 	live := map[digest.Hash]bool{}
 	for _, record := range l.Jobs {
-		live[record.Spec.Trace], live[record.Spec.Target] = true, true
+		live[record.Spec.Trace], live[record.Spec.Target], live[record.Spec.Continuation] = true, true, true
 		for _, text := range record.Summary.Artifacts {
 			if hash, err := digest.ParseHash(text); err == nil {
 				live[hash] = true

@@ -115,7 +115,8 @@ type Blob struct {
 	Content []byte
 }
 
-func (c *Connection) uploadBlob(ctx context.Context, hash digest.Hash, blob Blob) error {
+// UploadBlob stores blob, whose content has hash, in the cluster.
+func (c *Connection) UploadBlob(ctx context.Context, hash digest.Hash, blob Blob) error {
 	err := c.retryTransfer(ctx, func() error {
 		if blob.Path != "" {
 			return c.blobs.UploadHashedFile(ctx, blob.Path, hash)

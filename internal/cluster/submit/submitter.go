@@ -69,6 +69,6 @@ func (s *Submitter) uploadOnce(ctx context.Context, hash digest.Hash, blob Blob)
 	if hash.IsZero() {
 		return nil
 	}
-	upload, _ := s.uploads.LoadOrStore(hash, sync.OnceValue(func() error { return s.connection.uploadBlob(ctx, hash, blob) }))
+	upload, _ := s.uploads.LoadOrStore(hash, sync.OnceValue(func() error { return s.connection.UploadBlob(ctx, hash, blob) }))
 	return upload.(func() error)()
 }

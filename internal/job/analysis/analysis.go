@@ -46,6 +46,7 @@ func getThreadTime() time.Duration {
 func listHandlers() []job.Handler {
 	return []job.Handler{
 		newClassHandler(shardKind, (*classUnit).executeShard),
+		newClassHandler(partKind, (*classUnit).executePart),
 		newClassHandler(totalKind, (*classUnit).executeTotal),
 		newClassHandler(joinKind, (*classUnit).executeJoin),
 		newClassHandler(checkerRunsKind, (*classUnit).executeCheckerRuns),

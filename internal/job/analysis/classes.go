@@ -126,6 +126,11 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 	if u.spec.Target.IsZero() {
 		return u.joinShards(nil, tally.Precount{})
 	}
+	if stored, _, err := u.loadExploration(); err != nil {
+		return job.Result{}, err
+	} else if stored != nil {
+		return u.startContinuation(stored)
+	}
 	whole := shard{Index: 0, Count: 1}
 	partCount := u.countShards()
 	if partCount == 1 {
@@ -207,14 +212,22 @@ func (u *classUnit) closeTarget(client *protocol.Client) {
 }
 
 func (u *classUnit) exploreShard(s shard) (shardResult, error) {
-	client, err := u.startTarget()
+	_, runBudget, err := u.loadExploration()
 	if err != nil {
 		return shardResult{}, err
 	}
-	request := explore.Options{RunBudget: u.spec.Options.RunBudget, Shard: s.Index, ShardCount: s.Count}
+	request := explore.Options{RunBudget: runBudget, Shard: s.Index, ShardCount: s.Count}
 	request.IsOracleValid = u.spec.Options.SkipCounting
 	if s.Count <= initialShardLimit {
 		request.MaximumSplit = maximumShardCount / s.Count
+	}
+	return u.exploreWithOptions(s, request)
+}
+
+func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardResult, error) {
+	client, err := u.startTarget()
+	if err != nil {
+		return shardResult{}, err
 	}
 	exploration, err := client.Explore(request)
 	if u.closeTarget(client); err != nil {
@@ -250,6 +263,9 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 		return job.Result{}, &protocol.TargetError{Message: err.Error()}
 	}
 	u.summary.AddCoverage(explore.ConvertCoverage(classes.Coverage)...)
+	if err := u.storeExploration(table, classes, samples); err != nil {
+		return job.Result{}, err
+	}
 	explanation, err := u.explainClasses(table, classes, samples)
 	if err != nil {
 		return job.Result{}, err

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// opaqueCheck has 2^10 results, because of the slice with a step. It fails only if five particular sectors are lost.
+const opaqueCheck = `
+def setup(io):
+    io.write(io.create("/f", stripe_count = 1), 0, "o" * 40960)
+
+def run(io, rank):
+    io.write(io.open("/f"), 0, "n" * 40960)
+
+def check(io):
+    if io.read_file("/f")[::4096] == b"ononononon":
+        fail("every other sector is lost")
+`
+
+func TestContinuedJobEndsAsOneWithAHighBudget(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	w.writeFile("opaque.star", opaqueCheck)
+	runJob := func(expectedStatus int, arguments ...string) report.Report {
+		t.Helper()
+		return w.parseReports(w.runCommand(expectedStatus, append(arguments, "--json")...).stdout, 1)[0]
+	}
+	expected := runJob(1, "check", "opaque.star", "--skip-fix-tests")
+	first := runJob(3, "submit", "opaque.star", "--skip-fix-tests", "--run-budget", "64")
+	second := runJob(3, "continue", first.JobID, "--run-budget", "70")
+	if !first.Coverage.HasKind(report.SearchLevel) || second.States.Passed.String() == first.States.Passed.String() {
+		t.Errorf("%s and then %s states passed, with the coverage %+v; expected progress and a level", first.States.Passed, second.States.Passed, first.Coverage)
+	}
+	last := runJob(1, "continue", second.JobID, "--witness-directory", "w")
+	if fmt.Sprint(last.States) != fmt.Sprint(expected.States) || len(last.Findings) != 1 || last.Findings[0].ID != expected.Findings[0].ID {
+		t.Fatalf("the continued job has %v and %+v, expected %v and %+v", last.States, last.Findings, expected.States, expected.Findings)
+	}
+	if last.Statistics.UnitCount < 32 || last.Coverage.HasKind(report.SearchLevel) {
+		t.Errorf("%d units and the coverage %+v, expected many units and no search level", last.Statistics.UnitCount, last.Coverage)
+	}
+	w.runCommand(1, "replay", "w/opaque."+last.Findings[0].ID+".witness")
+	if unchanged := runJob(1, "continue", last.JobID); unchanged.JobID != last.JobID {
+		t.Errorf("a fully evaluated job was continued as %s", unchanged.JobID)
+	}
+	w.requireText(w.runCommand(2, "continue", first.JobID, "--run-budget", "8").stderr, "expected at least the job's 64")
+}
