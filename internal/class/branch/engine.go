@@ -16,6 +16,10 @@ import (
 // ruled out costs a run, and no correctness: its path is an unsatisfiable formula.
 const pruningStepBudget = 2000
 
+// unprunedDepth is the number of decisions within which a query takes both branches of a large condition without a search.
+// An impossible branch only adds an unsatisfiable term to the guard of a result.
+const unprunedDepth = 8
+
 // ErrNondeterministic reports that a re-executed function did not repeat its calls.
 var ErrNondeterministic = errors.New("a re-executed task made different calls from the same results: " +
 	"the target is nondeterministic or keeps state in memory between runs")
@@ -232,7 +236,11 @@ func (e *Engine) pushDecision(p *partition) {
 		return
 	}
 	first := len(e.alternatives)
-	if count := len(e.decisions); count == 0 || e.assumeDeferred(&e.decisions[count-1]) {
+	switch count := len(e.decisions); {
+	case count > 0 && !e.assumeDeferred(&e.decisions[count-1]):
+	case e.search != e.outermost && count < unprunedDepth && len(p.guards) == 2 && e.Table.IsLarge(p.guards[0]):
+		e.alternatives = append(e.alternatives, 0, 1)
+	default:
 		e.alternatives = e.solver.AppendPossible(e.alternatives, p.guards, pruningStepBudget)
 	}
 	d := decision{p, e.digest, e.solver.GetMark(), first, first, len(e.alternatives), guard.False, guard.True}

@@ -7,7 +7,7 @@ const (
 	wideGuardCount = 16
 	// relaxedSizeLimit is the size of the largest disjunction that solveRelaxed satisfies.
 	relaxedSizeLimit = 64
-	// After futileSearchLimit full searches that ruled out no small guard, one in futileSearchInterval is decided in full.
+	// After futileSearchLimit full searches that ruled nothing out, one in futileSearchInterval is decided in full.
 	futileSearchLimit    = 64
 	futileSearchInterval = 61
 	// futileSearchCredit is the number of further full searches that one which rules out a guard pays for.
@@ -67,21 +67,22 @@ func (s *Solver) solveAlternative(f Guard, stepBudget int, isWide bool) Answer {
 	if answer := s.solveRelaxed(f, stepBudget); answer != Unknown {
 		return answer
 	}
-	isSmall := s.table.terms[f>>1].size <= relaxedSizeLimit
 	if isWide && s.hasOmittedClause && !s.hasLargeClause() {
 		return Unknown
 	}
-	if isSmall && s.hasOmittedClause {
-		if s.futileCount++; s.futileCount > futileSearchLimit && s.futileCount%futileSearchInterval != 0 {
-			return Unknown
-		}
+	futileCount := &s.futileCounts[min(1, s.table.terms[f>>1].size/relaxedSizeLimit)]
+	if *futileCount++; *futileCount > futileSearchLimit && *futileCount%futileSearchInterval != 0 {
+		return Unknown
 	}
 	answer := s.Solve(f, stepBudget, nil)
-	if isSmall && answer == Unsatisfiable {
-		s.futileCount = max(0, min(s.futileCount, futileSearchLimit)-futileSearchCredit)
+	if answer == Unsatisfiable {
+		*futileCount = max(0, min(*futileCount, futileSearchLimit)-futileSearchCredit)
 	}
 	return answer
 }
+
+// IsLarge reports whether a search through f costs more than a run.
+func (t *Table) IsLarge(f Guard) bool { return t.terms[f>>1].size > minBisectedSize }
 
 func (s *Solver) hasLargeClause() bool {
 	return slices.ContainsFunc(s.cells, func(c cell) bool { return c.isLarge })

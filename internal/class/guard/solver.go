@@ -46,7 +46,9 @@ type Solver struct {
 
 	// The state of solveRelaxed and solveAlternative.
 	omitsLargeClauses, hasOmittedClause bool
-	futileCount                         int
+	// futileCounts has an element for small guards and one for large ones.
+	futileCounts [2]int
+	expanded     map[Guard]bool
 	// serials holds a unique number for each element of literals.
 	serials []uint64
 	// abstractTerms holds the assumed terms with isAtom or isInAtom, if abstractsAtoms is set.
@@ -107,6 +109,23 @@ func (s *Solver) Undo(mark Mark) {
 func (s *Solver) Assume(f Guard) bool { return s.assumeFormula(f, -1) }
 
 func (s *Solver) assumeFormula(f Guard, depth int32) bool {
+	s.expanded = nil
+	return s.assumeTerm(f, depth)
+}
+
+// markExpanded reports whether the current assumption has expanded f already. Shared conjunctions would otherwise take exponential time.
+func (s *Solver) markExpanded(f Guard) (wasExpanded bool) {
+	if !s.table.IsLarge(f) {
+		return false
+	}
+	if s.expanded == nil {
+		s.expanded = map[Guard]bool{}
+	}
+	wasExpanded, s.expanded[f] = s.expanded[f], true
+	return wasExpanded
+}
+
+func (s *Solver) assumeTerm(f Guard, depth int32) bool {
 	s.remainingSteps--
 	if entry := &s.table.terms[f>>1]; (entry.isAtom || entry.isInAtom) && s.abstractsAtoms {
 		if isPossible := s.assumeAbstractly(f, depth); !isPossible || entry.isAtom {
@@ -131,9 +150,12 @@ func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 		*head = int32(len(s.cells) - 1)
 		return f != False
 	}
+	if s.markExpanded(f) {
+		return true
+	}
 	first := len(s.cells)
 	for _, operand := range slices.Backward(operands) {
-		if !s.assumeFormula(operand, depth) {
+		if !s.assumeTerm(operand, depth) {
 			return false
 		}
 	}
