@@ -28,7 +28,8 @@ type content struct {
 	// segments partition the bytes below writtenEnd.
 	segments []segment
 	// largestSize is explained by the updates that make the file at least as long as the recovered size.
-	largestSize register
+	largestSize   register
+	truncateRaces []truncateRace
 }
 
 // segment is a maximal range of bytes that each update covers completely or not at all.
@@ -50,6 +51,7 @@ func (h *history) indexContent(c *content) {
 		}
 	}
 	c.rankCount = len(ranks)
+	c.truncateRaces = h.listTruncateRaces(c)
 	c.largestSize = h.newRegister(c.updates, h.newSupersederFinder(c, func(later *update) bool { return later.data == nil }))
 
 	boundaries := []int64{0, c.writtenEnd}

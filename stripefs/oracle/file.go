@@ -55,6 +55,7 @@ func (j judge) checkFileSize(file *object, handle stripefs.Entry) error {
 		return err
 	}
 	h := j.history
+	j.checkTruncateRaces(file, handle, size)
 	j.context.ForEach(handle.Layout.StripeCount, func(context task.Context, stripe int) error {
 		storedEnd, err := findStoredEnd(context, handle, stripe, min(size, file.content.writtenEnd))
 		if storedEnd > 0 && err == nil {
