@@ -160,6 +160,9 @@ type memberNetwork struct {
 	clusterID string
 }
 
+// NewMemberNetwork returns a view of network whose requests the servers from StartMember accept.
+func NewMemberNetwork(network wire.Network) wire.Network { return &memberNetwork{Network: network} }
+
 func isRefusal(response []byte) bool { return len(response) == 0 }
 
 // Exchange may append to the messages of requests.

@@ -98,12 +98,11 @@ func measureTrace(path string) (m measurement) {
 		now := getProcessTime()
 		m.durations[stage], stage, start = now-start, stage+1, now
 	}
-	recorded, err := trace.ReadFile(path)
+	recorded, patterns, err := trace.ReadFileWithPatterns(path)
 	endStage(err)
 	graph, err := persistence.Build(recorded)
 	endStage(err)
-	recorded.Order = graph.Order
-	program, err := oracle.BuildProgram(recorded, "")
+	program, err := oracle.BuildIndexedProgram(trace.Indexed{Trace: recorded, Order: graph.Order, Patterns: patterns}, "")
 	endStage(err)
 	table := guard.NewTable(graph)
 	result, err := explore.FindClasses(table, program, explore.Options{})

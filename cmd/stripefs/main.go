@@ -29,7 +29,7 @@ func main() {
 
 func newDefinition() target.Definition {
 	return target.Definition{
-		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildProgram,
+		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildIndexedProgram,
 		RecordWorkload: workload.RecordSource,
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 func newServeCommand() *cobra.Command {
 	var address, model string
+	var peerAddresses []string
 	command := &cobra.Command{
 		Use:   "serve NAME DIRECTORY",
 		Short: "Run one server, untraced, and print its address",
@@ -35,21 +37,35 @@ authentication, so listen only where every peer is trusted.`,
 				return err
 			}
 			defer local.Close()
-			handler, err := stripefs.StartMember(server, local, model)
+			ctx, stop := newInterruptContext(command)
+			defer stop()
+			host := wire.NewTCPHost(ctx, func(ctx context.Context) (wire.Network, error) { return dialPeers(ctx, peerAddresses) })
+			handler, err := stripefs.StartMember(server, host.AttachDisk(local), model)
 			if err != nil {
 				return fmt.Errorf("%s: %w", directory, err)
 			}
-			ctx, stop := newInterruptContext(command)
-			defer stop()
 			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), listener.Addr())
-			return wire.Serve(ctx, listener, handler)
+			return host.Serve(listener, handler)
 		},
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:0", "TCP address; port 0 picks a free one")
 	command.Flags().StringVar(&model, "model", stripefs.DefaultModel, "persistence model of the local file system")
+	command.Flags().StringSliceVar(&peerAddresses, "servers", nil, "addresses of all servers in order, if they call each other")
 	return command
+}
+
+func dialPeers(ctx context.Context, addresses []string) (wire.Network, error) {
+	if len(addresses) != stripefs.ServerCount {
+		return nil, fmt.Errorf("the server calls another one, but --servers has %d addresses, expected %d", len(addresses), stripefs.ServerCount)
+	}
+	network, err := wire.Dial(ctx, addresses)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = network.Close() })
+	return stripefs.NewMemberNetwork(network), nil
 }

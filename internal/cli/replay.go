@@ -74,7 +74,7 @@ func replayWitness(command *cobra.Command, path, targetPath, outputDirectory str
 		}
 		stored.Spec.Target = target.Hash
 	}
-	if !header.HasChecker && !target.IsFetched {
+	if !header.HasChecker && !target.IsConfined {
 		limits = nil
 	} else if err := requireSandbox(); err != nil {
 		return err

@@ -173,7 +173,7 @@ func (c *statesCommand) addTarget(hash digest.Hash) error {
 	finder := newTargetFinder(c.Command, c.inputs.targetPath, c.host.GetScratchDirectory(), c.ErrOrStderr())
 	target, err := finder.GetExactTarget(c.Context(), hash)
 	if err == nil {
-		err = c.host.AddTarget(hash, target.Path, !target.IsFetched)
+		err = c.host.AddTarget(hash, target.Path, !target.IsConfined)
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"io"
 	"path/filepath"
 
@@ -22,13 +21,14 @@ func addTargetFlag(command *cobra.Command, path *string) {
 // newTargetFinder returns the finder for the value of --target. If the command has called addConfigFlag, the finder
 // downloads a missing build to scratchDirectory, and confines it to that directory.
 func newTargetFinder(command *cobra.Command, path, scratchDirectory string, messages io.Writer) *input.Finder {
-	return &input.Finder{Path: path, Messages: messages, FetchTarget: func(ctx context.Context, hash digest.Hash) (input.Target, error) {
-		target := input.Target{Path: filepath.Join(scratchDirectory, "target-"+hash.String()), Hash: hash, IsFetched: true}
-		isDisabled, _ := command.Flags().GetBool("disable-sandbox") // A command without the flag always confines.
-		limits, err := sandboxFlags{isDisabled: isDisabled}.getLimits()
-		target.Launcher = sandbox.Launcher{Limits: limits, ScratchDirectory: scratchDirectory}
-		return target, errors.Join(err, downloadExecutable(ctx, command, hash, target.Path))
-	}}
+	isDisabled, _ := command.Flags().GetBool("disable-sandbox")   // A command without the flag always confines.
+	limits, _ := sandboxFlags{isDisabled: isDisabled}.getLimits() // It fails only for a readable path.
+	fetchTarget := func(ctx context.Context, hash digest.Hash) (string, error) {
+		targetPath := filepath.Join(scratchDirectory, "target-"+hash.String())
+		return targetPath, downloadExecutable(ctx, command, hash, targetPath)
+	}
+	launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: scratchDirectory}
+	return &input.Finder{Path: path, Messages: messages, FetchTarget: fetchTarget, Launcher: launcher}
 }
 
 func downloadExecutable(ctx context.Context, command *cobra.Command, hash digest.Hash, path string) error {

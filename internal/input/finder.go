@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -25,8 +27,10 @@ const (
 type Finder struct {
 	// Path is the value of --target.
 	Path string
-	// FetchTarget downloads a build from the cluster.
-	FetchTarget func(ctx context.Context, hash digest.Hash) (Target, error)
+	// FetchTarget downloads a build from the cluster, and returns its path.
+	FetchTarget func(ctx context.Context, hash digest.Hash) (string, error)
+	// Launcher confines the builds that the user has not named or installed.
+	Launcher sandbox.Launcher
 	// Messages receives one line for each selected build.
 	Messages io.Writer
 
@@ -63,7 +67,10 @@ func (f *Finder) GetExactTarget(ctx context.Context, hash digest.Hash) (Target, 
 	if local.Hash == hash || localErr != nil && f.Path != "" {
 		return f.printChoice(local, localErr)
 	}
-	fetched, err := f.fetchedTargets.getValue(hash, func() (Target, error) { return f.FetchTarget(ctx, hash) })
+	fetched, err := f.fetchedTargets.getValue(hash, func() (Target, error) {
+		path, err := f.FetchTarget(ctx, hash)
+		return Target{Path: path, Hash: hash, IsConfined: true, Launcher: f.Launcher, Origin: "from the cluster"}, err
+	})
 	if err != nil {
 		localErr = cmp.Or(localErr, fmt.Errorf("%s is the build %.*s", local.Path, shortHashLength, local.Hash))
 		err = fmt.Errorf("wrong target: the build %.*s is needed, but %w, and it was not fetched: %w. "+
@@ -75,7 +82,10 @@ func (f *Finder) GetExactTarget(ctx context.Context, hash digest.Hash) (Target, 
 // SelectTarget returns the build that evaluates a stored trace: that of --target, or else the one with the given hash.
 func (f *Finder) SelectTarget(ctx context.Context, hash digest.Hash, header trace.Header) (Target, error) {
 	if f.Path == "" {
-		return f.GetExactTarget(ctx, hash)
+		if header.ProgramPath == "" {
+			return f.GetExactTarget(ctx, hash)
+		}
+		return f.findProgram(ctx, hash, header.ProgramPath)
 	}
 	target, err := f.GetLocalTarget()
 	if err != nil || target.Hash.String() == header.Target {
@@ -91,6 +101,20 @@ func (f *Finder) SelectTarget(ctx context.Context, hash digest.Hash, header trac
 			shortHashLength, header.Target, target.Path, err)
 	}
 	return target, nil
+}
+
+// findProgram is GetExactTarget for a program that may still be at path. A trace names path, so the program is confined.
+func (f *Finder) findProgram(ctx context.Context, hash digest.Hash, path string) (Target, error) {
+	program, _ := f.localTargets.getValue(path, func() (Target, error) { return FindTarget(path) })
+	if program.Hash == hash {
+		program.IsConfined, program.Launcher, program.Origin = true, f.Launcher, strconv.Quote(path)
+		return f.printChoice(program, nil)
+	}
+	program, err := f.GetExactTarget(ctx, hash)
+	if err != nil {
+		err = fmt.Errorf("the trace's check is in the program %q, which is missing or has changed; name it with --target FILE", path)
+	}
+	return program, err
 }
 
 // DescribeTarget runs target once to get its declarations.

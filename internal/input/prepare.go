@@ -76,7 +76,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 		if err != nil {
 			return Job{}, err
 		}
-		prepared.Spec.Target, prepared.TargetPath, prepared.IsTargetTrusted = target.Hash, target.Path, !target.IsFetched
+		prepared.Spec.Target, prepared.TargetPath, prepared.IsTargetTrusted = target.Hash, target.Path, !target.IsConfined
 	}
 	prepared.NeedsSandbox = header.HasChecker || !prepared.IsTargetTrusted
 	prepared.Spec.HasChecker = header.HasChecker && !prepared.Spec.Target.IsZero()

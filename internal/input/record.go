@@ -52,7 +52,7 @@ func (d Disks) formatFlags() []string {
 func (t Target) NewRecordCommand(ctx context.Context, disks Disks, seed uint64, outputPath string, arguments ...string) *exec.Cmd {
 	flags := []string{"record", "--seed", strconv.FormatUint(seed, 10), "--output", outputPath}
 	command := t.NewCommand(ctx, t.Path, slices.Concat(flags, disks.formatFlags(), arguments)...)
-	if !t.IsFetched {
+	if !t.IsConfined {
 		command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	}
 	command.WaitDelay = terminationTimeout
@@ -63,7 +63,7 @@ func (t Target) NewRecordCommand(ctx context.Context, disks Disks, seed uint64, 
 // goes to messages in one write.
 func (t Target) Record(ctx context.Context, source Source, disks Disks, outputPath string, messages io.Writer) error {
 	scriptPath := protectPath(source.Path)
-	if t.IsFetched {
+	if t.IsConfined {
 		var err error
 		if scriptPath, t.Launcher.ReadablePaths, err = listScriptFiles(ctx, source.Path); err != nil {
 			return NameFile(source.Path, err)

@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,22 +25,20 @@ type Target struct {
 	// Path is absolute.
 	Path string
 	Hash digest.Hash
-	// IsFetched marks a build that came from the cluster. It runs only in a sandbox.
-	IsFetched bool
-	// Launcher confines a fetched build.
+	// IsConfined marks a build that the user has not named or installed. It runs only in a sandbox.
+	IsConfined bool
+	// Launcher confines such a build, and Origin says where it is from.
 	Launcher sandbox.Launcher
+	Origin   string
 }
 
 func (t Target) String() string {
-	if t.IsFetched {
-		return fmt.Sprintf("from the cluster (%s)", t.Hash)
-	}
-	return fmt.Sprintf("%s (%s)", t.Path, t.Hash)
+	return fmt.Sprintf("%s (%s)", cmp.Or(t.Origin, t.Path), t.Hash)
 }
 
 // NewCommand implements protocol.Launcher.
 func (t Target) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
-	if t.IsFetched {
+	if t.IsConfined {
 		return t.Launcher.NewCommand(ctx, path, arguments...)
 	}
 	return exec.CommandContext(ctx, path, arguments...)

@@ -48,10 +48,10 @@ type Check struct {
 }
 
 // New returns the check of loaded. The marks of recorded answer io.reached.
-func New(loaded *script.Script, recorded *trace.Trace, fileSystem fsview.FileSystem) *Check {
+func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem) *Check {
 	return &Check{
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
-		marks: indexMarks(recorded), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
+		marks: indexMarks(recorded.Trace), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
 	}
 }
 

@@ -32,6 +32,7 @@ const (
 	beginCallMethod
 	endCallMethod
 	markMethod
+	declareTargetMethod
 )
 
 type rankRequest struct {
@@ -94,6 +95,8 @@ func applyRankRequest(rank Rank, message []byte) ([]byte, error) {
 		rank.EndCall(request.Details, request.IsSuccessful)
 	case markMethod:
 		rank.Mark(request.Name)
+	case declareTargetMethod:
+		err = setProgramTarget(rank, request.Name, string(request.Value))
 	default:
 		err = fmt.Errorf("unknown rank method %d", request.Method)
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"os"
 	"sync"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -12,12 +13,38 @@ const ExecutablePath = "/proc/self/exe"
 
 var hashExecutable = sync.OnceValues(func() (digest.Hash, error) { return digest.HashFile(ExecutablePath) })
 
-// WriteTrace writes a trace file that names the running executable as its target.
+// WriteTrace writes a trace file that names the running executable as its target, unless a rank has called DeclareTarget.
 func WriteTrace(path string, recorded *Trace, furtherExecutions ...*Trace) error {
 	targetHash, err := hashExecutable()
 	if err != nil {
 		return err
 	}
-	recorded.Target = targetHash.String()
+	if recorded.System.ProgramPath == "" {
+		recorded.Target = targetHash.String()
+	}
 	return trace.WriteFile(path, append([]*Trace{recorded}, furtherExecutions...)...)
+}
+
+// DeclareTarget makes the running program, which has the given disk format, the target of the trace that rank is
+// recorded in. rank must be the result of ConnectRank. An untraced run ignores the call.
+func DeclareTarget(rank Rank, diskFormat string) error {
+	path, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	remote := rank.(*remoteRank)
+	remote.forwardRequest(rankRequest{Method: declareTargetMethod, Name: diskFormat, Value: []byte(path)})
+	return remote.err
+}
+
+// setProgramTarget is the launcher's part of DeclareTarget.
+func setProgramTarget(rank Rank, diskFormat, path string) error {
+	traced, isTraced := rank.(*tracedRank)
+	if !isTraced || traced.recorder.trace.System.ProgramPath == path {
+		return nil
+	}
+	hash, err := digest.HashFile(path)
+	recorded := &traced.recorder.trace
+	recorded.Target, recorded.System.DiskFormat, recorded.System.ProgramPath = hash.String(), diskFormat, path
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -24,8 +25,9 @@ type Definition struct {
 	// Contracts are the values of --contract. The first is the default. If there is none, every value is accepted.
 	Contracts []string
 	// CallTypes is trace.System.CallTypes.
-	CallTypes    []trace.CallType
-	BuildProgram ProgramBuilder
+	CallTypes []trace.CallType
+	// BuildProgram returns the recovery and the oracle for a trace, under the named contract.
+	BuildProgram func(t trace.Indexed, contract string) (task.Program, error)
 	// RecordWorkload, if not nil, returns the executions of a script on servers in this process. Workers need it
 	// to test fixes and to run suites.
 	RecordWorkload func(ctx context.Context, workload trace.Workload, servers []trace.Server) ([]*trace.Trace, error)
@@ -34,7 +36,7 @@ type Definition struct {
 // WriteTrace is record.WriteTrace for a trace that also names the disk format and the calls.
 func (d Definition) WriteTrace(path string, executions ...*trace.Trace) error {
 	for _, recorded := range executions {
-		recorded.System = trace.System{DiskFormat: d.DiskFormat, CallTypes: d.CallTypes}
+		recorded.System.DiskFormat, recorded.System.CallTypes = cmp.Or(recorded.System.DiskFormat, d.DiskFormat), d.CallTypes
 	}
 	return record.WriteTrace(path, executions[0], executions[1:]...)
 }

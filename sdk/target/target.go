@@ -15,8 +15,9 @@ import (
 	"lakemoor.example/crashcut/internal/job/lifecycle"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/internal/model/trace"
+	tracefile "lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // Subcommand is the first argument with which crashcut starts a target, which then calls Serve.
@@ -29,7 +30,11 @@ type Trace = trace.Trace
 type ProgramBuilder func(t *Trace, contract string) (task.Program, error)
 
 // Serve is Definition.Serve for a target that declares nothing else.
-func Serve(buildProgram ProgramBuilder) error { return Definition{BuildProgram: buildProgram}.Serve() }
+func Serve(buildProgram ProgramBuilder) error {
+	return Definition{BuildProgram: func(t trace.Indexed, contract string) (task.Program, error) {
+		return buildProgram(t.Trace, contract)
+	}}.Serve()
+}
 
 // Serve answers crashcut's requests on standard input and output until the input ends. What the
 // program prints to standard output goes to standard error.
@@ -73,7 +78,7 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 	if err != nil {
 		return declarations, err
 	}
-	t, err := trace.ReadFile(request.TracePath)
+	t, patterns, err := tracefile.ReadFileWithPatterns(request.TracePath)
 	if err != nil {
 		return declarations, protocol.MarkTransient(err) // The service has validated the trace.
 	}
@@ -86,8 +91,8 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 		return declarations, err
 	}
 	declarations.GraphDigest = s.graph.ComputeDigest()
-	t.Order = s.graph.Order // The vector clocks of many ranks take hundreds of MiB.
-	if s.program, err = s.definition.BuildProgram(t, contract); err != nil {
+	indexed := trace.Indexed{Trace: t, Order: s.graph.Order, Patterns: patterns}
+	if s.program, err = s.definition.BuildProgram(indexed, contract); err != nil {
 		return declarations, err
 	}
 	return declarations, s.program.ValidatePhases()

@@ -6,6 +6,8 @@ type System struct {
 	DiskFormat string
 	// CallTypes describes the values of Call.Name. If it is empty, they have the meaning of the workload calls.
 	CallTypes []CallType
+	// ProgramPath is set if the recorded program has its own check, and so is the trace's target. It is where that program was.
+	ProgramPath string
 }
 
 // CallType is one call of a storage system's client.

@@ -5,6 +5,7 @@ import (
 	"path"
 	"sync/atomic"
 
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -13,6 +14,7 @@ import (
 type history struct {
 	trace    *trace.Trace
 	order    *trace.Order
+	patterns pattern.Cache
 	contract contract
 	// sectorSize is the smallest unit in which a server can tear a write.
 	sectorSize int64
@@ -103,15 +105,8 @@ type location struct {
 }
 
 // buildHistory returns an error if a call refers to an identity that no earlier call created.
-func buildHistory(t *trace.Trace, selected contract, rootID uint64) (*history, error) {
-	order := t.Order
-	if order == nil {
-		var err error
-		if order, err = trace.BuildOrder(t); err != nil {
-			return nil, err
-		}
-	}
-	h := &history{trace: t, order: order, contract: selected, sectorSize: pageSize, objects: map[uint64]*object{}}
+func buildHistory(t trace.Indexed, selected contract, rootID uint64) (*history, error) {
+	h := &history{trace: t.Trace, order: t.Order, patterns: t.Patterns, contract: selected, sectorSize: pageSize, objects: map[uint64]*object{}}
 	for _, server := range t.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}

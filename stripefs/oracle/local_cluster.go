@@ -3,7 +3,6 @@ package oracle
 import (
 	"path"
 	"strconv"
-	"time"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
@@ -55,33 +54,20 @@ func (h *history) startServer(server int, local disk.Disk) (wire.Handler, error)
 }
 
 // localRank is the only rank of an untraced job. It starts each server on disks at its first request.
-type localRank struct {
-	history  *history
-	disks    stripefs.Disks
-	handlers [stripefs.ServerCount]wire.Handler
-}
+type localRank struct{ wire.LocalCluster }
 
-func (r *localRank) Exchange(requests []wire.Request) (responses [][]byte, err error) {
-	responses = make([][]byte, len(requests))
-	for index, request := range requests {
-		handler := &r.handlers[request.Server]
-		if *handler == nil {
-			if *handler, err = r.history.startServer(request.Server, r.disks.GetDisk(request.Server)); err != nil {
-				return nil, err
-			}
-		}
-		if responses[index], err = (*handler)(request.Message); err != nil {
-			return nil, err
-		}
+func (h *history) newLocalRank(disks stripefs.Disks) *localRank {
+	rank := new(localRank)
+	rank.StartServer = func(server int) (wire.Handler, error) {
+		return h.startServer(server, rank.AttachDisk(disks.GetDisk(server)))
 	}
-	return responses, nil
+	return rank
 }
 
 func (*localRank) AllGather(_ string, value []byte) ([][]byte, error) { return [][]byte{value}, nil }
 
 func (*localRank) GetIndex() int                 { return 0 }
 func (*localRank) GetCount() int                 { return 1 }
-func (*localRank) Sleep(time.Duration)           {}
 func (*localRank) BeginCall(string, record.Site) {}
 func (*localRank) EndCall(record.Call, bool)     {}
 func (*localRank) Mark(string)                   {}

@@ -32,7 +32,7 @@ func (j judge) checkNewFiles() error {
 	for j.root.children[name] != nil || j.root.children[name+".file"] != nil {
 		name += "+"
 	}
-	client := stripefs.NewClient(&localRank{history: j.history, disks: j.context})
+	client := stripefs.NewClient(j.newLocalRank(j.context))
 	directoryPath, directory := "", stripefs.RootID
 	isServerChecked := map[int]bool{}
 	for range probeDirectoryLimit {

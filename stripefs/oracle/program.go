@@ -17,10 +17,19 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// BuildProgram returns the recovery of stripefs followed by the oracles for t. contractName is
+// BuildProgram is BuildIndexedProgram for a trace that has no index yet.
+func BuildProgram(t *trace.Trace, contractName string) (task.Program, error) {
+	indexed, err := trace.IndexTrace(t)
+	if err != nil {
+		return task.Program{}, err
+	}
+	return BuildIndexedProgram(indexed, contractName)
+}
+
+// BuildIndexedProgram returns the recovery of stripefs followed by the oracles for t. contractName is
 // commit, close, strict or causal; the empty string means commit. The program is safe for
 // concurrent use.
-func BuildProgram(t *trace.Trace, contractName string) (task.Program, error) {
+func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, error) {
 	selected, err := parseContract(contractName)
 	if err != nil {
 		return task.Program{}, err

@@ -63,7 +63,11 @@ func (h *history) buildSampledPhases(isSelected func(file *object) bool) []task.
 
 // buildFileOracle evaluates a result of recordUse under the contract that stripefs promises.
 func buildFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
-	h, err := buildHistory(t, commitContract, uint64(stripefs.RootID))
+	indexed, err := trace.IndexTrace(t)
+	if err != nil {
+		return nil, err
+	}
+	h, err := buildHistory(indexed, commitContract, uint64(stripefs.RootID))
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +82,11 @@ func buildFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 func buildCheckpointOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 	withoutCalls := *t // The trace does not say where its old files come from.
 	withoutCalls.Calls = nil
-	h, err := buildHistory(&withoutCalls, commitContract, uint64(stripefs.RootID))
+	indexed, err := trace.IndexTrace(&withoutCalls)
+	if err != nil {
+		return nil, err
+	}
+	h, err := buildHistory(indexed, commitContract, uint64(stripefs.RootID))
 	if err != nil {
 		return nil, err
 	}

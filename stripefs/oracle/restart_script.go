@@ -15,7 +15,7 @@ const restartPhase = "oracle-restart"
 
 func (h *history) buildRestartPhase(loaded *workload.Script) task.Phase {
 	run := func(context task.Context, _ string) error {
-		session := stripefs.NewSession(&localRank{history: h, disks: context})
+		session := stripefs.NewSession(h.newLocalRank(context))
 		return describeRestartError(loaded.RunRestart(session, new(h.newView(context))))
 	}
 	return task.Phase{Name: restartPhase, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: run}

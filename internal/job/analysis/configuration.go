@@ -24,6 +24,9 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		CheckHash:    hashCode(append([]byte(source.FormatReachableCode("check", "restart")), recorded.Checker...)),
 		WorkloadHash: hashCode([]byte(source.FormatReachableCode("ranks", "setup", "run"))),
 	}
+	if recorded.System.ProgramPath != "" {
+		configuration.CheckHash = hashCode([]byte(configuration.CheckHash + spec.Target.String()))
+	}
 	if configuration.WorkloadHash == "" {
 		configuration.WorkloadHash = digest.HashBytes(formatCalls(recorded)).String()
 	}

@@ -94,7 +94,6 @@ func (s *secondTrace) buildGraph() (err error) {
 	if s.graph, err = persistence.Build(t); err != nil {
 		return fmt.Errorf("trace of the scenario %q: %w", s.scenario.Name, err)
 	}
-	t.Order = s.graph.Order
 	restart := s.runner.newRestart(s.firstCrash, nil, s.recovery)
 	if s.scenario.KeepsFirstCut {
 		s.hasExecuted = restart.HasExecuted

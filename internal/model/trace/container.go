@@ -36,9 +36,9 @@ const (
 type Header struct {
 	// Target is Trace.Target.
 	Target string
-	// DiskFormat is that of Trace.System.
-	DiskFormat string
-	HasChecker bool
+	// DiskFormat and ProgramPath are those of Trace.System.
+	DiskFormat, ProgramPath string
+	HasChecker              bool
 	// EventCount and CallCount are the lengths of Trace.Events and Trace.Calls in the first execution.
 	EventCount, CallCount int
 	ExecutionCount        int
@@ -49,7 +49,8 @@ type Header struct {
 func getHeader(t *Trace) Header {
 	return Header{
 		Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls),
-		DiskFormat: t.System.DiskFormat, ExecutionCount: 1, IsVersion1: t.IsVersion1,
+
+		DiskFormat: t.System.DiskFormat, ProgramPath: t.System.ProgramPath, ExecutionCount: 1, IsVersion1: t.IsVersion1,
 	}
 }
 
@@ -148,21 +149,24 @@ func Decode(content []byte) (*Trace, error) { return decodeTrace(content, true, 
 
 // decodeTrace allocates at most payloadLimit bytes for payloads, and no more than that for records.
 func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, error) {
+	return decodeContainer(content, &payloadDecoder{needsData: needsData, remainingBytes: payloadLimit})
+}
+
+func decodeContainer(content []byte, payloads *payloadDecoder) (*Trace, error) {
 	header, sections, err := openContainer(content)
 	if err != nil {
 		return nil, err
 	}
-	records := &reader{data: sections.readSection(min(payloadLimit, MaxRecordBytes))}
-	payloads := &payloadDecoder{needsData: needsData, remainingBytes: payloadLimit}
-	if needsData {
-		payloads.literals = sections.readSection(payloadLimit)
+	records := &reader{data: sections.readSection(min(payloads.remainingBytes, MaxRecordBytes))}
+	if payloads.needsData {
+		payloads.literals = sections.readSection(payloads.remainingBytes)
 		payloads.remainingBytes -= len(payloads.literals)
 	}
 	if err := sections.getError(); err != nil {
 		return nil, err
 	}
 	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1}
-	t.System.DiskFormat = header.DiskFormat
+	t.System.DiskFormat, t.System.ProgramPath = header.DiskFormat, header.ProgramPath
 	decodeRecords(records, payloads, t)
 	if header.ExecutionCount = 1; len(records.data) > 0 || getHeader(t) != header {
 		records.setError(errors.New("the records do not match the header"))

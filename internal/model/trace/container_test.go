@@ -238,6 +238,5 @@ func BenchmarkCodec(b *testing.B) {
 // hasEqualContent compares every field that a file stores.
 func hasEqualContent(a, b *Trace) bool {
 	first, second := *a, *b
-	first.Patterns, second.Patterns = nil, nil
 	return reflect.DeepEqual(first, second)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 // MaxEncodedBytes limits the size of a .trace or .jsonl file.
@@ -17,13 +18,20 @@ const MaxEncodedBytes = 1 << 32
 
 // ReadFile returns the validated first execution in a file: JSON Lines if the name ends in .jsonl, and
 // otherwise the binary format. Payloads may share memory, so the caller must not modify them.
-func ReadFile(path string) (*Trace, error) { return readFile(path, true) }
+func ReadFile(path string) (*Trace, error) { return readFile(path, &payloadDecoder{needsData: true}) }
+
+// ReadFileWithPatterns is like ReadFile, and also returns the pattern bytes that the payloads are slices of.
+func ReadFileWithPatterns(path string) (*Trace, pattern.Cache, error) {
+	payloads := &payloadDecoder{needsData: true}
+	t, err := readFile(path, payloads)
+	return t, payloads.patterns, err
+}
 
 // ReadFileWithoutData is like ReadFile, but the data of writes and calls may have the right length
 // and the wrong content. That suffices to count states, and needs no memory for payloads.
-func ReadFileWithoutData(path string) (*Trace, error) { return readFile(path, false) }
+func ReadFileWithoutData(path string) (*Trace, error) { return readFile(path, &payloadDecoder{}) }
 
-func readFile(path string, needsData bool) (*Trace, error) {
+func readFile(path string, payloads *payloadDecoder) (*Trace, error) {
 	content, err := readContent(path)
 	if err != nil {
 		return nil, err
@@ -31,7 +39,8 @@ func readFile(path string, needsData bool) (*Trace, error) {
 	if isJSONLines(path) {
 		return ParseJSONLines(path, bytes.NewReader(content))
 	}
-	t, err := decodeTrace(content, needsData, MaxPayloadBytes)
+	payloads.remainingBytes = MaxPayloadBytes
+	t, err := decodeContainer(content, payloads)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -16,13 +16,14 @@ type payloadDecoder struct {
 	remainingBytes    int
 	literals          []byte
 	extents, payloads [][]byte
+	patterns          pattern.Cache
 }
 
 func (d *payloadDecoder) decodePayloads(r *reader, t *Trace) {
 	var extents []extent
 	codeExtents(r, &extents)
 	if d.needsData {
-		t.Patterns = d.generateExtents(r, extents)
+		d.patterns = d.generateExtents(r, extents)
 	}
 	for payload := range getPayloads(t) {
 		var segments []segment

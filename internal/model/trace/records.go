@@ -13,6 +13,7 @@ func codeHeader(c coder, header *Header) {
 	codeIntegers(c, &header.EventCount, &header.CallCount)
 	if !header.IsVersion1 {
 		c.codeString(&header.DiskFormat)
+		c.codeString(&header.ProgramPath)
 		codeIntegers(c, &header.ExecutionCount)
 	}
 }

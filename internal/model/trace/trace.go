@@ -5,6 +5,7 @@ import "lakemoor.example/crashcut/sdk/trace"
 
 //nolint:revive // Package sdk/trace documents these types.
 type (
+	Indexed    = trace.Indexed
 	Op         = trace.Op
 	Server     = trace.Server
 	Site       = trace.Site
