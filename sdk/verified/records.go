@@ -72,7 +72,7 @@ func readRecordFields(context task.Context, file *fsview.File, offset int64) (st
 		return "", err
 	}
 	length := headerLength - sumLength + int64(binary.BigEndian.Uint32([]byte(header[sumLength:])))
-	return rangeQuery{file, offset + sumLength, length, checksum.CRC32C, checksum.Sum(header[:sumLength]), true}.readRange(context)
+	return rangeQuery{file, offset + sumLength, length, checksum.CRC32C, checksum.Sum(header[:sumLength]), true, true}.readRange(context)
 }
 
 // ScanRecords calls visit for each record before the first invalid one, and returns the offset after them. The class

@@ -59,7 +59,7 @@ func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data
 func ReadRange(
 	context task.Context, file *fsview.File, offset, length int64, algorithm checksum.Algorithm, sum checksum.Sum,
 ) (data []byte, isValid bool, err error) {
-	result, err := rangeQuery{file, offset, length, algorithm, sum, true}.evaluateQuery(context)
+	result, err := rangeQuery{file, offset, length, algorithm, sum, true, false}.evaluateQuery(context)
 	if result == "" || err != nil {
 		return nil, false, err
 	}
@@ -68,7 +68,7 @@ func ReadRange(
 
 // VerifyRange is ReadRange for a caller that does not need the data.
 func VerifyRange(context task.Context, file *fsview.File, offset, length int64, algorithm checksum.Algorithm, sum checksum.Sum) (bool, error) {
-	result, err := rangeQuery{file, offset, length, algorithm, sum, false}.evaluateQuery(context)
+	result, err := rangeQuery{file, offset, length, algorithm, sum, false, false}.evaluateQuery(context)
 	return result != "" && err == nil, err
 }
 
@@ -81,10 +81,12 @@ type rangeQuery struct {
 	algorithm      checksum.Algorithm
 	sum            checksum.Sum
 	returnsData    bool
+	// isRecord means that sum is in the header of a record that the range belongs to.
+	isRecord bool
 }
 
 func (q rangeQuery) getKey() string {
-	return fmt.Sprintf("verified.range/%d+%d/%v/%x/%t/%s", q.offset, q.length, q.algorithm, q.sum, q.returnsData, q.file.Key)
+	return fmt.Sprintf("verified.range/%d+%d/%v/%x/%t/%t/%s", q.offset, q.length, q.algorithm, q.sum, q.returnsData, q.isRecord, q.file.Key)
 }
 
 func (q rangeQuery) evaluateQuery(context task.Context) (string, error) {
@@ -124,9 +126,12 @@ func (q rangeQuery) matchContent(context task.Context) (content checksum.Content
 		data, err := readBytes(context, q.file, q.offset, q.length)
 		return checksum.Content{data}, q.algorithm.ComputeSum(data) == q.sum, err
 	}
+	listFollowing := func() []task.Element { return q.file.ListElements(end, end+followingLength) }
+	if q.isRecord {
+		listFollowing = nil
+	}
 	content, isMatch, isDecided := getClassContext(context).MatchChecksum(q.getKey(), q.algorithm, q.sum,
-		func() []task.Element { return q.file.ListElements(q.offset, end) },
-		func() []task.Element { return q.file.ListElements(end, end+followingLength) })
+		func() []task.Element { return q.file.ListElements(q.offset, end) }, listFollowing)
 	if isDecided && (!isMatch || content != nil || !q.returnsData) {
 		return content, isMatch, nil
 	}

@@ -45,9 +45,9 @@ type imageEvaluator struct {
 	knownClass guard.Guard
 }
 
-// ExplainWithImages is Explain for a result that may have unexplored classes. Each sample that no
+// BuildExplanation is Explain for a result that may have unexplored classes. Each sample that no
 // failing leaf covers, and that lies in such a class, is a failing class of its own.
-func ExplainWithImages(table *guard.Table, result explore.Result, samples []FailingSample, replay Replayer) (*Explanation, error) {
+func BuildExplanation(table *guard.Table, result explore.Result, samples []FailingSample, replay Replayer) (*Explanation, error) {
 	var failed, unexplored []guard.Guard
 	for _, leaf := range result.Leaves {
 		if leaf.Limit != nil {

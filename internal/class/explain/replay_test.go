@@ -35,7 +35,7 @@ func TestFailingSampleInAnUnexploredClassGetsItsTrueCause(t *testing.T) {
 	}
 	samples := []FailingSample{{buildPair(0, 3, 5, lastSector), failure}, {buildPair(0, 2, lastSector), failure}}
 	result := explore.Result{Leaves: []explore.Leaf{{Guard: guard.True, Limit: &task.LimitError{Reason: "budget"}}}}
-	explanation := testutil.RequireValue(ExplainWithImages(guard.NewTable(graph), result, samples, replay))(t)
+	explanation := testutil.RequireValue(BuildExplanation(guard.NewTable(graph), result, samples, replay))(t)
 	if len(explanation.Categories) != 2 || explanation.Categories[0].Finding == nil {
 		t.Fatalf("the categories are %+v, expected one finding and the limit", explanation.Categories)
 	}

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -29,7 +30,8 @@ type checksumMatch struct {
 
 // MatchChecksum reports whether the concatenated results of the elements have the checksum sum, with one decision per
 // matching content instead of one per element. content may be nil for a match. Unless isDecided, the caller must
-// read the elements. listFollowing returns those of the data after them. key identifies all arguments.
+// read the elements. listFollowing returns those of the data after them. It is nil for a record, which is written
+// together with its sum, so that the file has held every preimage. key identifies all arguments.
 func (x *explorer) MatchChecksum(
 	key string, algorithm checksum.Algorithm, sum checksum.Sum, listElements func() []task.Element, listFollowing func() []task.Element,
 ) (content checksum.Content, isMatch, isDecided bool) {
@@ -78,6 +80,23 @@ func (x *explorer) listPieces(elements []task.Element) pieceTable {
 	return pieces
 }
 
+// isHistoryComplete reports whether a process kill can leave each variant, or one of which it is a zero-padded prefix.
+func (p pieceTable) isHistoryComplete() bool {
+	seenVariants := make([][]string, len(p.variants))
+	for _, change := range p.history {
+		seenVariants[change.Piece] = append(seenVariants[change.Piece], p.variants[change.Piece][change.Value])
+	}
+	for piece, variants := range p.variants {
+		for _, variant := range variants {
+			prefix := strings.TrimRight(variant, "\x00")
+			if !slices.ContainsFunc(seenVariants[piece], func(seen string) bool { return strings.HasPrefix(seen, prefix) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 func (x *explorer) buildChecksumMatch(
 	algorithm checksum.Algorithm, sum checksum.Sum, elements []task.Element, listFollowing func() []task.Element,
 ) *checksumMatch {
@@ -88,7 +107,12 @@ func (x *explorer) buildChecksumMatch(
 	}
 	mixtures := checksum.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
 	products, isDecided := mixtures.MatchStoredSum(sum)
-	if !isDecided && !algorithm.HasLongerPrefix(x.getLatestContent(elements), x.getLatestContent(listFollowing()), sum) {
+	if !isDecided && listFollowing == nil {
+		isDecided = pieces.isHistoryComplete()
+	} else if !isDecided {
+		isDecided = algorithm.HasLongerPrefix(x.getLatestContent(elements), x.getLatestContent(listFollowing()), sum)
+	}
+	if !isDecided {
 		return match
 	}
 	match.undecided = pieces.failed

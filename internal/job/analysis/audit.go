@@ -76,7 +76,7 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 			failingSamples = append(failingSamples, explain.FailingSample{Pair: s.Pair, Failure: s.Verdict.Failures[0]})
 		}
 	}
-	explanation, err := explain.ExplainWithImages(table, classes, failingSamples, func(pair persistence.Set) ([]task.Failure, error) {
+	explanation, err := explain.BuildExplanation(table, classes, failingSamples, func(pair persistence.Set) ([]task.Failure, error) {
 		result, err := u.replayImage(protocol.ReplayRequest{Set: pair})
 		return result.Failures, err
 	})
