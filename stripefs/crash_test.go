@@ -12,8 +12,8 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
-	"lakemoor.example/crashcut/stripefs/stripefstest"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/stripefstest"
 )
 
 var workloadCount = flag.Int("workloads", 12, "number of random workloads per model in TestRacingCallsKeepTheContract")

@@ -13,8 +13,8 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/stripefs"
-	"lakemoor.example/crashcut/stripefs/stripefstest"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/stripefstest"
 )
 
 type diskList []disk.Disk

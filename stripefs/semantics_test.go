@@ -16,8 +16,8 @@ import (
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs"
-	"lakemoor.example/crashcut/stripefs/stripefstest"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/stripefstest"
 )
 
 // compareTrees returns an error unless a directory of stripefs equals the local directory root+name.

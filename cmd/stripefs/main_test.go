@@ -15,8 +15,8 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/stripefs"
-	"lakemoor.example/crashcut/stripefs/stripefstest"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/stripefstest"
 	"lakemoor.example/crashcut/test/testutil"
 )
 

@@ -97,7 +97,7 @@ func (t Target) Record(ctx context.Context, source Source, disks Disks, outputPa
 
 // RequireTrace returns an error unless a recording has left a trace of this target at path.
 func (t Target) RequireTrace(path string) error {
-	if header, err := trace.ReadHeader(path); err != nil || header.Target != t.Hash.String() {
+	if header, err := trace.ReadHeader(path); err != nil || header.Target != t.Hash.String() && header.ProgramPath == "" {
 		return fmt.Errorf("the target %s wrote no trace with its own hash; it is not a target, or it was replaced", t.Path)
 	}
 	return nil

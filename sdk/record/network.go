@@ -140,16 +140,22 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 			r.addConcurrentSyncs(int32(server), task.call, action.Events, begin)
 			return r.runStep(server, stepInput{Kind: resumeStep, Task: action.Task})
 		}
-		r.scheduleServerWait(func() { r.clock.scheduleAfter(syncLatency, completeSync) })
+		r.scheduleServerWait(begin, func() { r.clock.scheduleAfter(syncLatency, completeSync) })
 	case exchangeAction:
 		e, err := r.sendRequests(int32(server), task.origin, action.Requests)
 		if err != nil {
 			return err
 		}
-		e.resumeSender = func() error {
+		// Peers get the latest request first, and the sender the response to its earliest, so their orders differ.
+		begin := len(r.trace.Events)
+		resume := func() error {
 			return r.runStep(server, stepInput{Kind: resumeStep, Task: action.Task, Messages: e.responses})
 		}
-		r.scheduleServerWait(func() { r.deliverRequests(e, 0, len(e.requests)) })
+		e.resumeSender = func() error {
+			r.scheduleServerWait(-begin, func() { r.clock.scheduleAfter(0, resume) })
+			return nil
+		}
+		r.scheduleServerWait(begin, func() { r.deliverRequests(e, 0, len(e.requests)) })
 	}
 	return nil
 }

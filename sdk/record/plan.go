@@ -15,7 +15,7 @@ type plan struct {
 	// directoryServers maps the path of a new directory to its server.
 	directoryServers map[string]int
 	timers           timerPolicy
-	// reversesServerWaits ends the latest wait of a server first, once nothing else can run.
+	// reversesServerWaits reorders the requests between servers and their concurrent syncs.
 	reversesServerWaits bool
 	// stallSeed, unless 0, selects random long delays.
 	stallSeed uint64
@@ -87,7 +87,7 @@ func (p plan) describeDifferences() string {
 		{p.rankOrder < 0, "lower ranks run ahead of higher ones"},
 		{len(p.races) > 0, "conflicting calls are reordered"},
 		{p.stallSeed != 0, "random messages are delayed"},
-		{p.reversesServerWaits, "the waits of servers end in reverse order"},
+		{p.reversesServerWaits, "requests between servers and concurrent syncs are reordered"},
 		{len(p.directoryServers) > 0, "directories are placed on other servers"},
 		{p.timers == earlyTimers, "background work runs after every request"},
 		{p.timers == lateTimers, "background work runs last"},

@@ -172,7 +172,7 @@ func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
 			timerCount, exchangeCount = 0, r.profile.exchangeCount
 		}
 		switch hasMessage := len(r.clock.pending) > 0; {
-		case hasMessage && r.isTimerDue():
+		case hasMessage && (!r.isSetup || exchangeCount > 0) && r.isTimerDue():
 			err = r.fireTimer(0)
 		case hasMessage:
 			err = r.clock.runNextAction()
@@ -181,6 +181,8 @@ func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
 			err = r.fireTimer(r.selectTimer())
 		case len(r.holds) > 0:
 			r.releaseFirstHold()
+		case r.isSetup && exchangeCount == 0 && len(r.tasks) == 0: // An empty setup leaves the timers of the start to the run.
+			return nil
 		case len(r.timers) > 0 && timerCount < deadlockTimerCount:
 			timerCount++
 			err = r.fireTimer(0)

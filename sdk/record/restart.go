@@ -22,7 +22,8 @@ func RecordRestart( //nolint:revive // It is the counterpart of Record.
 	if err != nil {
 		return nil, err
 	}
-	recorded, _, err := recordUnverified(ctx, endpoints, job, plan{})
+	// The background work that the start has begun precedes some requests of job, and follows others.
+	recorded, _, err := recordUnverified(ctx, endpoints, job, plan{timers: randomTimers})
 	return recorded, err
 }
 

@@ -68,16 +68,17 @@ func (r *recorder) detectPolling(rank *tracedRank) {
 	case r.releaseHoldAwaiting(rank):
 	case len(r.holds) > 0:
 		r.releaseFirstHold()
-	case r.plan.timers == lateTimers:
+	case r.plan.timers >= lateTimers:
 		r.plan.timers = punctualTimers
 	}
 }
 
-// scheduleServerWait starts a request between servers or a concurrent sync.
-func (r *recorder) scheduleServerWait(deliver func()) {
+// scheduleServerWait starts a request between servers or a concurrent sync, or passes on the response to one.
+// With plan.reversesServerWaits, the highest priority goes first.
+func (r *recorder) scheduleServerWait(priority int, deliver func()) {
 	r.profile.hasServerWaits = true
 	if r.plan.reversesServerWaits {
-		r.holds = append(r.holds, &hold{priority: len(r.trace.Events), deliver: deliver})
+		r.holds = append(r.holds, &hold{priority: priority, deliver: deliver})
 	} else {
 		deliver()
 	}

@@ -29,7 +29,7 @@ const (
 	earlyTimers
 	// lateTimers fire only when nothing else can run.
 	lateTimers
-	// randomTimers also fire after some requests.
+	// randomTimers are lateTimers that also fire after some requests.
 	randomTimers
 )
 
@@ -66,7 +66,7 @@ func (r *recorder) restartParkedTimers() {
 
 // isTimerDue reports whether the first timer precedes the next message.
 func (r *recorder) isTimerDue() bool {
-	return len(r.timers) > 0 && r.plan.timers != lateTimers && r.timers[0].deadline <= r.clock.pending[0].time
+	return len(r.timers) > 0 && r.plan.timers < lateTimers && r.timers[0].deadline <= r.clock.pending[0].time
 }
 
 // selectTimer returns the index of the first timer of a server on which a task waits, or else 0.

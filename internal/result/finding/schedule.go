@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -15,6 +16,11 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 	found.Crash, found.Schedule = &crash, t.Execution.Description
 	if race, isFound := findRace(t, *found); isFound {
 		found.MissingSynchronization = race.Description
+		needsNoCrash := crash.Restart == nil && len(found.Orderings) == 1 && found.Orderings[0].Kind == report.Atomicity &&
+			found.Orderings[0].Second.Event == trace.None
+		if needsNoCrash && found.Layer == string(task.Filesystem) {
+			attributeToRace(t, race, found)
+		}
 		return
 	}
 	for _, o := range found.Orderings {
@@ -25,6 +31,36 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 			return
 		}
 	}
+}
+
+// attributeToRace replaces the cause of found with the two disk calls of one client call that race has separated.
+func attributeToRace(t *trace.Trace, race trace.Race, found *report.Finding) {
+	resumed := slices.IndexFunc(t.Events, func(event trace.Event) bool { return event.Op == trace.Receive && event.Message == race.OuterMessage })
+	if resumed < 0 || t.Events[resumed].Call == trace.None {
+		return
+	}
+	findDiskCall := func(step int) (operation report.Operation) {
+		for index := resumed; index >= 0 && index < len(t.Events); index += step {
+			if event := &t.Events[index]; event.Call == t.Events[resumed].Call && event.Op.IsDiskCall() {
+				call := &t.Calls[event.Call]
+				operation = report.Operation{
+					Call: call.Name, Path: call.Path, Event: int32(index),
+					Server: t.Servers[event.Process].Name, DiskCall: event.Op.String(), DiskPath: event.Path,
+				}
+				operation.Function, operation.Source = describeSite(t, call.Site)
+				_, operation.DiskSource = describeSite(t, event.Site)
+				break
+			}
+		}
+		return operation
+	}
+	found.Fix = "The failure needs no crash. Make the file system exclude the racing call, or repeat the interrupted one"
+	if first, second := findDiskCall(-1), findDiskCall(1); first.Call != "" && second.Call != "" {
+		found.Orderings = []report.Ordering{{Kind: report.Atomicity, First: first, Second: second}}
+		found.Title = fmt.Sprintf("%s if another call interrupts %s", found.Damage, first.Call)
+		found.Fix += fmt.Sprintf(", between %s and %s", first.DiskSource, second.DiskSource)
+	}
+	found.Fix += "."
 }
 
 // getEventCall returns the call that caused an event, or nil.
