@@ -66,8 +66,8 @@ func raiseBudgets(earlier, requested job.Options) (job.Options, error) {
 	if requested == (job.Options{}) {
 		requested.RunBudget = defaultBudgetFactor * min(runBudget, math.MaxInt64/defaultBudgetFactor)
 	}
-	if requested.RunBudget != 0 && requested.RunBudget < runBudget {
-		return earlier, fmt.Errorf("--run-budget is %d; expected at least the job's %d", requested.RunBudget, runBudget)
+	if requested.RunBudget != 0 && requested.RunBudget < earlier.RunBudget {
+		return earlier, fmt.Errorf("--run-budget is %d; expected at least the job's %d", requested.RunBudget, earlier.RunBudget)
 	}
 	earlier.RunBudget = cmp.Or(requested.RunBudget, earlier.RunBudget)
 	earlier.TallyBudget = cmp.Or(requested.TallyBudget, earlier.TallyBudget)
