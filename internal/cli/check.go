@@ -26,7 +26,6 @@ func newCheckCommand() *cobra.Command {
 		Long: "Judge every crash state of each INPUT on this machine, with all cores.\n" +
 			"An INPUT is a .star workload, which is recorded first, a .trace file, or a directory of them.",
 		Example: "  crashcut check restart.star --witness-directory witnesses\n  crashcut check traces/ --timeout 5m --fail-fast --junit report.xml",
-		Args:    requireArguments(1, -1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := cmp.Or(inputs.validateFlags(), options.validateFlags()); err != nil {
 				return err
@@ -51,6 +50,7 @@ func newCheckCommand() *cobra.Command {
 	}
 	addConfigFlag(command)
 	inputs.addFlags(command)
+	inputs.addSuiteFlag(command)
 	options.addFlags(command)
 	confinement.addFlags(command)
 	reporting.addFlags(command)

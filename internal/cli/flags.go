@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -62,6 +63,7 @@ func requireArguments(minimum, maximum int) cobra.PositionalArgs {
 
 // inputFlags are the flags of the commands that take INPUT arguments.
 type inputFlags struct {
+	suiteName   string
 	targetPath  string
 	disks       input.Disks
 	seed        uint64
@@ -109,7 +111,24 @@ func (f *inputFlags) listSources(command *cobra.Command, arguments []string) ([]
 			}
 		}
 	}
+	if f.suiteName != "" {
+		sources = append(sources, input.NewSuiteSource(f.suiteName))
+	}
 	return sources, failures
+}
+
+// addSuiteFlag adds --suite, with which the command needs no INPUT.
+func (f *inputFlags) addSuiteFlag(command *cobra.Command) {
+	addChoiceFlag(command, &f.suiteName, "suite", []string{suite.Quick, suite.Full}, "evaluate the target on a `SUITE` of generated workloads: %s")
+	for _, name := range []string{"model", "metadata-model", "storage-model", "sector-size", "seed", "seeds", "executions"} {
+		command.MarkFlagsMutuallyExclusive("suite", name)
+	}
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if f.suiteName != "" {
+			return nil
+		}
+		return requireArguments(1, -1)(command, arguments)
+	}
 }
 
 func printSkippedFiles(command *cobra.Command, arguments []string) {

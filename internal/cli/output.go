@@ -17,6 +17,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/triage"
@@ -156,19 +157,33 @@ func (r *reporter) writeWitnesses(ctx context.Context, blobs web.Blobs, jobs []a
 			continue
 		}
 		group.Go(func() error {
-			tracePath, err := blobs.GetBlobPath(ctx, current.Spec.Trace)
 			for _, finding := range current.Report.Findings {
-				if err == nil {
-					err = witness.WriteFile(r.getWitnessPath(current.Report, finding), witness.Witness{Name: current.Report.Name, Spec: current.Spec, Finding: finding}, tracePath)
+				if err := r.writeWitness(ctx, blobs, current, finding); err != nil {
+					r.addErrors(fmt.Errorf("witnesses of %s: %w", current.Report.Name, err))
+					break
 				}
-			}
-			if err != nil {
-				r.addErrors(fmt.Errorf("witnesses of %s: %w", current.Report.Name, err))
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // The functions return nil.
+}
+
+// writeWitness also writes the script of a generated workload, beside the witness.
+func (r *reporter) writeWitness(ctx context.Context, blobs web.Blobs, current api.Job, finding report.Finding) error {
+	path, spec := r.getWitnessPath(current.Report, finding), current.Spec
+	if finding.Workload != nil {
+		spec.Trace, spec.Options.Suite = finding.Workload.Trace, ""
+		scriptPath := strings.TrimSuffix(path, witness.Extension) + input.WorkloadExtension
+		if err := replaceOutputFile(scriptPath, []byte(finding.Workload.Script)); err != nil {
+			return err
+		}
+	}
+	tracePath, err := blobs.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return err
+	}
+	return witness.WriteFile(path, witness.Witness{Name: current.Report.Name, Spec: spec, Finding: finding}, tracePath)
 }
 
 // jsonReport adds to a report what depends on the flags. States and findings stay as they are.

@@ -131,6 +131,9 @@ func (c *statesCommand) listClusterJob(cluster *connection, jobID string) error 
 		return fmt.Errorf("%q selects %d jobs; expected 1", jobID, len(list.Jobs))
 	}
 	current := list.Jobs[0]
+	if current.Spec.Options.Suite != "" {
+		return fmt.Errorf("%s is a suite; list the states of a script that --witness-directory saves", jobID)
+	}
 	if err := requireComplete(current.Report); err != nil {
 		return err
 	}

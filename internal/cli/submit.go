@@ -34,7 +34,6 @@ func newSubmitCommand() *cobra.Command {
 		Long: "Submit one job per INPUT, follow their progress and report them. Interrupting only detaches.\n" +
 			"An INPUT is a .star workload, which is recorded first, a .trace file, or a directory of them.",
 		Example: "  crashcut submit traces/ --batch nightly-0106 --baseline-batch nightly-0105",
-		Args:    requireArguments(1, -1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := cmp.Or(inputs.validateFlags(), options.validateFlags()); err != nil {
 				return err
@@ -64,6 +63,7 @@ func newSubmitCommand() *cobra.Command {
 	}
 	addConfigFlag(command)
 	inputs.addFlags(command)
+	inputs.addSuiteFlag(command)
 	options.addFlags(command)
 	reporting.addFlags(command)
 	reporting.addWaitingFlags(command)

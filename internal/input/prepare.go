@@ -55,6 +55,9 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if ctx.Err() != nil {
 		return Job{}, context.Cause(ctx)
 	}
+	if source.Suite != "" {
+		return p.prepareSuite(ctx, source.Suite)
+	}
 	prepared := Job{Spec: job.Spec{Options: p.Options}, TracePath: source.Path}
 	if source.IsWorkload() {
 		var err error

@@ -27,6 +27,8 @@ type Source struct {
 	// Name is the job's name.
 	Name string
 	Path string
+	// Suite is the name of the suite that the source stands for. Path is then no file.
+	Suite string
 	// Seed selects the schedule of a workload.
 	Seed uint64
 	Size int64

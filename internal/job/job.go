@@ -35,6 +35,8 @@ func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker }
 type Options struct {
 	Engine   string `json:"engine,omitempty"`
 	Contract string `json:"contract,omitempty"`
+	// Suite names the generated workloads that take the place of the trace.
+	Suite string `json:"suite,omitempty"`
 	// RunBudget limits the runs of one task in the class engine.
 	RunBudget int64 `json:"run_budget,omitempty"`
 	// TallyBudget limits the work that splits the total into passed and failed.
@@ -91,17 +93,12 @@ func GetArtifactName(name string, execution int) string {
 
 // ListBlobs returns each blob that the result names, once.
 func (r Result) ListBlobs() []digest.Hash {
-	hashes := slices.Clone(r.Outputs)
+	hashes := append(r.Summary.ListBlobs(), r.Outputs...)
 	for _, child := range r.Children {
 		hashes = append(hashes, child.Blobs...)
 	}
 	if r.Join != nil {
 		hashes = append(hashes, r.Join.Blobs...)
-	}
-	for _, text := range r.Summary.Artifacts {
-		if hash, err := digest.ParseHash(text); err == nil {
-			hashes = append(hashes, hash)
-		}
 	}
 	slices.SortFunc(hashes, func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)

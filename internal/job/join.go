@@ -66,6 +66,9 @@ func ApplyResult(summary *report.Summary, waiting *Unit, result Result, pendingC
 	if err := summary.States.Validate(); err != nil {
 		return Transition{Status: report.Error, Error: err.Error()}
 	}
+	if summary.DeferredError != "" && len(summary.Findings) == 0 {
+		return Transition{Status: report.Error, Error: summary.DeferredError}
+	}
 	if unit, isNeeded := newFixUnit(summary.Findings); isNeeded {
 		return Transition{Added: []Unit{unit}, Status: report.Running}
 	}

@@ -36,20 +36,30 @@ type Definition struct {
 // WriteTrace is record.WriteTrace for a trace that also names the disk format and the calls.
 func (d Definition) WriteTrace(path string, executions ...*trace.Trace) error {
 	for _, recorded := range executions {
-		recorded.System.DiskFormat, recorded.System.CallTypes = cmp.Or(recorded.System.DiskFormat, d.DiskFormat), d.CallTypes
+		d.declareSystem(recorded)
 	}
 	return record.WriteTrace(path, executions[0], executions[1:]...)
 }
 
+func (d Definition) declareSystem(recorded *trace.Trace) {
+	recorded.System.DiskFormat, recorded.System.CallTypes = cmp.Or(recorded.System.DiskFormat, d.DiskFormat), d.CallTypes
+}
+
+var errCannotRecord = errors.New("the target cannot record a workload in its own process")
+
 func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 	if s.definition.RecordWorkload == nil {
-		return errors.New("the target cannot record a workload in its own process")
+		return errCannotRecord
 	}
 	executions, err := s.definition.RecordWorkload(context.Background(), request.Workload, request.Servers)
 	if err != nil {
 		return err
 	}
-	err = s.definition.WriteTrace(request.OutputPath, executions...)
+	return s.writeTrace(request.OutputPath, executions...)
+}
+
+func (s *service) writeTrace(path string, executions ...*trace.Trace) error {
+	err := s.definition.WriteTrace(path, executions...)
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
 		return protocol.MarkTransient(err)
 	}

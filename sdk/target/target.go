@@ -60,6 +60,7 @@ func (d Definition) Serve() error {
 // service implements protocol.Target.
 type service struct {
 	definition Definition
+	history    *screeningHistory
 	program    task.Program
 	graph      *persistence.Graph
 	runner     *lifecycle.Runner
@@ -72,12 +73,7 @@ func (s *service) Describe() protocol.Declarations {
 }
 
 func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, error) {
-	*s = service{definition: s.definition}
 	declarations := s.Describe()
-	contract, err := s.definition.selectContract(request.Contract)
-	if err != nil {
-		return declarations, err
-	}
 	t, patterns, err := tracefile.ReadFileWithPatterns(request.TracePath)
 	if err != nil {
 		return declarations, protocol.MarkTransient(err) // The service has validated the trace.
@@ -87,15 +83,25 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 			return declarations, err
 		}
 	}
-	if s.graph, err = persistence.Build(t); err != nil {
-		return declarations, err
+	if err = s.openTrace(trace.Indexed{Trace: t, Patterns: patterns}, request.Contract); err == nil {
+		declarations.GraphDigest = s.graph.ComputeDigest()
 	}
-	declarations.GraphDigest = s.graph.ComputeDigest()
-	indexed := trace.Indexed{Trace: t, Order: s.graph.Order, Patterns: patterns}
+	return declarations, err
+}
+
+func (s *service) openTrace(indexed trace.Indexed, contract string) (err error) {
+	*s = service{definition: s.definition, history: s.history}
+	if contract, err = s.definition.selectContract(contract); err != nil {
+		return err
+	}
+	if s.graph, err = persistence.Build(indexed.Trace); err != nil {
+		return err
+	}
+	indexed.Order = s.graph.Order
 	if s.program, err = s.definition.BuildProgram(indexed, contract); err != nil {
-		return declarations, err
+		return err
 	}
-	return declarations, s.program.ValidatePhases()
+	return s.program.ValidatePhases()
 }
 
 func (s *service) Explore(options explore.Options) (explore.ExportedResult, error) {

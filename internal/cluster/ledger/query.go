@@ -102,10 +102,8 @@ func (l *Ledger) ListLiveBlobs() []digest.Hash {
 	live := map[digest.Hash]bool{}
 	for _, record := range l.Jobs {
 		live[record.Spec.Trace], live[record.Spec.Target], live[record.Spec.Continuation] = true, true, true
-		for _, text := range record.Summary.Artifacts {
-			if hash, err := digest.ParseHash(text); err == nil {
-				live[hash] = true
-			}
+		for _, hash := range record.Summary.ListBlobs() {
+			live[hash] = true
 		}
 		units := slices.Collect(maps.Values(record.Pending))
 		units = append(units, record.Join.ListJoins()...)

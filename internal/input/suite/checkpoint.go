@@ -40,6 +40,6 @@ func newCheckpointFamily() Family {
 			"if rank == 0:", "    "+preparation.run, "io.barrier()", "for index, step in enumerate("+steps+"):",
 			`    data = io.pattern("%d/%d" % (step, rank), `+size+")",
 			`    io.checkpoint("/out/steps", step, data, layout = `+layout+", keep = "+retention+")")
-		return Workload{Script: script, Disks: drawDisks(random)}
+		return Workload{Script: script}
 	}}
 }

@@ -104,7 +104,7 @@ func formatDataSetup(start dataState, random *rand.Rand) (script string, opening
 
 func newDataWorkload(start dataState, statements []string, random *rand.Rand) Workload {
 	script, opening := formatDataSetup(start, random)
-	return Workload{Script: script + formatFunction("run", "io, rank", append(opening, statements...)...), Disks: drawDisks(random)}
+	return Workload{Script: script + formatFunction("run", "io, rank", append(opening, statements...)...)}
 }
 
 // newDataFamily returns every sequence of length calls on the content of a file.

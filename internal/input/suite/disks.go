@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"fmt"
 	"math/rand/v2"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -32,12 +33,34 @@ func drawDisks(random *rand.Rand) Disks {
 
 // repeatOnEveryModel returns the family that has each workload of family once per persistence model.
 func repeatOnEveryModel(family Family) Family {
-	models, build := persistence.GetModelNames(), family.build
-	family.Name, family.Count = family.Name+"-models", family.Count*len(models)
-	family.build = func(index int, random *rand.Rand) Workload {
-		workload := build(index/len(models), random)
-		workload.MetadataModel, workload.StorageModel = models[index%len(models)], models[index%len(models)]
-		return workload
-	}
+	family.Name, family.Count, family.isOnEveryModel = family.Name+"-models", family.Count*len(persistence.GetModelNames()), true
 	return family
+}
+
+// shuffleFactor is a prime above every count, so multiplying by it permutes the indexes of a family.
+const shuffleFactor = 1_000_000_007
+
+// locateWorkload returns the argument of f.build and the disks for an index in f. The workloads of one range differ
+// widely and have equal disks, so that they can share the representatives of their restarts.
+func (f *Family) locateWorkload(index int) (buildIndex int, disks Disks) {
+	count, disks := f.Count, drawDisks(rand.New(rand.NewPCG(uint64(f.Start), uint64(index/f.RangeLength))))
+	if models := persistence.GetModelNames(); f.isOnEveryModel {
+		count /= len(models)
+		disks.MetadataModel, disks.StorageModel = models[index/count], models[index/count]
+	}
+	return index * shuffleFactor % count, disks
+}
+
+// The numbers of servers that the workload language assumes.
+const metadataServerCount, storageServerCount = 2, 10
+
+// ListServers returns the metadata servers and then the storage servers.
+func (d Disks) ListServers() (servers []trace.Server) {
+	for index := range metadataServerCount {
+		servers = append(servers, trace.Server{Name: fmt.Sprint("metadata", index), Model: d.MetadataModel, SectorSize: d.SectorSize})
+	}
+	for index := range storageServerCount {
+		servers = append(servers, trace.Server{Name: fmt.Sprint("storage", index), Model: d.StorageModel, SectorSize: d.SectorSize})
+	}
+	return servers
 }

@@ -180,7 +180,7 @@ func formatNameSetup(random *rand.Rand) string {
 }
 
 func newNameWorkload(statements []string, random *rand.Rand) Workload {
-	return Workload{Script: formatNameSetup(random) + formatFunction("run", "io, rank", statements...), Disks: drawDisks(random)}
+	return Workload{Script: formatNameSetup(random) + formatFunction("run", "io, rank", statements...)}
 }
 
 // newNameFamily returns every sequence of length calls on a small tree.

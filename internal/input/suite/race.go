@@ -29,7 +29,7 @@ func newRaceFamily(name string, first, second *sequenceSet, drawFrame func(*rand
 			formatFunction("run_first", frame.parameters, first.getStatements(firstIndex, random)...) +
 			formatFunction("run_second", frame.parameters, second.getStatements((firstIndex+distance)%second.count, random)...) +
 			formatFunction("run", "io, rank", slices.Concat(frame.opening, race, frame.closing)...)
-		return Workload{Script: script, Disks: drawDisks(random)}
+		return Workload{Script: script}
 	}
 	return family
 }

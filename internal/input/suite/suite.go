@@ -5,9 +5,12 @@
 package suite
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"sync"
+
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // Version identifies the workloads of all suites.
@@ -27,6 +30,12 @@ type Workload struct {
 	Seed uint64
 }
 
+// GetSource returns the script and its seed.
+func (w Workload) GetSource() trace.Workload {
+	name := w.Name + ".star"
+	return trace.Workload{Main: name, Files: map[string][]byte{name: []byte(w.Script)}, Seed: w.Seed}
+}
+
 // Family is a range of workloads of one kind and of similar cost.
 type Family struct {
 	Name string
@@ -34,7 +43,9 @@ type Family struct {
 	Start, Count int
 	// RangeLength is the number of workloads that take about a second.
 	RangeLength int
-	// build returns a workload without its name and seed. random depends only on its index in the suite.
+	// isOnEveryModel is whether the family has the workloads of build once per model.
+	isOnEveryModel bool
+	// build returns a workload without its name and seed, and perhaps without disks. random depends only on its index in the suite.
 	build func(index int, random *rand.Rand) Workload
 }
 
@@ -92,7 +103,9 @@ func (s Suite) GetWorkload(index int) Workload {
 		s = s[1:]
 	}
 	random := rand.New(rand.NewPCG(uint64(index), Version))
-	workload := s[0].build(index-s[0].Start, random)
+	buildIndex, disks := s[0].locateWorkload(index - s[0].Start)
+	workload := s[0].build(buildIndex, random)
+	workload.Disks = cmp.Or(workload.Disks, disks)
 	workload.Name, workload.Seed = fmt.Sprintf("%s-%d", s[0].Name, index-s[0].Start), random.Uint64N(1000)
 	workload.Script = fmt.Sprintf("# crashcut check --metadata-model %s --storage-model %s --sector-size %d --seed %d\n%s",
 		workload.MetadataModel, workload.StorageModel, workload.SectorSize, workload.Seed, workload.Script)

@@ -55,6 +55,7 @@ func listHandlers() []job.Handler {
 		newFixHandler(job.FixKind, (*fixUnit).startSearch),
 		newFixHandler(trialJoinKind, (*fixUnit).joinRound),
 		trialStepKind.NewHandler(executeTrialStep),
+		suiteKind.NewHandler(executeSuiteUnit),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),
 	}
@@ -63,6 +64,9 @@ func listHandlers() []job.Handler {
 func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
 	if len(unit.Payload) > 0 {
 		return job.DispatchUnit(ctx, spec, unit, environment, listHandlers()...)
+	}
+	if spec.Options.Suite != "" {
+		return executeSuiteRoot(spec), nil
 	}
 	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 	if err != nil {

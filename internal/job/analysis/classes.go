@@ -57,6 +57,8 @@ type classUnit struct {
 	auditor *protocol.Client
 	// replayWithChecker replaces the auditor once the classes of the trace's checker are known.
 	replayWithChecker func(protocol.ReplayRequest) (protocol.ReplayResult, error)
+	// knownLifecycle, unless nil, replaces the search of the life cycle.
+	knownLifecycle *protocol.LifecycleResult
 	// summary holds the confirmed findings and the statistics.
 	summary report.Summary
 }

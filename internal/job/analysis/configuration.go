@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -32,7 +33,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 	}
 	if spec.Target != (digest.Hash{}) {
 		configuration.Target = spec.Target.String()
-		summary.AddCoverage(listExecutionCoverage(recorded)...)
+		summary.AddCoverage(finding.ListExecutionCoverage(recorded)...)
 		if recorded.Target != configuration.Target {
 			const text = "the target supplied only recovery and the oracle; the calls before the crash are those of the build"
 			summary.AddCoverage(report.CoverageEntry{Kind: otherBuild, Text: text, Items: []string{recorded.Target}})

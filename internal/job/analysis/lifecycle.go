@@ -31,8 +31,10 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 	if err := u.startAuditor(); err != nil {
 		return false, err
 	}
-	result, err := u.auditor.SearchLifecycle(request)
-	if err != nil {
+	var result protocol.LifecycleResult
+	if u.knownLifecycle != nil {
+		result = *u.knownLifecycle
+	} else if result, err = u.auditor.SearchLifecycle(request); err != nil {
 		return false, err
 	}
 	u.summary.AddCoverage(result.Coverage...)

@@ -23,6 +23,7 @@ type Target interface {
 	// GetCoverage returns what the tasks have added in all calls of JudgeImages.
 	GetCoverage() []task.Coverage
 	Replay(request ReplayRequest) (ReplayResult, error)
+	ScreenWorkload(request ScreenRequest) (ScreenResult, error)
 	SearchLifecycle(request LifecycleRequest) (LifecycleResult, error)
 }
 

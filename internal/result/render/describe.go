@@ -133,6 +133,9 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 			fields = append(fields, Field{label, text})
 		}
 	}
+	if finding.Workload != nil {
+		add("Workload", EscapeText(finding.Workload.Name)+", the smallest that fails; --witness-directory saves its script")
+	}
 	add("Files", EscapeText(formatList(finding.Files, maximumListedFiles)))
 	add("Damage", strings.TrimSpace(finding.Message))
 	add(ExpectedLabel, finding.Expected)

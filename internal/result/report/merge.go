@@ -22,6 +22,7 @@ func (s *Summary) Merge(other Summary) {
 			a.States = a.States.Add(b.States)
 			return a
 		})
+	s.DeferredError = cmp.Or(min(s.DeferredError, other.DeferredError), s.DeferredError, other.DeferredError)
 	s.Artifacts = mergeMaps(s.Artifacts, other.Artifacts)
 	s.Configuration = mergeConfigurations(s.Configuration, other.Configuration)
 	s.AddCoverage(other.Coverage...)
@@ -118,7 +119,9 @@ func mergeFindings(a, b Finding) Finding {
 		best = b
 	}
 	best.FailedStates = a.FailedStates.Add(b.FailedStates)
-	best.Files = uniteStrings(a.Files, b.Files)
+	if best.Workload == nil || a.Workload != nil && b.Workload != nil && *a.Workload == *b.Workload {
+		best.Files = uniteStrings(a.Files, b.Files)
+	}
 	return best
 }
 
@@ -133,6 +136,8 @@ func uniteStrings(a, b []string) []string {
 func compareDescriptions(a, b Finding) int {
 	var order int
 	switch {
+	case a.Workload != nil && b.Workload != nil && *a.Workload != *b.Workload:
+		order = cmp.Or(cmp.Compare(a.Workload.CallCount, b.Workload.CallCount), bytes.Compare(a.Workload.Trace[:], b.Workload.Trace[:]))
 	case a.Crash != nil && b.Crash != nil:
 		order = cmp.Or(
 			cmp.Compare(a.Crash.Execution, b.Crash.Execution),

@@ -37,6 +37,8 @@ type Summary struct {
 	Configuration Configuration  `json:"configuration"`
 	// Coverage says what was bounded, sampled or assumed.
 	Coverage Coverage `json:"coverage"`
+	// DeferredError is the least error that did not stop the job. Without a finding, it is the job's error in the end.
+	DeferredError string `json:"deferred_error,omitempty"`
 	// Artifacts maps a name to the hexadecimal hash of a blob that is kept with the job.
 	Artifacts  map[string]string `json:"artifacts,omitempty"`
 	Statistics Statistics        `json:"statistics"`
@@ -71,6 +73,8 @@ type Finding struct {
 	// MissingSynchronization names calls of the witness that nothing orders.
 	MissingSynchronization string `json:"missing_synchronization,omitempty"`
 	Advice
+	// Workload is set in the findings of a suite.
+	Workload *GeneratedWorkload `json:"workload,omitempty"`
 	// Crash is the witness. It is nil in a partial result that only adds to FailedStates or Files.
 	Crash *Crash `json:"crash,omitempty"`
 }

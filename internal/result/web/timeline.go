@@ -40,6 +40,9 @@ type traceLocation struct {
 
 // locateTrace requires that finding has a crash.
 func locateTrace(current api.Job, finding report.Finding) traceLocation {
+	if finding.Workload != nil {
+		return traceLocation{blob: finding.Workload.Trace}
+	}
 	return traceLocation{blob: current.Spec.Trace}
 }
 

@@ -1,0 +1,43 @@
+package protocol
+
+import (
+	"math/big"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// ScreenRequest asks a target to record a small workload and to evaluate its executions, all in its own process.
+// OutputPath is the prefix of the trace files. Requests to one process share the representatives of the life cycle.
+type ScreenRequest struct {
+	RecordRequest
+	Contract  string
+	RunBudget int64
+}
+
+// ScreenResult has one element of Executions per recorded execution.
+type ScreenResult struct {
+	Executions            []ScreenedExecution
+	Coverage              []report.CoverageEntry
+	RunCount, ReplayCount int64
+}
+
+// ScreenedExecution is the result for one execution.
+type ScreenedExecution struct {
+	// TracePath is set if the execution needs a job of its own, because it has a cause or a limit that no earlier
+	// one in the process had. Lifecycle is then the result that this job must use, unless it is nil.
+	TracePath string
+	Lifecycle *LifecycleResult
+	// Without TracePath, all StateCount states pass if IsPassed.
+	IsPassed   bool
+	StateCount *big.Int
+}
+
+// ScreenWorkload replaces the opened trace. An error of the script is a *TargetError.
+func (c *Client) ScreenWorkload(request ScreenRequest) (ScreenResult, error) {
+	return callMethod[ScreenResult](c, "ScreenWorkload", request)
+}
+
+func (r receiver) ScreenWorkload(request ScreenRequest, reply *Reply[ScreenResult]) error {
+	*reply = newReply(r.target.ScreenWorkload(request))
+	return nil
+}

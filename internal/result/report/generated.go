@@ -1,0 +1,27 @@
+package report
+
+import "lakemoor.example/crashcut/internal/base/digest"
+
+// GeneratedWorkload is the smallest workload of a suite that shows a finding. It is immutable.
+type GeneratedWorkload struct {
+	Name      string `json:"name"`
+	Script    string `json:"script"`
+	CallCount int    `json:"call_count"`
+	// Trace is the blob of the one execution that the finding's witness refers to.
+	Trace digest.Hash `json:"trace"`
+}
+
+// ListBlobs returns the blobs that must be kept with the summary.
+func (s Summary) ListBlobs() (hashes []digest.Hash) {
+	for _, text := range s.Artifacts {
+		if hash, err := digest.ParseHash(text); err == nil {
+			hashes = append(hashes, hash)
+		}
+	}
+	for _, finding := range s.Findings {
+		if finding.Workload != nil {
+			hashes = append(hashes, finding.Workload.Trace)
+		}
+	}
+	return hashes
+}
