@@ -27,7 +27,7 @@ type measurer struct {
 func (m *measurer) measureScript(script string) (Size, error) {
 	m.size = Size{}
 	thread := &starlark.Thread{}
-	globals, err := starlark.ExecFileOptions(&syntax.FileOptions{}, thread, "workload.star", script, starlark.StringDict{"json": json.Module})
+	globals, err := starlark.ExecFileOptions(&syntax.FileOptions{While: true, Set: true}, thread, "workload.star", script, starlark.StringDict{"json": json.Module})
 	if err != nil {
 		return Size{}, err
 	}
@@ -59,9 +59,10 @@ func (m *measurer) newIO(rank int) starlark.Value {
 	for _, name := range []string{"mkdir", "rmdir", "create", "open", "close", "truncate", "fsync", "fsync_dir", "rename", "unlink"} {
 		define(name, 1, returnZero)
 	}
-	for _, name := range []string{"barrier", "mark", "crc32"} {
+	for _, name := range []string{"barrier", "mark", "crc32", "crc32c"} {
 		define(name, 0, returnZero)
 	}
+	define("sha256", 0, func(starlark.Tuple) (starlark.Value, error) { return starlark.String(strings.Repeat("0", 64)), nil })
 	define("write", 1, countBytes)
 	define("read", 1, m.getData)
 	define("pattern", 0, m.getData)

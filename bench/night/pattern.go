@@ -20,9 +20,8 @@ var patternFiles embed.FS
 // defaultWeight is the relative frequency of a pattern that is not in patternWeights.
 const defaultWeight = 2
 
-// patternWeights makes the lab's own library a quarter of a night, and a restart that computes a
-// checksum of unsynced data half as common as any other pattern.
-var patternWeights = map[string]int{"library_file_per_rank": 7, "library_shared_file": 6, "checksummed_log": 1}
+// patternWeights makes the lab's own library a quarter of a night.
+var patternWeights = map[string]int{"library_file_per_rank": 11, "library_shared_file": 10}
 
 // bugDeclaration matches the comment "# bug NAME: ..." or "# bug NAME ranks>=N: ..." in a pattern.
 var bugDeclaration = regexp.MustCompile(`(?m)^# bug (\w+)(?: ranks>=(\d+))?:`)

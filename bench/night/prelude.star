@@ -88,3 +88,19 @@ def expect_rank_files(io, prefix, step):
 
 def list_rank_steps():
     return [(rank, step) for rank in range(ranks) for step in all_steps]
+
+def get_text(io, name, length):
+    digits = io.sha256("%s/%s" % (label, name))[:61]
+    return (digits * (length // len(digits) + 1))[:length]
+
+def encode_u32(number):
+    return bytes([number & 255, number >> 8 & 255, number >> 16 & 255, number >> 24])
+
+def decode_u32(data):
+    number = 0
+    for index, byte in enumerate(data.elems()):
+        number |= byte << 8 * index
+    return number
+
+def read_optional(io, path):
+    return io.read_file(path) if io.exists(path) else b""

@@ -33,4 +33,7 @@ def check_file(io, rank):
     path = "/fox/armc.%d.hdf5" % rank
     record_count = read_number(io, path)
     require_current(io, record_count, rank)
-    io.for_each([(path, header_size + index * block_size, index + 1, rank) for index in range(record_count)], expect_block)
+    data = io.read_file(path)[header_size:]
+    for index in range(record_count):
+        if data[index * block_size:(index + 1) * block_size] != get_block(io, index + 1, rank):
+            fail("record %d of %s is corrupt" % (index, path))

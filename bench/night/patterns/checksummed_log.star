@@ -33,9 +33,8 @@ def check(io):
 def check_record(io, item):
     rank, step = item
     path = "/journal/rank.%d" % rank
-    if io.exists(path) and io.holds(path, get_offset(step), "crc "):
-        data = io.read_file(path, get_offset(step) + header_size, block_size)
-        if io.holds(path, get_offset(step), format_header(io, data)):
-            return
+    record = io.read_file(path, get_offset(step), header_size + block_size) if io.exists(path) else b""
+    if str(record[:header_size]) == format_header(io, record[header_size:]):
+        return
     if was_saved(io, step, rank):
         fail("record %d of %s is invalid after it was acknowledged" % (step, path))

@@ -47,7 +47,7 @@ def read_complete_steps(io):
 
 def is_intact(io, step):
     for rank in range(ranks):
-        if not holds_file(io, "/scr/dataset.%d/rank.%d" % (step, rank), get_block(io, step, rank)):
+        if read_optional(io, "/scr/dataset.%d/rank.%d" % (step, rank)) != get_block(io, step, rank):
             return False
     return True
 

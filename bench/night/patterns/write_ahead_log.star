@@ -30,7 +30,8 @@ def check_state(io, rank):
     path = "/state/log.%d" % rank
     if not io.exists(path):
         path = "/state/data.%d" % rank
-    step = find_newest(io, lambda step: io.holds(path, 0, get_block(io, step, rank)))
-    if step == 0:
-        io.expect(path, 0, get_block(io, 0, rank))
+    data = io.read_file(path)
+    step = find_newest(io, lambda step: data == get_block(io, step, rank))
+    if data != get_block(io, step, rank):
+        fail("%s holds no step" % path)
     require_current(io, step, rank)
