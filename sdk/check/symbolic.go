@@ -7,6 +7,7 @@ import (
 
 	"lakemoor.example/crashcut/sdk/check/internal/lazy"
 	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -20,7 +21,7 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		host := lazyHost{c, view.Context, call.depth}
 		result := c.program.EvaluateCall(symbolic, lazy.Call{Function: call.function, Arguments: arguments, View: view, Host: host})
 		for _, failure := range result.Failures {
-			err := &task.Failure{Damage: DamageCheckFailed, File: failure.File, Message: failure.Message}
+			err := &task.Failure{Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
 			symbolic.ReturnError(failure.Path, c.usage.recordError(err))
 		}
 		for _, spawn := range result.Spawns {

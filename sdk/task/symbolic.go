@@ -64,7 +64,9 @@ type Symbolic interface {
 
 	// FilterPossible returns the indexes of the conditions that may hold on path, which they must partition.
 	FilterPossible(path, partition []Condition) []int32
-	// GetSolverWork returns the steps of all calls of FilterPossible so far.
+	// ReduceCondition returns a condition that is equivalent to condition on path, and no larger.
+	ReduceCondition(path []Condition, condition Condition) Condition
+	// GetSolverWork returns the steps of all calls of FilterPossible and ReduceCondition so far.
 	GetSolverWork() int64
 	// GetRunBudget returns the runs that a task may take, and the part of them that remains if its siblings need theirs too.
 	GetRunBudget() (budget, share int64)

@@ -86,7 +86,12 @@ func (r *symbolicRun) ListCases(key string, function func(task.Context) (string,
 
 func (r *symbolicRun) ListElementCases(element task.Element) ([]task.Case, task.Condition) {
 	r.x.cost++
-	return r.listCases(r.x.getElement(element))
+	cases, failed := r.listCases(r.x.getElement(element))
+	// A sector that was appended to k times has k results from k^2 runs, whose unions are large unless minimized.
+	for index, current := range cases {
+		cases[index].Condition = task.Condition(r.x.table.Minimize(guard.Guard(current.Condition)))
+	}
+	return cases, failed
 }
 
 func (r *symbolicRun) ListThresholds(key string, function func(task.Context) (int64, error)) (task.Thresholds, task.Condition) {
@@ -162,7 +167,7 @@ func (r *symbolicRun) FilterPossible(path, partition []task.Condition) []int32 {
 		return nil
 	}
 	earlierStepCount := x.table.GetSolverStepCount()
-	possible := x.symbolicSolver.AppendPossible(nil, viewGuards(partition), pruningStepBudget)
+	possible := x.symbolicSolver.ListSatisfiable(viewGuards(partition), pruningStepBudget)
 	r.solverWork += x.table.GetSolverStepCount() - earlierStepCount
 	x.cost++
 	// The audit replays a few of the branches, as it does the runs of other tasks.
@@ -172,6 +177,16 @@ func (r *symbolicRun) FilterPossible(path, partition []task.Condition) []int32 {
 		}
 	}
 	return possible
+}
+
+func (r *symbolicRun) ReduceCondition(path []task.Condition, condition task.Condition) task.Condition {
+	if !r.assumePath(viewGuards(path)) {
+		return condition
+	}
+	earlierStepCount := r.x.table.GetSolverStepCount()
+	reduced := r.x.symbolicSolver.Reduce(guard.Guard(condition))
+	r.solverWork += r.x.table.GetSolverStepCount() - earlierStepCount
+	return task.Condition(reduced)
 }
 
 func (r *symbolicRun) GetSolverWork() int64 { return r.solverWork }

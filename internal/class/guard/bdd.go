@@ -52,6 +52,8 @@ type bddTable struct {
 	byGuard        map[Guard]bdd
 	formulas       map[bdd]Guard
 	remainingSteps int
+	// retriesIntractable is set during Minimize.
+	retriesIntractable bool
 }
 
 func newBDDTable(table *Table) *bddTable {
@@ -165,7 +167,7 @@ func (d *bddTable) convertGuard(f Guard) bdd {
 		result = d.makeDecision(node, bddFalse, bddTrue)
 	} else {
 		entry := &d.table.terms[f>>1]
-		if entry.isIntractable {
+		if entry.isIntractable && !d.retriesIntractable {
 			d.remainingSteps = -1
 		}
 		operands, _ := d.table.GetOperands(f)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	starlarkjson "go.starlark.net/lib/json"
 	"go.starlark.net/starlark"
 )
 
@@ -20,7 +19,11 @@ func (e *evaluator) callBuiltin(builtin *starlark.Builtin, positional []value, k
 	case isUniversal && name == "print" && len(keywords) == 0:
 		return starlark.None
 	case areStock(operands) || len(positional) == 0:
-	case builtin == starlarkjson.Module.Members["decode"]:
+	case builtin == encodeBuiltin && len(operands) == 1:
+		if encoded := e.encodeJSON(positional[0]); encoded != nil {
+			return encoded
+		}
+	case builtin == decodeBuiltin:
 		if len(keywords) == 1 && keywords[0][0] == starlark.String("default") {
 			return e.callBuiltin(builtin, append(slices.Clip(positional), keywords[0][1]), nil)
 		} else if len(keywords) == 0 && len(positional) <= 2 {
@@ -107,6 +110,9 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 			return e.transcodeText(t, true)
 		}
 	case "int":
+		if t, isText := first.(*text); isText {
+			e.failWhere(e.testSubstring(e.narrowText(t), "\x00"), "int: invalid literal")
+		}
 		if _, isNumber := first.(*number); isNumber {
 			return first
 		}
@@ -208,10 +214,7 @@ func (e *evaluator) quantifyElements(iterable value, isUniversal bool) value {
 	return e.forkOnEntries(iterable, func(entries []guarded) value {
 		var witnesses []condition
 		for _, entry := range entries {
-			e.forkOnCondition(entry.condition, func() value {
-				witnesses = append(witnesses, e.And(entry.condition, negateForAll(e.getTruth(entry.value))))
-				return starlark.None
-			}, returnNone)
+			witnesses = append(witnesses, e.testWhere(entry.condition, func() condition { return negateForAll(e.getTruth(entry.value)) }))
 		}
 		return newBoolean(negateForAll(e.Or(witnesses...)))
 	})

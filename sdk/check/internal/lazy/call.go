@@ -22,7 +22,7 @@ var failBuiltin = starlark.Universe["fail"]
 
 func (e *evaluator) evaluateCall(call *syntax.CallExpr) value {
 	callee := e.evaluateExpression(call.Fn)
-	if builtin, isBuiltin := callee.(*starlark.Builtin); isBuiltin && builtin == failBuiltin && !e.isSampling {
+	if builtin, isBuiltin := callee.(*starlark.Builtin); isBuiltin && builtin == failBuiltin && e.selectSample == nil {
 		return e.evaluateFail(call)
 	}
 	return e.forkOnArguments(call, func(positional []value, keywords []starlark.Tuple) value {
@@ -33,7 +33,7 @@ func (e *evaluator) evaluateCall(call *syntax.CallExpr) value {
 
 // evaluateFail fails the flow whatever the arguments are, and so evaluates them in only one of its states.
 func (e *evaluator) evaluateFail(call *syntax.CallExpr) value {
-	message, mark, lastPath, earlier := "fail", e.getMark(), e.lastPath, e.result
+	message := "fail"
 	formatMessage := func(positional []value, keywords []starlark.Tuple) value {
 		return e.applyStock(flattenArguments(positional, keywords), func(operands []value) (value, error) {
 			_, err := e.callStock(failBuiltin, operands, len(positional))
@@ -41,13 +41,13 @@ func (e *evaluator) evaluateFail(call *syntax.CallExpr) value {
 			return starlark.None, nil
 		})
 	}
-	e.runFlow(func() value {
-		e.isSampling = true
-		defer func() { e.isSampling = false }()
-		return e.limitEnumeration(messageWork, func() value { return e.forkOnArguments(call, formatMessage) })
-	})
-	e.restoreMark(mark)
-	e.position, e.lastPath, e.result = call.Lparen, lastPath, earlier
+	selectFirst := func(partition []condition) int32 {
+		first := e.solvePartition(partition)[0]
+		e.narrowFlow(partition[first], always)
+		return first
+	}
+	e.runOnSample(selectFirst, messageWork, func() value { return e.forkOnArguments(call, formatMessage) })
+	e.position = call.Lparen
 	return e.failFlow(message)
 }
 

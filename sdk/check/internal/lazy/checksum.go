@@ -10,7 +10,7 @@ import (
 	"lakemoor.example/crashcut/sdk/script"
 )
 
-// subject is the argument of a checksum method: a text, or a thunk with a length limit.
+// subject is the argument of a checksum method: a text, or a thunk with lengthLimit or mayEqual.
 type subject struct {
 	algorithm checksum.Algorithm
 	data      value
@@ -37,7 +37,7 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 	case *choice:
 		return e.forkOnChoice(data, func(selected value) value { return e.computeChecksum(algorithm, selected) })
 	case *thunk:
-		if data.lengthLimit == 0 {
+		if data.lengthLimit == 0 && data.mayEqual == nil {
 			return e.computeChecksum(algorithm, data.compute())
 		}
 		return &digest{subject: &subject{algorithm: algorithm, data: data}, format: e.getPlainFormat(algorithm)}
@@ -180,6 +180,13 @@ func (e *evaluator) testEqualDigests(a, b *digest) condition {
 	return e.testEqualTexts(first, &converted)
 }
 
+func (e *evaluator) addClaim(c claim) {
+	if e.selectSample == nil {
+		e.claims = append(e.claims, c)
+		e.addCoverage(c.subject.algorithm)
+	}
+}
+
 func (e *evaluator) addCoverage(algorithm checksum.Algorithm) {
 	if coverage := algorithm.GetCoverage(e.getSource()); !slices.Contains(e.result.Coverage, coverage) {
 		e.result.Coverage = append(e.result.Coverage, coverage)
@@ -196,7 +203,7 @@ func (e *evaluator) listPreimages(c claim) (preimages []checksum.Content, isKnow
 	}
 	return slices.DeleteFunc(preimages, func(preimage checksum.Content) bool {
 		if delayed, isThunk := c.subject.data.(*thunk); isThunk {
-			return int64(preimage.GetLength()) >= delayed.lengthLimit
+			return delayed.lengthLimit > 0 && int64(preimage.GetLength()) >= delayed.lengthLimit
 		}
 		return !c.subject.mixtures.HasLength(preimage.GetLength())
 	}), len(sums) > 0
@@ -205,6 +212,9 @@ func (e *evaluator) listPreimages(c claim) (preimages []checksum.Content, isKnow
 // testStoredValue returns the condition that the digest of c equals its stored value.
 func (e *evaluator) testStoredValue(c claim) condition {
 	s := c.subject
+	if delayed, isThunk := s.data.(*thunk); isThunk && delayed.lengthLimit == 0 {
+		return e.testReencodedValue(c, delayed)
+	}
 	t, isText := s.data.(*text)
 	if isText {
 		e.indexSubject(s, t)
@@ -219,8 +229,7 @@ func (e *evaluator) testStoredValue(c claim) condition {
 	c.preimageCount = len(preimages)
 	switch {
 	case !isText && len(preimages) == 1 && preimages[0].GetLength() == 0 && !e.exactKeys[c.getKey()]:
-		e.claims = append(e.claims, c)
-		e.addCoverage(s.algorithm)
+		e.addClaim(c)
 		return e.getTruth(s.data).Not()
 	case !isText && (len(preimages) > 0 || e.exactKeys[c.getKey()]):
 		return e.testEqualValues(e.expandSubject(c.digest), c.stored, 0)
@@ -236,10 +245,7 @@ func (e *evaluator) testStoredValue(c claim) condition {
 		}
 		products = append(products, matches...)
 	}
-	if !e.isSampling {
-		e.claims = append(e.claims, c)
-	}
-	e.addCoverage(s.algorithm)
+	e.addClaim(c)
 	return e.testProducts(s, products)
 }
 

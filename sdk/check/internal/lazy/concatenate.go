@@ -72,6 +72,11 @@ func (e *evaluator) concatenateStrings(left, right value) value {
 		if first, second := getLengthLimit(left), getLengthLimit(right); first > 0 && second > 0 {
 			delayed.lengthLimit = first + second - 1
 		}
+		if prefix, isText := asText(left); isText && delayed.lengthLimit > 0 {
+			delayed.mayEqual = func(content string) (condition, bool) {
+				return e.testPrefix(newLiteral(content, prefix.isBytes), prefix), false
+			}
+		}
 		return delayed
 	}
 	first, isFirstText := asText(left)
@@ -97,39 +102,6 @@ func (e *evaluator) concatenateEagerly(operands []value) value {
 	}
 	return e.forkOnNumber(first.length, func(length int64) value {
 		return e.simplifyText(appendText(first.getSubtext(0, newConstant(length)), second))
-	})
-}
-
-// joinStrings returns separator.join(iterable).
-func (e *evaluator) joinStrings(separator, iterable value) value {
-	return e.forkOnEntries(iterable, func(entries []guarded) value {
-		elements := e.newList(e.simplifyEntries(entries))
-		hasText := false
-		for _, entry := range elements.entries {
-			for _, current := range listCases(entry.value) {
-				if e.getSample(current.value).Type() != "string" {
-					e.failWhere(e.And(entry.condition, current.condition), "join: an element is not a string")
-				}
-			}
-			hasText = hasText || hasLazyString(entry.value)
-		}
-		if elements.isDense() && hasText {
-			result := elements.entries[0].value
-			for _, entry := range elements.entries[1:] {
-				result = e.applyBinary(syntax.PLUS, e.applyBinary(syntax.PLUS, result, separator), entry.value)
-			}
-			return result
-		}
-		compute := func() value {
-			return e.applyPure("join", []value{separator, elements}, func(operands []value) (value, error) {
-				bound, _ := getStockAttribute(operands[0], "join") // A string has the method.
-				return e.callStock(bound, operands[1:], 1)
-			})
-		}
-		if elements.isDense() && !slices.ContainsFunc(elements.entries, func(entry guarded) bool { return needsFork(entry.value) }) {
-			return compute()
-		}
-		return &thunk{sample: starlark.String(""), compute: compute}
 	})
 }
 

@@ -71,8 +71,8 @@ func (x *exporter) exportValue(v value) value {
 }
 
 func (x *exporter) exportNumber(n number) int64 {
-	n = x.narrowNumber(n)
-	return n.listValues()[x.selectCase(x.partitionNumber(n))]
+	values, partition := x.partitionNumber(n)
+	return values[x.selectCase(partition)]
 }
 
 func (x *exporter) exportText(t *text) string {

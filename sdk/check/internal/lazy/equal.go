@@ -68,7 +68,14 @@ func (e *evaluator) testEqualByFork(a, b value, depth int) (result condition, is
 		if other, isText := asText(b); isText && a.lengthLimit > 0 && other.length.minimum >= a.lengthLimit {
 			return never, true
 		}
-		return e.testEqualValues(a.compute(), b, depth), true
+		mayMatch := always
+		if content, _, isString := asString(b); isString && a.mayEqual != nil {
+			var isExact bool
+			if mayMatch, isExact = a.mayEqual(content); isExact && a.sample.Type() == b.Type() {
+				return mayMatch, true
+			}
+		}
+		return e.testWhere(mayMatch, func() condition { return e.testEqualValues(a.compute(), b, depth) }), true
 	}
 	return never, false
 }
@@ -103,26 +110,30 @@ func (e *evaluator) testEqualLazily(a, b value, depth int) (result condition, is
 	return never, false
 }
 
+// isPlain reports whether v consists of stock values and texts, in containers whose entries are always present.
+func isPlain(v value, depth int) bool {
+	isOther := func(element value) bool { return depth >= nestingLimit || !isPlain(element, depth+1) }
+	isOtherEntry := func(entry guarded) bool { return entry.condition != always || isOther(entry.value) }
+	switch v := v.(type) {
+	case *text:
+		return true
+	case *list:
+		return !slices.ContainsFunc(v.entries, isOtherEntry)
+	case *table:
+		return !slices.ContainsFunc(v.keys, isOtherEntry) && !slices.ContainsFunc(v.values, isOther)
+	}
+	return isStock(v)
+}
+
 // testEqualWhere returns the condition that isRelevant holds and a == b. The operands need to be valid only there.
 func (e *evaluator) testEqualWhere(isRelevant condition, a, b value, depth int) condition {
 	if isRelevant == never {
 		return never
 	}
-	isEqual := never
-	compareOperands := func() value {
-		isEqual = e.testEqualValues(a, b, depth)
-		return starlark.None
+	if isPlain(a, depth) && isPlain(b, depth) {
+		return e.And(isRelevant, e.testEqualValues(a, b, depth)) // The comparison does not fork.
 	}
-	isPlain := func(v value) bool {
-		_, isText := v.(*text)
-		return isText || isStock(v)
-	}
-	if isPlain(a) && isPlain(b) {
-		compareOperands() // The comparison does not fork.
-	} else {
-		e.forkOnCondition(isRelevant, compareOperands, returnNone)
-	}
-	return e.And(isRelevant, isEqual)
+	return e.testWhere(isRelevant, func() condition { return e.testEqualValues(a, b, depth) })
 }
 
 // filterEqual returns the entries, each present only where it equals element.

@@ -51,9 +51,10 @@ type Result struct {
 	ReturnsFalse bool
 }
 
-// Failure is an error of the function. Message is that of one state on Path, and File the latest file that was read.
+// Failure is an error at Position. Message is that of one state on Path, and File the latest file that was read.
 type Failure struct {
 	Path          []task.Condition
+	Position      syntax.Position
 	File, Message string
 }
 

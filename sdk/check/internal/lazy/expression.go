@@ -125,12 +125,8 @@ func (e *evaluator) evaluateCondition(expression syntax.Expr) condition {
 			}
 			return operand
 		}
-		left, right := e.simplifyCondition(negateForOr(e.evaluateCondition(expression.X))), never
-		e.forkOnCondition(left, func() value {
-			right = negateForOr(e.evaluateCondition(expression.Y))
-			return starlark.None
-		}, returnNone)
-		return negateForOr(e.And(left, right))
+		left := e.simplifyCondition(negateForOr(e.evaluateCondition(expression.X)))
+		return negateForOr(e.testWhere(left, func() condition { return negateForOr(e.evaluateCondition(expression.Y)) }))
 	}
 	return e.getTruth(e.evaluateExpression(expression))
 }

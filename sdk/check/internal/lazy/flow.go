@@ -55,6 +55,9 @@ type flowState struct {
 	// selector holds in the states of the flow and in none of another flow. Unlike path, it may hold in states
 	// that have failed or were abandoned, which keeps it simple. It guards writes and selects merged values.
 	selector conjunction
+	// independentDepths lists, in ascending order, the conditions in path which only say that earlier iterations of
+	// an enclosing loop have not failed.
+	independentDepths []int
 	// isKnown holds conditions that path is known to imply. facts lists them with the depths of path that do.
 	isKnown map[condition]bool
 	facts   []suffix
@@ -64,8 +67,11 @@ type flowState struct {
 	endedCount int
 	// stepCount is the number of syntax nodes that the flow has evaluated.
 	stepCount int
-	// isSampling restricts the flow to the first case of every decision, to compute a message.
-	isSampling bool
+	// selectSample, if not nil, takes the place of the solver and returns one case of each partition.
+	selectSample func(partition []condition) int32
+	// undecided holds the conditions that are known to go both ways on undecidedPath.
+	undecided     map[condition]bool
+	undecidedPath []condition
 }
 
 // flowMark is the state of the flow at the start of a fork or a junction.
@@ -84,6 +90,23 @@ func (e *evaluator) restoreMark(mark flowMark) {
 		e.facts = e.facts[:len(e.facts)-1]
 	}
 	e.forkDepth = mark.forkDepth
+	e.endIndependence(mark.pathDepth)
+}
+
+// endIndependence removes the elements of independentDepths from depth on.
+func (e *evaluator) endIndependence(depth int) {
+	count, _ := slices.BinarySearch(e.independentDepths, depth)
+	e.independentDepths = e.independentDepths[:count]
+}
+
+// getWidePath returns the path of a failure or a spawn. It adds states that have failed anyway, which
+// makes the iterations of a loop as independent as the items of io.for_each.
+func (e *evaluator) getWidePath() (path []condition) {
+	start := 0
+	for _, depth := range e.independentDepths {
+		path, start = append(path, e.path.conditions[start:depth]...), depth+1
+	}
+	return append(path, e.path.conditions[start:]...)
 }
 
 func (e *evaluator) addFact(implied condition) {
@@ -130,8 +153,8 @@ func (e *evaluator) runFlow(body func() value) (result value) {
 
 // failFlow ends the flow with an error at the current position. It does not return.
 func (e *evaluator) failFlow(message string) value {
-	if !e.isSampling {
-		e.result.Failures = append(e.result.Failures, Failure{slices.Clone(e.path.conditions), e.lastPath, e.getSource() + ": " + message})
+	if e.selectSample == nil {
+		e.result.Failures = append(e.result.Failures, Failure{e.getWidePath(), e.position, e.lastPath, message})
 	}
 	e.endedCount++
 	panic(endOfFlow{})
@@ -139,7 +162,7 @@ func (e *evaluator) failFlow(message string) value {
 
 // abandonFlow leaves the states of the flow to the stock interpreter. It does not return.
 func (e *evaluator) abandonFlow() value {
-	if !e.isSampling {
+	if e.selectSample == nil {
 		e.result.Abandoned = append(e.result.Abandoned, slices.Clone(e.path.conditions))
 	}
 	e.endedCount++
@@ -162,15 +185,19 @@ func (e *evaluator) listPossible(partition []condition) []int32 {
 		return []int32{int32(index)}
 	}
 	e.chargeWork(forkWork + len(partition))
+	if e.selectSample != nil {
+		return []int32{e.selectSample(partition)}
+	}
+	return e.solvePartition(partition)
+}
+
+func (e *evaluator) solvePartition(partition []condition) []int32 {
 	possible := e.FilterPossible(e.path.conditions, partition)
 	switch {
 	case len(possible) == 0:
 		panic(endOfFlow{}) // An earlier search ran out of steps before it found that the path is empty.
 	case len(possible) == 1:
 		e.addFact(partition[possible[0]])
-	case e.isSampling:
-		e.narrowFlow(partition[possible[0]], always)
-		return possible[:1]
 	}
 	return possible
 }
@@ -193,10 +220,27 @@ func (e *evaluator) simplifyCondition(test condition) condition {
 	if test = e.applyFacts(test); test == always || test == never {
 		return test
 	}
+	if !slices.Equal(e.undecidedPath, e.path.conditions) || e.undecided == nil {
+		e.undecided, e.undecidedPath = map[condition]bool{}, append(e.undecidedPath[:0], e.path.conditions...)
+	}
+	if e.undecided[test] && e.selectSample == nil {
+		return test
+	}
 	if possible := e.listPossible([]condition{test, test.Not()}); len(possible) == 1 {
 		return []condition{always, never}[possible[0]]
 	}
+	e.undecided[test], e.undecided[test.Not()] = true, true
 	return test
+}
+
+// simplifyBoolean applies simplifyCondition to a lazy boolean. That is much easier in a branch than after the join.
+func (e *evaluator) simplifyBoolean(v value) value {
+	if selected, isChoice := v.(*choice); isChoice && len(selected.cases) == 2 {
+		if first, second := selected.cases[0], selected.cases[1]; first.value == starlark.True && second.value == starlark.False {
+			return newBoolean(e.simplifyCondition(first.condition))
+		}
+	}
+	return v
 }
 
 // forkOnCondition is forkFlow for a condition and its complement.
@@ -226,17 +270,26 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 	frame, locals, position, lastPath, stepCount := e.frame, e.frame.locals, e.position, e.lastPath, e.stepCount
 	var survivors []arrival
 	var pathClauses, selectorClauses []condition
-	for _, index := range possible {
-		part, outer := partition[index], e.getMark()
+	var part, survivorPart condition
+	for ordinal, index := range possible {
+		if ordinal == 1 && len(possible) == 2 {
+			part = part.Not()
+		} else {
+			part = e.ReduceCondition(e.path.conditions, partition[index])
+		}
+		outer := e.getMark()
 		frame.locals, frame.ownsLocals, e.position, e.lastPath, e.stepCount = locals, false, position, lastPath, stepCount
 		e.forkDepth++
-		e.narrowFlow(part, part)
+		e.path.pushCondition(part)
+		e.selector.pushCondition(part)
+		e.addFact(part)
+		e.addFact(partition[index])
 		inner := e.getMark()
 		remainder := arrival{path: never, selector: never}
-		if result := e.runFlow(func() value { return body(int(index)) }); result != nil {
+		if result := e.runFlow(func() value { return e.simplifyBoolean(body(int(index))) }); result != nil {
 			remainder = e.describeArrival(inner, result)
 			survivor := remainder
-			survivor.selector = part
+			survivor.selector, survivorPart = part, partition[index]
 			survivors = append(survivors, survivor)
 		}
 		pathClauses = append(pathClauses, e.Or(part.Not(), remainder.path))
@@ -254,9 +307,12 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 	for _, clause := range pathClauses {
 		e.narrowFlow(clause, always)
 	}
+	if len(survivors) == 1 {
+		e.addFact(survivorPart)
+	}
 	e.narrowFlow(always, e.And(selectorClauses...))
 	e.position = position
-	return e.mergeArrivals(survivors)
+	return e.resumeFlow(e.mergeArrivals(survivors))
 }
 
 // enumerationOverflow is the panic that unwinds an enumeration beyond its budget.
@@ -292,4 +348,26 @@ func (e *evaluator) enumerateCases(body func() value) value {
 		return e.abandonFlow()
 	}
 	return result
+}
+
+// runOnSample runs body in one state of the flow, for at most budget. It leaves the flow and the result as they were.
+func (e *evaluator) runOnSample(selectSample func([]condition) int32, budget int64, body func() value) {
+	mark, position, lastPath, earlier := e.getMark(), e.position, e.lastPath, e.result
+	e.runFlow(func() value {
+		e.selectSample = selectSample
+		defer func() { e.selectSample = nil }()
+		return e.limitEnumeration(budget, body)
+	})
+	e.restoreMark(mark)
+	e.position, e.lastPath, e.result = position, lastPath, earlier
+}
+
+// testWhere returns the condition that isRelevant and the result of test hold. test runs only where isRelevant does.
+func (e *evaluator) testWhere(isRelevant condition, test func() condition) condition {
+	result := never
+	e.forkOnCondition(isRelevant, func() value {
+		result = test()
+		return starlark.None
+	}, returnNone)
+	return e.And(isRelevant, result)
 }

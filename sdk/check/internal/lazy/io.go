@@ -224,7 +224,7 @@ func (e *evaluator) listNames(directory fsview.Node) []guarded {
 }
 
 func (e *evaluator) spawnTask(key string, isSpawned condition) {
-	path := slices.Clone(e.path.conditions)
+	path := e.getWidePath()
 	if isSpawned != always {
 		path = append(path, isSpawned)
 	}

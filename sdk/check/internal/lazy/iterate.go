@@ -55,7 +55,7 @@ func (e *evaluator) runIterations(iterable value, body loopBody, exit *junction)
 		return e.iterateEntries(iterable.keys, body, exit)
 	case *lazyRange:
 		for element := iterable.start; ; element += iterable.step {
-			if e.exitUnless(iterable.stop.testAtLeast(element+1), exit) == nil || body(starlark.MakeInt64(element), exit) == nil {
+			if e.runOnEntry(guarded{e.testAtLeastInFlow(iterable.stop, element+1), starlark.MakeInt64(element)}, true, body, exit) == nil {
 				return nil
 			}
 		}
@@ -64,7 +64,7 @@ func (e *evaluator) runIterations(iterable value, body loopBody, exit *junction)
 	case starlark.Iterable:
 		for element := range starlark.Elements(iterable) {
 			e.chargeSteps(1)
-			if body(element, exit) == nil {
+			if e.runOnEntry(guarded{always, element}, false, body, exit) == nil {
 				return nil
 			}
 		}
@@ -73,30 +73,35 @@ func (e *evaluator) runIterations(iterable value, body loopBody, exit *junction)
 	return e.failFlow(e.getSample(iterable).Type() + " value is not iterable")
 }
 
+// runOnEntry runs the iteration for one entry. If endsSequence is set, the states without the entry leave the loop.
+func (e *evaluator) runOnEntry(entry guarded, endsSequence bool, body loopBody, exit *junction) value {
+	return e.runIteration(exit, func() value {
+		if endsSequence && e.exitUnless(entry.condition, exit) == nil {
+			return nil
+		}
+		return e.forkOnCondition(entry.condition, func() value { return body(entry.value, exit) }, returnNone)
+	})
+}
+
 // endTestLimit is the number of entries after which a loop no longer expects their absence to end the sequence.
 const endTestLimit = 4
 
 func (e *evaluator) iterateEntries(entries []guarded, body loopBody, exit *junction) value {
-	// hasLater[i] is the condition that an entry after i is present.
-	var hasLater []condition
+	var unions unionTree
 	missCount := 0
 	for index, entry := range entries {
-		isPresent := e.simplifyCondition(entry.condition)
+		isPresent, endsSequence := e.simplifyCondition(entry.condition), false
 		if isPresent != always && isPresent != never && missCount < endTestLimit {
-			if hasLater == nil {
-				hasLater = slices.Repeat([]condition{never}, len(entries))
-				for later := len(entries) - 1; later > index; later-- {
-					hasLater[later-1] = e.Or(entries[later].condition, hasLater[later])
-				}
+			if unions.nodes == nil {
+				unions = e.newUnionTree(listConditions(entries))
 			}
 			// If the states without this entry leave the loop, the others know all that it has done so far.
-			if e.simplifyCondition(e.And(isPresent.Not(), hasLater[index])) != never {
+			endsSequence = e.simplifyCondition(e.And(isPresent.Not(), unions.uniteRange(index+1, len(entries)))) == never
+			if !endsSequence {
 				missCount++
-			} else if e.exitUnless(isPresent, exit) == nil {
-				return nil
 			}
 		}
-		if e.forkOnCondition(isPresent, func() value { return body(entry.value, exit) }, returnNone) == nil {
+		if e.runOnEntry(guarded{isPresent, entry.value}, endsSequence, body, exit) == nil {
 			return nil
 		}
 	}

@@ -68,7 +68,7 @@ func isVerbatim(content string) bool { return isASCII(content) && !strings.Conta
 // parseString parses the string whose opening quote is at an entered cursor. A verbatim string is a part of the text.
 func (p *jsonParser) parseString(quote cursor) (results []parse) {
 	first := p.advanceCursor(quote, 1)
-	start, needsDecoding := p.getPosition(first), false
+	start, head, needsDecoding := p.getPosition(first), "", false
 	for isReached, at := always, first; isReached != never && at.piece < len(p.pieces); at = (cursor{at.piece + 1, 0, undecidedVariant}) {
 		var areOpen []condition
 		for _, entered := range p.enterPiece(at) {
@@ -79,11 +79,16 @@ func (p *jsonParser) parseString(quote cursor) (results []parse) {
 			case !isVerbatim(content):
 				needsDecoding = true
 			case isClosed:
-				decoded := p.text.getSubtext(start, newConstant(p.getPosition(entered.end)+int64(len(content))-start))
+				// Only the pieces between the first and the last can have several variants in this parse.
+				middle := p.text.getSubtext(start+int64(len(head)), newConstant(p.getPosition(at)-start-int64(len(head))))
+				decoded := appendText(appendText(newLiteral(head, false), middle), newLiteral(content, false))
 				end := p.advanceCursor(entered.end, len(content)+1)
 				results = append(results, parse{guarded{p.And(isReached, entered.condition), p.simplifyText(decoded)}, end})
 			default:
 				areOpen = append(areOpen, entered.condition)
+				if at.variant != undecidedVariant {
+					head = content
+				}
 			}
 		}
 		isReached = p.And(isReached, p.Unite(areOpen...))

@@ -2,6 +2,8 @@ package lazy
 
 import (
 	"slices"
+
+	"go.starlark.net/starlark"
 )
 
 // arrival is a flow at the point where it merges with others. Its conditions are relative to a flowMark.
@@ -19,12 +21,11 @@ func (e *evaluator) describeArrival(mark flowMark, result value) arrival {
 	return arrival{path, selector, e.frame.locals, result, e.lastPath, e.stepCount}
 }
 
-// mergeArrivals merges the local variables of arrivals into the frame, and returns their merged result.
-func (e *evaluator) mergeArrivals(arrivals []arrival) value {
-	last := arrivals[len(arrivals)-1]
-	e.frame.locals, e.frame.ownsLocals, e.lastPath, e.stepCount = last.locals, false, last.lastPath, last.stepCount
+// mergeArrivals returns an arrival with the merged values of arrivals. Its conditions are those of the last.
+func (e *evaluator) mergeArrivals(arrivals []arrival) arrival {
+	merged := arrivals[len(arrivals)-1]
 	if len(arrivals) == 1 {
-		return last.result
+		return merged
 	}
 	listValues := func(getValue func(arrival) value) []guarded {
 		cases := make([]guarded, len(arrivals))
@@ -33,17 +34,25 @@ func (e *evaluator) mergeArrivals(arrivals []arrival) value {
 		}
 		return cases
 	}
-	for index, local := range last.locals {
+	variables := frame{locals: merged.locals}
+	for index, local := range merged.locals {
 		if slices.ContainsFunc(arrivals, func(other arrival) bool { return !isIdentical(other.locals[index], local) }) {
-			e.frame.setLocal(index, &pendingMerge{cases: listValues(func(other arrival) value { return other.locals[index] })})
+			variables.setLocal(index, &pendingMerge{cases: listValues(func(other arrival) value { return other.locals[index] })})
 		}
 	}
 	for _, current := range arrivals {
-		if current.stepCount > e.stepCount {
-			e.stepCount, e.lastPath = current.stepCount, current.lastPath
+		if current.stepCount > merged.stepCount {
+			merged.stepCount, merged.lastPath = current.stepCount, current.lastPath
 		}
 	}
-	return e.mergeCases(listValues(func(other arrival) value { return other.result }))
+	merged.locals, merged.result = variables.locals, e.mergeCases(listValues(func(other arrival) value { return other.result }))
+	return merged
+}
+
+// resumeFlow continues with the values of resumed, and returns its result.
+func (e *evaluator) resumeFlow(resumed arrival) value {
+	e.frame.locals, e.frame.ownsLocals, e.lastPath, e.stepCount = resumed.locals, false, resumed.lastPath, resumed.stepCount
+	return resumed.result
 }
 
 // junction is the target of return, break or continue.
@@ -69,7 +78,9 @@ func (e *evaluator) jumpTo(target *junction, result value) value {
 // nil if there are none.
 func (e *evaluator) joinFlows(target *junction, body func() value) value {
 	*target = junction{mark: e.getMark()}
-	if result := e.runFlow(body); result != nil {
+	result := e.runFlow(body)
+	e.endIndependence(target.mark.pathDepth)
+	if result != nil {
 		if len(target.arrivals) == 0 {
 			return result
 		}
@@ -80,14 +91,78 @@ func (e *evaluator) joinFlows(target *junction, body func() value) value {
 	}
 	e.restoreMark(target.mark)
 	e.waitingCount -= len(target.arrivals)
-	var paths, selectors []condition
+	var selectors []condition
 	for _, current := range target.arrivals {
-		paths, selectors = append(paths, current.path), append(selectors, current.selector)
+		selectors = append(selectors, current.selector)
 	}
 	if e.waitingCount != target.mark.waitingCount {
-		e.narrowFlow(e.Unite(paths...), e.Unite(selectors...))
+		e.narrowFlow(e.unitePaths(target.arrivals), e.Unite(selectors...))
 	} else if e.endedCount != target.mark.endedCount {
-		e.narrowFlow(e.Unite(paths...), always)
+		e.narrowFlow(e.unitePaths(target.arrivals), always)
 	}
-	return e.mergeArrivals(target.arrivals)
+	return e.resumeFlow(e.mergeArrivals(target.arrivals))
+}
+
+// runIteration runs one iteration of the loop that ends at exit, and then replaces all that it has assumed by
+// one reduced condition. A record that is valid has a simple condition, however complex those of the steps of
+// its parser were. The flows that have left the loop are, together, the complement of that condition.
+func (e *evaluator) runIteration(exit *junction, body func() value) value {
+	mark, targets := e.getMark(), [...]*junction{exit, &e.frame.returnTarget}
+	arrivalCounts := [...]int{len(exit.arrivals), len(targets[1].arrivals)}
+	failureCount, abandonedCount := len(e.result.Failures), len(e.result.Abandoned)
+	if result := body(); result == nil || len(e.path.conditions) == mark.pathDepth || e.selectSample != nil {
+		return result
+	}
+	path := e.ReduceCondition(e.path.conditions[:mark.pathDepth], e.path.conjoinFrom(e, mark.pathDepth))
+	jumpCount := e.waitingCount - mark.waitingCount
+	var merged [len(targets)]*arrival
+	for index, target := range targets {
+		if jumpCount > 0 && len(target.arrivals) == arrivalCounts[index]+jumpCount {
+			merged[index] = new(e.mergeArrivals(target.arrivals[arrivalCounts[index]:]))
+		}
+	}
+	e.path.truncateStack(mark.pathDepth)
+	e.selector.truncateStack(mark.selectorDepth)
+	for index, target := range targets {
+		if left := merged[index]; left != nil {
+			left.path = e.And(e.path.conjoinFrom(e, target.mark.pathDepth), path.Not())
+			left.selector = e.And(e.selector.conjoinFrom(e, target.mark.selectorDepth), path.Not())
+			if e.endedCount != mark.endedCount {
+				left.path = e.unitePaths(target.arrivals[arrivalCounts[index]:])
+			}
+			target.arrivals, e.waitingCount = append(target.arrivals[:arrivalCounts[index]], *left), mark.waitingCount+1
+		}
+	}
+	if jumpCount == 0 && len(e.result.Abandoned) == abandonedCount {
+		e.mergeFailures(failureCount, path.Not())
+		e.independentDepths = append(e.independentDepths, mark.pathDepth)
+	}
+	e.path.pushCondition(path)
+	for index := len(e.facts) - 1; index >= 0 && e.facts[index].start > mark.pathDepth; index-- {
+		e.facts[index].start = mark.pathDepth + 1
+	}
+	if jumpCount > 0 {
+		e.selector.pushCondition(path)
+	}
+	return starlark.None
+}
+
+// mergeFailures replaces the failures from first on, which hold where hasFailed does, by one if they come
+// from one call. Those of different calls may have different causes, and so stay apart.
+func (e *evaluator) mergeFailures(first int, hasFailed condition) {
+	failures := e.result.Failures[first:]
+	isOther := func(other Failure) bool {
+		return other.Position != failures[0].Position || other.File != failures[0].File
+	}
+	if len(failures) > 0 && !slices.ContainsFunc(failures, isOther) {
+		failures[0].Path, e.result.Failures = append(e.getWidePath(), hasFailed), e.result.Failures[:first+1]
+	}
+}
+
+func (e *evaluator) unitePaths(arrivals []arrival) condition {
+	paths := make([]condition, len(arrivals))
+	for index, current := range arrivals {
+		paths[index] = current.path
+	}
+	return e.Unite(paths...)
 }

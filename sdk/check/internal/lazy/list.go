@@ -128,7 +128,7 @@ func (e *evaluator) locateEntry(entries []guarded, position int64) (locations []
 	for step := 0; step < len(entries) && isInRange != always; step++ {
 		e.chargeWork(2)
 		isPresent := e.simplifyCondition(entries[getIndex(step)].condition)
-		counter.appendCondition(isPresent)
+		counter.appendCondition(isPresent, 1)
 		if isSelected := e.And(isPresent, counter.testAtLeast(step, rank), isInRange.Not()); isSelected != never {
 			locations = append(locations, location{getIndex(step), isSelected})
 			isInRange = e.simplifyCondition(counter.testAtLeast(step+1, rank+1))
@@ -191,10 +191,17 @@ func (e *evaluator) popListElement(l *list, position int64) value {
 func (e *evaluator) sliceEntries(entries []guarded, start, end int) (sliced []guarded) {
 	entries = e.simplifyEntries(entries)
 	var counters [2]*sequentialCounter
+	unions := e.newUnionTree(listConditions(entries))
 	// testFrom returns the condition that a present entry is at bound or after it.
 	testFrom := func(index, bound int) condition {
 		if bound == 0 || bound >= len(entries) {
 			return newCondition(bound == 0)
+		}
+		switch bound {
+		case 1:
+			return unions.uniteRange(0, index)
+		case -1:
+			return unions.uniteRange(index+1, len(entries)).Not()
 		}
 		direction, ordered := 0, entries
 		if bound < 0 {
@@ -205,7 +212,7 @@ func (e *evaluator) sliceEntries(entries []guarded, start, end int) (sliced []gu
 				ordered = reverseEntries(entries)
 			}
 			for _, entry := range ordered {
-				counters[direction].appendCondition(entry.condition)
+				counters[direction].appendCondition(entry.condition, 1)
 			}
 		}
 		if bound < 0 {

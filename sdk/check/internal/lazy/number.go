@@ -17,6 +17,10 @@ type orderEncoding struct {
 	// compute returns the condition that the integer is at least values[index], for an index above 0.
 	compute    func(index int) condition
 	conditions map[int]condition
+	// exact, if not nil, holds the condition of each value, which is simpler than that from two thresholds.
+	exact []condition
+	// counted is set if the integer is the number of its conditions that hold.
+	counted *unionTree
 }
 
 func (o *orderEncoding) testAtLeast(threshold int64) condition {
@@ -161,24 +165,34 @@ func (e *evaluator) narrowNumber(n number) number {
 		return start + sort.Search(step-1, func(distance int) bool { return isRejected(start + distance + 1) })
 	}
 	low := findLast(0, func(isAtLeast condition) bool { return isAtLeast == always })
-	high := findLast(low, func(isAtLeast condition) bool { return isAtLeast != never })
+	high := len(inner) + 1
+	if e.simplifyCondition(n.testAtLeast(n.maximum)) == never {
+		high = findLast(low, func(isAtLeast condition) bool { return isAtLeast != never })
+	}
 	return n.clampRange(getValue(low), getValue(high))
 }
 
-// partitionNumber returns the condition of each element of n.listValues().
-func (e *evaluator) partitionNumber(n number) (partition []condition) {
-	e.chargeWork(conditionWork * n.countValues())
-	for _, constant := range n.listValues() {
+// partitionNumber returns the values that n may take in the flow, with their conditions.
+func (e *evaluator) partitionNumber(n number) (values []int64, partition []condition) {
+	if !n.isConstant() && n.source.exact != nil {
+		for _, constant := range n.source.values {
+			values = append(values, min(max(constant+n.offset, n.minimum), n.maximum))
+		}
+		return values, n.source.exact
+	}
+	n = e.narrowNumber(n)
+	values = n.listValues()
+	e.chargeWork(conditionWork * len(values))
+	for _, constant := range values {
 		partition = append(partition, e.testEqualNumber(n, constant))
 	}
-	return partition
+	return values, partition
 }
 
 // forkOnNumber calls body for each value of n.
 func (e *evaluator) forkOnNumber(n number, body func(int64) value) value {
-	n = e.narrowNumber(n)
-	values := n.listValues()
-	return e.forkFlow(e.partitionNumber(n), func(index int) value { return body(values[index]) })
+	values, partition := e.partitionNumber(n)
+	return e.forkFlow(partition, func(index int) value { return body(values[index]) })
 }
 
 func uniteValues(lists ...[]int64) []int64 {
@@ -241,6 +255,7 @@ func (e *evaluator) encodeCounter(c *choice, step int64) *number {
 		values, conditions = append(values, current.integer), append(conditions, current.condition)
 	}
 	c.encoded = new(newNumber(values, func(index int) condition { return e.Unite(conditions[index:]...) }))
+	c.encoded.source.exact = conditions
 	return c.encoded
 }
 
@@ -280,75 +295,4 @@ func (e *evaluator) mergeShiftedNumbers(cases []guarded) value {
 		}
 		return e.Unite(disjuncts...)
 	}).toValue()
-}
-
-// sequentialCounter counts the true conditions in each prefix of a list.
-type sequentialCounter struct {
-	*evaluator
-	// variable holds the conditions that are not constant. The first i conditions include trueCounts[i]
-	// that are always true, and variableCounts[i] of variable.
-	variable                   []condition
-	trueCounts, variableCounts []int
-	// chainLength is the number of leading elements of variable of which each implies its predecessor.
-	chainLength int
-	cache       map[[2]int]condition
-}
-
-func (e *evaluator) newCounter() *sequentialCounter {
-	return &sequentialCounter{evaluator: e, trueCounts: []int{0}, variableCounts: []int{0}}
-}
-
-// appendCondition extends the list. The counter is valid in the current flow.
-func (c *sequentialCounter) appendCondition(added condition) {
-	trueCount, count := c.trueCounts[len(c.trueCounts)-1], len(c.variable)
-	if added = c.applyFacts(added); added == always {
-		trueCount++
-	} else if added != never {
-		if c.chainLength == count && (count == 0 || c.simplifyCondition(c.And(added, c.variable[count-1].Not())) == never) {
-			c.chainLength++
-		}
-		c.variable = append(c.variable, added)
-	}
-	c.trueCounts, c.variableCounts = append(c.trueCounts, trueCount), append(c.variableCounts, len(c.variable))
-}
-
-// testAtLeast returns the condition that at least threshold of the first length conditions hold.
-func (c *sequentialCounter) testAtLeast(length, threshold int) condition {
-	return c.testVariable(c.variableCounts[length], threshold-c.trueCounts[length])
-}
-
-func (c *sequentialCounter) testVariable(length, threshold int) condition {
-	switch {
-	case threshold <= 0 || threshold > length:
-		return newCondition(threshold <= 0)
-	case length <= c.chainLength:
-		return c.variable[threshold-1]
-	}
-	result, isCached := c.cache[[2]int{length, threshold}]
-	if !isCached {
-		c.chargeWork(forkWork)
-		result = c.Unite(c.testVariable(length-1, threshold), c.And(c.variable[length-1], c.testVariable(length-1, threshold-1)))
-		if c.cache == nil {
-			c.cache = map[[2]int]condition{}
-		}
-		c.cache[[2]int{length, threshold}] = result
-	}
-	return result
-}
-
-// countEntries returns the number of entries that are present.
-func (e *evaluator) countEntries(entries []guarded) number {
-	e.chargeWork(len(entries) / 8)
-	if !slices.ContainsFunc(entries, func(entry guarded) bool { return e.applyFacts(entry.condition) != always }) {
-		return newConstant(int64(len(entries)))
-	}
-	counter := e.newCounter()
-	for _, entry := range entries {
-		counter.appendCondition(entry.condition)
-	}
-	values := make([]int64, len(counter.variable)+1)
-	for index := range values {
-		values[index] = int64(counter.trueCounts[len(entries)] + index)
-	}
-	return newNumber(values, func(index int) condition { return counter.testVariable(len(counter.variable), index) })
 }

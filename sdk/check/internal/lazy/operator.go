@@ -133,13 +133,13 @@ func (e *evaluator) applyArithmetic(operator syntax.Token, left, right number) v
 	}
 	switch constant := right.minimum; {
 	case operator == syntax.GE:
-		return newBoolean(left.testAtLeast(constant))
+		return newBoolean(e.testAtLeastInFlow(left, constant))
 	case operator == syntax.GT:
-		return newBoolean(left.testAtLeast(constant + 1))
+		return newBoolean(e.testAtLeastInFlow(left, constant+1))
 	case operator == syntax.LT:
-		return newBoolean(left.testAtLeast(constant).Not())
+		return newBoolean(e.testAtLeastInFlow(left, constant).Not())
 	case operator == syntax.LE:
-		return newBoolean(left.testAtLeast(constant + 1).Not())
+		return newBoolean(e.testAtLeastInFlow(left, constant+1).Not())
 	case operator == syntax.PLUS:
 		return left.addConstant(constant).toValue()
 	case operator == syntax.MINUS:
@@ -173,7 +173,7 @@ func (e *evaluator) testMembership(element, collection value) value {
 			substring, isBytes, isString = string([]byte{byte(code)}), true, true
 		}
 		if isString && isBytes == collection.isBytes && substring != "" {
-			return newBoolean(e.testAnyOccurrence(e.findOccurrences(e.narrowText(collection), substring, true)))
+			return newBoolean(e.testSubstring(e.narrowText(collection), substring))
 		}
 	}
 	return nil

@@ -1,7 +1,8 @@
 package lazy
 
 import (
-	"sort"
+	"math/bits"
+	"slices"
 	"strings"
 )
 
@@ -59,16 +60,15 @@ func (e *evaluator) findOccurrences(t *text, substring string, needsOnlyFirst bo
 // testByte returns the condition that the byte at position is a member of a class, whatever the length of t.
 func (e *evaluator) testByte(t *text, position int64, isMember func(byte) bool) condition {
 	c, offset, _ := t.locateByte(position)
-	c = e.projectCell(c, offset, offset+1)
-	var groups [2][]condition
+	var members, others []int
 	for index, content := range c.variants {
-		if isMember(content[0]) {
-			groups[0] = append(groups[0], c.conditions[index])
+		if isMember(content[offset]) {
+			members = append(members, index)
 		} else {
-			groups[1] = append(groups[1], c.conditions[index])
+			others = append(others, index)
 		}
 	}
-	return e.uniteGroups(groups[:])[0]
+	return e.uniteVariants(c, [][]int{members, others})[0]
 }
 
 // findRunBounds returns occurrences of members of a class. They include the first byte of each maximal run
@@ -99,62 +99,95 @@ func (e *evaluator) findRunBounds(t *text, isMember func(byte) bool, needsLast b
 	return occurrences
 }
 
-func (e *evaluator) testAnyOccurrence(occurrences []occurrence) condition {
-	conditions := make([]condition, len(occurrences))
+// unionTree is a segment tree over conditions, whose nodes the unions of all ranges share.
+type unionTree struct {
+	*evaluator
+	conditions []condition
+	nodes      map[[2]int]condition
+}
+
+func (e *evaluator) newUnionTree(conditions []condition) unionTree {
+	return unionTree{e, conditions, map[[2]int]condition{}}
+}
+
+// getNode returns the union of length conditions from start. length is a power of two that divides start.
+func (t unionTree) getNode(start, length int) condition {
+	if length == 1 {
+		return t.conditions[start]
+	}
+	union, isCached := t.nodes[[2]int{start, length}]
+	if !isCached {
+		t.work += forkWork
+		union = t.Unite(t.getNode(start, length/2), t.getNode(start+length/2, length/2))
+		t.nodes[[2]int{start, length}] = union
+	}
+	return union
+}
+
+// uniteRange returns the union of conditions[start:end].
+func (t unionTree) uniteRange(start, end int) condition {
+	var nodes []condition
+	for start < end {
+		length := 1 << min(bits.TrailingZeros(uint(start)), bits.Len(uint(end-start))-1)
+		nodes, start = append(nodes, t.getNode(start, length)), start+length
+	}
+	return t.Or(nodes...)
+}
+
+// occurrenceList is occurrences in ascending order.
+type occurrenceList struct {
+	positions []int64
+	unionTree
+}
+
+func (e *evaluator) indexOccurrences(occurrences []occurrence) occurrenceList {
+	positions, conditions := make([]int64, len(occurrences)), make([]condition, len(occurrences))
 	for index, current := range occurrences {
-		conditions[index] = current.condition
+		positions[index], conditions[index] = current.position, current.condition
 	}
-	return e.Unite(conditions...)
+	return occurrenceList{positions, e.newUnionTree(conditions)}
 }
 
-// listBounds returns the positions of occurrences and the values of fallback, in ascending order.
-func listBounds(occurrences []occurrence, fallback number) []int64 {
-	bounds := fallback.listValues()
-	for _, current := range occurrences {
-		bounds = append(bounds, current.position)
-	}
-	return uniteValues(bounds)
+// testRange returns the condition that there is an occurrence at a position from start to end.
+func (l occurrenceList) testRange(start, end int64) condition {
+	first, _ := slices.BinarySearch(l.positions, start)
+	limit, _ := slices.BinarySearch(l.positions, end)
+	return l.uniteRange(first, limit)
 }
 
-func countOccurrencesBefore(occurrences []occurrence, position int64) int {
-	return sort.Search(len(occurrences), func(index int) bool { return occurrences[index].position >= position })
+func (l occurrenceList) testAny() condition { return l.uniteRange(0, len(l.positions)) }
+
+// listBounds returns the positions and the values of length, in ascending order.
+func (l occurrenceList) listBounds(length number) []int64 {
+	return uniteValues(l.positions, length.listValues())
 }
 
-// findFirst returns the position of the first occurrence, or length where there is none. bounds includes
-// the result of listBounds for the two.
-func (e *evaluator) findFirst(occurrences []occurrence, length number, bounds []int64) number {
-	areAbsent := []condition{always}
+// findFirst returns the position of the first occurrence from start on, or length where there is none. bounds
+// is the result of listBounds.
+func (l occurrenceList) findFirst(start int64, length number, bounds []int64) number {
 	return newNumber(bounds, func(index int) condition {
-		count := countOccurrencesBefore(occurrences, bounds[index])
-		for known := len(areAbsent) - 1; known < count; known++ {
-			e.work += conditionWork
-			areAbsent = append(areAbsent, e.And(areAbsent[known], occurrences[known].condition.Not()))
-		}
-		return e.And(areAbsent[count], length.testAtLeast(bounds[index]))
+		return l.And(l.testRange(start, bounds[index]).Not(), length.testAtLeast(bounds[index]))
 	})
 }
 
 // findLast returns the position of the last occurrence, or -1 where there is none.
-func (e *evaluator) findLast(occurrences []occurrence) number {
-	hasLater := []condition{never}
-	return newNumber(listBounds(occurrences, newConstant(-1)), func(index int) condition {
-		count := len(occurrences) - index + 1
-		for known := len(hasLater) - 1; known < count; known++ {
-			e.work += forkWork
-			hasLater = append(hasLater, e.Unite(hasLater[known], occurrences[len(occurrences)-1-known].condition))
-		}
-		return hasLater[count]
-	})
+func (l occurrenceList) findLast() number {
+	return newNumber(l.listBounds(newConstant(-1)), func(index int) condition { return l.uniteRange(index-1, len(l.positions)) })
+}
+
+// testSubstring returns the condition that t contains substring, which is not empty.
+func (e *evaluator) testSubstring(t *text, substring string) condition {
+	return e.indexOccurrences(e.findOccurrences(t, substring, true)).testAny()
 }
 
 // forkOnSubstring calls onFound with the position of the first or last occurrence of substring, and onAbsent where there is none.
 func (e *evaluator) forkOnSubstring(t *text, substring string, needsLast bool, onFound func(number) value, onAbsent func() value) value {
-	occurrences := e.findOccurrences(t, substring, !needsLast)
-	return e.forkOnCondition(e.testAnyOccurrence(occurrences), func() value {
-		first, last := occurrences[0].position, newConstant(occurrences[len(occurrences)-1].position)
+	occurrences := e.indexOccurrences(e.findOccurrences(t, substring, !needsLast))
+	return e.forkOnCondition(occurrences.testAny(), func() value {
+		first, last := occurrences.positions[0], newConstant(slices.Max(occurrences.positions))
 		if needsLast {
-			return onFound(e.findLast(occurrences).clampRange(first, last.maximum))
+			return onFound(occurrences.findLast().clampRange(first, last.maximum))
 		}
-		return onFound(e.findFirst(occurrences, last, listBounds(occurrences, last)))
+		return onFound(occurrences.findFirst(0, last, occurrences.positions))
 	}, onAbsent)
 }

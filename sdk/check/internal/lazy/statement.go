@@ -76,8 +76,14 @@ func (e *evaluator) exitUnless(test condition, exit *junction) value {
 func (e *evaluator) executeWhile(loop *syntax.WhileStmt) value {
 	exit := new(junction)
 	return e.joinFlows(exit, func() value {
+		runBody := func() value {
+			if e.exitUnless(e.evaluateCondition(loop.Cond), exit) == nil {
+				return nil
+			}
+			return e.executeLoopBody(loop.Body, exit)
+		}
 		for {
-			if e.exitUnless(e.evaluateCondition(loop.Cond), exit) == nil || e.executeLoopBody(loop.Body, exit) == nil {
+			if e.runIteration(exit, runBody) == nil {
 				return nil
 			}
 		}

@@ -89,6 +89,17 @@ func (e *evaluator) forkOnKey(v value, body func(key value) value, onUnhashable 
 
 func (e *evaluator) failUnhashable() value { return e.failFlow("unhashable key") }
 
+// getLengthRange returns bounds on the length of v. They exclude nothing unless it is a string.
+func getLengthRange(v value) (minimum, maximum int64) {
+	switch v := v.(type) {
+	case *text:
+		return v.length.minimum, v.length.maximum
+	case starlark.String:
+		return int64(len(v)), int64(len(v))
+	}
+	return 0, magnitudeLimit
+}
+
 // locateKey returns the entries whose key may equal key.
 func (e *evaluator) locateKey(t *table, key value) (locations []location) {
 	var candidates []int
@@ -105,7 +116,12 @@ func (e *evaluator) locateKey(t *table, key value) (locations []location) {
 			candidates = append(candidates, index)
 		}
 	}
+	e.chargeWork(len(candidates) / 4)
+	shortest, longest := getLengthRange(key)
 	for _, index := range candidates {
+		if minimum, maximum := getLengthRange(t.keys[index].value); maximum < shortest || minimum > longest {
+			continue
+		}
 		if isMatch := e.testEqualWhere(e.applyFacts(t.keys[index].condition), t.keys[index].value, key, 0); isMatch != never {
 			locations = append(locations, location{index, isMatch})
 		}
@@ -192,19 +208,20 @@ func (e *evaluator) storeEntries(t *table, keys []guarded, values []value) value
 func (e *evaluator) testSubset(a, b *table, comparesValues bool, depth int) condition {
 	var conjuncts []condition
 	for index, key := range a.keys {
-		isContained := always
-		isPresent := e.simplifyCondition(key.condition)
-		e.forkOnCondition(isPresent, func() value {
+		testAbsence := func() condition {
 			locations := e.locateKey(b, key.value)
 			for position, found := range locations {
 				if comparesValues {
 					locations[position].condition = e.testEqualWhere(found.condition, a.values[index], b.values[found.index], depth+1)
 				}
 			}
-			isContained = e.testAnyLocation(locations)
-			return starlark.None
-		}, returnNone)
-		conjuncts = append(conjuncts, e.Or(isPresent.Not(), isContained))
+			return e.testAnyLocation(locations).Not()
+		}
+		if isPlain(key.value, depth) && (!comparesValues || isPlain(a.values[index], depth+1)) {
+			conjuncts = append(conjuncts, e.And(key.condition, testAbsence()).Not())
+		} else {
+			conjuncts = append(conjuncts, e.testWhere(key.condition, testAbsence).Not())
+		}
 	}
 	return e.And(conjuncts...)
 }

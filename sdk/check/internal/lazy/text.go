@@ -17,6 +17,8 @@ type cell struct {
 	// failed is the condition that reading the cell returns an error.
 	failed      condition
 	projections map[[2]int64]*cell
+	// prefixUnions[i] is the union of conditions[:i], as far as that has been needed.
+	prefixUnions []condition
 }
 
 var alwaysList = []condition{always}
@@ -36,20 +38,52 @@ func (e *evaluator) projectCell(c *cell, start, end int64) *cell {
 	}
 	e.chargeWork(conditionWork * len(c.variants))
 	projected, indexes := new(cell), map[string]int{}
-	var groups [][]condition
+	var groups [][]int
 	for variant, content := range c.variants {
 		index, isKnown := indexes[content[start:end]]
 		if !isKnown {
 			index, indexes[content[start:end]] = len(groups), len(groups)
 			projected.variants, groups = append(projected.variants, content[start:end]), append(groups, nil)
 		}
-		groups[index] = append(groups[index], c.conditions[variant])
+		groups[index] = append(groups[index], variant)
 	}
 	if c.projections == nil {
 		c.projections = map[[2]int64]*cell{}
 	}
-	projected.conditions, c.projections[[2]int64{start, end}] = e.uniteGroups(groups), projected
+	projected.conditions, c.projections[[2]int64{start, end}] = e.uniteVariants(c, groups), projected
 	return projected
+}
+
+// uniteVariants returns the condition of each group of a partition of the variants of c. The variants are in
+// the order of their writes, so the condition of a range of them is small: "the last write is one of these".
+func (e *evaluator) uniteVariants(c *cell, groups [][]int) []condition {
+	getPrefixUnion := func(count int) condition {
+		if count == len(c.conditions) {
+			return always
+		}
+		if c.prefixUnions == nil {
+			c.prefixUnions = []condition{never}
+		}
+		for known := len(c.prefixUnions) - 1; known < count; known++ {
+			c.prefixUnions = append(c.prefixUnions, e.Unite(c.prefixUnions[known], c.conditions[known]))
+		}
+		return c.prefixUnions[count]
+	}
+	ranges := make([][]condition, len(groups))
+	for index, variants := range groups {
+		for len(variants) > 0 {
+			first, count := variants[0], 1
+			for count < len(variants) && variants[count] == first+count {
+				count++
+			}
+			isInRange := c.conditions[first]
+			if count > 1 {
+				isInRange = e.And(getPrefixUnion(first+count), getPrefixUnion(first).Not())
+			}
+			ranges[index], variants = append(ranges[index], isInRange), variants[count:]
+		}
+	}
+	return e.uniteGroups(ranges)
 }
 
 // source is a sequence of cells of one length: a file or a literal.
@@ -279,4 +313,8 @@ func (e *evaluator) testEqualTexts(a, b *text) condition {
 		conjuncts = append(conjuncts, e.Or(hasA, hasB.Not()), e.Or(hasA.Not(), hasB), e.Or(hasA.Not(), isEqual))
 	}
 	return e.And(append(conjuncts, a.length.testAtLeast(longest+1).Not(), b.length.testAtLeast(longest+1).Not())...)
+}
+
+func (e *evaluator) testPrefix(t, prefix *text) condition {
+	return e.testEqualTexts(t.getSubtext(0, e.getMinimum(t.length, prefix.length)), prefix)
 }

@@ -52,7 +52,7 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 		return nil
 	}
 	if len(arguments) == 0 {
-		return e.callWhitespaceMethod(t, name)
+		return e.callNullaryMethod(t, name)
 	}
 	if name == "splitlines" && len(arguments) == 1 && arguments[0] == starlark.True {
 		return e.splitText(t, "\n", true, 1)
@@ -89,7 +89,7 @@ func (e *evaluator) testAffix(t *text, isSuffix bool, argument value) value {
 			return nil
 		}
 		if !isSuffix {
-			matches = append(matches, e.testEqualTexts(t.getSubtext(0, e.getMinimum(t.length, affix.length)), affix))
+			matches = append(matches, e.testPrefix(t, affix))
 			continue
 		}
 		for _, length := range e.narrowNumber(t.length).listValues() {
@@ -101,8 +101,15 @@ func (e *evaluator) testAffix(t *text, isSuffix bool, argument value) value {
 	return newBoolean(e.Unite(matches...))
 }
 
-func (e *evaluator) callWhitespaceMethod(t *text, name string) value {
+func (e *evaluator) callNullaryMethod(t *text, name string) value {
 	switch {
+	case name == "isdigit" || name == "isalpha" || name == "isalnum" || name == "isspace":
+		// Most contents have the zeros of a lost write, and the others are few.
+		if hasZero := e.simplifyCondition(e.testSubstring(t, "\x00")); hasZero != never {
+			return newBoolean(e.testWhere(hasZero.Not(), func() condition {
+				return e.getTruth(e.forkOnStock(t, func(stock value) value { return e.callMethod(stock, name, nil, nil) }))
+			}))
+		}
 	case name == "splitlines":
 		return e.splitText(t, "\n", true, 0)
 	case strings.HasSuffix(name, "strip") && e.isASCIIText(t):
@@ -221,10 +228,11 @@ func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, ke
 
 // listFields returns the list of the texts that run from each of starts to the next of ends, or to the end of t.
 func (e *evaluator) listFields(t *text, starts, ends []occurrence, terminator string, minimumLength int64) value {
-	fields, bounds := e.newList(), listBounds(ends, t.length)
+	fields, indexedEnds := e.newList(), e.indexOccurrences(ends)
+	bounds := indexedEnds.listBounds(t.length)
 	for _, start := range starts {
 		e.chargeWork(forkWork)
-		end := e.findFirst(ends[countOccurrencesBefore(ends, start.position+minimumLength):], t.length, bounds)
+		end := indexedEnds.findFirst(start.position+minimumLength, t.length, bounds)
 		field := t.getSubtext(start.position, end.addConstant(-start.position))
 		field.terminator = terminator
 		fields.entries = append(fields.entries, guarded{start.condition, field})
@@ -237,13 +245,13 @@ func (e *evaluator) stripText(t *text, name string, isStripped func(byte) bool) 
 	isKept := func(character byte) bool { return !isStripped(character) }
 	stripped := t
 	if name != "lstrip" {
-		stripped = t.getSubtext(0, e.findLast(e.findRunBounds(t, isKept, true)).addConstant(1))
+		stripped = t.getSubtext(0, e.indexOccurrences(e.findRunBounds(t, isKept, true)).findLast().addConstant(1))
 	}
 	if name == "rstrip" {
 		return e.simplifyText(stripped)
 	}
-	starts, end := e.findRunBounds(t, isKept, false), newConstant(t.length.maximum)
-	return e.forkOnNumber(e.findFirst(starts, end, listBounds(starts, end)), func(start int64) value {
+	starts, end := e.indexOccurrences(e.findRunBounds(t, isKept, false)), newConstant(t.length.maximum)
+	return e.forkOnNumber(starts.findFirst(0, end, starts.listBounds(end)), func(start int64) value {
 		return e.simplifyText(stripped.getSuffix(start))
 	})
 }

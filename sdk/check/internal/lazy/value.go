@@ -71,6 +71,9 @@ type thunk struct {
 	compute func() value
 	// lengthLimit, if not 0, exceeds the length of the bytes or string.
 	lengthLimit int64
+	// mayEqual, if not nil, returns a condition that holds at least where the string equals content,
+	// and nowhere else if isExact.
+	mayEqual func(content string) (result condition, isExact bool)
 	// encoded, if not nil, is the bytes of which the value is the result of str.
 	encoded *text
 }

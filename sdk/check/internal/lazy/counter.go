@@ -1,0 +1,111 @@
+package lazy
+
+import "slices"
+
+// sequentialCounter counts the true conditions in each prefix of a list.
+type sequentialCounter struct {
+	*evaluator
+	// variable holds the conditions that are not constant. The first i conditions include trueCounts[i]
+	// that are always true, and variableCounts[i] of variable.
+	variable                   []condition
+	trueCounts, variableCounts []int
+	// weightSums[i] is the total weight of variable[:i].
+	weightSums []int
+	// chainLength is the number of leading elements of variable of which each implies its predecessor.
+	chainLength int
+	cache       map[[2]int]condition
+}
+
+func (e *evaluator) newCounter() *sequentialCounter {
+	return &sequentialCounter{evaluator: e, trueCounts: []int{0}, variableCounts: []int{0}, weightSums: []int{0}}
+}
+
+// appendCondition extends the list by a condition that counts weight times. The counter is valid in the current flow.
+func (c *sequentialCounter) appendCondition(added condition, weight int) {
+	trueCount, count := c.trueCounts[len(c.trueCounts)-1], len(c.variable)
+	if added == always {
+		trueCount += weight
+	} else if added != never {
+		if c.chainLength == count && (count == 0 || c.simplifyCondition(c.And(added, c.variable[count-1].Not())) == never) {
+			c.chainLength++
+		}
+		c.variable, c.weightSums = append(c.variable, added), append(c.weightSums, c.weightSums[count]+weight)
+	}
+	c.trueCounts, c.variableCounts = append(c.trueCounts, trueCount), append(c.variableCounts, len(c.variable))
+}
+
+// testAtLeast returns the condition that at least threshold of the first length conditions hold.
+func (c *sequentialCounter) testAtLeast(length, threshold int) condition {
+	return c.testVariable(c.variableCounts[length], threshold-c.trueCounts[length])
+}
+
+func (c *sequentialCounter) testVariable(length, threshold int) condition {
+	switch {
+	case threshold <= 0 || threshold > c.weightSums[length]:
+		return newCondition(threshold <= 0)
+	case length <= c.chainLength:
+		count, _ := slices.BinarySearch(c.weightSums, threshold)
+		return c.variable[count-1]
+	}
+	result, isCached := c.cache[[2]int{length, threshold}]
+	if !isCached {
+		c.chargeWork(forkWork)
+		remainder := threshold - (c.weightSums[length] - c.weightSums[length-1])
+		result = c.Unite(c.testVariable(length-1, threshold), c.And(c.variable[length-1], c.testVariable(length-1, remainder)))
+		if c.cache == nil {
+			c.cache = map[[2]int]condition{}
+		}
+		c.cache[[2]int{length, threshold}] = result
+	}
+	return result
+}
+
+// countEntries returns the number of entries that are present.
+func (e *evaluator) countEntries(entries []guarded) number {
+	e.chargeWork(len(entries) / 8)
+	if !slices.ContainsFunc(entries, func(entry guarded) bool { return e.applyFacts(entry.condition) != always }) {
+		return newConstant(int64(len(entries)))
+	}
+	// The entries that were parsed from one variant of a sector have one condition, which counts once with a weight.
+	var conditions []condition
+	weights := map[condition]int{}
+	for _, entry := range entries {
+		isPresent := e.applyFacts(entry.condition)
+		if weights[isPresent]++; weights[isPresent] == 1 {
+			conditions = append(conditions, isPresent)
+		}
+	}
+	counter := e.newCounter()
+	for _, isPresent := range conditions {
+		counter.appendCondition(isPresent, weights[isPresent])
+	}
+	values := make([]int64, counter.weightSums[len(counter.variable)]+1)
+	for index := range values {
+		values[index] = int64(weights[always] + index)
+	}
+	count := newNumber(values, func(index int) condition { return counter.testAtLeast(len(conditions), int(values[index])) })
+	if count.source != nil {
+		count.source.counted = new(e.newUnionTree(listConditions(entries)))
+	}
+	return count
+}
+
+// testAtLeastInFlow is number.testAtLeast for the current flow. A loop over the indexes of a list knows which
+// entries are present up to its index, and needs no counter to tell whether there is one more.
+func (e *evaluator) testAtLeastInFlow(n number, threshold int64) condition {
+	if threshold <= n.minimum || threshold > n.maximum || n.source.counted == nil {
+		return n.testAtLeast(threshold)
+	}
+	counted, missingCount := n.source.counted, threshold-n.offset
+	for index, isPresent := range counted.conditions {
+		if missingCount == 1 {
+			return counted.uniteRange(index, len(counted.conditions))
+		}
+		if isPresent = e.simplifyCondition(isPresent); isPresent == always {
+			missingCount--
+		} else if isPresent != never {
+			break
+		}
+	}
+	return n.testAtLeast(threshold)
+}

@@ -1,0 +1,200 @@
+package lazy
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	starlarkjson "go.starlark.net/lib/json"
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/checksum"
+)
+
+// A restart often encodes what it has parsed again, to compare its checksum. The result of join or
+// json.encode has no fixed positions, so it is a thunk with a test that rules out most states.
+
+var encodeBuiltin = starlarkjson.Module.Members["encode"]
+
+// preimageTimeLimit is the number of process kills in which the preimage of a stored checksum is looked for.
+const preimageTimeLimit = 16
+
+// joinStrings returns separator.join(iterable).
+func (e *evaluator) joinStrings(separator, iterable value) value {
+	return e.forkOnEntries(iterable, func(entries []guarded) value {
+		elements := e.newList(e.simplifyEntries(entries))
+		for _, entry := range elements.entries {
+			for _, current := range listCases(entry.value) {
+				if e.getSample(current.value).Type() != "string" {
+					e.failWhere(e.And(entry.condition, current.condition), "join: an element is not a string")
+				}
+			}
+		}
+		concatenateAll := func(parts []value) value {
+			if isStock(separator) && areStock(parts) {
+				return e.callMethod(separator, "join", []value{starlark.Tuple(parts)}, nil)
+			}
+			var result value = starlark.String("")
+			for index, part := range parts {
+				if index > 0 {
+					result = e.applyBinary(syntax.PLUS, result, separator)
+				}
+				result = e.applyBinary(syntax.PLUS, result, part)
+			}
+			return result
+		}
+		compute := func() value { return e.forkOnElements(elements, concatenateAll) }
+		if elements.isDense() && !slices.ContainsFunc(elements.entries, func(entry guarded) bool { return needsFork(entry.value) }) {
+			return compute()
+		}
+		delayed := &thunk{sample: starlark.String(""), compute: func() value { return e.enumerateCases(compute) }}
+		if constant, isConstant := separator.(starlark.String); isConstant {
+			delayed.mayEqual = func(content string) (condition, bool) { return e.testJoin(string(constant), elements.entries, content) }
+		}
+		return delayed
+	})
+}
+
+// testJoin is thunk.mayEqual for separator.join(entries).
+func (e *evaluator) testJoin(separator string, entries []guarded, content string) (condition, bool) {
+	if content == "" {
+		return always, false
+	}
+	content = separator + content
+	expected := newLiteral(content, false)
+	// matches[n] is the condition that the entries so far, each after a separator, are content[:n].
+	matches := map[int64]condition{0: always}
+	for _, entry := range entries {
+		next := map[int64][]condition{}
+		for _, start := range slices.Sorted(maps.Keys(matches)) {
+			next[start] = append(next[start], e.And(matches[start], entry.condition.Not()))
+			if !strings.HasPrefix(content[start:], separator) {
+				continue
+			}
+			position := start + int64(len(separator))
+			for _, current := range listCases(entry.value) {
+				part, isText := asText(current.value)
+				if !isText {
+					return always, false
+				}
+				for _, length := range part.length.listValues() {
+					if position+length > expected.length.maximum {
+						break
+					}
+					isEqual := e.testEqualRanges(part, 0, expected, position, length)
+					if isEqual == never {
+						break
+					}
+					isMatch := e.And(matches[start], entry.condition, current.condition, isEqual, e.testEqualNumber(part.length, length))
+					next[position+length] = append(next[position+length], isMatch)
+				}
+			}
+		}
+		clear(matches)
+		for _, end := range slices.Sorted(maps.Keys(next)) {
+			e.chargeWork(forkWork)
+			if isMatch := e.Unite(next[end]...); isMatch != never {
+				matches[end] = isMatch
+			}
+		}
+	}
+	if isMatch, exists := matches[expected.length.maximum]; exists {
+		return isMatch, true
+	}
+	return never, true
+}
+
+// isJSONValue reports whether json.encode accepts v, and json.decode returns it again. It clears isExact if an
+// equal value may have another encoding, as 1 and 1.0 do.
+func (e *evaluator) isJSONValue(v value, depth int, isExact *bool) bool {
+	e.chargeWork(2)
+	isInvalid := func(element value) bool { return depth == nestingLimit || !e.isJSONValue(element, depth+1, isExact) }
+	hasInvalid := func(entries []guarded) bool {
+		return slices.ContainsFunc(entries, func(entry guarded) bool { return isInvalid(entry.value) })
+	}
+	switch v := v.(type) {
+	case starlark.NoneType, starlark.Bool, starlark.Int, starlark.String, *number:
+		return true
+	case starlark.Float:
+		*isExact = *isExact && math.Floor(float64(v)) != float64(v)
+		return math.Abs(float64(v)) <= math.MaxFloat64
+	case *text:
+		return !v.isBytes
+	case *choice:
+		return !hasInvalid(v.cases)
+	case *list:
+		return !hasInvalid(v.entries)
+	case *table:
+		isOtherKey := func(key guarded) bool { return e.getSample(key.value).Type() != "string" }
+		return !v.isSet && !slices.ContainsFunc(v.keys, isOtherKey) && !slices.ContainsFunc(v.values, isInvalid)
+	}
+	return false
+}
+
+// encodeJSON returns json.encode(v), or nil if that has no lazy form.
+func (e *evaluator) encodeJSON(v value) value {
+	s, isExact := &snapshot{evaluator: e}, true
+	if !e.isJSONValue(v, 0, &isExact) {
+		return nil
+	}
+	copied, _ := s.copyValue(v, 2)
+	if s.isUnsupported || !s.isExpensive {
+		return nil
+	}
+	encode := func(operands []value) (value, error) { return e.callStock(encodeBuiltin, operands, 1) }
+	delayed := &thunk{sample: starlark.String(""), compute: func() value { return e.applyStock([]value{copied}, encode) }}
+	delayed.mayEqual = func(content string) (condition, bool) {
+		decoded, err := e.callStock(decodeBuiltin, []value{starlark.String(content)}, 1)
+		if err != nil {
+			return never, true
+		}
+		if strings.Contains(content, `\ufffd`) { // It stands for any byte that is not UTF-8.
+			return always, false
+		}
+		expected, isExact := e.importValue(decoded, nil), isExact
+		canonical, _ := encode([]value{decoded}) // It is nil after an error.
+		isExact = e.isJSONValue(expected, 0, &isExact) && isExact && canonical == starlark.String(content)
+		return e.testEqualValues(copied, expected, 0), isExact
+	}
+	return delayed
+}
+
+// addKillPreimages registers the values that a thunk has in the first and last process kills of the flow.
+func (e *evaluator) addKillPreimages(algorithm checksum.Algorithm, delayed *thunk) {
+	times := slices.Clone(e.ListKillTimes(e.path.conjoinFrom(e, 0)))
+	if len(times)%2 == 1 {
+		times = append(times, math.MaxInt32)
+	}
+	for index, time := range times[:min(len(times), preimageTimeLimit)] {
+		holdsAtKill := func(test condition) bool {
+			changeCount, _ := slices.BinarySearch(e.ListKillTimes(test), time-int32(index%2)+1)
+			return changeCount%2 == 1
+		}
+		selectCase := func(partition []condition) int32 { return int32(max(0, slices.IndexFunc(partition, holdsAtKill))) }
+		e.runOnSample(selectCase, e.enumerationBudget, func() value {
+			return e.forkOnStock(delayed, func(stock value) value { return e.computeChecksum(algorithm, stock) })
+		})
+	}
+}
+
+// testReencodedValue is testStoredValue for a thunk with mayEqual and without lengthLimit.
+func (e *evaluator) testReencodedValue(c claim, delayed *thunk) condition {
+	mayMatch := always
+	if !e.exactKeys[c.getKey()] && e.selectSample == nil {
+		e.addKillPreimages(c.subject.algorithm, delayed)
+		preimages, _ := e.listPreimages(c)
+		c.preimageCount, mayMatch = len(preimages), never
+		e.addClaim(c)
+		areExact := true
+		for _, preimage := range preimages {
+			mayEqual, isExact := delayed.mayEqual(strings.Join(preimage, ""))
+			mayMatch, areExact = e.Or(mayMatch, mayEqual), areExact && isExact
+		}
+		if areExact {
+			return mayMatch
+		}
+	}
+	return e.testWhere(mayMatch, func() condition { return e.testEqualValues(e.expandSubject(c.digest), c.stored, 0) })
+}
