@@ -118,3 +118,16 @@ night of 3.3 GiB was acknowledged after 46 s by three coordinators (72 MB/s), an
 Seconds after half of 1,000 workers were lost, a batch on the others had 1,300 failed transfers and 5,351 slot-seconds of waiting,
 against none and 1,734 on a restarted cluster. The likely cause: equal traces give equal outputs of units, and the tracker names a
 worker as a source for 5 minutes, whether it lives or not. Giving the tracker the leader's list of workers was not tried.
+
+## The stall after a restart of all workers
+
+A storage node still listed each restarted worker as a source of the target. Two workers could then be each other's parent, and
+both waited for the 8 s stall timeout. A source is now one download of one process, and a worker makes a requester wait only for
+that download. Storage nodes also drop the sources that the leader no longer lists; that part was not timed by itself.
+
+16 workers with fixed addresses were killed and started on one loaded machine, with 16 small jobs queued, nine times per build:
+
+| build | time until all jobs were reported |
+| --- | --- |
+| 0a65bac | 0.4 to 0.9 s six times, and 8.3 to 8.5 s three times |
+| with both changes | 0.3 to 0.6 s |

@@ -67,3 +67,9 @@ their behavior, but their constants have not been tuned on real nights. `local_g
 
 Finishing a unit and asking for the next are two requests, which a worker sends concurrently. Merging them would
 halve the leader's HTTP work, but would make each grant wait for a commit.
+
+## Small jobs behind the same developer's batch
+
+With six long explicit jobs on two workers, a small job under another batch name took 0.3 s, but under the same name it had not
+finished after 40 s: it was last in the batch's order of cost. Each submission now has its own share within the batch, and the job
+took 0.2 s (one run each, on a loaded machine). Within one submission, the cheapest jobs get a quarter of the slots after 2 s. That part was not timed.

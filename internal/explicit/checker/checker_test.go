@@ -66,11 +66,12 @@ func TestExitStatuses(t *testing.T) {
 		runner, img := startRunner(t, script)
 		failure, err := runner.Run(img, nil)
 		actual := "pass"
-		if errors.Is(err, job.ErrMissingProgram) {
+		switch {
+		case errors.Is(err, job.ErrMissingProgram):
 			actual = "missing"
-		} else if err != nil {
+		case err != nil:
 			actual = "retry"
-		} else if failure != nil {
+		case failure != nil:
 			actual = "fail"
 		}
 		if actual != expected {

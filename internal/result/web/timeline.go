@@ -35,7 +35,8 @@ type timeline struct {
 
 // traceLocation identifies the trace whose events a finding's crash indexes.
 type traceLocation struct {
-	blob digest.Hash
+	blob      digest.Hash
+	execution int
 }
 
 // locateTrace requires that finding has a crash.
@@ -43,7 +44,7 @@ func locateTrace(current api.Job, finding report.Finding) traceLocation {
 	if finding.Workload != nil {
 		return traceLocation{blob: finding.Workload.Trace}
 	}
-	return traceLocation{blob: current.Spec.Trace}
+	return traceLocation{blob: current.Spec.Trace, execution: finding.Crash.Execution}
 }
 
 func loadTimeline(ctx context.Context, blobs Blobs, location traceLocation) (*timeline, error) {
@@ -51,7 +52,11 @@ func loadTimeline(ctx context.Context, blobs Blobs, location traceLocation) (*ti
 	if err != nil {
 		return nil, err
 	}
-	graph, err := persistence.ReadGraphWithoutData(path)
+	recorded, err := trace.ReadExecution(path, location.execution)
+	if err != nil {
+		return nil, err
+	}
+	graph, err := persistence.Build(recorded)
 	if err != nil {
 		return nil, err
 	}

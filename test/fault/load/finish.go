@@ -133,8 +133,13 @@ func (l *Load) replayWitnesses() error {
 				return err
 			}
 			output := l.runReportCommand("--witness-directory", directory, submission.JobID)
+			paths, _ := filepath.Glob(filepath.Join(directory, "*"+witness.Extension)) // Without a match, each replay fails.
 			for _, replay := range witnesses[name] {
-				if err := l.replayWitness(filepath.Join(directory, witness.GetFileName(submission.Name, replay.Finding.ID)), replay); err != nil {
+				path := filepath.Join(directory, witness.GetFileName(submission.Name, replay.Finding.ID))
+				if l.config.HasUpgrade && len(paths) > 0 && !slices.Contains(paths, path) {
+					path = paths[0] // The finding has an ID of the previous release. Any witness of the job has its trace.
+				}
+				if err := l.replayWitness(path, replay); err != nil {
 					replay.Error = fmt.Sprintf("%v; crashcut report: %s", err, output)
 				}
 				if l.ctx.Err() == nil {

@@ -1,0 +1,21 @@
+# Transferring the leadership
+
+Raft replaces a leader only when the other coordinators lose it. A leader with a full disk refused every job, and one that
+was cut off from the workers granted no unit, for as long as the fault lasted.
+
+| option | result |
+| --- | --- |
+| followers forward the workers' calls | not built: it helps neither the full disk nor blob traffic |
+| the leader steps down when it hears from no worker | not built: a cluster without workers would change leaders without end |
+| the leader compares itself with the followers, and transfers to a better one | chosen |
+
+A worker without an answer already asks every coordinator who leads. Each coordinator counts the workers that reached it within
+1.5 s, and the leader transfers if a follower with free space counts over 1.5 times as many. The leader counts these questions too,
+not only heartbeats, so a slow leader looks equal to its followers. A submission to a full leader starts the transfer itself and is retried.
+
+| fault in `test/fault`, one run each on a loaded machine | time until another coordinator leads |
+| --- | --- |
+| `fill-leader-disk` | 0.12 s |
+| `isolate-leader-from-workers`, three consecutive checks | 4.2 s |
+
+That was near the goal of 5 s, so two checks now suffice. `TestSimulationWithLeadershipTransfers` adds random transfers to the other simulated faults.
