@@ -165,8 +165,8 @@ func (s nameState) listFinalSyncs() (syncs []string) {
 	return syncs
 }
 
-// formatNameSetup returns the beginning of a script that builds the initial tree.
-func formatNameSetup(random *rand.Rand) string {
+// formatNameSetup returns the beginning of a script that builds the initial tree, and then runs furtherSetup.
+func formatNameSetup(random *rand.Rand, furtherSetup ...string) string {
 	var setup []string
 	for _, e := range newNameState(nil).entries[1:] {
 		if e.kind == directoryEntry {
@@ -175,6 +175,7 @@ func formatNameSetup(random *rand.Rand) string {
 			setup = append(setup, fmt.Sprintf("write_file(io, %q, LABEL)", e.path))
 		}
 	}
+	setup = append(setup, furtherSetup...)
 	writeFile := []string{"file = io.create(path, **layout)", "io.write(file, 0, io.pattern(label, 5000))", "io.close(file)"}
 	return drawLayout(random) + formatFunction("write_file", "io, path, label", writeFile...) + formatFunction("setup", "io", setup...)
 }

@@ -63,7 +63,7 @@ func listQuickFamilies() []Family {
 		repeatOnEveryModel(newDataFamily(2)), newNameFamily(2),
 		newCheckpointFamily(), newLargeFamily(),
 		repeatOnEveryModel(newDataRaceFamily(1, 1)), newNameRaceFamily(1, 1),
-		newDataFamily(3),
+		newDataFamily(3), newNeutralFamily(),
 		newRandomDataFamily("data-random", 1000), newRandomNameFamily("names-random", 2000),
 	}
 }

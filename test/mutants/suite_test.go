@@ -1,0 +1,40 @@
+package mutants
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/input/suite"
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestSuiteSavesAScriptAndAWitnessThatFail(t *testing.T) {
+	t.Parallel()
+	// The first bug shows after one crash, and the second only after a restart.
+	for _, name := range []string{"one-server-skips-fsync", "chunk-existence-cached"} {
+		targetPath, directory := buildMutant(t, name), t.TempDir()
+		result := runCheck(t, exitFailed, "--suite", suite.Quick, "--target", targetPath, "--fail-fast", "--witness-directory", directory)[0]
+		found := result.Findings[0]
+		prefix := filepath.Join(directory, result.Name+"."+found.ID)
+		runCrashcut(t, exitFailed, "replay", "--target", targetPath, prefix+".witness")
+		command, _, _ := strings.Cut(found.Workload.Script, "\n")
+		arguments := append(strings.Fields(strings.TrimPrefix(command, "# crashcut check")), prefix+".star")
+		runCheck(t, exitFailed, append(arguments, "--target", targetPath)...)
+		runCheck(t, exitPassed, arguments...)
+	}
+}
+
+func TestSamplesOfEverySuiteFamilyCanBeRecorded(t *testing.T) {
+	t.Parallel()
+	families := testutil.RequireValue(suite.GetSuite(suite.Full))(t)
+	for _, family := range families {
+		for index := family.Start; index < family.Start+family.Count; index += family.Count / 4 {
+			generated := families.GetWorkload(index)
+			if _, err := workload.RecordSource(t.Context(), generated.GetSource(), generated.ListServers()); err != nil {
+				t.Errorf("%v\n%s", err, generated.Script)
+			}
+		}
+	}
+}
