@@ -38,7 +38,7 @@ func newDataRaceFamily(firstLength, secondLength int) Family {
 	start := dataStarts[0]
 	return newRaceFamily("data", newSequenceSet(start, firstLength), newSequenceSet(start, secondLength), func(random *rand.Rand) raceFrame {
 		script, opening := formatDataSetup(start, random)
-		return raceFrame{script, "io, file, other", opening, []string{"io.fsync(file)"}}
+		return raceFrame{script, "io, file, other", opening, []string{"io.attempt(io.fsync, file)"}}
 	})
 }
 
