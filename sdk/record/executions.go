@@ -40,7 +40,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	if limit < 0 || limit > trace.MaxExecutionCount {
 		return nil, fmt.Errorf("the number of executions is %d, expected 1 to %d", limit, trace.MaxExecutionCount)
 	}
-	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{})
+	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +58,7 @@ type executionSet struct {
 	profile      *profile
 	executions   []*Trace
 	signatures   []xxh3.Uint128
+	payloads     payloadPool
 }
 
 func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) error {
@@ -92,7 +93,11 @@ func (s *executionSet) addExecution(ctx context.Context, selected plan) error {
 	}
 	first := s.executions[0]
 	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
-	recorded, _, err := recordVerified(ctx, endpoints, s.job, selected)
+	if s.payloads == nil {
+		s.payloads = payloadPool{}
+		s.payloads.sharePayloads(first)
+	}
+	recorded, _, err := recordVerified(ctx, endpoints, s.job, selected, s.payloads)
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
 		if !slices.Contains(first.Execution.Errors, err.Error()) {
 			first.Execution.Errors = append(first.Execution.Errors, err.Error())

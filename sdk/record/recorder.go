@@ -47,14 +47,18 @@ func (j Job) validateFields() error {
 // Record runs job against servers whose disks were empty when they started. It checks that the
 // trace rebuilds their disks. It returns the first error of any rank.
 func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) {
-	recorded, _, err := recordVerified(ctx, endpoints, job, plan{})
+	recorded, _, err := recordVerified(ctx, endpoints, job, plan{}, nil)
 	return recorded, err
 }
 
-func recordVerified(ctx context.Context, endpoints []Endpoint, job Job, selected plan) (*Trace, *profile, error) {
+// recordVerified takes the payloads of the trace from payloads, unless that is nil.
+func recordVerified(ctx context.Context, endpoints []Endpoint, job Job, selected plan, payloads payloadPool) (*Trace, *profile, error) {
 	recorded, recordedProfile, err := recordUnverified(ctx, endpoints, job, selected)
 	if err == nil {
 		err = checkHoleLimit(recorded)
+	}
+	if err == nil && payloads != nil {
+		payloads.sharePayloads(recorded) // This precedes verifyDisks, which needs another copy of the data.
 	}
 	if err == nil {
 		err = verifyDisks(recorded, endpoints)

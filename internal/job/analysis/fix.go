@@ -3,8 +3,10 @@ package analysis
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -16,6 +18,12 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
+
+// maximumWrittenBytes keeps a recording in one process, which holds six copies of the data, within a worker's default memory limit.
+const maximumWrittenBytes = 272 << 20
+
+// untestedFixes is the coverage entry of a workload beyond maximumWrittenBytes.
+const untestedFixes report.CoverageKind = "untested_fixes"
 
 // fixSearch is what the units that test the fixes of one job pass on.
 type fixSearch struct {
@@ -79,12 +87,27 @@ func (u *fixUnit) startSearch(findings report.Findings, _ job.Unit) (job.Result,
 	if u.source.FormatReachableCode("run") == "" {
 		return job.Result{Advice: search.Untested}, nil
 	}
+	if countWrittenBytes(u.original) > maximumWrittenBytes {
+		result := job.Result{Advice: search.Untested}
+		text := fmt.Sprintf("no fix was tested, because the workload writes more than %d MiB", maximumWrittenBytes>>20)
+		result.Summary.AddCoverage(report.CoverageEntry{Kind: untestedFixes, Text: text})
+		return result, nil
+	}
 	defects, err := u.diagnoseFindings(findings, u.spec.Trace, nil)
 	if err != nil {
 		return job.Result{}, err
 	}
 	search.Trials = []repair.Trial{{Defects: defects}}
 	return u.startNextTrial(search)
+}
+
+func countWrittenBytes(recorded *trace.Trace) (byteCount int) {
+	for _, events := range [][]trace.Event{recorded.Setup, recorded.Events} {
+		for index := range events {
+			byteCount += len(events[index].Data)
+		}
+	}
+	return byteCount
 }
 
 // diagnoseFindings returns the defects of the trace with the given hash, which was recorded with insertions.
@@ -133,13 +156,22 @@ func isTargetError(err error) bool {
 	return isTarget
 }
 
+// recordingLauncher makes a target collect garbage before it exceeds a worker's default memory limit of 2 GiB.
+type recordingLauncher struct{ protocol.Launcher }
+
+func (l recordingLauncher) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	command := l.Launcher.NewCommand(ctx, path, arguments...)
+	command.Env = append(command.Environ(), "GOMEMLIMIT=1536MiB")
+	return command
+}
+
 // recordScript records the job's workload again with insertions, and stores the trace.
 func (u *fixUnit) recordScript(insertions repair.Change) (digest.Hash, error) {
 	targetPath, err := u.environment.GetBlobPath(u.ctx, u.spec.Target)
 	if err != nil {
 		return digest.Hash{}, err
 	}
-	client, err := protocol.StartTarget(u.ctx, u.environment, targetPath)
+	client, err := protocol.StartTarget(u.ctx, recordingLauncher{u.environment}, targetPath)
 	if err != nil {
 		return digest.Hash{}, err
 	}
@@ -170,6 +202,8 @@ func (u *fixUnit) finishTrial(state trialState, status report.Status) (job.Resul
 		IsRejected: status != report.Complete,
 		IsPartial:  slices.ContainsFunc(state.Summary.Unexplorable, report.Unexplorable.MayHideFindings),
 		Defects:    defects,
+		LacksMarks: state.Summary.Coverage.HasKind(report.UnmarkedLabels) &&
+			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
 	})
 	u.statistics.FixTrialCount++
 	return u.startNextTrial(state.Search)

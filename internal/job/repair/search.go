@@ -28,6 +28,9 @@ const (
 	inconclusiveNote = "With this change no state failed for this cause, but some states were unexplorable."
 )
 
+const missingMarksNote = "The check asks for labels, but the script marks none, which is an error once no state fails: " +
+	"add the io.mark calls, or remove the io.reached calls."
+
 // Trial is the evaluation of the script with some insertions.
 type Trial struct {
 	Insertions Change
@@ -35,7 +38,9 @@ type Trial struct {
 	IsRejected bool
 	// IsPartial is whether some states were unexplorable.
 	IsPartial bool
-	Defects   []Defect
+	// LacksMarks is whether the check asks for labels although the script marks none.
+	LacksMarks bool
+	Defects    []Defect
 }
 
 // search is the state of FindAdvice.
@@ -205,6 +210,9 @@ func (s solution) formatAdvice() report.Advice {
 	}
 	if s.trial.IsPartial {
 		lines = append(lines, inconclusiveNote)
+	}
+	if s.trial.LacksMarks {
+		lines = append(lines, missingMarksNote)
 	}
 	advice.Fix = strings.Join(lines, "\n")
 	return advice
