@@ -102,7 +102,9 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	}
 	r.profile.calls = r.trace.Calls
 	r.removeFailedCalls()
-	return &r.trace, &r.profile, r.checkServers()
+	// Pointers into r would keep the servers' in-memory disks alive.
+	err := r.checkServers()
+	return new(r.trace), new(r.profile), err
 }
 
 // recorder is the state of one execution. Only one of its coroutines runs at a time.
