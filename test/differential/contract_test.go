@@ -396,6 +396,10 @@ func (c *testCase) compareContractOracle(covered *coverage) error {
 	for _, state := range c.states {
 		for index, violation := range c.findViolations(state.State, judges) {
 			failures := slices.DeleteFunc(slices.Clone(state.runs[index].Failures), func(failure task.Failure) bool {
+				// A server rightly refuses a disk that was formatted for a stronger model, and a snapshot starts none.
+				if failure.Damage == "server start failed" && c.fault.name == "weaker model than assumed" {
+					return true
+				}
 				// A snapshot shows neither new files nor what a mutant's longer reads return.
 				return failure.Layer != task.Filesystem || failure.Damage == "new file damaged" || failure.Damage == "wrong read result" && *linkedMutant != ""
 			})

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
+	"slices"
 )
 
 // counter counts the states of posets by branching on a pivot, multiplying the counts of independent
@@ -39,21 +40,29 @@ type frame struct {
 // turns of growing length. The cache keeps what each has finished, so a turn continues the last one.
 func (c *counter) countSubproblem(s subproblem) *big.Int {
 	defer func(first strategy) { c.strategy = first }(c.strategy)
-	for turnWork := c.firstTurnWork; ; {
-		if c.turnEnd = c.budget.Work + turnWork>>(c.separatorShift*int(c.strategy)); len(s.terms) == 0 {
+	// The turns of a strategy are shorter by its shift, in bits.
+	strategies, shifts := []strategy{maximizeGain, followSeparators}, [strategyCount]int{followSeparators: c.separatorShift}
+	if slices.ContainsFunc(s.terms, func(t *term) bool { return t.depth >= minScanDepth }) {
+		strategies, shifts = append(strategies, followExecution), [strategyCount]int{maximizeGain: 1, followSeparators: 3}
+	}
+	for turnWork := c.firstTurnWork; ; turnWork += turnWork/4 + 1 {
+		for _, c.strategy = range strategies {
 			c.turnEnd = math.MaxInt64
-		}
-		if count := c.countBranch(s, nil, false, 0); count != nil {
-			return new(big.Int).Set(count)
-		}
-		if c.budget.isExhausted() {
-			return nil
-		}
-		if c.strategy = (c.strategy + 1) % strategyCount; c.strategy == maximizeGain {
-			turnWork += turnWork/4 + 1
+			if len(s.terms) > 0 {
+				c.turnEnd = c.budget.Work + turnWork>>shifts[c.strategy]
+			}
+			if count := c.countBranch(s, nil, false, 0); count != nil {
+				return new(big.Int).Set(count)
+			}
+			if c.budget.isExhausted() {
+				return nil
+			}
 		}
 	}
 }
+
+// minScanDepth is the depth of a term from which followExecution gets turns.
+const minScanDepth = 24
 
 func (c *counter) getFrame(depth int) *frame {
 	if depth == len(c.frames) {
@@ -277,7 +286,7 @@ func (c *counter) prepareBranches(s subproblem, size int) (subproblem, literal) 
 
 // compactionPercentages holds the share of its poset at which a subproblem gets one of its own. Merging early gives
 // better gains, but each new poset needs new separators.
-var compactionPercentages = [strategyCount]int{maximizeGain: 83, followSeparators: 33}
+var compactionPercentages = [strategyCount]int{maximizeGain: 83, followSeparators: 33, followExecution: 33}
 
 const (
 	// maxStackBytes bounds the rewritten terms of one recursion. A count that has a limit reaches it there.

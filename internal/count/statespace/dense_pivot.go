@@ -2,7 +2,7 @@ package statespace
 
 import "math/bits"
 
-// strategy is a way to choose the pivots of a count with terms. Each is over 100 times faster than the other
+// strategy is a way to choose the pivots of a count with terms. Each is over 100 times faster than the others
 // on some traces, so a count alternates between them; see journal/counting.md.
 type strategy uint8
 
@@ -11,6 +11,9 @@ const (
 	maximizeGain strategy = iota
 	// followSeparators first decides the chains that connect the others, such as the names on a metadata server.
 	followSeparators
+	// followExecution takes the earliest element of any term. A check that scans a file or counts its pages gives a deep
+	// formula, of which only the state of that scan then remains.
+	followExecution
 	strategyCount
 )
 
@@ -32,6 +35,14 @@ const minSeparatedSize = 24
 // decides on other servers, plus a bonus for the terms that it simplifies. Once no order crosses
 // servers, the components are single servers, and all elements count.
 func (c *counter) selectPivot(s subproblem) literal {
+	if c.strategy == followExecution && len(s.terms) > 0 {
+		index := len(s.poset.elements)
+		for _, t := range s.terms {
+			index = min(index, t.support.FindFirst())
+		}
+		c.budget.addWork(scanTermCost, len(s.terms), s.poset.wordCount)
+		return literal{index, s.upper.Contains(index)}
+	}
 	if c.strategy == followSeparators {
 		if pivot, ok := c.selectSeparatorPivot(s); ok {
 			return pivot

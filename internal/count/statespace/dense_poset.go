@@ -110,6 +110,7 @@ type term struct {
 	support      indexSet // The elements of the term and of its descendants.
 	children     []*term
 	literalCount int
+	depth        int // The length of the longest path to a descendant.
 	literalKey   hashKey
 	key          hashKey
 	stamp        uint64
@@ -149,9 +150,10 @@ func (t *term) finishTerm() *term {
 	copy(t.support, t.full)
 	t.support.AddAll(t.empty)
 	key := t.literalKey
+	t.depth = 0
 	for _, child := range t.children {
 		t.support.AddAll(child.support)
-		key = key.addKey(child.key)
+		key, t.depth = key.addKey(child.key), max(t.depth, child.depth+1)
 	}
 	t.key = key.deriveKey(2)
 	return t

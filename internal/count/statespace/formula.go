@@ -151,6 +151,9 @@ func (t *formulaTable) flattenOperands(operands []formula, limit int) []formula 
 
 // conjoinOperands returns the conjunction of operands.
 func (t *formulaTable) conjoinOperands(operands []formula) formula {
+	if t.budget.isExhausted() {
+		return t.internConjunction(t.flattenOperands(operands, maxFlattenedOperands))
+	}
 	operands = t.factorTerms(operands, maxFlattenedOperands)
 	operands = t.absorbSiblings(operands)
 	operands, hasChanged := t.expandSharedNodes(operands)
@@ -201,7 +204,8 @@ type occurrence struct {
 func (t *formulaTable) factorTerms(operands []formula, flattenLimit int) []formula {
 	for previousCount := math.MaxInt32; ; {
 		// Each round reads all terms, so it must remove a fixed share of them to earn another.
-		if operands = t.flattenOperands(operands, flattenLimit); len(operands) > previousCount-previousCount/16 {
+		operands = t.flattenOperands(operands, flattenLimit)
+		if len(operands) > previousCount-previousCount/16 || t.budget.isExhausted() {
 			return operands
 		}
 		previousCount = len(operands)

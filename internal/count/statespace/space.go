@@ -31,7 +31,13 @@ type Space struct {
 // form, "event is in" means that every persist node below the event is in, and "event is out" that every
 // persist node above it is out.
 func NewSpace(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
-	budget := new(WorkBudget)
+	return NewSpaceWithin(graph, formulas, guards, 0)
+}
+
+// NewSpaceWithin is NewSpace that rewrites formulas for at most rewriteWork, unless that is 0. It translates the remaining
+// guards in linear time. The terms depend on rewriteWork, and the counts of whole guards do not.
+func NewSpaceWithin(graph Graph, formulas Formulas, guards []guard.Guard, rewriteWork int64) *Space {
+	budget := &WorkBudget{Limit: rewriteWork}
 	table := newFormulaTable(graph, formulas, budget)
 	space := &Space{limits: defaultLimits, nodeCount: table.graph.GetNodeCount()}
 	var terms []formula

@@ -52,7 +52,7 @@ type Catalog struct {
 
 // NewCatalog repeats the tally of a job on all cores, so it finds the same states over the budget.
 func NewCatalog(ctx context.Context, graph *persistence.Graph, classes Classes, options job.Options) (*Catalog, error) {
-	return buildCatalog(ctx, graph, classes, getBudget(options), defaultPolicy)
+	return buildCatalog(ctx, graph, classes, getBudget(options, classes), defaultPolicy)
 }
 
 func buildCatalog(ctx context.Context, graph *persistence.Graph, classes Classes, budget int64, p policy) (*Catalog, error) {

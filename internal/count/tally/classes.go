@@ -25,6 +25,8 @@ type Classes struct {
 	Categories []Category     `json:"categories"`
 	// Precount is stored with the classes, so that a listing need not count the total again.
 	Precount Precount `json:"precount,omitzero"`
+	// RewriteWork is the argument of statespace.NewSpaceWithin. It is stored, because units refer to the terms by index.
+	RewriteWork int64 `json:"rewrite_work,omitempty"`
 }
 
 // Category is the failed states of one finding, or the states that are unexplorable for one reason.

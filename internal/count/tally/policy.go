@@ -2,6 +2,7 @@ package tally
 
 import (
 	"cmp"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/job"
 )
@@ -14,6 +15,10 @@ const (
 	workPerBudgetUnit = 1_000_000
 	// noLimit is the budget of the total.
 	noLimit = 1 << 62
+	// maxRewriteWork is the part of loading that may go into simplifying the guards.
+	maxRewriteWork = 2000 * workPerBudgetUnit
+	// noFindingFactor multiplies the default budget of a job without a finding, whose counts are its only result.
+	noFindingFactor = 20
 )
 
 // policy holds the amounts of logical work that shape the tree of units. Tests use small ones.
@@ -52,8 +57,12 @@ func (p policy) scaleToBudget(budget int64) policy {
 }
 
 // getBudget returns the budget of a job as logical work.
-func getBudget(options job.Options) int64 {
-	return min(cmp.Or(options.TallyBudget, DefaultBudget), noLimit/4/workPerBudgetUnit) * workPerBudgetUnit
+func getBudget(options job.Options, classes Classes) int64 {
+	defaultBudget := int64(DefaultBudget)
+	if !slices.ContainsFunc(classes.Categories, func(c Category) bool { return c.GetVerdict() == Failed }) {
+		defaultBudget *= noFindingFactor
+	}
+	return min(cmp.Or(options.TallyBudget, defaultBudget), noLimit/4/workPerBudgetUnit) * workPerBudgetUnit
 }
 
 // getReserve returns the part of budget that is kept for the case that the rest does not suffice.

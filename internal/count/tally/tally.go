@@ -14,13 +14,14 @@ import (
 // unit. If there are categories, it stores classes as the artifact ClassesArtifact.
 func StartCounting(ctx context.Context, graph *persistence.Graph, classes Classes, spec job.Spec, environment job.Environment) (job.Result, error) {
 	u := &unitRun{blobs: environmentBlobs{ctx, environment}, policy: defaultPolicy}
-	return u.finishRun(u.runRoot(graph, classes, getBudget(spec.Options)))
+	return u.finishRun(u.runRoot(graph, classes, getBudget(spec.Options, classes)))
 }
 
 func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int64) error {
 	if len(classes.Categories)+len(classes.Guards.Roots) == 0 {
 		return u.startJob(new(tallier), u.completePrecount(graph, classes.Precount), digest.Hash{}, budget)
 	}
+	classes.RewriteWork = maxRewriteWork
 	t, err := newTallier(graph, classes)
 	if err != nil {
 		return err
