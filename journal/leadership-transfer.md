@@ -17,5 +17,6 @@ not only heartbeats, so a slow leader looks equal to its followers. A submission
 | --- | --- |
 | `fill-leader-disk` | 0.12 s |
 | `isolate-leader-from-workers`, three consecutive checks | 4.2 s |
+| the same with two | 2.9 s |
 
-That was near the goal of 5 s, so two checks now suffice. `TestSimulationWithLeadershipTransfers` adds random transfers to the other simulated faults.
+Three checks were near the goal of 5 s, so two are used. `TestSimulationWithLeadershipTransfers` adds random transfers to the other simulated faults.

@@ -50,6 +50,10 @@ func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*loa
 	if err := errors.Join(nightError, hardError, formError); err != nil {
 		return nil, err
 	}
+	if o.releaseDirectory != "" {
+		isNewer := func(workload night.Workload) bool { return !slices.Contains(release.PatternNames, workload.Pattern) }
+		classWorkloads, forms = slices.DeleteFunc(classWorkloads, isNewer), slices.DeleteFunc(forms, isNewer)
+	}
 	var explicitWorkloads []night.Workload
 	for chunk := range slices.Chunk(forms, explicitInterval) {
 		explicitWorkloads = append(explicitWorkloads, chunk[o.Seed%uint64(len(chunk))])

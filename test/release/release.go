@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 )
 
 // Commit identifies the previous release. Tags are not copied with every clone.
@@ -33,3 +34,9 @@ func BuildPrograms(ctx context.Context, outputDirectory string) error {
 	}
 	return nil
 }
+
+// PatternNames lists the patterns of the night generator that the release can record.
+var PatternNames = strings.Fields(`
+	append_log archive_copy archive_move auto_fox cesm checksummed_log directory_rotation juicefs
+	library_file_per_rank library_shared_file lightning minio mpas netcdf orbax preallocation pytorch scr strided
+	veloc write_ahead_log zarr_append zarr_overwrite`)
