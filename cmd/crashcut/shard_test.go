@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // largeWorkload has enough sectors for several shards. Only the ranks in unsynced skip their fsync.
@@ -55,7 +57,7 @@ func TestShardsTogetherFindEveryBrokenFileLocallyAndOnACluster(t *testing.T) {
 	}
 }
 
-func TestMediumTraceGetsShardsOnlyIfItExhaustsTheRunBudget(t *testing.T) {
+func TestMediumTraceIsExploredOnceEvenIfItExhaustsTheRunBudget(t *testing.T) {
 	w := newWorkspace(t)
 	medium := strings.NewReplacer("6500", "2500", "[2, 7]", "[]").Replace(largeWorkload)
 	w.writeFile("compare.star", medium)
@@ -65,8 +67,10 @@ func TestMediumTraceGetsShardsOnlyIfItExhaustsTheRunBudget(t *testing.T) {
 	output := w.runCommand(3, "check", "compare.star", "checksum.star", "--sector-size", "512", "--run-budget", "10000", "--json", "--executions", "1").stdout
 	for _, actual := range w.parseReports(output, 2) {
 		isChecksum := actual.Name == "checksum"
-		if (actual.Statistics.UnitCount >= 4) != isChecksum || actual.States.Unexplorable.IsZero() == isChecksum {
-			t.Errorf("%s: %d units and %v unexplorable states", actual.Name, actual.Statistics.UnitCount, actual.States.Unexplorable)
+		if actual.Statistics.UnitCount != 1 || actual.States.Unexplorable.IsZero() == isChecksum ||
+			actual.Coverage.HasKind(report.SearchLevel) != isChecksum {
+			t.Errorf("%s: %d units, %.20s unexplorable states and the coverage %+v",
+				actual.Name, actual.Statistics.UnitCount, actual.States.Unexplorable, actual.Coverage)
 		}
 	}
 }
