@@ -2,9 +2,11 @@ package main
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"lakemoor.example/crashcut/bench/night"
+	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -23,7 +25,7 @@ func TestEveryFormOfEveryPattern(t *testing.T) {
 		w.requireSuccess(err)
 		callCount := 0
 		for _, call := range recorded.Calls {
-			if call.Begin != trace.None && call.Name != "barrier" && call.Name != "mark" && call.Name != "checkpoint" {
+			if call.Begin != trace.None && !slices.Contains([]string{"barrier", "mark", "checkpoint", checkpoint.OptionsCall}, call.Name) {
 				callCount++
 			}
 		}

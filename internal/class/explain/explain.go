@@ -89,7 +89,7 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		c := e.causes[id]
 		explanation.Categories = append(explanation.Categories, Category{Finding: c.buildFinding(e.graph, id), Witness: c.examples[0].Witness})
-		roots = append(roots, table.ProjectOntoStates(table.Or(c.guards...)))
+		roots = append(roots, table.ProjectOntoStates(e.solver.ReduceUnion(c.guards)))
 	}
 	unexplored := guard.False
 	for _, limit := range slices.SortedFunc(maps.Keys(e.limits), task.CompareLimits) {

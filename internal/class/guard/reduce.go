@@ -1,23 +1,38 @@
 package guard
 
 const (
-	// reduceStepBudget bounds the operands that one call of Reduce visits.
-	reduceStepBudget = 20_000
+	// reduceStepBudget bounds the operands that one call of Reduce visits, and unionStepBudget those of ReduceUnion.
+	reduceStepBudget, unionStepBudget = 20_000, 500_000
 	// reduceDepthLimit is the number of nested conjunctions whose literals Reduce propagates.
 	reduceDepthLimit = 4
 )
 
 // Reduce returns a formula that is equivalent to f under the assumed literals, and no larger. It simplifies
 // each conjunction by unit propagation: the literals among its operands decide literals inside the others.
-func (s *Solver) Reduce(f Guard) Guard {
+func (s *Solver) Reduce(f Guard) Guard { return s.reduceWithin(f, reduceStepBudget) }
+
+func (s *Solver) reduceWithin(f Guard, stepBudget int) Guard {
 	if entry := s.table.terms[f>>1]; entry.size <= max(1, entry.count) {
 		return f
 	}
-	r := reducer{Solver: s, stepLimit: s.table.values.stepCount + reduceStepBudget}
+	r := reducer{Solver: s, stepLimit: s.table.values.stepCount + stepBudget}
 	if reduced := r.reduceTerm(f, reduceDepthLimit); s.table.terms[reduced>>1].size < s.table.terms[f>>1].size {
 		return reduced
 	}
 	return f
+}
+
+// ReduceUnion returns the disjunction of guards. It reduces that of a few, such as the errors of one parser,
+// whose complement can be far smaller than any of them.
+func (s *Solver) ReduceUnion(guards []Guard) Guard {
+	union := s.table.Or(guards...)
+	if len(guards) < 2 || len(guards) > flattenLimit {
+		return union
+	}
+	if reduced := s.reduceWithin(s.table.UnionAll(guards), unionStepBudget); s.table.terms[reduced>>1].size < s.table.terms[union>>1].size/2 {
+		return reduced
+	}
+	return union
 }
 
 type reducer struct {
@@ -86,18 +101,27 @@ func (r reducer) reduceTerm(f Guard, depth int) Guard {
 		return true
 	}
 	isConsistent := addConjunct(f &^ 1)
-	for assumedCount := -1; isConsistent && assumedCount < len(literals); {
-		pending, cache := clauses, map[Guard]Guard{}
-		clauses, assumedCount = nil, len(literals)
+	for isSaturated, isDone := false, false; isConsistent && !isDone; {
+		pending, cache, assumedCount := clauses, map[Guard]Guard{}, len(literals)
+		clauses = nil
 		for _, clause := range pending {
-			if len(literals) > 0 || depth == reduceDepthLimit {
-				clause = r.substituteLiterals(clause, cache)
+			cache[clause&^1] = True.copySign(clause) // It holds inside the other clauses.
+		}
+		for _, original := range pending {
+			clause := original
+			if !isSaturated && (len(literals) > 0 || depth >= reduceDepthLimit-1) {
+				delete(cache, original&^1)
+				clause = r.substituteLiterals(original, cache)
+				cache[original&^1] = True.copySign(original)
 			}
-			if depth > 1 && r.chargeSteps(1) {
+			// New literals come first: they often decide the clause, and a descent into it can spend the whole budget.
+			if depth > 1 && isSaturated && r.chargeSteps(1) {
 				clause = r.reduceTerm(clause, depth-1)
 			}
 			isConsistent = isConsistent && addConjunct(clause)
 		}
+		hasNoNewLiteral := assumedCount == len(literals)
+		isSaturated, isDone = hasNoNewLiteral, isSaturated && hasNoNewLiteral
 	}
 	if !isConsistent {
 		return False.copySign(f)

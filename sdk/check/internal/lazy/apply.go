@@ -129,7 +129,7 @@ func (e *evaluator) applyFormat(name string, operands []value, operation stockOp
 	if areStock(operands) {
 		return e.runStock(operands, operation, nil)
 	}
-	s := &snapshot{evaluator: e}
+	s := &snapshot{evaluator: e, copies: map[value]value{}}
 	copies, samples := s.copyValues(operands, 0)
 	// Whether formatting fails depends only on the types, except for a character or a key.
 	format, _, _ := asString(operands[0])
@@ -146,6 +146,8 @@ type snapshot struct {
 	*evaluator
 	// isExpensive means that the values may have many stock forms, and isUnsupported that the results are void.
 	isExpensive, isUnsupported bool
+	// copies maps each container that has been copied completely to its copy.
+	copies map[value]value
 }
 
 func (s *snapshot) copyValues(values []value, depth int) (copies, samples []value) {
@@ -159,8 +161,14 @@ func (s *snapshot) copyValues(values []value, depth int) (copies, samples []valu
 // copyValue also returns a stock value that formats without an error if v does.
 func (s *snapshot) copyValue(v value, depth int) (copied, sample value) {
 	s.chargeWork(2)
-	if s.isUnsupported = s.isUnsupported || depth > nestingLimit; s.isUnsupported {
+	if s.isUnsupported = s.isUnsupported || depth > 4*nestingLimit; s.isUnsupported {
 		return v, starlark.None
+	}
+	if getContainer(v) != nil {
+		if known := s.copies[v]; known != nil {
+			return known, s.getSample(v)
+		}
+		defer func() { s.copies[v] = copied }()
 	}
 	copyEntries := func(entries []guarded) []guarded {
 		entries = slices.Clone(entries)

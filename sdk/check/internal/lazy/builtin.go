@@ -160,6 +160,9 @@ func (e *evaluator) callAttributeBuiltin(name string, arguments []value) value {
 
 // getLength returns nil if len has no lazy form for v.
 func (e *evaluator) getLength(v value) value {
+	if state := getContainer(v); state != nil && state.getLength != nil {
+		return state.getLength().toValue()
+	}
 	switch v := v.(type) {
 	case starlark.Tuple:
 		return starlark.MakeInt(len(v))

@@ -163,18 +163,6 @@ func (p *jsonParser) decodeToken(isSelected condition, token string, end cursor)
 	return []parse{{guarded{isSelected, p.importValue(decoded, nil)}, end}}
 }
 
-// frontier holds the conditions under which cursors are reached, in the order of the cursors.
-type frontier []parse
-
-func (p *jsonParser) extendFrontier(f *frontier, isReached condition, at cursor) {
-	index, exists := slices.BinarySearchFunc(*f, at, func(known parse, at cursor) int { return compareCursors(known.end, at) })
-	if exists {
-		(*f)[index].condition = p.Unite((*f)[index].condition, isReached)
-	} else if isReached != never {
-		*f = slices.Insert(*f, index, parse{guarded{condition: isReached}, at})
-	}
-}
-
 // skipPunctuation returns the cursors after whitespace and the byte expected.
 func (p *jsonParser) skipPunctuation(at cursor, expected byte) (results []parse) {
 	for _, next := range p.skipWhitespace(at) {
@@ -194,64 +182,4 @@ func (p *jsonParser) parseNextValue(isReached condition, at cursor) (results []p
 		}
 	}
 	return results
-}
-
-// parseContainer parses an array or an object. All its parses share one value, whose entries are present where they are reached.
-func (p *jsonParser) parseContainer(at cursor, isObject bool) []parse {
-	array, object := p.newList(), p.newTable(false)
-	var result value = array
-	closer := byte(']')
-	if isObject {
-		result, closer = object, '}'
-	}
-	at = p.advanceCursor(at, 1)
-	starts, ends := frontier{{guarded{condition: always}, at}}, frontier{}
-	for _, end := range p.skipPunctuation(at, closer) {
-		p.extendFrontier(&ends, end.condition, end.end)
-	}
-	// continueAfter returns the value of an element that starts where isReached holds, or nil if no parse of it can continue.
-	continueAfter := func(isReached condition, parses []parse) value {
-		var cases []guarded
-		for _, parsed := range parses {
-			commas, closers := p.skipPunctuation(parsed.end, ','), p.skipPunctuation(parsed.end, closer)
-			for _, next := range commas {
-				p.extendFrontier(&starts, p.And(isReached, parsed.condition, next.condition), next.end)
-			}
-			for _, next := range closers {
-				p.extendFrontier(&ends, p.And(isReached, parsed.condition, next.condition), next.end)
-			}
-			if len(commas)+len(closers) > 0 {
-				cases = append(cases, parsed.guarded)
-			}
-		}
-		if len(cases) == 0 {
-			return nil
-		}
-		return p.mergeCases(cases)
-	}
-	for len(starts) > 0 {
-		start := starts[0]
-		starts = starts[1:]
-		parses := p.parseNextValue(always, start.end)
-		if !isObject {
-			if element := continueAfter(start.condition, parses); element != nil {
-				array.entries = append(array.entries, guarded{start.condition, element})
-			}
-			continue
-		}
-		for _, key := range slices.DeleteFunc(parses, func(key parse) bool { return p.getSample(key.value).Type() != "string" }) {
-			var members []parse
-			for _, colon := range p.skipPunctuation(key.end, ':') {
-				members = append(members, p.parseNextValue(colon.condition, colon.end)...)
-			}
-			hasKey := p.And(start.condition, key.condition)
-			if member := continueAfter(hasKey, members); member != nil {
-				p.storeEntry(object, hasKey, key.value, member)
-			}
-		}
-	}
-	for index := range ends {
-		ends[index].value = result
-	}
-	return ends
 }

@@ -17,6 +17,8 @@ type container struct {
 	iterationCount int
 	// denseCount is a number of leading entries that are always present.
 	denseCount int
+	// getLength, if not nil, returns the number of present entries with smaller conditions than counting them gives.
+	getLength func() number
 }
 
 func (e *evaluator) newContainer() container { return container{creator: e.getSelector()} }
@@ -34,6 +36,7 @@ func getContainer(v value) *container {
 
 // beginWrite returns the condition that guards a write to c, or fails the flow if c cannot change.
 func (e *evaluator) beginWrite(c *container) condition {
+	c.getLength = nil
 	switch selector := e.getSelector(); {
 	case c.frozenOriginal != nil:
 		e.failFlow("cannot change a frozen " + c.frozenOriginal.Type())

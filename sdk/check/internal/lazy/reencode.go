@@ -9,8 +9,6 @@ import (
 	starlarkjson "go.starlark.net/lib/json"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
-
-	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // A restart often encodes what it has parsed again, to compare its checksum. The result of join or
@@ -106,41 +104,55 @@ func (e *evaluator) testJoin(separator string, entries []guarded, content string
 	return never, true
 }
 
-// isJSONValue reports whether json.encode accepts v, and json.decode returns it again. It clears isExact if an
-// equal value may have another encoding, as 1 and 1.0 do.
-func (e *evaluator) isJSONValue(v value, depth int, isExact *bool) bool {
-	e.chargeWork(2)
-	isInvalid := func(element value) bool { return depth == nestingLimit || !e.isJSONValue(element, depth+1, isExact) }
-	hasInvalid := func(entries []guarded) bool {
-		return slices.ContainsFunc(entries, func(entry guarded) bool { return isInvalid(entry.value) })
+// jsonInspector visits the parts of values.
+type jsonInspector struct {
+	// hasOtherValue means that json.encode may reject a part, or that json.decode does not return it again.
+	hasOtherValue bool
+	// hasAmbiguousValue means that an equal value may have another encoding, as 1 and 1.0 do.
+	hasAmbiguousValue bool
+	isVisited         map[*container]bool
+}
+
+func (n *jsonInspector) visitValue(v value) {
+	if state := getContainer(v); state != nil {
+		if n.isVisited[state] {
+			return
+		}
+		n.isVisited[state] = true
 	}
+	var parts []guarded
+	isOther := false
 	switch v := v.(type) {
 	case starlark.NoneType, starlark.Bool, starlark.Int, starlark.String, *number:
-		return true
 	case starlark.Float:
-		*isExact = *isExact && math.Floor(float64(v)) != float64(v)
-		return math.Abs(float64(v)) <= math.MaxFloat64
+		isOther = math.IsNaN(float64(v)) || math.IsInf(float64(v), 0)
+		n.hasAmbiguousValue = n.hasAmbiguousValue || math.Floor(float64(v)) == float64(v)
 	case *text:
-		return !v.isBytes
+		isOther = v.isBytes
 	case *choice:
-		return !hasInvalid(v.cases)
+		parts = v.cases
 	case *list:
-		return !hasInvalid(v.entries)
+		parts = v.entries
 	case *table:
-		isOtherKey := func(key guarded) bool { return e.getSample(key.value).Type() != "string" }
-		return !v.isSet && !slices.ContainsFunc(v.keys, isOtherKey) && !slices.ContainsFunc(v.values, isInvalid)
+		parts = listEntries(v.values)
+		isOther = v.isSet || slices.ContainsFunc(v.keys, func(key guarded) bool {
+			t, isText := asText(key.value)
+			return !isText || t.isBytes
+		})
+	default:
+		isOther = true
 	}
-	return false
+	n.hasOtherValue = n.hasOtherValue || isOther
+	for _, part := range parts {
+		n.visitValue(part.value)
+	}
 }
 
 // encodeJSON returns json.encode(v), or nil if that has no lazy form.
 func (e *evaluator) encodeJSON(v value) value {
-	s, isExact := &snapshot{evaluator: e}, true
-	if !e.isJSONValue(v, 0, &isExact) {
-		return nil
-	}
+	s, inspector := &snapshot{evaluator: e, copies: map[value]value{}}, &jsonInspector{isVisited: map[*container]bool{}}
 	copied, _ := s.copyValue(v, 2)
-	if s.isUnsupported || !s.isExpensive {
+	if inspector.visitValue(copied); s.isUnsupported || !s.isExpensive || inspector.hasOtherValue {
 		return nil
 	}
 	encode := func(operands []value) (value, error) { return e.callStock(encodeBuiltin, operands, 1) }
@@ -153,28 +165,33 @@ func (e *evaluator) encodeJSON(v value) value {
 		if strings.Contains(content, `\ufffd`) { // It stands for any byte that is not UTF-8.
 			return always, false
 		}
-		expected, isExact := e.importValue(decoded, nil), isExact
+		expected := e.importValue(decoded, nil)
+		inspector.visitValue(expected)
 		canonical, _ := encode([]value{decoded}) // It is nil after an error.
-		isExact = e.isJSONValue(expected, 0, &isExact) && isExact && canonical == starlark.String(content)
-		return e.testEqualValues(copied, expected, 0), isExact
+		return e.testEqualValues(copied, expected, 0), !inspector.hasAmbiguousValue && canonical == starlark.String(content)
 	}
 	return delayed
 }
 
-// addKillPreimages registers the values that a thunk has in the first and last process kills of the flow.
-func (e *evaluator) addKillPreimages(algorithm checksum.Algorithm, delayed *thunk) {
-	times := slices.Clone(e.ListKillTimes(e.path.conjoinFrom(e, 0)))
-	if len(times)%2 == 1 {
-		times = append(times, math.MaxInt32)
+// addKillPreimages registers the values that the thunk of c has in some process kills of the flow, until one is a preimage.
+func (e *evaluator) addKillPreimages(c claim, delayed *thunk) {
+	changes := append(slices.Clone(e.ListKillTimes(e.path.conjoinFrom(e, 0))), math.MaxInt32)
+	var times []int32
+	for ; len(changes) >= 2 && len(times) < preimageTimeLimit; changes = changes[2:] {
+		first, length := changes[0], changes[1]-changes[0]
+		times = append(times, first, first+length/2, first+length-1, first+length/4, first+length/4*3)
 	}
-	for index, time := range times[:min(len(times), preimageTimeLimit)] {
+	for _, time := range times {
+		if _, isKnown := e.listPreimages(c); isKnown {
+			return
+		}
 		holdsAtKill := func(test condition) bool {
-			changeCount, _ := slices.BinarySearch(e.ListKillTimes(test), time-int32(index%2)+1)
+			changeCount, _ := slices.BinarySearch(e.ListKillTimes(test), time+1)
 			return changeCount%2 == 1
 		}
 		selectCase := func(partition []condition) int32 { return int32(max(0, slices.IndexFunc(partition, holdsAtKill))) }
 		e.runOnSample(selectCase, e.enumerationBudget, func() value {
-			return e.forkOnStock(delayed, func(stock value) value { return e.computeChecksum(algorithm, stock) })
+			return e.forkOnStock(delayed, func(stock value) value { return e.computeChecksum(c.subject.algorithm, stock) })
 		})
 	}
 }
@@ -183,7 +200,7 @@ func (e *evaluator) addKillPreimages(algorithm checksum.Algorithm, delayed *thun
 func (e *evaluator) testReencodedValue(c claim, delayed *thunk) condition {
 	mayMatch := always
 	if !e.exactKeys[c.getKey()] && e.selectSample == nil {
-		e.addKillPreimages(c.subject.algorithm, delayed)
+		e.addKillPreimages(c, delayed)
 		preimages, _ := e.listPreimages(c)
 		c.preimageCount, mayMatch = len(preimages), never
 		e.addClaim(c)

@@ -159,9 +159,9 @@ func (e *evaluator) lookUpKey(t *table, v, fallback value) value {
 	}, e.failUnhashable)
 }
 
-// storeEntry sets the value of key, a result of forkOnKey, where isWritten holds.
-func (e *evaluator) storeEntry(t *table, isWritten condition, key, stored value) {
-	locations := e.locateKey(t, key)
+// storeEntry sets the value of key, a result of forkOnKey, where isWritten holds. It returns the condition that key was absent.
+func (e *evaluator) storeEntry(t *table, isWritten condition, key, stored value) condition {
+	locations := slices.DeleteFunc(e.locateKey(t, key), func(found location) bool { return e.And(isWritten, found.condition) == never })
 	for _, found := range locations {
 		isReplaced := isWritten
 		if !isStock(key) || !isStock(t.keys[found.index].value) {
@@ -169,9 +169,11 @@ func (e *evaluator) storeEntry(t *table, isWritten condition, key, stored value)
 		}
 		t.values[found.index] = e.selectValue(isReplaced, stored, t.values[found.index])
 	}
-	if isAdded := e.And(isWritten, e.testAnyLocation(locations).Not()); isAdded != never {
+	wasAbsent := e.testAnyLocation(locations).Not()
+	if isAdded := e.And(isWritten, wasAbsent); isAdded != never {
 		t.addEntry(isAdded, key, stored)
 	}
+	return wasAbsent
 }
 
 func (e *evaluator) storeKey(t *table, v, stored value) value {

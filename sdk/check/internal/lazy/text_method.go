@@ -147,8 +147,15 @@ func (e *evaluator) callSubstringMethod(t *text, name, substring string) value {
 		return e.forkOnCondition(e.getTruth(e.testAffix(t, name == "removesuffix", starlark.String(substring))),
 			func() value { return e.sliceText(t, start, newConstant(end)) }, func() value { return t })
 	case "partition", "rpartition":
-		return e.partitionText(t, substring, name == "rpartition", func(before, after *text) value {
-			return starlark.Tuple{e.simplifyText(before), starlark.String(substring), e.simplifyText(after)}
+		return e.forkOnSubstring(t, substring, name == "rpartition", func(position number) value {
+			getTail := func(position int64) value { return e.simplifyText(t.getSuffix(position + width)) }
+			if position = e.narrowNumber(position); position.countValues() > 2*e.eagerLimit {
+				tail := &thunk{sample: starlark.String(""), compute: func() value { return e.forkOnNumber(position, getTail) }}
+				return starlark.Tuple{t.getSubtext(0, position), starlark.String(substring), tail}
+			}
+			return e.forkOnNumber(position, func(position int64) value {
+				return starlark.Tuple{e.simplifyText(t.getSubtext(0, newConstant(position))), starlark.String(substring), getTail(position)}
+			})
 		}, func() value {
 			if name == "rpartition" {
 				return starlark.Tuple{starlark.String(""), starlark.String(""), t}
@@ -172,15 +179,6 @@ func (e *evaluator) findSubstring(t *text, name, substring string, start, end in
 	})
 }
 
-// partitionText calls onFound with the parts around the first or last separator, and onAbsent where there is none.
-func (e *evaluator) partitionText(t *text, separator string, needsLast bool, onFound func(before, after *text) value, onAbsent func() value) value {
-	return e.forkOnSubstring(t, separator, needsLast, func(position number) value {
-		return e.forkOnNumber(position, func(position int64) value {
-			return onFound(t.getSubtext(0, newConstant(position)), t.getSuffix(position+int64(len(separator))))
-		})
-	}, onAbsent)
-}
-
 // splitFewTimes implements split and rsplit with a maxsplit. fields holds those that were split off so far.
 func (e *evaluator) splitFewTimes(t *text, separator string, isFromEnd bool, remainingCount int64, fields []value) value {
 	finishList := func() value {
@@ -193,11 +191,14 @@ func (e *evaluator) splitFewTimes(t *text, separator string, isFromEnd bool, rem
 	if remainingCount == 0 {
 		return finishList()
 	}
-	return e.partitionText(t, separator, isFromEnd, func(field, rest *text) value {
-		if isFromEnd {
-			field, rest = rest, field
-		}
-		return e.splitFewTimes(rest, separator, isFromEnd, remainingCount-1, append(slices.Clip(fields), e.simplifyText(field)))
+	return e.forkOnSubstring(t, separator, isFromEnd, func(position number) value {
+		return e.forkOnNumber(position, func(position int64) value {
+			field, rest := t.getSubtext(0, newConstant(position)), t.getSuffix(position+int64(len(separator)))
+			if isFromEnd {
+				field, rest = rest, field
+			}
+			return e.splitFewTimes(rest, separator, isFromEnd, remainingCount-1, append(slices.Clip(fields), e.simplifyText(field)))
+		})
 	}, finishList)
 }
 
