@@ -90,9 +90,14 @@ func drawLayout(random *rand.Rand) string {
 	return fmt.Sprintf("layout = {\"stripe_count\": %d, \"stripe_size\": %d}\n", layout[0], layout[1])
 }
 
+// drawPlacement returns a statement that moves the first stripe of the next file in /a to a random storage server.
+func drawPlacement(random *rand.Rand) string {
+	return fmt.Sprintf(`for _ in range(%d): io.create("/a/unused"); io.unlink("/a/unused")`, random.IntN(storageServerCount))
+}
+
 // formatDataSetup returns the beginning of a script, and the statements with which a rank opens both files.
 func formatDataSetup(start dataState, random *rand.Rand) (script string, opening []string) {
-	setup := []string{`io.mkdir("/a")`, `io.mkdir("/b")`, `io.create("/a/other", stripe_size = 4096)`}
+	setup := []string{`io.mkdir("/a")`, `io.mkdir("/b")`, drawPlacement(random), `io.create("/a/other", stripe_size = 4096)`}
 	create := fmt.Sprintf("io.create(%q, **layout)", firstDataPath)
 	opening = []string{`other = io.open("/a/other")`, "file = " + create}
 	if start.size > 0 {

@@ -169,6 +169,9 @@ func (s nameState) listFinalSyncs() (syncs []string) {
 func formatNameSetup(random *rand.Rand, furtherSetup ...string) string {
 	var setup []string
 	for _, e := range newNameState(nil).entries[1:] {
+		if e.path == "/a/f" {
+			setup = append(setup, drawPlacement(random))
+		}
 		if e.kind == directoryEntry {
 			setup = append(setup, fmt.Sprintf("io.mkdir(%q)", e.path))
 		} else {

@@ -98,11 +98,19 @@ func (w *textWriter) writeJob(jobReport report.Report) {
 		jobReport.Coverage = selectCheckCoverage(jobReport.Coverage)
 	}
 	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
-	for _, finding := range jobReport.Findings {
-		w.startParagraph()
-		w.writeHeading(finding.ID, finding.Layer, finding.Title)
-		w.WriteString(FormatFields(w.batch.DescribeFinding(jobReport, finding)))
+	if len(jobReport.Findings) > 0 && jobReport.Findings[0].Workload != nil {
+		w.writeSuiteFindings(jobReport)
+		return
 	}
+	for _, finding := range jobReport.Findings {
+		w.writeFinding(jobReport, finding)
+	}
+}
+
+func (w *textWriter) writeFinding(jobReport report.Report, finding report.Finding) {
+	w.startParagraph()
+	w.writeHeading(finding.ID, finding.Layer, finding.Title)
+	w.WriteString(FormatFields(w.batch.DescribeFinding(jobReport, finding)))
 }
 
 func (w *textWriter) writeHeading(findingID, layer, title string) {
