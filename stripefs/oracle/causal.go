@@ -25,7 +25,7 @@ const causalPhase = "oracle-causal"
 // reasonAmbiguousSurvivors is the task.LimitError.Reason of a crash with neither a contradiction nor a proof.
 const reasonAmbiguousSurvivors = "the recovered files do not determine which calls survived"
 
-// damageEarlierCallLost is the damage of a value that several racing calls explain, each of which follows a lost one.
+// damageEarlierCallLost is the damage of a value that only calls after a lost one explain.
 const damageEarlierCallLost = "earlier call lost"
 
 // causalCall is a traced call that has updates.
@@ -189,7 +189,7 @@ func (j causalJudge) isCandidateAtLeast(name string, o *observation, callIndex i
 func selectFirst(candidates []*update) *update { return candidates[0] }
 func selectLast(candidates []*update) *update  { return candidates[len(candidates)-1] }
 
-// keepsCandidate reports whether an observation has a candidate that the update does not supersede. If isExact, that
+// keepsCandidate reports whether an observation has a started candidate that the update does not supersede. If isExact, that
 // candidate must be able to survive.
 func (j causalJudge) keepsCandidate(s supersession, isExact bool) bool {
 	u := s.update
@@ -212,10 +212,13 @@ func (j causalJudge) keepsCandidate(s supersession, isExact bool) bool {
 	candidates := s.listCandidates(j.context)
 	remaining := slices.DeleteFunc(slices.Clone(candidates), func(candidate *update) bool { return s.supersedes(candidate, u) })
 	// checkObservation requires that one of all candidates can survive.
-	if len(remaining) == len(candidates) || len(remaining) > 0 && !isExact || slices.Contains(remaining, u) {
+	if len(remaining) == len(candidates) || slices.Contains(remaining, u) {
 		return true
 	}
-	return j.canAnySurvive(j.keepEarliestCandidates(remaining), u)
+	if remaining = j.keepEarliestCandidates(remaining); !isExact {
+		return j.hasAnyStarted(remaining)
+	}
+	return j.canAnySurvive(remaining, u)
 }
 
 // findFirstConcurrent returns the callIndex of the first call that does not happen before u.

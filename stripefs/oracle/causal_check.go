@@ -36,6 +36,10 @@ func (j causalJudge) checkCall(call *causalCall) error {
 		if !j.mustBeDurable(call.update) {
 			return nil
 		}
+		if j.isGroupIntact(call, index, false) {
+			return newFailure(damageEarlierCallLost, group[0].path, "the calls before the one that undid "+j.describeUpdate(call.update),
+				"its effect without them")
+		}
 		return newFailure(group[0].damage, group[0].path, j.describeUpdate(call.update)+" or a later change", "the state before that call")
 	}
 	return nil

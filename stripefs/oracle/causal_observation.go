@@ -57,7 +57,10 @@ func (r *register) selectUpdates(indexes []int) (updates []*update) {
 
 func (h *history) listObservations() (observations []*observation) {
 	for _, entry := range h.locations {
-		observations = append(observations, h.observeOccupant(entry), h.observeVacancy(entry))
+		observations = append(observations, h.observeVacancy(entry))
+	}
+	for _, entry := range h.locations {
+		observations = append(observations, h.observeOccupant(entry))
 	}
 	for _, target := range h.objectList[1:] {
 		if !target.removals.isAlwaysMet {

@@ -148,12 +148,12 @@ def run(io, rank):
     a, b = io.open("/a"), io.open("/b")
 `
 	runScenarios(t, []scenario{
-		{name: "restored bytes", contract: "causal", expected: []string{dataLost}, script: setup + `
+		{name: "restored bytes", contract: "causal", expected: []string{"earlier call lost"}, script: setup + `
     io.write(a, 0, "NEW"); io.fsync(a)
     io.write(b, 0, "NEW")
     io.write(a, 0, "old")
 `},
-		{name: "removed name", contract: "causal", expected: []string{nameLost}, script: setup + `
+		{name: "removed name", contract: "causal", expected: []string{nameLost, "earlier call lost"}, script: setup + `
     io.create("/log")
     io.write(a, 0, "NEW"); io.fsync(a)
     io.write(b, 0, "NEW")
