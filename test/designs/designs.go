@@ -26,6 +26,8 @@ func ListDesigns() []Design {
 		storageLog,
 		metadataLog,
 		blockChecksums,
+		mirroring,
+		backgroundCollector,
 		compressedCheckpoints,
 		incrementalCheckpoints,
 		asynchronousCheckpoints,
