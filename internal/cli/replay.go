@@ -63,6 +63,9 @@ func replayWitness(command *cobra.Command, path, targetPath, outputDirectory str
 	}
 	// The embedded trace decides what runs, whatever the witness's header names.
 	header, err := trace.ReadHeader(tracePath)
+	if err == nil && header.ExecutionCount > 1 {
+		err = keepExecution(tracePath, stored.Finding.Crash.Execution)
+	}
 	if err != nil {
 		return input.NameFile(path, err)
 	}
@@ -139,4 +142,13 @@ func printReplay(output io.Writer, stored witness.Witness, failures []task.Failu
 	if omittedCount := len(failures) - maximumPrintedFailures; omittedCount > 0 {
 		fmt.Fprintf(output, "\n  and %s\n", render.FormatQuantity(omittedCount, "more failure"))
 	}
+}
+
+// keepExecution reduces a trace file to one of its executions.
+func keepExecution(tracePath string, index int) error {
+	content, err := trace.ReadExecutionFile(tracePath, index)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(tracePath, content, 0o644)
 }

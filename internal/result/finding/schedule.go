@@ -14,6 +14,11 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 	crash := *found.Crash
 	crash.Execution = t.Execution.Index
 	found.Crash, found.Schedule = &crash, t.Execution.Description
+	for _, o := range found.Orderings {
+		if o.Crash != nil {
+			o.Crash.Execution = crash.Execution
+		}
+	}
 	if race, isFound := findRace(t, *found); isFound {
 		found.MissingSynchronization = race.Description
 		needsNoCrash := crash.Restart == nil && len(found.Orderings) == 1 && found.Orderings[0].Kind == report.Atomicity &&

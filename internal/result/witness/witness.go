@@ -7,7 +7,6 @@ package witness
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +20,6 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -150,21 +148,16 @@ func verifyChecksum(input io.ReaderAt, bodySize int64) error {
 	return nil
 }
 
-// WriteFile writes a witness file that embeds its execution from the trace file at tracePath. It replaces path
+// WriteFile writes a witness file that embeds the trace file at tracePath. It replaces path
 // atomically, so that an interrupted command leaves no partial witness.
 func WriteFile(path string, witness Witness, tracePath string) error {
-	content, err := os.ReadFile(tracePath)
+	traceFile, err := os.Open(tracePath)
 	if err != nil {
 		return err
 	}
-	if header, _ := trace.DecodeHeader(content); header.ExecutionCount > 1 && digest.HashBytes(content) == witness.Spec.Trace {
-		if content, err = trace.ExtractExecution(content, cmp.Or(witness.Finding.Crash, &report.Crash{}).Execution); err != nil {
-			return err
-		}
-		witness.Spec.Trace = digest.HashBytes(content)
-	}
+	defer traceFile.Close()
 	err = durable.ReplaceFile(path, func(output *os.File) error {
-		return errors.Join(Encode(output, witness, bytes.NewReader(content)), output.Chmod(0o644), output.Close())
+		return errors.Join(Encode(output, witness, traceFile), output.Chmod(0o644), output.Close())
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
