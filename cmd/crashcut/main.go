@@ -3,14 +3,23 @@ package main
 
 import (
 	"context"
+	"log"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"lakemoor.example/crashcut/internal/cli"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/scripttarget"
 )
 
 func main() {
+	if len(os.Args) == 2 && os.Args[1] == protocol.Subcommand {
+		if err := scripttarget.Serve(); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal, a second one has its default effect.
 	context.AfterFunc(ctx, stop)

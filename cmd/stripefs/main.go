@@ -31,6 +31,7 @@ func newDefinition() target.Definition {
 	return target.Definition{
 		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildIndexedProgram,
 		RecordWorkload: workload.RecordSource,
+		FileAccess:     &target.FileAccess{RecordHistory: workload.RecordHistory, OpenFileSystem: oracle.OpenFileSystem},
 	}
 }
 

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -9,19 +12,21 @@ import (
 	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/input/strace"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 const checkerHelp = `The checker is stored in the trace, and is called as FILE IMAGE_DIRECTORY STDOUT_FILE, with a
 subdirectory per server and what the program had printed before the crash. It runs recovery, and
-exit status 0 passes.`
+exit status 0 passes. A FILE that ends in .star is a script whose check reads /NAME/... instead.`
 
 // checkerFlags are the flags of the commands that write a trace with a checker.
 type checkerFlags struct{ checkerPath, outputPath string }
 
 func (f *checkerFlags) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.checkerPath, "checker", "", "the executable `FILE` that judges an image")
+	command.Flags().StringVar(&f.checkerPath, "checker", "", "the executable or .star `FILE` that judges an image")
 	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "write the trace to `FILE`, which must end in .trace")
 	cobra.CheckErr(command.MarkFlagRequired("checker"))
 	cobra.CheckErr(command.MarkFlagRequired("output"))
@@ -35,12 +40,33 @@ func validateTracePath(outputPath string) error {
 	return nil
 }
 
+// readChecker validates the flags, and returns the content of the checker and, if it is a script, its files.
+func (f *checkerFlags) readChecker(ctx context.Context) ([]byte, trace.Workload, error) {
+	if err := validateTracePath(f.outputPath); err != nil {
+		return nil, trace.Workload{}, err
+	}
+	if filepath.Ext(f.checkerPath) != ".star" {
+		program, err := checker.ReadProgram(f.checkerPath)
+		return program, trace.Workload{}, err
+	}
+	loaded, err := script.Read(ctx, f.checkerPath)
+	if err != nil {
+		return nil, trace.Workload{}, err
+	}
+	if loaded.GetFunction(script.CheckName) == nil {
+		return nil, trace.Workload{}, fmt.Errorf("%s: check is not defined, expected def check(io)", f.checkerPath)
+	}
+	for _, name := range []string{"setup", "run", "restart"} {
+		if loaded.GetFunction(name) != nil {
+			return nil, trace.Workload{}, fmt.Errorf("%s: %s would never be called, because a checker has only check", f.checkerPath, name)
+		}
+	}
+	return loaded.Source.Files[loaded.Source.Main], loaded.Source, nil
+}
+
 // writeTrace stores the trace that produce returns, with the checker. It validates the flags first.
 func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() (*trace.Trace, error)) error {
-	if err := validateTracePath(f.outputPath); err != nil {
-		return err
-	}
-	program, err := checker.ReadProgram(f.checkerPath)
+	program, source, err := f.readChecker(command.Context())
 	if err != nil {
 		return err
 	}
@@ -48,10 +74,46 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() (*trace
 	if err != nil {
 		return err
 	}
-	t.Checker, t.Target = program, ""
+	t.Checker, t.Workload, t.Target = program, source, ""
 	if err := trace.WriteFile(f.outputPath, t); err != nil {
 		return err
 	}
+	f.printSummary(command, t)
+	return nil
+}
+
+// writeTargetTrace traces a program, and has the target at targetPath repeat its calls and store the trace.
+func (f *checkerFlags) writeTargetTrace(command *cobra.Command, options strace.Options, targetPath string) (err error) {
+	ctx, request := command.Context(), protocol.HistoryRequest{Disk: options.Servers[0].Server, OutputPath: f.outputPath}
+	if request.Checker, request.Script, err = f.readChecker(ctx); err != nil {
+		return err
+	}
+	if request.Script.Main != "" {
+		request.Checker = nil
+	}
+	target, err := (&input.Finder{Path: targetPath, Messages: command.ErrOrStderr()}).GetLocalTarget()
+	if err != nil {
+		return err
+	}
+	if request.Histories, err = strace.RecordHistory(ctx, options); err != nil {
+		return err
+	}
+	client, err := protocol.StartTarget(ctx, target, target.Path)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := client.RecordHistory(request); err != nil {
+		return fmt.Errorf("repeat the program's calls on %s: %w", target.Path, err)
+	}
+	t, err := trace.ReadFileWithoutData(f.outputPath)
+	if err == nil {
+		f.printSummary(command, t)
+	}
+	return err
+}
+
+func (f *checkerFlags) printSummary(command *cobra.Command, t *trace.Trace) {
 	diskCallCount := 0
 	for _, event := range t.Events {
 		if event.Op.IsDiskCall() {
@@ -62,38 +124,53 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() (*trace
 		fmt.Fprintln(command.ErrOrStderr(), "crashcut: warning: nothing changed a server's directory, so the only state is the initial one")
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "wrote %s with %d disk calls; next: crashcut check %s\n", f.outputPath, diskCallCount, f.outputPath)
-	return nil
 }
 
 func newTraceCommand() *cobra.Command {
 	var flags checkerFlags
 	var options strace.Options
-	var serverArguments []string
+	var serverArguments, stripefsArguments []string
+	var targetPath string
 	disk := trace.Server{Model: trace.DefaultModel}
 	command := &cobra.Command{
-		Use:   "trace --server NAME=DIR... --checker FILE --output FILE -- COMMAND...",
+		Use:   "trace (--server NAME=DIR... | --stripefs NAME=DIR) --checker FILE --output FILE -- COMMAND...",
 		Short: "Trace an unmodified program with strace",
 		Long: "Run COMMAND under strace, and write a trace of what it and its children do to each DIR, which\n" +
-			"stands for one server's disk.\n\n" + checkerHelp,
+			"stands for one server's disk. With --stripefs, their calls are repeated on the 12 servers of\n" +
+			"stripefs, one rank per process, and the checker finds the recovered files in NAME.\n\n" + checkerHelp,
 		Example: "  crashcut trace --server disk=data --checker check.sh --output edit.trace -- sed -i s/old/new/ data/file",
 		Args:    requireArguments(1, -1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			flagName := "--server"
+			if len(stripefsArguments) > 1 {
+				return errors.New("--stripefs is repeated; expected one directory that holds all files")
+			} else if len(stripefsArguments) == 1 {
+				flagName, serverArguments = "--stripefs", stripefsArguments
+			}
 			for _, argument := range serverArguments {
 				server := strace.Server{Server: disk}
 				if server.Name, server.Directory, _ = strings.Cut(argument, "="); server.Directory == "" {
-					return fmt.Errorf("--server is %q; expected NAME=DIR", argument)
+					return fmt.Errorf("%s is %q; expected NAME=DIR", flagName, argument)
 				}
 				options.Servers = append(options.Servers, server)
 			}
 			options.Command = arguments
 			options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+			if len(stripefsArguments) > 0 {
+				return flags.writeTargetTrace(command, options, targetPath)
+			}
 			return flags.writeTrace(command, func() (*trace.Trace, error) { return strace.Record(command.Context(), options) })
 		},
 	}
 	flags.addFlags(command)
 	command.Flags().SetInterspersed(false)
 	command.Flags().StringArrayVar(&serverArguments, "server", nil, "trace the directory of a server, as `NAME=DIR` (repeatable)")
-	cobra.CheckErr(command.MarkFlagRequired("server"))
+	command.Flags().StringArrayVar(&stripefsArguments, "stripefs", nil, "trace a directory as if it were on stripefs, as `NAME=DIR`")
+	command.Flags().StringVar(&targetPath, "target", "", "the stripefs build `FILE` for --stripefs (default: beside crashcut, or on PATH)")
+	command.MarkFlagsOneRequired("server", "stripefs")
+	command.MarkFlagsMutuallyExclusive("server", "stripefs")
+	command.MarkFlagsMutuallyExclusive("server", "target")
+	command.Flags().BoolVar(&options.RecordsStacks, "stacks", false, "name the library function and the source line of each call (slow)")
 	command.Flags().StringArrayVar(&options.Exclusions, "exclude", nil, "leave out the files whose name, or path from DIR, matches `PATTERN` (repeatable)")
 	addChoiceFlag(command, &disk.Model, "model", persistence.GetModelNames(), "persistence `MODEL` of all servers: %s")
 	command.Flags().IntVar(&disk.SectorSize, "sector-size", trace.PageSize, "`BYTES` that a disk writes atomically: 512, 1024, 2048 or 4096")

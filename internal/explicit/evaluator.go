@@ -72,7 +72,7 @@ func NewEvaluator(g *persistence.Graph, judge Judge, options job.Options) *Evalu
 // trace's checker if there is one, and otherwise with the job's target.
 func OpenEvaluator(g *persistence.Graph, spec job.Spec, environment job.Environment) *Evaluator {
 	var judge Judge = &targetJudge{spec: spec, graph: g, environment: environment}
-	if len(g.Trace.Checker) > 0 {
+	if g.Trace.HasCheckerProgram() {
 		judge = newCheckerJudge(g, environment)
 	}
 	e := NewEvaluator(g, judge, spec.Options)

@@ -79,7 +79,7 @@ func (j *targetJudge) startTarget(ctx context.Context) (*protocol.Client, error)
 	if err != nil {
 		return nil, err
 	}
-	targetPath, err := j.environment.GetBlobPath(ctx, j.spec.Target)
+	targetPath, err := protocol.GetTargetPath(ctx, j.environment, j.spec)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func getLimits(g *persistence.Graph, options job.Options) limits {
 	base := limits{stateBudget: 2_000_000, localStateCount: 8192}
 	budgetDivisor := 1 + (nodeCount+int64(len(t.Setup)))/400 + byteCount/800_000
 	imageTime := estimateImageTime(g)
-	if len(t.Checker) > 0 { // A checker is a process per image.
+	if t.HasCheckerProgram() { // A checker is a process per image.
 		base = limits{stateBudget: 100_000, localStateCount: 2048}
 		budgetDivisor = 1 + (nodeCount+int64(len(t.Setup)))/2000 + byteCount/4_000_000
 		imageTime = time.Duration(budgetDivisor) * unitTime / 160

@@ -31,6 +31,8 @@ type Definition struct {
 	// RecordWorkload, if not nil, returns the executions of a script on servers in this process. Workers need it
 	// to test fixes and to run suites.
 	RecordWorkload func(ctx context.Context, workload trace.Workload, servers []trace.Server) ([]*trace.Trace, error)
+	// FileAccess, if not nil, supports "crashcut trace --stripefs".
+	FileAccess *FileAccess
 }
 
 // WriteTrace is record.WriteTrace for a trace that also names the disk format and the calls.

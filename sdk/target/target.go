@@ -59,6 +59,7 @@ func (d Definition) Serve() error {
 
 // service implements protocol.Target.
 type service struct {
+	files      openFiles
 	definition Definition
 	history    *screeningHistory
 	program    task.Program

@@ -239,12 +239,19 @@ func (r *Runner) Close() (cpuSeconds float64) {
 
 // Replay builds the image of the down-closed set crash at directory, and runs the trace's checker there.
 func Replay(ctx context.Context, launcher protocol.Launcher, g *persistence.Graph, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
+	return ReplayImage(ctx, launcher, g, crash, image.NewBuilder(g).Build(crash), directory)
+}
+
+// ReplayImage is Replay for the given files of crash.
+func ReplayImage(
+	ctx context.Context, launcher protocol.Launcher, g *persistence.Graph, crash persistence.Set, files *image.Image, directory string,
+) (protocol.ReplayResult, error) {
 	runner, err := Start(ctx, launcher, g.Trace.Checker, directory)
 	if err != nil {
 		return protocol.ReplayResult{}, err
 	}
 	defer runner.Close()
-	failure, err := runner.Run(image.NewBuilder(g).Build(crash), AppendOutput(nil, g, ListMarks(g), crash))
+	failure, err := runner.Run(files, AppendOutput(nil, g, ListMarks(g), crash))
 	if failure == nil {
 		return protocol.ReplayResult{}, err
 	}

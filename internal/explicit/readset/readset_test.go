@@ -207,8 +207,8 @@ func TestPythonCheckerStartsOnceUnlessItHasSideEffects(t *testing.T) {
 			"\nos.listdir(sys.argv[1])\nsys.exit(7)\n"
 		g := buildGraph(t, trace.DefaultModel, program, nil, []trace.Event{{Op: trace.Create, Path: "/f"}})
 		runner := NewRunner(g, image.NewBuilder(g), job.Spec{Options: job.Options{DisableSharedTable: true}}, newEnvironment(t))
-		first := testutil.RequireValue(runner.CheckPair(t.Context(), g.NewSet()))(t)
-		second := testutil.RequireValue(runner.CheckPair(t.Context(), g.NewSet()))(t)
+		first := testutil.RequireValue(runner.CheckImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet())))(t)
+		second := testutil.RequireValue(runner.CheckImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet())))(t)
 		if runner.Close(); (first.Message == second.Message) != isForked || second.Damage != "checker exits with status 7" {
 			t.Errorf("after %q, two runs give %+v and %+v", prelude, *first, *second)
 		}

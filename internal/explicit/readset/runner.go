@@ -80,16 +80,17 @@ func (r *Runner) Close() (cpuSeconds float64) {
 
 // outcome is what the shared table holds for one image and output.
 type outcome struct {
-	Failure  *task.Failure
-	Accesses []image.Access
+	Failure    *task.Failure
+	Accesses   []image.Access
+	HasNoFiles bool
 }
 
 // maxSharedOutcomeLength bounds an entry of the shared table.
 const maxSharedOutcomeLength = 32 << 10
 
-// CheckPair returns the failure of one pair, or nil.
-func (r *Runner) CheckPair(ctx context.Context, pair persistence.Set) (*task.Failure, error) {
-	result, err := r.getOutcome(ctx, pair)
+// CheckImage returns the failure of files with the output of pair, or nil.
+func (r *Runner) CheckImage(ctx context.Context, pair persistence.Set, files *image.Image) (*task.Failure, error) {
+	result, err := r.runChecker(ctx, files, checker.AppendOutput(nil, r.graph, r.marks, pair))
 	return result.Failure, err
 }
 
@@ -97,14 +98,14 @@ func (r *Runner) CheckPair(ctx context.Context, pair persistence.Set) (*task.Fai
 func (r *Runner) getOutcome(ctx context.Context, pair persistence.Set) (result outcome, err error) {
 	output := checker.AppendOutput(nil, r.graph, r.marks, pair)
 	if r.spec.Options.DisableSharedTable {
-		return r.runChecker(ctx, pair, output)
+		return r.runChecker(ctx, r.source.Build(pair), output)
 	}
 	imageHash := r.source.Hash(pair)
 	keys := []digest.Hash{digest.HashBytes(slices.Concat([]byte("crashcut-read-set 1"), r.spec.Trace[:], r.spec.Target[:], imageHash[:], output))}
 	if value := r.environment.Exchange(ctx, job.TableRequest{Keys: keys})[0]; value != nil && codec.Unmarshal(value, &result) == nil {
 		return result, nil
 	}
-	if result, err = r.runChecker(ctx, pair, output); err != nil {
+	if result, err = r.runChecker(ctx, r.source.Build(pair), output); err != nil {
 		return result, err
 	}
 	if value := codec.MustMarshal(result); len(value) <= maxSharedOutcomeLength {
@@ -113,10 +114,9 @@ func (r *Runner) getOutcome(ctx context.Context, pair persistence.Set) (result o
 	return result, nil
 }
 
-func (r *Runner) runChecker(ctx context.Context, pair persistence.Set, output []byte) (result outcome, err error) {
-	files := r.source.Build(pair)
+func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []byte) (result outcome, err error) {
 	if files == nil {
-		return result, nil
+		return outcome{HasNoFiles: true}, nil
 	}
 	if r.checker == nil {
 		defer func(start time.Time) { r.Timing.Start = time.Since(start) }(time.Now())
@@ -167,7 +167,7 @@ func (r *Runner) runRequest(ctx context.Context, s *Search, request Request) (Ru
 		return Run{}, err
 	}
 	dependencies := r.findDependencies(pair, result.Accesses)
-	run := Run{Request: request}
+	run := Run{Request: request, HasNoFiles: result.HasNoFiles}
 	if result.Failure != nil {
 		run.Damage = result.Failure.Damage
 	}

@@ -44,6 +44,8 @@ type Run struct {
 	Request Request
 	// Damage is empty if the checker has passed.
 	Damage string
+	// HasNoFiles is whether the checker could not run, because the recovery or a read of the file system has no result.
+	HasNoFiles bool
 	// In and Out are the class, without the nodes that others imply.
 	In, Out []persistence.Node
 	// Splits are the nodes that divide the rest of the region, and Levels the level of each part.
@@ -210,6 +212,10 @@ func (s *Search) GetClasses(table *guard.Table, options job.Options) explore.Res
 			// The replay of a witness supplies the checker's message.
 			failure := &task.Failure{Layer: task.Application, Damage: run.Damage, Message: run.Damage}
 			result.Leaves = append(result.Leaves, explore.Leaf{Guard: classes[index], Failure: failure})
+		}
+		if run.HasNoFiles { // A failure of the file system takes precedence over this limit.
+			limit := &task.LimitError{Reason: "the recovered files could not be read", Source: "the target"}
+			result.Leaves = append(result.Leaves, explore.Leaf{Guard: classes[index], Limit: limit})
 		}
 		if index%(len(s.Runs)/sampledPathCount+1) == 0 {
 			result.SampledPaths = append(result.SampledPaths, classes[index])

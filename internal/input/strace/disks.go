@@ -33,6 +33,8 @@ type file struct {
 	// changes make up the content.
 	changes []*contentChange
 	reads   []fileRead
+	// writers are the processes that have changed the content.
+	writers []*process
 }
 
 // fileRead is a read of the bytes [start, end) that returned on a line of the log.

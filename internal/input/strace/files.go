@@ -41,7 +41,10 @@ func (c *call) reportUnknownFile(filePath string) {
 
 // addFileEvent records and applies an event on the inode f.
 func (m *model) addFileEvent(t *thread, c *call, f *file, event trace.Event) {
-	f.applyContentChange(&contentChange{Event: event, call: c})
+	change := &contentChange{Event: event, call: c}
+	if f.applyContentChange(change); !event.Op.IsSync() && !slices.Contains(f.writers, t.process) {
+		f.writers = append(f.writers, t.process)
+	}
 	if f.inode == 0 {
 		return
 	}
@@ -49,9 +52,12 @@ func (m *model) addFileEvent(t *thread, c *call, f *file, event trace.Event) {
 	event.Process = f.server
 	if event.Path, isLinked = m.getPath(f); !isLinked {
 		event.Handle = int32(f.inode)
+	}
+	if m.addEvent(t, c, f, event); m.history != nil {
+		change.clock = slices.Clone(t.process.clock[:len(m.history.owners)])
+	} else if !isLinked {
 		m.timeline.entries[f.removal].event.Handle = event.Handle
 	}
-	m.addEvent(t, c, event)
 }
 
 // openFile returns the handler of an open call. Without flags, it is creat.
@@ -151,7 +157,9 @@ func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int
 			}
 		}
 		f.reads = append(f.reads, fileRead{offset, offset + c.getResult(), m.line})
-		m.observeServer(t, f.server)
+		if m.observeServer(t, f.server); m.history != nil {
+			f.observeWrites(t, offset, offset+c.getResult())
+		}
 	}
 	return description, offset
 }
@@ -197,7 +205,8 @@ func (m *model) writeDescription(t *thread, c *call, description *openDescriptio
 		description.syncAfter == trace.Fdatasync || c.hasFlag(flagsIndex, "RWF_DSYNC"))
 	if sync != 0 {
 		// The sync begins after the write has taken effect.
-		m.addFileEvent(t, &call{name: c.name, entryLine: m.line}, description.file, trace.Event{Op: sync, Offset: offset, Length: int64(len(data))})
+		syncCall := &call{name: c.name, entryLine: m.line, thread: t, stack: c.stack}
+		m.addFileEvent(t, syncCall, description.file, trace.Event{Op: sync, Offset: offset, Length: int64(len(data))})
 	}
 }
 
@@ -306,7 +315,7 @@ func (m *model) syncFileSystem(t *thread, c *call) {
 	ownServer := slices.IndexFunc(m.roots, func(root string) bool { return isAtOrBelow(root, d.target) })
 	for server, root := range m.roots {
 		if server == ownServer || ownServer == untraced && d.isFile() && getDevice(d.target) == getDevice(root) {
-			m.addEvent(t, c, trace.Event{Op: trace.Syncfs, Process: int32(server)})
+			m.addEvent(t, c, nil, trace.Event{Op: trace.Syncfs, Process: int32(server)})
 		}
 	}
 }
@@ -322,6 +331,6 @@ func getDevice(absolutePath string) uint64 {
 
 func (m *model) syncAllServers(t *thread, c *call) {
 	for server := range int32(len(m.roots)) {
-		m.addEvent(t, c, trace.Event{Op: trace.Syncfs, Process: server})
+		m.addEvent(t, c, nil, trace.Event{Op: trace.Syncfs, Process: server})
 	}
 }

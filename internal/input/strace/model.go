@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/internal/input/fileformat"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -21,13 +22,20 @@ type recording struct {
 	workingDirectory string
 	// outputTarget is the descriptor target of the command's standard output.
 	outputTarget string
+
+	// formats is known from the second pass over the log on, and sources caches findSource.
+	formats map[trace.Inode]*fileformat.Format
+	sources map[frame]trace.Site
+	// history, if not nil, receives the calls instead of the timeline.
+	history *historyBuilder
 }
 
 // model replays the system calls of a log and derives the events of a trace.
 type model struct {
 	*disks
-	timeline *timeline
-	sites    []trace.Site
+	timeline   *timeline
+	sites      []trace.Site
+	eventCount int
 	// line is the current line of the log, and err the first error of a call.
 	line int
 	err  error
@@ -63,7 +71,8 @@ func (r *recording) modelCalls(calls []*call) (*model, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hasChanged, err := m.reorderWrites(); err != nil || !hasChanged {
+	r.formats = m.detectFormats()
+	if hasChanged, err := m.reorderWrites(); err != nil || !hasChanged && len(r.formats) == 0 {
 		return m, err
 	}
 	return r.applyCalls(calls)
@@ -79,6 +88,9 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 	}
 	if err != nil || len(calls) == 0 {
 		return m, err
+	}
+	if r.history != nil {
+		m.timeline = newTimeline(maxRankCount)
 	}
 	const entryRank = math.MinInt
 	type step struct {
@@ -138,13 +150,13 @@ func (m *model) finishCall(c *call) {
 		m.applyPrecedingNameCalls(c)
 		m.acquireNames(t, c.names)
 	}
-	eventCount := len(m.timeline.entries)
+	eventCount := m.eventCount
 	if c.errno == "" && h.exit != nil {
 		h.exit(m, t, c)
 	} else if c.errno != "" && h.fail != nil {
 		h.fail(m, t, c)
 	}
-	if len(m.timeline.entries) > eventCount {
+	if m.eventCount > eventCount {
 		m.releaseNames(t, c.names)
 	}
 	t.process.propagateClock()
@@ -157,9 +169,14 @@ func (m *model) recordError(c *call) {
 	}
 }
 
-// addEvent records an event that t caused with c.
-func (m *model) addEvent(t *thread, c *call, event trace.Event) {
-	site := trace.Site{Function: t.process.program, File: c.name + " in " + t.process.program}
+// addEvent records an event that t caused with c. f is its operand, if it has one.
+func (m *model) addEvent(t *thread, c *call, f *file, event trace.Event) {
+	m.eventCount++
+	site := m.describeSite(c, f, event)
+	if m.history != nil {
+		m.history.addEvent(m, c, f, event, site)
+		return
+	}
 	index := slices.Index(m.sites, site)
 	if index < 0 {
 		index, m.sites = len(m.sites), append(m.sites, site)
@@ -168,7 +185,7 @@ func (m *model) addEvent(t *thread, c *call, event trace.Event) {
 	m.timeline.addEvent(timelineEntry{event: event, entryLine: c.entryLine, exitLine: m.line}, t.process.clock)
 }
 
-// observeServer orders what t does next after all that server has executed.
+// observeServer orders what t does next after all that server has executed. A history has no such order.
 func (m *model) observeServer(t *thread, server int32) {
 	t.process.clock.mergeClock(m.timeline.clocks[server])
 }

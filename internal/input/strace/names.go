@@ -86,12 +86,13 @@ func (m *model) locateArgument(t *thread, c *call, argument pathArgument, follow
 
 // addNameEvent records and applies an event that changes names, and returns the file at event.Path.
 func (m *model) addNameEvent(t *thread, c *call, event trace.Event) *file {
+	c.removedFile = m.findFile(location{event.Process, cmp.Or(event.NewPath, event.Path)})
 	f, err := m.applyNameChange(event, len(m.timeline.entries))
 	if err != nil {
 		c.setError("the call succeeded, but fails on the traced state of %s (does an untraced process change it?): %w", m.roots[event.Process], err)
 		return nil
 	}
-	m.addEvent(t, c, event)
+	m.addEvent(t, c, f, event)
 	return f
 }
 

@@ -52,7 +52,7 @@ func (m *model) addOutput(t *thread, c *call, data []byte) {
 	}
 	if len(data) > 0 {
 		label := strings.ToValidUTF8(strings.TrimSpace(string(data[:min(len(data), maxLabelLength)])), "?")
-		m.addEvent(t, c, trace.Event{Op: trace.Mark, Process: int32(len(m.roots)), Name: label, Data: data})
+		m.addEvent(t, c, nil, trace.Event{Op: trace.Mark, Process: int32(len(m.roots)), Name: label, Data: data})
 	}
 }
 

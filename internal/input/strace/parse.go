@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"unique"
 )
 
 // exitCall is the name of the pseudo-call that stands for the end of a thread.
@@ -25,6 +26,8 @@ type call struct {
 	arguments []string
 	// result is the return value as strace prints it, with the path of a descriptor, and comment the text after it.
 	result, comment string
+	// stack holds strace's lines for the frames of the call, innermost first.
+	stack []string
 	// errno is the name of the error if the call has failed.
 	errno string
 	// entryLine and exitLine are the lines of the log on which the call began and returned.
@@ -39,6 +42,8 @@ type call struct {
 	// descriptions is indexed by the numbers of the descriptor arguments.
 	descriptions map[int]*openDescription
 	names        nameUse
+	// removedFile is the traced file that loses a name to the call, other than by being renamed.
+	removedFile *file
 	// sentStream is the stream that the call writes to, and sentClock what the reader of its bytes learns.
 	sentStream *stream
 	sentClock  clock
@@ -57,6 +62,7 @@ func parseLog(log io.Reader) ([]*call, error) {
 	reader := bufio.NewReaderSize(log, 1<<20)
 	unfinished := map[int]unfinishedCall{}
 	var calls []*call
+	var last *call
 	for lineNumber := 1; ; lineNumber++ {
 		line, err := reader.ReadString('\n')
 		if errors.Is(err, io.EOF) && line == "" {
@@ -65,11 +71,17 @@ func parseLog(log io.Reader) ([]*call, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d of strace's log is incomplete: %w", lineNumber, err)
 		}
+		if text, isFrame := strings.CutPrefix(line, framePrefix); isFrame {
+			if last != nil {
+				last.stack = append(last.stack, unique.Make(text).Value())
+			}
+			continue
+		}
 		c, err := parseLine(strings.TrimSuffix(line, "\n"), lineNumber, unfinished)
 		if err != nil {
 			return nil, fmt.Errorf("line %d of strace's log, %.120q: %w", lineNumber, line, err)
 		}
-		if c != nil {
+		if last = c; c != nil {
 			calls = append(calls, c)
 		}
 	}

@@ -43,6 +43,9 @@ type Options struct {
 	// Command is the program and its arguments. It runs in WorkingDirectory, or else in the current one.
 	Command          []string
 	WorkingDirectory string
+	// RecordsStacks names the library function and the program's source line of each call. It is off by default because
+	// strace then takes about 10 ms per system call. Set it to locate a finding; see journal/checker-classes.md.
+	RecordsStacks bool
 	// Stdin, Stdout and Stderr are the command's. Each may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
@@ -52,27 +55,47 @@ type Options struct {
 // the command fails, if it changes a server's directory in a way that is not modelled, or if the
 // trace does not rebuild the directories.
 func Record(ctx context.Context, options Options) (*trace.Trace, error) {
-	t, roots, err := options.prepareTrace()
-	if err != nil {
-		return nil, err
-	}
-	workingDirectory, err := getRealPath(options.WorkingDirectory)
-	if err != nil {
-		return nil, err
+	_, _, t, err := recordCalls(ctx, options)
+	return t, err
+}
+
+// recordCalls is Record, and also returns the log. The order of its calls is final.
+func recordCalls(ctx context.Context, options Options) (r *recording, calls []*call, t *trace.Trace, err error) {
+	r = &recording{exclusions: options.Exclusions}
+	if t, r.roots, err = options.prepareTrace(); err != nil {
+		return nil, nil, nil, err
 	}
 	scratchDirectory, err := os.MkdirTemp("", "crashcut-strace-")
 	if err != nil {
-		return nil, err
+		return nil, nil, nil, err
 	}
 	defer os.RemoveAll(scratchDirectory)
-	if t.Setup, err = takeSnapshot(roots, options.Exclusions); err != nil {
+	if calls, err = r.traceCommand(ctx, options, scratchDirectory); err != nil {
+		return nil, nil, nil, err
+	}
+	m, err := r.modelCalls(calls)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	t.Setup, t.Events, t.Sites = slices.Clone(r.setup), m.timeline.listEvents(), m.sites
+	relocateLinks(t, r.roots)
+	if err := trace.Validate(t); err != nil {
+		return nil, nil, nil, err
+	}
+	return r, calls, t, verifyTrace(t, r.roots, options.Exclusions, filepath.Join(scratchDirectory, "image"))
+}
+
+// traceCommand runs the command, and completes r.
+func (r *recording) traceCommand(ctx context.Context, options Options, scratchDirectory string) (calls []*call, err error) {
+	if r.workingDirectory, err = getRealPath(options.WorkingDirectory); err != nil {
 		return nil, err
 	}
-	r := &recording{roots: roots, exclusions: options.Exclusions, setup: t.Setup, workingDirectory: workingDirectory}
 	if realPath, err := getRealPath(scratchDirectory); err != nil || r.locatePath(realPath).server != untraced {
 		return nil, fmt.Errorf("the temporary directory %s is in a traced directory; set TMPDIR to another", scratchDirectory)
 	}
-
+	if r.setup, err = takeSnapshot(r.roots, options.Exclusions); err != nil {
+		return nil, err
+	}
 	logPath := filepath.Join(scratchDirectory, "log")
 	r.startTime = time.Now()
 	if r.outputTarget, err = options.runCommand(ctx, logPath); err != nil {
@@ -83,23 +106,7 @@ func Record(ctx context.Context, options Options) (*trace.Trace, error) {
 		return nil, err
 	}
 	defer log.Close()
-	calls, err := parseLog(log)
-	if err != nil {
-		return nil, err
-	}
-	m, err := r.modelCalls(calls)
-	if err != nil {
-		return nil, err
-	}
-	t.Events, t.Sites = m.timeline.listEvents(), m.sites
-	relocateLinks(t, roots)
-	if err := trace.Validate(t); err != nil {
-		return nil, err
-	}
-	if err := verifyTrace(t, roots, options.Exclusions, filepath.Join(scratchDirectory, "image")); err != nil {
-		return nil, err
-	}
-	return t, nil
+	return parseLog(log)
 }
 
 func getRealPath(name string) (string, error) {
@@ -168,9 +175,13 @@ func (o Options) runCommand(ctx context.Context, logPath string) (string, error)
 		return "", fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
 	}
 	defer reader.Close()
-	command := exec.CommandContext(ctx, stracePath, append(listStraceArguments(logPath), o.Command...)...)
+	arguments := append(listStraceArguments(logPath), o.Command...)
+	if o.RecordsStacks {
+		arguments = slices.Insert(arguments, 0, "-k")
+	}
+	command := exec.CommandContext(ctx, stracePath, arguments...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = o.WorkingDirectory, o.Stdin, writer, o.Stderr
-	command.Env = append(command.Environ(), terminalEnvironment...)
+	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment) // The last value counts.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
 	if err := errors.Join(command.Start(), writer.Close()); err != nil {

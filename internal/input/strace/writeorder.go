@@ -25,6 +25,8 @@ type contentChange struct {
 	// position is what gave a write its offset: the *file for an append, the *openDescription for its
 	// file position, or nil for an explicit offset.
 	position any
+	// clock is that of the process after the call, if the model builds a history.
+	clock clock
 }
 
 func (c *contentChange) getEnd() int64 { return c.Offset + int64(len(c.Data)) }

@@ -120,6 +120,8 @@ func SelectEngine(header trace.Header, spec job.Spec) (string, error) {
 	switch engine := spec.Options.Engine; {
 	case engine != "" && engine != ClassEngine && engine != ExplicitEngine:
 		return "", fmt.Errorf("engine %q is neither %q nor %q", engine, ClassEngine, ExplicitEngine)
+	case header.HasChecker && header.Target != "" && (engine == ExplicitEngine || !observer.IsSupported):
+		return "", fmt.Errorf("a checker program on a target's file system needs the engine %q, on amd64", ClassEngine)
 	case header.HasChecker && observer.IsSupported:
 		return cmp.Or(engine, ClassEngine), nil
 	case header.HasChecker && engine == ClassEngine:

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/fileview"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit/checker"
@@ -17,7 +20,6 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
-	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 const (
@@ -33,6 +35,8 @@ const (
 	minCheckerUnitTime = 200 * time.Millisecond
 	// measuredRunCount is the number of runs, after the first, whose times decide the first division of a round.
 	measuredRunCount = 2
+	// describeRunBudget lets a file have a million sizes.
+	describeRunBudget = 1 << 20
 	// maxCheckerPartCount bounds the children of one unit.
 	maxCheckerPartCount = 256
 )
@@ -44,6 +48,8 @@ type checkerState struct {
 	// Shards and Precount are the results of the target, if the trace has one.
 	Shards   []shardResult
 	Precount tally.Precount
+	// Files is the blob of the target's fileview.Description, or zero.
+	Files digest.Hash
 	// Replays holds the whole images of the explanation and the audit so far, by the hash of the request.
 	Replays map[digest.Hash]protocol.ReplayResult
 }
@@ -64,10 +70,9 @@ type checkerOutput struct {
 type checkerUnit struct {
 	*classUnit
 	checkerState
-	// graphWithData is graph with the content of the writes.
-	graphWithData *persistence.Graph
-	runner        *readset.Runner
-	deadline      time.Time
+	source   readset.Source
+	runner   *readset.Runner
+	deadline time.Time
 	// hasProgressed is whether the unit has added a run or a replay to the state.
 	hasProgressed bool
 }
@@ -82,13 +87,51 @@ func (u *classUnit) loadValue(hash digest.Hash, value any) error {
 	return codec.Unmarshal(encoded, value)
 }
 
+// startCheckerSearch follows the exploration of the target, if the trace has one.
+func (u *classUnit) startCheckerSearch(state checkerState) (job.Result, error) {
+	if !u.spec.Target.IsZero() {
+		client, err := u.startTarget()
+		if err != nil {
+			return job.Result{}, err
+		}
+		description, err := client.DescribeFiles(explore.Options{RunBudget: max(u.spec.Options.RunBudget, describeRunBudget)})
+		if u.closeTarget(client); err != nil {
+			return job.Result{}, err
+		}
+		if state.Files, err = u.environment.PutBlob(u.ctx, codec.MustMarshal(description)); err != nil {
+			return job.Result{}, err
+		}
+	}
+	return u.runWithChecker(state, (*checkerUnit).continueSearch)
+}
+
+// openSource returns the files that the checker sees: the recovered ones of the target, or else the disks.
+func (c *checkerUnit) openSource() (readset.Source, error) {
+	if c.Files.IsZero() {
+		g, err := graphs.getGraph(c.spec.Trace, c.tracePath)
+		if err != nil {
+			return nil, err
+		}
+		return image.NewBuilder(g), nil
+	}
+	var description fileview.Description
+	if err := c.loadValue(c.Files, &description); err != nil {
+		return nil, err
+	}
+	view, err := fileview.NewView(c.graph, description)
+	if err != nil {
+		return nil, &protocol.TargetError{Message: err.Error()}
+	}
+	return view, nil
+}
+
 // runWithChecker calls execute with a checkerUnit in state.
 func (u *classUnit) runWithChecker(state checkerState, execute func(*checkerUnit) (job.Result, error)) (result job.Result, err error) {
 	c := &checkerUnit{classUnit: u, checkerState: state, deadline: time.Now().Add(checkerUnitTime)}
-	if c.graphWithData, err = graphs.getGraph(u.spec.Trace, u.tracePath); err != nil {
-		return describeInputError(err)
+	if c.source, err = c.openSource(); err != nil {
+		return job.Result{}, err
 	}
-	c.runner = readset.NewRunner(c.graphWithData, image.NewBuilder(c.graphWithData), u.spec, u.environment)
+	c.runner = readset.NewRunner(u.graph, c.source, u.spec, u.environment)
 	defer func() {
 		u.summary.Statistics.CPUSeconds += c.runner.Close()
 		u.summary.Statistics.ReplayCount += c.runner.ReplayCount
@@ -140,7 +183,7 @@ func (u *classUnit) executeCheckerStep(stateHash digest.Hash) (job.Result, error
 
 // listBlobs returns the blobs that a unit reads if s is stored as stateHash.
 func (s *checkerState) listBlobs(stateHash digest.Hash) []digest.Hash {
-	return []digest.Hash{stateHash}
+	return []digest.Hash{stateHash, s.Files}
 }
 
 func (c *checkerUnit) splitRuns(whole checkerRuns, partLength int) (units []job.Unit) {
@@ -155,7 +198,7 @@ func (c *checkerUnit) splitRuns(whole checkerRuns, partLength int) (units []job.
 // continueSearch runs small rounds itself, and leaves the first large one to other units.
 func (c *checkerUnit) continueSearch() (job.Result, error) {
 	for {
-		if c.Search.PlanRound(c.graphWithData, c.spec.Options); len(c.Search.Round) == 0 {
+		if c.Search.PlanRound(c.graph, c.spec.Options); len(c.Search.Round) == 0 {
 			return c.explainSearch()
 		}
 		// A unit spends at most a fifth of its time on starting the checker.
@@ -242,11 +285,20 @@ func (c *checkerUnit) replayOnce(request protocol.ReplayRequest) (result protoco
 }
 
 func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	var files *image.Image
+	if c.Files.IsZero() {
+		files = c.source.Build(request.Set)
+	} else if err = c.startAuditor(); err == nil {
+		result, files, err = checker.ReplayOnTarget(c.auditor, c.graph, request)
+	}
+	if files == nil {
+		return result, err
+	}
 	if request.Directory != "" {
 		c.summary.Statistics.ReplayCount++
-		return checker.Replay(c.ctx, c.environment, c.graphWithData, request.Set, request.Directory)
+		return checker.ReplayImage(c.ctx, c.environment, c.graph, request.Set, files, filepath.Join(request.Directory, checker.FilesName))
 	}
-	failure, err := c.runner.CheckPair(c.ctx, request.Set)
+	failure, err := c.runner.CheckImage(c.ctx, request.Set, files)
 	if failure != nil {
 		result.Failures = append(result.Failures, *failure)
 	}

@@ -125,7 +125,7 @@ func (u *classUnit) countShards() int {
 }
 
 func (u *classUnit) executeRoot() (job.Result, error) {
-	if u.spec.Target.IsZero() {
+	if u.spec.Target.IsZero() && u.graph.Trace.HasCheckerProgram() {
 		return u.joinShards(nil, tally.Precount{})
 	}
 	if stored, _, err := u.loadExploration(); err != nil {
@@ -200,7 +200,7 @@ func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 
 func (u *classUnit) startTarget() (client *protocol.Client, err error) {
 	if u.targetPath == "" {
-		if u.targetPath, err = u.environment.GetBlobPath(u.ctx, u.spec.Target); err != nil {
+		if u.targetPath, err = protocol.GetTargetPath(u.ctx, u.environment, u.spec); err != nil {
 			return nil, err
 		}
 	}
@@ -250,8 +250,8 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 
 // joinShards explains the classes of all shards, audits them with whole images, and then starts to count.
 func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (job.Result, error) {
-	if len(u.graph.Trace.Checker) > 0 && u.replayWithChecker == nil {
-		return u.runWithChecker(checkerState{Shards: shards, Precount: precount}, (*checkerUnit).continueSearch)
+	if u.graph.Trace.HasCheckerProgram() && u.replayWithChecker == nil {
+		return u.startCheckerSearch(checkerState{Shards: shards, Precount: precount})
 	}
 	var explorations []explore.ExportedResult
 	var samples []sample

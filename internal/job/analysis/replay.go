@@ -50,15 +50,22 @@ func Replay(
 	defer func() { _ = os.Rename(recovered, filepath.Join(imageDirectory, "recovered")) }() // A checker may have removed it.
 	launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: scratchDirectory, ReadablePaths: []string{tracePath}}
 	var verdict protocol.ReplayResult
-	if len(graph.Trace.Checker) > 0 {
+	if graph.Trace.HasCheckerProgram() && spec.Target.IsZero() {
 		verdict, err = checker.Replay(ctx, launcher, graph, set, recovered)
 	} else {
+		if spec.Target.IsZero() {
+			targetPath = protocol.ScriptTargetPath
+		}
 		var client *protocol.Client
 		if client, err = protocol.OpenTrace(ctx, launcher, targetPath, tracePath, spec, graph); err != nil {
 			return nil, err
 		}
 		defer client.Close()
-		verdict, err = client.Replay(protocol.ReplayRequest{Set: set, Directory: recovered, Restart: crash.Restart})
+		var files *image.Image
+		verdict, files, err = checker.ReplayOnTarget(client, graph, protocol.ReplayRequest{Set: set, Directory: recovered, Restart: crash.Restart})
+		if files != nil {
+			verdict, err = checker.ReplayImage(ctx, launcher, graph, set, files, filepath.Join(recovered, checker.FilesName))
+		}
 	}
 	if err == nil && len(verdict.Failures) == 0 && len(verdict.Limits) > 0 {
 		err = &verdict.Limits[0]

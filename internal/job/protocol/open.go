@@ -21,7 +21,8 @@ func OpenTrace(
 	if err != nil {
 		return nil, err
 	}
-	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract, IsOtherBuild: graph.Trace.Target != spec.Target.String()}
+	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract}
+	request.IsOtherBuild = !spec.Target.IsZero() && graph.Trace.Target != spec.Target.String()
 	if err := client.openTrace(request, graph); err != nil {
 		client.Close()
 		return nil, err

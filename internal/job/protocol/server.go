@@ -13,6 +13,7 @@ import (
 // Target answers the requests of a Client, one at a time. Its errors have the code DeterministicError,
 // unless they come from MarkTransient.
 type Target interface {
+	FileTarget
 	// Describe and RecordWorkload need no previous Open.
 	Describe() Declarations
 	RecordWorkload(request RecordRequest) error

@@ -58,6 +58,7 @@ func codeTrace(c coder, t *Trace) {
 		codeIntegers(c, &site.Line)
 		if !t.IsVersion1 {
 			c.codeString(&site.Callers)
+			c.codeString(&site.Structure)
 		}
 	})
 	codeList(c, &t.Calls, callSize, func(call, previous *Call) { codeCall(c, call, previous) })

@@ -24,6 +24,9 @@ func formatFixes(orderings []ordering) string {
 
 // formatFix returns the sync or the reordering that adds the missing constraint.
 func formatFix(o ordering) string {
+	if fix := formatLibraryFix(o); fix != "" {
+		return fix
+	}
 	first, second := o.first.describeSide(o.layer), o.second.describeSide(o.layer)
 	switch {
 	case o.first.event == nil && o.second.event == nil:

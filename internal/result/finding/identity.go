@@ -24,7 +24,12 @@ const idLength = 12
 var variablePart = regexp.MustCompile(`(?:\b[0-9a-f]{2}/)?\b[0-9a-f]{8,}(?:-[0-9a-f]{4,})*\b|\d+`)
 
 // GetPathPattern returns path with an asterisk for each number and hash.
-func GetPathPattern(path string) string { return variablePart.ReplaceAllLiteralString(path, "*") }
+func GetPathPattern(filePath string) string {
+	if extension := path.Ext(filePath); slices.Contains([]string{".h5", ".hdf5", ".nc4"}, extension) {
+		return GetPathPattern(strings.TrimSuffix(filePath, extension)) + extension
+	}
+	return variablePart.ReplaceAllLiteralString(filePath, "*")
+}
 
 // GetID returns the ID of the finding for failure and cause. It never depends on line numbers, ranks,
 // steps, servers, data or the name of the script; see journal/finding-identity.md.

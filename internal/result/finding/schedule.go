@@ -28,6 +28,12 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 		}
 		return
 	}
+	// The waits of a traced program are messages outside any call, and not barrier calls.
+	if slices.ContainsFunc(t.Events, func(e trace.Event) bool {
+		return e.Op == trace.Send && e.Call == trace.None && int(e.Process) >= len(t.Servers)
+	}) {
+		return
+	}
 	for _, o := range found.Orderings {
 		first, second := getEventCall(t, o.First.Event), getEventCall(t, o.Second.Event)
 		if first != nil && second != nil && first.Rank != second.Rank && countBarriers(t, first) == countBarriers(t, second) {

@@ -90,6 +90,7 @@ func resolveEvent(t *trace.Trace, layer task.Layer, index int32, isPersist bool,
 		if s.event.Op == trace.Mark {
 			s.Path = s.event.Name
 		}
+		s.describeStructure(t, s.event.Site, s.event.Offset, s.event.Data)
 		return s
 	}
 	s.call = &t.Calls[s.event.Call]
@@ -99,6 +100,7 @@ func resolveEvent(t *trace.Trace, layer task.Layer, index int32, isPersist bool,
 	s.Call, s.Path = s.call.Name, s.call.Path
 	s.hasDeclaredCall, s.declaredSync = len(t.System.CallTypes) > 0, t.System.GetSyncName(s.Call)
 	s.Function, s.Source = describeSite(t, s.call.Site)
+	s.describeStructure(t, s.call.Site, s.call.Offset, s.call.Data)
 	return s
 }
 

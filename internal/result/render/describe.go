@@ -203,6 +203,9 @@ func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
 
 func describeOperation(role string, operation report.Operation) string {
 	text := fmt.Sprintf("%-9s %s", role, FormatCall(operation.Call, operation.Path, operation.Source))
+	if operation.Structure != "" {
+		text += ": " + operation.DescribeStructure()
+	}
 	if operation.Server != "" {
 		text += fmt.Sprintf(
 			"\n%-9s on %s: %s",

@@ -1,6 +1,8 @@
 // Package report holds the result of a job and the rule by which partial results add up.
 package report
 
+import "fmt"
+
 // Status is the state of a job.
 type Status string
 
@@ -136,6 +138,10 @@ type Operation struct {
 	Path     string `json:"path,omitempty"`
 	Function string `json:"function,omitempty"`
 	Source   string `json:"source"`
+	// Structure is what the call changes in an HDF5 or netCDF file: Length bytes at Offset, or for a truncate its size.
+	Structure string `json:"structure,omitempty"`
+	Offset    int64  `json:"offset,omitempty"`
+	Length    int64  `json:"length,omitempty"`
 	// Server, DiskCall, DiskPath and DiskSource describe the disk call, if the side has one.
 	Server     string `json:"server,omitempty"`
 	DiskCall   string `json:"disk_call,omitempty"`
@@ -171,4 +177,12 @@ type Statistics struct {
 	FixTrialCount int64 `json:"fix_trial_count,omitempty"`
 	// ReusedUnitCount is the number of units whose result was read from a cache directory.
 	ReusedUnitCount int64 `json:"reused_unit_count,omitempty"`
+}
+
+// DescribeStructure returns Structure with its position.
+func (o Operation) DescribeStructure() string {
+	if o.Length == 0 {
+		return fmt.Sprintf("%s at offset %d", o.Structure, o.Offset)
+	}
+	return fmt.Sprintf("%s (%d bytes at offset %d)", o.Structure, o.Length, o.Offset)
 }

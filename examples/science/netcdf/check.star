@@ -1,0 +1,93 @@
+"""Checks a classic netCDF file (CDF-1, CDF-2 or CDF-5) to which the program appends records.
+
+After the Nth line SAVED_LINE, the file must have N more records than at the start, with the bytes of the uncrashed run.
+"""
+
+PATH = "/disk/history.nc"
+SAVED_LINE = "saved"
+
+# Set this if readers use every record that the header counts, whether or not it was reported as saved.
+TRUSTS_RECORD_COUNT = False
+
+MAGIC_LENGTH = 4
+MAX_HEADER_LENGTH = 1 << 20
+TYPE_SIZES = [0, 1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8]
+
+def decode_integer(data):
+    value = 0
+    for digit in data.elems():
+        value = value * 256 + digit
+    return value
+
+def pad_length(length):
+    return (length + 3) // 4 * 4
+
+def read_layout(io, path):
+    """Returns the size of the record count, its value, the offset of the first record and the length of a record."""
+    header = io.read_file(path, 0, MAX_HEADER_LENGTH)
+    if header[:3] != b"CDF":
+        fail("%s is not a classic netCDF file" % path)
+    version = decode_integer(header[3:MAGIC_LENGTH])
+    count_size = 8 if version == 5 else 4
+    position = [MAGIC_LENGTH]
+
+    def read_integer(size = count_size):
+        position[0] += size
+        return decode_integer(header[position[0] - size:position[0]])
+
+    def skip_values(value_size):
+        length = pad_length(value_size * read_integer())
+        position[0] += length
+
+    def read_list_length():
+        read_integer(4)
+        return read_integer()
+
+    def skip_attributes():
+        for _ in range(read_list_length()):
+            skip_values(1)
+            skip_values(TYPE_SIZES[read_integer(4)])
+
+    record_count = read_integer()
+    dimension_lengths, offsets, lengths = [], [], []
+    for _ in range(read_list_length()):
+        skip_values(1)
+        dimension_lengths.append(read_integer())
+    skip_attributes()
+    for _ in range(read_list_length()):
+        skip_values(1)
+        shape = [dimension_lengths[read_integer()] for _ in range(read_integer())]
+        skip_attributes()
+        length = TYPE_SIZES[read_integer(4)]
+        read_integer()
+        offset = read_integer(4 if version == 1 else 8)
+        if shape[:1] == [0]:
+            for dimension_length in shape[1:]:
+                length *= dimension_length
+            offsets.append(offset)
+            lengths.append(length)
+    record_length = 0
+    for length in lengths:
+        record_length += pad_length(length) if len(lengths) > 1 else length
+    return count_size, record_count, min(offsets or [io.size(path)]), record_length
+
+def check(io):
+    count_size, final_count, first_offset, record_length = read_layout(io, "/.final" + PATH)
+    initial_count = read_layout(io, "/.initial" + PATH)[1] if io.exists("/.initial" + PATH) else 0
+    records = []
+    for index in range(final_count):
+        # The first record stands for the rest of the header and the fixed variables too.
+        start = first_offset + index * record_length if index > 0 else MAGIC_LENGTH + count_size
+        records.append((index, index + 1 - initial_count, count_size, start, first_offset + (index + 1) * record_length))
+    io.for_each(records, check_record)
+
+def check_record(io, record):
+    index, line_count, count_size, start, end = record
+    is_saved = line_count <= 0 or io.reached("%s#%d" % (SAVED_LINE, line_count))
+    if not is_saved and not (TRUSTS_RECORD_COUNT and io.exists(PATH)):
+        return
+    record_count = decode_integer(io.read_file(PATH, MAGIC_LENGTH, count_size))
+    if index < record_count:
+        io.expect(PATH, start, io.read_file("/.final" + PATH, start, end - start))
+    elif is_saved:
+        fail("%s has %d records, but record %d was saved" % (PATH, record_count, index))

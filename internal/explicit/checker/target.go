@@ -1,0 +1,28 @@
+package checker
+
+import (
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// FilesName is the directory, beside the disks of a target's servers, that receives the recovered files.
+const FilesName = "files"
+
+// ReplayOnTarget returns the target's verdict for request. If it passes, the checker decides, and files is what it sees.
+func ReplayOnTarget(
+	client *protocol.Client, g *persistence.Graph, request protocol.ReplayRequest,
+) (verdict protocol.ReplayResult, files *image.Image, err error) {
+	hasPassed := func(verdict protocol.ReplayResult) bool { return len(verdict.Failures)+len(verdict.Limits) == 0 }
+	if verdict, err = client.Replay(request); err != nil || !hasPassed(verdict) || request.Restart != nil || !g.Trace.HasCheckerProgram() {
+		return verdict, nil, err
+	}
+	recovered, err := client.ReadFiles(request.Set)
+	if err != nil || !hasPassed(recovered.Verdict) {
+		return recovered.Verdict, nil, err
+	}
+	if files, err = image.NewFromFiles(recovered.Files, int64(g.Trace.Servers[0].SectorSize)); err != nil {
+		return verdict, nil, &protocol.TargetError{Message: err.Error()}
+	}
+	return verdict, files, nil
+}

@@ -1,0 +1,174 @@
+package strace
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/disk"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+)
+
+// maxRankCount is the number of processes that can use a parallel file system concurrently.
+const maxRankCount = 256
+
+// historyBuilder collects the calls of each process instead of the events of a disk. The model's
+// clocks then have one element per rank, and count calls.
+type historyBuilder struct {
+	sdktrace.History
+	// root is the path of the traced directory in the history.
+	root string
+	// owners holds the process that each rank stands for, and clocks the clock of its latest call.
+	owners []*process
+	clocks []clock
+	isOpen map[rankFile]bool
+}
+
+type rankFile struct {
+	rank int
+	file *file
+}
+
+// RecordHistory is Record for a program whose one traced directory is on a parallel file system. The paths of
+// the results start with the name of the server. The first is the observed schedule, and the others are possible ones.
+func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, error) {
+	r, calls, _, err := recordCalls(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return r.buildHistory(calls, "/"+options.Servers[0].Name)
+}
+
+func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.History, error) {
+	b := &historyBuilder{root: root, isOpen: map[rankFile]bool{}}
+	b.Setup = []sdktrace.HistoryCall{{Name: "mkdir", Path: root}}
+	for index, event := range r.setup {
+		added := sdktrace.HistoryCall{Name: event.Op.String(), Path: path.Join(root, event.Path), FileID: index, Data: event.Data}
+		switch event.Op {
+		case trace.Mkdir:
+			b.Setup = append(b.Setup, added)
+		case trace.Write:
+			b.Setup = append(b.Setup, sdktrace.HistoryCall{Name: "open", Path: added.Path, FileID: index})
+			fallthrough
+		case trace.Create:
+			b.Setup = append(b.Setup, added, sdktrace.HistoryCall{Name: "close", Path: added.Path, FileID: index})
+		default:
+			return nil, describeUnsupportedCall(event.Op.String(), path.Join(r.roots[0], event.Path))
+		}
+	}
+	r.history = b
+	if _, err := r.applyCalls(calls); err != nil {
+		return nil, err
+	}
+	b.RankCount = max(len(b.owners), 1)
+	return listSchedules(&b.History), nil
+}
+
+func describeUnsupportedCall(name, absolutePath string) error {
+	return fmt.Errorf("%s needs %s, which stripefs does not support; if recovery does not need that file, pass --exclude", absolutePath, name)
+}
+
+// addEvent adds the calls that stand for a disk event on f, or for a mark.
+func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event, site trace.Site) {
+	added := sdktrace.HistoryCall{Name: event.Op.String(), Site: site, Offset: event.Offset, Data: event.Data}
+	switch {
+	case event.Op == trace.Mark:
+		added.Path = event.Name
+	case event.Op == trace.Syncfs:
+		for _, inode := range slices.Sorted(maps.Keys(m.files)) {
+			if filePath, isLinked := m.getPath(m.files[inode]); isLinked {
+				b.addEvent(m, c, m.files[inode], trace.Event{Op: trace.Fsync, Path: filePath}, site)
+			}
+		}
+		return
+	case event.Op == trace.Link || event.Op == trace.Symlink || event.Op == trace.Setxattr:
+		c.setError("%w", describeUnsupportedCall(added.Name, m.getAbsolutePath(f)))
+	case event.Handle != 0:
+		c.setError("%w", describeUnsupportedCall(added.Name+" after its removal", m.getAbsolutePath(f)))
+	case event.Op.IsSync() && m.namespace.GetKind(f.inode) == disk.Directory:
+		added.Name = "fsync_dir"
+	case event.Op.IsSync():
+		added.Name, added.Offset = "fsync", 0
+	case event.Op == trace.Rename:
+		added.NewPath = path.Join(b.root, event.NewPath)
+	}
+	if f != nil {
+		added.Path, added.FileID = path.Join(b.root, event.Path), int(f.inode)
+	}
+	rank, hasRank := b.findRank(c.thread.process)
+	if !hasRank {
+		c.setError("more than %d processes use the directory concurrently", maxRankCount)
+		return
+	}
+	if c.removedFile != nil {
+		added.RemovedID = int(c.removedFile.inode)
+	}
+	if key := (rankFile{rank, f}); !b.isOpen[key] && slices.Contains([]string{"create", "write", "truncate", "fsync"}, added.Name) {
+		if b.isOpen[key] = true; event.Op != trace.Create {
+			b.addCall(rank, sdktrace.HistoryCall{Name: "open", Site: getProgramSite("open", b.owners[rank]), Path: added.Path, FileID: added.FileID})
+		}
+	}
+	b.addCall(rank, added)
+}
+
+// addClose adds the close of a file that p has used.
+func (b *historyBuilder) addClose(m *model, p *process, f *file) {
+	if key := (rankFile{slices.Index(b.owners, p), f}); b.isOpen[key] {
+		delete(b.isOpen, key)
+		filePath, _ := m.getPath(f)
+		b.addCall(key.rank, sdktrace.HistoryCall{
+			Name: "close", Site: getProgramSite("close", p), Path: path.Join(b.root, filePath), FileID: int(f.inode),
+		})
+	}
+}
+
+// findRank returns the rank of p. When all are taken, p continues that of a process that has ended before it.
+func (b *historyBuilder) findRank(p *process) (int, bool) {
+	if rank := slices.Index(b.owners, p); rank >= 0 {
+		return rank, true
+	}
+	if len(b.owners) < maxRankCount {
+		b.owners, b.clocks = append(b.owners, p), append(b.clocks, make(clock, maxRankCount))
+		return len(b.owners) - 1, true
+	}
+	for rank, owner := range b.owners {
+		if owner.threadCount == 0 && p.clock[rank] == b.clocks[rank][rank] {
+			b.owners[rank] = p
+			return rank, true
+		}
+	}
+	return 0, false
+}
+
+func (b *historyBuilder) addCall(rank int, added sdktrace.HistoryCall) {
+	callerClock, known := b.owners[rank].clock, b.clocks[rank]
+	// The latest predecessors come first, because they imply most of the others.
+	for _, number := range slices.Backward(slices.Sorted(slices.Values(callerClock[:len(b.owners)]))) {
+		if number > 0 && number > known[b.Calls[number-1].Rank] {
+			added.Predecessors = append(added.Predecessors, number-1)
+			if other := b.Calls[number-1].Rank; b.clocks[other][other] == number {
+				known.mergeClock(b.clocks[other])
+			}
+		}
+	}
+	added.Rank = rank
+	b.Calls = append(b.Calls, added)
+	callerClock[rank] = len(b.Calls)
+	known.mergeClock(callerClock)
+}
+
+// observeWrites orders what t does next after the changes that decide the bytes of f from start to end.
+// A parallel file system orders nothing else.
+func (f *file) observeWrites(t *thread, start, end int64) {
+	if !slices.ContainsFunc(f.writers, func(writer *process) bool { return writer != t.process }) {
+		return
+	}
+	for _, change := range f.changes {
+		if change.Offset < end && start < change.getEnd() || change.Op == trace.Truncate {
+			t.process.clock.mergeClock(change.clock)
+		}
+	}
+}

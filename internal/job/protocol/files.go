@@ -1,0 +1,83 @@
+package protocol
+
+import (
+	"context"
+	"errors"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/fileview"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// ScriptTargetPath is the target of a trace that has none and whose checker is a script: crashcut itself.
+const ScriptTargetPath = "/proc/self/exe"
+
+// GetTargetPath returns the program that serves the requests of a job.
+func GetTargetPath(ctx context.Context, environment job.Environment, spec job.Spec) (string, error) {
+	if spec.Target.IsZero() {
+		return ScriptTargetPath, nil
+	}
+	return environment.GetBlobPath(ctx, spec.Target)
+}
+
+// FileTarget answers the requests for programs that were traced onto the target's file system.
+type FileTarget interface {
+	RecordHistory(request HistoryRequest) error
+	DescribeFiles(options explore.Options) (fileview.Description, error)
+	ReadFiles(pair persistence.Set) (RecoveredFiles, error)
+}
+
+// HistoryRequest asks for the trace of the calls of an unmodified program.
+type HistoryRequest struct {
+	// Histories holds one schedule per execution.
+	Histories []*trace.History
+	// Disk has the model and the sector size of all servers.
+	Disk trace.Server
+	// Either Checker or the check of Script judges the recovered files.
+	Checker    []byte
+	Script     trace.Workload
+	OutputPath string
+}
+
+// RecoveredFiles is the content of a file system after the recovery of a whole image. Files is valid only if Verdict passes.
+type RecoveredFiles struct {
+	Verdict ReplayResult
+	Files   []image.File
+}
+
+// RecordHistory makes the target write a trace.
+func (c *Client) RecordHistory(request HistoryRequest) error {
+	if c.Version == version2 {
+		return errors.New("the target is from an earlier release, which cannot do that; rebuild it")
+	}
+	_, err := callMethod[bool](c, "RecordHistory", request)
+	return err
+}
+
+// DescribeFiles returns the recovered files of all pairs.
+func (c *Client) DescribeFiles(options explore.Options) (fileview.Description, error) {
+	return callMethod[fileview.Description](c, "DescribeFiles", options)
+}
+
+// ReadFiles returns the recovered files of one pair, by the code that runs in production.
+func (c *Client) ReadFiles(pair persistence.Set) (RecoveredFiles, error) {
+	return callMethod[RecoveredFiles](c, "ReadFiles", pair)
+}
+
+func (r receiver) RecordHistory(request HistoryRequest, reply *Reply[bool]) error {
+	*reply = newReply(true, r.target.RecordHistory(request))
+	return nil
+}
+
+func (r receiver) DescribeFiles(options explore.Options, reply *Reply[fileview.Description]) error {
+	*reply = newReply(r.target.DescribeFiles(options))
+	return nil
+}
+
+func (r receiver) ReadFiles(pair persistence.Set, reply *Reply[RecoveredFiles]) error {
+	*reply = newReply(r.target.ReadFiles(pair))
+	return nil
+}

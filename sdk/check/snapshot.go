@@ -1,0 +1,138 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// The directories in which the check of a traced program finds the files from before and after the uncrashed run.
+const (
+	initialDirectory = "/.initial"
+	finalDirectory   = "/.final"
+)
+
+// NewTracedPhases returns the phases of a check for a traced program, which cannot compute what the program has
+// written. It reads the files that getSnapshot returns below /.initial and /.final: their content by path, and nil for a
+// directory. directoryNames are the names in the root of fileSystem, and any other name there is an error.
+func NewTracedPhases(
+	loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem, directoryNames []string,
+	getSnapshot func(isFinal bool) map[string][]byte,
+) []task.Phase {
+	extended := &snapshotFileSystem{FileSystem: fileSystem, directoryNames: directoryNames}
+	extended.getNodes = sync.OnceValue(func() map[string]*snapshotNode {
+		nodes := map[string]*snapshotNode{initialDirectory: {isDirectory: true}, finalDirectory: {isDirectory: true}}
+		for prefix, snapshot := range map[string]map[string][]byte{initialDirectory: getSnapshot(false), finalDirectory: getSnapshot(true)} {
+			for _, filePath := range slices.Sorted(maps.Keys(snapshot)) {
+				parent := nodes[path.Dir(prefix+filePath)]
+				parent.names = append(parent.names, path.Base(filePath))
+				nodes[prefix+filePath] = &snapshotNode{isDirectory: snapshot[filePath] == nil, content: string(snapshot[filePath])}
+			}
+		}
+		return nodes
+	})
+	c := New(loaded, recorded, extended)
+	c.marks = indexPrintedLines(recorded.Trace)
+	phases := c.GetPhases()
+	for index, phase := range phases {
+		phases[index].Validate = func() error {
+			if name := extended.unknownName.Load(); name != nil {
+				return fmt.Errorf("%s: check uses /%s, but paths start with the name of a traced directory: /%s",
+					loaded.Source.Main, *name, strings.Join(directoryNames, " or /"))
+			}
+			return phase.Validate()
+		}
+	}
+	return phases
+}
+
+// snapshotFileSystem adds the two snapshots to a file system. The handle of their nodes is the path.
+type snapshotFileSystem struct {
+	fsview.FileSystem
+	directoryNames []string
+	getNodes       func() map[string]*snapshotNode
+	unknownName    atomic.Pointer[string]
+}
+
+// snapshotNode implements fsview.FileReader.
+type snapshotNode struct {
+	isDirectory bool
+	names       []string
+	content     string
+}
+
+// findNode returns nil for a node of the crashed file system.
+func (s *snapshotFileSystem) findNode(handle string) *snapshotNode {
+	if !strings.HasPrefix(handle, initialDirectory) && !strings.HasPrefix(handle, finalDirectory) {
+		return nil
+	}
+	return s.getNodes()[handle]
+}
+
+func (s *snapshotFileSystem) LookUpName(context task.Context, directory fsview.Node, name string) (fsview.Node, error) {
+	handle, isRoot := directory.Handle+"/"+name, directory == s.GetRoot()
+	if isRoot {
+		handle = "/" + name
+	}
+	switch node := s.findNode(handle); {
+	case node != nil && node.isDirectory:
+		return fsview.Node{Kind: disk.Directory, Handle: handle}, nil
+	case node != nil:
+		return fsview.Node{Kind: disk.File, Handle: handle}, nil
+	case s.findNode(directory.Handle) != nil:
+		return fsview.Node{}, nil
+	case isRoot && !slices.Contains(s.directoryNames, name):
+		s.unknownName.CompareAndSwap(nil, &name)
+	}
+	return s.FileSystem.LookUpName(context, directory, name)
+}
+
+func (s *snapshotFileSystem) ListNames(context task.Context, directory fsview.Node) ([]string, error) {
+	if node := s.findNode(directory.Handle); node != nil {
+		return slices.Clone(node.names), nil
+	}
+	return s.FileSystem.ListNames(context, directory)
+}
+
+func (s *snapshotFileSystem) SpawnForEachName(context task.Context, phase, keyPrefix string, directory fsview.Node) error {
+	node := s.findNode(directory.Handle)
+	if node == nil {
+		return s.FileSystem.SpawnForEachName(context, phase, keyPrefix, directory)
+	}
+	for _, name := range node.names {
+		context.Spawn(phase, keyPrefix+name)
+	}
+	return nil
+}
+
+func (s *snapshotFileSystem) OpenFile(file fsview.Node) *fsview.File {
+	if node := s.findNode(file.Handle); node != nil {
+		return fsview.NewFile(file.Handle, trace.PageSize, node)
+	}
+	return s.FileSystem.OpenFile(file)
+}
+
+func (n *snapshotNode) GetSize(task.Context) (int64, error) { return int64(len(n.content)), nil }
+
+func (n *snapshotNode) ReadRange(_ task.Context, offset, length int64) (string, error) {
+	rest := n.content[min(offset, int64(len(n.content))):]
+	if length < 0 {
+		return rest, nil
+	}
+	return rest[:min(length, int64(len(rest)))], nil
+}
+
+func (n *snapshotNode) ReadPiece(context task.Context, offset, length int64) (string, error) {
+	piece, err := n.ReadRange(context, offset, length)
+	return piece + strings.Repeat("\x00", int(length)-len(piece)), err
+}

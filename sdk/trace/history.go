@@ -1,0 +1,28 @@
+package trace
+
+// History is what an unmodified program did to the files of one directory, as calls that a target can repeat.
+type History struct {
+	// Setup builds the initial files. Calls are in the order in which they took effect.
+	Setup, Calls []HistoryCall
+	RankCount    int
+	// Description says how the order of Calls differs from the observed one.
+	Description string
+}
+
+// HistoryCall is one call of one process.
+type HistoryCall struct {
+	// Name is create, open, write, truncate, fsync, close, fsync_dir, mkdir, rmdir, rename, unlink or mark.
+	Name string
+	Rank int
+	Site Site
+	// Path is the current path of the operand, or the label of a mark.
+	Path, NewPath string
+	// FileID identifies the operand across renames. RemovedID is that of the file that the call removes or replaces, or 0.
+	FileID, RemovedID int
+	// Offset is the position of write, or the size of truncate.
+	Offset int64
+	// Data is the argument of write, or the output of a mark.
+	Data []byte
+	// Predecessors index the calls of other ranks that the process has waited for, directly or not, since its last call.
+	Predecessors []int
+}
