@@ -22,7 +22,7 @@ func OpenTrace(
 		return nil, err
 	}
 	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract}
-	request.IsOtherBuild = !spec.Target.IsZero() && graph.Trace.Target != spec.Target.String()
+	request.IsOtherBuild = targetPath != ScriptTargetPath && graph.Trace.Target != spec.Target.String()
 	if err := client.openTrace(request, graph); err != nil {
 		client.Close()
 		return nil, err
