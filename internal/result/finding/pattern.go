@@ -15,7 +15,7 @@ const (
 	temporaryFilePattern = "Use a temporary file and rename: write the whole new content under another name, fsync it, " +
 		"rename it to the final name, and sync the directory."
 	commitMarkerPattern = "Write the commit marker last: first write and sync the data that it announces, with its directories, " +
-		"on all ranks; then publish the marker in one step, with a rename or a write within one sector."
+		"on all ranks; then publish the marker in one step, by renaming a synced file or with a write within one sector."
 	severalFilesPattern = "Publish the files together, with one directory rename or one commit marker: write and sync them under new " +
 		"names; then rename their directory, or replace a marker file that names them through a temporary file and rename. " +
 		"The restart must read only what was published."
