@@ -23,7 +23,8 @@ The first unit starts when the job has no other, so it delays no finding and no 
 
 ## Results
 
-`night generate --seed 4711`, not used during development: 35 of the 60 broken workloads get verified fixes, 31 after one trial
+The first run on `night generate --seed 4711`, whose patterns the search was developed on at one small size:
+35 of the 60 broken workloads get verified fixes, 31 after one trial
 and 4 after three. The other 25 need an update pattern, and get one without a trial. With the edits applied, 25 of the 35 pass.
 The other 10 mark no label at all, so their check's `io.reached` is an error once no state fails; the advice says so.
 
