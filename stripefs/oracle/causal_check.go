@@ -127,33 +127,67 @@ func (j causalJudge) checkProof(o *observation, candidates []*update) error {
 		j.holdsInRange("choices", o.index+1, len(j.observations), hasNoChoice) {
 		return nil
 	}
-	numbers := []int{o.index}
-	for _, u := range candidates {
-		numbers = append(numbers, u.callIndex)
-	}
-	if j.holdsForAny(newCausalKey("proof", numbers...), len(candidates), func(j causalJudge, index int) bool {
-		return j.isLiveInLargestSet(o, candidates[index])
-	}) {
+	if j.hasLiveCandidate(o, candidates, largestSet) || j.isSmallestSetSufficient() {
 		return nil
 	}
 	return &task.LimitError{Reason: reasonAmbiguousSurvivors, Source: j.getSource(selectLast(candidates).call)}
 }
 
-func (j causalJudge) isLiveInLargestSet(o *observation, candidate *update) bool {
-	// Each process's first superseder may be durable whenever a later one may.
-	firsts := make([]*update, len(j.processes))
-	for _, u := range o.superseders {
-		if call := j.byIndex[u.callIndex]; call != nil {
-			if first := &firsts[call.process]; (*first == nil || u.callIndex < (*first).callIndex) && o.supersedes(candidate, u) {
-				*first = u
-			}
-		}
+// durableSet names a bound on the durable calls. Either is a proof if it explains all observations.
+type durableSet int
+
+const (
+	smallestSet durableSet = iota
+	largestSet
+)
+
+func (j causalJudge) isDurableIn(set durableSet, u *update) bool {
+	if set == largestSet {
+		return j.mayBeDurable(u)
 	}
-	return j.holdsForAll(newCausalKey("live", o.index, candidate.callIndex), len(firsts)+1, func(j causalJudge, index int) bool {
-		if index == len(firsts) {
-			return j.canAnySurvive([]*update{candidate}, initialUpdate)
+	return u.isInitial() || j.mustBeDurable(u)
+}
+
+// survivesIn reports whether u has started, and all calls before it are in set.
+func (j causalJudge) survivesIn(set durableSet, u *update) bool {
+	if set == largestSet || u.isInitial() {
+		return j.canAnySurvive([]*update{u}, initialUpdate)
+	}
+	return j.holdsForAll(newCausalKey("follows", u.callIndex), len(j.processes)+1, func(j causalJudge, process int) bool {
+		if process == len(j.processes) {
+			return j.context.HasExecutedAny(u.call.Begin)
 		}
-		return firsts[index] == nil || !j.mayBeDurable(firsts[index])
+		count := j.countPredecessors(process, u)
+		return count == 0 || j.mustBeDurable(j.processes[process][count-1].update)
+	})
+}
+
+func (j causalJudge) isSmallestSetSufficient() bool {
+	return j.holdsForAll(newCausalKey("smallest"), len(j.observations)+len(j.objectList), func(j causalJudge, index int) bool {
+		if index >= len(j.observations) {
+			return j.isRacingPathExplained(j.objectList[index-len(j.observations)], smallestSet)
+		}
+		candidates := j.observations[index].listCandidates(j.context)
+		return len(candidates) < 2 || j.hasLiveCandidate(j.observations[index], candidates, smallestSet)
+	})
+}
+
+// hasLiveCandidate reports whether a candidate survives in set, and no call in set supersedes it.
+func (j causalJudge) hasLiveCandidate(o *observation, candidates []*update, set durableSet) bool {
+	numbers := []int{o.index, int(set)}
+	for _, u := range candidates {
+		numbers = append(numbers, u.callIndex)
+	}
+	return j.holdsForAny(newCausalKey("proof", numbers...), len(candidates), func(j causalJudge, index int) bool {
+		candidate := candidates[index]
+		key := newCausalKey("live", o.index, int(set), candidate.callIndex)
+		return j.holdsForAll(key, len(o.superseders)+1, func(j causalJudge, index int) bool {
+			if index == len(o.superseders) {
+				return j.survivesIn(set, candidate)
+			}
+			u := o.superseders[index]
+			return u.isInitial() || !o.supersedes(candidate, u) || o.isCompatible != nil && o.isCompatible(j.context, u) || !j.isDurableIn(set, u)
+		})
 	})
 }
 
@@ -171,15 +205,23 @@ func (j causalJudge) mayBeDurable(u *update) bool {
 // checkRacingPath covers an object whose placement races with those of its directory, so that no single call makes its path
 // durable. Its absence is proved legal if no such placement may be durable, or if a removal can survive.
 func (j causalJudge) checkRacingPath(target *object) error {
-	racing := j.listRacingPlacements(target)
-	if len(racing) == 0 || target.removals.isAlwaysMet || (judge{history: j.history, context: j.context}).isReached(target) {
-		return nil
-	}
-	mayBeDurable := func(j causalJudge, index int) bool { return j.mayBeDurable(racing[index]) }
-	if !j.holdsForAny(newCausalKey("racing", target.index), len(racing), mayBeDurable) || j.canAnySurvive(j.listRemovals(target), initialUpdate) {
+	if j.isRacingPathExplained(target, largestSet) || j.isSmallestSetSufficient() {
 		return nil
 	}
 	return &task.LimitError{Reason: reasonAmbiguousSurvivors, Source: target.source}
+}
+
+func (j causalJudge) isRacingPathExplained(target *object, set durableSet) bool {
+	racing := j.listRacingPlacements(target)
+	if len(racing) == 0 || target.removals.isAlwaysMet || (judge{history: j.history, context: j.context}).isReached(target) {
+		return true
+	}
+	removals := j.listRemovals(target)
+	return !j.holdsForAny(newCausalKey("racing", target.index, int(set)), len(racing), func(j causalJudge, index int) bool {
+		return j.isDurableIn(set, racing[index])
+	}) || j.holdsForAny(newCausalKey("removed", target.index, int(set)), len(removals), func(j causalJudge, index int) bool {
+		return j.survivesIn(set, removals[index])
+	})
 }
 
 func (h *history) listRacingPlacements(target *object) []*update {

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -34,9 +35,10 @@ func findStoredEnd(context task.Context, handle stripefs.Entry, stripe int, offs
 func (h *history) isZeroBeyond(context task.Context, handle stripefs.Entry, storedEnd int64, name string, isInside func(context task.Context, end int64) (bool, error)) (bool, error) {
 	key := encodeKey('z', name+"/"+handle.String(), storedEnd)
 	reader := h.newSectorReader(handle)
-	return context.HoldsForAll(key, int(storedEnd/h.sectorSize), func(context task.Context, index int) (bool, error) {
-		offset := int64(index) * h.sectorSize
-		recovered, err := reader.ReadPiece(context, offset, h.sectorSize)
+	offsets := h.listPieceOffsets(&cmp.Or(reader.file, h.root).content, storedEnd)
+	return context.HoldsForAll(key, len(offsets)-1, func(context task.Context, index int) (bool, error) {
+		offset := offsets[index]
+		recovered, err := reader.ReadPiece(context, offset, offsets[index+1]-offset)
 		length := len(strings.TrimRight(recovered, "\x00"))
 		if length == 0 || err != nil {
 			return err == nil, err

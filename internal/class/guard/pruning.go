@@ -10,9 +10,10 @@ const (
 	// After futileSearchLimit full searches that ruled nothing out, one in futileSearchInterval is decided in full.
 	futileSearchLimit    = 64
 	futileSearchInterval = 61
-	// futileSearchCredit is the number of further full searches that one which rules out a guard pays for.
-	futileSearchCredit = 4
 )
+
+// futileSearchCredits holds the number of further full searches that one pays for if it rules out a small or a large guard.
+var futileSearchCredits = [2]int{4, futileSearchLimit}
 
 // AppendPossible appends the indexes of the guards that the assumptions may permit, given that the
 // guards partition all sets. An index is omitted only on proof, within stepBudget steps each.
@@ -70,13 +71,18 @@ func (s *Solver) solveAlternative(f Guard, stepBudget int, isWide bool) Answer {
 	if isWide && s.hasOmittedClause && !s.hasLargeClause() {
 		return Unknown
 	}
-	futileCount := &s.futileCounts[min(1, s.table.terms[f>>1].size/relaxedSizeLimit)]
+	size := s.table.terms[f>>1].size
+	if size > relaxedSizeLimit && size <= restrictSizeLimit {
+		return s.Solve(f, stepBudget, nil) // Such a guard is the length of a sector or its zeros, which usually is impossible.
+	}
+	sizeClass := min(1, size/restrictSizeLimit)
+	futileCount := &s.futileCounts[sizeClass]
 	if *futileCount++; *futileCount > futileSearchLimit && *futileCount%futileSearchInterval != 0 {
 		return Unknown
 	}
 	answer := s.Solve(f, stepBudget, nil)
 	if answer == Unsatisfiable {
-		*futileCount = max(0, min(*futileCount, futileSearchLimit)-futileSearchCredit)
+		*futileCount = max(0, min(*futileCount, futileSearchLimit)-futileSearchCredits[sizeClass])
 	}
 	return answer
 }

@@ -159,7 +159,7 @@ func (s *Solver) assumeTerm(f Guard, depth int32) bool {
 			return false
 		}
 	}
-	if added := s.cells[first:]; len(added) > relaxedSizeLimit/2 {
+	if added := s.cells[first:]; len(operands) > relaxedSizeLimit/2 {
 		for index := range added {
 			added[index].isLarge = true
 		}
