@@ -3,7 +3,6 @@ package stripefs
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,7 +17,7 @@ import (
 // StartMember therefore accepts only requests that end with its cluster's ID and its own index, and
 // answers any other with an empty message. The client then learns the ID in a handshake:
 //
-//  1. It asks all servers for their status. metadata0 draws the ID when it first starts.
+//  1. It asks all servers for their status. metadata0 stores the ID when it first starts.
 //  2. If the cluster is incomplete, each server durably joins it.
 //  3. metadata0 durably marks the cluster as complete. No server may join it afterwards.
 
@@ -73,7 +72,8 @@ func appendAddressee(message []byte, clusterID string, server int) []byte {
 
 // StartMember is StartServer for a server that clients reach by its address. It refuses the disk of
 // another server, and clients refuse it under a wrong index, in another cluster or on a replaced disk.
-func StartMember(server int, local disk.Disk, model string) (wire.Handler, error) {
+// newClusterID must be unique. It becomes the ID of the cluster if this is the first start of metadata0.
+func StartMember(server int, local disk.Disk, model, newClusterID string) (wire.Handler, error) {
 	stored, err := readMembership(local, server)
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func StartMember(server int, local disk.Disk, model string) (wire.Handler, error
 		return m.handleMessage, nil
 	}
 	if server == 0 {
-		initial.ClusterID = rand.Text()
+		initial.ClusterID = newClusterID
 	}
 	return m.handleMessage, m.storeMembership(initial)
 }

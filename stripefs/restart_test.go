@@ -1,6 +1,7 @@
 package stripefs_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,7 +60,7 @@ func (n handlerNetwork) Exchange(requests []wire.Request) (responses [][]byte, e
 
 func startMembers(t *testing.T, disks []disk.Disk) (network handlerNetwork) {
 	for server, local := range disks {
-		handler, err := stripefs.StartMember(server, local, "posix")
+		handler, err := stripefs.StartMember(server, local, "posix", rand.Text())
 		requireNoError(t, err)
 		network.handlers = append(network.handlers, handler)
 	}
@@ -171,7 +172,7 @@ func TestMisplacedServersAreRefused(t *testing.T) {
 		swapped.handlers[server], swapped.handlers[9] = swapped.handlers[9], swapped.handlers[server]
 		requireError(t, writeFile(swapped), fmt.Sprintf("address %d is that of storage7", server+1))
 
-		_, err := stripefs.StartMember(server, disks[9], "posix")
+		_, err := stripefs.StartMember(server, disks[9], "posix", rand.Text())
 		requireError(t, err, "the directory belongs to storage7")
 		requireError(t, stripefs.Recover(replaceDisk(disks, server, disks[9])), "the directory belongs to storage7")
 	}

@@ -11,6 +11,11 @@ type Call struct {
 	IsWrite bool
 }
 
+// IsSync reports whether the call makes earlier changes durable.
+func (c Call) IsSync() bool {
+	return c.Method == "Fsync" || c.Method == "Fdatasync" || c.Method == "Syncfs"
+}
+
 // Observed is a Disk that reports each call to Observe before it forwards it to Inner.
 type Observed struct {
 	Inner   Disk

@@ -22,15 +22,20 @@ import (
 // StartInProcess starts each server in this process on an empty in-memory disk. It records the same
 // trace as StartProcesses in a fraction of the time.
 func StartInProcess(servers []Server, start func(server int, local disk.Disk) (wire.Handler, error)) ([]Endpoint, error) {
-	empty := &Trace{Servers: servers}
-	for _, server := range servers {
-		empty.Processes = append(empty.Processes, server.Name)
-	}
-	disks, err := buildFinalDisks(empty)
+	disks, err := NewEmptyDisks(servers)
 	if err != nil {
 		return nil, err
 	}
 	return startOnDisks(servers, disks, start)
+}
+
+// NewEmptyDisks returns an empty in-memory disk for each server.
+func NewEmptyDisks(servers []Server) ([]disk.Disk, error) {
+	empty := &Trace{Servers: servers}
+	for _, server := range servers {
+		empty.Processes = append(empty.Processes, server.Name)
+	}
+	return buildFinalDisks(empty)
 }
 
 func startOnDisks(servers []Server, disks []disk.Disk, start func(server int, local disk.Disk) (wire.Handler, error)) ([]Endpoint, error) {

@@ -24,6 +24,8 @@ const (
 	damageNewFile        = "new file damaged"
 	damageSpaceLeak      = "space not reclaimed"
 	damageStartFailed    = "server start failed"
+	damageFirstStart     = "cluster unusable after its first start"
+	damageWrongDisk      = "wrong disk accepted"
 	damageUnusable       = "call failed after a restart"
 
 	damageRestoreFailed     = "restore failed"

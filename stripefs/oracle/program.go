@@ -54,8 +54,10 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 			scriptPhases,
 			[]task.Phase{h.buildNewFilePhase()},
 		),
-		Recover:   stripefs.Recover,
-		Scenarios: slices.Concat(recoveryScenarios, h.buildFileScenarios(), h.buildCheckpointScenarios(directories), scriptScenarios),
+		Recover: stripefs.Recover,
+		Scenarios: slices.Concat(
+			recoveryScenarios, h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories), scriptScenarios,
+		),
 	}, nil
 }
 

@@ -29,6 +29,10 @@ type snapshot struct {
 	calls []trace.Call
 }
 
+func newSnapshot() snapshot {
+	return snapshot{entries: map[string]stripefs.Entry{}, contents: map[string][]byte{}, paths: map[uint64]string{}}
+}
+
 // addDirectory reads a directory and all names below it.
 func (s *snapshot) addDirectory(client *stripefs.Client, directoryPath string, directory stripefs.Entry) error {
 	s.entries[directoryPath], s.paths[uint64(directory.ID)] = directory, directoryPath
@@ -91,13 +95,18 @@ type restartedCluster struct {
 	failedCallSite record.Site
 }
 
-// recordJob starts the servers, and records job on them.
-func (c *restartedCluster) recordJob(job record.Job) (*trace.Trace, error) {
+// wrapDisks returns the disks for the servers.
+func (c *restartedCluster) wrapDisks() []disk.Disk {
 	disks := make([]disk.Disk, len(c.Disks))
 	for server := range disks {
 		disks[server] = errorLoggingDisk{c.Disks[server], c}
 	}
-	return record.RecordRestart(context.Background(), c.trace.Servers, disks, c.startServer, job)
+	return disks
+}
+
+// recordJob starts the servers, and records job on them.
+func (c *restartedCluster) recordJob(job record.Job) (*trace.Trace, error) {
+	return record.RecordRestart(context.Background(), c.trace.Servers, c.wrapDisks(), c.startServer, job)
 }
 
 // recordUse calls prepare once the servers have started, and returns the trace of run with c.calls as its setup.

@@ -9,7 +9,7 @@ const (
 )
 
 // lifecycleMutants pass the first read after recovery, or are bugs in the code that runs after a crash.
-var lifecycleMutants = []Mutant{
+var lifecycleMutants = append([]Mutant{
 	{
 		Name: "restart-reuses-epoch", Description: "a restarted metadata server loads its epoch instead of advancing it",
 		Edits: newEdit(
@@ -165,4 +165,4 @@ var lifecycleMutants = []Mutant{
 		},
 		Workload: lifecycleSteps, Expected: Passed,
 	},
-}
+}, startupMutants...)

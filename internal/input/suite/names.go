@@ -179,8 +179,16 @@ func formatNameSetup(random *rand.Rand, furtherSetup ...string) string {
 		}
 	}
 	setup = append(setup, furtherSetup...)
-	writeFile := []string{"file = io.create(path, **layout)", "io.write(file, 0, io.pattern(label, 5000))", "io.close(file)"}
-	return drawLayout(random) + formatFunction("write_file", "io, path, label", writeFile...) + formatFunction("setup", "io", setup...)
+	return drawLayout(random) + formatWriteFunction(namedFileSize) + formatFunction("setup", "io", setup...)
+}
+
+// namedFileSize covers two pages.
+const namedFileSize = 5000
+
+// formatWriteFunction returns the definition of write_file, which creates a file of size bytes.
+func formatWriteFunction(size int) string {
+	write := fmt.Sprintf("io.write(file, 0, io.pattern(label, %d))", size)
+	return formatFunction("write_file", "io, path, label", "file = io.create(path, **layout)", write, "io.close(file)")
 }
 
 func newNameWorkload(statements []string, random *rand.Rand) Workload {

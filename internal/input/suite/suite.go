@@ -36,6 +36,20 @@ func (w Workload) GetSource() trace.Workload {
 	return trace.Workload{Main: name, Files: map[string][]byte{name: []byte(w.Script)}, Seed: w.Seed}
 }
 
+// formatHeader returns the first line of the script.
+func (w Workload) formatHeader() string {
+	return fmt.Sprintf("# crashcut check --metadata-model %s --storage-model %s --sector-size %d --seed %d\n",
+		w.MetadataModel, w.StorageModel, w.SectorSize, w.Seed)
+}
+
+// ReplaceStorageModel returns w on other storage disks.
+func (w Workload) ReplaceStorageModel(model string) Workload {
+	body := w.Script[len(w.formatHeader()):]
+	w.StorageModel = model
+	w.Script = w.formatHeader() + body
+	return w
+}
+
 // Family is a range of workloads of one kind and of similar cost.
 type Family struct {
 	Name string
@@ -60,8 +74,8 @@ var suites = map[string]func() Suite{
 func listQuickFamilies() []Family {
 	return []Family{
 		repeatOnEveryModel(newDataFamily(1)), repeatOnEveryModel(newNameFamily(1)),
-		repeatOnEveryModel(newDataFamily(2)), newNameFamily(2),
-		newCheckpointFamily(), newLargeFamily(),
+		repeatOnEveryModel(newStartupFamily("startup", 2)), newFirstNameFamily(1), newFirstNameFamily(3), newCheckpointFamily(),
+		repeatOnEveryModel(newDataFamily(2)), newNameFamily(2), newLargeFamily(),
 		repeatOnEveryModel(newDataRaceFamily(1, 1)), newNameRaceFamily(1, 1),
 		newDataFamily(3), newNeutralFamily(),
 		newRandomDataFamily("data-random", 1000), newRandomNameFamily("names-random", 2000),
@@ -71,6 +85,7 @@ func listQuickFamilies() []Family {
 func listFurtherFamilies() []Family {
 	return []Family{
 		repeatOnEveryModel(newNameFamily(2)), repeatOnEveryModel(newDataFamily(3)),
+		repeatOnEveryModel(newStartupFamily("more-startup", 50)), repeatOnEveryModel(newFirstNameFamily(4)),
 		repeatOnEveryModel(newCheckpointFamily()), repeatOnEveryModel(newLargeFamily()),
 		repeatOnEveryModel(newNameRaceFamily(1, 1)), repeatOnEveryModel(newDataRaceFamily(2, 1)),
 		newRandomDataFamily("data-more-random", 100_000), newRandomNameFamily("names-more-random", 200_000),
@@ -107,7 +122,6 @@ func (s Suite) GetWorkload(index int) Workload {
 	workload := s[0].build(buildIndex, random)
 	workload.Disks = cmp.Or(workload.Disks, disks)
 	workload.Name, workload.Seed = fmt.Sprintf("%s-%d", s[0].Name, index-s[0].Start), random.Uint64N(1000)
-	workload.Script = fmt.Sprintf("# crashcut check --metadata-model %s --storage-model %s --sector-size %d --seed %d\n%s",
-		workload.MetadataModel, workload.StorageModel, workload.SectorSize, workload.Seed, workload.Script)
+	workload.Script = workload.formatHeader() + workload.Script
 	return workload
 }

@@ -104,7 +104,9 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	if operator := len(found.Crash.Cut) - 1; found.Crash.Cut[operator] <= second.graph.Order.GetPosition(second.startedEvent) {
 		stage = "during recovery or start-up"
 	}
-	found.Title, found.Crash = "second crash "+stage+": "+found.Title, &crash
+	if found.Crash = &crash; !second.scenario.StartsOnEmptyDisks {
+		found.Title = "second crash " + stage + ": " + found.Title
+	}
 	for index := range found.Orderings {
 		// Event indexes refer to the first trace.
 		found.Orderings[index].First.Event, found.Orderings[index].Second.Event = trace.None, trace.None

@@ -65,7 +65,7 @@ func (c *pathContext) GetDisk(server int) disk.Disk {
 }
 
 func (c *pathContext) logCall(call disk.Call) {
-	if !call.IsWrite && !strings.HasSuffix(call.Method, "sync") {
+	if !call.IsWrite && !call.IsSync() {
 		return
 	}
 	topName, _, _ := strings.Cut(strings.TrimPrefix(call.Path, "/"), "/")

@@ -75,7 +75,14 @@ func (r *Runner) newRestart(crash persistence.Set, disks []disk.Disk, recovery [
 
 // recordRestart recovers disks, which hold the image of crash, and runs scenario. It returns no trace unless both pass.
 func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenario *task.Scenario) (*secondTrace, protocol.ReplayResult) {
-	recovery, result := traceRecovery(disks, r.program.Recover)
+	var recovery []record.DiskCall
+	var result protocol.ReplayResult
+	var err error
+	if !scenario.StartsOnEmptyDisks {
+		recovery, result = traceRecovery(disks, r.program.Recover)
+	} else if disks, err = record.NewEmptyDisks(r.graph.Trace.Servers); err != nil {
+		panic(err) // r.graph has been built for the same servers.
+	}
 	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
 	if hasPassed(result) {
 		result = runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
@@ -98,7 +105,9 @@ func (s *secondTrace) buildGraph() (err error) {
 	if s.scenario.KeepsFirstCut {
 		s.hasExecuted = restart.HasExecuted
 	}
-	s.program = task.Program{Recovery: s.runner.program.Recovery, Recover: s.runner.program.Recover}
+	if !s.scenario.OracleRecovers {
+		s.program = task.Program{Recovery: s.runner.program.Recovery, Recover: s.runner.program.Recover}
+	}
 	if s.program.Oracle, err = s.scenario.BuildOracle(t, restart); err != nil {
 		return fmt.Errorf("oracle of the scenario %q: %w", s.scenario.Name, err)
 	}
@@ -115,9 +124,11 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 
 	crashed, isVolatile := s.runner.builder.Build(s.firstCrash), findVolatileServers(first, s.firstCrash, s.recovery)
 	for server := range t.Servers {
-		if isVolatile[server] {
+		switch {
+		case s.scenario.StartsOnEmptyDisks:
+		case isVolatile[server]:
 			c.copyServerEvents(first, s.firstCrash, int32(server))
-		} else {
+		default:
 			t.Setup = crashed.AppendSetup(t.Setup, server, persistence.ExposesStaleData(t.Servers[server].Model))
 		}
 	}

@@ -11,11 +11,7 @@ import (
 // a higher layer or a restart in a workload that does not show it directly.
 func (w *textWriter) writeSuiteFindings(jobReport report.Report) {
 	getRank := func(finding report.Finding) []int {
-		restartCount := 0
-		if finding.Crash.Restart != nil {
-			restartCount = 1
-		}
-		return []int{task.Layer(finding.Layer).GetIndex(), restartCount, finding.Workload.CallCount}
+		return []int{task.Layer(finding.Layer).GetIndex(), finding.GetRestartCount(), finding.Workload.CallCount}
 	}
 	findings := slices.SortedStableFunc(slices.Values(jobReport.Findings), func(a, b report.Finding) int {
 		return slices.Compare(getRank(a), getRank(b))

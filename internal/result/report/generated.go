@@ -11,6 +11,14 @@ type GeneratedWorkload struct {
 	Trace digest.Hash `json:"trace"`
 }
 
+// GetRestartCount returns the number of restarts that the witness of f needs.
+func (f Finding) GetRestartCount() int {
+	if f.Crash == nil || f.Crash.Restart == nil {
+		return 0
+	}
+	return 1
+}
+
 // ListBlobs returns the blobs that must be kept with the summary.
 func (s Summary) ListBlobs() (hashes []digest.Hash) {
 	for _, text := range s.Artifacts {

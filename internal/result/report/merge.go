@@ -137,7 +137,11 @@ func compareDescriptions(a, b Finding) int {
 	var order int
 	switch {
 	case a.Workload != nil && b.Workload != nil && *a.Workload != *b.Workload:
-		order = cmp.Or(cmp.Compare(a.Workload.CallCount, b.Workload.CallCount), bytes.Compare(a.Workload.Trace[:], b.Workload.Trace[:]))
+		order = cmp.Or(
+			cmp.Compare(a.GetRestartCount(), b.GetRestartCount()),
+			cmp.Compare(a.Workload.CallCount, b.Workload.CallCount),
+			bytes.Compare(a.Workload.Trace[:], b.Workload.Trace[:]),
+		)
 	case a.Crash != nil && b.Crash != nil:
 		order = cmp.Or(
 			cmp.Compare(a.Crash.Execution, b.Crash.Execution),

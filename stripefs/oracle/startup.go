@@ -1,0 +1,174 @@
+package oracle
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+)
+
+// buildStartupScenarios returns the scenarios that start the servers as `stripefs serve` does. They do not
+// depend on a workload's calls, so only a workload without any has them.
+func (h *history) buildStartupScenarios() []task.Scenario {
+	if len(h.trace.Calls) > 0 {
+		return nil
+	}
+	return []task.Scenario{
+		{
+			Name: "first-start", Layer: task.Filesystem, Run: h.recordFirstStart, BuildOracle: h.buildFirstStartOracle,
+			StartsOnEmptyDisks: true, OracleRecovers: true,
+		},
+		h.buildKillScenario("kill", false),
+		h.buildKillScenario("kill-first-start", true),
+		{Name: "wrong-disk", Layer: task.Filesystem, Run: h.checkWrongDisks},
+	}
+}
+
+// serialRank sends one request at a time, in a seeded order. The oracle of the first start reads all disks
+// in one task, so concurrent servers would multiply its runs.
+type serialRank struct {
+	record.Rank
+	random *rand.Rand
+}
+
+func (r serialRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	responses := make([][]byte, len(requests))
+	for _, index := range r.random.Perm(len(requests)) {
+		response, err := r.Rank.Exchange(requests[index : index+1])
+		if err != nil {
+			return nil, err
+		}
+		responses[index] = response[0]
+	}
+	return responses, nil
+}
+
+// recordFirstStart formats the disks and runs the first handshake.
+func (h *history) recordFirstStart(empty task.Restart) (*trace.Trace, error) {
+	return (&restartedCluster{history: h, Restart: empty}).recordMembers(nil, func(rank record.Rank) error {
+		rank = serialRank{rank, rand.New(rand.NewPCG(h.trace.Workload.Seed, 0))}
+		if err := restartServers(rank, getNoCallLimit); err != nil {
+			return err
+		}
+		_, err := stripefs.NewClient(rank).ListPath("/")
+		return attributeError(wrapError(err, damageStartFailed, "/"), stripefs.StartMember)
+	})
+}
+
+// buildFirstStartOracle requires that the cluster can be recovered, started and used, twice.
+func (h *history) buildFirstStartOracle(*trace.Trace, task.Restart) ([]task.Phase, error) {
+	run := func(context task.Context, _ string) error {
+		disks := make([]disk.Disk, stripefs.ServerCount)
+		for server := range disks {
+			disks[server] = context.GetDisk(server)
+		}
+		for _, use := range []func(*stripefs.Client) error{writeProbeFiles, readProbeFiles} {
+			err := stripefs.Recover(disks)
+			if err == nil {
+				err = h.useMembers(disks, clusterID, use)
+			}
+			if err != nil {
+				return newFailure(damageFirstStart, "/", "a usable cluster", fmt.Sprintf("the error %q", err))
+			}
+		}
+		return nil
+	}
+	return []task.Phase{{Name: startPhase, Layer: task.Filesystem, Keys: []string{""}, Run: run}}, nil
+}
+
+// useMembers starts untraced servers on disks, and passes their client to use.
+func (h *history) useMembers(disks []disk.Disk, newClusterID string, use func(*stripefs.Client) error) error {
+	cluster := new(wire.LocalCluster)
+	cluster.StartServer = func(server int) (wire.Handler, error) {
+		return h.startMember(server, disks[server], &serverProcess{Host: cluster}, newClusterID)
+	}
+	return use(stripefs.NewClient(cluster))
+}
+
+var (
+	// probeDirectories are on different metadata servers, and probeContent is on all storage servers.
+	probeDirectories = []string{"/a", "/b"}
+	probeContent     = bytes.Repeat([]byte{0xc0}, stripefs.StorageServerCount*pageSize)
+)
+
+const probePath = "/b/probe"
+
+// writeProbeFiles makes every server store each kind of object.
+func writeProbeFiles(client *stripefs.Client) error {
+	for _, directory := range probeDirectories {
+		if _, err := client.Mkdir(directory); err != nil {
+			return err
+		}
+		created, err := client.Create(directory+"/probe", stripefs.Layout{StripeCount: stripefs.StorageServerCount, StripeSize: pageSize})
+		if err == nil {
+			err = client.Write(created.Entry, probeContent, 0)
+		}
+		if err == nil {
+			err = client.Sync(created.Entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for index, directory := range probeDirectories {
+		if _, err := client.Rename(probeDirectories[1-index]+"/probe", directory+"/probe"); err != nil {
+			return err
+		}
+	}
+	return client.SyncAll()
+}
+
+func readProbeFiles(client *stripefs.Client) error {
+	opened, err := client.Open(probePath)
+	if err != nil {
+		return err
+	}
+	data, err := client.ReadAll(opened.Entry, 0, -1)
+	if err == nil && !bytes.Equal(data, probeContent) {
+		return newFailure(damageDataLost, probePath, "the bytes from before a restart", "different bytes")
+	}
+	return err
+}
+
+// newMemoryDisks returns empty disks. Unless newClusterID is empty, it then writes the probe files to them.
+func (h *history) newMemoryDisks(newClusterID string) ([]disk.Disk, error) {
+	disks, err := record.NewEmptyDisks(h.trace.Servers)
+	if err != nil || newClusterID == "" {
+		return disks, err
+	}
+	return disks, wrapError(h.useMembers(disks, newClusterID, writeProbeFiles), damageUnusable, probePath)
+}
+
+// checkWrongDisks requires that recovery and clients refuse a cluster with an empty disk, that of another
+// cluster or two swapped ones. They would otherwise delete its files, or read zeros.
+func (h *history) checkWrongDisks(task.Restart) (*trace.Trace, error) {
+	for _, server := range []int{0, 1 + int(h.trace.Workload.Seed%(stripefs.ServerCount-1))} {
+		for _, otherID := range []string{"", "OTHER", clusterID} {
+			disks, err := h.newMemoryDisks(clusterID)
+			otherDisks, otherServer := disks, server^1
+			if err == nil && otherID != clusterID {
+				otherServer = server
+				otherDisks, err = h.newMemoryDisks(otherID)
+			}
+			if err != nil {
+				return nil, err
+			}
+			disks[server], otherDisks[otherServer] = otherDisks[otherServer], disks[server]
+			expected := fmt.Sprintf("an error for the disk of %s with the cluster ID %q", stripefs.GetServerName(otherServer), otherID)
+			failure := newFailure(damageWrongDisk, stripefs.GetServerName(server), expected, "none")
+			if stripefs.Recover(disks) == nil {
+				return nil, attributeError(failure, stripefs.Recover)
+			}
+			if h.useMembers(disks, "NEW", (*stripefs.Client).SyncAll) == nil {
+				return nil, attributeError(failure, stripefs.StartMember)
+			}
+		}
+	}
+	return new(trace.Trace), nil
+}

@@ -1,0 +1,3 @@
+# A workload without calls evaluates the start of the servers.
+def run(io, rank):
+    pass
