@@ -16,8 +16,8 @@ import (
 	"lakemoor.example/crashcut/internal/result/witness"
 )
 
-// minimumExploredPercent is the share of a night's jobs that must have no unexplorable state.
-const minimumExploredPercent = 96
+// minimumCountedPercent is the share of a night's jobs that must stay within the tally budget.
+const minimumCountedPercent = 99
 
 // Verification is the result of comparing a night's reports with its manifest.
 type Verification struct {
@@ -59,8 +59,8 @@ func Verify(manifest Manifest, reports []report.Report) Verification {
 			result.addViolation("%s: %v", workload.Name, err)
 		}
 	}
-	if count := len(result.Unexplorable); count*100 > result.JobCount*(100-minimumExploredPercent) {
-		result.addViolation("%d of %d jobs have unexplorable states; at most %d%% may", count, result.JobCount, 100-minimumExploredPercent)
+	if count := len(result.Unexplorable); count*100 > result.JobCount*(100-minimumCountedPercent) {
+		result.addViolation("%d of %d jobs have unexplorable states; at most %d%% may", count, result.JobCount, 100-minimumCountedPercent)
 	}
 	return result
 }
@@ -94,6 +94,10 @@ func verifyReport(workload Workload, jobReport report.Report) error {
 		return fmt.Errorf("the workload is correct, but has the finding %q", jobReport.Findings[0].Title)
 	case workload.Expected == Broken && states.Failed.IsZero():
 		return errors.New("the workload is broken, but no state failed")
+	case slices.ContainsFunc(jobReport.Unexplorable, report.Unexplorable.MayHideFindings):
+		return errors.New("some states were not explored")
+	case !unexplorable.IsZero() && len(jobReport.Findings) == 0:
+		return errors.New("a job without a finding exceeded the tally budget")
 	case lowerLayer >= 0:
 		return fmt.Errorf("the bug is in the application, but the finding %s is in the layer %s", jobReport.Findings[lowerLayer].ID, jobReport.Findings[lowerLayer].Layer)
 	}

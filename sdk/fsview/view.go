@@ -170,7 +170,9 @@ func (v View) readFile(name string, offset, length int64) (string, error) {
 	}
 	data, err := file.ReadRange(v.Context, offset, length)
 	if err != nil || !IsConcatenation(data, pieces) {
-		return "", NewWrongReadFailure(name, offset, end-offset)
+		failure := NewWrongReadFailure(name, offset, end-offset)
+		failure.IsSampled = true
+		return "", failure
 	}
 	return data, nil
 }

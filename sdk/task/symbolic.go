@@ -50,6 +50,8 @@ type Symbolic interface {
 	Or(operands ...Condition) Condition
 	// Unite is an Or that takes longer, and returns a smaller formula where neighboring operands merge.
 	Unite(operands ...Condition) Condition
+	// RelaxCondition returns condition without the conjuncts that need a search.
+	RelaxCondition(condition Condition) Condition
 
 	// ListCases, ListElementCases and ListThresholds share their caches with Queries.Evaluate,
 	// Queries.EvaluateElement and Queries.IsAtLeast.

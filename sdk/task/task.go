@@ -149,6 +149,8 @@ type Failure struct {
 	// names it instead of the calls before the crash: with IsSiteTentative, only if no operation must be lost.
 	Site            trace.Site
 	IsSiteTentative bool
+	// IsSampled means that the classes test for this damage in only some of the states where a whole image shows it.
+	IsSampled bool
 }
 
 func (f *Failure) Error() string { return f.Message }

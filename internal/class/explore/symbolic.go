@@ -68,6 +68,19 @@ func (r *symbolicRun) Unite(operands ...task.Condition) task.Condition {
 	return task.Condition(r.x.table.UnionAll(viewGuards(operands)))
 }
 
+func (r *symbolicRun) RelaxCondition(condition task.Condition) task.Condition {
+	if _, _, isLiteral := r.x.table.GetLiteral(guard.Guard(condition)); isLiteral {
+		return condition
+	}
+	var relaxed []task.Condition
+	if operands, isDisjunction := r.x.table.GetOperands(guard.Guard(condition)); !isDisjunction {
+		for _, operand := range operands {
+			relaxed = append(relaxed, r.RelaxCondition(task.Condition(operand)))
+		}
+	}
+	return r.And(relaxed...)
+}
+
 func (r *symbolicRun) listCases(variable *textVariable) (cases []task.Case, failed task.Condition) {
 	failed = task.Never
 	for result, condition := range variable.VisitCases {

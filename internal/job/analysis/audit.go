@@ -131,13 +131,18 @@ func (u *classUnit) auditExplanation(
 	for _, s := range slices.Concat(samples, boundarySamples) {
 		switch fails, isExplored := explanation.PredictVerdict(s.Pair); {
 		case !isExplored || isEntryPointFaulty:
-		case !fails && len(s.Verdict.Failures) > 0:
+		case !fails && len(s.Verdict.Failures) > 0 && !u.isReportedSample(s.Verdict.Failures[0]):
 			return u.describeDisagreement(s.Pair, "passes", s.Verdict)
 		case fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) == 0:
 			return u.describeDisagreement(s.Pair, fmt.Sprintf("fails with %q", getMessage(s.Pair)), s.Verdict)
 		}
 	}
 	return disagreement
+}
+
+// isReportedSample reports whether failure is one that the classes only sample, and a finding has its damage.
+func (u *classUnit) isReportedSample(failure task.Failure) bool {
+	return failure.IsSampled && slices.ContainsFunc(u.summary.Findings, func(found report.Finding) bool { return found.Damage == failure.Damage })
 }
 
 // findFailure returns the failure that best confirms expected, or nil if none is in its layer.

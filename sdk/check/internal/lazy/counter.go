@@ -1,6 +1,9 @@
 package lazy
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // sequentialCounter counts the true conditions in each prefix of a list.
 type sequentialCounter struct {
@@ -108,4 +111,95 @@ func (e *evaluator) testAtLeastInFlow(n number, threshold int64) condition {
 		}
 	}
 	return n.testAtLeast(threshold)
+}
+
+// encodeCounter returns c as a number if its cases are at least three integers that differ by multiples of step, as
+// those of a variable that counts. Otherwise it returns nil.
+func (e *evaluator) encodeCounter(c *choice, step int64) *number {
+	if c.encoded != nil || len(c.cases) < 3 {
+		return c.encoded
+	}
+	type integerCase struct {
+		integer   int64
+		condition condition
+	}
+	var cases []integerCase
+	for _, current := range c.cases {
+		integer, isInteger := asInteger(current.value)
+		if !isInteger {
+			return nil
+		}
+		cases = append(cases, integerCase{integer, current.condition})
+	}
+	slices.SortFunc(cases, func(a, b integerCase) int { return cmp.Compare(a.integer, b.integer) })
+	var values []int64
+	var conditions []condition
+	for index, current := range cases {
+		if index > 0 && (current.integer-values[index-1])%step != 0 {
+			return nil
+		}
+		values, conditions = append(values, current.integer), append(conditions, current.condition)
+	}
+	c.encoded = new(newNumber(values, func(index int) condition { return e.Unite(conditions[index:]...) }))
+	c.encoded.source.exact, c.encoded.source.isCounter = conditions, true
+	return c.encoded
+}
+
+// mergeCounters merges cases into one number if they are integers and one is a counter. A choice of numbers
+// would double with each conditional increment. Otherwise it returns nil.
+func (e *evaluator) mergeCounters(cases []guarded) value {
+	if !slices.ContainsFunc(cases, func(current guarded) bool {
+		n, isNumber := current.value.(*number)
+		return isNumber && n.source.isCounter
+	}) {
+		return nil
+	}
+	var numbers []number
+	var conditions []condition
+	for _, outer := range cases {
+		if selected, isChoice := outer.value.(*choice); isChoice && selected.encoded != nil {
+			outer.value = selected.encoded
+		}
+		for _, inner := range listCases(outer.value) {
+			n, isNumber := asNumber(inner.value)
+			if !isNumber {
+				return nil
+			}
+			numbers, conditions = append(numbers, n), append(conditions, e.And(outer.condition, inner.condition))
+		}
+	}
+	// A number that no other is below needs no condition, which keeps the conditions of a count monotone.
+	lowest := slices.IndexFunc(numbers, func(candidate number) bool {
+		return !slices.ContainsFunc(numbers, func(other number) bool { return !other.isIncrementOf(candidate) })
+	})
+	var values []int64
+	for _, n := range numbers {
+		values = append(values, n.listValues()...)
+	}
+	e.chargeWork(4 * len(values))
+	values = uniteValues(values)
+	merged := newNumber(values, func(index int) condition {
+		e.work += int64(forkWork * len(numbers))
+		disjuncts := make([]condition, len(numbers))
+		for position, n := range numbers {
+			disjuncts[position] = e.And(conditions[position], n.testAtLeast(values[index]))
+		}
+		return e.Unite(disjuncts...)
+	})
+	merged.source.isCounter = true
+	if lowest >= 0 {
+		conditions[lowest], merged.source.lowerBound = always, &numbers[lowest]
+	}
+	return &merged
+}
+
+// isIncrementOf reports whether n is known to result from base by additions that are not negative.
+func (n number) isIncrementOf(base number) bool {
+	for n.source != base.source {
+		if n.source == nil || n.source.lowerBound == nil || n.maximum-n.offset < n.source.lowerBound.maximum {
+			return false
+		}
+		n = n.source.lowerBound.addConstant(n.offset)
+	}
+	return n.offset >= base.offset && n.minimum >= base.minimum && n.maximum >= base.maximum
 }

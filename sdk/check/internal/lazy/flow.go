@@ -58,6 +58,8 @@ type flowState struct {
 	// independentDepths lists, in ascending order, the conditions in path which only say that earlier iterations of
 	// an enclosing loop have not failed.
 	independentDepths []int
+	// relaxed holds the relaxed form of each of those, and solverPath is the storage of getSolverPath.
+	relaxed, solverPath []condition
 	// isKnown holds conditions that path is known to imply. facts lists them with the depths of path that do.
 	isKnown map[condition]bool
 	facts   []suffix
@@ -96,7 +98,17 @@ func (e *evaluator) restoreMark(mark flowMark) {
 // endIndependence removes the elements of independentDepths from depth on.
 func (e *evaluator) endIndependence(depth int) {
 	count, _ := slices.BinarySearch(e.independentDepths, depth)
-	e.independentDepths = e.independentDepths[:count]
+	e.independentDepths, e.relaxed = e.independentDepths[:count], e.relaxed[:count]
+}
+
+// getSolverPath returns a path that includes the flow, valid until the next call. It spares the solver from
+// satisfying the conditions of all earlier iterations in each search.
+func (e *evaluator) getSolverPath() []condition {
+	e.solverPath = append(e.solverPath[:0], e.path.conditions...)
+	for index, depth := range e.independentDepths {
+		e.solverPath[depth] = e.relaxed[index]
+	}
+	return e.solverPath
 }
 
 // getWidePath returns the path of a failure or a spawn. It adds states that have failed anyway, which
@@ -192,7 +204,7 @@ func (e *evaluator) listPossible(partition []condition) []int32 {
 }
 
 func (e *evaluator) solvePartition(partition []condition) []int32 {
-	possible := e.FilterPossible(e.path.conditions, partition)
+	possible := e.FilterPossible(e.getSolverPath(), partition)
 	switch {
 	case len(possible) == 0:
 		panic(endOfFlow{}) // An earlier search ran out of steps before it found that the path is empty.
@@ -275,7 +287,7 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 		if ordinal == 1 && len(possible) == 2 {
 			part = part.Not()
 		} else {
-			part = e.ReduceCondition(e.path.conditions, partition[index])
+			part = e.ReduceCondition(e.getSolverPath(), partition[index])
 		}
 		outer := e.getMark()
 		frame.locals, frame.ownsLocals, e.position, e.lastPath, e.stepCount = locals, false, position, lastPath, stepCount

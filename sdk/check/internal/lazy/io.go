@@ -137,6 +137,7 @@ func (e *evaluator) loadCell(sectors *fsview.File, index int64) *cell {
 	if len(cases) == 0 {
 		cases = []task.Case{{Condition: always, Value: string(make([]byte, sectors.SectorSize))}}
 	}
+	e.workLimit += int64(len(cases)-1) * workPerVariant
 	loaded := &cell{failed: failed, variants: make([]string, len(cases)), conditions: make([]condition, len(cases))}
 	for variant, current := range cases {
 		loaded.variants[variant], loaded.conditions[variant] = current.Value, current.Condition

@@ -113,7 +113,7 @@ func (e *evaluator) runIteration(exit *junction, body func() value) value {
 	if result := body(); result == nil || len(e.path.conditions) == mark.pathDepth || e.selectSample != nil {
 		return result
 	}
-	path := e.ReduceCondition(e.path.conditions[:mark.pathDepth], e.path.conjoinFrom(e, mark.pathDepth))
+	path := e.ReduceCondition(e.getSolverPath()[:mark.pathDepth], e.path.conjoinFrom(e, mark.pathDepth))
 	jumpCount := e.waitingCount - mark.waitingCount
 	var merged [len(targets)]*arrival
 	for index, target := range targets {
@@ -135,7 +135,7 @@ func (e *evaluator) runIteration(exit *junction, body func() value) value {
 	}
 	if jumpCount == 0 && len(e.result.Abandoned) == abandonedCount {
 		e.mergeFailures(failureCount, path.Not())
-		e.independentDepths = append(e.independentDepths, mark.pathDepth)
+		e.independentDepths, e.relaxed = append(e.independentDepths, mark.pathDepth), append(e.relaxed, e.RelaxCondition(path))
 	}
 	e.path.pushCondition(path)
 	for index := len(e.facts) - 1; index >= 0 && e.facts[index].start > mark.pathDepth; index-- {

@@ -1,7 +1,6 @@
 package lazy
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -21,6 +20,9 @@ type orderEncoding struct {
 	exact []condition
 	// counted is set if the integer is the number of its conditions that hold.
 	counted *unionTree
+	// isCounter marks a variable that is incremented under conditions. lowerBound is nil or a number that never exceeds it.
+	isCounter  bool
+	lowerBound *number
 }
 
 func (o *orderEncoding) testAtLeast(threshold int64) condition {
@@ -225,74 +227,4 @@ func (e *evaluator) mapNumber(n number, function func(int64) int64) number {
 		}
 	}
 	return newNumber(results, func(index int) condition { return n.testAtLeast(thresholds[index]) })
-}
-
-// encodeCounter returns c as a number if its cases are at least three integers at the distance step, as
-// those of a variable that counts. Otherwise it returns nil.
-func (e *evaluator) encodeCounter(c *choice, step int64) *number {
-	if c.encoded != nil || len(c.cases) < 3 {
-		return c.encoded
-	}
-	type integerCase struct {
-		integer   int64
-		condition condition
-	}
-	var cases []integerCase
-	for _, current := range c.cases {
-		integer, isInteger := asInteger(current.value)
-		if !isInteger {
-			return nil
-		}
-		cases = append(cases, integerCase{integer, current.condition})
-	}
-	slices.SortFunc(cases, func(a, b integerCase) int { return cmp.Compare(a.integer, b.integer) })
-	var values []int64
-	var conditions []condition
-	for index, current := range cases {
-		if index > 0 && current.integer-values[index-1] != max(step, -step) {
-			return nil
-		}
-		values, conditions = append(values, current.integer), append(conditions, current.condition)
-	}
-	c.encoded = new(newNumber(values, func(index int) condition { return e.Unite(conditions[index:]...) }))
-	c.encoded.source.exact = conditions
-	return c.encoded
-}
-
-// mergeShiftedNumbers merges cases into one number if they differ from one number by constants, as a counter
-// does after a conditional increment. Otherwise it returns nil.
-func (e *evaluator) mergeShiftedNumbers(cases []guarded) value {
-	var numbers []number
-	for _, current := range cases {
-		n, _ := current.value.(*number)
-		if selected, isChoice := current.value.(*choice); isChoice {
-			n = selected.encoded
-		}
-		if n == nil || len(numbers) > 0 && n.addConstant(numbers[0].offset-n.offset) != numbers[0] {
-			return nil
-		}
-		numbers = append(numbers, *n)
-	}
-	lowest := slices.MinFunc(numbers, func(a, b number) int { return cmp.Compare(a.offset, b.offset) })
-	values, conditions := lowest.listValues(), listConditions(cases)
-	for _, n := range numbers {
-		if n != lowest {
-			values = append(values, n.listValues()...)
-		}
-	}
-	if len(values) == lowest.countValues() {
-		return cases[0].value
-	}
-	e.chargeWork(len(values))
-	values = uniteValues(values)
-	return newNumber(values, func(index int) condition {
-		e.work += forkWork
-		disjuncts := []condition{lowest.testAtLeast(values[index])}
-		for position, n := range numbers {
-			if n != lowest {
-				disjuncts = append(disjuncts, e.And(conditions[position], n.testAtLeast(values[index])))
-			}
-		}
-		return e.Unite(disjuncts...)
-	}).toValue()
 }

@@ -148,12 +148,12 @@ func (e *evaluator) resolveMerge(v value) value {
 
 // mergeCases returns the value that is each of cases under its condition. It uses no fact of the flow.
 func (e *evaluator) mergeCases(cases []guarded) value {
-	if shifted := e.mergeShiftedNumbers(cases); shifted != nil {
-		return shifted
-	}
 	outer := e.groupCases(cases)
 	if len(outer) == 1 {
 		return outer[0].value
+	}
+	if counter := e.mergeCounters(outer); counter != nil {
+		return counter
 	}
 	flat := make([]guarded, 0, len(outer))
 	for _, current := range outer {
