@@ -128,15 +128,14 @@ func NewReplayPhase(name string, logs []Log, applyRecord func(context task.Conte
 			return err
 		}
 		log, batchSize, recordCount := logs[logIndex], getBatchSize(context, round), 0
-		end, err := scanBatch(context, OpenDiskFile(context, log.Server, log.Path), offset, batchSize, func(payload []byte) error {
-			if recordCount++; recordCount == batchSize {
-				hash = xxh3.Hash(payload)
+		_, err := scanBatch(context, OpenDiskFile(context, log.Server, log.Path), offset, batchSize, func(payload []byte) error {
+			// The spawn comes first, so that the decisions of applyRecord do not enter the condition of every later task.
+			recordCount, offset = recordCount+1, offset+int64(getRecordLength(len(payload)))
+			if recordCount == batchSize {
+				context.Spawn(name, fmt.Sprintf(keyFormat, logIndex, round+1, offset, xxh3.Hash(payload)))
 			}
 			return applyRecord(context, log, payload)
 		})
-		if err == nil && recordCount == batchSize {
-			context.Spawn(name, fmt.Sprintf(keyFormat, logIndex, round+1, end, hash))
-		}
 		return err
 	}}
 	for index := range logs {
