@@ -44,6 +44,9 @@ const shuffleFactor = 1_000_000_007
 // widely and have equal disks, so that they can share the representatives of their restarts.
 func (f *Family) locateWorkload(index int) (buildIndex int, disks Disks) {
 	count, disks := f.Count, drawDisks(rand.New(rand.NewPCG(uint64(f.Start), uint64(index/f.RangeLength))))
+	if len(f.metadataModels) > 0 {
+		disks.MetadataModel = f.metadataModels[index/f.RangeLength%len(f.metadataModels)]
+	}
 	if models := persistence.GetModelNames(); f.isOnEveryModel {
 		count /= len(models)
 		disks.MetadataModel, disks.StorageModel = models[index/count], models[index/count]

@@ -59,6 +59,8 @@ type Family struct {
 	RangeLength int
 	// isOnEveryModel is whether the family has the workloads of build once per model.
 	isOnEveryModel bool
+	// metadataModels, unless empty, are the models of the metadata servers in successive ranges.
+	metadataModels []string
 	// build returns a workload without its name and seed, and perhaps without disks. random depends only on its index in the suite.
 	build func(index int, random *rand.Rand) Workload
 }
@@ -78,7 +80,8 @@ func listQuickFamilies() []Family {
 		repeatOnEveryModel(newDataFamily(2)), newNameFamily(2), newLargeFamily(),
 		repeatOnEveryModel(newDataRaceFamily(1, 1)), newNameRaceFamily(1, 1),
 		newDataFamily(3), newNeutralFamily(),
-		newRandomDataFamily("data-random", 1000), newRandomNameFamily("names-random", 2000),
+		newRandomDataFamily("data-random", 1000), newRandomNameFamily("names-random", 1200),
+		newChainFamily("names-chain", 3000), newLoopFamily("names-loop", 600), newLayoutFamily(),
 	}
 }
 
@@ -89,6 +92,7 @@ func listFurtherFamilies() []Family {
 		repeatOnEveryModel(newCheckpointFamily()), repeatOnEveryModel(newLargeFamily()),
 		repeatOnEveryModel(newNameRaceFamily(1, 1)), repeatOnEveryModel(newDataRaceFamily(2, 1)),
 		newRandomDataFamily("data-more-random", 100_000), newRandomNameFamily("names-more-random", 200_000),
+		newChainFamily("names-more-chain", 200_000), newLoopFamily("names-more-loop", 20_000), repeatOnEveryModel(newLayoutFamily()),
 		newDataRaceFamily(2, 2), newNameRaceFamily(2, 1),
 		repeatOnEveryModel(newNameFamily(3)), repeatOnEveryModel(newDataFamily(4)),
 	}
