@@ -33,6 +33,9 @@ func (j judge) checkDirectory(directory *checkpointDirectory) error {
 		return err
 	}
 	step, err := j.checkAge(directory, latest)
+	if err != nil && j.hasIntactLaterStep(directory, latest) {
+		return attributeError(err, checkpoint.FindLatest)
+	}
 	if err != nil {
 		return err
 	}
@@ -47,6 +50,22 @@ func (j judge) checkDirectory(directory *checkpointDirectory) error {
 		return nil
 	}
 	return j.checkRetention(directory, step)
+}
+
+// hasIntactLaterStep reports whether the library lists a step after latest whose bytes are all stored.
+func (j judge) hasIntactLaterStep(directory *checkpointDirectory, latest *checkpoint.Step) bool {
+	listed, _ := checkpoint.ListSteps(stripefs.NewLocalClient(j.context), directory.path)
+	return slices.ContainsFunc(listed, func(found checkpoint.Step) bool {
+		if latest != nil && found.Number <= latest.Number {
+			return false
+		}
+		step, err := j.findStartedStep(directory, &found)
+		isIntact := err == nil && !step.isPending
+		for rank := 0; isIntact && rank < len(step.ranks); rank++ {
+			isIntact = step.ranks[rank].isVerbatim && j.checkListedStep(directory.path, &found, step, rank) == nil
+		}
+		return isIntact
+	})
 }
 
 // findStartedStep returns the calls that saved a step which the library has returned.

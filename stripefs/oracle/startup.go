@@ -61,25 +61,35 @@ func (h *history) recordFirstStart(empty task.Restart) (*trace.Trace, error) {
 	})
 }
 
-// buildFirstStartOracle requires that the cluster can be recovered, started and used, twice.
 func (h *history) buildFirstStartOracle(*trace.Trace, task.Restart) ([]task.Phase, error) {
+	// Other scenarios name the cause of a failure that needs neither an interrupted start nor a handshake.
+	disks, err := h.newMemoryDisks("")
+	newClient := func() *stripefs.Client { return stripefs.NewClient(h.newLocalRank(task.Restart{Disks: disks})) }
+	if err != nil || writeProbeFiles(newClient()) != nil || stripefs.Recover(disks) != nil || readProbeFiles(newClient()) != nil {
+		return nil, err
+	}
 	run := func(context task.Context, _ string) error {
 		disks := make([]disk.Disk, stripefs.ServerCount)
 		for server := range disks {
 			disks[server] = context.GetDisk(server)
 		}
-		for _, use := range []func(*stripefs.Client) error{writeProbeFiles, readProbeFiles} {
-			err := stripefs.Recover(disks)
-			if err == nil {
-				err = h.useMembers(disks, clusterID, use)
-			}
-			if err != nil {
-				return newFailure(damageFirstStart, "/", "a usable cluster", fmt.Sprintf("the error %q", err))
-			}
-		}
-		return nil
+		return h.checkMembersUsable(disks)
 	}
 	return []task.Phase{{Name: startPhase, Layer: task.Filesystem, Keys: []string{""}, Run: run}}, nil
+}
+
+// checkMembersUsable requires that a cluster can be recovered, started and used, twice.
+func (h *history) checkMembersUsable(disks []disk.Disk) error {
+	for _, use := range []func(*stripefs.Client) error{writeProbeFiles, readProbeFiles} {
+		err := stripefs.Recover(disks)
+		if err == nil {
+			err = h.useMembers(disks, clusterID, use)
+		}
+		if err != nil {
+			return newFailure(damageFirstStart, "/", "a usable cluster", fmt.Sprintf("the error %q", err))
+		}
+	}
+	return nil
 }
 
 // useMembers starts untraced servers on disks, and passes their client to use.

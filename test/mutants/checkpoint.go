@@ -83,6 +83,6 @@ var checkpointMutants = []Mutant{
 		Name:        "restore-takes-oldest-step",
 		Description: "restore reads the first step of the manifest",
 		Edits:       []overlay.Edit{{File: "checkpoint/restore.go", Old: `&steps[len(steps)-1]`, New: `&steps[0]`}},
-		Expected:    CheckpointFinding, Ordering: `atomicity checkpoint \S+`,
+		Expected:    CheckpointFinding, Title: `checkpoint lost in checkpoint.FindLatest`,
 	},
 }

@@ -67,7 +67,7 @@ var lifecycleMutants = append([]Mutant{
 	{
 		Name: "recovery-keeps-cut-page", Description: "recovery trims a chunk without zeroing the rest of its page",
 		Edits: newEdit("stripefs/restart.go", "Recover", `zeroingDisk{local}`, `local`), Model: "btrfs", CrashedServer: "storage4",
-		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `(foreign data|durable data lost) .*`,
+		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `(foreign data|durable data lost) in stripefs.repairChunk`,
 	},
 	{
 		Name: "intent-removed-first", Description: "recovery removes an intent before the old name",
@@ -143,7 +143,8 @@ var lifecycleMutants = append([]Mutant{
 			`if err == nil &&`,
 			`if entry.Kind == disk.Directory { return nil }; if err == nil &&`,
 		),
-		Workload: lifecycleSteps, Expected: CheckpointFinding, Ordering: `durability mkdir/\w+ checkpoint`,
+		Workload: lifecycleSteps, Expected: CheckpointFinding,
+		Title: `checkpoint lost if mkdir is lost after checkpoint returned \(checkpoint.saver.makeDurablePath\)`,
 	},
 	{
 		Name: "restore-rejects-temporary", Description: "Restore takes a temporary manifest for a Save in progress",
@@ -165,4 +166,4 @@ var lifecycleMutants = append([]Mutant{
 		},
 		Workload: lifecycleSteps, Expected: Passed,
 	},
-}, startupMutants...)
+}, append(startupMutants, sequenceMutants...)...)

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -95,9 +96,35 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 	return second, found
 }
 
+// attributeToRecovery names the recovery's change to the file of the cause, if the scenario passes on disks
+// that read the same but have no history. The calls of the scenario then only expose what that change has left.
+func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding) {
+	first := found.Orderings[0].First
+	index := slices.IndexFunc(second.recovery, func(call record.DiskCall) bool {
+		return !call.Event.Op.IsSync() && call.Event.Path == first.DiskPath && s.graph.Trace.Servers[call.Event.Process].Name == first.Server
+	})
+	if index < 0 || first.Event <= second.startedEvent {
+		return
+	}
+	other, _ := s.recordRestart(second.firstCrash, s.builder.Build(second.firstCrash).GetDisks(), second.scenario)
+	if other == nil {
+		return
+	}
+	other.recovered = s.builder.Build(second.firstCrash)
+	if traceRecovery(other.recovered.GetDisks(), s.program.Recover); other.buildGraph() != nil {
+		return
+	}
+	if category, _, err := other.findFailure(); err == nil && category.Finding == nil && category.Limit == nil {
+		change := second.recovery[index]
+		finding.AttributeToSite(found, task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Site: change.Site})
+		found.Fix += fmt.Sprintf(" Its %s of %s leaves content that a later crash exposes.", change.Event.Op, change.Event.Path)
+	}
+}
+
 // addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
 func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
 	second, found = s.shrinkFirstCrash(second, found)
+	s.attributeToRecovery(second, &found)
 	crash := s.graph.EncodeCrash(second.firstCrash)
 	crash.Restart = &report.Restart{Scenario: second.scenario.Name, Crash: found.Crash, TraceDigest: second.getDigest()}
 	stage := "after a restart"

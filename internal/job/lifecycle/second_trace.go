@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -32,6 +33,8 @@ type secondTrace struct {
 	recovery   []record.DiskCall
 	// recorded is the result of scenario.Run.
 	recorded *trace.Trace
+	// recovered, unless nil, is the image after the recovery. It then replaces the first crash and the recovery.
+	recovered *image.Image
 
 	// buildGraph sets the remaining fields.
 	graph   *persistence.Graph
@@ -123,6 +126,10 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 	t.Processes = append(t.Processes, operatorName)
 
 	crashed, isVolatile := s.runner.builder.Build(s.firstCrash), findVolatileServers(first, s.firstCrash, s.recovery)
+	recovery := s.recovery
+	if s.recovered != nil {
+		crashed, recovery, isVolatile = s.recovered, nil, make([]bool, len(t.Servers))
+	}
 	for server := range t.Servers {
 		switch {
 		case s.scenario.StartsOnEmptyDisks:
@@ -135,7 +142,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 	recoverSite := record.GetFunctionSite(s.runner.program.Recover)
 	s.beginEvent = c.addMark(beginLabel, recoverSite)
 	active := c.operator
-	for _, call := range s.recovery {
+	for _, call := range recovery {
 		c.addMessage(active, call.Event.Process)
 		active = call.Event.Process
 		c.addDiskCall(call.Event, call.Site)

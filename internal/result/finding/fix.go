@@ -74,6 +74,9 @@ func formatSyncFix(o ordering) string {
 		return fmt.Sprintf("Wait for %s to return before %s.", first, deadline)
 	}
 	if o.layer == task.Checkpoint && o.first.call != nil && o.first.call.Parent == trace.None {
+		if o.librarySource != "" {
+			sync += fmt.Sprintf(" in %s (%s),", o.libraryFunction, o.librarySource)
+		}
 		return fmt.Sprintf("Make the checkpoint library call %s before %s. It must not rely on the program to sync %s.", sync, deadline, first)
 	}
 	fix := fmt.Sprintf("Call %s after %s and before %s.", sync, first, deadline)

@@ -30,6 +30,9 @@ type ordering struct {
 	first, second side
 	// isSequenced is whether the first call ended before the second event in every cut.
 	isSequenced bool
+	// libraryFunction and librarySource are set if the checkpoint library relies on an unsynced call of the
+	// program. They name the library's first sync of the kind that this call needs.
+	libraryFunction, librarySource string
 }
 
 func resolveCause(g *persistence.Graph, layer task.Layer, cause Cause) ordering {
@@ -38,6 +41,9 @@ func resolveCause(g *persistence.Graph, layer task.Layer, cause Cause) ordering 
 		kind:   cause.Kind,
 		first:  resolveSide(g, layer, cause.First, "start"),
 		second: resolveSide(g, layer, cause.Second, "end"),
+	}
+	if call := o.first.call; layer == task.Checkpoint && call != nil && call.Parent == trace.None {
+		o.libraryFunction, o.librarySource = describeSite(g.Trace, findLibrarySite(g.Trace, GetSyncName(call)))
 	}
 	if o.first.event == nil || o.second.event == nil {
 		o.isSequenced = true
@@ -52,6 +58,16 @@ func resolveCause(g *persistence.Graph, layer task.Layer, cause Cause) ordering 
 		o.kind = report.Atomicity // The caller cannot put a sync between two parts of one call.
 	}
 	return o
+}
+
+// findLibrarySite returns the site of the first nested call with the given name, or trace.None.
+func findLibrarySite(t *trace.Trace, name string) int32 {
+	for index := range t.Calls {
+		if call := &t.Calls[index]; call.Parent != trace.None && call.Name == name {
+			return call.Site
+		}
+	}
+	return trace.None
 }
 
 // isWithinOneCall reports whether both sides belong to one call of the layer.

@@ -18,6 +18,10 @@ func formatSubject(g *persistence.Graph, o ordering) string {
 		return ""
 	case o.layer == task.Application && s.Path != "":
 		return " (" + s.getFinalPathPattern(g.Trace) + ")"
+	case o.libraryFunction != "":
+		return " (" + o.libraryFunction + ")"
+	case o.layer == task.Checkpoint && s.call != nil && s.call.Parent == trace.None && o.first.Function != "":
+		return " (" + o.first.Function + ")"
 	case s.Function != "":
 		return " (" + s.Function + ")"
 	}
