@@ -73,7 +73,7 @@ type Result struct {
 	// Children partition the work that remains of the unit.
 	Children []Unit `json:"children,omitempty"`
 	// Join, if not nil, is a unit that waits until the job has no other. Its Blobs then also hold the
-	// Outputs of all results of its Group meanwhile, sorted. A group has one waiting unit at most.
+	// Outputs of all results of its Group meanwhile, sorted. It is ignored if the group has a waiting unit.
 	Join    *Unit         `json:"join,omitempty"`
 	Outputs []digest.Hash `json:"outputs,omitempty"`
 	Group   int           `json:"group,omitempty"`

@@ -14,15 +14,15 @@ import (
 // that waits from now on. It does not modify waiting.
 func Advance(waiting *Unit, result Result, pendingCount int) (pending []Unit, stillWaiting *Unit) {
 	joins := waiting.ListJoins()
-	if result.Join != nil {
-		joins = slices.DeleteFunc(joins, func(join Unit) bool { return join.Group == result.Group })
+	isInGroup := func(join Unit) bool { return join.Group == result.Group }
+	if result.Join != nil && !slices.ContainsFunc(joins, isInGroup) {
 		joins = append(joins, Unit{Payload: result.Join.Payload, Blobs: result.Join.Blobs, Group: result.Group})
 		slices.SortFunc(joins, func(a, b Unit) int { return cmp.Compare(a.Group, b.Group) })
 	}
 	if len(joins) == 0 {
 		return result.Children, nil
 	}
-	if index := slices.IndexFunc(joins, func(join Unit) bool { return join.Group == result.Group }); index >= 0 {
+	if index := slices.IndexFunc(joins, isInGroup); index >= 0 {
 		joins[index].Blobs = slices.Concat(joins[index].Blobs, result.Outputs)
 	}
 	if pendingCount+len(result.Children) > 0 {

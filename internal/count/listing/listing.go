@@ -131,6 +131,11 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 	var emitErr error
 	visitClass := func(execution Execution, class tally.StateRange) bool {
 		entry := Entry{Verdict: request.Verdict, FindingID: class.Category.FindingID, Reason: class.Category.Reason, Source: class.Category.Source}
+		for _, found := range j.Summary.Findings {
+			if slices.Contains(found.OtherIDs, entry.FindingID) {
+				entry.FindingID = found.ID
+			}
+		}
 		position, step := new(big.Int).Sub(request.Offset, class.First), big.NewInt(1)
 		if request.ListsClasses {
 			step = class.Count

@@ -52,6 +52,7 @@ func listHandlers() []job.Handler {
 		newClassHandler(checkerRunsKind, (*classUnit).executeCheckerRuns),
 		newClassHandler(checkerStepKind, (*classUnit).executeCheckerStep),
 		executionKind.NewHandler(executeExecutionUnit),
+		groupingKind.NewHandler(executeGroupingUnit),
 		newFixHandler(job.FixKind, (*fixUnit).startSearch),
 		newFixHandler(trialJoinKind, (*fixUnit).joinRound),
 		trialStepKind.NewHandler(executeTrialStep),

@@ -21,16 +21,20 @@ const executionKind job.Kind[executionArguments] = "execution"
 type executionArguments struct {
 	Index   int
 	Payload []byte
+	// FindingIDs maps the execution's finding IDs to those of the job, where they differ.
+	FindingIDs map[string]string
+	// DeferredResult, unless zero, is the blob that has the unit's result.
+	DeferredResult digest.Hash
 }
 
-func wrapUnit(index int, unit job.Unit) job.Unit {
-	return executionKind.NewUnit(executionArguments{index, unit.Payload}, unit.Blobs...)
+func (a executionArguments) wrapUnit(unit job.Unit) job.Unit {
+	return executionKind.NewUnit(executionArguments{Index: a.Index, Payload: unit.Payload, FindingIDs: a.FindingIDs}, unit.Blobs...)
 }
 
 // splitExecutions returns the result of the root unit of a trace with count executions.
 func splitExecutions(count int) (result job.Result) {
 	for index := range count {
-		result.Children = append(result.Children, wrapUnit(index, job.Unit{}))
+		result.Children = append(result.Children, executionArguments{Index: index}.wrapUnit(job.Unit{}))
 	}
 	return result
 }
@@ -68,8 +72,11 @@ func OpenExecution(ctx context.Context, spec job.Spec, environment job.Environme
 func executeExecutionUnit(
 	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments executionArguments,
 ) (job.Result, error) {
-	index := arguments.Index
-	spec, environment, err := OpenExecution(ctx, spec, environment, index)
+	if !arguments.DeferredResult.IsZero() {
+		deferred, _, err := readDeferredResult(ctx, environment, arguments.DeferredResult)
+		return arguments.wrapResult(deferred.Result), err
+	}
+	spec, environment, err := OpenExecution(ctx, spec, environment, arguments.Index)
 	if err != nil {
 		return job.Result{}, err
 	}
@@ -80,18 +87,33 @@ func executeExecutionUnit(
 	if err != nil {
 		return job.Result{}, err
 	}
-	for child := range result.Children {
-		result.Children[child] = wrapUnit(index, result.Children[child])
+	// The class engine describes all findings of an execution in one unit.
+	isClassEngine := spec.Options.Engine != ExplicitEngine && !spec.HasChecker
+	if isClassEngine && result.Error == "" && slices.ContainsFunc(result.Summary.Findings, finding.HasScheduleDependentID) {
+		return deferResult(ctx, environment, deferredResult{arguments.Index, result})
 	}
-	if result.Group = index; result.Join != nil {
-		result.Join = new(wrapUnit(index, *result.Join))
+	return arguments.wrapResult(result), nil
+}
+
+// wrapResult converts the result of a wrapped unit.
+func (a executionArguments) wrapResult(result job.Result) job.Result {
+	for index, found := range result.Summary.Findings {
+		if id := a.FindingIDs[found.ID]; id != "" {
+			result.Summary.Findings[index] = report.Finding{ID: id, OtherIDs: []string{found.ID}, FailedStates: found.FailedStates, Files: found.Files}
+		}
+	}
+	for child := range result.Children {
+		result.Children[child] = a.wrapUnit(result.Children[child])
+	}
+	if result.Group = a.Index; result.Join != nil {
+		result.Join = new(a.wrapUnit(*result.Join))
 	}
 	artifacts := map[string]string{}
 	for name, hash := range result.Summary.Artifacts {
-		artifacts[job.GetArtifactName(name, index)] = hash
+		artifacts[job.GetArtifactName(name, a.Index)] = hash
 	}
 	result.Summary.Artifacts = artifacts
-	return result, nil
+	return result
 }
 
 // describeExecutions makes each witness among findings name the execution in spec.Trace.

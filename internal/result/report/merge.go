@@ -120,7 +120,7 @@ func mergeFindings(a, b Finding) Finding {
 	}
 	best.FailedStates = a.FailedStates.Add(b.FailedStates)
 	if best.Workload == nil || a.Workload != nil && b.Workload != nil && *a.Workload == *b.Workload {
-		best.Files = uniteStrings(a.Files, b.Files)
+		best.Files, best.OtherIDs = uniteStrings(a.Files, b.Files), uniteStrings(a.OtherIDs, b.OtherIDs)
 	}
 	return best
 }
@@ -162,6 +162,7 @@ func compareDescriptions(a, b Finding) int {
 
 func encodeDescription(finding Finding) []byte {
 	finding.FailedStates, finding.Files = Count{}, nil
+	finding.OtherIDs = nil
 	encoded, err := finding.MarshalJSON()
 	if err != nil {
 		panic(err) // A Finding holds only strings and integers.

@@ -70,6 +70,8 @@ type Finding struct {
 	// Expected and Recovered describe the damaged content, where the oracle compared any.
 	Expected  string `json:"expected,omitempty"`
 	Recovered string `json:"recovered,omitempty"`
+	// OtherIDs has the sorted IDs that later executions of the job have derived for the same cause.
+	OtherIDs []string `json:"other_ids,omitempty"`
 	// Schedule says how the witness's execution differs from the first, in which the finding then does not occur.
 	Schedule string `json:"schedule,omitempty"`
 	// MissingSynchronization names calls of the witness that nothing orders.
