@@ -39,7 +39,8 @@ func newFixture(t *testing.T, source string, options workload.Options) fixture {
 			t.Fatalf("%v in:\n%s", err, source)
 		}
 	}
-	loaded, err := workload.LoadScript(t.Context(), trace.Workload{Main: "test.star", Files: map[string][]byte{"test.star": []byte(source)}})
+	loaded, err := workload.LoadScript(t.Context(), trace.Workload{Main: "test.star",
+		Files: map[string][]byte{"test.star": []byte(source)}})
 	requireSuccess(err)
 	recorded, err := workload.Record(t.Context(), loaded, options)
 	requireSuccess(err)
@@ -95,7 +96,8 @@ func (f fixture) isPossible(conditions ...guard.Guard) bool {
 // requireSameFailures requires that each crash which fails in one result fails in the other, unless that has not explored it.
 func (f fixture) requireSameFailures(lazyResult, stockResult classes) {
 	f.Helper()
-	for name, results := range map[string][2]classes{"lazy evaluator": {lazyResult, stockResult}, "stock interpreter": {stockResult, lazyResult}} {
+	for name, results := range map[string][2]classes{"lazy evaluator": {lazyResult, stockResult}, "stock interpreter": {stockResult,
+		lazyResult}} {
 		for _, leaf := range results[0].Leaves {
 			if leaf.Failure != nil && f.isPossible(leaf.Guard, results[1].failed.Not(), results[1].unexplored.Not()) {
 				f.Errorf("some crash fails only in the %s, with %.200q", name, leaf.Failure.Message)

@@ -38,7 +38,9 @@ func (c *Check) findMark(context task.Context, label, source string) mark {
 	found, isMarked := c.marks[label]
 	c.usage.recordLabel(label, source, isMarked)
 	if !isMarked {
-		context.AddCoverage(task.Coverage{Kind: "unmarked_labels", Text: "labels that check asked for and that were never marked", Item: label})
+		context.AddCoverage(task.Coverage{
+			Kind: "unmarked_labels", Text: "labels that check asked for and that were never marked", Item: label,
+		})
 	}
 	return found
 }

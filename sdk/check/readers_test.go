@@ -127,7 +127,8 @@ const randomPage = "io.pattern(label, 4096)"
 
 func TestChecksumsRejectTornDataByAssumption(t *testing.T) {
 	for _, isAccepted := range []string{
-		"io.crc32(data) == io.crc32(new)", "encode(io.crc32c(data)) == encode(io.crc32c(new))", "io.sha256(data)[:16] == io.sha256(new)[:16]",
+		"io.crc32(data) == io.crc32(new)", "encode(io.crc32c(data)) == encode(io.crc32c(new))",
+		"io.sha256(data)[:16] == io.sha256(new)[:16]",
 		`("0000000%x" % io.crc32(data))[-8:] in ["00000000"]`, "io.crc32(data[:4096 * 32]) == io.crc32(data[4096 * 32:])",
 	} {
 		result := requireLazyVerdict(t, newOverwriteWorkload(64, randomPage, isAccepted), false)

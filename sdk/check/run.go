@@ -86,7 +86,9 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	}
 	if evalError, isEvalError := errors.AsType[*starlark.EvalError](err); isEvalError && len(evalError.CallStack) > interpreterFrameLimit {
 		site := script.GetSite(evalError.CallStack)
-		return &task.LimitError{Reason: "check exceeded the interpreter's recursion limit", Source: fmt.Sprintf("%s:%d", site.File, site.Line)}
+		return &task.LimitError{
+			Reason: "check exceeded the interpreter's recursion limit", Source: fmt.Sprintf("%s:%d", site.File, site.Line),
+		}
 	}
 	return &task.Failure{Damage: DamageCheckFailed, File: r.lastPath, Message: script.LocateError(err).Error()}
 }

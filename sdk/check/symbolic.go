@@ -21,7 +21,9 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		host := lazyHost{c, view.Context, call.depth}
 		result := c.program.EvaluateCall(symbolic, lazy.Call{Function: call.function, Arguments: arguments, View: view, Host: host})
 		for _, failure := range result.Failures {
-			err := &task.Failure{Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
+			err := &task.Failure{
+				Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message,
+			}
 			symbolic.ReturnError(failure.Path, c.usage.recordError(err))
 		}
 		for _, spawn := range result.Spawns {

@@ -42,7 +42,9 @@ type collisionSearch struct {
 }
 
 func (m *Mixtures) findCollisions(preimage Content) *collisionSearch {
-	s := &collisionSearch{Mixtures: m, preimage: preimage, differences: make([][]uint32, len(preimage)), parents: make([]int, len(preimage))}
+	s := &collisionSearch{
+		Mixtures: m, preimage: preimage, differences: make([][]uint32, len(preimage)), parents: make([]int, len(preimage)),
+	}
 	for index, piece := range preimage {
 		s.parents[index] = index
 		var reference uint32
@@ -139,7 +141,8 @@ func (s *collisionSearch) findRuns(variants []int) {
 		// There are too many long runs for one alone to be evidence, unless it lies at a margin or next to another.
 		isShort := run[1]-run[0] <= distanceLimit
 		isAtMargin := run[0] <= marginLength || run[1] >= len(differing)-marginLength
-		hasNeighbor := index > 0 && run[0]-runs[index-1][1] <= marginLength || index+1 < len(runs) && runs[index+1][0]-run[1] <= marginLength
+		hasNeighbor := index > 0 && run[0]-runs[index-1][1] <= marginLength || index+1 < len(runs) &&
+			runs[index+1][0]-run[1] <= marginLength
 		if isShort || isAtMargin || hasNeighbor {
 			s.addCollision(differing[run[0]:run[1]]...)
 		}

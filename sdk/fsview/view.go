@@ -190,7 +190,8 @@ func IsConcatenation(data string, pieces []string) bool {
 
 // NewWrongReadFailure returns the failure of a read call that contradicts the reads of single sectors.
 func NewWrongReadFailure(name string, offset, length int64) *task.Failure {
-	failure := NewFailure(DamageWrongRead, name, fmt.Sprintf("the stored bytes from a read of %d at offset %d", length, offset), MismatchContent)
+	failure := NewFailure(DamageWrongRead, name, fmt.Sprintf("the stored bytes from a read of %d at offset %d", length, offset),
+		MismatchContent)
 	failure.Layer = task.Filesystem
 	return failure
 }

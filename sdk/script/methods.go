@@ -46,7 +46,8 @@ func (a Arguments) Unpack(pairs ...any) error {
 func NewMethods[T any](functions map[string]Method[T], getReceiver func(*starlark.Thread) T) starlark.StringDict {
 	methods := starlark.StringDict{}
 	for name, function := range functions {
-		call := func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+		call := func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple,
+			keywords []starlark.Tuple) (starlark.Value, error) {
 			return function(getReceiver(thread), Arguments{name: name, positional: positional, keywords: keywords})
 		}
 		methods[name] = starlark.NewBuiltin(name, call)

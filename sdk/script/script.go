@@ -129,7 +129,9 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 		}
 		return l.loadFile(ctx, loadedName)
 	}
-	options := &syntax.FileOptions{Set: true, While: true, TopLevelControl: true, GlobalReassign: true, Recursion: true, LoadBindsGlobally: true}
+	options := &syntax.FileOptions{
+		Set: true, While: true, TopLevelControl: true, GlobalReassign: true, Recursion: true, LoadBindsGlobally: true,
+	}
 	predeclared := starlark.StringDict{"json": starlarkjson.Module, "math": starlarkmath.Module}
 	tree, program, err := starlark.SourceProgramOptions(options, name, bytes.TrimPrefix(content, []byte("\uFEFF")), predeclared.Has)
 	if err != nil {

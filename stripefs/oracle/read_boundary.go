@@ -25,7 +25,9 @@ func (h *history) selectBoundaryProbes() {
 		return file.content.writtenEnd <= stripefs.StripeAlignment
 	})
 	slices.SortStableFunc(files, func(a, b *object) int { return cmp.Compare(b.content.writtenEnd, a.content.writtenEnd) })
-	files = slices.CompactFunc(files, func(a, b *object) bool { return a.content.writtenEnd == b.content.writtenEnd && a.source == b.source })
+	files = slices.CompactFunc(files, func(a, b *object) bool {
+		return a.content.writtenEnd == b.content.writtenEnd && a.source == b.source
+	})
 	for _, file := range files[:min(len(files), boundaryProbeFileCount)] {
 		file.isBoundaryProbe = true
 	}

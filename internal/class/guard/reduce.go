@@ -29,7 +29,8 @@ func (s *Solver) ReduceUnion(guards []Guard) Guard {
 	if len(guards) < 2 || len(guards) > flattenLimit {
 		return union
 	}
-	if reduced := s.reduceWithin(s.table.UnionAll(guards), unionStepBudget); s.table.terms[reduced>>1].size < s.table.terms[union>>1].size/2 {
+	reduced := s.reduceWithin(s.table.UnionAll(guards), unionStepBudget)
+	if s.table.terms[reduced>>1].size < s.table.terms[union>>1].size/2 {
 		return reduced
 	}
 	return union

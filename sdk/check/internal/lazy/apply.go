@@ -14,7 +14,9 @@ type stockOperation func(operands []value) (value, error)
 func (e *evaluator) forkOnValues(operands []value, body func([]value) value) value {
 	for index, operand := range slices.Backward(operands) {
 		if needsFork(operand) {
-			return e.forkOnValue(operand, func(selected value) value { return e.forkOnValues(replaceOperand(operands, index, selected), body) })
+			return e.forkOnValue(operand, func(selected value) value {
+				return e.forkOnValues(replaceOperand(operands, index, selected), body)
+			})
 		}
 	}
 	return body(operands)
@@ -34,7 +36,9 @@ func (e *evaluator) forkUntilStock(operands []value, keepsDigests bool, body fun
 		return body(x, exported)
 	}
 	return e.enumerateCases(func() value {
-		return e.runBranches(x.undecided, listIndexes(len(x.undecided)), func(int) value { return e.forkUntilStock(operands, keepsDigests, body) })
+		return e.runBranches(x.undecided, listIndexes(len(x.undecided)), func(int) value {
+			return e.forkUntilStock(operands, keepsDigests, body)
+		})
 	})
 }
 
@@ -64,7 +68,9 @@ func (e *evaluator) applyStock(operands []value, operation stockOperation) value
 		return e.runStock(operands, operation, nil)
 	}
 	return e.forkOnValues(operands, func(operands []value) value {
-		return e.forkUntilStock(operands, false, func(x *exporter, exported []value) value { return e.runStock(exported, operation, x.imported) })
+		return e.forkUntilStock(operands, false, func(x *exporter, exported []value) value {
+			return e.runStock(exported, operation, x.imported)
+		})
 	})
 }
 

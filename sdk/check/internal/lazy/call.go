@@ -226,4 +226,6 @@ func (e *evaluator) callMethod(receiver value, name string, positional []value, 
 	return e.applyPure(fmt.Sprintf(".%s/%d", name, len(positional)), operands, call)
 }
 
-var mutatingMethodNames = []string{"add", "append", "clear", "discard", "extend", "insert", "pop", "popitem", "remove", "setdefault", "update"}
+var mutatingMethodNames = []string{
+	"add", "append", "clear", "discard", "extend", "insert", "pop", "popitem", "remove", "setdefault", "update",
+}

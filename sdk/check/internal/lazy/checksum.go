@@ -133,7 +133,9 @@ func (e *evaluator) testEqualDigest(d *digest, other value) condition {
 	case *text:
 		// Only a text that is as short as a digest needs to be enumerated.
 		longest := slices.MaxFunc(d.format.samples, func(a, b value) int { return starlark.Len(a) - starlark.Len(b) })
-		return e.getTruth(e.forkOnCondition(other.length.testAtLeast(int64(starlark.Len(longest))+1), func() value { return starlark.False },
+		return e.getTruth(e.forkOnCondition(other.length.testAtLeast(int64(starlark.Len(longest))+1), func() value {
+			return starlark.False
+		},
 			func() value {
 				return e.forkOnStock(other, func(stored value) value { return newBoolean(e.testEqualDigest(d, stored)) })
 			}))

@@ -88,7 +88,9 @@ func (e *evaluator) testEqualLazily(a, b value, depth int) (result condition, is
 	case *number:
 		other, isNumber := asNumber(b)
 		if isNumber && other.countValues() <= a.countValues() {
-			return e.getTruth(e.forkOnNumber(other, func(constant int64) value { return newBoolean(e.testEqualNumber(*a, constant)) })), true
+			return e.getTruth(e.forkOnNumber(other, func(constant int64) value {
+				return newBoolean(e.testEqualNumber(*a, constant))
+			})), true
 		}
 	case *text:
 		if other, isText := asText(b); isText {

@@ -175,7 +175,8 @@ func (e *evaluator) callEntryFunction() value {
 	}
 	result := e.callValue(e.call.Function, arguments, nil)
 	for _, current := range listCases(result) {
-		if verdict, isBoolean := current.value.(starlark.Bool); isBoolean && !bool(verdict) && e.simplifyCondition(current.condition) != never {
+		if verdict, isBoolean := current.value.(starlark.Bool); isBoolean && !bool(verdict) &&
+			e.simplifyCondition(current.condition) != never {
 			e.result.ReturnsFalse = true
 		}
 	}

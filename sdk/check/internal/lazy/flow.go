@@ -263,7 +263,9 @@ func (e *evaluator) forkOnCondition(test condition, then, otherwise func() value
 	case never:
 		return otherwise()
 	default:
-		return e.runBranches([]condition{test, test.Not()}, []int32{0, 1}, func(index int) value { return []func() value{then, otherwise}[index]() })
+		return e.runBranches([]condition{test, test.Not()}, []int32{0, 1}, func(index int) value {
+			return []func() value{then, otherwise}[index]()
+		})
 	}
 }
 

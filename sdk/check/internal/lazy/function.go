@@ -155,7 +155,9 @@ func (e *evaluator) callClosure(function *closure, positional []value, keywords 
 	if caller.depth == frameLimit {
 		return e.abandonFlow()
 	}
-	callee := &frame{function: function, depth: caller.depth + 1, locals: e.bindParameters(function, positional, keywords), ownsLocals: true}
+	callee := &frame{
+		function: function, depth: caller.depth + 1, locals: e.bindParameters(function, positional, keywords), ownsLocals: true,
+	}
 	for index, binding := range function.definition.Locals {
 		if binding.Scope == resolve.Cell {
 			callee.locals[index] = &capturedVariable{e.newContainer(), callee.locals[index]}
@@ -181,11 +183,14 @@ func (e *evaluator) bindParameters(function *closure, positional []value, keywor
 	}
 	for position, keyword := range keywords {
 		name := keyword[0].(starlark.String)
-		index := slices.IndexFunc(definition.Locals[:namedCount], func(local *resolve.Binding) bool { return local.First.Name == string(name) })
+		index := slices.IndexFunc(definition.Locals[:namedCount], func(local *resolve.Binding) bool {
+			return local.First.Name == string(name)
+		})
 		switch {
 		case index >= 0:
 			isValid, locals[index] = isValid && locals[index] == nil, keyword[1]
-		case definition.HasKwargs && !slices.ContainsFunc(keywords[:position], func(earlier starlark.Tuple) bool { return earlier[0] == name }):
+		case definition.HasKwargs && !slices.ContainsFunc(keywords[:position],
+			func(earlier starlark.Tuple) bool { return earlier[0] == name }):
 			e.setElement(variadic[0], name, keyword[1])
 		default:
 			isValid = false

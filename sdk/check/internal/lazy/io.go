@@ -257,7 +257,9 @@ func (c checker) ReadFile(path string, offset, length int64) (value, error) {
 	if length < 0 {
 		length = fsview.MaximumOffset
 	}
-	return c.forkOnKind("read_file", path, disk.File, func(node fsview.Node) value { return c.simplifyText(c.readText(node, offset, length)) }), nil
+	return c.forkOnKind("read_file", path, disk.File, func(node fsview.Node) value {
+		return c.simplifyText(c.readText(node, offset, length))
+	}), nil
 }
 
 func (c checker) GetPattern(label string, length int) starlark.Bytes {

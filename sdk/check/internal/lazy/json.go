@@ -124,7 +124,8 @@ func (p *jsonParser) skipWhitespace(at cursor) (results []parse) {
 			if rest != "" && distance == len(rest) {
 				areBlank = append(areBlank, entered.condition)
 			} else {
-				results = append(results, parse{guarded{condition: p.And(isReached, entered.condition)}, p.advanceCursor(entered.end, distance)})
+				results = append(results, parse{guarded{condition: p.And(isReached, entered.condition)},
+					p.advanceCursor(entered.end, distance)})
 			}
 		}
 		isReached = p.And(isReached, p.Unite(areBlank...))

@@ -27,7 +27,9 @@ func (p *jsonParser) addTransition(states *[]*parserState, at cursor, added tran
 	if added.isTaken == never {
 		return
 	}
-	index, exists := slices.BinarySearchFunc(*states, at, func(known *parserState, at cursor) int { return compareCursors(known.cursor, at) })
+	index, exists := slices.BinarySearchFunc(*states, at, func(known *parserState, at cursor) int {
+		return compareCursors(known.cursor, at)
+	})
 	if !exists {
 		*states = slices.Insert(*states, index, &parserState{cursor: at, isReached: never})
 	}
@@ -100,7 +102,8 @@ func (p *containerParser) continueAfter(parses []parse, step transition) {
 	for _, parsed := range parses {
 		addAll := func(states *[]*parserState, punctuation byte) {
 			for _, next := range p.skipPunctuation(parsed.end, punctuation) {
-				p.addTransition(states, next.end, transition{step.source, p.And(step.isTaken, parsed.condition, next.condition), step.isNew})
+				p.addTransition(states, next.end, transition{step.source, p.And(step.isTaken, parsed.condition, next.condition),
+					step.isNew})
 			}
 		}
 		addAll(&p.starts, ',')

@@ -124,7 +124,8 @@ func (e *evaluator) applyArithmetic(operator syntax.Token, left, right number) v
 		return e.forkOnNumber(right, func(constant int64) value { return e.applyBinary(operator, &left, starlark.MakeInt64(constant)) })
 	case left.isConstant():
 		mirrored, isMirrored := map[syntax.Token]syntax.Token{
-			syntax.LT: syntax.GT, syntax.LE: syntax.GE, syntax.GT: syntax.LT, syntax.GE: syntax.LE, syntax.PLUS: syntax.PLUS, syntax.STAR: syntax.STAR,
+			syntax.LT: syntax.GT, syntax.LE: syntax.GE, syntax.GT: syntax.LT, syntax.GE: syntax.LE, syntax.PLUS: syntax.PLUS,
+			syntax.STAR: syntax.STAR,
 		}[operator]
 		if !isMirrored {
 			return nil
@@ -208,12 +209,12 @@ func (e *evaluator) getElement(container, index value) value {
 				return e.getTextElement(container, position)
 			}
 		case starlark.Indexable:
-			length := int64(container.Len())
-			if isIndex && -length <= position && position < length {
+			switch length := int64(container.Len()); {
+			case isIndex && -length <= position && position < length:
 				return container.Index(int((position + length) % length))
-			} else if isIndex {
+			case isIndex:
 				return e.failFlow(fmt.Sprintf("%s index %d out of range", container.Type(), position))
-			} else if length <= digestIndexLimit {
+			case length <= digestIndexLimit:
 				return e.applyPure("index", operands, e.getStockOperator("index"))
 			}
 		case *digest:
@@ -272,7 +273,8 @@ func (e *evaluator) sliceValue(operands []value) value {
 			return e.newList(e.sliceEntries(l.entries, int(start), int(end)))
 		}
 	}
-	if l, isList := sequence.(*list); isList && operands[1] == starlark.None && operands[2] == starlark.None && step == starlark.MakeInt(-1) {
+	if l, isList := sequence.(*list); isList && operands[1] == starlark.None && operands[2] == starlark.None &&
+		step == starlark.MakeInt(-1) {
 		return e.newList(reverseEntries(l.entries))
 	}
 	if _, isTuple := sequence.(starlark.Tuple); isTuple && areStock(operands[1:]) {

@@ -47,7 +47,8 @@ func (e *evaluator) executeStatement(statement syntax.Stmt) value {
 	case *syntax.BranchStmt:
 		if statement.Token == syntax.BREAK {
 			return e.jumpTo(e.frame.breakTarget, starlark.None)
-		} else if statement.Token == syntax.CONTINUE {
+		}
+		if statement.Token == syntax.CONTINUE {
 			return e.jumpTo(e.frame.continueTarget, starlark.None)
 		}
 	case *syntax.ReturnStmt:

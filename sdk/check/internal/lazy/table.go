@@ -293,9 +293,10 @@ func (e *evaluator) listTableEntries(t *table, name string) value {
 	}
 	result := e.newList(t.keys)
 	for index, key := range t.keys {
-		if name == "values" {
+		switch name {
+		case "values":
 			result.entries[index].value = t.values[index]
-		} else if name == "items" {
+		case "items":
 			result.entries[index].value = starlark.Tuple{key.value, t.values[index]}
 		}
 	}

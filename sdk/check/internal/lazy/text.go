@@ -248,7 +248,9 @@ func (e *evaluator) getTextElement(t *text, position int64) value {
 	if position >= 0 {
 		return e.simplifyText(t.getSubtext(position, newConstant(1)))
 	}
-	return e.forkOnNumber(t.length, func(length int64) value { return e.simplifyText(t.getSubtext(max(0, length+position), newConstant(1))) })
+	return e.forkOnNumber(t.length, func(length int64) value {
+		return e.simplifyText(t.getSubtext(max(0, length+position), newConstant(1)))
+	})
 }
 
 // testEqualRanges returns the condition that length bytes of a from startA equal those of b from startB, whatever their lengths.

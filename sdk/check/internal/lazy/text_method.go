@@ -66,7 +66,7 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 	switch {
 	case !isString || substring == "":
 	case slices.Contains([]string{"find", "rfind", "index", "rindex"}, name) && len(integers) <= 2:
-		bounds := append(integers, []int64{0, math.MaxInt32}[len(integers):]...)
+		bounds := slices.Concat(integers, []int64{0, math.MaxInt32}[len(integers):])
 		return e.findSubstring(t, name, string(substring), bounds[0], bounds[1])
 	case (name == "split" || name == "rsplit" && len(substring) == 1) && len(integers) == 1 && integers[0] <= splitCountLimit:
 		return e.splitFewTimes(t, string(substring), name == "rsplit", integers[0], nil)

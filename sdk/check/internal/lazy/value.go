@@ -290,10 +290,9 @@ func (e *evaluator) getTruth(v value) condition {
 		return e.Or(listConditions(v.keys)...)
 	case *digest:
 		return e.testEqualValues(v, v.format.getFalseValue(), 0).Not()
-	case *closure, *method, *elementIterator, *lazyRange:
-		if progression, isRange := v.(*lazyRange); isRange {
-			return progression.stop.testAtLeast(progression.start + 1)
-		}
+	case *lazyRange:
+		return v.stop.testAtLeast(v.start + 1)
+	case *closure, *method, *elementIterator:
 		return always
 	}
 	return newCondition(bool(v.Truth()))
