@@ -273,9 +273,6 @@ func (x *explorer) runTask(key string) {
 			x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), x.mode == classMode)
 		})
 	})
-	if x.engine.CommitWrites(x.condition) && x.mode == imageMode {
-		x.queries.shared.clearResults()
-	}
 	siblingCount := multiplySiblings(x.task.siblingCount, x.taskSpawns.CountKeys())
 	x.taskSpawns.Drain(x.table, func(s spawn, paths guard.Guard) {
 		isOwned, isExclusive := x.ownsTask(s)
@@ -290,6 +287,10 @@ func (x *explorer) runTask(key string) {
 			}
 		}
 	})
+	// The writes follow the spawns, so that their guards can use the atom of a spawned task's condition.
+	if x.engine.CommitWrites(x.condition) && x.mode == imageMode {
+		x.queries.shared.clearResults()
+	}
 	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
 		x.addLeaf(leaf)
 	}

@@ -26,8 +26,8 @@ type atomTable struct {
 	atoms        map[Guard]atom
 	byDefinition map[Guard]Guard
 	// containers maps an atom or a literal to the first atom that has it as an operand.
-	containers      map[Guard]atomPosition
-	sequenceLengths []int32
+	containers map[Guard]atomPosition
+	sequences  [][]Guard
 }
 
 // minimumAtomSize is the number of literals from which a conjunction is worth hiding.
@@ -52,6 +52,26 @@ func (t *Table) ExtendAtom(prefix, f Guard) Guard {
 	return t.internAtom(f)
 }
 
+// FoldAtoms returns the conjunction of prefix and f, with an existing atom in place of the operands that define it.
+func (t *Table) FoldAtoms(prefix, f Guard) Guard {
+	if !t.HasAtom(prefix) && !t.HasAtom(f) {
+		return t.And(prefix, f)
+	}
+	operands := t.appendConjuncts(nil, t.Intersect(prefix, f))
+	isMissing := func(operand Guard) bool { return !slices.Contains(operands, operand) }
+	for _, operand := range operands {
+		if position, isContained := t.containers[operand]; isContained && t.terms[operand>>1].isAtom {
+			container := t.sequences[position.sequence][position.index]
+			members := t.appendConjuncts(nil, t.getTermOperands(int32(container >> 1))[0])
+			if !slices.ContainsFunc(members, isMissing) {
+				rest := slices.DeleteFunc(operands, func(operand Guard) bool { return slices.Contains(members, operand) })
+				return t.And(append(rest, container)...)
+			}
+		}
+	}
+	return t.And(operands...)
+}
+
 // HasAtom reports whether f is an atom, or a conjunction with one as an operand.
 func (t *Table) HasAtom(f Guard) bool {
 	isAtom := func(operand Guard) bool { return !operand.isNegated() && t.terms[operand>>1].isAtom }
@@ -66,18 +86,17 @@ func (t *Table) internAtom(definition Guard) Guard {
 		return known
 	}
 	operands := t.getTermOperands(int32(definition >> 1))
-	position := atomPosition{sequence: int32(len(t.sequenceLengths))}
+	position := atomPosition{sequence: int32(len(t.sequences))}
 	for _, operand := range operands {
 		if inner, isAtom := t.atoms[operand]; isAtom {
-			if length := t.sequenceLengths[inner.position.sequence]; inner.position.index+1 == length && length > position.index {
+			if length := int32(len(t.sequences[inner.position.sequence])); inner.position.index+1 == length && length > position.index {
 				position = atomPosition{inner.position.sequence, length}
 			}
 		}
 	}
 	if position.index == 0 {
-		t.sequenceLengths = append(t.sequenceLengths, 0)
+		t.sequences = append(t.sequences, nil)
 	}
-	t.sequenceLengths[position.sequence]++
 	for _, operand := range operands {
 		if _, isContained := t.containers[operand]; !isContained && !operand.isNegated() {
 			t.containers[operand], t.terms[operand>>1].isInAtom = position, true
@@ -88,6 +107,7 @@ func (t *Table) internAtom(definition Guard) Guard {
 	entry := &t.terms[f>>1]
 	entry.size, entry.isAtom, entry.isIntractable = 1, true, true
 	t.atoms[f], t.byDefinition[definition] = described, f
+	t.sequences[position.sequence] = append(t.sequences[position.sequence], f)
 	return f
 }
 

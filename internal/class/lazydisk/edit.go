@@ -190,8 +190,8 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 	for index := range layer.groups {
 		group := &layer.groups[index]
 		union = table.Union(union, group.condition)
-		group.condition = table.ExtendAtom(condition, group.condition)
-		layer.unions = append(layer.unions, table.ExtendAtom(condition, union))
+		group.condition = table.FoldAtoms(condition, group.condition)
+		layer.unions = append(layer.unions, table.FoldAtoms(condition, union))
 	}
 	l.addLayer(table, layer)
 	l.size, l.extents, l.lengths, l.latestBytes = nil, nil, nil, nil
