@@ -93,7 +93,7 @@ func startTracedServer(local disk.Disk, start StartFunction) (s *tracedServer, e
 		s.usesHost = true
 		return s
 	})
-	s.monitor.runOrdered(func() { s.handler, err = start(hosted) })
+	s.monitor.runOrdered(nil, func() { s.handler, err = start(hosted) })
 	return s, err
 }
 
@@ -128,8 +128,10 @@ func (s *tracedServer) handleStep(message []byte) ([]byte, error) {
 
 func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
 	switch {
+	case input.Kind == requestStep:
+		s.monitor.runOrdered(input.Messages[0], func() { err = s.runTasks(input) })
 	case input.Kind != checkStep:
-		s.monitor.runOrdered(func() { err = s.runTasks(input) })
+		s.monitor.runOrdered(nil, func() { err = s.runTasks(input) })
 	case len(s.suspended) > 0:
 		site := s.suspended[0].site
 		err = fmt.Errorf("%s:%d: deadlock: %s waits for a condition that no task establishes", site.File, site.Line, site.Function)

@@ -24,6 +24,9 @@ const (
 	goroutineExitTimeout = time.Second
 	// timerStackDepth bounds the frames between an allocation and time.AfterFunc.
 	timerStackDepth = 6
+	// Tracking timers slows every allocation, so it covers only the first trackedRequestCount requests that start
+	// with the same operationPrefixLength bytes. A later timer is still detected if it uses the disk during the recording.
+	trackedRequestCount, operationPrefixLength = 32, 2
 )
 
 // callOrdered calls function. Its frame on a stack shows that the recorder has scheduled the code above it.
@@ -55,6 +58,7 @@ type orderMonitor struct {
 	labels context.Context
 	// initialGoroutineCount is that of the process before the server started.
 	initialGoroutineCount int
+	requestCounts         map[string]int
 	isRunning             atomic.Bool
 	violation             atomic.Pointer[error]
 }
@@ -64,20 +68,28 @@ var monitorCount atomic.Int64
 func newOrderMonitor() *orderMonitor {
 	id := strconv.FormatInt(monitorCount.Add(1), 10)
 	labels := pprof.WithLabels(context.Background(), pprof.Labels(serverLabel, id))
-	return &orderMonitor{id: id, labels: labels, initialGoroutineCount: runtime.NumGoroutine()}
+	return &orderMonitor{id: id, labels: labels, requestCounts: map[string]int{}, initialGoroutineCount: runtime.NumGoroutine()}
 }
 
-// runOrdered runs a function of the server, which may use the disk from the calling goroutine.
-func (m *orderMonitor) runOrdered(function func()) {
+// runOrdered runs a function of the server, which may use the disk from the calling goroutine. request is
+// nil unless the function handles one.
+func (m *orderMonitor) runOrdered(request []byte, function func()) {
 	pprof.SetGoroutineLabels(m.labels)
 	defer pprof.SetGoroutineLabels(context.Background())
-	if isTrackingTimers {
+	if isTrackingTimers && m.countRequest(request) <= trackedRequestCount {
 		runtime.MemProfileRate = 1
 		defer func() { runtime.MemProfileRate = 0 }()
 	}
 	m.isRunning.Store(true)
 	defer m.isRunning.Store(false)
 	callOrdered(function)
+}
+
+// countRequest returns the number of requests so far that have the prefix of request.
+func (m *orderMonitor) countRequest(request []byte) int {
+	prefix := string(request[:min(len(request), operationPrefixLength)])
+	m.requestCounts[prefix]++
+	return m.requestCounts[prefix]
 }
 
 // checkCall returns an error, which also ends the recording, unless the caller runs inside runOrdered.
