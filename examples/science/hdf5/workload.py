@@ -3,6 +3,7 @@
 Usage: workload.py setup|run [parallel-]OPERATION-LENGTH. OPERATION is create, delete, rename or resize, and
 a dataset has LENGTH x LENGTH values. A parallel operation runs under mpiexec.
 """
+import contextlib
 import sys
 
 import h5py
@@ -41,5 +42,7 @@ else:
         elif operation == "rename":
             file.move("b/first", "a/renamed")
         else:
-            file["b/first"].resize((2 * length, length))
-            file["b/first"][length + rows.start : length + rows.stop] = values[rows]
+            dataset = file["b/first"]
+            dataset.resize((2 * length, length))
+            with dataset.collective if mode else contextlib.nullcontext():
+                dataset[length + rows.start : length + rows.stop] = values[rows]

@@ -20,6 +20,8 @@ type View struct {
 	roots      []guard.Guard
 	nodes      []*Node
 	sectorSize int64
+	// changes caches listChanges by the root of the first case.
+	changes map[int][]persistence.Node
 
 	// The other fields describe the files of the current pair. image is nil if they cannot all be read.
 	image  *image.Image
@@ -32,6 +34,7 @@ type View struct {
 // NewView validates a description, which comes from a target.
 func NewView(g *persistence.Graph, description Description) (*View, error) {
 	v := &View{implicants: implicants{table: guard.NewTable(g)}, nodes: description.Nodes, sectorSize: int64(g.Trace.Servers[0].SectorSize)}
+	v.changes = map[int][]persistence.Node{}
 	var err error
 	if v.roots, err = v.table.Import(description.Guards); err != nil {
 		return nil, err
@@ -180,13 +183,35 @@ func (v *View) addAccess(access image.Access, sizes map[*Node]*Case) {
 	}
 }
 
+// addExactValue decides a location. As image.Builder does, it first adds the earlier changes that the decision
+// implies, so that a search tries all earlier values at once.
 func (v *View) addExactValue(cases []Case) {
-	for _, c := range cases {
-		if v.isTrue(v.roots[c.Root]) {
-			v.addImplicant(v.roots[c.Root])
-			return
-		}
+	index, start := slices.IndexFunc(cases, func(c Case) bool { return v.isTrue(v.roots[c.Root]) }), len(v.dependencies.In)
+	if index < 0 {
+		return
 	}
+	if v.addImplicant(v.roots[cases[index].Root]); len(v.dependencies.In) == start {
+		return
+	}
+	latest := v.dependencies.In[start]
+	implied := slices.DeleteFunc(slices.Clone(v.listChanges(cases)), func(node persistence.Node) bool {
+		return node >= latest || !v.table.GetGraph().Precedes(node, latest)
+	})
+	v.dependencies.In = slices.Insert(v.dependencies.In, start, implied...)
+}
+
+// listChanges returns the nodes that the cases of a location depend on, in ascending order.
+func (v *View) listChanges(cases []Case) []persistence.Node {
+	nodes, isKnown := v.changes[cases[0].Root]
+	if !isKnown {
+		for _, c := range cases {
+			v.table.VisitLiterals(v.roots[c.Root], func(node persistence.Node, _ bool) { nodes = append(nodes, node) })
+		}
+		slices.Sort(nodes)
+		nodes = slices.Compact(nodes)
+		v.changes[cases[0].Root] = nodes
+	}
+	return nodes
 }
 
 // addRange rules out each value of a sector that differs from the current one between start and end.

@@ -76,7 +76,7 @@ func identifyApplicationCause(g *persistence.Graph, o ordering) []string {
 		return append([]string{digest.HashBytes(t.Checker).String()}, script.ParseWorkload(t.Workload).FormatReachableCode("check"))
 	case s.call == nil || s.call.Site == trace.None || t.Sites[s.call.Site].Line == 0:
 		// Without source lines, one side cannot tell two mistakes on one file apart.
-		return append(o.listFunctions(), o.first.getFinalPathPattern(t), o.second.getFinalPathPattern(t))
+		return append(o.listFunctions(), o.first.getFinalPathPattern(t), o.second.getFinalPathPattern(t)+o.getEarlyStructure())
 	}
 	call := findCanonicalCall(t, s.call)
 	if role == unsyncedRole {

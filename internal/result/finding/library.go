@@ -47,3 +47,14 @@ func formatLibraryFix(o ordering) string {
 	}
 	return fix
 }
+
+// getEarlyStructure returns the first structure of the write that persists too early, or "". What it overtakes
+// depends on the size of the data.
+func (o ordering) getEarlyStructure() string {
+	early := o.second
+	if o.kind == report.Atomicity {
+		early = o.first
+	}
+	name, _, _ := strings.Cut(early.Structure, ",")
+	return name
+}
