@@ -155,6 +155,7 @@ def run(io, rank):
 	fmt.Fprintf(&source, "def check(io):\n    i, d = 0, io.read_file('/a', BASE)%s%s", variables, inner)
 	source.WriteString(g.expandTemplate(strings.Repeat("<block>", g.IntN(4)), 2+g.IntN(3)))
 	source.WriteString(g.expandTemplate(g.pickString(
+		"\n    x = json.decode(s, None)\n    observe(len(members(x)), x, <strs>)\n",
 		"\n    observe(<any>)\n", "\n    observe(<any>, i, j, b)\n", "\n    observe(i, j, b, d, e, s, l, w, m, t, x)\n",
 		"\n    if <bool>: fail()\n"), 4))
 	return source.String()

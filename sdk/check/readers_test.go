@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/sdk/check"
+	"lakemoor.example/crashcut/sdk/check/internal/lazy"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs/workload"
@@ -97,6 +99,20 @@ def check(io):
 			}
 		})
 	}
+}
+
+func TestJSONArrayIsEmptyInOneVariant(t *testing.T) {
+	defer check.SetEagerLimit(lazy.DefaultEagerLimit)
+	check.SetEagerLimit(0)
+	requireLazyVerdict(t, `
+def setup(io):
+    io.write(io.create("/f"), 4095, "[] ")
+def run(io, rank):
+    io.write(io.open("/f"), 4096, "1]")
+def check(io):
+    if not json.decode(str(io.read_file("/f", 4095))):
+        fail("empty")
+`, true)
 }
 
 // newOverwriteWorkload returns a script that overwrites pageCount pages in place, and fails a torn file that satisfies isAccepted.

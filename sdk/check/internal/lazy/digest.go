@@ -182,14 +182,15 @@ func (e *evaluator) deriveDigest(name string, data *subject, operands starlark.T
 func (e *evaluator) newFormat(algorithm checksum.Algorithm, signature string,
 	evaluate func(func(*digest) value) (value, error)) *digestFormat {
 	plain, format := e.getPlainFormat(algorithm), &digestFormat{signature: signature}
-	e.chargeWork(conditionWork * len(plain.samples))
 	for index := range plain.samples {
 		sample, err := evaluate(func(d *digest) value { return d.format.samples[index] })
 		if err != nil || !slices.Contains([]string{"int", "bool", "string", "bytes"}, sample.Type()) ||
 			starlark.Len(sample) > sampleLengthLimit {
 			return nil
 		}
-		if format.samples = append(format.samples, sample); sample.Type() != format.samples[0].Type() {
+		e.chargeWork(forkWork + starlark.Len(sample)/4)
+		format.samples = append(format.samples, sample)
+		if sample.Type() != format.samples[0].Type() {
 			return nil
 		}
 	}

@@ -142,10 +142,12 @@ func (p *jsonParser) parseContainer(at cursor, isObject bool) (parses []parse) {
 		result, parser.closer = object, '}'
 	}
 	at = p.advanceCursor(at, 1)
-	p.addTransition(&parser.starts, at, transition{nil, always, never})
+	hasElement := always
 	for _, end := range p.skipPunctuation(at, parser.closer) {
 		p.addTransition(&parser.ends, end.end, transition{nil, end.condition, never})
+		hasElement = p.And(hasElement, end.condition.Not())
 	}
+	p.addTransition(&parser.starts, at, transition{nil, hasElement, never})
 	duplicateCount := 0
 	for len(parser.starts) > 0 {
 		start := parser.starts[0]

@@ -65,10 +65,21 @@ type list struct {
 	entries []guarded
 }
 
+// entryLimit bounds the memory of one list. It holds the entries of all states, and so can be far longer than in any one.
+const entryLimit = 1 << 21
+
+// chargeEntries charges for addedCount entries of a list that then has totalCount.
+func (e *evaluator) chargeEntries(addedCount, totalCount int) {
+	if totalCount > entryLimit {
+		e.abandonFlow()
+	}
+	e.chargeWork(addedCount)
+}
+
 // newList returns a list with a copy of the concatenation of parts.
 func (e *evaluator) newList(parts ...[]guarded) *list {
 	entries := slices.Concat(parts...)
-	e.chargeWork(len(entries))
+	e.chargeEntries(len(entries), len(entries))
 	return &list{container: e.newContainer(), entries: entries}
 }
 
@@ -107,7 +118,7 @@ func (e *evaluator) simplifyEntries(entries []guarded) (simplified []guarded) {
 
 func (e *evaluator) appendEntries(l *list, entries []guarded) value {
 	isWritten := e.beginWrite(&l.container)
-	e.chargeWork(len(entries))
+	e.chargeEntries(len(entries), len(l.entries)+len(entries))
 	for _, entry := range entries {
 		l.entries = append(l.entries, guarded{e.And(isWritten, entry.condition), entry.value})
 	}
