@@ -37,12 +37,13 @@
 //
 // # Procedures
 //
-// [Table.And] and [Table.Or] only drop the literals that others imply. Three procedures do more. Each has a
+// [Table.And] and [Table.Or] only drop the literals that others imply. Four procedures do more. Each has a
 // budget in steps, never in time, so that its result is the same on every machine.
 //
 //   - Backtracking search (DPLL without learning, solver.go) runs first in [Solver.Solve]. It propagates literals
 //     along the edges, and tries the operands of each pending disjunction. It decides nearly all formulas.
-//   - Conflict-driven clause learning (CDCL, cdcl.go) takes over after 2,000 steps. It encodes terms as Tseitin
+//   - Bisection (bisection.go) follows after 2,000 steps, if the median node halves a large formula, as in a synced history.
+//   - Conflict-driven clause learning (CDCL, cdcl.go) takes the rest. It encodes terms as Tseitin
 //     clauses, and adds most clauses of the order lazily, as an SMT solver adds theory lemmas.
 //   - Binary decision diagrams (bdd.go) run in [Table.Simplify], [Table.Union] and [Table.Intersect]. They are
 //     canonical on pairs, and turn a union of 900 intervals of one chain into one literal. A formula over many

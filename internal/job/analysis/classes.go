@@ -34,7 +34,7 @@ const (
 const shardResultHeader = "crashcut-shard\n"
 
 const (
-	// nodesPerShard take about a second to explore and audit. Each shard loads the whole trace and reads some sectors
+	// nodesPerShard micro-operations take about a second to explore and audit. Each shard loads the whole trace and reads some sectors
 	// that others read too, so more than initialShardLimit gain little; see journal/night-speed.md.
 	nodesPerShard     = 70_000
 	initialShardLimit = 8
@@ -121,7 +121,8 @@ func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
 }
 
 func (u *classUnit) countShards() int {
-	return min(u.graph.GetNodeCount()/nodesPerShard+1, initialShardLimit)
+	// Shards divide the sectors, and each repeats the work on names and messages.
+	return min((u.graph.GetNodeCount()-len(u.graph.Trace.Events))/nodesPerShard+1, initialShardLimit)
 }
 
 func (u *classUnit) executeRoot() (job.Result, error) {
