@@ -6,7 +6,7 @@ crashcut=$1/crashcut
 shift
 for target in "$@"; do
 	SECONDS=0
-	output=$("$crashcut" check --suite quick --target "$target" --fail-fast --unit-timeout 1m --timeout 5m --quiet 2>&1)
+	output=$("$crashcut" check --suite quick --target "$target" --fail-fast --timeout 30m --quiet 2>&1)
 	printf '%s\t%d\t%d\t' "${target##*/}" $? "$SECONDS"
 	sed -nE 's/^  [0-9a-f]{12} (\[.*)/\1/p; /--fail-fast/d; s/^ +Reason +//p' <<<"$output" | paste -sd ';'
 done

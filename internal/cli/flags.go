@@ -120,7 +120,7 @@ func (f *inputFlags) listSources(command *cobra.Command, arguments []string) ([]
 // addSuiteFlag adds --suite, with which the command needs no INPUT.
 func (f *inputFlags) addSuiteFlag(command *cobra.Command) {
 	addChoiceFlag(command, &f.suiteName, "suite", []string{suite.Quick, suite.Full}, "evaluate the target on a `SUITE` of generated workloads: %s")
-	for _, name := range []string{"model", "metadata-model", "storage-model", "sector-size", "seed", "seeds", "executions"} {
+	for _, name := range []string{"sector-size", "seed", "seeds", "executions"} {
 		command.MarkFlagsMutuallyExclusive("suite", name)
 	}
 	command.Args = func(command *cobra.Command, arguments []string) error {

@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ func (p Preparer) prepareSuite(ctx context.Context, name string) (Job, error) {
 		return Job{}, fmt.Errorf("a suite needs the engine %q", analysis.ClassEngine)
 	}
 	options.Suite, options.Engine = name, analysis.ClassEngine
+	options.SuiteMetadataModel = cmp.Or(p.Disks.MetadataModel, p.Disks.Model)
+	options.SuiteStorageModel = cmp.Or(p.Disks.StorageModel, p.Disks.Model)
 	options.Contract, err = p.Targets.SelectContract(ctx, target, options.Contract)
 	prepared := Job{
 		Spec:      job.Spec{Target: target.Hash, Options: options},

@@ -37,6 +37,9 @@ type Options struct {
 	Contract string `json:"contract,omitempty"`
 	// Suite names the generated workloads that take the place of the trace.
 	Suite string `json:"suite,omitempty"`
+	// SuiteMetadataModel and SuiteStorageModel, unless empty, replace the models that the suite varies.
+	SuiteMetadataModel string `json:"suite_metadata_model,omitempty"`
+	SuiteStorageModel  string `json:"suite_storage_model,omitempty"`
 	// RunBudget limits the runs of one task in the class engine.
 	RunBudget int64 `json:"run_budget,omitempty"`
 	// TallyBudget limits the work that splits the total into passed and failed.

@@ -26,6 +26,15 @@ func TestSuiteSavesAScriptAndAWitnessThatFail(t *testing.T) {
 	}
 }
 
+func TestSuiteUsesTheGivenModels(t *testing.T) {
+	t.Parallel()
+	result := runCheck(t, exitFailed, "--suite", suite.Quick, "--target", buildMutant(t, "orphan-chunks-kept"), "--fail-fast",
+		"--model", "btrfs", "--storage-model", "posix")[0]
+	if script := result.Findings[0].Workload.Script; !strings.Contains(script, "--metadata-model btrfs --storage-model posix") {
+		t.Errorf("the workload has other models:\n%s", script)
+	}
+}
+
 func TestSamplesOfEverySuiteFamilyCanBeRecorded(t *testing.T) {
 	t.Parallel()
 	families := testutil.RequireValue(suite.GetSuite(suite.Full))(t)

@@ -42,10 +42,10 @@ func (w Workload) formatHeader() string {
 		w.MetadataModel, w.StorageModel, w.SectorSize, w.Seed)
 }
 
-// ReplaceStorageModel returns w on other storage disks.
-func (w Workload) ReplaceStorageModel(model string) Workload {
+// ReplaceModels returns w on other disks. An empty argument keeps that model.
+func (w Workload) ReplaceModels(metadataModel, storageModel string) Workload {
 	body := w.Script[len(w.formatHeader()):]
-	w.StorageModel = model
+	w.MetadataModel, w.StorageModel = cmp.Or(metadataModel, w.MetadataModel), cmp.Or(storageModel, w.StorageModel)
 	w.Script = w.formatHeader() + body
 	return w
 }
