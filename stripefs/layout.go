@@ -3,6 +3,7 @@ package stripefs
 import (
 	"fmt"
 	"iter"
+	"syscall"
 )
 
 // The size of a cluster. Servers are numbered with the metadata servers first.
@@ -51,10 +52,12 @@ func GetDefaultLayout() Layout { return Layout{StripeCount: StorageServerCount, 
 // Validate returns an error if the layout is outside the limits.
 func (l Layout) Validate() error {
 	if l.StripeCount < 1 || l.StripeCount > StorageServerCount {
-		return fmt.Errorf("stripe_count is %d, expected 1 to %d", l.StripeCount, StorageServerCount)
+		message := fmt.Sprintf("stripe_count is %d, expected 1 to %d", l.StripeCount, StorageServerCount)
+		return &describedErrno{message, syscall.EINVAL}
 	}
 	if l.StripeSize < StripeAlignment || l.StripeSize > MaximumStripeSize || l.StripeSize%StripeAlignment != 0 {
-		return fmt.Errorf("stripe_size is %d, expected a multiple of %d from %[2]d to %d", l.StripeSize, StripeAlignment, MaximumStripeSize)
+		message := fmt.Sprintf("stripe_size is %d, expected a multiple of %d from %[2]d to %d", l.StripeSize, StripeAlignment, MaximumStripeSize)
+		return &describedErrno{message, syscall.EINVAL}
 	}
 	return nil
 }

@@ -217,5 +217,8 @@ func callCheckpoint(session *stripefs.Session, arguments script.Arguments) (star
 		return nil, err
 	}
 	options.Layout = checkpoint.Layout(layout)
-	return starlark.None, checkpoint.Save(session, []byte(data), options)
+	if err := checkpoint.Save(session, []byte(data), options); err != nil {
+		return nil, checkpointError{err}
+	}
+	return starlark.None, nil
 }

@@ -39,7 +39,11 @@ func TestSamplesOfEverySuiteFamilyCanBeRecorded(t *testing.T) {
 	t.Parallel()
 	families := testutil.RequireValue(suite.GetSuite(suite.Full))(t)
 	for _, family := range families {
-		for index := family.Start; index < family.Start+family.Count; index += family.Count / 4 {
+		stride := family.Count / 4
+		if family.Name == "neutral" { // Each of its calls is refused in another way.
+			stride = 1
+		}
+		for index := family.Start; index < family.Start+family.Count; index += stride {
 			generated := families.GetWorkload(index)
 			if _, err := workload.RecordSource(t.Context(), generated.GetSource(), generated.ListServers()); err != nil {
 				t.Errorf("%v\n%s", err, generated.Script)
