@@ -51,6 +51,9 @@ const maxMessageLength = 1000
 // are the runner's directory and the image directory.
 const shellScript = `while read -r _; do "$1/` + programName + `" "$2" "$1/` + outputName + `" </dev/null >"$1/` + logName + `" 2>&1; echo $?; done`
 
+// singleThreadEnvironment keeps numerical libraries from starting a spinning thread per core, which also prevents a fork.
+var singleThreadEnvironment = []string{"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1"}
+
 // Runner runs one checker on one image after another. It is not safe for concurrent use.
 type Runner struct {
 	// Timeout limits each run.
@@ -117,6 +120,7 @@ func startServer(
 	}
 	command := getCommand(directory, r.imageDirectory)
 	server := launcher.NewCommand(ctx, command[0], command[1:]...)
+	server.Env = append(server.Environ(), singleThreadEnvironment...)
 	server.Stderr, server.WaitDelay = &r.stderr, time.Second
 	requests, err := server.StdinPipe()
 	if err != nil {

@@ -26,9 +26,6 @@ const (
 	instructionLength = 2
 )
 
-// singleThreadEnvironment keeps numerical libraries from starting threads when they are loaded.
-var singleThreadEnvironment = []string{"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1"}
-
 type taskStatus struct {
 	id     int
 	status unix.WaitStatus
@@ -40,13 +37,30 @@ type tracer struct {
 	deferred []taskStatus
 }
 
-func receiveStatus() (next taskStatus, err error) {
+// The checker runs during the calls of receiveStatus and resumeTask. They bypass the Go scheduler, whose monitor thread
+// would otherwise wake every 20 µs to hand the processor to goroutines that the observer does not have.
+
+func receiveStatus() (taskStatus, error) {
 	for {
-		if next.id, err = unix.Wait4(-1, &next.status, unix.WALL, nil); !errors.Is(err, unix.EINTR) {
-			return next, err
+		var status unix.WaitStatus
+		const anyTask = ^uintptr(0)
+		id, _, errno := unix.RawSyscall6(unix.SYS_WAIT4, anyTask, uintptr(unsafe.Pointer(&status)), unix.WALL, 0, 0, 0)
+		if errno == 0 {
+			return taskStatus{int(id), status}, nil
+		} else if errno != unix.EINTR {
+			return taskStatus{}, errno
 		}
 	}
 }
+
+func resumeTask(request uintptr, id, signal int) error {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, request, uintptr(id), 0, uintptr(signal), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func continueTask(id, signal int) error { return resumeTask(unix.PTRACE_CONT, id, signal) }
 
 func (t *tracer) waitForAnyTask() (next taskStatus, err error) {
 	if len(t.deferred) == 0 {
@@ -74,7 +88,7 @@ func (t *tracer) waitForTask(id int) (unix.WaitStatus, error) {
 
 // stepTask resumes a task until its next event, or the return of its system call.
 func (t *tracer) stepTask(id int) (unix.WaitStatus, error) {
-	if err := unix.PtraceSyscall(id, 0); err != nil {
+	if err := resumeTask(unix.PTRACE_SYSCALL, id, 0); err != nil {
 		return 0, err
 	}
 	return t.waitForTask(id)
@@ -90,7 +104,7 @@ func (t *tracer) completeCall(id int, editResult func() error) error {
 		if editResult != nil {
 			err = editResult()
 		}
-		return errors.Join(err, unix.PtraceCont(id, 0))
+		return errors.Join(err, continueTask(id, 0))
 	}
 	t.deferred = append(t.deferred, taskStatus{id, status})
 	return nil
@@ -99,7 +113,7 @@ func (t *tracer) completeCall(id int, editResult func() error) error {
 // resumeUntilCall resumes a template until the seccomp filter stops it. It discards signals.
 func (t *tracer) resumeUntilCall(id int) error {
 	for {
-		if err := unix.PtraceCont(id, 0); err != nil {
+		if err := continueTask(id, 0); err != nil {
 			return err
 		}
 		if status, err := t.waitForTask(id); err != nil || status.TrapCause() == unix.PTRACE_EVENT_SECCOMP {
@@ -144,7 +158,7 @@ func (t *tracer) startLauncher(command []string, log *os.File) (*template, error
 	defer null.Close()
 	launcher := &template{}
 	launcher.pid, err = syscall.ForkExec(ProgramPath, append([]string{ProgramPath, launcherArgument}, command...), &syscall.ProcAttr{
-		Env: append(os.Environ(), singleThreadEnvironment...), Files: []uintptr{null.Fd(), log.Fd(), log.Fd()},
+		Env: os.Environ(), Files: []uintptr{null.Fd(), log.Fd(), log.Fd()},
 		Sys: &syscall.SysProcAttr{Ptrace: true},
 	})
 	if err != nil {
@@ -185,7 +199,7 @@ func (t *tracer) forkTemplate(source *template) (int, error) {
 		}
 	}
 	_, err := t.waitForTask(int(childID))
-	return int(childID), errors.Join(err, unix.PtraceSetRegs(int(childID), &restart), unix.PtraceCont(int(childID), 0))
+	return int(childID), errors.Join(err, unix.PtraceSetRegs(int(childID), &restart), continueTask(int(childID), 0))
 }
 
 // getCloneError returns the error of the clone that has failed in a task, or nil if a signal has interrupted it.

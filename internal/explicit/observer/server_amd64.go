@@ -199,12 +199,12 @@ func (e *execution) handleStop(stop taskStatus) error {
 		} else if int(otherID) != stop.id {
 			delete(e.tasks, int(otherID)) // A thread that calls execve takes the ID of its group's leader.
 		}
-		return errors.Join(err, unix.PtraceCont(stop.id, 0))
+		return errors.Join(err, continueTask(stop.id, 0))
 	}
 	if stop.status.StopSignal() == unix.SIGPIPE {
 		owner.isInterrupted = true
 	}
-	return unix.PtraceCont(stop.id, int(stop.status.StopSignal()))
+	return continueTask(stop.id, int(stop.status.StopSignal()))
 }
 
 // addTask registers and starts a new thread or process.
@@ -223,7 +223,7 @@ func (e *execution) addTask(creatorID, id int) error {
 		}
 	}
 	delete(e.earlyTasks, id)
-	return unix.PtraceCont(id, 0)
+	return continueTask(id, 0)
 }
 
 // handleCall records the accesses of the system call that a task is about to make.
@@ -246,7 +246,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 		// No other task that shares the file position starts a read before this one has returned.
 		return e.completeCall(id, c.editResult)
 	}
-	return unix.PtraceCont(id, 0)
+	return continueTask(id, 0)
 }
 
 // canForkRoot reports whether a fork of the first process behaves as a new checker would at this point.
