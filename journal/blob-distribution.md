@@ -22,7 +22,7 @@ compressed, and in the ten-night run the workers downloaded 25 GB. Three coordin
   than its child, so waits form no cycle. A failed parent costs one alternative and then the storage node.
 
 ## Measurements on real machines
-`docs/cluster-performance.md` describes the machines. Each row is one run.
+`docs/performance.md` describes the machines. Each row is one run.
 
 | run | from storage nodes | from workers | failed transfers |
 | --- | --- | --- | --- |

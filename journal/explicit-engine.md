@@ -161,7 +161,7 @@ The figure is time × 32 / work, from one run each on an idle machine; *pinned* 
   other traces. On 44 traces the cost follows the distinct sectors: 2 to 4 µs each under load. State budgets still use the old formula.
 - Faster replays made the ratio worse, because the table and the start of a sandbox are not all counted as work.
 - On 32 real one-core workers the half-size job gave 1.32 before the larger units, and the full one 1.26 after them, before an
-  exclusive region stopped waiting for its look-up. `docs/cluster-performance.md` has the current figure.
+  exclusive region stopped waiting for its look-up. `docs/performance.md` has the current figure.
 - The skew is in the number of states. Unit sizes are logical, so images that cost 100 times their estimate would not be divided further.
 
 ## A false finding

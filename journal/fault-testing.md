@@ -3,7 +3,7 @@
 ## Problem
 The cluster's own tests run its parts in one process, with synthetic units. Nothing showed that the real programs
 keep the promises when they are killed, paused or cut off under a night's load. This check was written from the
-promises, independently of the code's authors. docs/fault-testing.md has the method and the figures.
+promises, independently of the code's authors. docs/testing.md has the method and the figures.
 
 ## Options
 | question | options | choice |
@@ -78,7 +78,7 @@ swapped results in a batch (`idempotence`). They are not in `go test`, where for
 ## Review of the changes since `496d56e`
 A reader who wrote none of them read the changes, and repeated the promise check after the last fix. At `ef52dbc`,
 `faults local` (26 faults, 3,181 jobs) and its upgrade from `496d56e` (680 jobs) each ran once, with no violation. So did
-`--seed 11` at `0ed8c74` (2,644 jobs), and the other runs in docs/fault-testing.md.
+`--seed 11` at `0ed8c74` (2,644 jobs), and the other runs in docs/testing.md.
 
 | finding | result |
 | --- | --- |

@@ -72,7 +72,7 @@ On 32 real one-core workers with three jobs:
 | the same with a lower priority for submitted code (not kept) | 1.92% | 11.4 s | 8.6 s |
 | five batches, and units twice as large | 1.79%, 1.97% | 7.8 s, 7.4 s | 6.9 s, 7.9 s |
 
-The last row still used 192 slot-seconds against 161, and precedes the shrinker's list. `docs/cluster-performance.md` has the current figures.
+The last row still used 192 slot-seconds against 161, and precedes the shrinker's list. `docs/performance.md` has the current figures.
 
 A wrong guess was that pinning workers mimics one-core machines. Linux shares a core between sessions (autogroup), each sandbox is
 one, and all nodes of a local cluster were in one other, so a shard took about 90 ms to answer. Each node now has its own session. For the same reason `nice`

@@ -1,4 +1,4 @@
-// Command cluster measures a running crashcut cluster. docs/cluster-performance.md has its results.
+// Command cluster measures a running crashcut cluster. docs/performance.md has its results.
 package main
 
 import (

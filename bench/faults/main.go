@@ -1,5 +1,5 @@
 // Command faults records the clients of a cluster while its machines fail, and checks the record against
-// the promises in docs/fault-testing.md.
+// the promises in docs/testing.md.
 package main
 
 import (

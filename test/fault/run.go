@@ -1,5 +1,5 @@
 // Package fault runs a cluster of real processes under load, injects faults, and returns the history
-// that its clients recorded. docs/fault-testing.md describes the method.
+// that its clients recorded. docs/testing.md describes the method.
 package fault
 
 import (

@@ -11,7 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Version is the version of the binary format, which docs/trace-format.md describes.
+// Version is the version of the binary format, which docs/architecture.md describes.
 const Version = 2
 
 // The limits of the binary format, after decompression.

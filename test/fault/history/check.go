@@ -10,7 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// Promise names a row of the table in docs/fault-testing.md.
+// Promise names a row of the table in docs/testing.md.
 type Promise string
 
 // The promises.

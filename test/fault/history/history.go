@@ -1,5 +1,5 @@
 // Package history holds what the clients of a cluster sent and received during a run, and checks that
-// record against the promises in docs/fault-testing.md. It shares no logic with the service.
+// record against the promises in docs/testing.md. It shares no logic with the service.
 package history
 
 import (
