@@ -29,3 +29,25 @@ million workloads.
   so only the workload without calls has them. Their oracle reads all 12 disks in one task, so the servers start one after
   another, in a seeded order. The first run found a bug in stripefs: after a kill and a restart without recovery, `fsync` did not raise the
   synced length of a chunk, and the next recovery trimmed the data.
+- Every checkpoint step had new data, so a pruning bug of incremental checkpoints passed. Half of the workloads now repeat data.
+- The scenario `save-again` wrote all bytes of a small interrupted step again. That made the step valid, and a correct library
+  which restored it got a finding. The scenario now repeats at most three quarters.
+
+## First try on a blind set
+A model that had read neither the oracle nor the suite wrote 40 bugs and 10 harmless changes (model-labelled). At db9ce16, `quick`
+found **36** of the bugs and passed **none** of the harmless changes; the goal was 38 and 10.
+
+| failure | reason | change |
+| --- | --- | --- |
+| every correct build ended in an error (7 harmless changes were run, and had no finding) | `io.attempt` caught only errors with an errno, and the tests recorded only samples of the refused calls | it catches layout and checkpoint errors; the tests record all |
+| the second replacement of a name skips a sync | needs four calls on two names | families of loops and of dependent calls |
+| the flag of a recovery is never cleared | no restart after a kill | the scenario `kill` |
+| formatting syncs the root last | no crash in the first start | the scenario `first-start` |
+| a stripe size of 16 MiB overflows | the largest was 2 MiB | a family of all stripe counts and extreme sizes |
+
+No second blind set has been scored.
+
+## Coverage
+`bench/suite/coverage.sh` first showed 170 of 1,376 statements (12.4%) unreached outside error paths: 71 in the handshake, and 30 in
+verified reads. Refused calls, the start-up scenarios and a comparison of verified with plain reads left 47 of 1,415 (3.3%), with
+24,567 workloads and 65,422 executions.

@@ -189,8 +189,10 @@ func (r *checkpointRestart) saveAgain(session *stripefs.Session) error {
 	if r.latest != nil {
 		number = max(number, r.latest.Number+1)
 	}
+	// All of the old data would complete the interrupted step, which a library may then restore.
+	prefix := data[:min(len(data)*3/4, pageSize)]
 	for index := range int64(2) {
-		if err := r.saveStep(session, number+index, keep, data[:min(len(data), pageSize)]); err != nil {
+		if err := r.saveStep(session, number+index, keep, prefix); err != nil {
 			return err
 		}
 	}

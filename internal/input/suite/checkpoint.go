@@ -36,9 +36,11 @@ func newCheckpointFamily() Family {
 		size := drawElement(random, "6000", "4096", "100 + 4000 * rank + 900 * index", "9000 - 2500 * index",
 			"0 if rank == index % ranks else 5000", "70000 if rank == ranks - 1 and index == 1 else 100")
 		steps := drawElement(random, "[1, 2, 3, 4]", "[8, 9, 10, 11]", "[1, 10, 100, 1 << 33]")
+		// A library may store data only once if it does not change between steps.
+		version := drawElement(random, "step", "step", "step", "index // 2", "index // 3", "index % 2")
 		script := fmt.Sprintf("ranks = %d\n", rankCount) + formatFunction("setup", "io", preparation.setup) + formatFunction("run", "io, rank",
 			"if rank == 0:", "    "+preparation.run, "io.barrier()", "for index, step in enumerate("+steps+"):",
-			`    data = io.pattern("%d/%d" % (step, rank), `+size+")",
+			`    data = io.pattern("%d/%d" % (`+version+", rank), "+size+")",
 			`    io.checkpoint("/out/steps", step, data, layout = `+layout+", keep = "+retention+")")
 		return Workload{Script: script}
 	}}

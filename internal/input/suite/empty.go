@@ -5,11 +5,14 @@ import (
 	"math/rand/v2"
 )
 
+// EmptyScript is a workload without calls.
+const EmptyScript = "\ndef run(io, rank):\n    pass\n"
+
 // newStartupFamily returns count workloads without calls. The target evaluates the first start and the
 // restarts of its servers for such a workload, in an order and at crash points that depend on the seed.
 func newStartupFamily(name string, count int) Family {
 	return Family{Name: name, Count: count, RangeLength: 1, build: func(int, *rand.Rand) Workload {
-		return Workload{Script: formatFunction("run", "io, rank", "pass")}
+		return Workload{Script: EmptyScript}
 	}}
 }
 

@@ -87,7 +87,7 @@ func (s *storageServer) handleRequest(in *request, out *response) error {
 	}
 	// A replica stops being clean before the chunk changes, and becomes clean after the chunk is durable.
 	if in.Operation == opSyncChunk {
-		return errors.Join(s.syncChunk(in.ID), s.forwardRequest(*in))
+		return errors.Join(s.markInheritedChunks(in), s.syncChunk(in.ID), s.forwardRequest(*in))
 	}
 	return errors.Join(s.forwardRequest(*in), s.handleChunkRequest(in, out))
 }

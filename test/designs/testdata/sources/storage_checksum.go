@@ -28,6 +28,9 @@ const (
 func getSumPath(id ID) string { return getObjectPath(sumsPath+"/", id) }
 
 func (s *storageServer) createSumDirectory() error {
+	if !s.guarantees.HidesStaleData {
+		return errors.New("block checksums need a model that never exposes stale data")
+	}
 	if kind, err := s.disk.GetKind(sumsPath); err != nil || kind != disk.Absent {
 		return err
 	}
