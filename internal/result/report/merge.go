@@ -119,9 +119,7 @@ func mergeFindings(a, b Finding) Finding {
 		best = b
 	}
 	best.FailedStates = a.FailedStates.Add(b.FailedStates)
-	if best.Workload == nil || a.Workload != nil && b.Workload != nil && *a.Workload == *b.Workload {
-		best.Files, best.OtherIDs = uniteStrings(a.Files, b.Files), uniteStrings(a.OtherIDs, b.OtherIDs)
-	}
+	best.Files, best.OtherIDs = uniteStrings(a.Files, b.Files), uniteStrings(a.OtherIDs, b.OtherIDs)
 	return best
 }
 

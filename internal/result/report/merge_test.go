@@ -76,6 +76,16 @@ func TestMergeIgnoresOrderAndGrouping(t *testing.T) {
 	})
 }
 
+func TestSmallerWorkloadRetractsNoFile(t *testing.T) {
+	actual := mergeAll(Summary{Findings: Findings{
+		{ID: "x", Files: []string{"/b"}, Crash: &Crash{}, Workload: &GeneratedWorkload{CallCount: 9}},
+		{ID: "x", Files: []string{"/a"}, Crash: &Crash{}, Workload: &GeneratedWorkload{CallCount: 3}},
+	}}).Findings[0]
+	if actual.Workload.CallCount != 3 || !slices.Equal(actual.Files, []string{"/a", "/b"}) {
+		t.Errorf("workload %+v and files %q, expected 3 calls and both files", actual.Workload, actual.Files)
+	}
+}
+
 func TestMergeSharesNoMemory(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		merged, added := mergeAll(summaryGenerator.Draw(t, "first")), summaryGenerator.Draw(t, "second")
