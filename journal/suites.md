@@ -29,6 +29,8 @@ million workloads.
   so only the workload without calls has them. Their oracle reads all 12 disks in one task, so the servers start one after
   another, in a seeded order. The first run found a bug in stripefs: after a kill and a restart without recovery, `fsync` did not raise the
   synced length of a chunk, and the next recovery trimmed the data.
+- In `quick`, each pair of name calls ran on one random model, so a bug that needs one pair and an unordered disk was found by
+  chance. All pairs now also run on `unordered`.
 - Every checkpoint step had new data, so a pruning bug of incremental checkpoints passed. Half of the workloads now repeat data.
 - The scenario `save-again` wrote all bytes of a small interrupted step again. That made the step valid, and a correct library
   which restored it got a finding. The scenario now repeats at most three quarters.

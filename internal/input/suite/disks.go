@@ -37,6 +37,12 @@ func repeatOnEveryModel(family Family) Family {
 	return family
 }
 
+// useUnorderedMetadata returns family on metadata disks that order no names. A bug may need those and one exact sequence.
+func useUnorderedMetadata(family Family) Family {
+	family.Name, family.metadataModels = family.Name+"-unordered", []string{"unordered"}
+	return family
+}
+
 // shuffleFactor is a prime above every count, so multiplying by it permutes the indexes of a family.
 const shuffleFactor = 1_000_000_007
 

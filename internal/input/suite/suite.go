@@ -82,6 +82,7 @@ func listQuickFamilies() []Family {
 		newDataFamily(3), newNeutralFamily(),
 		newRandomDataFamily("data-random", 1000), newRandomNameFamily("names-random", 1200),
 		newChainFamily("names-chain", 3000), newLoopFamily("names-loop", 600), newLayoutFamily(),
+		useUnorderedMetadata(newNameFamily(2)),
 	}
 }
 
