@@ -141,3 +141,20 @@ func TestLazyEvaluatorMatchesStockInterpreter(t *testing.T) {
 		t.Error("expected a third of the workloads to have both verdicts, and at most a tenth to have abandoned states")
 	}
 }
+
+func TestCRCThatLooksLikeFillerMatches(t *testing.T) {
+	defer check.SetEagerLimit(lazy.DefaultEagerLimit)
+	check.SetEagerLimit(0)
+	for _, comparison := range []string{`io.crc32(d + d) == 0`, `io.crc32(d + b"\xff\xff\xff\xff\x00") == 0xffffffff`} {
+		f := newFixture(t, `
+def setup(io): io.write(io.create("/a"), 0, b"a" * 600)
+def run(io, rank): io.truncate(io.open("/a"), 0)
+def check(io):
+    d = io.read_file("/a")
+    if `+comparison+`: fail("equal")
+`, workload.Options{SectorSize: sectorSize})
+		if result := f.findClasses(false, 0); !f.isPossible(result.failed) || !f.isPossible(result.failed.Not()) {
+			t.Errorf("expected %s to hold only for the empty file", comparison)
+		}
+	}
+}

@@ -29,9 +29,15 @@ type Registry struct {
 	sums []Sum
 }
 
-// NewRegistry returns a registry without preimages.
+// NewRegistry returns a registry with the shortest preimages of the CRCs that look like filler, 0 and 0xffffffff.
 func NewRegistry(algorithm Algorithm) *Registry {
-	return &Registry{algorithm: algorithm, preimages: map[Sum][]Content{}}
+	r := &Registry{algorithm: algorithm, preimages: map[Sum][]Content{}}
+	if algorithm != SHA256 {
+		for _, content := range []string{"", "\xff\xff\xff\xff"} {
+			r.AddPreimages(algorithm.ComputeSum(content), Content{content})
+		}
+	}
+	return r
 }
 
 // AddPreimages records that each element of contents has the checksum sum.

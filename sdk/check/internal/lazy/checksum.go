@@ -48,7 +48,7 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 		if data.terminator != "" {
 			data = narrowed
 		}
-		if !e.hasFewContents(narrowed) {
+		if len(data.spans) > 0 && !e.hasFewContents(narrowed) {
 			return &digest{subject: e.internSubject(algorithm, data), format: e.getPlainFormat(algorithm)}
 		}
 	}

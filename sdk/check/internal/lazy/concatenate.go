@@ -69,6 +69,7 @@ func (e *evaluator) concatenateStrings(left, right value) value {
 	sample := e.applyBinary(syntax.PLUS, e.getSample(left), e.getSample(right))
 	newThunk := func(left value) value {
 		delayed := &thunk{sample: sample, compute: func() value { return e.forkOnValues([]value{left, right}, e.concatenateEagerly) }}
+		delayed.testTruth = func() condition { return e.Or(e.getTruth(left), e.getTruth(right)) }
 		if first, second := getLengthLimit(left), getLengthLimit(right); first > 0 && second > 0 {
 			delayed.lengthLimit = first + second - 1
 		}

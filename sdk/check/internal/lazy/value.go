@@ -71,6 +71,8 @@ type thunk struct {
 	compute func() value
 	// lengthLimit, if not 0, exceeds the length of the bytes or string.
 	lengthLimit int64
+	// testTruth, if not nil, returns the truth of the value without compute.
+	testTruth func() condition
 	// mayEqual, if not nil, returns a condition that holds at least where the string equals content,
 	// and nowhere else if isExact.
 	mayEqual func(content string) (result condition, isExact bool)
@@ -279,6 +281,9 @@ func (e *evaluator) getTruth(v value) condition {
 		}
 		return never
 	case *thunk:
+		if v.testTruth != nil {
+			return v.testTruth()
+		}
 		return e.getTruth(v.compute())
 	case *number:
 		return e.testEqualNumber(*v, 0).Not()
