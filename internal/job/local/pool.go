@@ -176,6 +176,9 @@ func (p *Pool) commitResult(state *jobState, result job.Result, err error) {
 	}
 	transition := job.ApplyResult(&state.report.Summary, state.join, result, state.pendingCount)
 	state.join = transition.Join
+	if err != nil {
+		transition.Added = nil // A fix unit that has failed would be added again, without end.
+	}
 	for _, unit := range transition.Added {
 		p.enqueueUnit(state, unit)
 	}

@@ -207,3 +207,16 @@ func TestCacheRecomputesMissingBlob(t *testing.T) {
 		}
 	}
 }
+
+func TestStopDuringFixUnitEndsJob(t *testing.T) {
+	ctx, cancel := context.WithCancelCause(t.Context())
+	actual := runJob(ctx, t, func(_ context.Context, _ job.Spec, unit job.Unit) (result job.Result, err error) {
+		if len(unit.Payload) > 0 {
+			cancel(errors.New("interrupt"))
+		}
+		result.Summary.Findings = make(report.Findings, 1)
+		result.Summary.Findings[0].IsFixPending = true
+		return result, ctx.Err()
+	})
+	requireOutcome(t, actual, report.Incomplete, "interrupt")
+}
