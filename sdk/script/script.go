@@ -118,6 +118,10 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 	if slices.ContainsFunc(content[:min(len(content), 2)], func(value byte) bool { return value == 0 || value == 0xff }) {
 		return nil, fmt.Errorf("%s is encoded as UTF-16 or is not text; save it as UTF-8", name)
 	}
+	// The Starlark scanner treats a NUL in a comment as the end of the file, which could drop check.
+	if prefix, _, hasNUL := bytes.Cut(content, []byte{0}); hasNUL {
+		return nil, fmt.Errorf(`%s:%d: unexpected NUL byte; remove it, or write \x00 in a string`, name, 1+bytes.Count(prefix, []byte("\n")))
+	}
 	l.script.Source.Files[name] = content
 
 	thread, release := NewThread(ctx, name)

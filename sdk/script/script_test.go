@@ -29,6 +29,10 @@ func TestUTF16IsNamed(t *testing.T) {
 	}
 }
 
+func TestNULByteIsRejected(t *testing.T) {
+	requireLoadResult(t, "x = 1\n# comment\x00\ndef check(io): fail()\n", "main.star:2: unexpected NUL byte")
+}
+
 func TestMisnamedCheckIsRejected(t *testing.T) {
 	for source, expected := range map[string]string{
 		"\ndef Check(io): pass\n":                          "main.star:2: Check is never called",
