@@ -119,7 +119,7 @@ func describeVerification(expected report.Finding, earlier report.Summary, curre
 	case slices.ContainsFunc(current.Findings, func(finding report.Finding) bool { return finding.ID == expected.ID }):
 		return "still failing: " + subject + " is present", exitFailed
 	case risks.GetConclusion(current) == triage.Failed:
-		return "still failing: " + subject + " was not found, but states fail for another cause", exitFailed
+		return "still failing: " + subject + " was not found, but states fail under another ID, perhaps for the same cause", exitFailed
 	case reason != "":
 		return "inconclusive: " + subject + " was not found, but " + reason, exitIncomplete
 	}
