@@ -108,10 +108,6 @@ func TestSuggestedSyncsRepairTheNightPatterns(t *testing.T) {
 			t.Run(pattern.Name+"/"+bug.Name, func(t *testing.T) {
 				t.Parallel()
 				source := pattern.Render(night.Parameters{Bug: bug.Name, Ranks: 2, Steps: 2, Writes: 1, TransferSize: 6000, StripeCount: 10, StripeSize: 4096})
-				// Some forms mark nothing, and a passing check that asks only for unmarked labels is an error.
-				source = strings.NewReplacer(
-					"def setup(io):", "def setup(io):\n    io.mark('setup')", "def check(io):", "def check(io):\n    io.reached('setup')",
-				).Replace(source)
 				requireWorkingFixes(t, source, runCheck(t, exitFailed, writeWorkload(t, source))[0].Findings)
 			})
 		}

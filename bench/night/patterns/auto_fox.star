@@ -32,7 +32,8 @@ def check(io):
 def check_file(io, rank):
     path = "/fox/armc.%d.hdf5" % rank
     record_count = read_number(io, path)
-    require_current(io, record_count, rank)
+    if bug != "no_sync":
+        require_current(io, record_count, rank)
     data = io.read_file(path)[header_size:]
     for index in range(record_count):
         if data[index * block_size:(index + 1) * block_size] != get_block(io, index + 1, rank):

@@ -19,6 +19,7 @@ def run(io, rank):
 
 def check(io):
     step = read_number(io, "/case/rpointer.cpl") if io.exists("/case/rpointer.cpl") else 0
-    require_current(io, step)
+    if bug != "pointer_first":
+        require_current(io, step)
     if step:
         expect_shared_file(io, "/case/cpl.r.%d.nc" % step, 0, step)

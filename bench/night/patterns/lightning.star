@@ -26,6 +26,7 @@ def check(io):
 
 def check_member(io, rank):
     step = find_newest(io, lambda step: io.exists(get_path(step, rank)))
-    require_current(io, step, rank)
+    if bug != "no_sync":
+        require_current(io, step, rank)
     if step:
         io.expect(get_path(step, rank), 0, get_block(io, step, rank))

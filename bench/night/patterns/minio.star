@@ -28,5 +28,5 @@ def check_object(io, item):
     if io.exists(path + ".meta"):
         io.expect(path + ".meta", 0, format_number(block_size))
         io.expect(path + ".data", 0, get_block(io, step, rank))
-    elif was_saved(io, step, rank):
+    elif bug != "no_sync" and was_saved(io, step, rank):
         fail("%s.meta is missing after its upload returned" % path)

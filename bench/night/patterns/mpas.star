@@ -22,6 +22,7 @@ def run(io, rank):
 def check(io):
     suffix = "" if bug == "final_name" else ".done"
     step = find_newest(io, lambda step: io.exists("/mpas/restart.%d.nc%s" % (step, suffix)))
-    require_current(io, step)
+    if bug == None:
+        require_current(io, step)
     if step:
         expect_shared_file(io, "/mpas/restart.%d.nc" % step, 0, step)

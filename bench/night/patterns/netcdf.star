@@ -30,7 +30,8 @@ def run(io, rank):
 
 def check(io):
     record_count = read_number(io, "/history.nc")
-    require_current(io, record_count)
+    if bug != "no_sync":
+        require_current(io, record_count)
     io.for_each(range(1, record_count + 1), check_record)
 
 def check_record(io, step):

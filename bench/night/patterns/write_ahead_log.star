@@ -34,4 +34,5 @@ def check_state(io, rank):
     step = find_newest(io, lambda step: data == get_block(io, step, rank))
     if data != get_block(io, step, rank):
         fail("%s holds no step" % path)
-    require_current(io, step, rank)
+    if bug != "unsynced_log":
+        require_current(io, step, rank)

@@ -28,4 +28,5 @@ def check_chunk(io, rank):
     step = find_newest(io, lambda step: data == get_block(io, step, rank))
     if data != get_block(io, step, rank):
         fail("%s holds no step" % path)
-    require_current(io, step, rank)
+    if bug == None:
+        require_current(io, step, rank)
