@@ -120,6 +120,9 @@ func newLocalCommand() *cobra.Command {
 				scenario.NextProgram = filepath.Join(scenario.Directory, "next", "crashcut")
 				err = fault.BuildPrograms(command.Context(), filepath.Dir(scenario.NextProgram))
 			}
+			if err == nil && upgrades {
+				err = scenario.Night.ComputeNextReferences(command.Context(), scenario.NextProgram, options.coreCount)
+			}
 			if err != nil {
 				return err
 			}

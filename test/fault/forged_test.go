@@ -63,6 +63,12 @@ func (f *forger) getCommit() history.Execution {
 	return *findElement(f.T, f.Executions, func(e history.Execution) bool { return e.Outcome == "committed" })
 }
 
+// addUpgrade records an upgrade to a program that gives the same results.
+func (f *forger) addUpgrade(upgradedAt time.Time) {
+	f.HasUpgrade, f.NextReferences = true, f.References
+	f.Faults = append(f.Faults, history.Fault{Name: "upgrade", WorkerDeaths: []history.Death{{Time: upgradedAt}}})
+}
+
 var one = report.NewCount(big.NewInt(1))
 
 var forgeries = []struct {
@@ -93,6 +99,14 @@ var forgeries = []struct {
 		history.Determinism,
 		func(f *forger) { f.HasUpgrade, f.getFailedJob().Report.Findings[0].Layer = true, "other" },
 	},
+	{"other finding ID of a job before an upgrade", history.Determinism, func(f *forger) {
+		f.addUpgrade(time.Now())
+		f.getFailedJob().Report.Findings[0].ID = "other"
+	}},
+	{"other finding ID of a job after an upgrade", history.Determinism, func(f *forger) {
+		f.addUpgrade(time.Unix(1, 0))
+		f.getFailedJob().Report.Findings[0].ID = "other"
+	}},
 	{"other verdict after an upgrade", history.Determinism, func(f *forger) {
 		counts := &findElement(f.T, f.States, func(state api.Job) bool {
 			return state.Report.Status == report.Complete && state.Report.States.Unexplorable.IsZero() && state.Report.States.Failed.IsZero()

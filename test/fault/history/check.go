@@ -62,6 +62,8 @@ type checker struct {
 	interruptions map[string][]Interruption
 	// lifetimes is empty unless History.Retention is set.
 	lifetimes map[string]*lifetime
+	// isCompleteBeforeUpgrade has the IDs of the jobs that only the previous release has evaluated.
+	isCompleteBeforeUpgrade map[string]bool
 }
 
 // Check returns the first violations of each promise. It accepts the history of a run in progress.
@@ -136,6 +138,9 @@ func (c *checker) checkSubmissions() {
 
 // checkReports compares the final results with those of the undisturbed run.
 func (c *checker) checkReports() {
+	if c.HasUpgrade {
+		c.checkUpgrade()
+	}
 	compare := func(source string, actual Result) {
 		submission, isAcknowledged := c.acknowledged[actual.JobID]
 		switch expected := c.References[submission.Workload]; {
@@ -147,7 +152,7 @@ func (c *checker) checkReports() {
 		case !bytes.Equal(actual.States, expected.States):
 			c.addViolation(Determinism, "%s of job %s has the states %.400s, expected %.400s", source, submission.Name, actual.States,
 				expected.States)
-		case !bytes.Equal(c.selectStableFields(actual.Findings), c.selectStableFields(expected.Findings)):
+		case !bytes.Equal(c.selectStableFields(actual.JobID, actual.Findings), c.selectStableFields(actual.JobID, expected.Findings)):
 			c.addViolation(Determinism, "%s of job %s has the findings %.2000s, expected %.2000s", source, submission.Name,
 				actual.Findings, expected.Findings)
 		}

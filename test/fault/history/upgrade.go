@@ -1,23 +1,60 @@
 package history
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
+// getUpgradeTime returns the time at which the nodes of the previous release were killed, or zero.
+func (c *checker) getUpgradeTime() time.Time {
+	for _, fault := range c.Faults {
+		if fault.Name == "upgrade" && len(fault.WorkerDeaths) > 0 {
+			return fault.WorkerDeaths[0].Time
+		}
+	}
+	return time.Time{}
+}
+
+// checkUpgrade requires that a job that was submitted after the upgrade equals NextReferences in every byte.
+// It also sets isCompleteBeforeUpgrade.
+func (c *checker) checkUpgrade() {
+	upgradedAt := c.getUpgradeTime()
+	c.isCompleteBeforeUpgrade = map[string]bool{}
+	for _, read := range c.Reads {
+		for _, index := range read.States {
+			if actual := &c.States[index].Report; read.End.Before(upgradedAt) && actual.Status == report.Complete {
+				c.isCompleteBeforeUpgrade[actual.JobID] = true
+			}
+		}
+	}
+	for jobID, submission := range c.acknowledged {
+		actual, expected := c.latest[jobID].Report, c.NextReferences[submission.Workload]
+		if upgradedAt.IsZero() || submission.Start.Before(upgradedAt) || actual.Status != report.Complete {
+			continue
+		}
+		states, findings := encodeJSON(actual.States), encodeJSON(actual.Findings)
+		if !bytes.Equal(states, expected.States) || !bytes.Equal(findings, expected.Findings) {
+			c.addViolation(Determinism, "job %s, submitted after the upgrade, has %.400s and %.2000s, expected %.400s and %.2000s",
+				submission.Name, states, findings, expected.States, expected.Findings)
+		}
+	}
+}
+
 // decodeStableFindings returns the part of a list of findings that an upgrade keeps. Another release may choose
 // another witness for a finding, which checkReplays then requires to reproduce. The previous release also
-// grouped and named application findings differently, so those are merged into one, with the empty ID.
-func decodeStableFindings(encoded json.RawMessage) (report.Findings, error) {
+// grouped and named application findings differently, so mergesApplication makes those one, with the empty ID.
+func decodeStableFindings(encoded json.RawMessage, mergesApplication bool) (report.Findings, error) {
 	var findings []report.Finding
 	var stable report.Summary
 	err := json.Unmarshal(encoded, &findings)
 	for _, found := range findings {
-		if found.Layer == string(task.Application) {
+		if mergesApplication && found.Layer == string(task.Application) {
 			found.ID = ""
 		}
 		stable.Merge(report.Summary{
@@ -28,9 +65,9 @@ func decodeStableFindings(encoded json.RawMessage) (report.Findings, error) {
 }
 
 // selectStableFields returns the part of a list of findings that must equal the reference.
-func (c *checker) selectStableFields(findings json.RawMessage) json.RawMessage {
+func (c *checker) selectStableFields(jobID string, findings json.RawMessage) json.RawMessage {
 	if c.HasUpgrade {
-		if stable, err := decodeStableFindings(findings); err == nil {
+		if stable, err := decodeStableFindings(findings, !c.isCompleteBeforeUpgrade[jobID]); err == nil {
 			return encodeJSON(stable)
 		}
 	}
@@ -41,8 +78,8 @@ func (c *checker) selectStableFields(findings json.RawMessage) json.RawMessage {
 // verdicts can explain. Two releases may leave different states of a hard job unexplorable.
 func differsOnlyInBudget(a, b Result) bool {
 	var x, y report.States
-	first, firstError := decodeStableFindings(a.Findings)
-	second, secondError := decodeStableFindings(b.Findings)
+	first, firstError := decodeStableFindings(a.Findings, true)
+	second, secondError := decodeStableFindings(b.Findings, true)
 	if errors.Join(firstError, secondError, json.Unmarshal(a.States, &x), json.Unmarshal(b.States, &y)) != nil {
 		return false
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -135,9 +136,10 @@ func (l *Load) replayWitnesses() error {
 			output := l.runReportCommand("--witness-directory", directory, submission.JobID)
 			paths, _ := filepath.Glob(filepath.Join(directory, "*"+witness.Extension)) // Without a match, each replay fails.
 			for _, replay := range witnesses[name] {
+				isReported := bytes.Contains(output.stdout, fmt.Appendf(nil, `"id":%q`, replay.Finding.ID))
 				path := filepath.Join(directory, witness.GetFileName(submission.Name, replay.Finding.ID))
-				if l.config.HasUpgrade && len(paths) > 0 && !slices.Contains(paths, path) {
-					path = paths[0] // The finding has an ID of the previous release. Any witness of the job has its trace.
+				if l.config.HasUpgrade && len(paths) > 0 && !isReported {
+					path = paths[0] // The finding has an ID of the other release. Any witness of the job has its trace.
 				}
 				if err := l.replayWitness(path, replay); err != nil {
 					replay.Error = fmt.Sprintf("%v; crashcut report: %s", err, output)

@@ -33,9 +33,9 @@ const (
 // undisturbed reports in ENGINE.jsonl.
 type Night struct {
 	Directory string
-	// References is history.History.References.
-	References map[string]history.Result
-	workloads  []workload
+	// References and NextReferences are those of history.History.
+	References, NextReferences map[string]history.Result
+	workloads                  []workload
 }
 
 type workload struct {
@@ -82,8 +82,12 @@ func (o commandOutput) String() string {
 }
 
 func (n *Night) runCommand(ctx context.Context, arguments ...string) commandOutput {
+	return runProgram(ctx, n.GetProgramPath("crashcut"), arguments...)
+}
+
+func runProgram(ctx context.Context, programPath string, arguments ...string) commandOutput {
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(ctx, n.GetProgramPath("crashcut"), arguments...)
+	command := exec.CommandContext(ctx, programPath, arguments...)
 	command.Stdout, command.Stderr, command.SysProcAttr = &stdout, &stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Run(); command.ProcessState == nil {
 		stderr.WriteString(err.Error())
@@ -114,16 +118,40 @@ func (n *Night) RecordWorkloads(ctx context.Context, engine, scriptDirectory str
 
 // CheckWorkloads checks the traces of engine on this machine.
 func (n *Night) CheckWorkloads(ctx context.Context, engine string, parallelism int) error {
-	traceDirectory := filepath.Join(n.Directory, engine)
-	output := n.runCommand(
-		ctx,
-		append(
-			[]string{"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism)},
-			formatOptions(optionsByEngine[engine])...)...)
-	if !slices.Contains([]int{0, 1, 3}, output.exitStatus) {
-		return fmt.Errorf("crashcut check %s: %s", traceDirectory, output)
+	output, err := n.runCheck(ctx, n.GetProgramPath("crashcut"), engine, parallelism)
+	if err != nil {
+		return err
 	}
-	return os.WriteFile(traceDirectory+referenceExtension, output.stdout, 0o644)
+	return os.WriteFile(filepath.Join(n.Directory, engine+referenceExtension), output, 0o644)
+}
+
+// ComputeNextReferences checks all traces with the crashcut at programPath and the night's target.
+func (n *Night) ComputeNextReferences(ctx context.Context, programPath string, parallelism int) error {
+	n.NextReferences = map[string]history.Result{}
+	for engine := range optionsByEngine {
+		output, checkError := n.runCheck(ctx, programPath, engine, parallelism)
+		results, parseError := parseResults(output)
+		if err := errors.Join(checkError, parseError); err != nil {
+			return err
+		}
+		for _, result := range results {
+			n.NextReferences[engine+"-"+result.Name] = result
+		}
+	}
+	return nil
+}
+
+// runCheck returns the --json output for the traces of engine.
+func (n *Night) runCheck(ctx context.Context, programPath, engine string, parallelism int) ([]byte, error) {
+	traceDirectory := filepath.Join(n.Directory, engine)
+	arguments := []string{
+		"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism), "--target", n.GetProgramPath("stripefs"),
+	}
+	output := runProgram(ctx, programPath, append(arguments, formatOptions(optionsByEngine[engine])...)...)
+	if !slices.Contains([]int{0, 1, 3}, output.exitStatus) {
+		return nil, fmt.Errorf("%s check %s: %s", programPath, traceDirectory, output)
+	}
+	return output.stdout, nil
 }
 
 // ReadNight reads a directory in which CheckWorkloads has run for both engines.

@@ -43,6 +43,7 @@ func newRecorder(prefix string, config Config) *Recorder {
 		prefix: prefix,
 		history: history.History{
 			References:     config.Night.References,
+			NextReferences: config.Night.NextReferences,
 			ActiveJobLimit: config.ActiveJobLimit,
 			Retention:      config.Retention,
 			HasUpgrade:     config.HasUpgrade,
