@@ -107,7 +107,8 @@ func TestCheckerWithoutVerdictPassesNothing(t *testing.T) {
 	}
 	g.Trace.Checker = []byte("#!/bin/sh\n./missing-program\n")
 	result, err := newCheckerRunner(t, g).Execute(t.Context(), job.Spec{}, job.Unit{})
-	if !errors.Is(err, job.ErrMissingProgram) || !strings.Contains(err.Error(), "missing-program") {
+	if !errors.Is(err, job.ErrMissingProgram) || !strings.Contains(err.Error(), "missing-program") ||
+		!result.Summary.States.GetReportedCount().IsZero() {
 		t.Errorf("a checker that cannot run gives %+v and %v, expected %v", result, err, job.ErrMissingProgram)
 	}
 }

@@ -397,7 +397,8 @@ func (c *testCase) compareContractOracle(covered *coverage) error {
 		for index, violation := range c.findViolations(state.State, judges) {
 			failures := slices.DeleteFunc(slices.Clone(state.runs[index].Failures), func(failure task.Failure) bool {
 				// A server rightly refuses a disk that was formatted for a stronger model, and a snapshot starts none.
-				if failure.Damage == "server start failed" && c.fault.name == "weaker model than assumed" {
+				if failure.Damage == "server start failed" && c.fault.name == "weaker model than assumed" &&
+					strings.Contains(failure.Message, "the disk was formatted for one that does not") {
 					return true
 				}
 				// A snapshot shows neither new files nor what a mutant's longer reads return.
