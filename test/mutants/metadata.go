@@ -62,7 +62,8 @@ var metadataMutants = []Mutant{
 		Edits: append([]overlay.Edit{{File: recoveryFile, Function: "repairChunk", Old: `return context.GetDisk(server).Unlink(getChunkPath(id))`, New: `return nil`}},
 			unsyncedCounterEdits...),
 		Expected: FilesystemFinding, ExtraFindingCount: 1,
-		Title: `space not reclaimed .*|new file damaged if write in writeChunk persists before setxattr in allocateID`,
+		Title:            `space not reclaimed .*|new file damaged if write in writeChunk persists before setxattr in allocateID`,
+		RequiredOrdering: `order create/setxattr write/write`,
 	},
 	{
 		Name:        "intent-not-synced",

@@ -77,6 +77,7 @@ func TestMutants(t *testing.T) {
 // checkFindings requires the expected cause in every finding, and a witness that replays.
 func checkFindings(t *testing.T, mutant Mutant, targetPath string, flags []string) {
 	witnessDirectory := t.TempDir()
+	hasRequiredOrdering := mutant.RequiredOrdering == ""
 	for _, result := range runCheck(t, exitFailed, append(flags, "--witness-directory", witnessDirectory, filepath.Join(workloadDirectory, mutant.Workload))...) {
 		if result.Status != report.Complete || len(result.Findings) > 1+mutant.ExtraFindingCount {
 			t.Errorf("%s is %s with %d findings, expected complete with at most %d", result.Name, result.Status, len(result.Findings), 1+mutant.ExtraFindingCount)
@@ -87,9 +88,13 @@ func checkFindings(t *testing.T, mutant Mutant, targetPath string, flags []strin
 				t.Errorf("%s: layer %s, title %q and ordering %q, expected %s and %q",
 					result.Name, finding.Layer, finding.Title, ordering, mutant.Expected, cmp.Or(mutant.Title, mutant.Ordering))
 			}
+			hasRequiredOrdering = hasRequiredOrdering || Mutant{Ordering: mutant.RequiredOrdering}.HasExpectedCause("", ordering)
 			checkCrashedServers(t, mutant, finding)
 			runCrashcut(t, exitFailed, "replay", "--target", targetPath, filepath.Join(witnessDirectory, result.Name+"."+finding.ID+".witness"))
 		}
+	}
+	if !hasRequiredOrdering {
+		t.Errorf("no finding has the ordering %q", mutant.RequiredOrdering)
 	}
 }
 

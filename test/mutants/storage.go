@@ -38,6 +38,7 @@ var storageMutants = []Mutant{
 		Description: "a truncate does not mark the chunk as dirty",
 		Edits:       []overlay.Edit{{File: storageFile, Function: "trimChunk", Old: `state.isDirty = true`}},
 		Expected:    FilesystemFinding, Ordering: `durability (truncate|create)/truncate fsync|order truncate/truncate truncate/setxattr`,
+		RequiredOrdering: `durability (truncate|create)/truncate fsync`,
 	},
 	{
 		Name:        "chunk-name-not-synced",
