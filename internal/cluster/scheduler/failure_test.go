@@ -9,6 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -76,6 +77,20 @@ func TestWorkerGetsNothingWhileItReportsAFault(t *testing.T) {
 	l.getWorker("a").Fault = ""
 	l.advanceTime(time.Second)
 	l.requireGrants("a", id)
+}
+
+func TestLostUnitPrecedesItsSiblingsOnce(t *testing.T) {
+	l := newTestLeader(t)
+	root := l.submitJob("ada", "night", 1)
+	l.applyCommand(ledger.Command{Complete: &api.CompleteRequest{ID: root, Result: job.Result{Children: make([]job.Unit, 3)}}})
+	for index, expectedPath := range []string{"/0", "/0", "/1"} {
+		name := fmt.Sprint(index)
+		if l.pollUnits(name, 1); l.workers[name].Running[0].Path != expectedPath {
+			t.Fatalf("worker %s got %v, expected the path %s", name, l.workers[name].Running, expectedPath)
+		}
+		clear(l.workers)
+		l.advanceTime(10 * time.Second)
+	}
 }
 
 func TestLostWorkerStaysListed(t *testing.T) {
