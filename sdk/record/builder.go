@@ -15,6 +15,8 @@ type traceBuilder struct {
 	messageCount int32
 	payloadBytes int64
 	failedCalls  map[int32]bool
+	// lastSlice is the latest result of sliceCallData.
+	lastSlice callSlice
 }
 
 func (b *traceBuilder) getSiteIndex(site Site) int32 {
@@ -55,6 +57,9 @@ func (b *traceBuilder) addDiskEvents(server, call int32, events []diskEvent) {
 	}
 	for _, event := range events {
 		b.payloadBytes += int64(len(event.Data))
+		if event.Op == trace.Write {
+			event.Data = b.sliceCallData(server, call, event.Data)
+		}
 		*list = append(*list, trace.Event{
 			Op: event.Op, Process: server, Call: call, Site: b.getSiteIndex(event.Site),
 			Path: event.Path, NewPath: event.NewPath, Name: event.Name, Offset: event.Offset, Data: event.Data,

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"go/token"
 	"strings"
 
@@ -25,6 +24,13 @@ type tracedDisk struct {
 	// monitor is nil for a disk that no server owns.
 	monitor  *orderMonitor
 	logEvent func(diskEvent)
+	// payloads has those of earlier executions. It may be nil.
+	payloads payloadPool
+}
+
+// immutableWriter is an in-memory disk that can share the payloads of a trace.
+type immutableWriter interface {
+	WriteImmutableAt(path string, data []byte, offset int64) error
 }
 
 // logCall runs call and logs event. It must be called directly by the method whose caller is the event's site.
@@ -77,7 +83,10 @@ func (d *tracedDisk) Rename(path, newPath string) error {
 }
 
 func (d *tracedDisk) WriteAt(path string, data []byte, offset int64) error {
-	event := diskEvent{Op: trace.Write, Path: path, Offset: offset, Data: bytes.Clone(data)}
+	event := diskEvent{Op: trace.Write, Path: path, Offset: offset, Data: d.payloads.clonePayload(data)}
+	if writer, canShare := d.Disk.(immutableWriter); canShare {
+		return d.logCall(event, func() error { return writer.WriteImmutableAt(path, event.Data, offset) })
+	}
 	return d.logCall(event, func() error { return d.Disk.WriteAt(path, data, offset) })
 }
 

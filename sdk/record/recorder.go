@@ -53,12 +53,17 @@ func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) 
 
 // recordVerified takes the payloads of the trace from payloads, unless that is nil.
 func recordVerified(ctx context.Context, endpoints []Endpoint, job Job, selected plan, payloads payloadPool) (*Trace, *profile, error) {
+	for _, endpoint := range endpoints {
+		if endpoint.inProcess != nil {
+			endpoint.inProcess.disk.payloads = payloads
+		}
+	}
 	recorded, recordedProfile, err := recordUnverified(ctx, endpoints, job, selected)
 	if err == nil {
 		err = checkHoleLimit(recorded)
 	}
 	if err == nil && payloads != nil {
-		payloads.sharePayloads(recorded) // This precedes verifyDisks, which needs another copy of the data.
+		payloads.sharePayloads(recorded)
 	}
 	if err == nil {
 		err = verifyDisks(recorded, endpoints)

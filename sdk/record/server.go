@@ -76,6 +76,7 @@ func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, erro
 type tracedServer struct {
 	handler wire.Handler
 	monitor *orderMonitor
+	disk    *tracedDisk
 	// usesHost is whether the server has called wire.GetHost. Only then do its tasks run as coroutines.
 	usesHost bool
 	// current is the running task. That of the start has the ID 0.
@@ -89,7 +90,8 @@ type tracedServer struct {
 
 func startTracedServer(local disk.Disk, start StartFunction) (s *tracedServer, err error) {
 	s = &tracedServer{monitor: newOrderMonitor(), current: &serverTask{}}
-	hosted := wire.AttachHost(&tracedDisk{Disk: local, monitor: s.monitor, logEvent: s.logEvent}, func() wire.Host {
+	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, logEvent: s.logEvent}
+	hosted := wire.AttachHost(s.disk, func() wire.Host {
 		s.usesHost = true
 		return s
 	})

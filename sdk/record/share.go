@@ -1,6 +1,12 @@
 package record
 
-import "github.com/zeebo/xxh3"
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
 
 // payloadPool holds one copy of each distinct payload, by its hash. The executions of a job write
 // nearly the same data, so sharing it keeps their memory near that of one.
@@ -27,4 +33,42 @@ func (p payloadPool) sharePayload(data *[]byte) {
 		p[hash] = *data
 	}
 	*data = p[hash]
+}
+
+// clonePayload returns an immutable slice that equals data.
+func (p payloadPool) clonePayload(data []byte) []byte {
+	if len(p) > 0 {
+		if pooled := p[xxh3.Hash128(data)]; pooled != nil {
+			return pooled
+		}
+	}
+	return bytes.Clone(data)
+}
+
+// DeclareCallData passes the Data and Offset of the innermost call of rank ahead of EndCall. It is optional: it
+// lets the disk writes of the call share the memory of data, which must never change.
+func DeclareCallData(rank Rank, data []byte, offset int64) {
+	if traced, isTraced := rank.(*tracedRank); isTraced {
+		call := &traced.recorder.trace.Calls[traced.getCurrentCall()]
+		call.Data, call.Offset = data, offset
+	}
+}
+
+// callSlice is the offset of a server's write in the data of its call.
+type callSlice struct {
+	server, call int32
+	offset       int
+}
+
+// sliceCallData returns a slice of the call's data that equals payload, or else payload.
+func (b *traceBuilder) sliceCallData(server, call int32, payload []byte) []byte {
+	start := 0
+	if b.lastSlice.server == server && b.lastSlice.call == call { // The writes of one request ascend.
+		start = b.lastSlice.offset
+	}
+	offset, isFound := trace.FindInCall(&b.trace, call, payload, start)
+	if b.lastSlice = (callSlice{server, call, offset}); !isFound {
+		return payload
+	}
+	return b.trace.Calls[call].Data[offset:][:len(payload):len(payload)]
 }

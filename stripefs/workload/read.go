@@ -7,13 +7,15 @@ import (
 	"go.starlark.net/starlark"
 
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/stripefs"
 )
 
 // liveReader implements script.Reader on a file system that other ranks may be changing.
-type liveReader struct{ client *stripefs.Client }
+type liveReader struct {
+	client   *stripefs.Client
+	patterns *patternCache
+}
 
 func (r liveReader) HasPath(path string) (starlark.Value, error) {
 	entry, err := r.client.LookupPath(path)
@@ -57,6 +59,6 @@ func (r liveReader) ReadFile(path string, offset, length int64) (starlark.Value,
 	return starlark.Bytes(data), err
 }
 
-func (liveReader) GetPattern(label string, length int) starlark.Bytes {
-	return starlark.Bytes(pattern.Generate(label, length))
+func (r liveReader) GetPattern(label string, length int) starlark.Bytes {
+	return starlark.Bytes(r.patterns.generatePattern(label, length))
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync/atomic"
 	"syscall"
 
 	"go.starlark.net/starlark"
@@ -26,11 +25,13 @@ const restartStepLimit, restartStepsPerCall = 20_000_000, 100
 // RunRestart calls the script's restart function. It returns a *task.LimitError if that exceeds its step limit.
 // In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
 func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View) error {
-	var reader restartReader = liveReader{session.GetClient()}
+	state := new(jobState)
+	live := liveReader{session.GetClient(), &state.patterns}
+	var reader restartReader = live
 	if view != nil {
-		reader = viewReader{view: *view}
+		reader = viewReader{live, *view}
 	}
-	methods := newSessionMethods(session, new(atomic.Int64))
+	methods := newSessionMethods(session, state)
 	delete(methods, "barrier")
 	delete(methods, "mark")
 	maps.Copy(methods, script.NewReadMethods(func(*starlark.Thread) script.Reader { return reader }))

@@ -23,21 +23,27 @@ const defaultKeep = 2
 // It is a variable so that a test can lower it.
 var maximumCallCount int64 = 250_000
 
+// jobState is shared by the ranks and the executions of a job.
+type jobState struct {
+	callCount atomic.Int64
+	patterns  patternCache
+}
+
 // NewJob returns the script's setup and run as a job. Cancelling ctx interrupts the interpreter.
 func (s *Script) NewJob(ctx context.Context) record.Job {
-	callCount := new(atomic.Int64)
+	state := new(jobState)
 	return record.Job{
-		Setup:     func(rank record.Rank) error { return s.runSetup(ctx, rank, callCount) },
-		Run:       func(rank record.Rank) error { return s.runRank(ctx, rank, callCount) },
+		Setup:     func(rank record.Rank) error { return s.runSetup(ctx, rank, state) },
+		Run:       func(rank record.Rank) error { return s.runRank(ctx, rank, state) },
 		RankCount: s.RankCount,
 	}
 }
 
 // runSetup calls the script's setup function, if there is one, and then syncs everything.
-func (s *Script) runSetup(ctx context.Context, rank record.Rank, callCount *atomic.Int64) error {
-	callCount.Store(0) // The limit applies to each execution.
+func (s *Script) runSetup(ctx context.Context, rank record.Rank, state *jobState) error {
+	state.callCount.Store(0) // The limit applies to each execution.
 	if setup := s.GetFunction("setup"); setup != nil {
-		if err := callFunction(ctx, rank, callCount, setup); err != nil {
+		if err := callFunction(ctx, rank, state, setup); err != nil {
 			return err
 		}
 	}
@@ -45,31 +51,31 @@ func (s *Script) runSetup(ctx context.Context, rank record.Rank, callCount *atom
 }
 
 // runRank calls the script's run function as one rank.
-func (s *Script) runRank(ctx context.Context, rank record.Rank, callCount *atomic.Int64) error {
+func (s *Script) runRank(ctx context.Context, rank record.Rank, state *jobState) error {
 	run := s.GetFunction("run")
 	if run == nil {
 		return fmt.Errorf("%s: run is not defined, expected def run(io, rank)", s.Source.Main)
 	}
-	return callFunction(ctx, rank, callCount, run, starlark.MakeInt(rank.GetIndex()))
+	return callFunction(ctx, rank, state, run, starlark.MakeInt(rank.GetIndex()))
 }
 
-// callFunction calls function with io and the given arguments, and adds its calls of io methods to callCount.
+// callFunction calls function with io and the given arguments, and adds its calls of io methods to state.callCount.
 func callFunction(
-	ctx context.Context, rank record.Rank, callCount *atomic.Int64, function *starlark.Function, arguments ...starlark.Value,
+	ctx context.Context, rank record.Rank, state *jobState, function *starlark.Function, arguments ...starlark.Value,
 ) error {
 	thread, release := script.NewThread(ctx, function.Name())
 	defer release()
 	if record.IsFurtherExecution(rank) {
 		thread.Print = func(*starlark.Thread, string) {}
 	}
-	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(stripefs.NewSession(rank), callCount)}
+	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(stripefs.NewSession(rank), state)}
 	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
 	return script.LocateError(err)
 }
 
 // newSessionMethods returns the methods of io in setup and run.
-func newSessionMethods(session *stripefs.Session, callCount *atomic.Int64) starlark.StringDict {
-	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient()} })
+func newSessionMethods(session *stripefs.Session, state *jobState) starlark.StringDict {
+	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient(), &state.patterns} })
 	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
 		session.SetNextSite(getSiteWithCallers(thread))
 		return session
@@ -77,7 +83,7 @@ func newSessionMethods(session *stripefs.Session, callCount *atomic.Int64) starl
 	methods["attempt"] = starlark.NewBuiltin("attempt", callAttempt)
 	for name, method := range methods {
 		methods[name] = starlark.NewBuiltin(name, func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
-			if callCount.Add(1) > maximumCallCount {
+			if state.callCount.Add(1) > maximumCallCount {
 				return nil, fmt.Errorf("io.%s exceeds the limit of %d io calls in one recording; check for a loop that does not terminate", name, maximumCallCount)
 			}
 			return method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
@@ -156,14 +162,14 @@ func callOpen(session *stripefs.Session, arguments script.Arguments) (starlark.V
 	return handle{file}, err
 }
 
-func callWrite(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
+func callWrite(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	var h handle
 	var offset int64
 	var data script.Data
 	if err := arguments.Unpack("handle", &h, "offset", &offset, "data", &data); err != nil {
 		return nil, err
 	}
-	return starlark.None, h.file.WriteAt([]byte(data), offset)
+	return starlark.None, h.file.WriteAt(session.ShareString(string(data)), offset)
 }
 
 func callRead(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
@@ -217,7 +223,7 @@ func callCheckpoint(session *stripefs.Session, arguments script.Arguments) (star
 		return nil, err
 	}
 	options.Layout = checkpoint.Layout(layout)
-	if err := checkpoint.Save(session, []byte(data), options); err != nil {
+	if err := checkpoint.Save(session, session.ShareString(string(data)), options); err != nil {
 		return nil, checkpointError{err}
 	}
 	return starlark.None, nil

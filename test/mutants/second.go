@@ -135,7 +135,7 @@ var secondMutants = []Mutant{
 				}
 				temporaryPath := path.Join(directory, temporaryManifestName)`},
 			{File: "checkpoint/save.go", Function: "writeManifest", Old: "file, err := s.session.Create(manifestPath, stripefs.GetDefaultLayout())", New: `
-				content = append(content, bytes.Repeat([]byte(" "), 4096-len(content))...)
+				content = fmt.Appendf(content, "%*s", 4096-len(content), "")
 				var file *stripefs.File
 				if len(s.committedSteps) > 0 {
 					file, err = s.session.Open(manifestPath)

@@ -114,6 +114,15 @@ func (d *memoryDisk) WriteAt(path string, data []byte, offset int64) error {
 	return err
 }
 
+// WriteImmutableAt is WriteAt for data that never changes, and that the disk may therefore retain.
+func (d *memoryDisk) WriteImmutableAt(path string, data []byte, offset int64) error {
+	id, err := d.openRange("write", path, offset, len(data))
+	if err == nil {
+		d.getWritableInode(id).shareData(data, offset, d.sectorSize)
+	}
+	return err
+}
+
 func (d *memoryDisk) Truncate(path string, size int64) error {
 	id, err := d.openRange("truncate", path, size, 0)
 	if err == nil {

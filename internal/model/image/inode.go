@@ -143,3 +143,17 @@ func (n *inode) writeData(data []byte, offset, sectorSize int64) {
 		n.size = max(n.size, offset)
 	}
 }
+
+// shareData is writeData, but the sectors that data covers completely alias it.
+func (n *inode) shareData(data []byte, offset, sectorSize int64) {
+	for len(data) > 0 {
+		length := min(int64(len(data)), sectorSize-offset%sectorSize)
+		if length < sectorSize {
+			n.writeData(data[:length], offset, sectorSize)
+		} else {
+			n.sectors.setValue(offset, newSector(data[:length]))
+		}
+		data, offset = data[length:], offset+length
+		n.size = max(n.size, offset)
+	}
+}

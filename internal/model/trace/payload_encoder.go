@@ -89,7 +89,7 @@ func encodePayloads(w *writer, t *Trace) ([]byte, error) {
 	encoder := payloadEncoder{indexByHash: map[uint64]int{}}
 	for payload, call := range getPayloads(t) {
 		var segments []segment
-		if offset, isFound := findInCall(t, call, *payload); isFound {
+		if offset, isFound := FindInCall(t, call, *payload, 0); isFound {
 			segments = []segment{{source: payloadSource, index: int(call), offset: offset, length: len(*payload)}}
 		} else {
 			segments = encoder.splitPayload(*payload)
@@ -114,15 +114,15 @@ func encodePayloads(w *writer, t *Trace) ([]byte, error) {
 	return encoder.literals, nil
 }
 
-// findInCall returns the offset of payload in the data of a call. A striped write is split at page
-// boundaries of the file, so only those offsets and 0 are candidates.
-func findInCall(t *Trace, callIndex int32, payload []byte) (offset int, isFound bool) {
+// FindInCall returns the offset, at least start, of payload in the data of a call. A striped write is split at page
+// boundaries of the file, so only those offsets and start are candidates.
+func FindInCall(t *Trace, callIndex int32, payload []byte, start int) (offset int, isFound bool) {
 	const probeLength, maxComparisons = 32, 8
 	if callIndex == None || len(payload) < probeLength {
 		return 0, false
 	}
 	call, comparisonCount := &t.Calls[callIndex], 0
-	for offset+len(payload) <= len(call.Data) && comparisonCount < maxComparisons {
+	for offset = start; offset+len(payload) <= len(call.Data) && comparisonCount < maxComparisons; {
 		if bytes.HasPrefix(call.Data[offset:], payload[:probeLength]) {
 			if bytes.HasPrefix(call.Data[offset:], payload) {
 				return offset, true
