@@ -43,7 +43,7 @@ func (c *counter) countSubproblem(s subproblem) *big.Int {
 	// The turns of a strategy are shorter by its shift, in bits.
 	strategies, shifts := []strategy{maximizeGain, followSeparators}, [strategyCount]int{followSeparators: c.separatorShift}
 	if slices.ContainsFunc(s.terms, func(t *term) bool { return t.depth >= minScanDepth }) {
-		strategies, shifts = append(strategies, followExecution), [strategyCount]int{maximizeGain: 1, followSeparators: 3}
+		strategies, shifts = append(strategies, followExecution, followFormula), [strategyCount]int{maximizeGain: 1, followSeparators: 3}
 	}
 	for turnWork := c.firstTurnWork; ; turnWork += turnWork/4 + 1 {
 		for _, c.strategy = range strategies {
@@ -61,7 +61,7 @@ func (c *counter) countSubproblem(s subproblem) *big.Int {
 	}
 }
 
-// minScanDepth is the depth of a term from which followExecution gets turns.
+// minScanDepth is the depth of a term from which followExecution and followFormula get turns.
 const minScanDepth = 24
 
 func (c *counter) getFrame(depth int) *frame {
@@ -286,7 +286,7 @@ func (c *counter) prepareBranches(s subproblem, size int) (subproblem, literal) 
 
 // compactionPercentages holds the share of its poset at which a subproblem gets one of its own. Merging early gives
 // better gains, but each new poset needs new separators.
-var compactionPercentages = [strategyCount]int{maximizeGain: 83, followSeparators: 33, followExecution: 33}
+var compactionPercentages = [strategyCount]int{maximizeGain: 83, followSeparators: 33, followExecution: 33, followFormula: 33}
 
 const (
 	// maxStackBytes bounds the rewritten terms of one recursion. A count that has a limit reaches it there.

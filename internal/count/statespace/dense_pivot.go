@@ -1,6 +1,9 @@
 package statespace
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // strategy is a way to choose the pivots of a count with terms. Each is over 100 times faster than the others
 // on some traces, so a count alternates between them; see journal/counting.md.
@@ -14,6 +17,9 @@ const (
 	// followExecution takes the earliest element of any term. A check that scans a file or counts its pages gives a deep
 	// formula, of which only the state of that scan then remains.
 	followExecution
+	// followFormula takes the outermost literal of the deepest term. The branches of a count of pages are then its own
+	// subterms, which are cheap to rewrite and recur in the cache.
+	followFormula
 	strategyCount
 )
 
@@ -42,6 +48,15 @@ func (c *counter) selectPivot(s subproblem) literal {
 		}
 		c.budget.addWork(scanTermCost, len(s.terms), s.poset.wordCount)
 		return literal{index, s.upper.Contains(index)}
+	}
+	for terms := s.terms; c.strategy == followFormula && len(terms) > 0; {
+		c.budget.addWork(scanTermCost, len(terms), s.poset.wordCount)
+		deepest := slices.MaxFunc(terms, func(a, b *term) int { return a.depth - b.depth })
+		if deepest.literalCount > 0 {
+			index := max(deepest.full.FindFirst(), deepest.empty.FindFirst())
+			return literal{index, s.upper.Contains(index)}
+		}
+		terms = deepest.children
 	}
 	if c.strategy == followSeparators {
 		if pivot, ok := c.selectSeparatorPivot(s); ok {
