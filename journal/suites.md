@@ -47,7 +47,17 @@ found **36** of the bugs and passed **none** of the harmless changes; the goal w
 | formatting syncs the root last | no crash in the first start | the scenario `first-start` |
 | a stripe size of 16 MiB overflows | the largest was 2 MiB | a family of all stripe counts and extreme sizes |
 
-No second blind set has been scored.
+A second set by another blind author scored **35** of 40 and **10** of 10 at 5c9426d, again at the first try.
+
+| missed bug | reason | change |
+| --- | --- | --- |
+| a client skips the fsync of a file that only another one has changed | no rank synced twice around another's write | sequences spread over two ranks |
+| rmdir forgets a move into the directory | needs three calls and the parent's sync first | each call is followed by the removal of each directory |
+| holes above 1 MiB are not filled | no write into a large hole | the family `capacity` |
+| a server remembers only 16 dirty chunks | at most 7 were dirty | the same family, with 140 |
+| `Recover` trusts the flag of an earlier recovery | second crashes ran only the phases | the workload without calls also runs `Recover` on two whole images per change |
+
+Each set exposed kinds that the one before had not, so a third would probably do so too.
 
 ## Coverage
 `bench/suite/coverage.sh` first showed 170 of 1,376 statements (12.4%) unreached outside error paths: 71 in the handshake, and 30 in

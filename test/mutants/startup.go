@@ -34,6 +34,12 @@ var startupMutants = []Mutant{
 		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterRestart + `durable .*`,
 	},
 	{
+		Name: "recovery-trusts-its-flag", Description: "recovery does nothing if a power loss has undone the reset of its flag",
+		Edits: newEdit("stripefs/restart.go", "Recover", `if err := repairDisks(`,
+			`if flag, _ := readNumber(disks[len(disks)-1], formatPath, recoveredAttribute); flag != 0 { return nil }; if err := repairDisks(`),
+		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterRestart + `incomplete recovery in stripefs.Recover`,
+	},
+	{
 		Name: "inherited-length-not-raised", Description: "fsync skips the synced length of a chunk that a killed server has extended",
 		Edits: newEdit(storageFile, "handleRequest", `s.markInheritedChunks(in)`, `error(nil)`), Model: "ext4-writeback",
 		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterRestart + `durable data lost after fsync.*`,

@@ -83,6 +83,7 @@ func listQuickFamilies() []Family {
 		newRandomDataFamily("data-random", 1000), newRandomNameFamily("names-random", 1200),
 		newChainFamily("names-chain", 3000), newLoopFamily("names-loop", 600), newLayoutFamily(),
 		useUnorderedMetadata(newNameFamily(2)),
+		newAlternationFamily("alternation", 800), repeatOnEveryModel(newRemovalFamily(1)), newCapacityFamily(),
 	}
 }
 
@@ -94,6 +95,7 @@ func listFurtherFamilies() []Family {
 		repeatOnEveryModel(newNameRaceFamily(1, 1)), repeatOnEveryModel(newDataRaceFamily(2, 1)),
 		newRandomDataFamily("data-more-random", 100_000), newRandomNameFamily("names-more-random", 200_000),
 		newChainFamily("names-more-chain", 200_000), newLoopFamily("names-more-loop", 20_000), repeatOnEveryModel(newLayoutFamily()),
+		newAlternationFamily("more-alternation", 100_000), repeatOnEveryModel(newRemovalFamily(2)),
 		newDataRaceFamily(2, 2), newNameRaceFamily(2, 1),
 		repeatOnEveryModel(newNameFamily(3)), repeatOnEveryModel(newDataFamily(4)),
 	}

@@ -57,9 +57,7 @@ func (s *search) checkEntryPoint(crash persistence.Set) {
 		site := record.GetFunctionSite(program.Recover)
 		failure := slices.MinFunc(failures, finding.CompareFailures)
 		found := s.explainFailure(crash, failure, site, evaluate)
-		// The damage depends on the workload, and the bug does not.
-		finding.AttributeToSite(&found, task.Failure{Layer: task.Filesystem, Damage: "incomplete recovery", Site: site})
-		found.Fix += " It must repair what the recovery phases repair."
+		attributeToEntryPoint(&found, program)
 		s.addFinding(found)
 	}
 }

@@ -41,6 +41,8 @@ type secondTrace struct {
 	program task.Program
 	// beginEvent and startedEvent are the operator's marks before the recovery and after the start of the servers.
 	beginEvent, startedEvent int32
+	// recoveryEnd is the first event after the recovery.
+	recoveryEnd int32
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
 	hasExecuted func(event int32) bool
 }
@@ -148,6 +150,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 		c.addDiskCall(call.Event, call.Site)
 	}
 	c.addMessage(active, c.operator)
+	s.recoveryEnd = int32(len(t.Events))
 	c.addStart(startEvents)
 
 	s.startedEvent = c.addMark(startedLabel, recoverSite)
@@ -284,11 +287,16 @@ func (s *secondTrace) getDigest() string {
 // else a reason for unexplorable states, or else the zero category.
 func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err error) {
 	table := guard.NewTable(s.graph)
-	domain := explore.Domain{Condition: table.NewLiteral(s.graph.GetEventNode(s.beginEvent)), HasExecuted: s.hasExecuted}
+	start := s.graph.GetEventNode(s.beginEvent)
 	if s.hasExecuted == nil {
-		domain.Condition = table.NewLiteral(s.graph.GetEventNode(s.startedEvent))
+		start = s.graph.GetEventNode(s.startedEvent)
 	}
+	domain := explore.Domain{Condition: table.NewLiteral(start), HasExecuted: s.hasExecuted}
 	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{}, domain)
+	// Whole images are expensive, so only the workload without calls, which every suite has, pays for them.
+	if err == nil && len(classes.Leaves) == 0 && len(s.runner.graph.Trace.Calls) == 0 && s.program.Recover != nil {
+		found = s.findEntryPointFailure(start)
+	}
 	if err != nil || len(classes.Leaves) == 0 {
 		return found, classes.RunCount, err
 	}
