@@ -70,7 +70,8 @@ func TestFixedNeedsEvidence(t *testing.T) {
 	otherModel := w.runCommand(0, "check", "a.star", "--baseline", "baseline.json", "--model", "ext4-journal")
 	w.requireSubstrings(otherModel.stdout, "[application, unverified]", "the persistence model differs")
 
-	w.writeFile("a.star", sharedHelperScript[:strings.Index(sharedHelperScript, "def check")])
+	runOnlyScript, _, _ := strings.Cut(sharedHelperScript, "def check")
+	w.writeFile("a.star", runOnlyScript)
 	withoutCheck := w.runCommand(0, "check", "a.star", "--baseline", "baseline.json")
 	w.requireSubstrings(withoutCheck.stdout, "[application, unverified]", "the check was deleted", "the workload has no check")
 	witnesses, err := os.ReadDir(w.getPath("witnesses"))

@@ -26,6 +26,9 @@ const OutcomeFormat = "crashcut-outcome 2"
 // the function is encoded, as one more field, which is repeated if the site is tentative.
 const limitFieldCount, failureFieldCount, siteFieldCount, tentativeSiteFieldCount = 2, 6, 7, 8
 
+// sampledFieldCountOffset is added to the number of fields of a failure with IsSampled.
+const sampledFieldCountOffset = tentativeSiteFieldCount + 1
+
 // EncodeOutcome returns the form of outcome in a target's reply and in the shared table, which is
 // never empty: the number of rejections, and then each with its length in bytes.
 func EncodeOutcome(outcome Outcome) []byte {
@@ -72,7 +75,11 @@ func AppendError(data []byte, rejection Rejection) []byte {
 	} else if f != nil && !f.IsSiteTentative {
 		fields = fields[:siteFieldCount]
 	}
-	data = binary.AppendUvarint(data, uint64(len(fields)))
+	encodedCount := len(fields)
+	if rejection.Failure != nil && rejection.Failure.IsSampled {
+		encodedCount += sampledFieldCountOffset
+	}
+	data = binary.AppendUvarint(data, uint64(encodedCount))
 	for _, field := range fields {
 		data = append(binary.AppendUvarint(data, uint64(len(*field))), *field...)
 	}
@@ -135,11 +142,13 @@ func (d *OutcomeDecoder) DecodeOutcome(data []byte) (Outcome, bool) {
 func decodeRejection(data []byte) (rejection Rejection, isValid bool) {
 	r := fieldReader{data: data}
 	rejection.Executed, rejection.NotExecuted = r.readEvents(), r.readEvents()
-	fieldCount := r.readNumber(tentativeSiteFieldCount + 1)
+	encodedCount := r.readNumber(2 * sampledFieldCountOffset)
+	fieldCount := encodedCount % sampledFieldCountOffset
 	if fieldCount == limitFieldCount {
 		rejection.Limit = new(task.LimitError)
 	} else {
-		rejection.Failure, fieldCount = &task.Failure{IsSiteTentative: fieldCount == tentativeSiteFieldCount}, max(fieldCount, failureFieldCount)
+		rejection.Failure = &task.Failure{IsSiteTentative: fieldCount == tentativeSiteFieldCount, IsSampled: encodedCount > fieldCount}
+		fieldCount = max(fieldCount, failureFieldCount)
 	}
 	for _, field := range appendTextFields(nil, rejection)[:fieldCount] {
 		*field = string(r.readBytes())
