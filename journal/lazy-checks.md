@@ -40,9 +40,12 @@ Earlier runs, one of them on the same seeds, found these defects:
 
 Two whole nights (600 jobs) had findings in all 120 broken jobs. Three jobs exceeded the run budget, and pass it after the changes above.
 The 115 natural-style jobs of a third, unseen night had the expected verdicts: none exceeded the run budget, and 2 the tally budget.
+Seed 101, run only in parts, exceeded the run budget in at least three jobs. Two replicas of several MB with unaligned writes lacked a
+SHA-256 preimage, which `addProportionalVersions` now provides. The third is the text log below.
 
 ## Open
 
+- A correct text log of 704 lines of 8 KB exceeds the run budget after 57 s, most of it in the solver.
 - Hand-written checksums, sums of CRCs, `replace`, `hash` and stepped slices enumerate. `restart(io)` is not lazy.
 - The search for structural collisions is bounded, and does not cover re-encoded text.
 - Broken record logs, rollback journals, page scrubs and majority votes can exceed the tally budget.

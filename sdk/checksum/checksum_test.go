@@ -166,3 +166,17 @@ func TestRegistryExplainsOnlyValuesOfKnownOrigin(t *testing.T) {
 		}
 	}
 }
+
+func TestUnalignedRewriteIsPrincipalVersion(t *testing.T) {
+	history := []Change{{0, 0, 0}, {0, 1, 0}, {0, 2, 0}}
+	for step := 1; step <= 2; step++ { // Two writes per step share piece 1.
+		time := int32(4 * step)
+		history = append(history, Change{time, 0, step}, Change{time + 1, 1, 2*step - 1})
+		history = append(history, Change{time + 2, 1, 2 * step}, Change{time + 3, 2, step})
+	}
+	variants := []string{"a", "b", "c", "d", "e"}
+	m := NewMixtures(SHA256, [][]string{variants, variants, variants}, []int{3}, history)
+	if expected := []int{1, 2, 1}; !slices.ContainsFunc(m.principalVersions, func(v []int) bool { return slices.Equal(v, expected) }) {
+		t.Errorf("principalVersions = %v, expected %v among them", m.principalVersions, expected)
+	}
+}

@@ -132,6 +132,27 @@ func (m *Mixtures) selectPrincipalVersions() {
 		}
 		m.principalVersions = append(m.principalVersions, version)
 	}
+	m.addProportionalVersions(sequences, longestSequence)
+}
+
+// addProportionalVersions adds the ordinal versions of unaligned rewrites, in which a piece that two writes share
+// changes twice. sequences has the successive variants of each piece, at most longestSequence.
+func (m *Mixtures) addProportionalVersions(sequences [][]int, longestSequence int) {
+	rewriteCount := longestSequence - 1
+	for _, sequence := range sequences {
+		if len(sequence) > 2 {
+			rewriteCount = min(rewriteCount, len(sequence)-1)
+		}
+	}
+	for ordinal := 1; rewriteCount < longestSequence-1 && ordinal < min(rewriteCount, ordinalVersionLimit); ordinal++ {
+		version := make([]int, len(m.pieces))
+		for index, sequence := range sequences {
+			if len(sequence) > 0 {
+				version[index] = sequence[ordinal*(len(sequence)-1)/rewriteCount]
+			}
+		}
+		m.principalVersions = append(m.principalVersions, version)
+	}
 }
 
 func (m *Mixtures) hashVersions() {
