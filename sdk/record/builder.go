@@ -58,7 +58,7 @@ func (b *traceBuilder) addDiskEvents(server, call int32, events []diskEvent) {
 	for _, event := range events {
 		b.payloadBytes += int64(len(event.Data))
 		if event.Op == trace.Write {
-			event.Data = b.sliceCallData(server, call, event.Data)
+			event.Data = b.sliceCallData(server, call, &event)
 		}
 		*list = append(*list, trace.Event{
 			Op: event.Op, Process: server, Call: call, Site: b.getSiteIndex(event.Site),

@@ -50,7 +50,7 @@ func startOnDisks(servers []Server, disks []disk.Disk, start func(server int, lo
 	return endpoints, nil
 }
 
-// Cluster is a set of server processes, each with a loopback TCP connection to this process.
+// Cluster is a set of server processes, each with a socket connected to this process.
 type Cluster struct {
 	Endpoints []Endpoint
 	processes []*serverProcess
@@ -97,13 +97,16 @@ type serverProcess struct {
 }
 
 func (p *serverProcess) startServer(ctx context.Context, directory string) (err error) {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return err
 	}
 	if p.disk, err = disk.OpenDirectory(directory); err != nil {
 		return err
 	}
-	socket, childSocket, err := connectLoopback(ctx)
+	socket, childSocket, err := newSocketPair()
 	if err != nil {
 		return err
 	}
@@ -114,30 +117,19 @@ func (p *serverProcess) startServer(ctx context.Context, directory string) (err 
 	return errors.Join(p.command.Start(), childSocket.Close())
 }
 
-// connectLoopback returns both ends of a new TCP connection. No port stays open to other users.
-func connectLoopback(ctx context.Context) (net.Conn, *os.File, error) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+// newSocketPair returns both ends of a new Unix stream connection.
+func newSocketPair() (net.Conn, *os.File, error) {
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
-	defer listener.Close()
-	client, err := new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	parentFile, childFile := os.NewFile(uintptr(descriptors[0]), "parent"), os.NewFile(uintptr(descriptors[1]), "child")
+	defer parentFile.Close()
+	connection, err := net.FileConn(parentFile)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, errors.Join(err, childFile.Close())
 	}
-	accepted, err := listener.AcceptTCP()
-	if err != nil {
-		return nil, nil, errors.Join(err, client.Close())
-	}
-	defer accepted.Close()
-	if peer := accepted.RemoteAddr().String(); peer != client.LocalAddr().String() {
-		return nil, nil, errors.Join(fmt.Errorf("unexpected connection from %s", peer), client.Close())
-	}
-	file, err := accepted.File()
-	if err != nil {
-		return nil, nil, errors.Join(err, client.Close())
-	}
-	return client, file, nil
+	return connection, childFile, nil
 }
 
 // callServer adds the server's own error message to a broken connection's.
@@ -177,5 +169,12 @@ func ServeProcess(directory string, start StartFunction) error {
 	if err != nil {
 		return err
 	}
-	return wire.ServeConnection(os.NewFile(inheritedDescriptor, "recorder"), handler)
+	file := os.NewFile(inheritedDescriptor, "recorder")
+	defer file.Close()
+	connection, err := net.FileConn(file) // Unlike file, it sends a message and its length in one system call.
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return wire.ServeConnection(connection, handler)
 }

@@ -10,12 +10,13 @@ import (
 
 // diskEvent is a successful disk call that changed or synced something.
 type diskEvent struct {
-	_                   struct{} `cbor:",toarray"`
 	Op                  trace.Op
 	Path, NewPath, Name string
 	Offset              int64
 	Data                []byte
 	Site                Site
+	// aliasesRequest is whether Data is part of a message that its sender may reuse.
+	aliasesRequest bool
 }
 
 // tracedDisk logs all calls but reads.

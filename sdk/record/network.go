@@ -107,14 +107,14 @@ func (e Endpoint) runStep(input stepInput) (output stepOutput, err error) {
 	if e.inProcess != nil {
 		return e.inProcess.runStep(input)
 	}
-	message, err := wire.Encode(input)
-	if err == nil {
-		message, err = e.Handler(message)
+	coder := stepCoder{data: make([]byte, 0, initialStepCapacity)}
+	coder.codeInput(&input)
+	if coder.data, err = e.Handler(coder.data); err != nil {
+		return output, err
 	}
-	if err == nil {
-		err = wire.Decode(message, &output)
-	}
-	return output, err
+	coder.isDecoding = true
+	coder.codeOutput(&output)
+	return output, coder.err
 }
 
 func (r *recorder) applyAction(server int, action *serverAction) error {

@@ -25,7 +25,6 @@ const (
 )
 
 type stepInput struct {
-	_           struct{} `cbor:",toarray"`
 	Kind        stepKind
 	Task, Timer int
 	// Messages holds the request, or the responses to an Exchange.
@@ -46,7 +45,6 @@ const (
 
 // serverAction is something that a task has done in a step.
 type serverAction struct {
-	_           struct{} `cbor:",toarray"`
 	Kind        actionKind
 	Task, Timer int
 	Events      []diskEvent
@@ -56,7 +54,6 @@ type serverAction struct {
 }
 
 type stepOutput struct {
-	_       struct{} `cbor:",toarray"`
 	Actions []serverAction
 	// IsWaiting is whether a task is in WaitUntil.
 	IsWaiting bool
@@ -116,16 +113,19 @@ func (s *tracedServer) logEvent(event diskEvent) {
 // handleStep is runStep for encoded messages. The empty message is a checkStep.
 func (s *tracedServer) handleStep(message []byte) ([]byte, error) {
 	var input stepInput
+	coder := stepCoder{isDecoding: true, data: message}
 	if len(message) > 0 {
-		if err := wire.Decode(message, &input); err != nil {
-			return nil, err
+		if coder.codeInput(&input); coder.err != nil {
+			return nil, coder.err
 		}
 	}
 	output, err := s.runStep(input)
 	if err != nil {
 		return nil, err
 	}
-	return wire.Encode(output)
+	coder.isDecoding, coder.data = false, make([]byte, 0, initialStepCapacity)
+	coder.codeOutput(&output)
+	return coder.data, nil
 }
 
 func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {

@@ -60,14 +60,17 @@ type callSlice struct {
 	offset       int
 }
 
-// sliceCallData returns a slice of the call's data that equals payload, or else payload.
-func (b *traceBuilder) sliceCallData(server, call int32, payload []byte) []byte {
-	start := 0
+// sliceCallData returns a slice of the call's data that equals event.Data, or else an immutable event.Data.
+func (b *traceBuilder) sliceCallData(server, call int32, event *diskEvent) []byte {
+	payload, start := event.Data, 0
 	if b.lastSlice.server == server && b.lastSlice.call == call { // The writes of one request ascend.
 		start = b.lastSlice.offset
 	}
 	offset, isFound := trace.FindInCall(&b.trace, call, payload, start)
 	if b.lastSlice = (callSlice{server, call, offset}); !isFound {
+		if event.aliasesRequest {
+			return bytes.Clone(payload)
+		}
 		return payload
 	}
 	return b.trace.Calls[call].Data[offset:][:len(payload):len(payload)]

@@ -12,9 +12,9 @@ import (
 
 // timerSlack is how late the kernel may end a sleep. After every message, the runtime's monitor thread
 // would otherwise poll at intervals of 20 microseconds, in each process.
-const timerSlack = time.Millisecond
+const timerSlack = 10 * time.Millisecond
 
-// TuneProcess configures the runtime of a process that only records one job. Call it once, before StartProcesses,
+// TuneProcess configures the runtime of a process that only records one script. Call it once, before StartProcesses,
 // whose children inherit timerSlack. A recording runs one coroutine at a time, so further threads would only
 // spin and contend. See journal/recording-speed.md.
 func TuneProcess() {
