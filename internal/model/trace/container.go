@@ -63,12 +63,14 @@ var getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
 })
 
 // Encode validates t and returns its binary form. Equal traces give equal bytes.
-func Encode(t *Trace) ([]byte, error) {
+func Encode(t *Trace) ([]byte, error) { return encodeExecution(t, runCache{}) }
+
+func encodeExecution(t *Trace, runs runCache) ([]byte, error) {
 	if err := Validate(t); err != nil {
 		return nil, err
 	}
 	var records writer
-	literals, err := encodeRecords(&records, t)
+	literals, err := encodeRecords(&records, t, runs)
 	if err != nil {
 		return nil, err
 	}

@@ -191,7 +191,7 @@ func TestEncodeRejectsIndexesOutOfRange(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	sample := newSampleTrace()
 	var records writer
-	literals, err := encodeRecords(&records, sample)
+	literals, err := encodeRecords(&records, sample, runCache{})
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -13,9 +13,9 @@ func EncodeExecutions(executions []*Trace) ([]byte, error) {
 	if len(executions) == 1 {
 		return Encode(executions[0])
 	}
-	file := writer{data: make([]byte, preambleLength)}
+	file, runs := writer{data: make([]byte, preambleLength)}, runCache{}
 	for index, execution := range executions {
-		content, err := Encode(execution)
+		content, err := encodeExecution(execution, runs)
 		if err != nil {
 			return nil, err
 		}

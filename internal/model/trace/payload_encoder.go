@@ -74,7 +74,31 @@ func getPayloads(t *Trace) iter.Seq2[*[]byte, int32] {
 	}
 }
 
+// runCache holds the results of pattern.FindRun by the identity of its argument, because the executions of a
+// workload share the memory of their payloads.
+type runCache map[sliceIdentity]pattern.Run
+
+type sliceIdentity struct {
+	firstByte *byte
+	length    int
+}
+
+// findRun is pattern.FindRun.
+func (c runCache) findRun(data []byte) (run pattern.Run, isFound bool) {
+	if len(data) < PageSize { // A lookup would cost as much.
+		return pattern.FindRun(data)
+	}
+	identity := sliceIdentity{&data[0], len(data)}
+	run, isCached := c[identity]
+	if !isCached {
+		run, _ = pattern.FindRun(data)
+		c[identity] = run
+	}
+	return run, run.Length > 0
+}
+
 type payloadEncoder struct {
+	runs     runCache
 	payloads [][]byte
 	segments [][]segment
 	// indexByHash finds payloads that are stored with literal bytes.
@@ -85,8 +109,8 @@ type payloadEncoder struct {
 }
 
 // encodePayloads writes the extents and the segments of all payloads, and returns the literal section.
-func encodePayloads(w *writer, t *Trace) ([]byte, error) {
-	encoder := payloadEncoder{indexByHash: map[uint64]int{}}
+func encodePayloads(w *writer, t *Trace, runs runCache) ([]byte, error) {
+	encoder := payloadEncoder{runs: runs, indexByHash: map[uint64]int{}}
 	for payload, call := range getPayloads(t) {
 		var segments []segment
 		if offset, isFound := FindInCall(t, call, *payload, 0); isFound {
@@ -138,7 +162,7 @@ func FindInCall(t *Trace, callIndex int32, payload []byte, start int) (offset in
 func (e *payloadEncoder) splitPayload(payload []byte) (segments []segment) {
 	literalCount := len(e.literals)
 	for rest := payload; len(rest) > 0; {
-		run, isFound := pattern.FindRun(rest)
+		run, isFound := e.runs.findRun(rest)
 		if !isFound {
 			run.Offset = len(rest)
 		}

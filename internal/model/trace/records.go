@@ -19,14 +19,14 @@ func codeHeader(c coder, header *Header) {
 }
 
 // encodeRecords writes all of t except for its header and the literal bytes of its payloads, which it returns.
-func encodeRecords(w *writer, t *Trace) (literals []byte, err error) {
+func encodeRecords(w *writer, t *Trace, runs runCache) (literals []byte, err error) {
 	codeTrace(w, t)
 	w.writeInteger(int64(len(t.Workload.Files)))
 	for _, name := range slices.Sorted(maps.Keys(t.Workload.Files)) {
 		w.codeString(&name)
 		w.writeBytes(t.Workload.Files[name])
 	}
-	return encodePayloads(w, t)
+	return encodePayloads(w, t, runs)
 }
 
 func decodeRecords(r *reader, payloads *payloadDecoder, t *Trace) {
