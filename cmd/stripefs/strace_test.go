@@ -24,7 +24,9 @@ var (
 )
 
 // readOnlyCalls cannot change a file. Any other call on a server's directory must be in the trace.
-var readOnlyCalls = []string{"openat", "openat2", "close", "fstat", "newfstatat", "pread64", "fgetxattr", "getdents64", "fcntl", "execve"}
+var readOnlyCalls = []string{
+	"openat", "openat2", "close", "fstat", "newfstatat", "pread64", "fgetxattr", "getdents64", "fcntl", "execve", "dup3",
+}
 
 // parseSystemCall returns the event of a call with the given arguments, or false if it changes nothing.
 func parseSystemCall(name, arguments string, texts []string) (event trace.Event, isChange bool, err error) {
