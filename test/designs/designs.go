@@ -28,6 +28,8 @@ func ListDesigns() []Design {
 		blockChecksums,
 		mirroring,
 		backgroundCollector,
+		clientCache,
+		batchedSizes,
 		compressedCheckpoints,
 		incrementalCheckpoints,
 		asynchronousCheckpoints,
