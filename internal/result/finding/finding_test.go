@@ -240,3 +240,15 @@ func TestKindsOfCause(t *testing.T) {
 		}
 	}
 }
+
+func TestFailureBetweenTwoClientCallsBlamesTheReturnedCall(t *testing.T) {
+	b := newTraceBuilder(1, 0)
+	events := b.addSave(0, trace.None, "run", "save.star")
+	g := b.buildGraph(t)
+	cause := Cause{Kind: report.Atomicity, First: g.GetEventNode(b.Calls[0].End), Second: g.GetEventNode(b.Calls[1].Begin)}
+	witness := addNodes(g, g.NewSet(), cause.First, getFirstPersistNode(g, events.write))
+	result := Build(g, task.Failure{Layer: task.Filesystem, Damage: "data lost"}, witness, []Cause{cause})
+	if expected := "The failure starts when the write of /run/part0.tmp (save.star:1) returns"; !strings.HasPrefix(result.Fix, expected) {
+		t.Errorf("fix %q, expected the prefix %q", result.Fix, expected)
+	}
+}

@@ -96,6 +96,11 @@ func formatRecoveryFix(o ordering) string {
 	if o.isWithinOneCall() {
 		return fmt.Sprintf("Make recovery repair the disks after only part of %s.", first)
 	}
+	if o.first.event.Op == trace.CallEnd && o.second.Server == "" {
+		// Neither side changes a disk: the return makes a promise, and the second call only relaxes it.
+		return fmt.Sprintf("The failure starts when %s returns, although nothing is lost, and %s only hides it. "+
+			"Make the first call store what it acknowledges, or make recovery keep that.", first, second)
+	}
 	return fmt.Sprintf("Make recovery repair the disks after %s and before %s. If it cannot tell what to repair, "+
 		"sync an intent record before both.", first, second)
 }

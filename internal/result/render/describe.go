@@ -43,8 +43,12 @@ func DescribeJob(jobReport report.Report) string {
 	if jobReport.Status != report.Complete {
 		parts = append(parts, string(jobReport.Status))
 	}
+	isSuite := slices.ContainsFunc(jobReport.Coverage, func(entry report.CoverageEntry) bool { return entry.Kind == report.Suite })
 	switch total := FormatCount(states.Total); {
 	case states.Total.IsZero():
+	case jobReport.Status != report.Complete && isSuite:
+		// The total of a suite covers only the workloads that have been recorded.
+		parts = append(parts, total+" crash states processed so far")
 	case jobReport.Status != report.Complete:
 		parts = append(parts, fmt.Sprintf("%s of %s crash states processed", FormatShare(states.GetReportedCount(), states.Total), total))
 	case !states.Failed.IsZero():
