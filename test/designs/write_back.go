@@ -19,6 +19,10 @@ var clientCache = Design{
 	Edits: []overlay.Edit{
 		addSource("stripefs/client_cache.go"),
 		{File: clientDataFile, Old: ") Write(", New: ") writeThrough("},
+		{File: clientDataFile, Old: ") Sync(", New: ") syncUnlessLocked("},
+		{File: "stripefs/protocol.go", Old: "opRemoveInode", New: "opRemoveInode\nopEnqueueFlush\nopLockFlush\nopUnlockFlush"},
+		{File: "stripefs/metadata.go", Old: "type metadataServer struct {", New: "type metadataServer struct {\nflushQueues map[ID]*flushQueue"},
+		{File: "stripefs/metadata.go", Old: ") handleRequest(", New: ") handleUnlockedRequest("},
 		{File: clientFile, Old: "type Client struct {", New: "type Client struct {\ncache writeCache"},
 		{File: clientFile, Function: "callAll", Old: "if c.network ==", New: formatCheckedCall("c.flushCache()") + "if c.network =="},
 		{File: sessionFile, Function: "Barrier", Old: "_, err :=", New: flushSessionCache + "_, err :="},
@@ -32,9 +36,9 @@ var clientCache = Design{
 	}, {
 		Name: "flush-after-inode-sync", Description: "fsync flushes the cache after it has synced the size",
 		Edits: []overlay.Edit{
-			{File: clientDataFile, Function: "Sync", Old: "out, err :=", New: "cache := c.cache\nc.cache = writeCache{}\nout, err :="},
+			{File: clientDataFile, Function: "syncUnlessLocked", Old: "out, err :=", New: "cache := c.cache\nc.cache = writeCache{}\nout, err :="},
 			{
-				File: clientDataFile, Function: "Sync", Old: "return c.callStripes(file, out.Size,",
+				File: clientDataFile, Function: "syncUnlessLocked", Old: "return c.callStripes(file, out.Size,",
 				New: "c.cache = cache\nreturn c.callStripes(file, max(out.Size, cache.offset+int64(len(cache.data))),",
 			},
 		},

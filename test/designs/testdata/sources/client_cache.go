@@ -9,7 +9,7 @@ import (
 const cacheCapacity = 1 << 20
 
 // writeCache holds one range of one file that the client has not sent. It is flushed before every request and
-// barrier, so no other rank can learn that a write has returned, and sync the file, while its data is here.
+// barrier, under a lock. A truncate, sync or flush that happens after the return of a write therefore follows its data.
 type writeCache struct {
 	file   Entry
 	offset int64
@@ -23,10 +23,10 @@ func (w *writeCache) canMerge(file Entry, offset int64) bool {
 
 // Write copies data into the cache.
 func (c *Client) Write(file Entry, data []byte, offset int64) error {
-	if len(data) == 0 || len(data) >= cacheCapacity || checkRange(offset, len(data)) != nil {
+	if len(data) == 0 || checkRange(offset, len(data)) != nil {
 		return c.writeThrough(file, data, offset)
 	}
-	if !c.cache.canMerge(file, offset) || len(c.cache.data)+len(data) > cacheCapacity {
+	if !c.cache.canMerge(file, offset) {
 		// The request flushes the cache, and rejects a removed file.
 		if _, err := c.GetSize(file); err != nil {
 			return err
@@ -35,6 +35,9 @@ func (c *Client) Write(file Entry, data []byte, offset int64) error {
 	}
 	overlapLength := copy(c.cache.data[offset-c.cache.offset:], data)
 	c.cache.data = append(c.cache.data, data[overlapLength:]...)
+	if len(c.cache.data) > cacheCapacity {
+		return c.flushCache()
+	}
 	return nil
 }
 
@@ -47,8 +50,40 @@ func (c *Client) flushCache() error {
 	c.cache = writeCache{}
 	// The copy preserves c.single, which holds the request of the caller.
 	sender := *c
-	if err := sender.writeThrough(cache.file, cache.data, cache.offset); !errors.Is(err, syscall.ESTALE) {
+	out, err := sender.callMetadata(request{Operation: opEnqueueFlush, ID: cache.file.ID})
+	if err != nil {
 		return err
+	}
+	lock := request{Operation: opLockFlush, ID: cache.file.ID, Generation: out.Generation}
+	send := func(Entry) error { return sender.writeThrough(cache.file, cache.data, cache.offset) }
+	if err := sender.retryWhileLocked(func() error { return sender.withLock(lock, opUnlockFlush, send) }); !errors.Is(err, syscall.ESTALE) {
+		return err
+	}
+	return nil
+}
+
+// Sync waits for the flushes of other clients, and makes the file durable.
+func (c *Client) Sync(file Entry) error {
+	return c.retryWhileLocked(func() error { return c.syncUnlessLocked(file) })
+}
+
+// flushQueue is a ticket lock. With a plain lock, a sync could overtake a flush that is waiting for it.
+type flushQueue struct{ enqueuedCount, finishedCount uint64 }
+
+// handleRequest adds the flushQueue of the file in.ID to handleUnlockedRequest. Generation holds the ticket.
+func (s *metadataServer) handleRequest(in *request, out *response) error {
+	queue := getOrCreate(&s.flushQueues, in.ID)
+	switch op := in.Operation; {
+	case op == opEnqueueFlush:
+		out.Generation = queue.enqueuedCount
+		queue.enqueuedCount++
+	case op == opUnlockFlush:
+		queue.finishedCount++
+	case op == opLockFlush && queue.finishedCount < in.Generation,
+		(op == opBeginTruncate || op == opSyncInode) && queue.finishedCount < queue.enqueuedCount:
+		return syscall.EAGAIN
+	case op != opLockFlush:
+		return s.handleUnlockedRequest(in, out)
 	}
 	return nil
 }
