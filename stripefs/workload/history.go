@@ -13,13 +13,13 @@ import (
 // sector size of template. Files get the default layout.
 func RecordHistory(ctx context.Context, history *trace.History, template record.Server) (*record.Trace, error) {
 	setup := func(rank record.Rank) error {
-		execute := newHistoryExecutor(rank)
+		setupRank := newHistoryRank(rank)
 		for index := range history.Setup {
-			if err := execute(&history.Setup[index]); err != nil {
+			if err := setupRank.executeCall(&history.Setup[index]); err != nil {
 				return err
 			}
 		}
-		return stripefs.NewClient(rank).SyncAll()
+		return setupRank.session.GetClient().SyncAll()
 	}
 	options := Options{MetadataModel: template.Model, StorageModel: template.Model, SectorSize: template.SectorSize}
 	return RecordJob(ctx, options, record.Job{Setup: setup, Run: record.NewHistoryRun(history, newHistoryExecutor), RankCount: history.RankCount})
@@ -32,8 +32,12 @@ type historyRank struct {
 	files map[int]*stripefs.File
 }
 
+func newHistoryRank(rank record.Rank) *historyRank {
+	return &historyRank{stripefs.NewSession(rank), map[int]*stripefs.File{}}
+}
+
 func newHistoryExecutor(rank record.Rank) func(*trace.HistoryCall) error {
-	return (&historyRank{stripefs.NewSession(rank), map[int]*stripefs.File{}}).executeCall
+	return newHistoryRank(rank).executeCall
 }
 
 func (r *historyRank) executeCall(call *trace.HistoryCall) (err error) {

@@ -39,15 +39,16 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 	}
 }
 
-// runSetup calls the script's setup function, if there is one, and then syncs everything.
+// runSetup calls the script's setup function, if there is one, and then syncs everything with the same client, which may cache writes.
 func (s *Script) runSetup(ctx context.Context, rank record.Rank, state *jobState) error {
 	state.callCount.Store(0) // The limit applies to each execution.
+	session := stripefs.NewSession(rank)
 	if setup := s.GetFunction("setup"); setup != nil {
-		if err := callFunction(ctx, rank, state, setup); err != nil {
+		if err := callFunction(ctx, rank, session, state, setup); err != nil {
 			return err
 		}
 	}
-	return stripefs.NewClient(rank).SyncAll()
+	return session.GetClient().SyncAll()
 }
 
 // runRank calls the script's run function as one rank.
@@ -56,19 +57,20 @@ func (s *Script) runRank(ctx context.Context, rank record.Rank, state *jobState)
 	if run == nil {
 		return fmt.Errorf("%s: run is not defined, expected def run(io, rank)", s.Source.Main)
 	}
-	return callFunction(ctx, rank, state, run, starlark.MakeInt(rank.GetIndex()))
+	return callFunction(ctx, rank, stripefs.NewSession(rank), state, run, starlark.MakeInt(rank.GetIndex()))
 }
 
 // callFunction calls function with io and the given arguments, and adds its calls of io methods to state.callCount.
 func callFunction(
-	ctx context.Context, rank record.Rank, state *jobState, function *starlark.Function, arguments ...starlark.Value,
+	ctx context.Context, rank record.Rank, session *stripefs.Session, state *jobState,
+	function *starlark.Function, arguments ...starlark.Value,
 ) error {
 	thread, release := script.NewThread(ctx, function.Name())
 	defer release()
 	if record.IsFurtherExecution(rank) {
 		thread.Print = func(*starlark.Thread, string) {}
 	}
-	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(stripefs.NewSession(rank), state)}
+	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(session, state)}
 	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
 	return script.LocateError(err)
 }
