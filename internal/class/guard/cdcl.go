@@ -71,6 +71,7 @@ func (p *cdclSolver) prepareClauses(assumptions []Guard) {
 		p.variables = append(p.variables, make([]variable, missing)...)
 		p.watches = append(p.watches, make([][]watch, 2*missing)...)
 		p.isTrue = append(p.isTrue, make([]bool, 2*missing)...)
+		p.isJustified = append(p.isJustified, make([]bool, 2*missing)...)
 	}
 	p.discardUnrelatedClauses(assumptions)
 	for _, assumption := range assumptions {

@@ -14,17 +14,34 @@ type proof struct {
 	trail                         []Guard
 	propagatedCount, checkedCount int
 	class                         *persistence.Class
+	// includedNodes and excludedNodes list the nodes that have changed class. They imply the other checked nodes,
+	// so the earliest node that conflicts with a new one is among them.
+	includedNodes, excludedNodes []checkedNode
 
 	// goals is a persistent list, which starts at firstGoal, of true formulas that are not justified yet.
 	goals     []goal
 	firstGoal int32
 	// justified lists the formulas that were taken from goals. isJustified marks them.
 	justified   []Guard
-	isJustified map[Guard]bool
+	isJustified []bool
 
 	decisions      []snapshot
 	learned        []Guard
 	remainingSteps int
+}
+
+// checkedNode is the node of the literal at trailIndex.
+type checkedNode struct {
+	node       persistence.Node
+	trailIndex int32
+}
+
+// truncateNodes returns the prefix of nodes whose trailIndex is less than trailCount.
+func truncateNodes(nodes []checkedNode, trailCount int) []checkedNode {
+	for len(nodes) > 0 && int(nodes[len(nodes)-1].trailIndex) >= trailCount {
+		nodes = nodes[:len(nodes)-1]
+	}
+	return nodes
 }
 
 // goal is an element of proof.goals. Index 0 ends the list.
@@ -47,7 +64,7 @@ func (p *cdclSolver) solveAssumptions(assumptions []Guard, stepBudget int, compa
 		return Unsatisfiable
 	}
 	p.prepareClauses(assumptions)
-	p.remainingSteps, p.goals, p.isJustified = stepBudget, append(p.goals[:0], goal{}), map[Guard]bool{}
+	p.remainingSteps, p.goals = stepBudget, append(p.goals[:0], goal{})
 	defer func() {
 		p.restoreSnapshot(snapshot{})
 		p.decisions = p.decisions[:0]
@@ -98,8 +115,9 @@ func (p *cdclSolver) restoreSnapshot(s snapshot) {
 		p.isTrue[literal] = false
 	}
 	for _, formula := range p.justified[s.justifiedCount:] {
-		delete(p.isJustified, formula)
+		p.isJustified[formula] = false
 	}
+	p.includedNodes, p.excludedNodes = truncateNodes(p.includedNodes, s.trailCount), truncateNodes(p.excludedNodes, s.trailCount)
 	p.trail, p.propagatedCount, p.checkedCount = p.trail[:s.trailCount], s.trailCount, s.trailCount
 	p.goals, p.firstGoal, p.justified = p.goals[:s.goalCount], s.firstGoal, p.justified[:s.justifiedCount]
 	p.class.Undo(s.classMark)
@@ -196,17 +214,26 @@ func (p *cdclSolver) moveWatch(clause int32, literals []Guard) bool {
 func (p *cdclSolver) checkOrder() int32 {
 	for ; p.checkedCount < len(p.trail); p.checkedCount++ {
 		node, isIn, isLiteral := p.table.GetLiteral(p.trail[p.checkedCount])
-		if !isLiteral || isIn && p.class.Include(node) || !isIn && p.class.Exclude(node) {
+		if !isLiteral {
+			continue
+		}
+		sameSignNodes, oppositeSignNodes := &p.excludedNodes, p.includedNodes
+		if isIn {
+			sameSignNodes, oppositeSignNodes = &p.includedNodes, p.excludedNodes
+		}
+		if mark := p.class.GetMark(); isIn && p.class.Include(node) || !isIn && p.class.Exclude(node) {
+			if p.class.GetMark() != mark {
+				*sameSignNodes = append(*sameSignNodes, checkedNode{node, int32(p.checkedCount)})
+			}
 			continue
 		}
 		p.remainingSteps -= p.checkedCount
-		for _, literal := range p.trail[:p.checkedCount] {
-			other, isOtherIn, isLiteral := p.table.GetLiteral(literal)
-			excluded, included := node, other
+		for _, other := range oppositeSignNodes {
+			excluded, included := node, other.node
 			if isIn {
-				excluded, included = other, node
+				excluded, included = other.node, node
 			}
-			if isLiteral && isOtherIn != isIn && p.table.graph.Precedes(excluded, included) {
+			if p.table.graph.Precedes(excluded, included) {
 				// The earliest successor on that chain gives the strongest clause, and is in too.
 				chain, _ := p.table.graph.GetChain(included)
 				nodes := p.chains[p.chainIndexes[chain]]
