@@ -60,26 +60,44 @@ func (b *bisector) solveBisected(literals, clauses []Guard, stepBudget int) Answ
 	return b.solveCircuit(whole, stepBudget, true)
 }
 
-// copyConjunction appends the gates of a conjunction. isCopied marks the terms that have an element in b.copies.
+// copyConjunction appends the gates of a conjunction, or returns a constant if the assumed literals decide it.
+// isCopied marks the terms that have an element in b.copies.
 func (b *bisector) copyConjunction(operands []Guard, isCopied *valueCache) Guard {
-	for _, operand := range operands {
-		index := int32(operand >> 1)
-		if isCopied.entries[index]>>2 == isCopied.epoch {
-			continue
-		}
-		isCopied.entries[index] = isCopied.epoch << 2
-		if node := b.table.terms[index].node; node != noNode {
-			b.copies[index], b.gates = Guard(2*len(b.gates)), append(b.gates, gate{node: node})
-		} else {
-			b.copies[index] = b.copyConjunction(b.table.getTermOperands(index), isCopied)
+	// Small operands come first, because a false one saves the traversal of the large ones.
+	for _, isLarge := range [...]bool{false, true} {
+		for _, operand := range operands {
+			if b.table.IsLarge(operand) == isLarge && b.copyGuard(operand, isCopied) == False {
+				return False
+			}
 		}
 	}
 	start := int32(len(b.operands))
 	for _, operand := range operands {
-		b.operands = append(b.operands, b.copies[operand>>1].copySign(operand))
+		if copied := b.copies[operand>>1].copySign(operand); copied != True {
+			b.operands = append(b.operands, copied)
+		}
+	}
+	if int(start) == len(b.operands) {
+		return True
 	}
 	b.gates = append(b.gates, gate{noNode, start, int32(len(b.operands))})
 	return Guard(2 * (len(b.gates) - 1))
+}
+
+// copyGuard is copyConjunction for any guard. It copies each term once.
+func (b *bisector) copyGuard(f Guard, isCopied *valueCache) Guard {
+	index := int32(f >> 1)
+	if isCopied.entries[index]>>2 != isCopied.epoch {
+		isCopied.entries[index] = isCopied.epoch << 2
+		if node := b.table.terms[index].node; node == noNode {
+			b.copies[index] = b.copyConjunction(b.table.getTermOperands(index), isCopied)
+		} else if value := b.solver.getValue(node); value != truthUnknown {
+			b.copies[index] = False.copySign(Guard(value))
+		} else {
+			b.copies[index], b.gates = Guard(2*len(b.gates)), append(b.gates, gate{node: node})
+		}
+	}
+	return b.copies[index].copySign(f)
 }
 
 // restrictCircuit pushes a copy of c, the top circuit, without the gates that the assumed literals decide or make irrelevant.
