@@ -1,6 +1,7 @@
 package lazy
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
@@ -14,6 +15,10 @@ import (
 const splitCountLimit = 16
 
 func isASCII(content string) bool {
+	const wordSize, highBits = 8, 0x8080808080808080
+	for len(content) >= wordSize && binary.LittleEndian.Uint64([]byte(content[:wordSize]))&highBits == 0 {
+		content = content[wordSize:]
+	}
 	return !strings.ContainsFunc(content, func(character rune) bool { return character >= utf8.RuneSelf })
 }
 
