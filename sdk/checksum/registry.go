@@ -87,7 +87,20 @@ func (r *Registry) ExplainsValue(stored string, encode func(Sum) string) bool {
 			suffixLength++
 		}
 	}
-	return prefixLength+suffixLength >= len(stored) || r.hasSubstring(strings.Trim(stored, "\x00"))
+	return prefixLength+suffixLength >= len(stored) || r.hasPieceSuffix(stored) || r.hasSubstring(strings.Trim(stored, "\x00"))
+}
+
+// hasPieceSuffix is a fast path of hasSubstring. A file can end after each of its pieces, which gives a trailer
+// one value per piece, and a search of all bytes for each value would dominate the check.
+func (r *Registry) hasPieceSuffix(suffix string) bool {
+	for _, sum := range r.sums {
+		for _, content := range r.preimages[sum] {
+			if slices.ContainsFunc(content, func(piece string) bool { return strings.HasSuffix(piece, suffix) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (r *Registry) hasSubstring(substring string) bool {
