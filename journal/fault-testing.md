@@ -102,3 +102,8 @@ Outside the upgrade, a run resumes only 1 or 2 jobs, which is thin evidence.
 ## Other checks
 Under a 2 GiB data limit, the fuzzers found nothing in 53,170 binary traces (30 s), 617,309 JSON Lines traces and
 1,164,084 witnesses (45 s each). The binary one needs `-fuzzminimizetime 10x`: without it, it ran 4 inputs.
+
+## A budget of the other engine
+On real machines at 5c9426d, with two power losses of all coordinators, one of 1,220 jobs differed from its reference: its fix
+was not verified. The faults were not the cause. The load gives each explicit job another `--run-budget`, which that engine ignores,
+but the tests of fixes use the class engine and had inherited it. They now use the default.

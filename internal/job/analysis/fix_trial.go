@@ -65,6 +65,9 @@ func (u *fixUnit) scheduleUnits(state trialState, pending []job.Unit) (result jo
 }
 
 func executeTrialStep(ctx context.Context, spec job.Spec, _ job.Unit, environment job.Environment, step trialStep) (job.Result, error) {
+	if spec.Options.Engine == ExplicitEngine {
+		spec.Options.RunBudget = 0 // The report of an explicit job does not depend on this option.
+	}
 	// The default engine evaluates all states, which the explicit engine does only for a small trace.
 	spec.Trace, spec.Options.Engine, spec.Options.SkipCounting = step.Trace, "", true
 	nested, err := dispatchUnit(ctx, spec, step.Unit, environment)
