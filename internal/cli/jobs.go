@@ -156,7 +156,7 @@ func printStatuses(output io.Writer, jobs []api.Job, isJSON bool) error {
 	for _, current := range jobs {
 		states := current.Report.States
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", current.Report.JobID, render.EscapeText(current.Report.Name), render.EscapeText(current.Batch),
-			current.Report.Status, time.Since(current.SubmittedAt).Round(time.Second), render.FormatCount(states.Total), render.FormatShare(states.GetReportedCount(), states.Total), current.FindingCount)
+			current.Report.Status, time.Since(current.SubmittedAt).Round(time.Second), render.FormatCount(states.Total), render.FormatShare(current.Report.GetProgress()), current.FindingCount)
 	}
 	return table.Flush()
 }

@@ -16,6 +16,9 @@ func TestSuiteSavesAScriptAndAWitnessThatFail(t *testing.T) {
 	for _, name := range []string{"one-server-skips-fsync", "chunk-existence-cached"} {
 		targetPath, directory := buildMutant(t, name), t.TempDir()
 		result := runCheck(t, exitFailed, "--suite", suite.Quick, "--target", targetPath, "--fail-fast", "--witness-directory", directory)[0]
+		if processed, total := result.GetProgress(); processed.IsZero() || processed.ToInt().Cmp(total.ToInt()) >= 0 {
+			t.Errorf("a suite that stopped early has the progress %s of %s", processed, total)
+		}
 		found := result.Findings[0]
 		prefix := filepath.Join(directory, result.Name+"."+found.ID)
 		runCrashcut(t, exitFailed, "replay", "--target", targetPath, prefix+".witness")

@@ -75,7 +75,7 @@ func (p *Progress) Update(index int, jobReport report.Report) {
 	previous := p.jobs[index]
 	current := jobProgress{stepsPerJob, jobReport.Status.IsFinal(), len(jobReport.Findings) > 0}
 	if !current.isFinal {
-		current.steps = int64(stepsPerJob * GetFraction(jobReport.States.GetReportedCount(), jobReport.States.Total))
+		current.steps = int64(stepsPerJob * GetFraction(jobReport.GetProgress()))
 	}
 	p.jobs[index] = current
 	finalCount := p.refreshDisplay()

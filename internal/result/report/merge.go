@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math/big"
 	"slices"
 	"strings"
 )
@@ -55,10 +56,21 @@ func (s Statistics) Add(other Statistics) Statistics {
 	s.RunCount += other.RunCount
 	s.FixTrialCount += other.FixTrialCount
 	s.SubproblemCount += other.SubproblemCount
+	s.SuiteWorkloadCount += other.SuiteWorkloadCount
+	s.EvaluatedWorkloadCount += other.EvaluatedWorkloadCount
 	s.UnitCount += other.UnitCount
 	s.ReusedUnitCount += other.ReusedUnitCount
 	s.CPUSeconds += other.CPUSeconds
 	return s
+}
+
+// GetProgress returns the processed and the total number of states. For a suite, whose total of states is known only
+// at its end, it counts workloads.
+func (s *Summary) GetProgress() (processed, total Count) {
+	if s.Statistics.SuiteWorkloadCount > 0 {
+		return NewCount(big.NewInt(s.Statistics.EvaluatedWorkloadCount)), NewCount(big.NewInt(s.Statistics.SuiteWorkloadCount))
+	}
+	return s.States.GetReportedCount(), s.States.Total
 }
 
 // IsFinal reports whether a job with this status does no more work.

@@ -177,6 +177,9 @@ type Statistics struct {
 	CPUSeconds      float64 `json:"cpu_seconds"`
 	// FixTrialCount is the number of changed workloads that were evaluated to test fixes.
 	FixTrialCount int64 `json:"fix_trial_count,omitempty"`
+	// SuiteWorkloadCount is the size of the job's suite, and EvaluatedWorkloadCount the part of it that has verdicts.
+	SuiteWorkloadCount     int64 `json:"suite_workload_count,omitempty"`
+	EvaluatedWorkloadCount int64 `json:"evaluated_workload_count,omitempty"`
 	// ReusedUnitCount is the number of units whose result was read from a cache directory.
 	ReusedUnitCount int64 `json:"reused_unit_count,omitempty"`
 }

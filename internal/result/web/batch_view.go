@@ -95,7 +95,7 @@ func (b viewBuilder) newJobRow(index int, current api.Job) jobRow {
 	jobReport := current.Report
 	row := jobRow{
 		Key: jobReport.JobID, ID: jobReport.JobID, Name: jobReport.Name, State: b.getJobState(current), Summary: render.DescribeJob(jobReport),
-		Progress: render.GetFraction(jobReport.States.GetReportedCount(), jobReport.States.Total), Limits: listLimits(jobReport),
+		Progress: render.GetFraction(jobReport.GetProgress()), Limits: listLimits(jobReport),
 	}
 	if b.isFile {
 		row.Key = strconv.Itoa(index)
