@@ -129,9 +129,9 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 
 // findOrdering shrinks a member of class, within fails, to a witness and its cause.
 func (e *explainer) findOrdering(class, fails guard.Guard) (witness persistence.Set, ordering finding.Cause, found bool) {
-	e.solver.CompareLiterals = e.compareLosses
+	e.solver.IsPreferred = e.isSectorLoss
 	cube, _, answer := e.findCube(class)
-	if e.solver.CompareLiterals = nil; answer == guard.Unknown {
+	if e.solver.IsPreferred = nil; answer == guard.Unknown {
 		cube, _, answer = e.findCube(class)
 	}
 	if answer != guard.Satisfiable {
@@ -145,16 +145,10 @@ func (e *explainer) findOrdering(class, fails guard.Guard) (witness persistence.
 	return witness, ordering, true
 }
 
-// compareLosses makes the solver prefer to lose a sector, which takes no other operation with it.
-func (e *explainer) compareLosses(a, b guard.Guard) int {
-	getCost := func(f guard.Guard) int {
-		node, isIn, isLiteral := e.table.GetLiteral(f)
-		if isLiteral && !isIn && e.graph.IsPersist(node) && e.graph.GetEffects(node)[0].Kind == persistence.SetSector {
-			return 0
-		}
-		return 1
-	}
-	return cmp.Compare(getCost(a), getCost(b))
+// isSectorLoss makes the solver prefer to lose a sector, which takes no other operation with it.
+func (e *explainer) isSectorLoss(f guard.Guard) bool {
+	node, isIn, isLiteral := e.table.GetLiteral(f)
+	return isLiteral && !isIn && e.graph.IsPersist(node) && e.graph.GetEffects(node)[0].Kind == persistence.SetSector
 }
 
 // addWitness adds found to the cause with its ID, which it creates if necessary, and returns that cause.

@@ -56,10 +56,10 @@ type snapshot struct {
 	firstGoal                                        int32
 }
 
-// solveAssumptions decides the conjunction of assumptions, none of which is True. compare, if not nil,
-// orders the operands to try. If the answer is Satisfiable and model is not nil, model receives a
+// solveAssumptions decides the conjunction of assumptions, none of which is True. isPreferred, if not nil,
+// selects the operands to try first. If the answer is Satisfiable and model is not nil, model receives a
 // cube that implies the assumptions.
-func (p *cdclSolver) solveAssumptions(assumptions []Guard, stepBudget int, compare func(a, b Guard) int, model *Cube) Answer {
+func (p *cdclSolver) solveAssumptions(assumptions []Guard, stepBudget int, isPreferred func(Guard) bool, model *Cube) Answer {
 	if slices.Contains(assumptions, False) {
 		return Unsatisfiable
 	}
@@ -90,7 +90,7 @@ func (p *cdclSolver) solveAssumptions(assumptions []Guard, stepBudget int, compa
 			return Unsatisfiable
 		case conflict != noClause:
 			p.learnClause(conflict)
-		case !p.makeDecision(compare):
+		case !p.makeDecision(isPreferred):
 			p.table.storeCube(p.justified, model)
 			return Satisfiable
 		}
@@ -125,7 +125,7 @@ func (p *cdclSolver) restoreSnapshot(s snapshot) {
 
 // makeDecision justifies goals until a disjunction has no true operand, and assigns one. It returns
 // false if no goal remains.
-func (p *cdclSolver) makeDecision(compare func(a, b Guard) int) bool {
+func (p *cdclSolver) makeDecision(isPreferred func(Guard) bool) bool {
 	for p.firstGoal != 0 {
 		current := p.goals[p.firstGoal]
 		operands, isDisjunction := p.table.GetOperands(current.formula)
@@ -138,7 +138,7 @@ func (p *cdclSolver) makeDecision(compare func(a, b Guard) int) bool {
 			index := slices.IndexFunc(operands, func(operand Guard) bool { return p.isTrue[operand.Not()] })
 			if index < 0 {
 				p.decisions = append(p.decisions, snapshot{len(p.trail), p.class.GetMark(), len(p.goals), len(p.justified), p.firstGoal})
-				p.assignLiteral(p.pickOperand(operands, compare), noClause)
+				p.assignLiteral(p.pickOperand(operands, isPreferred), noClause)
 				return true
 			}
 			operands = operands[index : index+1]
@@ -152,10 +152,14 @@ func (p *cdclSolver) makeDecision(compare func(a, b Guard) int) bool {
 }
 
 // pickOperand returns the negation of an unassigned operand. Propagation leaves at least two.
-func (p *cdclSolver) pickOperand(operands []Guard, compare func(a, b Guard) int) Guard {
+func (p *cdclSolver) pickOperand(operands []Guard, isPreferred func(Guard) bool) Guard {
 	best := True
 	for _, operand := range operands {
-		if !p.isTrue[operand] && (best == True || compare != nil && compare(operand.Not(), best) < 0) {
+		switch {
+		case p.isTrue[operand]:
+		case isPreferred == nil || isPreferred(operand.Not()):
+			return operand.Not()
+		case best == True:
 			best = operand.Not()
 		}
 	}

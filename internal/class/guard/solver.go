@@ -35,8 +35,8 @@ type Solver struct {
 	cells          []cell
 	pendingClauses pendingClauses
 
-	// CompareLiterals, if set, orders the operands that Solve tries; smaller ones come first.
-	CompareLiterals func(a, b Guard) int
+	// IsPreferred, if set, selects the operands that Solve tries first.
+	IsPreferred func(Guard) bool
 
 	promoted       map[Guard]bool
 	promotedBase   []Guard // Promoted clauses that were assumed before the search.
@@ -198,7 +198,7 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 		return answer
 	}
 	cdclStepBudget := min(stepBudget, cdclStepLimit/cdclStepsPerStep) * cdclStepsPerStep
-	return s.table.cdclSolver.solveAssumptions(assumptions, cdclStepBudget, s.CompareLiterals, model)
+	return s.table.cdclSolver.solveAssumptions(assumptions, cdclStepBudget, s.IsPreferred, model)
 }
 
 const (
@@ -292,10 +292,21 @@ func (s *Solver) appendCandidates(clause Guard) bool {
 	return false
 }
 
+func (s *Solver) compareCandidates(a, b Guard) int {
+	switch isFirstPreferred := s.IsPreferred(a); {
+	case isFirstPreferred == s.IsPreferred(b):
+		return 0
+	case isFirstPreferred:
+		return -1
+	default:
+		return 1
+	}
+}
+
 func (s *Solver) tryCandidates(start int, depth int32) Answer {
 	end := len(s.candidates)
-	if s.CompareLiterals != nil {
-		slices.SortStableFunc(s.candidates[start:end], s.CompareLiterals)
+	if s.IsPreferred != nil {
+		slices.SortStableFunc(s.candidates[start:end], s.compareCandidates)
 	}
 	for index := start; index < end; index++ {
 		candidate, mark := s.candidates[index], s.GetMark()
