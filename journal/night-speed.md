@@ -171,6 +171,38 @@ in parentheses. The costs of a subproblem (`counting.md`) and of a process start
 
 The goal of 3 times in wall time is missed. Seed 1's 65 core-seconds alone fill 32 cores for 2.04 s, and their profile is flat.
 
+## Several executions, lazy checks and tested fixes
+
+At `5c9426d`, seed 1 of the current generator took 38.4 s and 1,049 core-seconds on 32 quiet cores (one run, under `perf`).
+The cores were 85% busy, so a better order of units could gain at most 6 s. The goal of 8 s needs a quarter of the work.
+
+| stage | share of the profile |
+| --- | --- |
+| exploration | 39%, of which lazy checks are 24 points, and their solver queries 13 |
+| whole images of the audit | 18% |
+| explanation | 10% |
+| tally | 10% |
+| opening the trace in targets | 7% |
+| life-cycle search | 5% |
+
+Across those stages, the kernel spent 10% on clearing pages. Five jobs took 415 core-seconds, and the 250 cheapest 249.
+
+Each row below is one run of one job on a busy machine, in core-seconds. Such runs differ by 20% or more.
+The counts and findings of these jobs are equal before and after, and so are those of every eighth job.
+
+| change | job | before | after |
+| --- | --- | --- | --- |
+| search only class-changing nodes for an order conflict, and skip decided terms in the copy for bisection; timed together | `s1-125` | 41.6 | 29.2 |
+| | `s1-166`, whose profile showed only the first | 9.0 | 6.1 |
+| | `s1-171`, whose profile showed only the second | 46.6 | 37.9 |
+| look for a stored checksum at the ends of pieces first | `s1-224` | 21.5 | 6.4 |
+| test eight bytes at a time for ASCII; 6% of the job's profile, but no gain established (the later run was under `perf`) | `s1-212` | 81.2 | 99.1 |
+| stop at the first preferred operand; 8% of the job's profile, the rest is noise (the earlier run was under `perf`) | `s1-024` | 102.7 | 73.2 |
+
+Two guesses were wrong: extracting and hashing an execution in each unit is not among the profile's entries above 2.7%, and serial jobs
+do not set the wall time of this seed. What remains is repeated work. Each execution has its own exploration, 16 audit samples and tally budget,
+and so, without the tally, has each execution of a tested fix. The roofline was not recomputed for this work.
+
 ## Not tried
 
 Every job starts two targets, and each shard loads the whole trace twice: a night touches 24 GiB for 3.2 GiB of data. Jobs of 1 GiB spend half
