@@ -45,7 +45,8 @@ SHA-256 preimage, which `addProportionalVersions` now provides. The third is the
 
 ## Open
 
-- A correct text log of 704 lines of 8 KB exceeds the run budget after 57 s, most of it in the solver.
+- A correct text log of 704 lines of 8 KB exceeded the run budget after 57 s, most of it in the solver.
+  Doubling `workPerVariant` since then let a log of 1,344 lines of 20 KB finish, in 58 s.
 - Hand-written checksums, sums of CRCs, `replace`, `hash` and stepped slices enumerate. `restart(io)` is not lazy.
 - The search for structural collisions is bounded, and does not cover re-encoded text.
 - Broken record logs, rollback journals, page scrubs and majority votes can exceed the tally budget.

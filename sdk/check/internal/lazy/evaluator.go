@@ -19,7 +19,7 @@ const (
 	// times the share of the task. One enumeration gets enumerationWorkPerRun for each run in the share.
 	workPerRun, shareFactor, enumerationWorkPerRun = 1 << 14, 8, 1 << 9
 	// workPerVariant is granted in addition for each variant of a sector that the call reads, so that the budget grows with the input.
-	workPerVariant = 1 << 15
+	workPerVariant = 1 << 16
 	// minimumRunCount keeps a small budget from abandoning every flow, and maximumRunCount a large one from overflowing.
 	minimumRunCount, maximumRunCount = 1 << 9, 1 << 40
 	// conditionWork is the work of building a condition, and forkWork that of a flow or a solver call.

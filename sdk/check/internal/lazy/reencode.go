@@ -191,8 +191,20 @@ func (e *evaluator) addKillPreimages(c claim, delayed *thunk) {
 		}
 		selectCase := func(partition []condition) int32 { return int32(max(0, slices.IndexFunc(partition, holdsAtKill))) }
 		e.runOnSample(selectCase, e.enumerationBudget, func() value {
-			return e.forkOnStock(delayed, func(stock value) value { return e.computeChecksum(c.subject.algorithm, stock) })
+			return e.forkOnStock(delayed, func(stock value) value {
+				e.addMatchingPreimage(c, stock)
+				return e.computeChecksum(c.subject.algorithm, stock)
+			})
 		})
+	}
+}
+
+// addMatchingPreimage registers data if it is a preimage of the stored value of c, even beyond registeredByteLimit.
+func (e *evaluator) addMatchingPreimage(c claim, data value) {
+	content, _, _ := asString(data)
+	sum := c.subject.algorithm.ComputeSum(content)
+	if encoded, err := c.format.encodeSum(sum); err == nil && encoded.String() == c.stored.String() {
+		e.registries[c.subject.algorithm].AddPreimages(sum, []string{content})
 	}
 }
 
