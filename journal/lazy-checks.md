@@ -50,3 +50,10 @@ SHA-256 preimage, which `addProportionalVersions` now provides. The third is the
 - Hand-written checksums, sums of CRCs, `replace`, `hash` and stepped slices enumerate. `restart(io)` is not lazy.
 - The search for structural collisions is bounded, and does not cover re-encoded text.
 - Broken record logs, rollback journals, page scrubs and majority votes can exceed the tally budget.
+
+## Twenty unseen nights
+Seeds 903 to 922 ran at 5c9426d on about 250 worker cores, most of them during a fault test. Night 918 had no result when the run
+ended, seven minutes after it began. In the other 5,700 jobs no verdict contradicted the manifest. 9 exceeded the run budget
+(`replica_quorum`, `text_log`, `json_slots`), and one of those, `s914-016`, ended `incomplete` on the unit timeout. 21 broken
+workloads exceeded the tally budget (`page_scrub`, `record_log`, `text_log`, `rollback_journal`, `auto_fox`), which is 0.37%.
+Four of the nine have passed since, with one execution; the nights were not repeated.

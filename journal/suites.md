@@ -63,3 +63,9 @@ Each set exposed kinds that the one before had not, so a third would probably do
 `bench/suite/coverage.sh` first showed 170 of 1,376 statements (12.4%) unreached outside error paths: 71 in the handshake, and 30 in
 verified reads. Refused calls, the start-up scenarios and a comparison of verified with plain reads left 47 of 1,415 (3.3%), with
 24,567 workloads and 65,422 executions.
+
+## On real machines
+At 13dbbb9, `submit --suite full` evaluated 3,792,728 workloads in 11,691,635 executions on 32 workers of 8 cores: 380 s and 91,668
+core-seconds, in one run. It had no finding, but ended in `error` on 24 workloads whose errors `io.attempt` did not yet return.
+At 6db3aa1 the quick suite took 704 core-seconds there. It passed the 10 correct designs and the second blind set's harmless changes,
+and failed all 23 bugs of the designs and that set's five missed bugs.
