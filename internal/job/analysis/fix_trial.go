@@ -68,9 +68,6 @@ func executeTrialStep(ctx context.Context, spec job.Spec, _ job.Unit, environmen
 	if spec.Options.Engine == ExplicitEngine {
 		spec.Options.RunBudget = 0 // The report of an explicit job does not depend on this option.
 	}
-	if spec.Options.Engine == ExplicitEngine {
-		spec.Options.RunBudget = 0 // It has no effect on the result of such a job.
-	}
 	// The default engine evaluates all states, which the explicit engine does only for a small trace.
 	spec.Trace, spec.Options.Engine, spec.Options.SkipCounting = step.Trace, "", true
 	nested, err := dispatchUnit(ctx, spec, step.Unit, environment)
