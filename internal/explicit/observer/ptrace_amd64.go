@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 const (
@@ -239,27 +241,9 @@ func executeOrExit(arguments, environment **byte, message []byte) {
 // installFilter makes this thread and its descendants stop at each call that has a handler, is newer
 // than lastKnownCall or uses another ABI.
 func installFilter() error {
-	const (
-		load, jumpIfEqual                = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
-		numberOffset, architectureOffset = 0, 4
-	)
-	stop := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_TRACE}
-	filter := []unix.SockFilter{
-		{Code: load, K: architectureOffset}, {Code: jumpIfEqual, K: unix.AUDIT_ARCH_X86_64, Jt: 1},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_TRACE | foreignABIMessage},
-		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JGT, K: lastKnownCall, Jf: 1}, stop,
-	}
+	var numbers []uint32
 	for number := range handlers {
-		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: uint32(number), Jf: 1}, stop)
+		numbers = append(numbers, uint32(number))
 	}
-	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW})
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return err
-	}
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
-		uintptr(unsafe.Pointer(&program))); errno != 0 {
-		return errno
-	}
-	return nil
+	return sandbox.FilterSystemCalls(numbers, lastKnownCall, unix.SECCOMP_RET_TRACE, unix.SECCOMP_RET_TRACE|foreignABIMessage)
 }

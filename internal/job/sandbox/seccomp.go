@@ -23,18 +23,25 @@ const (
 // denySystemCalls makes the calls with the given numbers, and all calls of another ABI, fail with ENOSYS in the
 // calling thread and its descendants. It also sets no_new_privs.
 func denySystemCalls(numbers ...uint32) error {
+	const deny = unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)
+	return FilterSystemCalls(numbers, x32SystemCallBit-1, deny, deny)
+}
+
+// FilterSystemCalls applies the seccomp action to the calls in numbers and to those above lastNumber, and foreignAction
+// to all calls of another ABI. It affects the calling thread and its descendants, and sets no_new_privs.
+func FilterSystemCalls(numbers []uint32, lastNumber, action, foreignAction uint32) error {
 	architecture, isKnown := auditArchitectures[runtime.GOARCH]
 	if !isKnown {
 		return fmt.Errorf("the architecture %s is not supported", runtime.GOARCH)
 	}
 	const load, jumpIfEqual = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
-	deny := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)}
+	matched := unix.SockFilter{Code: unix.BPF_RET, K: action}
 	filter := []unix.SockFilter{
-		{Code: load, K: architectureOffset}, {Code: jumpIfEqual, K: architecture, Jt: 1}, deny,
-		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JGE, K: x32SystemCallBit, Jf: 1}, deny,
+		{Code: load, K: architectureOffset}, {Code: jumpIfEqual, K: architecture, Jt: 1}, {Code: unix.BPF_RET, K: foreignAction},
+		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JGT, K: lastNumber, Jf: 1}, matched,
 	}
 	for _, number := range numbers {
-		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: number, Jf: 1}, deny)
+		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: number, Jf: 1}, matched)
 	}
 	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW})
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
