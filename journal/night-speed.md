@@ -199,6 +199,10 @@ The counts and findings of these jobs are equal before and after, and so are tho
 | test eight bytes at a time for ASCII; 6% of the job's profile, but no gain established (the later run was under `perf`) | `s1-212` | 81.2 | 99.1 |
 | stop at the first preferred operand; 8% of the job's profile, the rest is noise (the earlier run was under `perf`) | `s1-024` | 102.7 | 73.2 |
 
+All changes together took seed 83, which was not tuned on, from 29.6 s and 810 core-seconds at `59f84b0` to 25.8 s and 713. That is one pair
+of runs, and the host was more contended in the first (56 against 29 s of waiting for processors). 40 of the 97 core-seconds are system time,
+which no change aims at. The states and findings of all 300 jobs are equal, and one job has unexplorable states. Recording took 27.4 s.
+
 Two guesses were wrong: extracting and hashing an execution in each unit is not among the profile's entries above 2.7%, and serial jobs
 do not set the wall time of this seed. What remains is repeated work. Each execution has its own exploration, 16 audit samples and tally budget,
 and so, without the tally, has each execution of a tested fix. The roofline was not recomputed for this work.
