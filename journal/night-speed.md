@@ -211,3 +211,7 @@ and so, without the tally, has each execution of a tested fix. The roofline was 
 
 Every job starts two targets, and each shard loads the whole trace twice: a night touches 24 GiB for 3.2 GiB of data. Jobs of 1 GiB spend half
 their time on that. One request for all audit samples would save most wake-ups of Go's monitor thread, 2% of a night.
+
+## Against the first release
+Seed 84, three alternating runs on 32 idle cores, each commit with its own generator, so the nights differ. 0a65bac checks in 2.4 to
+3.4 s (68 to 94 core-seconds) and records in 8.3 to 10.3 s. ddc1aab checks in 38.5 to 42.9 s (855 to 964) and records in 11.1 to 11.8 s.

@@ -69,3 +69,6 @@ At 13dbbb9, `submit --suite full` evaluated 3,792,728 workloads in 11,691,635 ex
 core-seconds, in one run. It had no finding, but ended in `error` on 24 workloads whose errors `io.attempt` did not yet return.
 At 6db3aa1 the quick suite took 704 core-seconds there. It passed the 10 correct designs and the second blind set's harmless changes,
 and failed all 23 bugs of the designs and that set's five missed bugs.
+
+A third blind set scored 40 of 40 and 10 of 10 at the first try, at ad69479. All three sets come from one model and nearly the same
+instructions, so they share kinds of bugs, and another author's set may score lower. Only detection was scored, not the cause.
