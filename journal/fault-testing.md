@@ -107,3 +107,10 @@ Under a 2 GiB data limit, the fuzzers found nothing in 53,170 binary traces (30 
 On real machines at 5c9426d, with two power losses of all coordinators, one of 1,220 jobs differed from its reference: its fix
 was not verified. The faults were not the cause. The load gives each explicit job another `--run-budget`, which that engine ignores,
 but the tests of fixes use the class engine and had inherited it. They now use the default.
+
+## Open: the test on two cores
+At 8474575, `taskset -c 0,1 go test ./test/fault` failed after 15 minutes, while other work at a load average of 70 to 130 shared those
+cores. Four scenarios missed the 5-minute recovery bound, and over half of their reads failed. `flood` also broke `fairness`: two
+developers got 8 and 6 units before the waiting job's first. The cause is not diagnosed. The same commit passes on 30 cores. Several
+executions and the tests of fixes have raised the cost of the test's `auto_fox` workload from 24 to 150 core-seconds; the workload
+and the limits were left unchanged.
