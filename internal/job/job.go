@@ -122,6 +122,8 @@ type Environment interface {
 	// NewCommand prepares a process for submitted code. It can read the files from GetBlobPath and
 	// the system's programs, and write only to the scratch directory.
 	NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd
+	// HidesPath reports whether absolutePath exists on the machine, but not for such a process.
+	HidesPath(absolutePath string) bool
 	Table
 }
 
