@@ -115,7 +115,8 @@ func (i *injector) requireNewLeader(ctx context.Context) error {
 		if !slices.ContainsFunc(nodes.Coordinators, func(c api.Coordinator) bool { return c.IsLeader && c.Address != i.leader.Address }) {
 			return fmt.Errorf("%s has not transferred its leadership", i.leader.Name)
 		}
-		i.scenario.Logger.Info("the leadership was transferred", "seconds", time.Since(i.record.LeaderLostAt).Seconds())
+		i.record.TransferDuration = time.Since(i.record.LeaderLostAt)
+		i.scenario.Logger.Info("the leadership was transferred", "seconds", i.record.TransferDuration.Seconds())
 		return nil
 	})
 }

@@ -104,16 +104,13 @@ func requireNoViolations(t *testing.T, h history.History) {
 	}
 }
 
-// quickFaults and degradationFaults run on quickWorkloads, and all other faults on the whole night.
-var (
-	quickFaults       = []string{"faulty-targets", "corrupt-blobs", "fill-worker-disk"}
-	degradationFaults = []string{"isolate-leader-from-workers", "replace-all-disks", "fill-worker-scratch", "restart-workers"}
-)
+// quickFaults run on quickWorkloads, and all other faults on the whole night.
+var quickFaults = []string{"faulty-targets", "corrupt-blobs", "fill-worker-disk"}
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	faultNames := slices.DeleteFunc(fault.Scenario{}.ListFaults(), func(name string) bool {
-		return slices.Contains(quickFaults, name) || slices.Contains(degradationFaults, name)
+		return slices.Contains(quickFaults, name)
 	})
 	if testing.Short() {
 		faultNames = []string{"pause-leader", "wipe-disk", "overload", "kill-workers", "flood"}
@@ -155,7 +152,7 @@ func TestQuickJobs(t *testing.T) {
 	defer scenarios.Wait()
 	for name, test := range map[string]func(*testing.T){
 		"faulty targets": testFaultyTargets, "broken coordinators": testBrokenBuilds, "five coordinators": testFiveCoordinators,
-		"retention": testRetention, "degraded machines": testDegradedMachines,
+		"retention": testRetention,
 	} {
 		scenarios.Go(func() { t.Run(name, test) })
 	}
@@ -168,15 +165,6 @@ func testFiveCoordinators(t *testing.T) {
 			"pause-storage-node", "fill-storage-node")
 	}
 	scenario.Night, scenario.CoordinatorCount, scenario.StorageNodeCount = scenario.Night.Select(quickWorkloads), 5, 2
-	requireNoViolations(t, runScenario(t, scenario))
-}
-
-func testDegradedMachines(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each replacement waits for a scan of the blobs")
-	}
-	scenario := newScenario(t, degradationFaults...)
-	scenario.Night, scenario.DeveloperCount, scenario.ConcurrentJobCount = scenario.Night.Select(quickWorkloads), 1, 1
 	requireNoViolations(t, runScenario(t, scenario))
 }
 

@@ -184,6 +184,7 @@ var forgeries = []struct {
 		}
 	}},
 	{"no recovery", history.Recovery, func(f *forger) { f.Faults[0].Error = "timeout" }},
+	{"slow transfer", history.Recovery, func(f *forger) { f.Faults[0].TransferDuration = 6 * time.Second }},
 	{"node panics", history.Recovery, func(f *forger) { f.Exits = append(f.Exits, history.Exit{Cause: "panic"}) }},
 }
 

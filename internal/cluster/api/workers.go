@@ -38,6 +38,8 @@ type WorkerState struct {
 	SlotCount int    `json:"slot_count"`
 	// Fault, if not empty, is why the worker can execute no unit now.
 	Fault string `json:"fault,omitempty"`
+	// FreeScratchBytes is the scratch space that a unit could use now.
+	FreeScratchBytes int64 `json:"free_scratch_bytes,omitempty"`
 	// Running lists each unit from its grant until its Complete or Fail call returns.
 	Running []UnitID `json:"running,omitempty"`
 	// AddedBlobs and RemovedBlobs are the changes of the worker's cache since its last successful
@@ -72,12 +74,14 @@ type Grant struct {
 
 // HeartbeatResponse carries the leader's instructions to a worker.
 type HeartbeatResponse struct {
-	// Obsolete lists running units whose result is no longer needed. The worker stops them without
-	// calling Fail.
+	// Obsolete lists running units whose result is no longer needed, or whose slot is due to another
+	// developer. The worker stops them without calling Fail.
 	Obsolete       []UnitID `json:"obsolete,omitempty"`
 	NeedsInventory bool     `json:"needs_inventory,omitempty"`
 	// PeerVersion changes whenever the result of ListPeers does.
 	PeerVersion uint64 `json:"peer_version"`
+	// Coordinators has the addresses of all members.
+	Coordinators []string `json:"coordinators,omitempty"`
 }
 
 // CompleteRequest commits the result of a unit. It needs no lease. A result that names a blob which is

@@ -29,6 +29,8 @@ type CacheConfig struct {
 	// MaximumBytes bounds the files of the cache, except while the blobs in use alone exceed it.
 	MaximumBytes int64
 	Credential   *credentials.Credential
+	// GetCoordinators is Client.GetCoordinators.
+	GetCoordinators func() []string
 	// PeerAddress is where other workers reach this cache's handler.
 	PeerAddress string
 	// Incarnation is the worker's api.WorkerState.Incarnation.
@@ -69,7 +71,9 @@ func NewCache(config CacheConfig) (*Cache, error) {
 	if err := errors.Join(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o700)); err != nil {
 		return nil, err
 	}
-	return &Cache{config: config, client: NewClient(config.Credential), peerClient: config.Credential.NewHTTPClient(credentials.Worker),
+	client := NewClient(config.Credential)
+	client.GetCoordinators = config.GetCoordinators
+	return &Cache{config: config, client: client, peerClient: config.Credential.NewHTTPClient(credentials.Worker),
 		metrics: newCacheMetrics(config.Registerer), entries: map[digest.Hash]*cacheEntry{}}, nil
 }
 

@@ -32,6 +32,9 @@ type Client struct {
 	// UsesDeltas makes an upload send only its differences from a similar blob. It is initially set for
 	// developers and operators, and may be changed before the first upload.
 	UsesDeltas bool
+	// GetCoordinators, unless nil, returns the current coordinators, which may have replaced all that the
+	// credential names. It may be set before the first operation.
+	GetCoordinators func() []string
 
 	httpClient   *http.Client
 	coordinators []string
@@ -45,6 +48,8 @@ type Client struct {
 	mutex         sync.Mutex
 	nodes         []string
 	nodesListedAt time.Time
+	// listedCoordinators is the result of listCoordinators at nodesListedAt.
+	listedCoordinators []string
 	// failedAt has the nodes that have not answered since, and answeredAt each node's latest answer.
 	failedAt, answeredAt map[string]time.Time
 	probeQueues          map[string]*coalesce.Queue[probe, bool]
@@ -68,10 +73,19 @@ func NewClient(credential *credentials.Credential) *Client {
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// listNodes returns a list of the storage nodes that is at most nodeListLifetime old.
+func (c *Client) listCoordinators() []string {
+	if c.GetCoordinators == nil {
+		return c.coordinators
+	}
+	return c.GetCoordinators()
+}
+
+// listNodes returns a list of the storage nodes that is at most nodeListLifetime old, and not older than the
+// last replacement of a coordinator.
 func (c *Client) listNodes(ctx context.Context) ([]string, error) {
+	coordinators := c.listCoordinators()
 	c.mutex.Lock()
-	nodes, isFresh := c.nodes, time.Since(c.nodesListedAt) < nodeListLifetime
+	nodes, isFresh := c.nodes, time.Since(c.nodesListedAt) < nodeListLifetime && slices.Equal(coordinators, c.listedCoordinators)
 	c.mutex.Unlock()
 	if nodes != nil && isFresh {
 		return nodes, nil
@@ -106,9 +120,10 @@ func (c *Client) KeepConnected(ctx context.Context) {
 func (c *Client) fetchNodes() ([]string, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	coordinators := c.listCoordinators()
 	// The nodes of the previous list include the replacements of dead coordinators.
 	c.mutex.Lock()
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.coordinators, c.nodes))))
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(coordinators, c.nodes))))
 	c.mutex.Unlock()
 	replies := askAll(addresses, func(address string) (nodes []string, err error) {
 		err = c.getJSON(ctx, address, nodesPath, &nodes)
@@ -121,7 +136,7 @@ func (c *Client) fetchNodes() ([]string, error) {
 		if failure = reply.err; failure == nil && len(reply.value) > 0 {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.nodes, c.nodesListedAt = reply.value, time.Now()
+			c.nodes, c.nodesListedAt, c.listedCoordinators = reply.value, time.Now(), coordinators
 			return reply.value, nil
 		}
 		if errors.Is(failure, ErrForbidden) {

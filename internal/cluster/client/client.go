@@ -24,6 +24,8 @@ const (
 	leaderResponseTimeout = 1200 * time.Millisecond
 	probeInterval         = 300 * time.Millisecond
 	probeTimeout          = 2 * time.Second
+	// memberListLifetime is shorter than the replacement of all coordinators, one after another.
+	memberListLifetime = 2 * time.Second
 	// The delay before a retry grows by retryDelayStep. Its maximum lets a worker announce its units to
 	// a new leader long before they are granted again.
 	retryDelayStep    = 25 * time.Millisecond
@@ -41,8 +43,10 @@ type Client struct {
 
 	mutex     sync.Mutex
 	addresses []string
-	route     *route
-	probedAt  time.Time
+	// listedAt is when addresses was last confirmed.
+	listedAt time.Time
+	route    *route
+	probedAt time.Time
 	// isProbing has the addresses with a probe in flight.
 	isProbing map[string]bool
 	// term is the highest term whose leader a probe has named.
@@ -68,6 +72,7 @@ func New(addresses []string, tlsConfig *tls.Config) *Client {
 		isProbing:    map[string]bool{},
 		session:      rand.Text(),
 		addresses:    slices.Clone(addresses),
+		listedAt:     time.Now(),
 	}
 	c.setRoute(addresses[0])
 	return c
@@ -115,7 +120,9 @@ func callMethod[Request, Response any](
 
 		if err == nil {
 			c.mutex.Lock()
-			current.answeredAt = time.Now()
+			if current.answeredAt = time.Now(); time.Since(c.listedAt) > memberListLifetime {
+				c.startProbe(current.address, current)
+			}
 			c.mutex.Unlock()
 			return response, nil
 		}

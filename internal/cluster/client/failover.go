@@ -35,15 +35,20 @@ func (c *Client) probeWhileUnresponsive(attempt context.Context, current *route)
 		if time.Since(current.answeredAt) > leaderResponseTimeout && time.Since(c.probedAt) >= probeInterval {
 			c.probedAt = time.Now()
 			for _, address := range c.addresses {
-				if !c.isProbing[address] {
-					c.isProbing[address] = true
-					go c.probeCoordinator(address, current)
-				}
+				c.startProbe(address, current)
 			}
 		}
 		c.mutex.Unlock()
 		c.probeWhileUnresponsive(attempt, current)
 	})
+}
+
+// startProbe requires c.mutex.
+func (c *Client) startProbe(address string, current *route) {
+	if !c.isProbing[address] {
+		c.isProbing[address] = true
+		go c.probeCoordinator(address, current)
+	}
 }
 
 // probeCoordinator asks the coordinator at address who leads, and follows its answer unless that is
@@ -71,7 +76,7 @@ func (c *Client) probeCoordinator(address string, current *route) {
 // setAddresses requires c.mutex.
 func (c *Client) setAddresses(addresses []string) {
 	if len(addresses) > 0 {
-		c.addresses = slices.Clone(addresses)
+		c.addresses, c.listedAt = slices.Clone(addresses), time.Now()
 	}
 }
 

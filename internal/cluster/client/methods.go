@@ -100,7 +100,11 @@ func (c *Client) LeaseUnits(ctx context.Context, request api.LeaseRequest) ([]ap
 
 // SendHeartbeat renews a worker's leases, or announces them to a new leader.
 func (c *Client) SendHeartbeat(ctx context.Context, state api.WorkerState) (api.HeartbeatResponse, error) {
-	return callMethod(ctx, c, api.Heartbeat, state, 0)
+	response, err := callMethod(ctx, c, api.Heartbeat, state, 0)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setAddresses(response.Coordinators)
+	return response, err
 }
 
 // CompleteUnit commits the result of a unit.

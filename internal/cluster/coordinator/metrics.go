@@ -98,6 +98,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		addCounter("adopted_leases", "Running units that workers announced.", counters.AdoptedLeases)
 		addCounter("unit_failures", "Failures that a unit caused.", counters.UnitFailures)
 		addCounter("lost_leases", "Leases that ended with the death or a fault of their worker.", counters.LostLeases)
+		addCounter("preemptions", "Units that were stopped so that another developer or batch gets its share.", counters.Preemptions)
 		return nil
 	})
 	addGauge("is_leader", "1 if this coordinator leads.", isLeader)

@@ -4,14 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/submit"
+	"lakemoor.example/crashcut/internal/cluster/worker"
+	"lakemoor.example/crashcut/internal/job"
 )
 
 // Each step starts as soon as its condition holds, as in an operator's script.
@@ -73,4 +82,53 @@ func TestNodeThatCannotFetchItsShareIsNotReady(t *testing.T) {
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("the wait ended with %+v and the error %v", nodes, err)
 	}
+}
+
+// The worker and the developer keep running, with credentials that name only the original coordinators.
+func TestClientsFollowTheReplacementOfAllCoordinators(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	config := worker.Config{
+		Name: "worker", Credential: c.issueCredential(credentials.Worker, "worker"), Listener: listener, Address: listener.Addr().String(),
+		DataDirectory: t.TempDir(), ScratchParent: t.TempDir(), SlotCount: 1, Logger: slog.New(slog.DiscardHandler),
+		Executor: func(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+			_, err := environment.GetBlobPath(ctx, spec.Trace)
+			return executeSyntheticUnit(spec, unit), err
+		},
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	workers.Go(func() { _ = worker.Run(ctx, config) }) // Without a worker, runJob fails.
+	developer := submit.NewConnection(c.issueCredential(credentials.Developer, "ada"))
+	defer developer.Close()
+	runJob := func(trace string) {
+		// The timeout is shorter than the lifetime of a list of storage nodes.
+		ctx, cancel := context.WithTimeout(ctx, 25*time.Second)
+		defer cancel()
+		results, err := developer.NewSubmitter(ctx, "").SubmitJobs(ctx, submit.Blob{Content: []byte(trace)}, submit.Blob{},
+			api.Submission{Spec: newSyntheticSpec(digest.HashBytes([]byte(trace)), 1, 4, 1)})
+		requireNoError(t, err)
+		requireNoError(t, developer.WaitForJobs(ctx, []string{results[0].JobID}, func(api.Job) {}))
+		c.requireCompletion([]string{results[0].JobID})
+	}
+	runJob("before")
+	workers.Go(func() { // The developer follows jobs meanwhile.
+		for ctx.Err() == nil {
+			_, _ = developer.GetJobs(ctx, api.JobQuery{ChangedAfter: math.MaxUint64, Wait: 200 * time.Millisecond})
+		}
+	})
+	for _, original := range c.nodes[:3] {
+		original.stop()
+		replacement := c.addNode()
+		replacement.config.ReplacedAddress, replacement.config.Peers = original.config.Address, c.operator.GetCoordinators()
+		c.startNode(replacement)
+		c.waitForLeader()
+		_, err := c.operator.ListPeers(ctx)
+		requireNoError(t, err)
+	}
+	runJob("after")
 }

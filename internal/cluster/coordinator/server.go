@@ -80,6 +80,8 @@ type Server struct {
 	workerContacts contactSet
 	// isolationCount is the number of consecutive calls of checkLeaderHealth that found a better follower.
 	isolationCount int
+	// checkedIndex is the applied index at the start of the previous call of checkLeaderHealth.
+	checkedIndex atomic.Uint64
 }
 
 // Run serves on listener, which it closes, until ctx ends or the coordinator fails.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -53,7 +54,7 @@ func (s *Server) getHealth(context.Context, api.Empty) (peerHealth, error) {
 	return peerHealth{HasFreeSpace: s.blobs.CheckFreeSpace() == nil, WorkerCount: s.workerContacts.countContacts()}, nil
 }
 
-// selectSuccessor returns the slot of the follower with free space that most workers contact, or -1 if there is none.
+// selectSuccessor asks the followers for their health, and returns the result of rankSuccessors.
 func (s *Server) selectSuccessor(ctx context.Context) (bestSlot, workerCount int) {
 	ctx, cancel := context.WithTimeout(ctx, healthInterval)
 	defer cancel()
@@ -67,9 +68,19 @@ func (s *Server) selectSuccessor(ctx context.Context) (bestSlot, workerCount int
 		}
 	}
 	calls.Wait()
+	return rankSuccessors(s.getStatus().Members, replies, s.checkedIndex.Load())
+}
+
+// rankSuccessors returns the slot of the follower with free space that most workers contact, or -1 if there is none.
+// Its log must reach requiredIndex, because Raft drops all proposals until the successor has caught up.
+func rankSuccessors(members []replication.MemberStatus, replies []peerHealth, requiredIndex uint64) (bestSlot, workerCount int) {
 	bestSlot = -1
 	for slot, health := range replies {
-		if health.HasFreeSpace && (bestSlot < 0 || health.WorkerCount > workerCount) {
+		logIndex := members[slot].LogIndex
+		if !health.HasFreeSpace || logIndex < requiredIndex {
+			continue
+		}
+		if bestSlot < 0 || cmp.Or(cmp.Compare(health.WorkerCount, workerCount), cmp.Compare(logIndex, members[bestSlot].LogIndex)) > 0 {
 			bestSlot, workerCount = slot, health.WorkerCount
 		}
 	}
@@ -91,6 +102,7 @@ func (s *Server) transferIfFull(ctx context.Context) bool {
 
 // checkLeaderHealth runs once per healthInterval, on one goroutine.
 func (s *Server) checkLeaderHealth(ctx context.Context, _ time.Duration) {
+	defer s.checkedIndex.Store(s.getStatus().AppliedIndex)
 	ownCount := s.workerContacts.countContacts()
 	if s.requireLeadership() != nil || s.transferIfFull(ctx) {
 		s.isolationCount = 0

@@ -45,6 +45,7 @@ func (s *Server) recordHeartbeat(_ context.Context, state api.WorkerState) (resp
 		response.PeerVersion = s.getPeerVersion(current, committed)
 		return err
 	})
+	response.Coordinators = s.getStatus().GetAddresses()
 	return response, err
 }
 

@@ -104,3 +104,18 @@ func TestLostWorkerStaysListed(t *testing.T) {
 		t.Errorf("the lost workers are %+v, expected one that has returned", lost)
 	}
 }
+
+func TestLastAttemptWaitsForTheWorkerWithScratchSpace(t *testing.T) {
+	l := newTestLeader(t)
+	id := l.submitJob("ada", "night", 1)
+	for name, mebibytes := range map[string]int64{"a": 48, "b": 48, "c": 48, "large": 120} {
+		l.getWorker(name).FreeScratchBytes = mebibytes << 20
+	}
+	for _, name := range []string{"a", "b"} {
+		l.requireGrants(name, id)
+		l.failUnit(name, id, false)
+		l.advanceTime(time.Second)
+	}
+	l.requireGrants("c")
+	l.requireGrants("large", id)
+}

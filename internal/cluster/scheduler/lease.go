@@ -7,10 +7,10 @@ import (
 
 // lease records that a worker runs a unit.
 type lease struct {
-	unit                 *unit
-	worker               *worker
-	grantedAt, renewedAt time.Duration
-	isExpedited          bool
+	unit                     *unit
+	worker                   *worker
+	grantedAt, renewedAt     time.Duration
+	isExpedited, isPreempted bool
 }
 
 func (u *unit) findLease(w *worker) *lease {
@@ -24,7 +24,7 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 	s.dequeueUnit(u)
 	l := &lease{unit: u, worker: w, grantedAt: s.now, renewedAt: s.now}
 	u.leases, w.leases = append(u.leases, l), append(w.leases, l)
-	u.job.session.addLeases(+1)
+	u.job.session.addLeases(+1, 0)
 	if !u.job.isStarted {
 		u.job.isStarted, s.started = true, append(s.started, u.job.record.ID)
 	}
@@ -32,7 +32,11 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 
 func (s *Scheduler) removeLease(l *lease) {
 	l.unit.leases, l.worker.leases = removeElement(l.unit.leases, l), removeElement(l.worker.leases, l)
-	l.unit.job.session.addLeases(-1)
+	l.unit.job.session.addLeases(-1, 0)
+	if l.isPreempted {
+		l.unit.job.session.addLeases(0, -1)
+	}
+	s.updateIdleness(l.worker)
 	if l.isExpedited {
 		l.unit.job.session.expeditedCount--
 	}

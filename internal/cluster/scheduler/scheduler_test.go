@@ -322,10 +322,10 @@ func TestNewLeaderRepeatsNoRunningUnit(t *testing.T) {
 	waiting := l.submitJob("ada", "night", 1)
 	l.SetLeading(false)
 	l.SetLeading(true)
+	later := l.submitJob("ada", "night", 3)
 	l.requireGrants("b")
-	l.requireGrants("b", l.submitJob("ada", "night", 3))
 	l.advanceTime(announcementPeriod)
-	l.requireGrants("b", waiting)
+	l.requireGrants("b", later, waiting)
 }
 
 func TestPausedLeaderExpiresNoLease(t *testing.T) {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -17,26 +18,38 @@ type share struct {
 	parent *share
 	key    string
 	// children is in order of creation.
-	children []*share
+	children      []*share
+	childrenByKey map[string]*share
 	// readyJobs has a session's jobs with a ready unit, in the order of compareJobs.
 	readyJobs []*activeJob
 
 	// These count the jobs and leases of the whole subtree.
-	jobCount, readyJobCount, leaseCount int
+	jobCount, readyJobCount, leaseCount, preemptedCount int
 	// expeditedCount is the number of a session's leases that selectExpeditedJob has chosen.
 	expeditedCount int
 	// lastGrant is the sequence number of the latest grant, which breaks ties in round-robin order.
+	// It is negative for the grants of earlier leaders.
 	lastGrant int64
+
+	// peakLeaseCount is the highest leaseCount since updateDeficits, which sets satisfiedAt.
+	peakLeaseCount int
+	satisfiedAt    time.Duration
+	// Until demotedUntil the share loses ties, and takes the last slot of no other. demotion is that period's length.
+	demotion, demotedUntil time.Duration
 }
 
 // acquireChild returns the child named key, which gains one job.
-func (s *share) acquireChild(key string) *share {
-	index := slices.IndexFunc(s.children, func(child *share) bool { return child.key == key })
-	if index < 0 {
-		index, s.children = len(s.children), append(s.children, &share{parent: s, key: key})
+func (s *share) acquireChild(key string, now time.Duration) *share {
+	child := s.childrenByKey[key]
+	if child == nil {
+		child = &share{parent: s, key: key, satisfiedAt: now, lastGrant: math.MinInt64}
+		if s.childrenByKey == nil {
+			s.childrenByKey = map[string]*share{}
+		}
+		s.children, s.childrenByKey[key] = append(s.children, child), child
 	}
-	s.children[index].jobCount++
-	return s.children[index]
+	child.jobCount++
+	return child
 }
 
 // releaseJob removes one job from the share and its ancestors, and removes the shares that become empty.
@@ -44,6 +57,7 @@ func (s *share) releaseJob() {
 	for node := s; node.parent != nil; node = node.parent {
 		if node.jobCount--; node.jobCount == 0 {
 			node.parent.children = removeElement(node.parent.children, node)
+			delete(node.parent.childrenByKey, node.key)
 		}
 	}
 }
@@ -92,20 +106,27 @@ func (s *share) removeReadyJob(active *activeJob) {
 	}
 }
 
-func (s *share) addLeases(count int) {
+func (s *share) addLeases(count, preemptedCount int) {
 	for node := s; node != nil; node = node.parent {
 		node.leaseCount += count
+		node.preemptedCount += preemptedCount
+		node.peakLeaseCount = max(node.peakLeaseCount, node.leaseCount)
 	}
+}
+
+// compareClaims is negative if the next slot is due to the share, and not to its sibling other.
+func (s *share) compareClaims(other *share, now time.Duration) int {
+	return cmp.Or(cmp.Compare(s.leaseCount, other.leaseCount), cmp.Compare(max(s.demotedUntil, now), max(other.demotedUntil, now)),
+		cmp.Compare(s.lastGrant, other.lastGrant))
 }
 
 // selectSession returns the session that gets the grant with the given sequence number, when w is
 // the next idle worker. s has a ready job.
-func (s *share) selectSession(sequenceNumber int64, w *worker) *share {
+func (s *share) selectSession(sequenceNumber int64, w *worker, now time.Duration) *share {
 	s.lastGrant = sequenceNumber
 	var best *share
 	for _, child := range s.children {
-		if child.readyJobCount > 0 &&
-			(best == nil || child.leaseCount < best.leaseCount || child.leaseCount == best.leaseCount && child.lastGrant < best.lastGrant) {
+		if child.readyJobCount > 0 && (best == nil || child.compareClaims(best, now) < 0) {
 			best = child
 		}
 	}
@@ -113,15 +134,16 @@ func (s *share) selectSession(sequenceNumber int64, w *worker) *share {
 		return s
 	}
 	// A share whose target the worker has may be ahead by one lease and a quarter, which is about the number of
-	// its finished units that are being committed. A share without a lease is never passed over.
-	if best.leaseCount > 0 && !best.hasTargetOn(w) {
+	// its finished units that are being committed. A share without a lease is never passed over, nor is
+	// one for which a unit on w was preempted.
+	if best.leaseCount > 0 && w.awaitsCommitsUntil <= now && !best.hasTargetOn(w) {
 		leaseLimit := best.leaseCount + 1 + best.leaseCount/4
 		if index := slices.IndexFunc(s.children,
 			func(child *share) bool { return child.leaseCount <= leaseLimit && child.hasTargetOn(w) }); index >= 0 {
 			best = s.children[index]
 		}
 	}
-	return best.selectSession(sequenceNumber, w)
+	return best.selectSession(sequenceNumber, w, now)
 }
 
 // hasTargetOn reports whether w has the target of the first ready job of one of the share's sessions.

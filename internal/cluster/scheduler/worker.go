@@ -31,7 +31,11 @@ type worker struct {
 	suspension, suspendedUntil time.Duration
 	suspensionCause            string
 	// reportedFault is api.WorkerState.Fault of the latest heartbeat.
-	reportedFault string
+	reportedFault    string
+	freeScratchBytes int64
+	// Until awaitsCommitsUntil, a slot counts as free only when its result is committed. That follows a
+	// preemption, and keeps the slot for the result's children instead of another unit that hangs.
+	awaitsCommitsUntil time.Duration
 
 	blobs        map[digest.Hash]bool
 	hasInventory bool
@@ -50,18 +54,20 @@ func (s *Scheduler) RecordHeartbeat(state api.WorkerState) (api.HeartbeatRespons
 	return api.HeartbeatResponse{Obsolete: obsolete, NeedsInventory: !w.hasInventory, PeerVersion: s.peerVersion}, nil
 }
 
-// updateWorker registers or refreshes a worker, and returns the units that it runs needlessly.
+// updateWorker registers or refreshes a worker, and returns the units that it must stop.
 func (s *Scheduler) updateWorker(state api.WorkerState) (w *worker, obsolete []api.UnitID, err error) {
 	if w, err = s.registerWorker(state); err != nil {
 		return nil, nil, err
 	}
-	w.heardAt, w.slotCount = s.now, state.SlotCount
+	w.heardAt, w.slotCount, w.freeScratchBytes = s.now, max(state.SlotCount, 1), state.FreeScratchBytes
 	for _, id := range state.Running {
 		u := s.findUnit(id)
 		if u == nil {
 			obsolete = append(obsolete, id)
 		} else if l := u.findLease(w); l != nil {
-			l.renewedAt = s.now
+			if l.renewedAt = s.now; l.isPreempted {
+				obsolete = append(obsolete, id)
+			}
 		} else if u.failedWorker != w {
 			s.counters.AdoptedLeases++
 			s.addLease(u, w)

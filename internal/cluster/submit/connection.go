@@ -42,10 +42,12 @@ type Connection struct {
 
 // NewConnection returns a connection to the cluster that credential names. The caller must call Close.
 func NewConnection(credential *credentials.Credential) *Connection {
-	return &Connection{
+	c := &Connection{
 		Client:     client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator)),
 		Credential: credential, blobs: blobstore.NewClient(credential),
 	}
+	c.blobs.GetCoordinators = c.GetCoordinators
+	return c
 }
 
 // DisableDeltaUploads makes each upload send the whole blob. That is slower on a real link, and is only for

@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/execution"
 )
 
 const (
@@ -24,6 +25,9 @@ func (w *worker) getState() (state api.WorkerState, freeSlotCount int) {
 	state = api.WorkerState{Name: w.config.Name, Incarnation: w.incarnation, Address: w.config.Address, SlotCount: w.config.SlotCount}
 	if err := job.CheckScratchSpace(w.scratchRoot); err != nil {
 		state.Fault = err.Error()
+	}
+	if state.FreeScratchBytes = execution.GetFreeBytes(w.scratchRoot); w.config.Sandbox != nil {
+		state.FreeScratchBytes = min(state.FreeScratchBytes, w.config.Sandbox.ScratchBytes)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

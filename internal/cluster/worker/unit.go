@@ -39,10 +39,13 @@ func (w *worker) startUnit(lifetime context.Context, grant api.Grant) {
 	w.freeSlotCount--
 	w.units.Go(func() {
 		defer cancel(nil)
-		w.runUnit(ctx, lifetime, grant)
+		holdsSlot := w.runUnit(ctx, lifetime, grant)
 		w.mutex.Lock()
-		defer w.mutex.Unlock()
 		delete(w.running, grant.ID)
+		w.mutex.Unlock()
+		if holdsSlot {
+			w.freeSlot()
+		}
 	})
 }
 
@@ -66,17 +69,21 @@ func (w *worker) freeSlot() {
 	}
 }
 
-// runUnit frees the slot before it reports, so that the commit overlaps with the next lease.
-func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) {
+// runUnit frees the slot before it reports, so that the commit overlaps with the next lease. A unit that the
+// leader has stopped keeps its slot, so that the next lease request no longer lists it.
+func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsSlot bool) {
 	startedAt := time.Now()
 	w.metrics.busySlots.Inc()
 	result, err := w.executeUnit(ctx, grant)
 	w.metrics.busySlots.Dec()
 	duration := time.Since(startedAt)
 	isWorkerFault := err != nil && w.isOwnFault(err)
-	if isWorkerFault {
+	switch {
+	case errors.Is(err, errObsolete):
+		holdsSlot = true
+	case isWorkerFault:
 		time.AfterFunc(faultDelay, w.freeSlot)
-	} else {
+	default:
 		w.freeSlot()
 	}
 
@@ -95,6 +102,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) {
 	if errors.Is(err, errAbandoned) {
 		w.stopWithError(fmt.Errorf("unit %s: %w", grant.ID, err))
 	}
+	return holdsSlot
 }
 
 // isOwnFault reports whether the cause of a unit's error is this machine. A blob that no storage node has would

@@ -108,9 +108,11 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	registry, incarnation := node.NewRegistry(), rand.Uint64()
+	coordinators := client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator))
+	defer coordinators.Close()
 	cache, err := blobstore.NewCache(blobstore.CacheConfig{Directory: filepath.Join(config.DataDirectory, "blob-cache"),
 		MaximumBytes: config.CacheBytes, Credential: config.Credential, PeerAddress: config.Address,
-		Incarnation: incarnation, Registerer: registry})
+		GetCoordinators: coordinators.GetCoordinators, Incarnation: incarnation, Registerer: registry})
 	if err != nil {
 		return err
 	}
@@ -120,12 +122,11 @@ func Run(ctx context.Context, config Config) error {
 	w := &worker{
 		config: config, incarnation: incarnation, build: build, cache: cache, scratchRoot: scratchRoot.Path,
 		metrics:   newMetrics(registry, config.SlotCount),
-		client:    client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator)),
+		client:    coordinators,
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),
 		slotFreed: make(chan struct{}, 1), peersChanged: make(chan uint64, 1), fatalErrors: make(chan error, 1),
 		running: map[api.UnitID]context.CancelCauseFunc{}, freeSlotCount: config.SlotCount,
 	}
-	defer w.client.Close()
 	config.Logger.Info("worker started", "name", config.Name, "address", config.Address, "slot_count", config.SlotCount)
 	return w.serveUnits(ctx, w.newHandler(registry))
 }

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -70,7 +71,12 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (resu
 	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
 		return job.Result{}, err
 	}
+	var isBystander atomic.Bool
+	go monitorSpace(ctx, cancel, environment.scratchDirectory, &isBystander)
 	result, err = r.Executor(ctx, spec, unit, environment)
+	if err != nil && isBystander.Load() {
+		err = fmt.Errorf("%w: %w", ErrEnvironment, err)
+	}
 	// Submitted code may have reported a failed write as a verdict.
 	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
 		return job.Result{}, err

@@ -61,17 +61,21 @@ func getMemoryBytes(processID string) (usedBytes int64) {
 func monitorScratchDirectory(directory string, limitBytes int64) error {
 	for {
 		time.Sleep(scratchPollInterval)
-		var usedBytes int64
-		// Files vanish during the walk, so errors are expected.
-		_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-			var status syscall.Stat_t
-			if syscall.Lstat(path, &status) == nil {
-				usedBytes += inodeBytes + status.Blocks*512
-			}
-			return nil
-		})
-		if usedBytes > limitBytes {
+		if usedBytes := MeasureDirectory(directory); usedBytes > limitBytes {
 			return fmt.Errorf("the scratch directory holds %d MiB, over the limit of %d MiB", usedBytes>>20, limitBytes>>20)
 		}
 	}
+}
+
+// MeasureDirectory returns the space that the files below directory occupy.
+func MeasureDirectory(directory string) (usedBytes int64) {
+	// Files vanish during the walk, so errors are expected.
+	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+		var status syscall.Stat_t
+		if syscall.Lstat(path, &status) == nil {
+			usedBytes += inodeBytes + status.Blocks*512
+		}
+		return nil
+	})
+	return usedBytes
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -47,6 +48,9 @@ func (v Violation) String() string { return fmt.Sprintf("%s: %s", v.Promise, v.M
 
 // maximumViolationCount bounds the violations that Check returns for one promise.
 const maximumViolationCount = 5
+
+// maximumTransferDuration bounds Fault.TransferDuration.
+const maximumTransferDuration = 5 * time.Second
 
 type checker struct {
 	History
@@ -250,6 +254,10 @@ func (c *checker) checkRecovery() {
 	for _, fault := range c.Faults {
 		if fault.Error != "" {
 			c.addViolation(Recovery, "fault %s: %s", fault.Name, fault.Error)
+		}
+		if fault.TransferDuration > maximumTransferDuration {
+			c.addViolation(Recovery, "fault %s: the leadership was transferred after %s, limit is %s", fault.Name, fault.TransferDuration,
+				maximumTransferDuration)
 		}
 	}
 	for _, exit := range c.Exits {

@@ -139,7 +139,9 @@ type Fault struct {
 	Name string `json:"name"`
 	// LeaderLostAt is the time at which the fault removed the leader and left a quorum, if it did.
 	LeaderLostAt time.Time `json:"leader_lost_at,omitzero"`
-	WorkerDeaths []Death   `json:"worker_deaths,omitempty"`
+	// TransferDuration is the time from LeaderLostAt until a leader that still has a quorum has a successor.
+	TransferDuration time.Duration `json:"transfer_duration,omitempty"`
+	WorkerDeaths     []Death       `json:"worker_deaths,omitempty"`
 	// Error says how the cluster failed to make progress or to recover.
 	Error string `json:"error,omitempty"`
 }

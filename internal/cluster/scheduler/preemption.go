@@ -1,0 +1,147 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+)
+
+// A free slot goes to the share that holds the fewest, but a unit that hangs frees none. This file stops such
+// units for the shares that wait; see journal/scheduling.md.
+const (
+	// preemptionAge is the running time before which no unit is stopped.
+	preemptionAge = 2 * time.Second
+	// deficitTimeout is how long a share waits for slots to become free before it preempts.
+	deficitTimeout = 500 * time.Millisecond
+	// preemptionInterval lets the workers learn of one round of preemptions before the next.
+	preemptionInterval = api.HeartbeatInterval + 200*time.Millisecond
+	// A share that loses its last slot is demoted, and twice as long each time.
+	minimumDemotion, maximumDemotion = 5 * time.Second, 40 * time.Second
+)
+
+// preemptUnits marks the leases whose units must stop. The heartbeats of their workers carry the decision.
+func (s *Scheduler) preemptUnits() {
+	if s.now < s.heldUntil {
+		return
+	}
+	s.root.updateDeficits(s.now)
+	if s.now < s.nextPreemptionAt {
+		return
+	}
+	var overdue []*lease
+	for _, w := range s.workers {
+		for _, l := range w.leases {
+			if s.now-l.grantedAt >= preemptionAge {
+				overdue = append(overdue, l)
+			}
+		}
+	}
+	slices.SortStableFunc(overdue, func(a, b *lease) int { return cmp.Compare(b.grantedAt, a.grantedAt) })
+	s.rebalanceChildren(&s.root, overdue)
+}
+
+// getEntitlement returns the number of slots that each child of the share may claim.
+func (s *share) getEntitlement() int {
+	activeCount := 0
+	for _, child := range s.children {
+		if child.leaseCount+child.readyJobCount > 0 {
+			activeCount++
+		}
+	}
+	return max(1, s.leaseCount/max(1, activeCount))
+}
+
+// updateDeficits sets satisfiedAt in the descendants that wait for no slot to which they are entitled.
+func (s *share) updateDeficits(now time.Duration) {
+	entitlement := s.getEntitlement()
+	for _, child := range s.children {
+		if child.readyJobCount == 0 || child.peakLeaseCount >= entitlement {
+			child.satisfiedAt = now
+		}
+		child.peakLeaseCount = child.leaseCount
+		child.updateDeficits(now)
+	}
+}
+
+// rebalanceChildren preempts for the descendants of parent. overdue has the leases below parent that have
+// reached preemptionAge, youngest first.
+func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
+	if len(overdue) == 0 || parent.readyJobCount == 0 || len(parent.children) == 0 {
+		return
+	}
+	entitlement := parent.getEntitlement()
+	for _, child := range parent.children {
+		if s.now-child.satisfiedAt < deficitTimeout {
+			continue
+		}
+		for _, waiting := range child.appendReadyUnits(nil, entitlement-child.leaseCount) {
+			if victim := s.selectVictim(child, waiting, overdue, entitlement); victim != nil {
+				s.preemptLease(victim, parent.findChild(victim))
+			}
+		}
+	}
+	overdueByChild := map[*share][]*lease{}
+	for _, l := range overdue {
+		child := parent.findChild(l)
+		overdueByChild[child] = append(overdueByChild[child], l)
+	}
+	for _, child := range parent.children {
+		s.rebalanceChildren(child, overdueByChild[child])
+	}
+}
+
+// selectVictim returns the lease that yields its slot to the unit waiting of the share claimant, or nil.
+func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int) *lease {
+	parent, isEligible := claimant.parent, s.newEligibilityTest(waiting)
+	findLeaseAbove := func(leaseCount int) *lease {
+		for _, l := range overdue {
+			owner := parent.findChild(l)
+			if !l.isPreempted && owner.leaseCount-owner.preemptedCount > leaseCount && s.isAvailable(l.worker) && isEligible(l.worker) {
+				return l
+			}
+		}
+		return nil
+	}
+	victim := findLeaseAbove(entitlement)
+	// With more developers than slots they take turns, which needs a preemption only if no unit is about to finish.
+	if victim == nil && parent == &s.root && entitlement == 1 && len(overdue) == parent.leaseCount && claimant.demotedUntil <= s.now {
+		return findLeaseAbove(0)
+	}
+	return victim
+}
+
+// preemptLease takes the slot of l from owner. The lease lasts until its worker no longer lists the unit.
+func (s *Scheduler) preemptLease(l *lease, owner *share) {
+	s.counters.Preemptions++
+	l.isPreempted, s.nextPreemptionAt = true, s.now+preemptionInterval
+	l.unit.job.session.addLeases(0, +1)
+	l.worker.awaitsCommitsUntil = s.now + maximumDemotion
+	if owner.leaseCount == owner.preemptedCount {
+		owner.demotion = min(max(2*owner.demotion, minimumDemotion), maximumDemotion)
+		owner.demotedUntil = s.now + owner.demotion
+	}
+}
+
+// findChild returns the child of the share whose subtree has l.
+func (s *share) findChild(l *lease) *share {
+	child := l.unit.job.session
+	for child.parent != s {
+		child = child.parent
+	}
+	return child
+}
+
+// appendReadyUnits appends the ready units of the subtree until units has maximumCount elements.
+func (s *share) appendReadyUnits(units []*unit, maximumCount int) []*unit {
+	for _, active := range s.readyJobs {
+		for element := active.readyUnits.Front(); element != nil && len(units) < maximumCount; element = element.Next() {
+			units = append(units, element.Value.(*unit))
+		}
+	}
+	for _, child := range s.children {
+		units = child.appendReadyUnits(units, maximumCount)
+	}
+	return units
+}

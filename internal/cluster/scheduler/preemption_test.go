@@ -1,0 +1,146 @@
+package scheduler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+const (
+	simulationStep = 100 * time.Millisecond
+	// shareTimeout is the documented time within which a developer gets their share.
+	shareTimeout = 5 * time.Second
+	chainLength  = 10
+)
+
+// slotSimulation has one-slot workers that follow the real one's protocol: they learn of preemptions by heartbeat,
+// and ask for the next unit before their result is committed. Each job is a chain of chainLength units.
+type slotSimulation struct {
+	*testLeader
+	unitDurations map[string]time.Duration // By job ID.
+	endTimes      []time.Duration          // By worker.
+	now           time.Duration
+}
+
+func newSlotSimulation(t *testing.T, workerCount int) *slotSimulation {
+	return &slotSimulation{testLeader: newTestLeader(t), unitDurations: map[string]time.Duration{}, endTimes: make([]time.Duration, workerCount)}
+}
+
+func (s *slotSimulation) submitJobs(developer, batch string, jobCount int, unitDuration time.Duration) (lastJobID string) {
+	for range jobCount {
+		lastJobID = s.submitJob(developer, batch, 1+len(s.unitDurations)).JobID
+		s.unitDurations[lastJobID] = unitDuration
+	}
+	return lastJobID
+}
+
+func (s *slotSimulation) runFor(duration time.Duration) {
+	for range duration / simulationStep {
+		s.now += simulationStep
+		for index := range s.endTimes {
+			s.stepWorker(index)
+		}
+		for _, command := range s.Scheduler.AdvanceClock(simulationStep) {
+			s.applyCommand(command)
+		}
+	}
+}
+
+func (s *slotSimulation) stepWorker(index int) {
+	state := s.getWorker(fmt.Sprint(index))
+	if s.now%api.HeartbeatInterval == 0 {
+		response, err := s.Scheduler.RecordHeartbeat(*state)
+		if s.requireNoError(err); len(response.Obsolete) > 0 {
+			state.Running = nil
+		}
+	}
+	if len(state.Running) > 0 && s.now < s.endTimes[index] {
+		return
+	}
+	request := api.LeaseRequest{Worker: *state, UnitCount: 1}
+	state.Running = nil
+	_, err := s.Scheduler.RequestUnits(request, func(grants []api.Grant) {
+		for _, grant := range grants {
+			state.Running, s.endTimes[index] = []api.UnitID{grant.ID}, s.now+s.unitDurations[grant.ID.JobID]
+		}
+	})
+	s.requireNoError(err)
+	for _, id := range request.Worker.Running {
+		result := job.Result{Children: make([]job.Unit, min(1, chainLength-1-strings.Count(id.Path, "/")))}
+		s.applyCommand(ledger.Command{Complete: &api.CompleteRequest{WorkerName: state.Name, ID: id, Result: result}})
+	}
+}
+
+func (s *slotSimulation) countSlots(developer string) int {
+	return s.Scheduler.root.childrenByKey[developer].leaseCount
+}
+
+func TestSmallJobPassesHangingBuilds(t *testing.T) {
+	for _, workerCount := range []int{1, 2, 4} {
+		for _, rivalCount := range []int{1, 2, 4, 6} {
+			s := newSlotSimulation(t, workerCount)
+			for index := range rivalCount {
+				s.submitJobs(fmt.Sprint("rival ", index), "night", 12, time.Hour)
+			}
+			s.runFor(time.Duration(rivalCount) * 3 * time.Second / time.Duration(workerCount)) // Each rival has had a turn.
+			id := s.submitJobs("ada", "change", 1, simulationStep)
+			if s.runFor(shareTimeout); s.Ledger.IsPending(api.UnitID{JobID: id}) {
+				t.Errorf("with %d rivals on %d workers, the job has not started", rivalCount, workerCount)
+			} else if rivalCount <= workerCount {
+				s.requireStatus(api.UnitID{JobID: id}, report.Complete, "")
+			}
+		}
+	}
+}
+
+func TestDeveloperGetsTheWholeShare(t *testing.T) {
+	s := newSlotSimulation(t, 100)
+	s.submitJobs("rival", "night", 300, time.Hour)
+	s.runFor(simulationStep)
+	s.submitJobs("ada", "night", 300, time.Second)
+	if s.runFor(shareTimeout); s.countSlots("ada") != 50 {
+		t.Errorf("ada has %d of 100 slots", s.countSlots("ada"))
+	}
+	if s.runFor(20 * time.Second); s.Scheduler.GetCounters().Preemptions != 50 {
+		t.Errorf("%d units were preempted, expected 50", s.Scheduler.GetCounters().Preemptions)
+	}
+}
+
+func TestSmallJobPassesItsDevelopersHangingBatch(t *testing.T) {
+	s := newSlotSimulation(t, 4)
+	s.submitJobs("ada", "night", 12, time.Hour)
+	s.runFor(simulationStep)
+	id := s.submitJobs("ada", "change", 1, simulationStep)
+	s.runFor(shareTimeout)
+	s.requireStatus(api.UnitID{JobID: id}, report.Complete, "")
+}
+
+func TestLongUnitsFinishDespitePreemption(t *testing.T) {
+	for _, workerCount := range []int{1, 3} {
+		s := newSlotSimulation(t, workerCount)
+		var jobIDs []string
+		for index := range 5 {
+			jobIDs = append(jobIDs, s.submitJobs(fmt.Sprint(index), "night", 1, 10*time.Second))
+		}
+		s.runFor(5 * chainLength * 10 * time.Second / time.Duration(workerCount) * 3 / 2)
+		for _, id := range jobIDs {
+			s.requireStatus(api.UnitID{JobID: id}, report.Complete, "")
+		}
+	}
+}
+
+func TestShortUnitsAreNeverPreempted(t *testing.T) {
+	s := newSlotSimulation(t, 2)
+	for index := range 5 {
+		s.submitJobs(fmt.Sprint(index), "night", 3, preemptionAge-simulationStep)
+	}
+	if s.runFor(time.Minute); s.Scheduler.GetCounters().Preemptions != 0 {
+		t.Errorf("%d units were preempted", s.Scheduler.GetCounters().Preemptions)
+	}
+}
