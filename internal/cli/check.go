@@ -41,7 +41,7 @@ func newCheckCommand() *cobra.Command {
 			}
 			defer host.Close()
 			sources, failures := inputs.listSources(command, arguments)
-			output.addErrors(failures...)
+			output.rejectArguments(failures)
 			output.startProgress(len(sources), true)
 			host.exploreSources(output, newPreparer(command, inputs, options, host.GetScratchDirectory(), output), sources, inputs.parallelism)
 			// After an interrupt, the findings so far are still reported.

@@ -72,7 +72,13 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	}
 	if r.flags.isJSON {
 		r.addErrors(writeJSON(r.stdout, batch))
-	} else if len(jobs) > 0 {
+	}
+	// JSON has one line per job. The other outputs have totals, which count every input.
+	slices.SortFunc(r.rejectedInputs, func(a, b api.Job) int { return cmp.Compare(a.Report.Error, b.Report.Error) })
+	for _, rejected := range r.rejectedInputs {
+		jobs, batch.Reports = append(jobs, rejected), append(batch.Reports, rejected.Report)
+	}
+	if !r.flags.isJSON && len(jobs) > len(r.rejectedInputs) {
 		r.addErrors(render.WriteText(r.stdout, batch, render.IsTerminal(r.stdout) && os.Getenv("NO_COLOR") == ""))
 	}
 	r.writeFile(r.flags.junitPath, func(output io.Writer) error { return render.WriteJUnit(output, batch) })

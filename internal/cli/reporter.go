@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/triage"
@@ -69,8 +70,10 @@ type reporter struct {
 	mutex    sync.Mutex
 	progress *render.Progress
 	// jobs has an empty status where an input has not become a job.
-	jobs   []api.Job
-	status exitStatus
+	jobs []api.Job
+	// rejectedInputs has a report with the status report.Error for each input that has not become a job.
+	rejectedInputs []api.Job
+	status         exitStatus
 }
 
 // newReporter reads the files that flags name, so that a mistake is reported before any work is done.
@@ -169,12 +172,27 @@ func (r *reporter) rejectInput(index int, name string, err error) {
 		r.observeJob(index, api.Job{Report: report.Report{Name: name, Status: report.Incomplete, Error: "not started: " + cause.Error()}})
 		return
 	}
-	r.addErrors(err)
+	r.addRejection(name, err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.progress != nil {
 		r.progress.Finish(index)
 	}
+}
+
+// rejectArguments records the failures of input.ListSources.
+func (r *reporter) rejectArguments(failures []error) {
+	for _, err := range failures {
+		invalid, _ := errors.AsType[input.SourceError](err)
+		r.addRejection(invalid.Path, err)
+	}
+}
+
+func (r *reporter) addRejection(name string, err error) {
+	r.addErrors(err)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rejectedInputs = append(r.rejectedInputs, api.Job{Report: report.Report{Name: name, Status: report.Error, Error: err.Error()}})
 }
 
 // getJobs returns a copy of the latest states, by index.

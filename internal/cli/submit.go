@@ -44,7 +44,7 @@ func newSubmitCommand() *cobra.Command {
 					return err
 				}
 				sources, failures := inputs.listSources(command, arguments)
-				output.addErrors(failures...)
+				output.rejectArguments(failures)
 				output.startProgress(len(sources), !isDetached)
 				s := sourceSubmitter{
 					Submitter: cluster.NewSubmitter(command.Context(), batch),

@@ -39,19 +39,27 @@ func (s Source) IsWorkload() bool { return getExtension(s.Path) == WorkloadExten
 
 func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }
 
-// ListSources returns the sources that arguments name, and one error per invalid argument. A
+// SourceError is the reason why the argument or file at Path gives no source.
+type SourceError struct {
+	Path string
+	error
+}
+
+func (e SourceError) Unwrap() error { return e.error }
+
+// ListSources returns the sources that arguments name, and one SourceError per invalid argument. A
 // workload gives seedCount sources, with the seeds from firstSeed on.
 func ListSources(arguments []string, firstSeed uint64, seedCount int) (sources []Source, failures []error) {
 	for _, argument := range arguments {
 		paths, err := listPaths(argument)
 		if err != nil {
-			failures = append(failures, err)
+			failures = append(failures, SourceError{argument, err})
 		}
 		for _, path := range paths {
 			source, err := newSource(path, firstSeed)
 			switch {
 			case err != nil:
-				failures = append(failures, err)
+				failures = append(failures, SourceError{path, err})
 			case !source.IsWorkload() || seedCount == 1:
 				sources = append(sources, source)
 			default:
