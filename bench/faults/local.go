@@ -107,7 +107,7 @@ func newLocalCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), "The logs and the history are written to", scenario.Directory)
 			if upgrades && nightDirectory == "" && options.releaseDirectory == "" {
 				options.releaseDirectory = filepath.Join(scenario.Directory, "release")
-				if err := release.BuildPrograms(command.Context(), options.releaseDirectory); err != nil {
+				if err := release.BuildPrograms(command.Context(), release.Commits[0], options.releaseDirectory); err != nil {
 					return err
 				}
 			}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/base/version"
-	"lakemoor.example/crashcut/test/release"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -68,32 +66,4 @@ func TestMissingBuildComesFromTheCluster(t *testing.T) {
 	w.requireText(w.runCommand(1, "replay", w.findWitness("w")).stderr, expected)
 	w.requireText(w.runCommand(0, "states", jobID, "--limit", "1").stderr, expected)
 	w.requireText(w.runCommand(0, "verify", w.findWitness("w"), "--workload", "in/fixed.star").stderr, expected)
-}
-
-func TestFilesOfThePreviousReleaseKeepTheirResults(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds the previous release")
-	}
-	w := newWorkspace(t)
-	err := release.BuildPrograms(t.Context(), w.getPath("old"))
-	if errors.Is(err, release.ErrNoHistory) {
-		t.Skip(err)
-	}
-	w.requireSuccess(err)
-	w.programDirectory = w.getPath("old")
-	w.runCommand(0, "record", "in/broken.star", "--model", "ext4-writeback")
-	expected := w.parseReports(w.runCommand(1, "check", "broken.trace", "--json", "--witness-directory", "w").stdout, 1)[0].States
-
-	w.programDirectory = ""
-	for _, target := range []string{"old/stripefs", filepath.Join(binaryDirectory, "stripefs")} {
-		actual := w.parseReports(w.runCommand(1, "check", "broken.trace", "--target", target, "--json").stdout, 1)[0].States
-		if actual.Total.String() != expected.Total.String() || actual.Failed.String() != expected.Failed.String() {
-			t.Errorf("%s gives the states %v, expected %v", target, actual, expected)
-		}
-		w.runCommand(1, "replay", w.findWitness("w"), "--target", target)
-	}
-	w.startCluster()
-	w.runCommand(1, "submit", "broken.trace", "--target", "old/stripefs")
-	w.runCommand(1, "replay", w.findWitness("w"))
-	w.requireText(w.runCommand(1, "verify", w.findWitness("w"), "--workload", "in/broken.star").stderr, "target: from the cluster")
 }

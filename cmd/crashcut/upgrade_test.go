@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -29,16 +30,58 @@ func (w *workspace) cancelAfterFirstUnit(jobID string) {
 	}))
 }
 
-func TestClusterDirectoryOfThePreviousReleaseOpensAndFinishes(t *testing.T) {
+// runForEachRelease calls test with a workspace that has the programs of a release in its subdirectory "release".
+func runForEachRelease(t *testing.T, test func(*testing.T, *workspace)) {
 	if testing.Short() {
-		t.Skip("the previous release must be built")
+		t.Skip("builds earlier releases")
 	}
-	w := newWorkspace(t)
-	if err := release.BuildPrograms(t.Context(), w.getPath("release")); errors.Is(err, release.ErrNoHistory) {
-		t.Skip(err)
-	} else {
-		w.requireSuccess(err)
+	t.Parallel()
+	for _, commit := range release.Commits {
+		t.Run(commit, func(t *testing.T) {
+			w := newWorkspace(t)
+			err := release.BuildPrograms(t.Context(), commit, w.getPath("release"))
+			if errors.Is(err, release.ErrNoHistory) {
+				t.Skip(err)
+			}
+			w.requireSuccess(err)
+			test(t, w)
+		})
 	}
+}
+
+func TestFilesOfEarlierReleasesKeepTheirResults(t *testing.T) {
+	runForEachRelease(t, verifyStoredFiles)
+}
+
+func verifyStoredFiles(t *testing.T, w *workspace) {
+	w.programDirectory = w.getPath("release")
+	w.runCommand(0, "record", "in/broken.star", "--model", "ext4-writeback")
+	expected := w.parseReports(w.runCommand(1, "check", "broken.trace", "--json", "--witness-directory", "w").stdout, 1)[0].States
+
+	w.programDirectory = ""
+	currentTarget := filepath.Join(binaryDirectory, "stripefs")
+	actual := w.parseReports(w.runCommand(1, "check", "broken.trace", "--target", currentTarget, "--json").stdout, 1)[0].States
+	if actual.Total.String() != expected.Total.String() || actual.Failed.String() != expected.Failed.String() {
+		t.Errorf("the states are %v, expected %v", actual, expected)
+	}
+	for _, target := range []string{"release/stripefs", currentTarget} {
+		w.runCommand(1, "replay", w.findWitness("w"), "--target", target)
+	}
+	w.startCluster()
+	for _, command := range []string{"check", "submit"} {
+		for _, source := range []string{"broken.trace", "in/fixed.star", "--suite=quick"} {
+			w.requireText(w.runCommand(2, command, source, "--target", "release/stripefs").stderr, "rebuild")
+		}
+	}
+	w.programDirectory = w.getPath("release")
+	w.requireText(w.runCommand(2, "submit", "broken.trace").stderr, "rebuild")
+}
+
+func TestClusterDirectoriesOfEarlierReleasesOpenAndFinish(t *testing.T) {
+	runForEachRelease(t, verifyClusterDirectory)
+}
+
+func verifyClusterDirectory(t *testing.T, w *workspace) {
 	w.writePattern("tally.star", "auto_fox",
 		night.Parameters{Bug: "no_sync", Ranks: 32, Steps: 5, Writes: 1, TransferSize: 40000, StripeCount: 4, StripeSize: 65536})
 	w.writePattern("shards.star", "lightning",
@@ -83,8 +126,13 @@ func TestClusterDirectoryOfThePreviousReleaseOpensAndFinishes(t *testing.T) {
 		}
 		w.runCommand(1, "replay", "w/"+stored.Name+"."+finished.Findings[0].ID+".witness", "--target", "release/stripefs")
 	}
-	again := w.parseReports(w.runCommand(0, "submit", "fixed.trace", "--target", "release/stripefs", "--json").stdout, 1)[0]
-	if again.ReusedFrom != "" {
+	w.requireText(w.runCommand(1, "replay", w.findWitness("w")).stderr, "target: from the cluster")
+	w.requireText(w.runCommand(2, "submit", "fixed.trace").stderr, "rebuild")
+	currentTarget := filepath.Join(binaryDirectory, "stripefs")
+	if again := w.parseReports(w.runCommand(0, "submit", "fixed.trace", "--target", currentTarget, "--json").stdout, 1)[0]; again.ReusedFrom != "" {
 		t.Errorf("the result of job %s of the previous release was reused", again.ReusedFrom)
+	}
+	if queued := w.parseReports(w.runCommand(1, "report", before[6].JobID, "--json").stdout, 1)[0]; !queued.Coverage.HasKind("older_engine") {
+		t.Errorf("the coverage of a job with an older target is %v", queued.Coverage)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/submit"
@@ -77,7 +78,10 @@ func raiseBudgets(earlier, requested job.Options) (job.Options, error) {
 
 func continueJob(ctx context.Context, cluster *connection, earlier api.Job, requested job.Options) (api.Job, error) {
 	spec, name := earlier.Spec, earlier.Report.Name
-	var err error
+	err := version.RequireEngine(cmp.Or(earlier.Report.Configuration.EngineVersion, version.Engine))
+	if err != nil {
+		return api.Job{}, err
+	}
 	if spec.Options, err = raiseBudgets(spec.Options, requested); err != nil {
 		return api.Job{}, err
 	}

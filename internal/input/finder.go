@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -132,6 +133,7 @@ func (f *Finder) DescribeTarget(ctx context.Context, target Target) (protocol.De
 }
 
 // SelectContract validates the value of --contract, and replaces the empty one with the default of target.
+// It refuses a target with an older engine.
 func (f *Finder) SelectContract(ctx context.Context, target Target, name string) (string, error) {
 	if target.Path == "" {
 		return cmp.Or(name, fallbackContract), nil
@@ -139,6 +141,8 @@ func (f *Finder) SelectContract(ctx context.Context, target Target, name string)
 	switch declared, err := f.DescribeTarget(ctx, target); {
 	case err != nil:
 		return name, nil //nolint:nilerr // The target may run only on the workers, where it validates the name itself.
+	case version.IsOlderEngine(declared.EngineVersion):
+		return "", version.RequireEngine(declared.EngineVersion)
 	case len(declared.Contracts) == 0:
 		return cmp.Or(name, fallbackContract), nil
 	case name != "" && !slices.Contains(declared.Contracts, name):

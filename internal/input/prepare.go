@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -58,7 +59,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if source.Suite != "" {
 		return p.prepareSuite(ctx, source.Suite)
 	}
-	prepared := Job{Spec: job.Spec{Options: p.Options}, TracePath: source.Path}
+	prepared := Job{Spec: job.Spec{Options: p.Options, EngineVersion: version.Engine}, TracePath: source.Path}
 	if source.IsWorkload() {
 		var err error
 		if prepared.TracePath, err = p.recordWorkload(ctx, source); err != nil {

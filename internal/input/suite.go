@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
@@ -33,7 +34,7 @@ func (p Preparer) prepareSuite(ctx context.Context, name string) (Job, error) {
 	options.SuiteStorageModel = cmp.Or(p.Disks.StorageModel, p.Disks.Model)
 	options.Contract, err = p.Targets.SelectContract(ctx, target, options.Contract)
 	prepared := Job{
-		Spec:      job.Spec{Target: target.Hash, Options: options},
+		Spec:      job.Spec{Target: target.Hash, Options: options, EngineVersion: version.Engine},
 		TracePath: filepath.Join(p.Directory, "suite"), TargetPath: target.Path, IsTargetTrusted: true,
 	}
 	return prepared, errors.Join(err, os.WriteFile(prepared.TracePath, fmt.Appendln(nil, "crashcut-suite", suite.Version, name), 0o644))

@@ -19,6 +19,9 @@ type Spec struct {
 	// Target is zero for a trace that carries a checker.
 	Target  digest.Hash `json:"target"`
 	Options Options     `json:"options"`
+	// EngineVersion is the version.Engine of the submitter. A job that has one refuses a target with an older engine.
+	// It is empty in the jobs and witnesses of releases up to engine version 3.
+	EngineVersion string `json:"engine_version,omitempty"`
 	// HasChecker is set if the trace carries a checker in addition to Target.
 	HasChecker bool `json:"has_checker,omitempty"`
 	// Continuation, unless zero, is a blob with what an earlier job has explored of the same trace.

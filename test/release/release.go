@@ -1,4 +1,4 @@
-// Package release builds the programs of the previous release from the repository's history, for upgrade tests.
+// Package release builds the programs of earlier releases from the repository's history, for upgrade tests.
 package release
 
 import (
@@ -10,27 +10,27 @@ import (
 	"strings"
 )
 
-// Commit identifies the previous release. Tags are not copied with every clone.
-const Commit = "0a65bac"
+// Commits identifies the releases, oldest first. Tags are not copied with every clone.
+var Commits = []string{"0a65bac", "36b1068"}
 
-// ErrNoHistory means that git is missing, or that the working directory is not in a clone that has Commit.
-var ErrNoHistory = errors.New("commit " + Commit + " is not available")
+// ErrNoHistory means that git is missing, or that the working directory is not in a clone that has the commit.
+var ErrNoHistory = errors.New("the commit of the release is not available")
 
-// BuildPrograms writes the release's crashcut and stripefs to outputDirectory, which is absolute.
-func BuildPrograms(ctx context.Context, outputDirectory string) error {
+// BuildPrograms writes the crashcut and stripefs of commit to outputDirectory, which is absolute.
+func BuildPrograms(ctx context.Context, commit, outputDirectory string) error {
 	sourceDirectory, err := os.MkdirTemp("", "crashcut-release-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(sourceDirectory)
 	const extractScript = `cd "$(git rev-parse --show-toplevel)" && git archive --output "$2/source.tar" "$1" && tar -C "$2" -xf "$2/source.tar"`
-	if output, err := exec.CommandContext(ctx, "sh", "-c", extractScript, "sh", Commit, sourceDirectory).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, "sh", "-c", extractScript, "sh", commit, sourceDirectory).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %w: %s", ErrNoHistory, err, output)
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", outputDirectory+"/", "./cmd/...")
+	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", outputDirectory+"/", "./cmd/...")
 	build.Dir = sourceDirectory
 	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build commit %s: %w\n%s", Commit, err, output)
+		return fmt.Errorf("build commit %s: %w\n%s", commit, err, output)
 	}
 	return nil
 }

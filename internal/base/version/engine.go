@@ -1,6 +1,27 @@
 package version
 
+import (
+	"fmt"
+	"strconv"
+)
+
 // Engine is the version of the exploration and the persistence models that a target links. Raise it with
 // each change that can alter a verdict. It does not come from version control, so that a target's hash
 // changes only with its code.
-const Engine = "3"
+const Engine = "4"
+
+// IsOlderEngine reports whether engine precedes Engine. A version that is not a number does.
+func IsOlderEngine(engine string) bool {
+	actual, _ := strconv.Atoi(engine)
+	current, _ := strconv.Atoi(Engine)
+	return actual < current
+}
+
+// RequireEngine returns an error if engine, which a target has declared, precedes Engine.
+func RequireEngine(engine string) error {
+	if !IsOlderEngine(engine) {
+		return nil
+	}
+	return fmt.Errorf("the target links engine version %.20s, which passes states that version %s fails; "+
+		"rebuild it from this release, and apply that build to stored traces with --target FILE", engine, Engine)
+}

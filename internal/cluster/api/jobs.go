@@ -35,6 +35,8 @@ type SubmitRequest struct {
 	// their batches and sessions.
 	Session     string       `json:"session,omitempty"`
 	Submissions []Submission `json:"submissions"`
+	// EngineVersion is the client's version.Engine. An older client would accept a target with an older engine.
+	EngineVersion string `json:"engine_version,omitempty"`
 }
 
 // Submission is one job to create.

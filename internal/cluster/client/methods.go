@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
@@ -23,7 +24,7 @@ func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Sub
 	var results []api.SubmitResult
 	for chunk := range slices.Chunk(submissions, api.MaximumSubmissionCount) {
 		response, err := callMethod(ctx, c, api.Submit,
-			api.SubmitRequest{Batch: batch, RequestKey: rand.Text(), Session: c.session, Submissions: chunk}, 0)
+			api.SubmitRequest{Batch: batch, RequestKey: rand.Text(), Session: c.session, Submissions: chunk, EngineVersion: version.Engine}, 0)
 		if err != nil {
 			return nil, err
 		}

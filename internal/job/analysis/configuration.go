@@ -7,6 +7,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -14,6 +15,9 @@ import (
 
 // otherBuild has in Items the hash of the build that recorded the trace, if that is not the job's target.
 const otherBuild report.CoverageKind = "other_build"
+
+// earlierTraceFormat marks a trace of version 1 on a model whose rules have changed since.
+const earlierTraceFormat report.CoverageKind = "earlier_trace_format"
 
 // SummarizeInputs returns the configuration of a job, and the coverage entries that follow from its trace alone.
 func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summary) {
@@ -41,6 +45,10 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 	}
 	for _, server := range recorded.Servers {
 		configuration.Models[server.Name] = server.Model
+		if recorded.IsVersion1 && persistence.ExposesStaleData(server.Model) {
+			const text = "a trace of format version 1 omits the reuse of freed blocks; record or import it again"
+			summary.AddCoverage(report.CoverageEntry{Kind: earlierTraceFormat, Text: text})
+		}
 		if configuration.SectorSize == 0 || server.SectorSize < configuration.SectorSize {
 			configuration.SectorSize = server.SectorSize
 		}

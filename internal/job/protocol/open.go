@@ -23,7 +23,10 @@ func OpenTrace(
 	}
 	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract}
 	request.IsOtherBuild = targetPath != ScriptTargetPath && graph.Trace.Target != spec.Target.String()
-	if err := client.openTrace(request, graph); err != nil {
+	if err = client.openTrace(request, graph); err == nil {
+		err = client.Declarations.RequireEngine(spec)
+	}
+	if err != nil {
 		client.Close()
 		return nil, err
 	}
@@ -54,7 +57,23 @@ func (c *Client) DescribeTarget() (Declarations, error) {
 	return callMethod[Declarations](c, "Describe", true)
 }
 
-// SummarizeDeclarations returns the part of a job's configuration that comes from OpenTrace.
+// RequireEngine returns a *TargetError if spec does not admit the target's engine.
+func (d Declarations) RequireEngine(spec job.Spec) error {
+	if err := version.RequireEngine(d.EngineVersion); err != nil && !version.IsOlderEngine(spec.EngineVersion) {
+		return &TargetError{err.Error()}
+	}
+	return nil
+}
+
+// olderEngine is the coverage entry of a job that was submitted before an upgrade, and ran after it.
+const olderEngine report.CoverageKind = "older_engine"
+
+// SummarizeDeclarations returns the part of a job's report that comes from OpenTrace.
 func (c *Client) SummarizeDeclarations() report.Summary {
-	return report.Summary{Configuration: report.Configuration{EngineVersion: c.Declarations.EngineVersion}}
+	summary := report.Summary{Configuration: report.Configuration{EngineVersion: c.Declarations.EngineVersion}}
+	if version.IsOlderEngine(c.Declarations.EngineVersion) {
+		const text = "the target links an engine of an earlier release, which misses failures; rebuild it and submit the job again"
+		summary.AddCoverage(report.CoverageEntry{Kind: olderEngine, Text: text})
+	}
+	return summary
 }
