@@ -107,7 +107,7 @@ func measureTrace(path string) (m measurement) {
 	table := guard.NewTable(graph)
 	result, err := explore.FindClasses(table, program, explore.Options{})
 	endStage(err)
-	samples := append(explain.Explain(table, result).ListBoundarySamples(), explain.SelectSamples(table, result.SampledPaths, 0, 1)...)
+	samples := append(explain.Explain(table, result).ListBoundarySamples(), explain.SelectSamples(table, result, 0, 1)...)
 	endStage(nil)
 	builder := image.NewBuilder(graph)
 	for _, sample := range samples {

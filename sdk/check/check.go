@@ -64,10 +64,16 @@ func (c *Check) GetPhases() []task.Phase {
 	key, _ := c.addInvocation(invocation{function: function}) // Only an item can be invalid.
 	return []task.Phase{{
 		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: []string{key}, Run: c.runTask, Validate: c.usage.validateUsage,
+		RunReference: c.runReference,
 	}}
 }
 
 func (c *Check) runTask(context task.Context, key string) error {
+	return c.runTaskWith(&run{Check: c}, context, key)
+}
+
+// runTaskWith runs a task, and uses interpreted if that needs the stock interpreter.
+func (c *Check) runTaskWith(interpreted *run, context task.Context, key string) error {
 	view := fsview.View{Context: context, FileSystem: c.fileSystem}
 	key, isInterpreted := strings.CutPrefix(key, interpretedPrefix)
 	stored, _ := c.tasks.Load(key[:taskKeyLength])
@@ -85,7 +91,8 @@ func (c *Check) runTask(context task.Context, key string) error {
 		c.evaluateLazily(view, key, call, arguments)
 		return nil
 	}
-	return c.usage.recordError((&run{Check: c, view: view, depth: call.depth}).callFunction(call.function, arguments))
+	interpreted.view, interpreted.depth = view, call.depth
+	return c.usage.recordError(interpreted.callFunction(call.function, arguments))
 }
 
 // expectation is a call of io.expect. It runs as a task, so that it is explored once for all branches

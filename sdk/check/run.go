@@ -31,6 +31,9 @@ type run struct {
 	view   fsview.View
 	thread *starlark.Thread
 	depth  int
+	// cachesReads makes each read_file one query. stepCount is the number of interpreter steps after the run.
+	cachesReads bool
+	stepCount   int64
 	// lastPath is the path of the latest read, which is the file that a failure names.
 	lastPath string
 }
@@ -69,6 +72,7 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	i := interpreterPool.Get().(*interpreter)
 	i.run, i.thread.Steps, r.thread = r, 0, &i.thread
 	result, err := starlark.Call(r.thread, function, append(starlark.Tuple{ioModule}, arguments...), nil)
+	r.stepCount = int64(i.thread.Steps)
 	if i.limit != nil {
 		return i.limit
 	}
@@ -130,7 +134,11 @@ func (r *run) ListDirectory(path string) (starlark.Value, error) {
 }
 
 func (r *run) ReadFile(path string, offset, length int64) (starlark.Value, error) {
-	data, err := r.beginRead(path).ReadFile(path, offset, length)
+	readFile := fsview.View.ReadFile
+	if r.cachesReads {
+		readFile = readCachedFile
+	}
+	data, err := readFile(r.beginRead(path), path, offset, length)
 	return starlark.Bytes(data), err
 }
 

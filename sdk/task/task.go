@@ -52,6 +52,9 @@ type Phase struct {
 	// Run executes one task. A *LimitError makes the state unexplorable. Any other error, or a
 	// panic, fails the state; a *Failure describes the damage.
 	Run func(context Context, key string) error
+	// RunReference, if set in an independent phase, is Run without SymbolicContext.RunSymbolically. The audit compares the two on
+	// single crashes. cost is the work of the task apart from its calls of context, in units of about 1 µs on any machine.
+	RunReference func(context Context, key string) (cost int64, err error)
 	// Validate, if set in an oracle phase, returns an error if the tasks that have run in this process
 	// show that the phase is misused, such as a check that cannot fail. A job ends with the error if it
 	// remains after all tasks have run.

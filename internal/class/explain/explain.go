@@ -85,11 +85,13 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 	e.mergeCauses()
 
 	explanation := &Explanation{table: table}
-	var roots []guard.Guard
+	// PredictVerdict uses the reduced unions instead of the leaves, so that the audit also tests grouping and reduction.
+	var roots, unions []guard.Guard
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		c := e.causes[id]
 		explanation.Categories = append(explanation.Categories, Category{Finding: c.buildFinding(e.graph, id), Witness: c.examples[0].Witness})
-		roots = append(roots, table.ProjectOntoStates(e.solver.ReduceUnion(c.guards)))
+		union := e.solver.ReduceUnion(c.guards)
+		roots, unions = append(roots, table.ProjectOntoStates(union)), append(unions, union)
 	}
 	unexplored := guard.False
 	for _, limit := range slices.SortedFunc(maps.Keys(e.limits), task.CompareLimits) {
@@ -101,7 +103,7 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 			roots = append(roots, table.ProjectOntoStates(condition))
 		}
 	}
-	explanation.Guards, explanation.failed, explanation.unexplored = table.Export(roots), failed, unexplored
+	explanation.Guards, explanation.failed, explanation.unexplored = table.Export(roots), table.Or(unions...), unexplored
 	return explanation
 }
 

@@ -4,41 +4,48 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/audit"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 const (
-	// spreadSampleCount crashes are spread evenly over the trace, and pathSampleCount lie on the
-	// boundaries of classes that tasks ran in.
-	spreadSampleCount = 8
-	pathSampleCount   = 8
+	// An execution gets as many whole images as have sampleNodeBudget nodes, within these bounds.
+	minimumSampleCount, maximumSampleCount = 4, 16
+	sampleNodeBudget                       = 32_000
+	// projectionSampleCount is the number of states on which FindWrongProjection tests.
+	projectionSampleCount = 10
 )
 
-// SelectSamples returns one shard's part of the pairs that the audit replays. paths are the sampled
-// paths of that shard. The pairs depend only on the trace and its classes, and start with the result for no paths.
-func SelectSamples(table *guard.Table, paths []guard.Guard, shard, shardCount int) []persistence.Set {
+// SelectSamples returns one shard's part of the pairs that the audit replays as whole images. classes is the result of that
+// shard. A quarter of the pairs lie on the boundaries of classes that tasks ran in.
+func SelectSamples(table *guard.Table, classes explore.Result, shard, shardCount int) []persistence.Set {
 	graph, solver := table.GetGraph(), table.NewSolver()
-	random := rand.New(rand.NewPCG(uint64(graph.GetNodeCount()), uint64(shard)))
+	sampleCount := min(max(sampleNodeBudget/(graph.GetNodeCount()+1), minimumSampleCount), maximumSampleCount)
+	// Only whole images test a checker program, and only they evaluate unexplored pairs.
+	if graph.Trace.HasCheckerProgram() || slices.ContainsFunc(classes.Leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil }) {
+		sampleCount = maximumSampleCount
+	}
+	pathSampleCount := sampleCount / 4
 	var samples []persistence.Set
-	addSample := func(cube guard.Cube) {
+	for index, pair := range slices.Collect(audit.NewSelector(graph).SelectWholeImages(sampleCount - pathSampleCount)) {
+		if index%shardCount == shard {
+			samples = append(samples, pair)
+		}
+	}
+	limit := len(samples) + (pathSampleCount+shard)/shardCount
+	for _, index := range rand.New(rand.NewPCG(uint64(graph.GetNodeCount()), uint64(shard))).Perm(len(classes.SampledPaths)) {
+		var cube guard.Cube
+		if len(samples) >= limit || solver.Solve(classes.SampledPaths[index], solverStepBudget/100, &cube) != guard.Satisfiable {
+			continue
+		}
 		crash := buildCrash(graph, cube)
 		if !slices.ContainsFunc(samples, func(other persistence.Set) bool { return slices.Equal(other, crash) }) {
 			samples = append(samples, crash)
 		}
 	}
-	for stratum := shard; stratum < spreadSampleCount; stratum += shardCount {
-		addSample(drawCrash(graph, random, stratum))
-	}
-	limit := len(samples) + (pathSampleCount+shardCount-1)/shardCount
-	for _, index := range random.Perm(len(paths)) {
-		var cube guard.Cube
-		if len(samples) < limit && solver.Solve(paths[index], solverStepBudget/100, &cube) == guard.Satisfiable {
-			addSample(cube)
-		}
-	}
-	return samples
+	return append(samples, classes.SuspectPairs...)
 }
 
 // ListBoundarySamples returns each witness without its last node, which is just outside its class
@@ -46,31 +53,57 @@ func SelectSamples(table *guard.Table, paths []guard.Guard, shard, shardCount in
 func (e *Explanation) ListBoundarySamples() []persistence.Set {
 	var samples []persistence.Set
 	for _, category := range e.Categories {
-		if nodes := slices.Collect(category.Witness.GetNodes()); len(nodes) > 0 {
+		if last := category.Witness.FindLast(); last >= 0 {
 			sample := slices.Clone(category.Witness)
-			sample.Remove(nodes[len(nodes)-1])
+			sample.Remove(last)
 			samples = append(samples, sample)
 		}
 	}
 	return samples
 }
 
-// drawCrash returns a crash in one stratum of the trace, with from none to many random losses.
-func drawCrash(graph *persistence.Graph, random *rand.Rand, stratum int) guard.Cube {
-	eventCount := int32((float64(stratum) + random.Float64()) / spreadSampleCount * float64(len(graph.Trace.Events)+1))
-	var cube guard.Cube
-	var unforced []persistence.Node
-	for event := range eventCount {
-		cube.In = append(cube.In, graph.GetEventNode(event))
-		for node, end := graph.GetPersistNodes(event); node < end; node++ {
-			if forcing := graph.GetForcingEvent(node); forcing == trace.None || forcing >= eventCount {
-				unforced = append(unforced, node)
-			}
+// GetPrediction returns PredictVerdict with the witnesses of all findings.
+func (e *Explanation) GetPrediction() audit.Prediction {
+	prediction := audit.Prediction{PredictFailure: func(pair persistence.Set) bool { return e.table.Evaluate(e.failed, pair) }}
+	for _, category := range e.Categories {
+		if category.Finding != nil {
+			prediction.FailingPairs = append(prediction.FailingPairs, category.Witness)
 		}
 	}
-	lossCounts := [...]int{1, 3, len(unforced) / 4, 0}
-	for range min(len(unforced), lossCounts[stratum%len(lossCounts)]) {
-		cube.Out = append(cube.Out, unforced[random.IntN(len(unforced))])
+	return prediction
+}
+
+// FindWrongProjection returns a pair whose state Guards gives to a finding although none of its cuts fails, or the reverse.
+// It returns nil if it finds none, and must precede AddWitnessFinding.
+func (e *Explanation) FindWrongProjection(selector *audit.Selector) persistence.Set {
+	prediction := e.GetPrediction()
+	if len(prediction.FailingPairs) == 0 {
+		return nil
 	}
-	return cube
+	solver := e.table.NewSolver()
+	for _, pair := range slices.AppendSeq(e.ListBoundarySamples(), selector.SelectPairs(projectionSampleCount, prediction)) {
+		index := selector.FindCategory(e.Guards, pair)
+		isCountedAsFailed := index < len(e.Categories) && e.Categories[index].Finding != nil
+		if isCountedAsFailed == prediction.PredictFailure(pair) {
+			continue
+		}
+		if !isCountedAsFailed || solver.Solve(e.restrictToState(selector, pair), solverStepBudget/100, nil) == guard.Unsatisfiable {
+			return pair
+		}
+	}
+	return nil
+}
+
+// restrictToState returns the failing cuts of the state of pair, as a formula over the events that the state leaves open.
+func (e *Explanation) restrictToState(selector *audit.Selector, pair persistence.Set) guard.Guard {
+	earliest, latest := selector.BuildExtremePairs(pair)
+	return e.table.NewSubstitution(func(node persistence.Node) guard.Guard {
+		switch {
+		case earliest.Contains(node):
+			return guard.True
+		case latest.Contains(node):
+			return e.table.NewLiteral(node)
+		}
+		return guard.False
+	})(e.failed)
 }

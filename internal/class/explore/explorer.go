@@ -59,6 +59,8 @@ type explorer struct {
 	latestEvents eventList
 	// symbolicSolver is nil until the first call of RunSymbolically.
 	symbolicSolver *guard.Solver
+	// lazyInputs holds the conditions of the contents and sizes that task.Symbolic has listed.
+	lazyInputs []guard.Guard
 	// hasExecuted is Domain.HasExecuted.
 	hasExecuted func(event int32) bool
 
@@ -182,10 +184,16 @@ func (x *explorer) runPhases(first, end int) error {
 		if x.mode == imageMode && x.rules.PhaseIndex == x.rules.RecoveryCount {
 			x.queries.shared.clearResults() // A result from recovery would hide a read from usedTables.
 		}
+		firstLeaf := len(x.result.Leaves)
 		if err := x.runPhase(); err != nil {
 			return err
 		}
 		x.result.SampledPaths = x.sampler.appendSamples(x.result.SampledPaths)
+		if x.options.CrossCheckBudget > 0 && x.getPhase().RunReference != nil && x.result.Split == 0 {
+			if x.runCrossCheck(firstLeaf); x.engine.Err != nil {
+				return fmt.Errorf("cross-check of phase %q (%s): %w", x.getPhase().Name, x.getPhaseSource(), x.engine.Err)
+			}
+		}
 	}
 	return nil
 }

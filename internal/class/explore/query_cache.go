@@ -17,6 +17,8 @@ const (
 	predicateQuery
 	comparisonQuery
 	checksumQuery
+	// taskQuery is a whole task, which only a prober memoizes.
+	taskQuery
 )
 
 type queryKey struct {

@@ -3,7 +3,9 @@ package explore
 import (
 	"errors"
 
+	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -20,6 +22,8 @@ type Options struct {
 	IsOracleValid bool
 	// Continuation is nil in the first exploration of a trace.
 	Continuation *Continuation
+	// CrossCheckBudget scales the comparison of each phase with its task.Phase.RunReference. 0 omits it.
+	CrossCheckBudget audit.Cost
 }
 
 // Leaf is a class of (cut, state) pairs for which one task does not return nil. Exactly one of
@@ -43,6 +47,8 @@ type Result struct {
 	RunCount     int64
 	// Coverage holds the arguments of task.Context.AddCoverage.
 	Coverage []task.Coverage
+	// SuspectPairs are pairs on which task.Phase.RunReference contradicts the leaves. Only a whole image can confirm that.
+	SuspectPairs []persistence.Set
 	// Split is ExportedResult.Split.
 	Split int
 }
@@ -54,6 +60,8 @@ type ExportedResult struct {
 	Leaves   []ExportedLeaf
 	RunCount int64
 	Coverage []task.Coverage
+	// SuspectPairs is Result.SuspectPairs.
+	SuspectPairs []persistence.Set
 	// Split, if not 0, is the number of parts that the target asks for. The classes are then incomplete.
 	Split int
 }
@@ -69,7 +77,7 @@ type ExportedLeaf struct {
 
 // Export returns r independently of table.
 func (r Result) Export(table *guard.Table) ExportedResult {
-	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, Split: r.Split}
+	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, SuspectPairs: r.SuspectPairs, Split: r.Split}
 	var roots []guard.Guard
 	for _, leaf := range r.Leaves {
 		exported.Leaves = append(exported.Leaves, ExportedLeaf{leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin})
@@ -112,6 +120,14 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 			}
 		}
 		result.SampledPaths = append(result.SampledPaths, roots[len(shard.Leaves):]...)
+		for _, pair := range shard.SuspectPairs {
+			graph := table.GetGraph()
+			if len(pair) != len(graph.NewSet()) || int(pair.FindLast()) >= graph.GetNodeCount() {
+				return result, errors.New("the target returned a malformed crash")
+			}
+			graph.CloseDownward(pair)
+			result.SuspectPairs = append(result.SuspectPairs, pair)
+		}
 		result.RunCount += shard.RunCount
 		result.Coverage = append(result.Coverage, shard.Coverage...)
 	}

@@ -103,6 +103,7 @@ func (r *symbolicRun) ListElementCases(element task.Element) ([]task.Case, task.
 	// A sector that was appended to k times has k results from k^2 runs, whose unions are large unless minimized.
 	for index, current := range cases {
 		cases[index].Condition = task.Condition(r.x.table.Minimize(guard.Guard(current.Condition)))
+		r.x.lazyInputs = append(r.x.lazyInputs, guard.Guard(cases[index].Condition))
 	}
 	return cases, failed
 }
@@ -110,6 +111,7 @@ func (r *symbolicRun) ListElementCases(element task.Element) ([]task.Case, task.
 func (r *symbolicRun) ListThresholds(key string, function func(task.Context) (int64, error)) (task.Thresholds, task.Condition) {
 	var ascending task.Thresholds
 	descending := r.x.getThresholds(key, function)
+	r.x.lazyInputs = append(r.x.lazyInputs, descending.atLeast...)
 	for index, value := range slices.Backward(descending.values) {
 		ascending.Values = append(ascending.Values, value)
 		ascending.AtLeast = append(ascending.AtLeast, task.Condition(descending.atLeast[index+1]))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -88,25 +89,40 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
 		})
 	}
+	a := &explanationAudit{classUnit: u, table: table, leaves: classes.Leaves, explanation: explanation, selector: audit.NewSelector(u.graph)}
+	if pair := explanation.FindWrongProjection(a.selector); pair != nil {
+		return nil, &protocol.TargetError{Message: fmt.Sprintf(
+			"audit failed: the state of %s would be counted with the wrong verdict; %s", u.describeCrash(pair), engineDefectAdvice)}
+	}
 	isEntryPointFaulty, err := u.searchLifecycle(explanation, samples)
 	if err != nil {
 		return nil, err
 	}
-	return explanation, u.auditExplanation(explanation, samples, isEntryPointFaulty, func(pair persistence.Set) string {
-		isFailing := func(leaf explore.Leaf) bool { return leaf.Failure != nil && table.Evaluate(leaf.Guard, pair) }
-		if index := slices.IndexFunc(classes.Leaves, isFailing); index >= 0 {
-			return classes.Leaves[index].Failure.Message
-		}
-		return "the failure of an earlier replay"
-	})
+	if err := u.confirmFindings(explanation); err != nil || isEntryPointFaulty {
+		return explanation, err
+	}
+	boundarySamples, err := u.replaySamples(explanation.ListBoundarySamples())
+	if err == nil {
+		err = a.compareSamples(slices.Concat(samples, boundarySamples))
+	}
+	if err == nil {
+		err = a.auditApplication()
+	}
+	return explanation, err
 }
 
-// auditExplanation replays every witness in real directories, adds the findings that it confirms to
-// the summary, and compares the classes with samples. A disagreement is a *protocol.TargetError.
-// getMessage returns the message with which a pair fails in its class.
-func (u *classUnit) auditExplanation(
-	explanation *explain.Explanation, samples []sample, isEntryPointFaulty bool, getMessage func(persistence.Set) string,
-) error {
+// explanationAudit compares an explanation with replays. Only a whole image can fail it, with a *protocol.TargetError.
+type explanationAudit struct {
+	*classUnit
+	table       *guard.Table
+	leaves      []explore.Leaf
+	explanation *explain.Explanation
+	selector    *audit.Selector
+}
+
+// confirmFindings replays every witness in real directories, and adds the findings that it confirms to the summary.
+// A disagreement is a *protocol.TargetError.
+func (u *classUnit) confirmFindings(explanation *explain.Explanation) error {
 	var disagreement error
 	for _, category := range explanation.Categories {
 		if category.Finding == nil {
@@ -124,20 +140,30 @@ func (u *classUnit) auditExplanation(
 			disagreement = u.describeDisagreement(category.Witness, fmt.Sprintf("fails with %q", confirmed.Message), verdict)
 		}
 	}
-	boundarySamples, err := u.replaySamples(explanation.ListBoundarySamples())
-	if err != nil {
-		return err
-	}
-	for _, s := range slices.Concat(samples, boundarySamples) {
-		switch fails, isExplored := explanation.PredictVerdict(s.Pair); {
-		case !isExplored || isEntryPointFaulty:
-		case !fails && len(s.Verdict.Failures) > 0 && !u.isReportedSample(s.Verdict.Failures[0]):
-			return u.describeDisagreement(s.Pair, "passes", s.Verdict)
+	return disagreement
+}
+
+// compareSamples returns an error for the first sample whose verdict differs from that of its class.
+func (a *explanationAudit) compareSamples(samples []sample) error {
+	for _, s := range samples {
+		switch fails, isExplored := a.explanation.PredictVerdict(s.Pair); {
+		case !isExplored:
+		case !fails && len(s.Verdict.Failures) > 0 && !a.isReportedSample(s.Verdict.Failures[0]):
+			return a.describeDisagreement(s.Pair, "passes", s.Verdict)
 		case fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) == 0:
-			return u.describeDisagreement(s.Pair, fmt.Sprintf("fails with %q", getMessage(s.Pair)), s.Verdict)
+			return a.describeDisagreement(s.Pair, fmt.Sprintf("fails with %q", a.findMessage(s.Pair)), s.Verdict)
 		}
 	}
-	return disagreement
+	return nil
+}
+
+// findMessage returns the message with which pair fails in its class.
+func (a *explanationAudit) findMessage(pair persistence.Set) string {
+	isFailing := func(leaf explore.Leaf) bool { return leaf.Failure != nil && a.table.Evaluate(leaf.Guard, pair) }
+	if index := slices.IndexFunc(a.leaves, isFailing); index >= 0 {
+		return a.leaves[index].Failure.Message
+	}
+	return "the failure of an earlier replay"
 }
 
 // isReportedSample reports whether failure is one that the classes only sample, and a finding has its damage.
@@ -167,8 +193,15 @@ func (u *classUnit) describeDisagreement(set persistence.Set, predicted string, 
 	if len(verdict.Failures) > 0 {
 		replayed = fmt.Sprintf("fails with %q", verdict.Failures[0].Message)
 	}
-	crash := u.graph.EncodeCrash(set)
 	return &protocol.TargetError{Message: fmt.Sprintf(
-		"audit failed: the crash with the cut %v and %d lost ranges %s in its class, but %s as a whole image; "+
-			"the target is probably nondeterministic or keeps state in memory between runs", crash.Cut, len(crash.Lost), predicted, replayed)}
+		"audit failed: %s %s in its class, but %s as a whole image; the target is nondeterministic or keeps state in memory between runs, or %s",
+		u.describeCrash(set), predicted, replayed, engineDefectAdvice)}
+}
+
+// engineDefectAdvice ends the message of every failed audit.
+const engineDefectAdvice = "the class engine has a defect, which --engine explicit avoids"
+
+func (u *classUnit) describeCrash(pair persistence.Set) string {
+	crash := u.graph.EncodeCrash(pair)
+	return fmt.Sprintf("the crash with the cut %v and %d lost ranges", crash.Cut, len(crash.Lost))
 }

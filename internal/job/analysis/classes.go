@@ -232,6 +232,7 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	if err != nil {
 		return shardResult{}, err
 	}
+	request.CrossCheckBudget = explore.DefaultCrossCheckBudget
 	exploration, err := client.Explore(request)
 	if u.closeTarget(client); err != nil {
 		return shardResult{}, err
@@ -245,7 +246,7 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	if err != nil {
 		return shardResult{}, &protocol.TargetError{Message: err.Error()}
 	}
-	samples, err := u.replaySamples(explain.SelectSamples(table, classes.SampledPaths, s.Index, s.Count))
+	samples, err := u.replaySamples(explain.SelectSamples(table, classes, s.Index, s.Count))
 	return shardResult{Shard: s, Exploration: exploration, Samples: samples}, err
 }
 
@@ -277,7 +278,11 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	if u.spec.Options.SkipCounting {
 		return summarizeLimits(explanation), nil
 	}
-	return tally.StartCounting(u.ctx, u.graph, convertClasses(explanation, precount), u.spec, u.environment)
+	counted, err := tally.StartCounting(u.ctx, u.graph, convertClasses(explanation, precount), u.spec, u.environment)
+	if err != nil {
+		return counted, err
+	}
+	return counted, u.auditCounts(explanation, counted)
 }
 
 func convertClasses(explanation *explain.Explanation, precount tally.Precount) tally.Classes {

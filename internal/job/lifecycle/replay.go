@@ -35,6 +35,9 @@ func newCutPredicate(graph *persistence.Graph, crash persistence.Set) func(event
 
 // Replay performs the crashes of request, each followed by the production recovery, and then runs the oracle.
 func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	if len(request.ApplicationPairs) > 0 {
+		return protocol.ReplayResult{ApplicationVerdicts: r.replayApplication(request.ApplicationPairs)}, nil
+	}
 	if request.Restart == nil {
 		return replayImage(r.builder.Build(request.Set), request.Directory, r.program, newCutPredicate(r.graph, request.Set))
 	}

@@ -69,6 +69,16 @@ type ReplayRequest struct {
 	Directory string
 	// Restart, if not nil, follows the recovery.
 	Restart *report.Restart
+	// ApplicationPairs, if not empty, are replayed instead of Set, in memory and without the file system's oracle. The target
+	// of a stored job may ignore the field; it then replays Set, and returns no ApplicationVerdicts.
+	ApplicationPairs []persistence.Set
+}
+
+// ApplicationVerdict is the result for one of ReplayRequest.ApplicationPairs.
+type ApplicationVerdict struct {
+	HasFailure, HasLimit bool
+	// Cost is the audit.Cost of the replay.
+	Cost int64
 }
 
 // LifecycleRequest asks for the findings of restarts and second crashes.
@@ -90,4 +100,6 @@ type LifecycleResult struct {
 type ReplayResult struct {
 	Failures []task.Failure
 	Limits   []task.LimitError
+	// ApplicationVerdicts answers ReplayRequest.ApplicationPairs. It is empty if the file system's oracle is the only one.
+	ApplicationVerdicts []ApplicationVerdict
 }

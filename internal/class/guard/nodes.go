@@ -1,0 +1,23 @@
+package guard
+
+import "lakemoor.example/crashcut/internal/model/persistence"
+
+// VisitNodes calls visit once for each node that occurs in one of formulas.
+func (t *Table) VisitNodes(formulas []Guard, visit func(persistence.Node)) {
+	isVisited := make([]bool, len(t.terms))
+	var visitTerms func(formulas []Guard)
+	visitTerms = func(formulas []Guard) {
+		for _, f := range formulas {
+			if isVisited[f>>1] {
+				continue
+			}
+			isVisited[f>>1] = true
+			if node := t.terms[f>>1].node; node != noNode {
+				visit(node)
+			} else {
+				visitTerms(t.getTermOperands(int32(f >> 1)))
+			}
+		}
+	}
+	visitTerms(formulas)
+}

@@ -1,0 +1,76 @@
+package analysis
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/audit"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+const (
+	// applicationBudget limits the application replays of one execution.
+	applicationBudget audit.Cost = 10_000
+	// enumerationBudgetFactor multiplies applicationBudget if the product covers all states.
+	enumerationBudgetFactor = 16
+	// probePairCount replays estimate the mean cost of a replay.
+	probePairCount = 2
+	// suspectPairLimit is the number of disagreements of one request that are replayed as whole images.
+	suspectPairLimit = 4
+)
+
+// auditApplication compares the classes with replays of recovery and the oracles above the file system layer, which take a
+// fraction of the time of whole images.
+func (a *explanationAudit) auditApplication() error {
+	if a.replayWithChecker != nil {
+		return nil
+	}
+	prediction := a.explanation.GetPrediction()
+	probes := slices.Collect(a.selector.SelectWholeImages(probePairCount))
+	cost, err := a.compareApplicationPairs(probes)
+	if err != nil || cost == 0 {
+		return err
+	}
+	limit := int(applicationBudget * audit.Cost(len(probes)) / cost)
+	if a.selector.HasAtMostStates(enumerationBudgetFactor * limit) {
+		limit *= enumerationBudgetFactor
+	} else if limit <= len(probes) {
+		return nil
+	}
+	_, err = a.compareApplicationPairs(slices.DeleteFunc(slices.Collect(a.selector.SelectPairs(limit, prediction)), func(pair persistence.Set) bool {
+		return slices.ContainsFunc(probes, func(probe persistence.Set) bool { return slices.Equal(probe, pair) })
+	}))
+	return err
+}
+
+// compareApplicationPairs replays pairs in one request. totalCost is 0 if the target returns no verdicts.
+func (a *explanationAudit) compareApplicationPairs(pairs []persistence.Set) (totalCost audit.Cost, err error) {
+	if len(pairs) == 0 {
+		return 0, nil
+	}
+	if err := a.startAuditor(); err != nil {
+		return 0, err
+	}
+	result, err := a.auditor.Replay(protocol.ReplayRequest{Set: a.graph.NewSet(), ApplicationPairs: pairs})
+	if err != nil {
+		return 0, err
+	}
+	// A pair that fails only in the file system's oracle passes here, so the unexpected failures come first.
+	var unexpectedFailures, unexpectedPasses []persistence.Set
+	for index, verdict := range result.ApplicationVerdicts[:min(len(pairs), len(result.ApplicationVerdicts))] {
+		totalCost += a.selector.GetPairCost() + max(0, verdict.Cost)
+		switch fails, isExplored := a.explanation.PredictVerdict(pairs[index]); {
+		case !isExplored || fails == verdict.HasFailure:
+		case verdict.HasFailure:
+			unexpectedFailures = append(unexpectedFailures, pairs[index])
+		case !verdict.HasLimit:
+			unexpectedPasses = append(unexpectedPasses, pairs[index])
+		}
+	}
+	suspects := slices.Concat(unexpectedFailures, unexpectedPasses)
+	samples, err := a.replaySamples(suspects[:min(len(suspects), suspectPairLimit)])
+	if err != nil {
+		return 0, err
+	}
+	return totalCost, a.compareSamples(samples)
+}
