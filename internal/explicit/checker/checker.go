@@ -14,7 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -34,6 +34,8 @@ const (
 	programName = "checker"
 	outputName  = "stdout"
 	logName     = "log"
+	// workName is the checker's working directory, HOME and TMPDIR. Each run finds it empty.
+	workName = "work"
 )
 
 // The exit statuses that the shell reserves.
@@ -46,13 +48,9 @@ const (
 // maxMessageLength bounds the end of a checker's output that a failure keeps.
 const maxMessageLength = 1000
 
-// shellScript runs the checker once per input line and prints its exit status. One shell serves
-// many images because a sandbox takes longer to start than a small checker to run. Its arguments
-// are the runner's directory and the image directory.
-const shellScript = `while read -r _; do "$1/` + programName + `" "$2" "$1/` + outputName + `" </dev/null >"$1/` + logName + `" 2>&1; echo $?; done`
-
-// singleThreadEnvironment keeps numerical libraries from starting a spinning thread per core, which also prevents a fork.
-var singleThreadEnvironment = []string{"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1"}
+// checkerEnvironment keeps numerical libraries from starting a spinning thread per core, and Python from writing files
+// when it imports a module. Either would prevent a fork.
+var checkerEnvironment = []string{"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1", "PYTHONDONTWRITEBYTECODE=1"}
 
 // Runner runs one checker on one image after another. It is not safe for concurrent use.
 type Runner struct {
@@ -66,31 +64,35 @@ type Runner struct {
 	updater        image.Updater
 
 	launcher protocol.Launcher
-	// server runs the checker once per byte of requests.
 	server   *exec.Cmd
 	cancel   context.CancelFunc
 	requests io.WriteCloser
-	replies  *bufio.Reader
 	stderr   strings.Builder
-
-	readReply func() (observer.Run, error)
-	lastRun   observer.Run
+	exchange exchangeFunc
+	// firstRequest is that of the first run on each image.
+	firstRequest observer.Request
+	accesses     []image.Access
 }
 
-// Start returns a runner of the executable file content program. Images are built at
+// exchangeFunc makes the server run the checker once.
+type exchangeFunc func(observer.Request) (observer.Run, error)
+
+// runResult is a run with the end of the checker's output.
+type runResult struct {
+	observer.Run
+	output string
+}
+
+// Start returns a runner of the executable file content program, which starts anew in each run. Images are built at
 // imageDirectory, which must be writable by the launcher's commands, as its parent must be.
 func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string) (*Runner, error) {
-	return startServer(ctx, launcher, program, imageDirectory, func(directory, imageDirectory string) []string {
-		return []string{"/bin/sh", "-c", shellScript, "sh", directory, imageDirectory}
-	})
+	return startServer(ctx, launcher, program, imageDirectory, observer.Request{})
 }
 
-// startServer starts the server whose command line getCommand returns for the runner's directory and the image directory.
 func startServer(
-	ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string, getCommand func(string, string) []string,
+	ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string, firstRequest observer.Request,
 ) (_ *Runner, err error) {
-	r := &Runner{Timeout: DefaultTimeout, launcher: launcher}
-	r.readReply = r.readShellReply
+	r := &Runner{Timeout: DefaultTimeout, launcher: launcher, firstRequest: firstRequest}
 	ctx, r.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -113,14 +115,17 @@ func startServer(
 	}
 	// A process that is forked while the file is open for writing would make execve fail with ETXTBSY.
 	syscall.ForkLock.RLock()
-	err = r.directory.WriteFile(programName, program, 0o700)
+	err = r.writeProgram(program)
 	syscall.ForkLock.RUnlock()
 	if err != nil {
 		return nil, err
 	}
-	command := getCommand(directory, r.imageDirectory)
+	command, newExchange := r.listShellCommand(), newShellExchange
+	if observer.IsSupported {
+		command, newExchange = r.listObserverCommand(), newObserverExchange
+	}
 	server := launcher.NewCommand(ctx, command[0], command[1:]...)
-	server.Env = append(server.Environ(), singleThreadEnvironment...)
+	server.Env = slices.Concat(server.Environ(), checkerEnvironment, []string{r.formatPythonPath(server.Environ())})
 	server.Stderr, server.WaitDelay = &r.stderr, time.Second
 	requests, err := server.StdinPipe()
 	if err != nil {
@@ -133,7 +138,7 @@ func startServer(
 	if err := server.Start(); err != nil {
 		return nil, err
 	}
-	r.server, r.requests, r.replies = server, requests, bufio.NewReader(replies)
+	r.server, r.requests, r.exchange = server, requests, newExchange(requests, bufio.NewReader(replies))
 	return r, nil
 }
 
@@ -141,61 +146,55 @@ func startServer(
 // returns nil if the checker passes. A checker that times out, is killed, lacks a program or may
 // have lacked space gives an error, never a verdict. After an error, only Close is valid.
 func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
-	r.updater.IsDirectoryUnchanged = !r.lastRun.HasModifiedImage
-	if err := r.updater.UpdateDirectory(r.imageParent, filepath.Base(r.imageDirectory), img); errors.Is(err, image.ErrLinkLeavesImage) {
-		return nil, &protocol.TargetError{Message: strings.ReplaceAll(err.Error(), r.imageDirectory, "IMAGE")}
-	} else if err != nil {
-		return nil, err
-	}
-	if err := r.directory.WriteFile(outputName, output, 0o600); err != nil {
-		return nil, err
-	}
-	stopMonitor := monitorSpace(r.imageParent.Name())
-	status, err := r.runProgram()
-	if err := cmp.Or(stopMonitor(), err); err != nil {
-		return nil, err
-	}
-	message, err := r.readLog()
-	if err == nil && status != 0 {
-		err = rejectHiddenPath(r.launcher, message)
-	}
-	if err := cmp.Or(err, findMachineError(status, message)); err != nil || status == 0 {
+	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
+	err := variation.varyMetadata(r.firstRequest)
+	r.accesses = variation.accesses
+	if err != nil || variation.first.Status == 0 {
 		return nil, err
 	}
 	if err := checkQuota(r.directory); err != nil {
 		return nil, err
 	}
-	damage := fmt.Sprintf("checker exits with status %d", status)
-	switch signal := syscall.Signal(status - exitSignalBase); {
-	case signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP || signal == syscall.SIGXCPU:
-		return nil, fmt.Errorf("the checker was ended by the signal %q", signal)
-	case message == "":
-		message = damage
-	}
-	return &task.Failure{Layer: task.Application, Damage: damage, Message: message}, nil
+	damage := fmt.Sprintf("checker exits with status %d", variation.first.Status)
+	return &task.Failure{Layer: task.Application, Damage: damage, Message: cmp.Or(variation.first.output, damage)}, nil
 }
 
-// runProgram returns the checker's exit status.
-func (r *Runner) runProgram() (int, error) {
-	timer := time.AfterFunc(r.Timeout, r.cancel)
-	_, err := io.WriteString(r.requests, "\n")
-	if err == nil {
-		r.lastRun, err = r.readReply()
+// runOnce builds img, and runs the checker on it under the conditions of request.
+func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Request) (result runResult, err error) {
+	err = r.updater.UpdateDirectory(r.imageParent, filepath.Base(r.imageDirectory), img)
+	if errors.Is(err, image.ErrLinkLeavesImage) {
+		return result, &protocol.TargetError{Message: strings.ReplaceAll(err.Error(), r.imageDirectory, "IMAGE")}
 	}
+	if err := cmp.Or(err, r.directory.WriteFile(outputName, output, 0o600)); err != nil {
+		return result, err
+	}
+	stopMonitor := monitorSpace(r.imageParent.Name())
+	result.Run, err = r.runProgram(request)
+	if err := cmp.Or(stopMonitor(), err); err != nil {
+		return result, err
+	}
+	r.updater.IsDirectoryUnchanged = !result.HasModifiedImage
+	if result.MustRepeat {
+		return r.runOnce(img, output, request)
+	}
+	if result.output, err = r.readLog(); err != nil {
+		return result, err
+	}
+	return result, cmp.Or(r.rejectHiddenPaths(result.MissingPaths, result.output), findMachineError(result))
+}
+
+func (r *Runner) runProgram(request observer.Request) (observer.Run, error) {
+	timer := time.AfterFunc(r.Timeout, r.cancel)
+	run, err := r.exchange(request)
 	if !timer.Stop() {
-		return 0, fmt.Errorf("the checker did not finish within %v", r.Timeout)
+		return run, fmt.Errorf("the checker did not finish within %v", r.Timeout)
 	}
 	if err != nil {
 		r.stopServer()
-		return 0, fmt.Errorf("the process that starts the checker stopped (%v): %.1000s", r.server.ProcessState, strings.TrimSpace(r.stderr.String()))
+		stderr := strings.TrimSpace(r.stderr.String())
+		return run, fmt.Errorf("the process that starts the checker stopped (%v): %.1000s", r.server.ProcessState, stderr)
 	}
-	return r.lastRun.Status, nil
-}
-
-func (r *Runner) readShellReply() (observer.Run, error) {
-	reply, readErr := r.replies.ReadString('\n')
-	status, err := strconv.Atoi(strings.TrimSpace(reply))
-	return observer.Run{Status: status, HasModifiedImage: true}, cmp.Or(readErr, err)
+	return run, nil
 }
 
 // readLog returns the end of the checker's output, without the paths that differ between runs.
@@ -220,7 +219,7 @@ func (r *Runner) readLog() (string, error) {
 
 func (r *Runner) stopServer() {
 	if r.server.ProcessState == nil {
-		_ = r.requests.Close() // The shell exits at the end of its input, with the times of its children.
+		_ = r.requests.Close() // The server exits at the end of its input, with the times of its children.
 		_ = r.server.Wait()    // The exit status stays in ProcessState.
 	}
 }

@@ -2,10 +2,12 @@ package checker
 
 import (
 	"fmt"
-	"regexp"
+	"os"
+	"slices"
 
+	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // confinedLauncher is a launcher whose commands cannot see all files of the machine.
@@ -14,20 +16,30 @@ type confinedLauncher interface {
 	HidesPath(absolutePath string) bool
 }
 
-var absolutePathPattern = regexp.MustCompile(`(?:^|[\s'"‘(=])(/[^\s'"’:,;()]+)`)
+// configurationDirectories hold optional settings that the C library and most programs look up unasked.
+var configurationDirectories = []string{"/etc", "/sys", "/run", "/var/run", "/var/cache", "/var/db", "/var/lib/sss"}
 
-// rejectHiddenPath returns an error if the message of a failed checker names a file that only the sandbox hides.
-// Such a failure is no verdict on the image.
-func rejectHiddenPath(launcher protocol.Launcher, message string) error {
-	confined, isConfined := launcher.(confinedLauncher)
-	if !isConfined {
-		return nil
-	}
-	for _, match := range absolutePathPattern.FindAllStringSubmatch(message, -1) {
-		if confined.HidesPath(match[1]) {
+// rejectHiddenPaths returns an error if the checker has missed a file that only the sandbox hides. Whatever its
+// exit status, such a run is no verdict on the image.
+func (r *Runner) rejectHiddenPaths(missingPaths []observer.MissingPath, output string) error {
+	confined, isConfined := r.launcher.(confinedLauncher)
+	for _, missing := range missingPaths {
+		if isConfined && confined.HidesPath(missing.Path) && !isOptionalPath(missing) {
 			return fmt.Errorf("%w: it uses %s, which is outside its sandbox; --sandbox-read PATH lets it read a path: %s",
-				job.ErrMissingProgram, match[1], message)
+				job.ErrMissingProgram, missing.Path, output)
 		}
 	}
 	return nil
+}
+
+// isOptionalPath reports whether a library has looked up a setting of the system, or tested a directory of a search path.
+func isOptionalPath(missing observer.MissingPath) bool {
+	if missing.IsNamed {
+		return false
+	}
+	if slices.ContainsFunc(configurationDirectories, func(directory string) bool { return sandbox.IsWithin(missing.Path, directory) }) {
+		return true
+	}
+	info, err := os.Stat(missing.Path)
+	return err == nil && info.IsDir() && !missing.IsOpened
 }

@@ -4,8 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
-	"strings"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,34 +19,19 @@ const (
 	quotaProbeName  = "quota-probe"
 )
 
-// missingProgramPattern matches the messages of dash, bash, env, timeout, the dynamic linker and Python for a
-// missing executable, script, library or module. A pipeline or a command substitution hides the exit status 127.
-// The paths of the image have been replaced by relative ones, so they do not match.
-var missingProgramPattern = regexp.MustCompile(`(?m)^(` + strings.Join([]string{
-	`\S+: \d+: .+: not found`,
-	`\S+: (line \d+: )?.+: command not found`,
-	`\S*sh: 0: (cannot open|Can't open) /.*`,
-	`\S*(env|timeout): .+: No such file or directory`,
-	`.+: error while loading shared libraries: .*`,
-	`\S*python[\d.]*: can't open file '/.*`,
-	`ModuleNotFoundError: .*`,
-}, "|") + `)$`)
-
-// exhaustionPattern matches the messages for resources that no image limits.
-var exhaustionPattern = regexp.MustCompile(
-	`(?mi)^.*(no space left on device|disk quota exceeded|too many open files in system|cannot fork|fork: retry: ).*$`)
-
-// findMachineError returns an error if the exit status or the output of a checker shows that its result depends
+// findMachineError returns an error if the exit status or the system calls of a checker show that its result depends
 // on the condition of this machine.
-func findMachineError(status int, output string) error {
-	if status == exitNotExecutable || status == exitNotFound {
-		return fmt.Errorf("%w (status %d): %s", job.ErrMissingProgram, status, output)
-	}
-	if line := missingProgramPattern.FindString(output); line != "" {
-		return fmt.Errorf("%w: %s", job.ErrMissingProgram, line)
-	}
-	if line := exhaustionPattern.FindString(output); line != "" {
-		return fmt.Errorf("the checker exhausted a resource of the machine: %s", line)
+func findMachineError(run runResult) error {
+	terminationSignals := []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGXCPU}
+	switch signal := syscall.Signal(run.Status - exitSignalBase); {
+	case run.ResourceError != 0:
+		return fmt.Errorf("the checker exhausted a resource of the machine: %w: %s", syscall.Errno(run.ResourceError), run.output)
+	case run.MissingSoftware != "":
+		return fmt.Errorf("%w: it needs %s: %s", job.ErrMissingProgram, run.MissingSoftware, run.output)
+	case run.Status == exitNotExecutable || run.Status == exitNotFound:
+		return fmt.Errorf("%w (status %d): %s", job.ErrMissingProgram, run.Status, run.output)
+	case slices.Contains(terminationSignals, signal):
+		return fmt.Errorf("the checker was ended by the signal %q", signal)
 	}
 	return nil
 }

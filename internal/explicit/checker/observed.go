@@ -4,10 +4,12 @@ import (
 	"context"
 	_ "embed"
 	"encoding/gob"
+	"errors"
 	"io"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -17,43 +19,65 @@ import (
 // maxReplyLength bounds the observer's description of one run.
 const maxReplyLength = 256 << 20
 
+// pythonDirectoryName is the directory of siteScript, which is first on PYTHONPATH.
+const pythonDirectoryName = "python"
+
 var pythonLinePattern = regexp.MustCompile(`^#!.*[/ ]python[\d.]*( .*)?\n`)
 
-// fastExitScript takes the place of a Python checker, which becomes the file sourceName.
+// fastExitScript replaces a Python checker, whose file name gets observer.SourceSuffix.
 //
 //go:embed fast_exit.py
 var fastExitScript []byte
 
-const sourceName = programName + "-source"
+//go:embed sitecustomize.py
+var siteScript []byte
 
-// StartObserved returns a runner that also reports what the checker reads. It builds images below scratchDirectory.
-func StartObserved(ctx context.Context, launcher protocol.Launcher, program []byte, scratchDirectory string) (*Runner, error) {
-	source, interpreterLine := program, pythonLinePattern.Find(program)
-	if interpreterLine != nil {
+// StartForking returns a runner for many runs, each a fork of the checker where that is possible. It requires
+// observer.IsSupported, and builds images below scratchDirectory.
+func StartForking(ctx context.Context, launcher protocol.Launcher, program []byte, scratchDirectory string) (*Runner, error) {
+	request := observer.Request{AllowsFork: true, Blocks: observer.AllBlocks}
+	return startServer(ctx, launcher, program, filepath.Join(scratchDirectory, "image"), request)
+}
+
+// GetAccesses returns what the checker has learned of the last image. It requires observer.IsSupported.
+func (r *Runner) GetAccesses() []image.Access { return r.accesses }
+
+// writeProgram stores the checker and its support files in the runner's directory.
+func (r *Runner) writeProgram(program []byte) (err error) {
+	if interpreterLine := pythonLinePattern.Find(program); interpreterLine != nil && r.firstRequest.AllowsFork {
+		err = r.directory.WriteFile(programName+observer.SourceSuffix, program, 0o500)
 		program = slices.Concat(interpreterLine, fastExitScript)
 	}
-	r, err := startServer(ctx, launcher, program, filepath.Join(scratchDirectory, "image"), func(directory, imageDirectory string) []string {
-		return append([]string{observer.ProgramPath}, observer.ListArguments(
-			filepath.Join(directory, programName), imageDirectory, filepath.Join(directory, outputName), filepath.Join(directory, logName))...)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if interpreterLine != nil {
-		if err := r.directory.WriteFile(sourceName, source, 0o700); err != nil {
-			r.Close()
-			return nil, err
+	return errors.Join(err, r.directory.WriteFile(programName, program, 0o500), r.directory.Mkdir(workName, 0o700),
+		r.directory.Mkdir(pythonDirectoryName, 0o700), r.directory.WriteFile(pythonDirectoryName+"/sitecustomize.py", siteScript, 0o400))
+}
+
+// formatPythonPath returns the PYTHONPATH entry that puts siteScript before the directories in environment.
+func (r *Runner) formatPythonPath(environment []string) string {
+	entry := "PYTHONPATH=" + filepath.Join(r.directory.Name(), pythonDirectoryName)
+	for _, existing := range environment {
+		if directories, isPythonPath := strings.CutPrefix(existing, "PYTHONPATH="); isPythonPath && directories != "" {
+			return entry + ":" + directories
 		}
 	}
-	replies := &io.LimitedReader{R: r.replies}
-	decoder := gob.NewDecoder(replies)
-	r.readReply = func() (run observer.Run, err error) {
-		replies.N = maxReplyLength
+	return entry
+}
+
+func (r *Runner) listObserverCommand() []string {
+	getPath := func(name string) string { return filepath.Join(r.directory.Name(), name) }
+	arguments := observer.ListArguments(getPath(programName), r.imageDirectory, getPath(outputName), getPath(logName), getPath(workName))
+	return append([]string{observer.ProgramPath}, arguments...)
+}
+
+func newObserverExchange(requests io.Writer, replies io.Reader) exchangeFunc {
+	limitedReplies := &io.LimitedReader{R: replies}
+	encoder, decoder := gob.NewEncoder(requests), gob.NewDecoder(limitedReplies)
+	return func(request observer.Request) (run observer.Run, err error) {
+		if err := encoder.Encode(request); err != nil {
+			return run, err
+		}
+		limitedReplies.N = maxReplyLength
 		err = decoder.Decode(&run)
 		return run, err
 	}
-	return r, nil
 }
-
-// GetAccesses returns what the checker has learned in the last run of a runner from StartObserved.
-func (r *Runner) GetAccesses() []image.Access { return r.lastRun.Accesses }

@@ -8,6 +8,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -25,17 +26,48 @@ type call struct {
 	registers unix.PtraceRegs
 	// usesPosition is whether the call reads an input at the file position, or moves that position.
 	usesPosition bool
-	// editResult, if not nil, runs when such a call returns.
-	editResult func() error
+	// isAllocating is whether the call can fail for lack of a resource of the machine.
+	isAllocating bool
+	// file is the last one that the call uses.
+	file resolution
+	// precedingSearch is the searchedProgram of the process before this call.
+	precedingSearch string
+	// handleReturn, if not nil, runs when the call returns.
+	handleReturn func(*unix.PtraceRegs) error
 }
 
-func (c *call) recordAccesses() {
+func (c *call) interpretCall() error {
 	message, err := unix.PtraceGetEventMsg(c.taskID)
-	if handle := handlers[c.registers.Orig_rax]; err == nil && (handle == nil || message == foreignABIMessage) {
+	number := c.registers.Orig_rax
+	c.precedingSearch, c.owner.searchedProgram = c.owner.searchedProgram, ""
+	switch {
+	case err != nil:
+		return err
+	case message == foreignABIMessage:
 		c.markOpaque()
-	} else if err == nil {
-		handle(c)
+	case handlers[number] != nil:
+		handlers[number](c)
+	case idArguments[number] != nil || idResults[number]:
+		return c.translateIDs()
+	default:
+		c.markOpaque()
 	}
+	if c.isAllocating {
+		c.handleReturn = c.recordAllocation
+	}
+	return nil
+}
+
+// finishCall runs c.handleReturn for a task that has stopped at the return of c.
+func (c *call) finishCall() error {
+	if c.handleReturn == nil {
+		return nil
+	}
+	var registers unix.PtraceRegs
+	if err := unix.PtraceGetRegs(c.taskID, &registers); err != nil {
+		return err
+	}
+	return c.handleReturn(&registers)
 }
 
 // markOpaque makes the run depend on the whole image.
@@ -50,6 +82,7 @@ func (c *call) addAccess(target *input, access image.Access) {
 	if target == nil {
 		return
 	}
+	c.lastSearch = ""
 	if access.Path = path.Join(target.path, access.Path); target.isOutput {
 		access = image.Access{Kind: image.OutputAccess}
 	}
@@ -68,12 +101,22 @@ func (c *call) addRead(target *input, offset, length uint64) {
 		c.addAccess(target, image.Access{Kind: image.StatusAccess})
 	}
 	const limit = image.WholeLength
+	if offset <= uint64(target.readLength) {
+		target.readLength = max(target.readLength, int64(min(offset+min(length, limit), limit)))
+	}
 	c.addAccess(target, image.Access{Kind: image.ContentAccess, Offset: int64(min(offset, limit)), Length: int64(min(length, limit))})
 }
 
-func (c *call) getArgument(index int) uint64 {
-	r := &c.registers
-	return [...]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9}[index]
+func getArgumentRegister(r *unix.PtraceRegs, index int) *uint64 {
+	return [...]*uint64{&r.Rdi, &r.Rsi, &r.Rdx, &r.R10, &r.R8, &r.R9}[index]
+}
+
+func (c *call) getArgument(index int) uint64 { return *getArgumentRegister(&c.registers, index) }
+
+func (c *call) writeMemory(address uint64, data []byte) error {
+	local := unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
+	_, err := unix.ProcessVMWritev(c.taskID, []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(data)}}, 0)
+	return err
 }
 
 // readMemory returns up to length bytes of the task. An invalid address gives none, and makes the call fail.
@@ -141,8 +184,10 @@ func (c *call) getPosition() (position uint64) {
 
 // resolution is the end of the walk along a path.
 type resolution struct {
-	// absolutePath has no symbolic link before its last name. It is empty if the walk ended earlier.
+	// absolutePath has no symbolic link before its last name, or is a link in /proc. It is empty if the walk ended earlier.
 	absolutePath string
+	// requestedPath is the argument of the call. missingPath is its absolute form if the walk has ended at a missing name.
+	requestedPath, missingPath string
 	// directory and target are nil unless they are inputs.
 	directory, target *input
 }
@@ -153,7 +198,7 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 	var directory, target *input
 	if !path.IsAbs(filePath) {
 		if target = c.findLinkedInput(c.getDescriptorPath(descriptor)); filePath == "" {
-			return resolution{target: target}
+			return resolution{absolutePath: c.getDescriptorPath(descriptor), target: target}
 		}
 		var err error
 		if current, err = os.Readlink(c.getDescriptorPath(descriptor)); err != nil {
@@ -169,13 +214,19 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 		if next == "/proc/self" || next == "/proc/thread-self" {
 			next = c.getTaskDirectory()
 		}
+		if c.warmed != nil && strings.HasPrefix(next, "/proc/") && name == strconv.Itoa(c.warmed.pid) && !strings.Contains(next, "/fd") {
+			c.mustRepeat = true // The checker means its own directory, but names that of the template.
+		}
 		if directory = target; name != "." && name != ".." {
 			c.addAccess(directory, image.Access{Kind: image.LookupAccess, Path: name})
 		}
 		var status unix.Stat_t
-		if err := unix.Lstat(next, &status); errors.Is(err, unix.ENOENT) && strings.TrimLeft(rest, "/") == "" {
-			return resolution{absolutePath: next, directory: directory}
-		} else if err != nil {
+		switch err := unix.Lstat(next, &status); {
+		case errors.Is(err, unix.ENOENT) && strings.TrimLeft(rest, "/") == "":
+			return resolution{absolutePath: next, missingPath: next, directory: directory}
+		case errors.Is(err, unix.ENOENT):
+			return resolution{missingPath: path.Join(next, rest)}
+		case err != nil:
 			return c.abandonWalk(err)
 		}
 		if status.Mode&unix.S_IFMT != unix.S_IFLNK || rest == "" && !followsLastLink {
@@ -187,13 +238,13 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 			return c.abandonWalk(err)
 		}
 		if rest == "" && strings.HasPrefix(next, "/proc/") {
-			return resolution{target: c.findLinkedInput(next)}
+			return resolution{absolutePath: next, target: c.findLinkedInput(next)}
 		}
 		if rest = content + rest; path.IsAbs(content) {
 			current, target = "/", nil
 		}
 	}
-	return resolution{current, directory, target}
+	return resolution{absolutePath: current, directory: directory, target: target}
 }
 
 // abandonWalk ends a walk at an error. The kernel's own walk ends there too, unless the error is the observer's.

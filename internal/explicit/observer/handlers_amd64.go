@@ -18,7 +18,7 @@ const (
 )
 
 // pathUse is a set of flags that describe what a call does with the file that it names.
-type pathUse uint8
+type pathUse uint16
 
 const (
 	follows pathUse = 1 << iota
@@ -29,13 +29,17 @@ const (
 	modifies
 	// removes can delete the file, and fails on a directory with entries.
 	removes
+	opens
+	executes
+	// allocates can need space for another file.
+	allocates
 )
 
 // noArgument is the index of an argument that a call does not have.
 const noArgument = -1
 
-// handlers has the system calls that can reveal or change something about a file. The writes are absent,
-// because opening a file for writing already counts as a change.
+// handlers has the system calls that can reveal or change something about a file, or exhaust a resource. A write records
+// no access, because opening a file for writing already counts as a change.
 var handlers = map[uint64]func(*call){
 	unix.SYS_OPEN:    func(c *call) { c.usePath(noArgument, 0, getOpenUse(c.getArgument(1))) },
 	unix.SYS_OPENAT:  func(c *call) { c.usePath(0, 1, getOpenUse(c.getArgument(2))) },
@@ -51,14 +55,14 @@ var handlers = map[uint64]func(*call){
 	unix.SYS_READLINKAT:        handlePathAt(0, noArgument),
 	unix.SYS_NAME_TO_HANDLE_AT: handlePathAt(follows, noArgument),
 	unix.SYS_INOTIFY_ADD_WATCH: func(c *call) { c.usePath(noArgument, 1, follows) },
-	unix.SYS_EXECVE:            handlePath(follows | readsContent),
-	unix.SYS_EXECVEAT:          handlePathAt(follows|readsContent, 4),
+	unix.SYS_EXECVE:            handlePath(follows | readsContent | executes),
+	unix.SYS_EXECVEAT:          handlePathAt(follows|readsContent|executes, 4),
 
-	unix.SYS_STAT:       handlePath(follows | readsStatus),
-	unix.SYS_LSTAT:      handlePath(readsStatus),
-	unix.SYS_FSTAT:      handleDescriptor(0, readsStatus),
-	unix.SYS_NEWFSTATAT: handlePathAt(follows|readsStatus, 3),
-	unix.SYS_STATX:      handlePathAt(follows|readsStatus, 2),
+	unix.SYS_STAT:       handleStatus(handlePath(follows|readsStatus), 1),
+	unix.SYS_LSTAT:      handleStatus(handlePath(readsStatus), 1),
+	unix.SYS_FSTAT:      handleStatus(handleDescriptor(0, readsStatus), 1),
+	unix.SYS_NEWFSTATAT: handleStatus(handlePathAt(follows|readsStatus, 3), 2),
+	unix.SYS_STATX:      handleStatus(handlePathAt(follows|readsStatus, 2), 4),
 	unix.SYS_GETXATTR:   handlePath(follows | readsAttributes),
 	unix.SYS_LISTXATTR:  handlePath(follows | readsAttributes),
 	unix.SYS_LGETXATTR:  handlePath(readsAttributes),
@@ -77,10 +81,10 @@ var handlers = map[uint64]func(*call){
 	unix.SYS_MMAP:             (*call).mapFile,
 	unix.SYS_MREMAP:           (*call).widenMappings,
 	unix.SYS_REMAP_FILE_PAGES: (*call).widenMappings,
-	unix.SYS_SENDFILE:         handleDescriptor(1, readsContent),
-	unix.SYS_SPLICE:           handleDescriptor(0, readsContent),
-	unix.SYS_COPY_FILE_RANGE:  handleDescriptor(0, readsContent),
-	unix.SYS_FALLOCATE:        handleDescriptor(0, readsContent),
+	unix.SYS_SENDFILE:         handleDescriptor(1, readsContent|allocates),
+	unix.SYS_SPLICE:           handleDescriptor(0, readsContent|allocates),
+	unix.SYS_COPY_FILE_RANGE:  handleDescriptor(0, readsContent|allocates),
+	unix.SYS_FALLOCATE:        handleDescriptor(0, readsContent|allocates),
 	unix.SYS_CACHESTAT:        handleDescriptor(0, readsContent),
 	unix.SYS_IOCTL:            (*call).controlDevice,
 
@@ -118,6 +122,19 @@ var handlers = map[uint64]func(*call){
 	unix.SYS_LREMOVEXATTR: handlePath(modifies | readsAttributes),
 	unix.SYS_FSETXATTR:    handleDescriptor(0, modifies|readsAttributes),
 	unix.SYS_FREMOVEXATTR: handleDescriptor(0, modifies|readsAttributes),
+
+	unix.SYS_WRITE:     (*call).writeData,
+	unix.SYS_WRITEV:    (*call).writeData,
+	unix.SYS_PWRITE64:  (*call).markAllocating,
+	unix.SYS_PWRITEV:   (*call).markAllocating,
+	unix.SYS_PWRITEV2:  (*call).markAllocating,
+	unix.SYS_FTRUNCATE: (*call).markAllocating,
+	unix.SYS_FSYNC:     (*call).markAllocating,
+	unix.SYS_FDATASYNC: (*call).markAllocating,
+	unix.SYS_FORK:      (*call).markAllocating,
+	unix.SYS_VFORK:     (*call).markAllocating,
+	unix.SYS_CLONE:     (*call).markAllocating,
+	unix.SYS_CLONE3:    (*call).markAllocating,
 
 	unix.SYS_BIND:    func(c *call) { c.useSocketAddress(modifies) },
 	unix.SYS_LISTEN:  func(c *call) { c.hasListener = true },
@@ -173,7 +190,7 @@ func handleTwoPathsAt(use pathUse) func(*call) {
 }
 
 func handleDescriptor(index int, use pathUse) func(*call) {
-	return func(c *call) { c.useFile(resolution{target: c.findDescriptorInput(index)}, use) }
+	return func(c *call) { c.useFile(c.resolvePath(int32(c.getArgument(index)), "", true), use) }
 }
 
 func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
@@ -182,10 +199,21 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 		descriptor = int32(c.getArgument(descriptorIndex))
 	}
 	c.asksForFork = filePath == ForkPointPath && c.taskID == c.rootID
-	c.useFile(c.resolvePath(descriptor, filePath, use&follows != 0), use)
+	if module, isMissing := strings.CutPrefix(filePath, MissingModulePrefix); isMissing {
+		c.addMissingSoftware("the Python module " + module)
+	}
+	file := c.resolvePath(descriptor, filePath, use&follows != 0)
+	if file.requestedPath = filePath; filePath != "" {
+		c.recordLookup(file, use)
+	}
+	c.useFile(file, use)
 }
 
 func (c *call) useFile(file resolution, use pathUse) {
+	c.file, c.isAllocating = file, use&(modifies|allocates) != 0
+	if use&opens != 0 && file.target != nil {
+		file.target.isOpened = true
+	}
 	if use&readsStatus != 0 {
 		c.addAccess(file.target, image.Access{Kind: image.StatusAccess})
 	}
@@ -205,12 +233,15 @@ func (c *call) useFile(file resolution, use pathUse) {
 		c.isModified, file.target.isWritable = true, true
 	case file.directory != nil:
 		c.isModified = true
-	case file.absolutePath != "" && !strings.HasPrefix(file.absolutePath, "/dev/"):
-		c.hasSideEffect = c.hasSideEffect || unix.Access(path.Dir(file.absolutePath), unix.W_OK) == nil
+	case file.absolutePath == "" || path.Dir(file.absolutePath) == "/dev" || strings.HasPrefix(file.absolutePath, "/proc/"):
+	case unix.Access(path.Dir(file.absolutePath), unix.W_OK) == nil:
+		c.hasSideEffect = true
+		c.recordChange(file, use)
 	}
 }
 
-func getOpenUse(flags uint64) (use pathUse) {
+func getOpenUse(flags uint64) pathUse {
+	use := opens
 	if flags&unix.O_NOFOLLOW == 0 {
 		use |= follows
 	}
@@ -256,6 +287,7 @@ func (c *call) seekFile() {
 	switch c.usesPosition = target != nil; {
 	case target == nil || whence == unix.SEEK_SET:
 	case whence == unix.SEEK_DATA || whence == unix.SEEK_HOLE:
+		c.punchZeroPages(c.resolvePath(int32(c.getArgument(0)), "", true))
 		c.addRead(target, 0, image.WholeLength)
 	case whence == unix.SEEK_END || target.isWritable: // An append moves the position to the end.
 		c.addAccess(target, image.Access{Kind: image.StatusAccess})

@@ -23,8 +23,15 @@ type input struct {
 	path                  string
 	isOutput, isDirectory bool
 	// isWritable is whether the checker may have changed the size, which then affects what any read returns.
-	isWritable bool
-	isPinned   bool
+	isWritable                       bool
+	isPinned, isOpened, isStatusRead bool
+
+	// time and size are those at the start of the run. The checker has read the first readLength bytes.
+	time             unix.Timespec
+	size, readLength int64
+	// dataPageCount is the number of pages that are not all zeros. It is valid if isScanned.
+	dataPageCount                          int64
+	isScanned, isPunched, hasInexactBlocks bool
 }
 
 // inputs identifies the files that a run depends on, by whatever name the checker reaches them.
@@ -39,23 +46,31 @@ type inputs struct {
 	isTouched, isModified, isOpaque, hasListener bool
 }
 
-func indexInputs(imageDirectory, outputPath string) (*inputs, error) {
+// indexInputs also sets the times that request selects.
+func indexInputs(imageDirectory, outputPath string, request Request) (*inputs, error) {
 	result := &inputs{byInode: map[inodeKey]*input{}}
+	var ordered []*input
 	addInput := func(absolutePath string, added *input) error {
 		var status unix.Stat_t
 		err := unix.Lstat(absolutePath, &status)
-		result.byInode[inodeKey{status.Dev, status.Ino}] = added
+		result.byInode[inodeKey{status.Dev, status.Ino}], added.size = added, status.Size
 		return err
 	}
 	if err := addInput(outputPath, &input{isOutput: true}); err != nil {
 		return nil, err
 	}
-	return result, filepath.WalkDir(imageDirectory, func(absolutePath string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(imageDirectory, func(absolutePath string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
-		return addInput(absolutePath, &input{path: path.Join("/", absolutePath[len(imageDirectory):]), isDirectory: entry.IsDir()})
+		ordered = append(ordered, &input{path: path.Join("/", absolutePath[len(imageDirectory):]), isDirectory: entry.IsDir()})
+		return addInput(absolutePath, ordered[len(ordered)-1])
 	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(ordered, func(a, b *input) int { return cmp.Compare(a.path, b.path) })
+	return result, assignTimes(imageDirectory, ordered, request)
 }
 
 func (i *inputs) findInput(status *unix.Stat_t) *input {
@@ -87,6 +102,12 @@ type process struct {
 	hasThreads bool
 	// isInterrupted is whether the reader of its output has left, so that timing decided how far it read.
 	isInterrupted bool
+	// attemptedProgram is the name in its last execve, until one succeeds.
+	attemptedProgram string
+	// searchedProgram is the name that its last observed call has missed in a directory of programs.
+	searchedProgram string
+	// lastMissingName is the last program or library that it, or its parent before the fork, has searched in vain.
+	lastMissingName string
 }
 
 // step is the creation of child, or else an access.
@@ -96,7 +117,7 @@ type step struct {
 }
 
 func (p *process) addChild() *process {
-	child := &process{}
+	child := &process{lastMissingName: p.lastMissingName}
 	p.steps = append(p.steps, step{child: child})
 	return child
 }
@@ -126,10 +147,16 @@ func (i *inputs) listAccesses(root *process) []image.Access {
 	if i.isOpaque {
 		return []image.Access{{Kind: image.OutputAccess}, {Kind: image.TreeAccess, Path: "/"}}
 	}
-	isListed := map[image.Access]bool{}
-	return slices.DeleteFunc(root.appendAccesses(nil), func(access image.Access) bool {
-		isRepeated := isListed[access]
-		isListed[access] = true
-		return isRepeated
-	})
+	return RemoveRepeatedAccesses(root.appendAccesses(nil))
+}
+
+// listOpenedPaths returns Run.OpenedPaths.
+func (i *inputs) listOpenedPaths() (paths []string) {
+	for _, target := range i.byInode {
+		if target.isOpened {
+			paths = append(paths, target.path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
 }

@@ -33,7 +33,7 @@ func (c *call) listDirectory() {
 		c.listings[key] = readSortedRecords(c.getDescriptorPath(key.descriptor))
 	}
 	if c.listings[key] != nil {
-		c.editResult = func() error { return c.returnRecords(key) }
+		c.handleReturn = func(registers *unix.PtraceRegs) error { return c.returnRecords(key, registers) }
 	}
 }
 
@@ -60,10 +60,9 @@ func readSortedRecords(directoryPath string) (records [][]byte) {
 }
 
 // returnRecords replaces the result of a getdents64 that has succeeded with the next sorted records.
-func (c *call) returnRecords(key listingKey) error {
-	var registers unix.PtraceRegs
-	if err := unix.PtraceGetRegs(c.taskID, &registers); err != nil || int64(registers.Rax) < 0 {
-		return err
+func (c *call) returnRecords(key listingKey, registers *unix.PtraceRegs) error {
+	if int64(registers.Rax) < 0 {
+		return nil
 	}
 	var data []byte
 	records := c.listings[key]
@@ -71,7 +70,5 @@ func (c *call) returnRecords(key listingKey) error {
 		data = append(data, records[0]...)
 	}
 	c.listings[key], registers.Rax = records, uint64(len(data))
-	local := unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
-	_, err := unix.ProcessVMWritev(c.taskID, []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(c.getArgument(1)), Len: len(data)}}, 0)
-	return errors.Join(err, unix.PtraceSetRegs(c.taskID, &registers))
+	return errors.Join(c.writeMemory(c.getArgument(1), data), unix.PtraceSetRegs(c.taskID, registers))
 }

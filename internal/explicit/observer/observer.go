@@ -1,32 +1,75 @@
-// Package observer runs a checker under ptrace, and reports what it and its descendants learn from an image.
+// Package observer runs a checker under ptrace, and reports what it and its descendants learn from an image and from the machine.
 //
 // The observer is a copy of the running program, started in the checker's sandbox. A seccomp filter stops the
-// checker at each system call that takes a path or reveals something about a descriptor. A call that the observer
-// cannot interpret counts as a read of everything.
+// checker at each system call that takes a path, reveals something about a descriptor or can exhaust a resource. A call
+// that the observer cannot interpret counts as a read of everything. What an image does not define is set by the
+// Request: times, block counts and the order of listings. The files that a run creates outside the image are removed after it.
 //
 // The observer is also a fork server. If the checker is one thread with no open file when it first touches its
 // inputs, it is suspended there, and each run is a fork of that process. An interpreter thus loads its libraries once.
 package observer
 
-import "lakemoor.example/crashcut/internal/model/image"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/image"
+)
 
 const (
 	// ProgramPath starts the observer, with the arguments from ListArguments.
 	ProgramPath = "/proc/self/exe"
 	// ForkPointPath is looked up by a checker that asks to be forked at that point, despite its threads and open files.
 	ForkPointPath = "/crashcut/fork"
+	// MissingModulePrefix, followed by a name, is looked up by an interpreter that ends because it cannot import that module.
+	MissingModulePrefix = "/crashcut/missing-module/"
+	// SourceSuffix, after the path of a checker that is only a wrapper, names the user's script.
+	SourceSuffix = "-source"
 
 	observerArgument = "crashcut-observe"
 )
 
-// ListArguments returns the arguments of an observer. For each byte of its standard input, it runs
-// "checkerPath imageDirectory outputPath" with its output in logPath, and writes a gob of a Run.
-func ListArguments(checkerPath, imageDirectory, outputPath, logPath string) []string {
-	return []string{observerArgument, checkerPath, imageDirectory, outputPath, logPath}
+// ListArguments returns the arguments of an observer. For each gob of a Request on its standard input, it runs
+// "checkerPath imageDirectory outputPath" in workDirectory with its output in logPath, and writes a gob of a Run.
+func ListArguments(checkerPath, imageDirectory, outputPath, logPath, workDirectory string) []string {
+	return []string{observerArgument, checkerPath, imageDirectory, outputPath, logPath, workDirectory}
+}
+
+// BlockMode selects the st_blocks of the files of an image.
+type BlockMode uint8
+
+// The block modes.
+const (
+	// ExactBlocks counts the pages that are not all zeros, so the status of a file reveals its content.
+	ExactBlocks BlockMode = iota
+	// AllBlocks counts every page up to the size.
+	AllBlocks
+	NoBlocks
+)
+
+// Request selects the conditions of one run.
+type Request struct {
+	// AllowsFork lets the run be a fork of an earlier one. It must be equal in all requests to one observer.
+	AllowsFork bool
+	Blocks     BlockMode
+	// The times of the files ascend with their paths and end at the present. With ReversesTimes they descend, and are years old.
+	ReversesTimes bool
+	// NewestPath, unless empty, names a file that is newer than all others.
+	NewestPath string
+}
+
+// MissingPath is a path outside the image and the checker's own directories whose lookup has failed.
+type MissingPath struct {
+	Path string
+	// IsNamed is whether the checker's script or the command line of the process has the path.
+	IsNamed bool
+	// IsOpened is whether the call would have opened or executed the file.
+	IsOpened bool
 }
 
 // Run describes one run of a checker.
 type Run struct {
+	// MustRepeat is whether the run was a fork that may have differed from a new process. Later runs are new processes.
+	MustRepeat bool
 	// Status is the exit status, or 128 plus the number of the signal that ended the checker.
 	Status int
 	// Accesses are in an order that does not depend on scheduling: that of each process, with the accesses of
@@ -34,4 +77,26 @@ type Run struct {
 	Accesses []image.Access
 	// HasModifiedImage is false only if the image is unchanged.
 	HasModifiedImage bool
+	// TimedPaths are the sorted paths of the inodes whose times the checker has received, without their ancestors.
+	TimedPaths []string
+	// OpenedPaths are the sorted paths of the inodes that it has opened.
+	OpenedPaths []string
+	// HasInexactBlocks is whether the checker has received a block count that Accesses do not determine.
+	HasInexactBlocks bool
+
+	MissingPaths []MissingPath
+	// MissingSoftware, unless empty, names a program, library, module or file that the checker needed and did not find.
+	MissingSoftware string
+	// ResourceError, unless zero, is the errno of a call that failed for lack of space, processes or open files.
+	ResourceError uintptr
+}
+
+// RemoveRepeatedAccesses keeps the first occurrence of each access, in the memory of accesses.
+func RemoveRepeatedAccesses(accesses []image.Access) []image.Access {
+	isListed := map[image.Access]bool{}
+	return slices.DeleteFunc(accesses, func(access image.Access) bool {
+		isRepeated := isListed[access]
+		isListed[access] = true
+		return isRepeated
+	})
 }

@@ -96,17 +96,14 @@ func (t *tracer) stepTask(id int) (unix.WaitStatus, error) {
 	return t.waitForTask(id)
 }
 
-// completeCall resumes a task, and returns when its system call has. editResult may be nil.
-func (t *tracer) completeCall(id int, editResult func() error) error {
+// completeCall resumes a task, and returns when its system call has.
+func (t *tracer) completeCall(id int, handleReturn func() error) error {
 	status, err := t.stepTask(id)
 	if err != nil {
 		return err
 	}
 	if status.StopSignal() == returnSignal {
-		if editResult != nil {
-			err = editResult()
-		}
-		return errors.Join(err, continueTask(id, 0))
+		return errors.Join(handleReturn(), continueTask(id, 0))
 	}
 	t.deferred = append(t.deferred, taskStatus{id, status})
 	return nil
@@ -130,6 +127,8 @@ type template struct {
 	registers unix.PtraceRegs
 	// output is what the process has printed.
 	output []byte
+	// createdPaths are the files that it had created when it asked to be forked.
+	createdPaths pathSet
 }
 
 // sharedMappingPattern matches a writable shared mapping in /proc/PID/maps.
@@ -242,8 +241,10 @@ func executeOrExit(arguments, environment **byte, message []byte) {
 // than lastKnownCall or uses another ABI.
 func installFilter() error {
 	var numbers []uint32
-	for number := range handlers {
-		numbers = append(numbers, uint32(number))
+	for number := range uint64(lastKnownCall + 1) {
+		if handlers[number] != nil || idArguments[number] != nil || idResults[number] {
+			numbers = append(numbers, uint32(number))
+		}
 	}
 	return sandbox.FilterSystemCalls(numbers, lastKnownCall, unix.SECCOMP_RET_TRACE, unix.SECCOMP_RET_TRACE|foreignABIMessage)
 }

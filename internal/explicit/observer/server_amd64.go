@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -25,9 +26,9 @@ const exitSignalBase = 128
 func init() {
 	var err error
 	switch {
-	case len(os.Args) == 6 && os.Args[1] == observerArgument:
+	case len(os.Args) == 7 && os.Args[1] == observerArgument:
 		runtime.LockOSThread() // A tracer is a thread.
-		err = serveRuns(os.Args[2:5], os.Args[5])
+		err = serveRuns(os.Args[2:5], os.Args[5], os.Args[6])
 	case len(os.Args) > 2 && os.Args[1] == launcherArgument:
 		runtime.LockOSThread()
 		err = launchChecker(os.Args[2:])
@@ -44,19 +45,26 @@ func init() {
 // server runs one checker repeatedly.
 type server struct {
 	tracer
+	workspace
 	imageDirectory, outputPath string
 	log                        *os.File
 	// launcher is about to execute the checker. warmed is nil, or a checker that is about to touch its inputs.
 	launcher, warmed *template
+	// isForkUnsafe is whether a fork has behaved unlike a new process.
+	isForkUnsafe bool
+	scanBuffer   [1 << 16]byte
 }
 
-func serveRuns(command []string, logPath string) (err error) {
+func serveRuns(command []string, logPath, workDirectory string) (err error) {
 	s := &server{outputPath: command[2]}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
 	if err != nil {
 		return err
 	}
 	s.imageDirectory = filepath.Join(parent, filepath.Base(command[1]))
+	if s.workspace, err = enterWorkspace(command[0], parent, workDirectory); err != nil {
+		return err
+	}
 	// The checker inherits no descriptor of the user's shell.
 	descriptors, err := os.ReadDir("/proc/self/fd")
 	if err != nil {
@@ -71,24 +79,21 @@ func serveRuns(command []string, logPath string) (err error) {
 		return err
 	}
 	if s.launcher, err = s.startLauncher(command, s.log); err != nil {
-		return fmt.Errorf("start the checker under ptrace (--engine explicit does not need it): %w", err)
+		return fmt.Errorf("start the checker under ptrace: %w", err)
 	}
 	defer func() {
-		// Their processor time counts as the observer's only once it has reaped them.
-		for _, suspended := range []*template{s.launcher, s.warmed} {
-			if suspended != nil && unix.Kill(suspended.pid, unix.SIGKILL) == nil {
-				_, _ = s.waitForTask(suspended.pid)
-			}
-		}
+		s.killTemplate(s.launcher)
+		s.killTemplate(s.warmed)
 	}()
-	replies := gob.NewEncoder(os.Stdout)
+	requests, replies := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
 	for {
-		if _, err := os.Stdin.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+		var request Request
+		if err := requests.Decode(&request); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		result, err := s.runChecker()
+		result, err := s.runChecker(request)
 		if err == nil {
 			err = replies.Encode(result)
 		}
@@ -102,8 +107,10 @@ func serveRuns(command []string, logPath string) (err error) {
 type execution struct {
 	*server
 	*inputs
-	rootID int
-	root   *process
+	machineEvidence
+	request Request
+	rootID  int
+	root    *process
 	// tasks maps the ID of each live thread to its process.
 	tasks map[int]*process
 	// earlyTasks have stopped before their creator reported them.
@@ -111,13 +118,20 @@ type execution struct {
 	// listings holds the records that each open directory has yet to return.
 	listings map[listingKey][][]byte
 	// hasSideEffect is whether the checker has done something that a fork would not repeat.
-	hasSideEffect, asksForFork bool
+	hasSideEffect, asksForFork, mustRepeat bool
+	// unfinishedCalls holds the call that each task is making, if its result is needed.
+	unfinishedCalls map[int]*call
+	// createdPaths are removed after the run.
+	createdPaths pathSet
 }
 
-func (s *server) runChecker() (Run, error) {
-	e := &execution{server: s, root: &process{}, earlyTasks: map[int]bool{}, listings: map[listingKey][][]byte{}}
+func (s *server) runChecker(request Request) (Run, error) {
+	e := &execution{
+		server: s, request: request, root: &process{}, earlyTasks: map[int]bool{}, listings: map[listingKey][][]byte{},
+		machineEvidence: machineEvidence{missingPaths: map[string]MissingPath{}}, unfinishedCalls: map[int]*call{}, createdPaths: pathSet{},
+	}
 	var err error
-	if e.inputs, err = indexInputs(s.imageDirectory, s.outputPath); err != nil {
+	if e.inputs, err = indexInputs(s.imageDirectory, s.outputPath, request); err != nil {
 		return Run{}, err
 	}
 	defer e.releaseInodes()
@@ -136,22 +150,44 @@ func (s *server) runChecker() (Run, error) {
 			err = e.handleStop(stop)
 		case stop.id == e.rootID:
 			rootStatus = stop.status
+			e.recordExit(e.root, stop.status)
 			delete(e.tasks, stop.id)
 			for id := range e.tasks {
 				_ = unix.Kill(id, unix.SIGKILL) // It may have ended.
 			}
 		default:
+			e.recordExit(e.tasks[stop.id], stop.status)
 			delete(e.tasks, stop.id)
 		}
 		if err != nil && !errors.Is(err, unix.ESRCH) { // A stopped task can be killed at any time.
 			return Run{}, err
 		}
 	}
-	result := Run{Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified}
+	if e.mustRepeat {
+		maps.Copy(e.createdPaths, s.warmed.createdPaths)
+		s.killTemplate(s.warmed)
+		s.warmed, s.isForkUnsafe = nil, true
+	}
+	return e.describeRun(rootStatus), e.removeCreatedFiles()
+}
+
+// killTemplate also reaps the process, so that its processor time counts as the observer's.
+func (s *server) killTemplate(suspended *template) {
+	if suspended != nil && unix.Kill(suspended.pid, unix.SIGKILL) == nil {
+		_, _ = s.waitForTask(suspended.pid)
+	}
+}
+
+func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
+	result := Run{
+		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
+		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), HasInexactBlocks: e.hasInexactBlocks(),
+	}
+	e.describeMachine(&result, e.createdPaths)
 	if rootStatus.Signaled() {
 		result.Status = exitSignalBase + int(rootStatus.Signal())
 	}
-	return result, nil
+	return result
 }
 
 // pinToCurrentCore keeps the observer and the next checker on one core, until the result is called. They never run
@@ -189,10 +225,18 @@ func (e *execution) handleStop(stop taskStatus) error {
 		e.earlyTasks[stop.id] = true
 		return nil
 	}
+	unfinished := e.unfinishedCalls[stop.id]
+	delete(e.unfinishedCalls, stop.id)
+	if unfinished != nil && stop.status.StopSignal() == returnSignal {
+		return errors.Join(unfinished.finishCall(), continueTask(stop.id, 0))
+	}
 	switch event := stop.status.TrapCause(); event {
 	case unix.PTRACE_EVENT_SECCOMP:
 		return e.handleCall(stop.id, owner)
 	case unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK, unix.PTRACE_EVENT_CLONE, unix.PTRACE_EVENT_EXEC:
+		if event == unix.PTRACE_EVENT_EXEC {
+			owner.attemptedProgram, owner.lastMissingName = "", ""
+		}
 		otherID, err := unix.PtraceGetEventMsg(stop.id)
 		if err == nil && event != unix.PTRACE_EVENT_EXEC {
 			err = e.addTask(stop.id, int(otherID))
@@ -233,18 +277,26 @@ func (e *execution) handleCall(id int, owner *process) error {
 		return err
 	}
 	wasTouched := e.isTouched
-	c.recordAccesses()
-	if e.warmed == nil && !wasTouched && id == e.rootID && (e.asksForFork || e.isTouched && e.canForkRoot()) {
+	if err := c.interpretCall(); err != nil {
+		return err
+	}
+	needsTemplate := e.request.AllowsFork && e.warmed == nil && !e.isForkUnsafe
+	if needsTemplate && !wasTouched && id == e.rootID && (e.asksForFork || e.isTouched && e.canForkRoot()) {
 		output, err := io.ReadAll(io.NewSectionReader(e.log, 0, maxTemplateOutputLength))
 		if err != nil {
 			return err
 		}
-		e.warmed, e.root = &template{pid: id, registers: c.registers, output: output}, &process{}
+		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths}
+		e.root, e.createdPaths = &process{}, pathSet{}
 		return e.forkRoot()
 	}
 	if c.usesPosition {
 		// No other task that shares the file position starts a read before this one has returned.
-		return e.completeCall(id, c.editResult)
+		return e.completeCall(id, c.finishCall)
+	}
+	if c.handleReturn != nil {
+		e.unfinishedCalls[id] = c
+		return resumeTask(unix.PTRACE_SYSCALL, id, 0)
 	}
 	return continueTask(id, 0)
 }

@@ -120,7 +120,7 @@ func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []by
 	}
 	if r.checker == nil {
 		defer func(start time.Time) { r.Timing.Start = time.Since(start) }(time.Now())
-		if r.checker, err = checker.StartObserved(ctx, r.environment, r.graph.Trace.Checker, r.environment.GetScratchDirectory()); err != nil {
+		if r.checker, err = checker.StartForking(ctx, r.environment, r.graph.Trace.Checker, r.environment.GetScratchDirectory()); err != nil {
 			return result, err
 		}
 	}

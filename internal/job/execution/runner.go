@@ -160,5 +160,5 @@ func (e *Environment) Close() error {
 		release()
 	}
 	e.blobPaths, e.releases = nil, nil
-	return removeTree(e.scratchDirectory)
+	return sandbox.RemoveTree(e.scratchDirectory)
 }

@@ -3,12 +3,13 @@ package execution
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 const (
@@ -62,7 +63,7 @@ func CreateScratchRoot(parent string) (*ScratchRoot, error) {
 }
 
 // Close removes the scratch root.
-func (r *ScratchRoot) Close() error { return errors.Join(removeTree(r.Path), r.lock.Close()) }
+func (r *ScratchRoot) Close() error { return errors.Join(sandbox.RemoveTree(r.Path), r.lock.Close()) }
 
 // checkFileSystem requires what images and checkers need.
 func checkFileSystem(directory string) error {
@@ -104,24 +105,4 @@ func removeAbandonedRoots(parent string) {
 			_ = (&ScratchRoot{Path: path, lock: lock}).Close()
 		}
 	}
-}
-
-// removeTree is os.RemoveAll for a tree in which submitted code may have removed permissions.
-func removeTree(path string) error {
-	if os.RemoveAll(path) == nil {
-		return nil
-	}
-	parent, err := os.OpenRoot(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	// RemoveAll reports whatever this walk fails to correct.
-	_ = fs.WalkDir(parent.FS(), filepath.Base(path), func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			_ = parent.Chmod(name, 0o700)
-		}
-		return nil
-	})
-	return os.RemoveAll(path)
 }

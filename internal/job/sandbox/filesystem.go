@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,6 +22,9 @@ var systemPaths = []string{
 
 var devicePaths = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
 
+// temporaryDirectories are private and writable. POSIX semaphores, and so Python's multiprocessing, need /dev/shm.
+var temporaryDirectories = []string{"/dev/shm", "/tmp"}
+
 var deviceLinks = map[string]string{
 	"/dev/fd": "/proc/self/fd", "/dev/stdin": "/proc/self/fd/0", "/dev/stdout": "/proc/self/fd/1", "/dev/stderr": "/proc/self/fd/2",
 }
@@ -34,7 +38,9 @@ const (
 
 // bindMount is a path that the sandbox shows, with an O_PATH descriptor of it.
 type bindMount struct {
-	path        string
+	path string
+	// source is the path outside the sandbox, if it differs.
+	source      string
 	descriptor  int
 	isDirectory bool
 	flags       uintptr
@@ -98,23 +104,53 @@ func openMounts(rules policy) ([]bindMount, error) {
 	readablePaths = append(readablePaths, rules.ReadablePaths...)
 	slices.Sort(readablePaths)
 	for _, path := range readablePaths {
-		if !slices.ContainsFunc(mounts, func(mount bindMount) bool { return isWithin(path, mount.path) }) {
+		if !slices.ContainsFunc(mounts, func(mount bindMount) bool { return IsWithin(path, mount.path) }) {
 			mounts = append(mounts, bindMount{path: filepath.Clean(path), flags: readOnlyFlags})
 		}
 	}
+	for _, directory := range temporaryDirectories {
+		added, err := createTemporaryMounts(directory, rules.ScratchDirectory, mounts)
+		if err != nil {
+			return nil, err
+		}
+		mounts = append(mounts, added...)
+	}
 	for index := range mounts {
 		mount := &mounts[index]
-		info, err := os.Stat(mount.path)
+		source := cmp.Or(mount.source, mount.path)
+		info, err := os.Stat(source)
 		if err != nil {
 			return nil, err
 		}
 		mount.isDirectory = info.IsDir()
-		if mount.descriptor, err = unix.Open(mount.path, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
+		if mount.descriptor, err = unix.Open(source, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
 			return nil, fmt.Errorf("open %s: %w", mount.path, err)
 		}
 	}
 	slices.SortFunc(mounts, func(a, b bindMount) int { return strings.Compare(a.path, b.path) })
 	return mounts, nil
+}
+
+// createTemporaryMounts returns a writable mount of a new directory at directory, unless one of others shows the real one.
+// The parents of the mount points of others below it are read-only mounts.
+func createTemporaryMounts(directory, scratchDirectory string, others []bindMount) ([]bindMount, error) {
+	isMounted := func(mounts []bindMount, path string) bool {
+		return slices.ContainsFunc(mounts, func(mount bindMount) bool { return IsWithin(path, mount.path) })
+	}
+	if isMounted(others, directory) {
+		return nil, nil
+	}
+	source, err := os.MkdirTemp(scratchDirectory, ".temporary")
+	mounts := []bindMount{{path: directory, source: source, flags: writableFlags}}
+	for _, other := range others {
+		relativePath, isBelow := strings.CutPrefix(other.path, directory+"/")
+		name, _, _ := strings.Cut(relativePath, "/")
+		parent := bindMount{path: filepath.Join(directory, name), source: filepath.Join(source, name), flags: readOnlyFlags}
+		if err == nil && isBelow && !isMounted(others, parent.path) && !isMounted(mounts[1:], parent.path) {
+			mounts, err = append(mounts, parent), os.Mkdir(parent.source, 0o755)
+		}
+	}
+	return mounts, err
 }
 
 // restrictMounts gives each mount of the namespace the flags of the element of mounts at its path, or else
@@ -144,12 +180,6 @@ func restrictMounts(mounts []bindMount) error {
 		}
 	}
 	return nil
-}
-
-// isWithin reports whether path is directory or below it.
-func isWithin(path, directory string) bool {
-	relativePath, err := filepath.Rel(directory, path)
-	return err == nil && filepath.IsLocal(relativePath)
 }
 
 func attachMount(root string, mount bindMount) error {

@@ -21,7 +21,7 @@ func NewLocalLimits(readablePaths []string) Limits {
 	workingDirectory, _ := os.Getwd()
 	for _, variable := range searchPathVariables {
 		directories := slices.DeleteFunc(filepath.SplitList(os.Getenv(variable)), func(directory string) bool {
-			return !filepath.IsAbs(directory) || !pathExists(directory) || isWithin(home, directory) || isWithin(workingDirectory, directory)
+			return !filepath.IsAbs(directory) || !pathExists(directory) || IsWithin(home, directory) || IsWithin(workingDirectory, directory)
 		})
 		for _, directory := range directories {
 			limits.ReadablePaths = append(limits.ReadablePaths, listInstallationPaths(filepath.Clean(directory))...)

@@ -38,6 +38,9 @@ func dropPrivileges(rules policy) error {
 		return nil
 	}
 	permittedAccess := map[string]uint64{rules.ScratchDirectory: writeAccess, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE}
+	for _, directory := range temporaryDirectories {
+		permittedAccess[directory] = writeAccess
+	}
 	if err := restrictWrites(permittedAccess); err != nil {
 		return fmt.Errorf("apply the Landlock rules: %w", err)
 	}

@@ -32,6 +32,8 @@ const (
 	initProgramName = "crashcut-sandbox"
 	// ownProgramPath names the running program inside a sandbox too.
 	ownProgramPath = "/proc/self/exe"
+	// confinedVariable is set in the environment of a sandbox.
+	confinedVariable = "CRASHCUT_SANDBOX"
 	// unprivilegedID is the user and group ID inside the sandbox.
 	unprivilegedID = 65534
 	// pipeCloseDelay bounds Wait when a process outside the command still holds its pipes.
@@ -60,7 +62,8 @@ type policy struct {
 
 // NewCommand prepares the program at path to run in a sandbox. It can read itself, readablePaths and
 // the system directories, and write only below scratchDirectory, which is its working directory. All
-// of these keep their absolute paths. A program that is killed by a signal exits with 128 plus its number.
+// of these keep their absolute paths; /tmp and /dev/shm are further names of directories below scratchDirectory.
+// A program that is killed by a signal exits with 128 plus its number.
 func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, readablePaths []string, path string, arguments ...string) *exec.Cmd {
 	command := NewUnconfinedCommand(ctx, scratchDirectory, path, arguments...)
 	if command.Err != nil {
@@ -74,7 +77,7 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 	command.Args = append([]string{initProgramName, string(encodedPolicy), command.Path}, arguments...)
 	command.Path, command.Err = ownProgramPath, err
 	command.Env = []string{
-		"PATH=" + searchPath, "LANG=C.UTF-8", "HOME=" + scratchDirectory, "TMPDIR=" + scratchDirectory,
+		"PATH=" + searchPath, "LANG=C.UTF-8", confinedVariable + "=1", "HOME=" + scratchDirectory, "TMPDIR=" + scratchDirectory,
 		// A Go program keeps to the one core of its slot, and collects garbage before the limit.
 		"GOMAXPROCS=1", "GOMEMLIMIT=" + strconv.FormatInt(limits.MemoryBytes/4*3, 10),
 	}
@@ -90,6 +93,9 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 	}
 	return command
 }
+
+// IsConfined reports whether this process runs in a sandbox, where all writable directories are private.
+func IsConfined() bool { return os.Getenv(confinedVariable) != "" }
 
 // Launcher prepares commands that share one scratch directory.
 type Launcher struct {
@@ -113,7 +119,7 @@ func (l Launcher) HidesPath(absolutePath string) bool {
 		return false
 	}
 	visiblePaths := slices.Concat(systemPaths, l.Limits.ReadablePaths, l.ReadablePaths, []string{l.ScratchDirectory, "/dev", "/proc"})
-	return !slices.ContainsFunc(visiblePaths, func(path string) bool { return isWithin(absolutePath, path) || isWithin(path, absolutePath) })
+	return !slices.ContainsFunc(visiblePaths, func(path string) bool { return IsWithin(absolutePath, path) || IsWithin(path, absolutePath) })
 }
 
 // NewUnconfinedCommand prepares a trusted program to run in scratchDirectory, with this process's

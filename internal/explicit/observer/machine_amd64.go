@@ -1,0 +1,131 @@
+package observer
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+// machineEvidence is what the system calls of one run show about the machine, as opposed to the image.
+type machineEvidence struct {
+	missingPaths map[string]MissingPath
+	// missingArguments are the missing paths that a process has tried to open, and has on its command line.
+	missingArguments []string
+	// missingSoftware is the first program, library, module or file that the checker has tried to use in vain.
+	missingSoftware string
+	// lastSearch is what the checker has searched in vain, unless it has found a file or used an input since. Libraries
+	// search for optional programs, so it counts only if the checker then fails.
+	lastSearch string
+	// executesInput is whether the checker has tried to execute a path of the image, which explains an exit status of 127.
+	executesInput bool
+	resourceError unix.Errno
+}
+
+// describeMachine sets the fields of result that concern the machine.
+func (m *machineEvidence) describeMachine(result *Run, createdPaths pathSet) {
+	for _, missingPath := range slices.Sorted(maps.Keys(m.missingPaths)) {
+		if createdPaths.containsPath(missingPath) {
+			continue
+		}
+		result.MissingPaths = append(result.MissingPaths, m.missingPaths[missingPath])
+		if slices.Contains(m.missingArguments, missingPath) {
+			m.addMissingSoftware(missingPath)
+		}
+	}
+	result.MissingSoftware, result.ResourceError = m.missingSoftware, uintptr(m.resourceError)
+	if result.Status != 0 {
+		result.MissingSoftware = cmp.Or(m.missingSoftware, m.lastSearch)
+	}
+}
+
+func (m *machineEvidence) addMissingSoftware(name string) {
+	m.missingSoftware = cmp.Or(m.missingSoftware, name)
+}
+
+// recordExit handles the end of a task of owner. Shells and the dynamic linker exit with 127 for what they cannot find.
+func (m *machineEvidence) recordExit(owner *process, status unix.WaitStatus) {
+	if owner == nil || !status.Exited() {
+		return
+	}
+	m.addMissingSoftware(owner.attemptedProgram)
+	if status.ExitStatus() == exitNotFound && !m.executesInput {
+		m.addMissingSoftware(owner.lastMissingName)
+	}
+}
+
+// recordLookup handles the resolution of a path.
+func (c *call) recordLookup(file resolution, use pathUse) {
+	filePath := cmp.Or(file.missingPath, file.absolutePath)
+	if file.target != nil || file.directory != nil || sandbox.IsWithin(filePath, c.imageDirectory) {
+		c.executesInput = c.executesInput || use&executes != 0
+		return
+	}
+	if use&executes != 0 && !c.isScratchPath(filePath) {
+		c.owner.attemptedProgram = path.Base(filePath)
+	}
+	switch {
+	case file.missingPath != "":
+		c.recordMissingPath(file, use)
+	case use&readsStatus != 0 && strings.HasSuffix(filePath, "-packages") && !c.isTouched:
+		c.lastSearch = "a Python module" // Python tests the time of each directory, and then searches its cached listing.
+	case filePath != "" && !c.isScratchPath(filePath) && !strings.HasPrefix(filePath, "/dev/"):
+		c.lastSearch = ""
+	}
+}
+
+func (c *call) recordMissingPath(file resolution, use pathUse) {
+	missingPath := file.missingPath
+	if use&modifies != 0 && file.absolutePath == "" { // A new file needs its directory.
+		missingPath = path.Dir(missingPath)
+	}
+	topName, _, _ := strings.Cut(missingPath[1:], "/")
+	if use&modifies != 0 && file.absolutePath != "" || c.isScratchPath(missingPath) || topName == "proc" || topName == "dev" {
+		return
+	}
+	directory, name := path.Dir(missingPath), path.Base(missingPath)
+	if use&opens == 0 && (strings.HasSuffix(directory, "bin") || slices.Contains(c.searchPath, directory)) {
+		c.owner.searchedProgram, c.owner.lastMissingName, c.lastSearch = name, name, name
+	} else if strings.Contains(name, ".so") && topName != "etc" {
+		c.owner.lastMissingName = name
+	}
+	commandLine, _ := os.ReadFile(c.getTaskDirectory() + "/cmdline") // The task may have been killed.
+	isArgument := bytes.Contains(commandLine, []byte("\x00"+file.requestedPath+"\x00"))
+	isNamed := isArgument || path.IsAbs(file.requestedPath) && bytes.Contains(c.script, []byte(file.requestedPath))
+	if use&opens != 0 && isArgument && topName != "sys" {
+		c.missingArguments = append(c.missingArguments, missingPath)
+	} else if use&opens != 0 && isNamed {
+		c.lastSearch = missingPath
+	}
+	known := c.missingPaths[missingPath]
+	c.missingPaths[missingPath] = MissingPath{missingPath, known.IsNamed || isNamed, known.IsOpened || use&(opens|executes|modifies) != 0}
+}
+
+// writeData handles write and writev. A shell that finds a command in no directory starts no process; it only writes to its
+// standard error, wherever that leads.
+func (c *call) writeData() {
+	if c.isAllocating = true; c.getArgument(0) == uint64(unix.Stderr) {
+		c.addMissingSoftware(c.precedingSearch)
+	}
+}
+
+func (c *call) markAllocating() { c.isAllocating = true }
+
+// recordAllocation handles the result of a call that needs space, a process or an open file.
+func (c *call) recordAllocation(registers *unix.PtraceRegs) error {
+	isFork := slices.Contains([]uint64{unix.SYS_FORK, unix.SYS_VFORK, unix.SYS_CLONE, unix.SYS_CLONE3}, c.registers.Orig_rax)
+	switch errno := unix.Errno(-registers.Rax); {
+	case errno == unix.ENOSPC || errno == unix.EDQUOT || errno == unix.ENFILE || errno == unix.ENOMEM || errno == unix.EAGAIN && isFork:
+		c.resourceError = errno
+	case errno == unix.EROFS && !strings.Contains(c.file.absolutePath, "/__pycache__"):
+		c.lastSearch = "write access to " + c.file.absolutePath
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package observer
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// The real times, block counts and directory sizes depend on the file system and on the images that it held before.
+
+const (
+	blocksPerPage = trace.PageSize / 512
+	// reversedTimesEnd is in the year 2001.
+	reversedTimesEnd = 1_000_000_000
+)
+
+// assignTimes gives each inode of the image, in the order of ordered, its own second.
+func assignTimes(imageDirectory string, ordered []*input, request Request) error {
+	end := time.Now().Unix() - 1
+	if request.ReversesTimes {
+		end = reversedTimesEnd
+		slices.Reverse(ordered)
+	}
+	for index, target := range ordered {
+		if target.time.Sec = end; target.path != request.NewestPath {
+			target.time.Sec -= int64(len(ordered) - index)
+		}
+		times := []unix.Timespec{target.time, target.time}
+		if err := unix.UtimesNanoAt(unix.AT_FDCWD, imageDirectory+target.path, times, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listTimedPaths returns Run.TimedPaths.
+func (i *inputs) listTimedPaths() []string {
+	paths := map[string]bool{}
+	for _, target := range i.byInode {
+		if target.isStatusRead {
+			paths[target.path] = true
+		}
+	}
+	for _, descendant := range slices.Collect(maps.Keys(paths)) {
+		for descendant != "/" {
+			descendant = path.Dir(descendant)
+			delete(paths, descendant)
+		}
+	}
+	return slices.Sorted(maps.Keys(paths))
+}
+
+// hasInexactBlocks returns Run.HasInexactBlocks.
+func (e *execution) hasInexactBlocks() bool {
+	for _, target := range e.byInode {
+		if !target.hasInexactBlocks {
+			continue
+		}
+		if target.readLength < target.size || e.isModified {
+			return true
+		}
+		e.scanPages(resolution{absolutePath: e.imageDirectory + target.path, target: target}, nil)
+		if target.dataPageCount != countPages(target.size) {
+			return true
+		}
+	}
+	return false
+}
+
+func countPages(size int64) int64 { return (size + trace.PageSize - 1) / trace.PageSize }
+
+// handleStatus returns the handler of a call that resolve interprets, and that fills the buffer in argument bufferIndex.
+func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
+	return func(c *call) {
+		if resolve(c); c.file.target == nil || c.file.target.isOutput {
+			return
+		}
+		c.file.target.isStatusRead = true
+		c.handleReturn = func(registers *unix.PtraceRegs) error {
+			switch address := c.getArgument(bufferIndex); {
+			case registers.Rax != 0:
+				return nil
+			case c.registers.Orig_rax == unix.SYS_STATX:
+				return editMemory(c, address, func(status *unix.Statx_t) {
+					size, blockCount := c.getAllocation(uint32(status.Mode), int64(status.Size))
+					status.Size, status.Blocks, status.Ctime, status.Btime = uint64(size), uint64(blockCount), status.Mtime, status.Mtime
+					if status.Mask&unix.STATX_MTIME == 0 { // The kernel omits the times that were not requested.
+						status.Btime.Sec = c.file.target.time.Sec
+					}
+				})
+			default:
+				return editMemory(c, address, func(status *unix.Stat_t) {
+					status.Size, status.Blocks = c.getAllocation(status.Mode, status.Size)
+					status.Ctim = status.Mtim
+				})
+			}
+		}
+	}
+}
+
+// editMemory applies edit to the value at address in the task of c.
+func editMemory[Value any](c *call, address uint64, edit func(*Value)) error {
+	value := new(Value)
+	data := unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+	if copy(data, c.readMemory(address, len(data))) < len(data) {
+		return nil
+	}
+	edit(value)
+	return c.writeMemory(address, data)
+}
+
+// getAllocation returns the size and the block count that the checker sees of c.file.
+func (c *call) getAllocation(mode uint32, realSize int64) (size, blockCount int64) {
+	target := c.file.target
+	switch {
+	case mode&unix.S_IFMT == unix.S_IFDIR:
+		return trace.PageSize, blocksPerPage
+	case mode&unix.S_IFMT != unix.S_IFREG || realSize == 0:
+		return realSize, 0
+	case c.request.Blocks == NoBlocks:
+		return realSize, 0
+	case c.request.Blocks == AllBlocks:
+		target.hasInexactBlocks = true
+		return realSize, countPages(realSize) * blocksPerPage
+	}
+	c.scanPages(c.file, nil)
+	c.addRead(target, 0, image.WholeLength)
+	holeCount := countPages(target.size) - target.dataPageCount
+	return realSize, max(countPages(realSize)-holeCount, 0) * blocksPerPage
+}
+
+// scanPages sets the dataPageCount of a regular file, once. It calls visitZeroPage, unless nil, for each allocated page of zeros.
+func (s *server) scanPages(file resolution, visitZeroPage func(offset int64)) {
+	target := file.target
+	if target.isScanned && visitZeroPage == nil {
+		return
+	}
+	descriptor, err := unix.Open(file.absolutePath, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil { // The checker has removed its own permission.
+		return
+	}
+	defer unix.Close(descriptor)
+	var zeroPage [trace.PageSize]byte
+	var dataPageCount int64
+	for offset, length := int64(0), 1; length > 0; {
+		if offset, err = unix.Seek(descriptor, offset, unix.SEEK_DATA); err != nil {
+			break
+		}
+		offset -= offset % trace.PageSize
+		length, _ = unix.Pread(descriptor, s.scanBuffer[:], offset)
+		for page := range slices.Chunk(s.scanBuffer[:max(length, 0)], trace.PageSize) {
+			if !bytes.Equal(page, zeroPage[:len(page)]) {
+				dataPageCount++
+			} else if visitZeroPage != nil {
+				visitZeroPage(offset)
+			}
+			offset += trace.PageSize
+		}
+	}
+	if !target.isScanned {
+		target.isScanned, target.dataPageCount = true, dataPageCount
+	}
+}
+
+// punchZeroPages makes the holes of a regular file a function of its content, before the checker seeks one.
+func (c *call) punchZeroPages(file resolution) {
+	if file.target.isPunched || file.target.isDirectory || file.target.isOutput {
+		return
+	}
+	file.target.isPunched = true
+	descriptor, err := unix.Open(file.absolutePath, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(descriptor)
+	var status unix.Stat_t
+	err = unix.Fstat(descriptor, &status)
+	c.scanPages(file, func(offset int64) {
+		err = errors.Join(err, unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, trace.PageSize))
+	})
+	if err == nil { // Otherwise the file system has no holes, and the file is unchanged.
+		_ = unix.UtimesNano(file.absolutePath, []unix.Timespec{status.Atim, status.Mtim})
+	}
+}

@@ -1,0 +1,95 @@
+package observer
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+// shortDirectoryPath is a link to the parent of the working directory. It keeps the paths of sockets in TMPDIR below 108 bytes.
+const shortDirectoryPath = "/tmp/.crashcut"
+
+// workspace is the environment that each run of a checker finds unchanged.
+type workspace struct {
+	// scratchDirectories hold the image, the working directory and the checker.
+	scratchDirectories []string
+	workDirectory      string
+	searchPath         []string
+	// script is the text of the checker, or nil for a compiled one.
+	script []byte
+}
+
+// enterWorkspace makes workDirectory the working directory, HOME and TMPDIR of this process and of the checker.
+func enterWorkspace(checkerPath, imageParent, workDirectory string) (w workspace, err error) {
+	scratchDirectory, scratchErr := filepath.EvalSymlinks("/proc/self/cwd")
+	if w.workDirectory, err = filepath.EvalSymlinks(workDirectory); err != nil || scratchErr != nil {
+		return w, errors.Join(err, scratchErr)
+	}
+	w.scratchDirectories, w.searchPath = []string{scratchDirectory, imageParent}, filepath.SplitList(os.Getenv("PATH"))
+	for _, scriptPath := range []string{checkerPath, checkerPath + SourceSuffix} {
+		if content, err := os.ReadFile(scriptPath); err == nil && bytes.HasPrefix(content, []byte("#!")) {
+			w.script = content
+		}
+	}
+	temporaryDirectory := workDirectory
+	if sandbox.IsConfined() {
+		temporaryDirectory = filepath.Join(shortDirectoryPath, filepath.Base(workDirectory))
+		err = os.Symlink(filepath.Dir(workDirectory), shortDirectoryPath)
+	} else if os.Getenv("PYTHONUSERBASE") == "" { // Python finds the user's packages through HOME.
+		err = os.Setenv("PYTHONUSERBASE", filepath.Join(os.Getenv("HOME"), ".local"))
+	}
+	return w, errors.Join(err, os.Chdir(workDirectory),
+		os.Setenv("PWD", workDirectory), os.Setenv("HOME", workDirectory), os.Setenv("TMPDIR", temporaryDirectory))
+}
+
+// isScratchPath reports whether absolutePath is in a scratch directory, or at or below a path that this run has created.
+func (e *execution) isScratchPath(absolutePath string) bool {
+	containsPath := func(directory string) bool { return sandbox.IsWithin(absolutePath, directory) }
+	return slices.ContainsFunc(e.scratchDirectories, containsPath) || e.createdPaths.containsPath(absolutePath)
+}
+
+// pathSet holds the roots of directory trees.
+type pathSet map[string]bool
+
+func (s pathSet) containsPath(absolutePath string) bool {
+	for ; len(s) > 0 && len(absolutePath) > 1; absolutePath = filepath.Dir(absolutePath) {
+		if s[absolutePath] {
+			return true
+		}
+	}
+	return false
+}
+
+// recordChange handles a call that creates or modifies a file outside the image.
+func (c *call) recordChange(file resolution, use pathUse) {
+	switch {
+	case c.createdPaths.containsPath(file.absolutePath) || sandbox.IsWithin(file.absolutePath, c.imageDirectory):
+	case file.missingPath == "":
+		// Later forks would see the change to a file of the template.
+		c.mustRepeat = c.mustRepeat || use&removes == 0 && c.warmed != nil && c.warmed.createdPaths.containsPath(file.absolutePath)
+	case sandbox.IsConfined() || c.isScratchPath(file.absolutePath): // Without a sandbox, other files are the user's.
+		c.createdPaths[file.absolutePath] = true
+	}
+}
+
+// removeCreatedFiles restores the workspace after a run.
+func (e *execution) removeCreatedFiles() error {
+	err := os.Chmod(e.workDirectory, 0o700)
+	if e.isOpaque && (e.warmed == nil || len(e.warmed.createdPaths) == 0) { // Some calls were not interpreted.
+		entries, listErr := os.ReadDir(e.workDirectory)
+		for _, entry := range entries {
+			e.createdPaths[filepath.Join(e.workDirectory, entry.Name())] = true
+		}
+		err = errors.Join(err, listErr)
+	}
+	for createdPath := range e.createdPaths {
+		if _, statusErr := os.Lstat(createdPath); statusErr == nil {
+			err = errors.Join(err, sandbox.RemoveTree(createdPath))
+		}
+	}
+	return err
+}
