@@ -14,8 +14,8 @@ the SQLite WAL example passed. A shortage that begins and ends between two polls
 The scheduler prefers the worker that has a job's trace, so every retry went to the worker that had just failed. A job now avoids
 such a worker. A worker is suspended only after the unit has succeeded elsewhere; otherwise one misspelled checker would suspend all.
 
-`[ "$(tool)" = ok ]` hides the status 127, so the checker's output is also matched against the messages of shells, the dynamic linker
-and Python. A checker that discards both is not detected. Requiring the uncrashed image to pass would detect it, but would reject
+`[ "$(tool)" = ok ]` hides the status 127. The checker's output was first matched against the messages of shells, the dynamic linker
+and Python; [its system calls](checker-observations.md) have replaced that. Requiring the uncrashed image to pass would reject
 checkers that rightly fail every state.
 
 ## Reuse

@@ -20,9 +20,9 @@ const (
 	ProgramPath = "/proc/self/exe"
 	// ForkPointPath is looked up by a checker that asks to be forked at that point, despite its threads and open files.
 	ForkPointPath = "/crashcut/fork"
-	// MissingModulePrefix, followed by a name, is looked up by an interpreter that ends because it cannot import that module.
+	// MissingModulePrefix precedes the name of a module in the path that an interpreter looks up when it ends for lack of it.
 	MissingModulePrefix = "/crashcut/missing-module/"
-	// SourceSuffix, after the path of a checker that is only a wrapper, names the user's script.
+	// SourceSuffix turns the path of a checker that is only a wrapper into that of the user's script.
 	SourceSuffix = "-source"
 
 	observerArgument = "crashcut-observe"
