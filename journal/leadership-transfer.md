@@ -20,3 +20,6 @@ not only heartbeats, so a slow leader looks equal to its followers. A submission
 | the same with two | 2.9 s |
 
 Three checks were near the goal of 5 s, so two are used. `TestSimulationWithLeadershipTransfers` adds random transfers to the other simulated faults.
+
+Raft drops proposals until the successor has the whole log, and the choice ignored its lag. A successor must now hold what the leader had
+applied at the previous check, half a second earlier.

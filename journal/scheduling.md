@@ -73,3 +73,39 @@ halve the leader's HTTP work, but would make each grant wait for a commit.
 With six long explicit jobs on two workers, a small job under another batch name took 0.3 s, but under the same name it had not
 finished after 40 s: it was last in the batch's order of cost. Each submission now has its own share within the batch, and the job
 took 0.2 s (one run each, on a loaded machine). Within one submission, the cheapest jobs get a quarter of the slots after 2 s. That part was not timed.
+
+## Units that hang
+
+Twelve jobs of a build whose recovery spins took all four slots of a small cluster. A free slot goes to the developer who holds the
+fewest, but none became free before the unit timeout, so another developer's 1 s job waited 3 minutes.
+
+| option | result |
+| --- | --- |
+| a shorter unit timeout | not built: it fails correct jobs on slow machines |
+| run the waiting unit beside the hanging one | not built: it loses no work, but breaks `--slots` and the memory limits, and a second hanging build fills those slots too |
+| stop a unit that has run for 2 s, once another share has been below its equal part for 0.5 s | chosen |
+
+The youngest such unit is stopped, so a developer's oldest ones finish or time out. A preemption is no failure. Two more rules were needed:
+
+- A job is a chain of about ten units, and a worker asks for the next unit before its result is committed. The slot would return to
+  a hanging unit after each link. For 40 s after a preemption, that worker's slot is therefore free only after the commit.
+- With fewer slots than developers, a developer can lose their only slot. They then lose ties, and take nobody's only slot, for 5 s, which
+  doubles up to 40 s. Otherwise developers with long units would stop each other for ever.
+
+On a loaded machine with two workers of two slots, six jobs of about 1.9 s took 1.9 to 3.0 s beside twelve spinning jobs. Beside twelve
+jobs that write a log without end to a shared scratch directory of 512 MiB, they took 1.9 to 4.7 s.
+
+## Scratch space
+
+A unit that filled the scratch directory and then hung kept every worker on that file system suspended until its timeout. A running unit
+now polls the free space. On a full file system it is stopped after a period that shrinks with the size of its own files, from 1 s. So the
+largest consumer goes first, with no communication between workers.
+
+Three workers with 48 MiB free could use up a unit's three attempts. The cause cannot be told from the error: a target that meets `ENOSPC`
+removes its image before any poll. So workers report their free space, and every unit's last attempt waits for a worker with the most.
+
+## Elections
+
+A new leader held the older units for 2 s and granted newer ones at once, and it restarted the round robin in order of submission. With
+an election every 10 s, the fourth developer on two slots got nothing in 300 s. The leader now holds all units, for 0.5 s, which exceeds the
+workers' retry delay; a late announcement costs one repeated unit. It orders the shares by the log index of their last progress.
