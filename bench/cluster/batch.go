@@ -1,11 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,100 +14,92 @@ import (
 
 	"lakemoor.example/crashcut/bench/night"
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// traceFile is a recorded trace in memory.
-type traceFile struct {
-	path    string
-	content []byte
-	header  trace.Header
-	// workload is nil if the trace's directory has no manifest.
+// inputFile is a trace or a script.
+type inputFile struct {
+	input.Source
+	// callCount is 0 for a script.
+	callCount int
+	// workload is nil if the file's directory has no manifest.
 	workload *night.Workload
 }
 
-// readTraces reads trace files and the trace files of directories.
-func readTraces(paths []string) (traces []traceFile, err error) {
-	for _, path := range paths {
-		directory, names := filepath.Dir(path), []string{filepath.Base(path)}
-		if !strings.HasSuffix(path, ".trace") {
-			directory = path
-			if names, _ = fs.Glob(os.DirFS(path), "*.trace"); len(names) == 0 {
-				return nil, fmt.Errorf("%s: no .trace files", path)
+// listInputs returns the files that paths name, as "crashcut submit" does.
+func listInputs(paths []string) (files []inputFile, err error) {
+	sources, failures := input.ListSources(paths, 0, 1)
+	manifests := map[string]night.Manifest{}
+	for _, source := range sources {
+		directory := filepath.Dir(source.Path)
+		if _, isRead := manifests[directory]; !isRead {
+			if manifests[directory], err = night.ReadManifest(filepath.Join(directory, night.ManifestName)); !errors.Is(err, fs.ErrNotExist) {
+				failures = append(failures, err)
 			}
 		}
-		manifest, err := night.ReadManifest(filepath.Join(directory, night.ManifestName))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+		file, workloads := inputFile{Source: source}, manifests[directory].Workloads
+		if index := slices.IndexFunc(workloads, func(w night.Workload) bool { return w.Name == source.Name }); index >= 0 {
+			file.workload = &workloads[index]
 		}
-		for _, name := range names {
-			file := traceFile{path: filepath.Join(directory, name)}
-			if file.content, err = os.ReadFile(file.path); err != nil {
-				return nil, err
-			}
-			if file.header, err = trace.DecodeHeader(file.content); err != nil {
-				return nil, fmt.Errorf("%s: %w", file.path, err)
-			}
-			if index := slices.IndexFunc(manifest.Workloads, func(w night.Workload) bool { return w.Name+".trace" == name }); index >= 0 {
-				file.workload = &manifest.Workloads[index]
-			}
-			traces = append(traces, file)
+		if !source.IsWorkload() {
+			header, err := trace.ReadHeader(source.Path)
+			file.callCount, failures = header.CallCount, append(failures, err)
 		}
+		files = append(files, file)
 	}
-	return traces, nil
+	return files, errors.Join(failures...)
 }
 
-// build is the target with a trailer, which changes its hash and not its behavior.
+// build is a copy of a target with a random trailer, so that no job reuses the result of an earlier batch.
 type build struct {
-	content []byte
-	hash    digest.Hash
+	path string
+	hash digest.Hash
 }
 
-func createBuilds(target []byte, count int) []build {
-	builds := make([]build, count)
-	for index := range builds {
-		content := slices.Concat(target, []byte(rand.Text()))
-		builds[index] = build{content, digest.HashBytes(content)}
+func copyBuild(sourcePath, directory string) (build, error) {
+	content, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return build{}, err
 	}
-	return builds
+	content = append(content, rand.Text()...)
+	copied := build{filepath.Join(directory, "stripefs"), digest.HashBytes(content)}
+	return copied, os.WriteFile(copied.path, content, 0o755)
 }
 
-// plannedJob is one trace, bound to one build.
+// plannedJob is one copy of an input.
 type plannedJob struct {
-	source     *traceFile
-	build      build
-	content    []byte
-	submission api.Submission
+	source    *inputFile
+	copyIndex int
 }
 
-func planJob(source *traceFile, name string, target build, jobOptions job.Options) (plannedJob, error) {
-	content, err := trace.ReplaceTarget(source.content, target.hash.String())
-	spec := job.Spec{Trace: digest.HashBytes(content), Target: target.hash, Options: jobOptions}
-	return plannedJob{source, target, content, api.Submission{Name: name, Spec: spec, Cost: int64(source.header.EventCount)}}, err
-}
-
-// planBatch deals copyCount copies of the traces to developerCount developers, each of whom has one
-// of the builds. The copies of a trace get different builds. As in "crashcut submit", the largest file is first.
-func planBatch(traces []traceFile, builds []build, developerCount, copyCount int, jobOptions job.Options) ([][]plannedJob, error) {
-	if copyCount < 1 || copyCount > len(builds) || developerCount%len(builds) != 0 {
-		return nil, fmt.Errorf("%d builds must divide %d developers, and be at least as many as the %d copies", len(builds),
-			developerCount, copyCount)
+// writeInput copies the input to directory, as if target had recorded it, and returns the job's name. The name of a script
+// is part of its findings, so it stays.
+func (p plannedJob) writeInput(directory string, target build) (name string, err error) {
+	content, err := os.ReadFile(p.source.Path)
+	if name = p.source.Name; err == nil && !p.source.IsWorkload() {
+		name = strings.TrimSuffix(fmt.Sprintf("%s#%d", name, p.copyIndex), "#0")
+		content, err = trace.ReplaceTarget(content, target.hash.String())
 	}
-	jobs := make([][]plannedJob, developerCount)
-	for index := range traces {
-		for copyIndex := range copyCount {
-			developer := (index*copyCount + copyIndex) % developerCount
-			planned, err := planJob(&traces[index], fmt.Sprintf("%s#%d", traces[index].path, copyIndex), builds[developer%len(builds)], jobOptions)
-			if err != nil {
-				return nil, err
-			}
-			jobs[developer] = append(jobs[developer], planned)
+	return name, errors.Join(err, os.WriteFile(filepath.Join(directory, name+filepath.Ext(p.source.Path)), content, 0o644))
+}
+
+// planBatch assigns copyCount copies of each file to different developers. The share of the developer with index k is
+// about proportional to 1/(k+1), so that a few submit most of the jobs.
+func planBatch(files []inputFile, developerCount, copyCount int) ([][]plannedJob, error) {
+	if copyCount < 1 || copyCount > developerCount {
+		return nil, fmt.Errorf("--copies is %d, expected 1 to %d", copyCount, developerCount)
+	}
+	jobs, random := make([][]plannedJob, developerCount), mathrand.New(mathrand.NewPCG(1, 1))
+	for index := range files {
+		owner := index
+		if index >= developerCount {
+			owner = int(math.Pow(float64(developerCount+1), random.Float64())) - 1
 		}
-	}
-	for _, planned := range jobs {
-		slices.SortStableFunc(planned, func(a, b plannedJob) int { return cmp.Compare(len(b.content), len(a.content)) })
+		for copyIndex := range copyCount {
+			developer := (owner + copyIndex) % developerCount
+			jobs[developer] = append(jobs[developer], plannedJob{&files[index], copyIndex})
+		}
 	}
 	return slices.DeleteFunc(jobs, func(planned []plannedJob) bool { return len(planned) == 0 }), nil
 }

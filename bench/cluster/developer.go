@@ -1,86 +1,96 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
-	"lakemoor.example/crashcut/internal/cluster/submit"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// developer is one user of the cluster.
+// developer is one user of the cluster, with a credential and a build in directory.
 type developer struct {
-	*submit.Connection
-	submitter *submit.Submitter
+	directory string
+	target    build
 }
 
-func newDeveloper(ctx context.Context, authority *credentials.Authority, name string) (*developer, error) {
-	credential, err := authority.Issue(credentials.Developer, name)
+func (b *benchmark) createDeveloper(buildIndex int) (d developer, err error) {
+	name := "bench-" + rand.Text()[:8]
+	d.directory = filepath.Join(b.scratchDirectory, name)
+	credential, err := b.authority.Issue(credentials.Developer, name)
+	if err := errors.Join(err, os.Mkdir(d.directory, 0o700)); err != nil {
+		return d, err
+	}
+	d.target, err = copyBuild(b.buildPaths[buildIndex%len(b.buildPaths)], d.directory)
+	return d, errors.Join(err, credential.WriteFile(d.getConfigPath()))
+}
+
+func (d developer) getConfigPath() string { return filepath.Join(d.directory, "client.json") }
+
+// submission is one "crashcut submit" process whose inputs have been written.
+type submission struct {
+	arguments []string
+	// sources maps a job's name to its input.
+	sources map[string]*inputFile
+	// cpuSeconds is set by runJobs.
+	cpuSeconds float64
+}
+
+func (b *benchmark) prepareSubmission(d developer, jobs []plannedJob, flags []string) (*submission, error) {
+	directory, err := os.MkdirTemp(d.directory, "")
 	if err != nil {
 		return nil, err
 	}
-	connection := submit.NewConnection(credential)
-	connection.DisableDeltaUploads()
-	return &developer{connection, connection.NewSubmitter(ctx, "")}, nil
-}
-
-// submitJob waits as long as a refusal asks, and returns the job's ID.
-func (d *developer) submitJob(ctx context.Context, planned plannedJob) (string, error) {
-	trace, target := submit.Blob{Content: planned.content}, submit.Blob{Content: planned.build.content}
-	for {
-		results, err := d.submitter.SubmitJobs(ctx, trace, target, planned.submission)
-		switch {
-		case err != nil:
-			return "", fmt.Errorf("%s: %w", planned.submission.Name, err)
-		case results[0].Error == nil:
-			return results[0].JobID, nil
-		case results[0].Error.Code != api.Refused:
-			return "", results[0].Error
+	s := &submission{sources: map[string]*inputFile{}}
+	s.arguments = []string{b.crashcutPath, "submit", "--json", "--quiet", "--config", d.getConfigPath(), "--target", d.target.path, directory}
+	s.arguments = slices.Concat(s.arguments, b.submitFlags, flags)
+	for _, planned := range jobs {
+		name, err := planned.writeInput(directory, d.target)
+		if err != nil {
+			return nil, err
 		}
-		time.Sleep(results[0].Error.RetryAfter)
+		s.sources[name] = planned.source
 	}
+	return s, nil
 }
 
-// finishedJob is a final report with the times at which the client saw each step.
+// finishedJob is a final report with the times at which its command started and printed it.
 type finishedJob struct {
-	source                             *traceFile
-	job                                api.Job
-	startedAt, submittedAt, finishedAt time.Time
+	source                *inputFile
+	report                report.Report
+	startedAt, finishedAt time.Time
+	// submittedAt is from the leader's clock.
+	submittedAt time.Time
 }
 
-// runJobs submits the jobs and waits for their reports.
-func (d *developer) runJobs(ctx context.Context, jobs []plannedJob) ([]finishedJob, error) {
-	finished, jobIDs := make([]finishedJob, len(jobs)), make([]string, len(jobs))
-	group, submitting := errgroup.WithContext(ctx)
-	group.SetLimit(submit.WindowSize)
-	for index, planned := range jobs {
-		group.Go(func() (err error) {
-			startedAt := time.Now()
-			jobIDs[index], err = d.submitJob(submitting, planned)
-			finished[index] = finishedJob{source: planned.source, startedAt: startedAt, submittedAt: time.Now()}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+// runJobs runs the command, and requires a report for each input.
+func (s *submission) runJobs(ctx context.Context) (finished []finishedJob, err error) {
+	var stderr bytes.Buffer
+	command, startedAt := exec.CommandContext(ctx, s.arguments[0], s.arguments[1:]...), time.Now()
+	command.Stderr = &stderr
+	stdout, err := command.StdoutPipe()
+	if err := errors.Join(err, command.Start()); err != nil {
 		return nil, err
 	}
-	indexes := map[string]int{}
-	for index, id := range jobIDs {
-		indexes[id] = index
+	for decoder := json.NewDecoder(stdout); err == nil; {
+		var printed report.Report
+		if err = decoder.Decode(&printed); err == nil {
+			finished = append(finished, finishedJob{source: s.sources[printed.Name], report: printed, startedAt: startedAt, finishedAt: time.Now()})
+		}
 	}
-	err := d.WaitForJobs(ctx, jobIDs, func(current api.Job) {
-		entry := &finished[indexes[current.Report.JobID]]
-		entry.job, entry.finishedAt = current, time.Now()
-	})
-	if ctx.Err() != nil {
-		// The jobs of an interrupted run would distort the next one.
-		_, cancelError := d.Cancel(context.WithoutCancel(ctx), api.JobSelection{JobIDs: jobIDs})
-		err = errors.Join(err, cancelError)
+	_ = command.Wait() // Findings give an exit status other than 0.
+	s.cpuSeconds = (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()
+	if len(finished) != len(s.sources) {
+		return nil, fmt.Errorf("submit printed %d of %d reports (%v): %.2000s", len(finished), len(s.sources), command.ProcessState, &stderr)
 	}
-	return finished, err
+	return finished, nil
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,25 +15,25 @@ import (
 	"lakemoor.example/crashcut/internal/job/analysis"
 )
 
-func measureNights(ctx context.Context, b *benchmark, traces []traceFile) error {
-	m, err := b.runBatch(ctx, traces, b.copyCount, b.getJobOptions(), nil)
+func measureNights(ctx context.Context, b *benchmark, traces []inputFile) error {
+	m, err := b.runBatch(ctx, traces, b.copyCount, nil, nil)
 	if err != nil {
 		return err
 	}
 	b.printMeasurement(m)
-	return verdictChecker{}.checkJobs(b, m.jobs, true)
+	return b.checkJobs(m.jobs, true)
 }
 
-func measureSkew(ctx context.Context, b *benchmark, traces []traceFile) (violations error) {
-	b.buildCount, b.developerCount = 1, 1
+func measureSkew(ctx context.Context, b *benchmark, traces []inputFile) (violations error) {
+	b.developerCount = 1
 	for index := range traces {
-		m, err := b.runBatch(ctx, traces[index:index+1], 1, b.getJobOptions(), nil)
+		m, err := b.runBatch(ctx, traces[index:index+1], 1, nil, nil)
 		if err != nil {
 			return err
 		}
 		b.printMeasurement(m)
-		violations = errors.Join(violations, verdictChecker{}.checkJobs(b, m.jobs, false))
-		b.printLine("skew: %s took %.2f times its work divided by %d cores", traces[index].path,
+		violations = errors.Join(violations, b.checkJobs(m.jobs, false))
+		b.printLine("skew: %s took %.2f times its work divided by %d cores", traces[index].Path,
 			m.wallSeconds*float64(m.slotCount)/m.sumStatistics().CPUSeconds, m.slotCount)
 	}
 	return violations
@@ -42,18 +41,16 @@ func measureSkew(ctx context.Context, b *benchmark, traces []traceFile) (violati
 
 // measureDuplicates takes the number of distinct images from the shards of the shared table. That number
 // is exact only if no shard dies or evicts during the run.
-func measureDuplicates(ctx context.Context, b *benchmark, traces []traceFile) (violations error) {
-	jobOptions, checker := b.getJobOptions(), verdictChecker{}
-	jobOptions.Engine = analysis.ExplicitEngine
+func measureDuplicates(ctx context.Context, b *benchmark, traces []inputFile) (violations error) {
 	var distinctCount float64
 	for _, setting := range []string{"on", "off"} {
-		jobOptions.DisableSharedTable = setting == "off"
-		m, err := b.runBatch(ctx, traces, b.copyCount, jobOptions, nil)
+		flags := []string{"--engine=" + analysis.ExplicitEngine, fmt.Sprint("--disable-shared-table=", setting == "off")}
+		m, err := b.runBatch(ctx, traces, b.copyCount, flags, nil)
 		if err != nil {
 			return err
 		}
 		b.printMeasurement(m)
-		violations = errors.Join(violations, checker.checkJobs(b, m.jobs, false))
+		violations = errors.Join(violations, b.checkJobs(m.jobs, false))
 		const keys = "crashcut_table_keys_total/"
 		distinctCount = cmp.Or(distinctCount, m.getWorkerIncrease("crashcut_table_inserted_keys_total"))
 		replayCount := float64(m.sumStatistics().ReplayCount)
@@ -72,7 +69,7 @@ func measureDuplicates(ctx context.Context, b *benchmark, traces []traceFile) (v
 }
 
 // measureEfficiency runs the same batch, with new builds, on each number of workers.
-func measureEfficiency(ctx context.Context, b *benchmark, traces []traceFile, workerCounts []int) (violations error) {
+func measureEfficiency(ctx context.Context, b *benchmark, traces []inputFile, workerCounts []int) (violations error) {
 	workers, err := b.listWorkers(ctx)
 	if err != nil {
 		return err
@@ -80,19 +77,18 @@ func measureEfficiency(ctx context.Context, b *benchmark, traces []traceFile, wo
 	if len(workerCounts) == 0 || slices.Min(workerCounts) < 1 || slices.Max(workerCounts) > len(workers) {
 		return fmt.Errorf("--workers is %v, expected numbers from 1 to %d", workerCounts, len(workers))
 	}
-	checker := verdictChecker{}
 	var firstThroughput, firstBusyThroughput float64
 	for _, workerCount := range workerCounts {
 		var m *measurement
 		err := b.setDraining(ctx, workers[workerCount:], true)
 		if err == nil {
-			m, err = b.runBatch(ctx, traces, b.copyCount, b.getJobOptions(), nil)
+			m, err = b.runBatch(ctx, traces, b.copyCount, nil, nil)
 		}
 		if err = errors.Join(err, b.setDraining(context.WithoutCancel(ctx), workers[workerCount:], false)); err != nil {
 			return err
 		}
 		b.printMeasurement(m)
-		violations = errors.Join(violations, checker.checkJobs(b, m.jobs, true))
+		violations = errors.Join(violations, b.checkJobs(m.jobs, true))
 		jobsPerSlot := float64(len(m.jobs)) / float64(m.slotCount)
 		throughput, busyThroughput := jobsPerSlot/m.wallSeconds, jobsPerSlot/m.getReportTime(99)
 		firstThroughput, firstBusyThroughput = cmp.Or(firstThroughput, throughput), cmp.Or(firstBusyThroughput, busyThroughput)
@@ -118,22 +114,21 @@ func (b *benchmark) setDraining(ctx context.Context, workers []api.Worker, isDra
 const (
 	minimumSmallCallCount, maximumSmallCallCount = 125, 175
 	smallJobDeveloperCount                       = 10
-	latencyGoal                                  = 5 * time.Second
+	latencyGoal                                  = 2 * time.Second
 )
 
-// measureLatency times each small job from the start of its upload, which for a developer's first job
+// measureLatency times each small job from the start of its command, which for a developer's first job
 // includes the build. Its figures cover the small jobs that began before 90% of the batch was reported.
-func measureLatency(ctx context.Context, b *benchmark, traces []traceFile, interval time.Duration) error {
-	smallTraces := slices.DeleteFunc(slices.Clone(traces), func(file traceFile) bool {
-		return file.header.CallCount < minimumSmallCallCount || file.header.CallCount > maximumSmallCallCount
+func measureLatency(ctx context.Context, b *benchmark, traces []inputFile, interval time.Duration) error {
+	smallTraces := slices.DeleteFunc(slices.Clone(traces), func(file inputFile) bool {
+		return file.callCount < minimumSmallCallCount || file.callCount > maximumSmallCallCount
 	})
 	if len(smallTraces) == 0 {
 		return fmt.Errorf("no trace has %d to %d calls", minimumSmallCallCount, maximumSmallCallCount)
 	}
-	builds := createBuilds(b.target, smallJobDeveloperCount)
 	var smallJobs []finishedJob
-	m, err := b.runBatch(ctx, traces, b.copyCount, b.getJobOptions(), func(running context.Context) (err error) {
-		smallJobs, err = b.runSmallJobs(ctx, running, smallTraces, builds, interval)
+	m, err := b.runBatch(ctx, traces, b.copyCount, nil, func(running context.Context) (err error) {
+		smallJobs, err = b.runSmallJobs(ctx, running, smallTraces, interval)
 		return err
 	})
 	if err != nil {
@@ -144,17 +139,17 @@ func measureLatency(ctx context.Context, b *benchmark, traces []traceFile, inter
 	busySeconds, timelyCount := m.getReportTime(90), 0
 	for _, finished := range smallJobs {
 		if latency := finished.finishedAt.Sub(finished.startedAt); finished.startedAt.Sub(m.startedAt).Seconds() <= busySeconds {
-			overheads = append(overheads, latency.Seconds()-finished.job.Report.Statistics.CPUSeconds)
+			overheads = append(overheads, latency.Seconds()-finished.report.Statistics.CPUSeconds)
 			if latencies = append(latencies, latency.Seconds()); latency <= latencyGoal {
 				timelyCount++
 			} else if len(latencies)-timelyCount <= 10 {
 				b.printLine(
 					"  slow small job %s: began after %.1f s, took %.1f s to submit and %.1f s in all, %.1f core-seconds",
-					finished.job.Report.Name,
+					finished.report.Name,
 					finished.startedAt.Sub(m.startedAt).Seconds(),
 					finished.submittedAt.Sub(finished.startedAt).Seconds(),
 					latency.Seconds(),
-					finished.job.Report.Statistics.CPUSeconds,
+					finished.report.Statistics.CPUSeconds,
 				)
 			}
 		}
@@ -175,31 +170,30 @@ func measureLatency(ctx context.Context, b *benchmark, traces []traceFile, inter
 	)
 	b.printLine("  beyond a job's own core-seconds: median %.2f s, 99th percentile %.2f s", getPercentile(overheads, 50),
 		getPercentile(overheads, 99))
-	return verdictChecker{}.checkJobs(b, slices.Concat(m.jobs, smallJobs), true)
+	return b.checkJobs(slices.Concat(m.jobs, smallJobs), true)
 }
 
 // runSmallJobs starts one job per interval, without waiting for earlier ones, until running ends or
 // every pair of a trace and a build has been used.
 func (b *benchmark) runSmallJobs(
-	ctx, running context.Context, traces []traceFile, builds []build, interval time.Duration,
+	ctx, running context.Context, traces []inputFile, interval time.Duration,
 ) (finished []finishedJob, err error) {
-	developers := make([]*developer, len(builds))
-	for index := range builds {
-		if developers[index], err = newDeveloper(ctx, b.authority, "bench-small-"+rand.Text()[:6]); err != nil {
+	developers := make([]developer, smallJobDeveloperCount)
+	for index := range developers {
+		if developers[index], err = b.createDeveloper(b.developerCount + index); err != nil {
 			return nil, err
 		}
-		defer developers[index].Close()
 	}
 	var mutex sync.Mutex
 	var group errgroup.Group
-	for index := 0; index < len(traces)*len(builds) && running.Err() == nil; index++ {
-		source, owner := &traces[index%len(traces)], (index%len(traces)+index/len(traces))%len(builds)
+	for index := 0; index < len(traces)*len(developers) && running.Err() == nil; index++ {
+		source, owner := &traces[index%len(traces)], (index%len(traces)+index/len(traces))%len(developers)
 		group.Go(func() error {
-			planned, err := planJob(source, fmt.Sprintf("%s#small%d", source.path, index), builds[owner], b.getJobOptions())
+			prepared, err := b.prepareSubmission(developers[owner], []plannedJob{{source: source}}, nil)
 			if err != nil {
 				return err
 			}
-			results, err := developers[owner].runJobs(ctx, []plannedJob{planned})
+			results, err := prepared.runJobs(ctx)
 			mutex.Lock()
 			defer mutex.Unlock()
 			finished = append(finished, results...)
@@ -208,5 +202,5 @@ func (b *benchmark) runSmallJobs(
 		time.Sleep(interval)
 	}
 	err = group.Wait()
-	return finished, err
+	return finished, errors.Join(err, b.setSubmissionTimes(ctx, finished))
 }

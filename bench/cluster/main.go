@@ -13,10 +13,10 @@ import (
 
 // options are the flags of all benchmarks.
 type options struct {
-	configPath, authorityPath, targetPath, faultCommand, engine string
-	developerCount, buildCount, copyCount                       int
-	stateBudget, tallyBudget                                    int64
-	isTimelinePrinted                                           bool
+	configPath, authorityPath, crashcutPath, buildDirectory, faultCommand string
+	developerCount, copyCount                                             int
+	submitFlags, referencePaths                                           []string
+	isTimelinePrinted                                                     bool
 }
 
 func main() {
@@ -33,34 +33,33 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "cluster",
 		Short: "Measure a running crashcut cluster",
-		Long: `Each DIR holds .trace files that --target recorded, and the manifest.json of their night if their
-verdicts are to be checked. Every run submits new builds, made by appending random bytes to --target,
-so no cache or earlier result helps it.`,
+		Long: `Each DIR holds traces or scripts, and the manifest.json of their night if their verdicts are to be checked.
+Each developer runs "crashcut submit" with one of the builds of bench/cluster/builds.sh. No run reuses the
+results of an earlier one, but the caches are cold only in the first run on a cluster.`,
 		SilenceUsage: true,
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&shared.configPath, "config", os.Getenv("CRASHCUT_CONFIG"), "the operator's client.json `FILE`")
 	flags.StringVar(&shared.authorityPath, "authority", "", "authority.json `FILE`, which issues the developers' credentials")
-	flags.StringVar(&shared.targetPath, "target", "", "the stripefs build `FILE`")
+	flags.StringVar(&shared.crashcutPath, "crashcut", "crashcut", "the client `PROGRAM`")
+	flags.StringVar(&shared.buildDirectory, "builds", "", "`DIR` with the developers' builds")
+	flags.StringSliceVar(&shared.referencePaths, "reference", nil, "`FILE` from 'check --json', whose states and findings each job must have")
 	flags.IntVar(&shared.developerCount, "developers", 40, "number of concurrent submitters, each with its own credential and connections")
-	flags.IntVar(&shared.buildCount, "builds", 40, "number of distinct builds")
 	flags.IntVar(&shared.copyCount, "copies", 1, "submit each trace this many times, with different builds")
-	flags.StringVar(&shared.engine, "engine", "", "the jobs' engine (default: that of crashcut)")
-	flags.Int64Var(&shared.stateBudget, "state-budget", 0, "the jobs' state budget (default: that of crashcut)")
-	flags.Int64Var(&shared.tallyBudget, "tally-budget", 0, "the jobs' tally budget (default: that of crashcut)")
+	flags.StringSliceVar(&shared.submitFlags, "submit-flag", nil, "a further `FLAG` of each submission, such as --engine=explicit")
 	flags.StringVar(&shared.faultCommand, "fault-command", "",
 		"shell `COMMAND` that kills the worker named $1 at the address $2; runs for 1% of the workers per minute")
 	flags.BoolVar(&shared.isTimelinePrinted, "timeline", false, "print the number of leases and the coordinators' load for each second")
 	cobra.CheckErr(root.MarkPersistentFlagRequired("authority"))
-	cobra.CheckErr(root.MarkPersistentFlagRequired("target"))
+	cobra.CheckErr(root.MarkPersistentFlagRequired("builds"))
 
-	addCommand := func(use, summary string, run func(context.Context, *benchmark, []traceFile) error) *cobra.Command {
+	addCommand := func(use, summary string, run func(context.Context, *benchmark, []inputFile) error) *cobra.Command {
 		command := &cobra.Command{
 			Use:   use,
 			Short: summary,
 			Args:  cobra.MinimumNArgs(1),
 			RunE: func(command *cobra.Command, paths []string) error {
-				traces, err := readTraces(paths)
+				traces, err := listInputs(paths)
 				if err != nil {
 					return err
 				}
@@ -68,6 +67,7 @@ so no cache or earlier result helps it.`,
 				if err != nil {
 					return err
 				}
+				defer os.RemoveAll(b.scratchDirectory)
 				return run(command.Context(), b, traces)
 			},
 		}
@@ -80,14 +80,14 @@ so no cache or earlier result helps it.`,
 
 	var workerCounts []int
 	efficiency := addCommand("efficiency DIR...", "Time the same batch on several numbers of workers",
-		func(ctx context.Context, b *benchmark, traces []traceFile) error {
+		func(ctx context.Context, b *benchmark, traces []inputFile) error {
 			return measureEfficiency(ctx, b, traces, workerCounts)
 		})
 	efficiency.Flags().IntSliceVar(&workerCounts, "workers", []int{32, 500}, "cluster sizes; the other workers are drained")
 
 	var interval time.Duration
 	latency := addCommand("latency DIR...", "Time other developers' jobs of about 150 calls while the nights run",
-		func(ctx context.Context, b *benchmark, traces []traceFile) error {
+		func(ctx context.Context, b *benchmark, traces []inputFile) error {
 			return measureLatency(ctx, b, traces, interval)
 		})
 	latency.Flags().DurationVar(&interval, "interval", 100*time.Millisecond, "time between two small jobs")

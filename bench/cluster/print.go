@@ -1,15 +1,11 @@
 package main
 
 import (
-	"cmp"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"lakemoor.example/crashcut/bench/night"
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -25,7 +21,7 @@ func (b *benchmark) printLine(format string, arguments ...any) {
 
 func (m *measurement) sumStatistics() (sum report.Statistics) {
 	for _, finished := range m.jobs {
-		statistics := finished.job.Report.Statistics
+		statistics := finished.report.Statistics
 		sum.CPUSeconds += statistics.CPUSeconds
 		sum.UnitCount += statistics.UnitCount
 		sum.ReplayCount += statistics.ReplayCount
@@ -74,12 +70,13 @@ func (b *benchmark) printMeasurement(m *measurement) {
 	for _, finished := range m.jobs {
 		lastSubmission = max(lastSubmission, finished.submittedAt.Sub(m.startedAt))
 	}
-	b.printLine("%d jobs (%.0f MB of traces) from %d developers on %d workers with %d slots: %.1f s", len(m.jobs),
-		float64(m.uploadBytes)/megabyte, m.developerCount, m.workerCount, m.slotCount, m.wallSeconds)
+	b.printLine("%d jobs from %d developers on %d workers with %d slots: %.1f s", len(m.jobs),
+		m.developerCount, m.workerCount, m.slotCount, m.wallSeconds)
 	b.printLine("  all submitted after %.1f s; 50%% reported after %.1f s, 99%% after %.1f s", lastSubmission.Seconds(),
 		m.getReportTime(50), m.getReportTime(99))
-	b.printLine("  %d units, %.0f core-seconds, %.0f%% of the slots' time", statistics.UnitCount, statistics.CPUSeconds,
-		100*statistics.CPUSeconds/m.wallSeconds/float64(m.slotCount))
+	b.printLine("  %d units, %.0f core-seconds, %.0f%% of the slots' time; the clients took %.1f core-seconds",
+		statistics.UnitCount, statistics.CPUSeconds,
+		100*statistics.CPUSeconds/m.wallSeconds/float64(m.slotCount), m.clientCPUSeconds)
 	const unitSeconds = "crashcut_worker_unit_seconds/"
 	b.printLine(
 		"  slot-seconds: %.0f committed (%.0f waiting for blobs), %.0f discarded, %.0f failed",
@@ -103,10 +100,10 @@ func (b *benchmark) printMeasurement(m *measurement) {
 	b.printCoordinators(m)
 	slowest := slices.SortedFunc(slices.Values(m.jobs), func(x, y finishedJob) int { return y.finishedAt.Compare(x.finishedAt) })
 	for _, finished := range slowest[:min(len(slowest), slowestJobCount)] {
-		statistics := finished.job.Report.Statistics
+		statistics := finished.report.Statistics
 		b.printLine(
 			"  late job %s: submitted after %.1f s, reported after %.1f s, %d units, %.1f core-seconds",
-			finished.job.Report.Name,
+			finished.report.Name,
 			finished.submittedAt.Sub(m.startedAt).Seconds(),
 			finished.finishedAt.Sub(m.startedAt).Seconds(),
 			statistics.UnitCount,
@@ -151,55 +148,4 @@ func (b *benchmark) printTimeline(m *measurement) {
 // getPercentile returns the nearest-rank percentile of values, which is not empty.
 func getPercentile(values []float64, percent int) float64 {
 	return slices.Sorted(slices.Values(values))[(len(values)*percent+99)/100-1]
-}
-
-// verdictChecker requires that every job is complete, and that all jobs of one trace, in all batches
-// that it sees, have the same states and findings.
-type verdictChecker map[string]digest.Hash
-
-// checkJobs also compares the verdicts with the manifests if usesManifest is set. It prints a digest of
-// the results, which is equal for equal traces on every cluster.
-func (digests verdictChecker) checkJobs(b *benchmark, jobs []finishedJob, usesManifest bool) error {
-	var manifest night.Manifest
-	var reports []report.Report
-	var violations []string
-	unexplorableCount, reusedCount := 0, 0
-	for _, finished := range jobs {
-		jobReport := finished.job.Report
-		encoded, err := json.Marshal([]any{jobReport.States, jobReport.Findings})
-		if err != nil {
-			return err
-		}
-		digest := digest.HashBytes(encoded)
-		if digests[finished.source.path] = cmp.Or(digests[finished.source.path], digest); digests[finished.source.path] != digest {
-			violations = append(violations, jobReport.Name+": the result differs from another run of the same trace")
-		}
-		if jobReport.Status != report.Complete {
-			violations = append(violations, fmt.Sprintf("%s: status is %s: %s", jobReport.Name, jobReport.Status, jobReport.Error))
-		} else if usesManifest && finished.source.workload != nil {
-			workload := *finished.source.workload
-			workload.Name = jobReport.Name
-			manifest.Workloads, reports = append(manifest.Workloads, workload), append(reports, jobReport)
-		}
-		if !jobReport.States.Unexplorable.IsZero() {
-			unexplorableCount++
-		}
-		if finished.job.Report.ReusedFrom != "" {
-			reusedCount++
-		}
-	}
-	violations = append(violations, night.Verify(manifest, reports).Violations...)
-	var all []byte
-	for _, digest := range slices.SortedFunc(maps.Values(digests), func(x, y digest.Hash) int { return slices.Compare(x[:], y[:]) }) {
-		all = append(all, digest[:]...)
-	}
-	b.printLine("  verdicts: %d checked against a manifest, %d violations, %d jobs with unexplorable states, %d reused results, digest %.12s",
-		len(reports), len(violations), unexplorableCount, reusedCount, digest.HashBytes(all))
-	for _, violation := range violations[:min(len(violations), 10)] {
-		b.printLine("  violation: %.300s", violation)
-	}
-	if len(violations) > 0 {
-		return fmt.Errorf("%d violations", len(violations))
-	}
-	return nil
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -10,30 +9,36 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/client"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
-	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // benchmark is a connection to the cluster under test.
 type benchmark struct {
 	options
-	output                          io.Writer
-	target                          []byte
+	output           io.Writer
+	buildPaths       []string
+	scratchDirectory string
+	// resultDigests maps the name of an input to the hash of its states and findings.
+	resultDigests                   map[string]digest.Hash
 	authority                       *credentials.Authority
 	operator                        *client.Client
 	coordinatorClient, workerClient *http.Client
 }
 
 func openBenchmark(shared options, output io.Writer) (*benchmark, error) {
-	if min(shared.buildCount, shared.developerCount) < 1 {
-		return nil, errors.New("--builds and --developers must be positive")
+	buildPaths, _ := filepath.Glob(filepath.Join(shared.buildDirectory, "*"))
+	if min(len(buildPaths), shared.developerCount) < 1 {
+		return nil, errors.New("--builds must name a directory with a build, and --developers must be positive")
 	}
 	credential, err := credentials.ReadFile(shared.configPath)
 	if err != nil {
@@ -42,6 +47,8 @@ func openBenchmark(shared options, output io.Writer) (*benchmark, error) {
 	b := &benchmark{
 		options:           shared,
 		output:            output,
+		buildPaths:        buildPaths,
+		resultDigests:     map[string]digest.Hash{},
 		operator:          client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator)),
 		coordinatorClient: credential.NewHTTPClient(credentials.Coordinator),
 		workerClient:      credential.NewHTTPClient(credentials.Worker),
@@ -49,12 +56,17 @@ func openBenchmark(shared options, output io.Writer) (*benchmark, error) {
 	if b.authority, err = credentials.ReadAuthority(shared.authorityPath); err != nil {
 		return nil, err
 	}
-	b.target, err = os.ReadFile(shared.targetPath)
+	for _, path := range shared.referencePaths {
+		references, err := report.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, reference := range references {
+			b.resultDigests[reference.Name] = hashResult(reference)
+		}
+	}
+	b.scratchDirectory, err = os.MkdirTemp("", "crashcut-bench-")
 	return b, err
-}
-
-func (b *benchmark) getJobOptions() job.Options {
-	return job.Options{Engine: b.engine, StateBudget: b.stateBudget, TallyBudget: b.tallyBudget}
 }
 
 // listWorkers returns the live workers that are not drained.
@@ -75,7 +87,8 @@ type measurement struct {
 	startedAt                   time.Time
 	wallSeconds                 float64
 	workerCount, slotCount      int
-	developerCount, uploadBytes int
+	developerCount              int
+	clientCPUSeconds            float64
 	coordinatorTimeline         []map[string]sample
 	workersBefore, workersAfter map[string]sample
 }
@@ -83,9 +96,9 @@ type measurement struct {
 // runBatch submits copyCount copies of the traces and waits for all reports. If alongside is not nil, it
 // runs concurrently, with a context that ends with the batch.
 func (b *benchmark) runBatch(
-	ctx context.Context, traces []traceFile, copyCount int, jobOptions job.Options, alongside func(context.Context) error,
+	ctx context.Context, traces []inputFile, copyCount int, flags []string, alongside func(context.Context) error,
 ) (*measurement, error) {
-	plan, err := planBatch(traces, createBuilds(b.target, b.buildCount), b.developerCount, copyCount, jobOptions)
+	plan, err := planBatch(traces, b.developerCount, copyCount)
 	if err != nil {
 		return nil, err
 	}
@@ -97,34 +110,45 @@ func (b *benchmark) runBatch(
 	for _, worker := range workers {
 		m.slotCount += worker.SlotCount
 	}
-	developers, runName := make([]*developer, len(plan)), rand.Text()[:6]
+	submissions := make([]*submission, len(plan))
 	for index, jobs := range plan {
-		if developers[index], err = newDeveloper(ctx, b.authority, fmt.Sprintf("bench-%s-%d", runName, index)); err != nil {
-			return nil, err
+		owner, err := b.createDeveloper(index)
+		if err == nil {
+			submissions[index], err = b.prepareSubmission(owner, jobs, flags)
 		}
-		defer developers[index].Close()
-		for _, planned := range jobs {
-			m.uploadBytes += len(planned.content)
+		if err != nil {
+			return nil, err
 		}
 	}
 	if m.workersBefore, err = b.scrapeWorkers(ctx); err != nil {
 		return nil, err
 	}
 	stopSampling := startSampling(ctx, b.coordinatorClient, b.authority.Coordinators)
-	err = b.runPlan(ctx, m, developers, plan, workers, alongside)
+	err = b.runPlan(ctx, m, submissions, workers, alongside)
 	if m.coordinatorTimeline = stopSampling(); err != nil {
 		return nil, err
 	}
 	m.workersAfter, err = b.scrapeWorkers(ctx)
-	return m, err
+	return m, errors.Join(err, b.setSubmissionTimes(ctx, m.jobs))
+}
+
+func (b *benchmark) setSubmissionTimes(ctx context.Context, jobs []finishedJob) error {
+	query := api.JobQuery{OmitFindings: true}
+	for _, finished := range jobs {
+		query.JobIDs = append(query.JobIDs, finished.report.JobID)
+	}
+	list, err := b.operator.GetJobs(ctx, query)
+	for index := range min(len(jobs), len(list.Jobs)) {
+		jobs[index].submittedAt = list.Jobs[index].SubmittedAt
+	}
+	return err
 }
 
 // runPlan is the timed part of runBatch.
 func (b *benchmark) runPlan(
 	ctx context.Context,
 	m *measurement,
-	developers []*developer,
-	plan [][]plannedJob,
+	submissions []*submission,
 	workers []api.Worker,
 	alongside func(context.Context) error,
 ) error {
@@ -137,19 +161,22 @@ func (b *benchmark) runPlan(
 	if alongside != nil {
 		background.Go(func() error { return alongside(running) })
 	}
-	results := make([][]finishedJob, len(plan))
+	results := make([][]finishedJob, len(submissions))
 	m.startedAt = time.Now()
 	background.Go(func() error {
 		defer endRun()
 		submitters, ctx := errgroup.WithContext(ctx)
-		for index, jobs := range plan {
+		for index, prepared := range submissions {
 			submitters.Go(func() (err error) {
-				results[index], err = developers[index].runJobs(ctx, jobs)
+				results[index], err = prepared.runJobs(ctx)
 				return err
 			})
 		}
 		err := submitters.Wait()
 		m.wallSeconds, m.jobs = time.Since(m.startedAt).Seconds(), slices.Concat(results...)
+		for _, finished := range submissions {
+			m.clientCPUSeconds += finished.cpuSeconds
+		}
 		return err
 	})
 	return background.Wait()

@@ -50,10 +50,6 @@ func NewConnection(credential *credentials.Credential) *Connection {
 	return c
 }
 
-// DisableDeltaUploads makes each upload send the whole blob. That is slower on a real link, and is only for
-// benchmarks, whose synthetic builds are more alike than real ones; see journal/delta-uploads.md.
-func (c *Connection) DisableDeltaUploads() { c.blobs.UsesDeltas = false }
-
 // Close releases the connections and removes the scratch directory.
 func (c *Connection) Close() {
 	c.Client.Close()
