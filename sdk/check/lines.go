@@ -4,32 +4,34 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 
+	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// indexPrintedLines returns the marks of a traced program: each line of its output, and "LINE#N" for the Nth
-// occurrence of a line. A line is reached with its last visible character.
+// indexPrintedLines returns the marks of a traced program: each line of its output, and "LINE#N" for any N
+// occurrences of a line. A line is reached with its last visible character.
 func indexPrintedLines(recorded *trace.Trace) map[string]mark {
 	type partialLine struct {
 		text  string
 		event int32
 	}
-	marks, counts, partialLines := map[string]mark{}, map[string]int{}, map[int32]partialLine{}
+	occurrences, partialLines := map[string][][]int32{}, map[int32]partialLine{}
 	endLine := func(process int32) {
 		line := partialLines[process]
 		delete(partialLines, process)
 		label := strings.TrimSpace(line.text)
-		if counts[label]++; label == "" {
+		if label == "" {
 			return
 		}
-		for _, name := range []string{label, fmt.Sprint(label, "#", counts[label])} {
-			events := marks[name].events
-			if !slices.ContainsFunc(events, func(earlier int32) bool { return recorded.Events[earlier].Process == process }) {
-				marks[name] = mark{events: append(events, line.event)}
-			}
+		groups := occurrences[label]
+		index := slices.IndexFunc(groups, func(events []int32) bool { return recorded.Events[events[0]].Process == process })
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
 		}
+		groups[index], occurrences[label] = append(groups[index], line.event), groups
 	}
 	for index := range recorded.Events {
 		event := &recorded.Events[index]
@@ -53,5 +55,50 @@ func indexPrintedLines(recorded *trace.Trace) map[string]mark {
 	for _, process := range slices.Sorted(maps.Keys(partialLines)) {
 		endLine(process)
 	}
+	marks := map[string]mark{}
+	for label, events := range occurrences {
+		addLineMarks(marks, label, events)
+	}
 	return marks
+}
+
+// addLineMarks adds the marks of one line. occurrences holds its events, grouped by process. A printed line
+// that ends in "#N" itself has precedence.
+func addLineMarks(marks map[string]mark, label string, occurrences [][]int32) {
+	var first mark
+	count := 0
+	for _, events := range occurrences {
+		first.events, count = append(first.events, events[0]), count+len(events)
+	}
+	marks[label] = first
+	for number := 1; number <= count; number++ {
+		name := fmt.Sprint(label, "#", number)
+		switch _, isPrinted := marks[name]; {
+		case isPrinted:
+		case number == 1:
+			marks[name] = first
+		case len(occurrences) == 1:
+			marks[name] = mark{events: occurrences[0][number-1 : number]}
+		default:
+			marks[name] = mark{threshold: number, occurrences: occurrences}
+		}
+	}
+}
+
+// hasExecutedCount reports whether at least threshold events of occurrences, which are grouped by process, have run.
+func hasExecutedCount(context task.Context, occurrences [][]int32, threshold int) bool {
+	laterCount := 0
+	for _, events := range occurrences {
+		laterCount += len(events)
+	}
+	for _, events := range occurrences {
+		laterCount -= len(events)
+		requiredCount := max(threshold-laterCount, 0)
+		if requiredCount > 0 && !context.HasExecutedAny(events[requiredCount-1]) {
+			return false
+		}
+		optional := events[requiredCount:min(threshold, len(events))]
+		threshold -= requiredCount + sort.Search(len(optional), func(index int) bool { return !context.HasExecutedAny(optional[index]) })
+	}
+	return true
 }

@@ -12,6 +12,9 @@ type mark struct {
 	isInSetup bool
 	// events holds the first such event of each process.
 	events []int32
+	// threshold, unless 0, replaces events: that many of occurrences, which are grouped by process, must have run.
+	threshold   int
+	occurrences [][]int32
 }
 
 func indexMarks(recorded *trace.Trace) map[string]mark {
@@ -46,5 +49,8 @@ func (c *Check) findMark(context task.Context, label, source string) mark {
 }
 
 func (m mark) isReached(context task.Context) bool {
+	if m.threshold > 0 {
+		return hasExecutedCount(context, m.occurrences, m.threshold)
+	}
 	return m.isInSetup || len(m.events) > 0 && context.HasExecutedAny(m.events...)
 }
