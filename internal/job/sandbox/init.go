@@ -48,6 +48,12 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 			return 0, err
 		}
 	}
+	if err := detachTerminal(); err != nil {
+		return 0, fmt.Errorf("detach the controlling terminal: %w", err)
+	}
+	if rules.Niceness != 0 {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, rules.Niceness) // It fails only if the priority is already lower.
+	}
 	if err := enableLoopback(); err != nil {
 		return 0, fmt.Errorf("enable the loopback interface: %w", err)
 	}
@@ -81,6 +87,15 @@ func waitForProgram(programID int) (int, error) {
 			return status.ExitStatus(), nil
 		}
 	}
+}
+
+// detachTerminal keeps the program from injecting input into the user's terminal.
+func detachTerminal() error {
+	terminal, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil //nolint:nilerr // The process has no controlling terminal.
+	}
+	return errors.Join(unix.IoctlSetInt(terminal, unix.TIOCNOTTY, 0), unix.Close(terminal))
 }
 
 // enableLoopback lets the processes of one sandbox connect to each other.

@@ -46,6 +46,8 @@ type Limits struct {
 	MemoryBytes int64
 	// ScratchBytes limits the files in the scratch directory.
 	ScratchBytes int64
+	// Niceness, unless zero, lowers their priority, so that they cannot starve the worker's heartbeats.
+	Niceness int
 	// ReadablePaths are visible in addition to the system directories, for programs that checkers need.
 	ReadablePaths []string
 	// Environment holds NAME=VALUE entries that replace or add to the sandbox's own.
@@ -89,7 +91,8 @@ func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, rea
 			unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS,
 		AmbientCaps: []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN},
 		Pdeathsig:   syscall.SIGKILL,
-		Setsid:      true,
+		// A new session would get its own scheduler autogroup, which weighs as much as the worker and all its neighbors.
+		Setpgid: true,
 	}
 	return command
 }
