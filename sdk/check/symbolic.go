@@ -35,8 +35,8 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		for _, coverage := range result.Coverage {
 			view.Context.AddCoverage(coverage)
 		}
-		if result.ReturnsFalse {
-			c.usage.recordResult(call.function, starlark.False)
+		if result.IgnoredVerdict != nil {
+			c.usage.recordResult(call.function, result.IgnoredVerdict)
 		}
 	})
 }

@@ -7,8 +7,8 @@
 // if it differs from a preimage by a structural collision. That is a set of changes whose effects on a
 // CRC cancel where chance would hardly make them, as for records that end with their own CRC.
 //
-// The assumption holds only for a stored value whose origin is known. For any other, the caller must
-// decide exactly or give no verdict; see Registry.ExplainsValue.
+// The assumption holds only for a stored value with a known preimage, and for an artifact of the crash, which was
+// never computed from any content. For any other, the caller must decide exactly or give no verdict.
 package checksum
 
 import (
@@ -44,6 +44,14 @@ func NewCRCSum(value uint32) Sum { return Sum(binary.BigEndian.AppendUint32(nil,
 
 // GetCRC is the inverse of NewCRCSum.
 func (s Sum) GetCRC() uint32 { return binary.BigEndian.Uint32([]byte(s)) }
+
+// GetSumLength returns the length of a Sum of the algorithm.
+func (a Algorithm) GetSumLength() int {
+	if a == SHA256 {
+		return sha256.Size
+	}
+	return crcLength
+}
 
 func (a Algorithm) newHash() hash.Hash {
 	if a == SHA256 {

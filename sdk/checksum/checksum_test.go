@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 const pieceLength = 16
@@ -153,16 +155,18 @@ func TestMatchExactlyNeedsNoPreimage(t *testing.T) {
 	}
 }
 
-func TestRegistryExplainsOnlyValuesOfKnownOrigin(t *testing.T) {
-	registry := NewRegistry(CRC32)
+func TestOnlyValuesOfKnownOriginAreArtifacts(t *testing.T) {
+	registry, stream := NewRegistry(CRC32), string(pattern.Generate("data", 300))
 	registry.AddPreimages("ABCD", Content{"some pay", "l", "oad"})
 	registry.AddPreimages("EFGH", Content{""})
+	m := NewMixtures(CRC32, [][]string{{stream[:200]}}, []int{1}, nil)
 	for stored, expected := range map[string]bool{
-		"ABCD": true, "\x00\x00\x00\x00": true, "\xff\xff\xff\xff": true, "ABGH": true, "A\x00\x00\x00": true, "\x00FGH": true,
-		"yloa": true, "ABXH": false, "AFCH": false, "WXYZ": false,
+		"\x00\x00\x00\x00": true, "\xff\xff\xff\xff": true, "ABGH": true, "A\x00\x00\x00": true, "\x00FGH": true,
+		stream[200:204]: true, stream[200:203] + "\x00": true, stream[200:202] + "AB": true,
+		"yloa": false, "ABXH": false, "AFCH": false, "WXYZ": false, "WXY\x00": false, stream[200:202] + "XY": false,
 	} {
-		if actual := registry.ExplainsValue(stored, func(sum Sum) string { return string(sum) }); actual != expected {
-			t.Errorf("ExplainsValue(%q) is %t, expected %t", stored, actual, expected)
+		if actual := registry.IsArtifact(Sum(stored), m, CRC32.ListEncoders()); actual != expected {
+			t.Errorf("IsArtifact(%q) is %t, expected %t", stored, actual, expected)
 		}
 	}
 }

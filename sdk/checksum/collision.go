@@ -60,7 +60,7 @@ func (m *Mixtures) findCollisions(preimage Content) *collisionSearch {
 		}
 	}
 	s.findSmallSets()
-	s.comparedVersions = m.principalVersions
+	s.comparedVersions = m.baseVersions
 	if len(m.history)*len(preimage) <= 4*distanceLimit {
 		s.comparedVersions = slices.Clone(s.comparedVersions)
 		for _, variants := range m.iterateHistory() {

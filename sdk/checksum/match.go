@@ -81,25 +81,99 @@ func (m *Mixtures) alignContent(content Content) Content {
 	return aligned
 }
 
-// MayCollide reports whether different mixtures of m and other may collide structurally. If not, equal
-// checksums mean equal contents under the assumption.
+// MayCollide reports whether different mixtures of m and other may collide structurally, at any lengths. If not,
+// equal checksums mean equal contents under the assumption.
 func (m *Mixtures) MayCollide(other *Mixtures) bool {
 	if m.algorithm == SHA256 {
 		return false
 	}
 	for _, source := range []*Mixtures{m, other} {
-		for _, variants := range source.principalVersions {
-			content := source.getContent(variants)
-			sum := m.algorithm.ComputeSum(content...)
+		for _, variants := range source.baseVersions {
 			for _, target := range []*Mixtures{m, other} {
-				if slices.ContainsFunc(target.FindVersions(sum), func(version Content) bool { return !version.isEqual(content) }) {
-					return true
-				}
-				if aligned := target.alignContent(content); aligned != nil && target.findCollisions(aligned).hasCollision {
+				if target.hasCollisionWith(source, variants) {
 					return true
 				}
 			}
 		}
 	}
+	return m.hasCollidingVersions(other) || m.hasCollidingShortMixtures(other)
+}
+
+// hasCollisionWith reports whether a mixture collides with the longest prefix of a version of source that is as long as one.
+func (m *Mixtures) hasCollisionWith(source *Mixtures, variants []int) bool {
+	for _, pieceCount := range slices.Backward(source.listPieceCounts(len(variants))) {
+		if m.HasLength(source.ends[pieceCount]) {
+			return m.findCollisions(m.alignContent(source.getContent(variants[:pieceCount]))).hasCollision
+		}
+	}
 	return false
+}
+
+// hasCollidingVersions reports whether more versions of m and other differ but have equal CRCs than chance explains.
+func (m *Mixtures) hasCollidingVersions(other *Mixtures) bool {
+	collisionCount := 0
+	for sum := range m.versions {
+		if other.versions[sum] == nil {
+			continue
+		}
+		contents := append(m.FindVersions(sum), other.FindVersions(sum)...)
+		index := slices.IndexFunc(contents, func(content Content) bool { return !content.isEqual(contents[0]) })
+		if index < 0 {
+			continue
+		}
+		if m.algorithm.IsResidue(sum) || slices.Contains(m.principalSums, sum) || slices.Contains(other.principalSums, sum) ||
+			len(m.pieceCounts) > 1 && contents[index].GetLength() == contents[0].GetLength() {
+			return true
+		}
+		collisionCount++
+	}
+	// The probability of this many chance collisions is at most expectedCount^collisionCount / collisionCount!.
+	expectedCount, probability := float64(len(m.versions))*float64(len(other.versions))/(1<<32), 1.0
+	for count := range collisionCount {
+		probability *= expectedCount / float64(count+1)
+	}
+	return probability < 1.0/shortMixtureLimit
+}
+
+// shortMixtureLimit bounds the mixtures that visitShortMixtures visits.
+const shortMixtureLimit = 1 << 10
+
+// visitShortMixtures calls visit for each mixture of the first few lengths.
+func (m *Mixtures) visitShortMixtures(visit func(sum Sum, getContent func() Content)) {
+	parities, pieceCount, remainingCount := []uint32{0}, 0, shortMixtureLimit
+	for _, targetCount := range m.pieceCounts {
+		for ; pieceCount < targetCount; pieceCount++ {
+			if len(parities)*len(m.terms[pieceCount]) > remainingCount {
+				return
+			}
+			var extended []uint32
+			for _, term := range m.terms[pieceCount] {
+				for _, parity := range parities {
+					extended = append(extended, parity^term)
+				}
+			}
+			parities = extended
+		}
+		remainingCount -= len(parities)
+		for ordinal, parity := range parities {
+			visit(m.convertToSum(parity, targetCount), func() (content Content) {
+				rest := ordinal
+				for _, variants := range m.pieces[:targetCount] {
+					content, rest = append(content, variants[rest%len(variants)]), rest/len(variants)
+				}
+				return content
+			})
+		}
+	}
+}
+
+func (m *Mixtures) hasCollidingShortMixtures(other *Mixtures) (hasCollision bool) {
+	contents := map[Sum]func() Content{}
+	for _, source := range []*Mixtures{m, other} {
+		source.visitShortMixtures(func(sum Sum, getContent func() Content) {
+			hasCollision = hasCollision || contents[sum] != nil && !contents[sum]().isEqual(getContent())
+			contents[sum] = getContent
+		})
+	}
+	return hasCollision
 }

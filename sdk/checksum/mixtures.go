@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 )
 
 // Change is one step in the history of the data: what a process kill at Time leaves.
@@ -36,6 +37,11 @@ type Mixtures struct {
 	history           []Change
 	// principalVersions are the complete ones: those that precede an overwrite, and the ordinal ones.
 	principalVersions [][]int
+	principalSums     []Sum
+	// baseVersions are the principal versions that are no prefix of the next, and the mixture that has lost all data.
+	// Each of their prefixes is a version.
+	baseVersions [][]int
+	patterns     patternIndex
 	// versions maps a checksum to the versions that have it.
 	versions map[Sum][]versionReference
 
@@ -43,6 +49,8 @@ type Mixtures struct {
 	// x^(-8 ends[i]), so a term does not depend on what follows its piece.
 	terms    [][]uint32
 	unshifts []uint32
+	// shifts[i] is the inverse of unshifts[i].
+	shifts []uint32
 }
 
 // versionReference is variants, or if that is nil the result of the first changeCount changes.
@@ -64,6 +72,7 @@ func NewMixtures(algorithm Algorithm, pieces [][]string, pieceCounts []int, hist
 		m.ends[index+1] = m.ends[index] + len(variants[0])
 	}
 	m.selectPrincipalVersions()
+	m.selectBaseVersions()
 	if algorithm == SHA256 {
 		m.hashVersions()
 	} else {
@@ -155,10 +164,73 @@ func (m *Mixtures) addProportionalVersions(sequences [][]int, longestSequence in
 	}
 }
 
-func (m *Mixtures) hashVersions() {
-	for _, variants := range m.principalVersions {
-		m.versions[m.algorithm.ComputeSum(m.getContent(variants)...)] = []versionReference{{variants: variants}}
+func (m *Mixtures) selectBaseVersions() {
+	lost := make([]int, len(m.pieces))
+	for _, change := range m.history {
+		if change.Time == 0 && change.Piece != Length {
+			lost[change.Piece] = change.Value
+		}
 	}
+	for index, variants := range m.pieces {
+		if zeros := slices.IndexFunc(variants, isZeros); zeros >= 0 {
+			lost[index] = zeros
+		}
+	}
+	m.baseVersions = [][]int{lost}
+	for _, variants := range m.principalVersions {
+		last := &m.baseVersions[len(m.baseVersions)-1]
+		switch sharedCount := min(len(*last), len(variants)); {
+		case !slices.Equal((*last)[:sharedCount], variants[:sharedCount]):
+			m.baseVersions = append(m.baseVersions, variants)
+		case len(variants) > sharedCount:
+			*last = variants
+		}
+	}
+}
+
+func isZeros(data string) bool { return data[0] == 0 && data[1:] == data[:len(data)-1] }
+
+// addPrefixVersions indexes the prefixes of the base versions and the principal versions. listSums returns the checksums
+// of the prefixes of variants that have each of pieceCounts, which is ascending.
+func (m *Mixtures) addPrefixVersions(listSums func(variants, pieceCounts []int) []Sum) {
+	remaining := m.principalVersions
+	for _, variants := range m.baseVersions {
+		pieceCounts, principalCount := slices.Clone(m.listPieceCounts(len(variants))), 0
+		for _, principal := range remaining {
+			if len(principal) > len(variants) || !slices.Equal(principal, variants[:len(principal)]) {
+				break
+			}
+			pieceCounts, principalCount = append(pieceCounts, len(principal)), principalCount+1
+		}
+		slices.Sort(pieceCounts)
+		pieceCounts = slices.Compact(pieceCounts)
+		sums := listSums(variants, pieceCounts)
+		for index, sum := range sums {
+			m.versions[sum] = append(m.versions[sum], versionReference{variants: variants[:pieceCounts[index]]})
+		}
+		for _, principal := range remaining[:principalCount] {
+			m.principalSums = append(m.principalSums, sums[sort.SearchInts(pieceCounts, len(principal))])
+		}
+		remaining = remaining[principalCount:]
+	}
+}
+
+// listPieceCounts returns the possible numbers of pieces up to maximum.
+func (m *Mixtures) listPieceCounts(maximum int) []int {
+	return m.pieceCounts[:sort.SearchInts(m.pieceCounts, maximum+1)]
+}
+
+func (m *Mixtures) hashVersions() {
+	m.addPrefixVersions(func(variants, pieceCounts []int) (sums []Sum) {
+		state, hashedCount := m.algorithm.newHash(), 0
+		for _, pieceCount := range pieceCounts {
+			for ; hashedCount < pieceCount; hashedCount++ {
+				state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
+			}
+			sums = append(sums, Sum(state.Sum(nil)))
+		}
+		return sums
+	})
 	state, hashedCount, remainingBytes, previousCount := m.algorithm.newHash(), 0, hashedByteLimit+m.ends[len(m.pieces)], 0
 	for changeCount, variants := range m.iterateHistory() {
 		isHashed := func(change Change) bool { return change.Piece != Length && change.Piece < hashedCount }
@@ -173,7 +245,10 @@ func (m *Mixtures) hashVersions() {
 		for ; hashedCount < len(variants); hashedCount++ {
 			state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
 		}
-		m.versions[Sum(state.Sum(nil))], previousCount = []versionReference{{changeCount: changeCount}}, changeCount
+		if sum := Sum(state.Sum(nil)); m.versions[sum] == nil {
+			m.versions[sum] = []versionReference{{changeCount: changeCount}}
+		}
+		previousCount = changeCount
 	}
 }
 
@@ -181,11 +256,14 @@ func (m *Mixtures) computeTerms() {
 	r := m.algorithm.getRing()
 	m.terms, m.unshifts = make([][]uint32, len(m.pieces)), append(make([]uint32, 0, len(m.pieces)+1), polynomialOne)
 	var stepLength int
-	var step uint32
+	var step, inverseStep uint32
+	m.shifts = []uint32{polynomialOne}
 	for index, variants := range m.pieces {
 		if len(variants[0]) != stepLength {
 			stepLength, step = len(variants[0]), r.raisePolynomial(r.byteUnshift, len(variants[0]))
+			inverseStep = r.raisePolynomial(r.byteShift, stepLength)
 		}
+		m.shifts = append(m.shifts, r.multiplyPolynomials(m.shifts[index], inverseStep))
 		m.unshifts = append(m.unshifts, r.multiplyPolynomials(m.unshifts[index], step))
 		for _, variant := range variants {
 			m.terms[index] = append(m.terms[index], m.computeTerm(index, variant))
@@ -200,8 +278,7 @@ func (m *Mixtures) computeTerm(piece int, data string) uint32 {
 
 // convertToSum returns the CRC of pieceCount pieces whose terms add up to parity.
 func (m *Mixtures) convertToSum(parity uint32, pieceCount int) Sum {
-	r := m.algorithm.getRing()
-	return NewCRCSum(^r.multiplyPolynomials(^parity, r.raisePolynomial(r.byteShift, m.ends[pieceCount])))
+	return NewCRCSum(^m.algorithm.getRing().multiplyPolynomials(^parity, m.shifts[pieceCount]))
 }
 
 // convertToParity is the inverse of convertToSum.
@@ -209,15 +286,23 @@ func (m *Mixtures) convertToParity(sum Sum, pieceCount int) uint32 {
 	return ^m.algorithm.getRing().multiplyPolynomials(^sum.GetCRC(), m.unshifts[pieceCount])
 }
 
-func (m *Mixtures) sumVersions() {
-	for _, variants := range m.principalVersions {
-		var parity uint32
-		for index, variant := range variants {
-			parity ^= m.terms[index][variant]
-		}
-		sum := m.convertToSum(parity, len(variants))
-		m.versions[sum] = append(m.versions[sum], versionReference{variants: variants})
+// listParities returns the parity of each prefix of variants, from the empty one on.
+func (m *Mixtures) listParities(variants []int) []uint32 {
+	parities := make([]uint32, len(variants)+1)
+	for index, variant := range variants {
+		parities[index+1] = parities[index] ^ m.terms[index][variant]
 	}
+	return parities
+}
+
+func (m *Mixtures) sumVersions() {
+	m.addPrefixVersions(func(variants, pieceCounts []int) (sums []Sum) {
+		parities := m.listParities(variants)
+		for _, pieceCount := range pieceCounts {
+			sums = append(sums, m.convertToSum(parities[pieceCount], pieceCount))
+		}
+		return sums
+	})
 	// parity is the exclusive or of summedTerms, which has one element per piece of the current version.
 	var parity uint32
 	var summedTerms []uint32
@@ -258,19 +343,30 @@ func (m *Mixtures) ListVersionSums() []Sum { return slices.Sorted(maps.Keys(m.ve
 
 // FindVersions returns the versions that have the checksum sum.
 func (m *Mixtures) FindVersions(sum Sum) (contents []Content) {
+	for _, variants := range m.findVariants(sum) {
+		contents = append(contents, m.getContent(variants))
+	}
+	return contents
+}
+
+// findVariants is FindVersions with the variant of each piece in place of its bytes.
+func (m *Mixtures) findVariants(sum Sum) (versions [][]int) {
 	references := m.versions[sum]
 	for ; len(references) > 0 && references[0].variants != nil; references = references[1:] {
-		contents = append(contents, m.getContent(references[0].variants))
+		versions = append(versions, references[0].variants)
+	}
+	if len(references) == 0 {
+		return versions
 	}
 	for changeCount, variants := range m.iterateHistory() {
 		if len(references) == 0 {
 			break
 		}
 		if changeCount == references[0].changeCount {
-			contents, references = append(contents, m.getContent(variants)), references[1:]
+			versions, references = append(versions, slices.Clone(variants)), references[1:]
 		}
 	}
-	return contents
+	return slices.CompactFunc(versions, slices.Equal)
 }
 
 // HasLength reports whether some mixture consists of length bytes.

@@ -1,7 +1,6 @@
 package checksum
 
 import (
-	"encoding/binary"
 	"slices"
 	"strings"
 )
@@ -29,11 +28,11 @@ type Registry struct {
 	sums []Sum
 }
 
-// NewRegistry returns a registry with the shortest preimages of the CRCs that look like filler, 0 and 0xffffffff.
+// NewRegistry returns a registry with the shortest preimages of the CRC 0 and of the residues.
 func NewRegistry(algorithm Algorithm) *Registry {
 	r := &Registry{algorithm: algorithm, preimages: map[Sum][]Content{}}
 	if algorithm != SHA256 {
-		for _, content := range []string{"", "\xff\xff\xff\xff"} {
+		for _, content := range []string{"", "\x00\x00\x00\x00", "\xff\xff\xff\xff"} {
 			r.AddPreimages(algorithm.ComputeSum(content), Content{content})
 		}
 	}
@@ -55,66 +54,14 @@ func (r *Registry) AddPreimages(sum Sum, contents ...Content) {
 // ListSums returns the checksums with a preimage. A later result starts with every earlier one.
 func (r *Registry) ListSums() []Sum { return r.sums }
 
-// ListPreimages returns the known contents with the checksum sum.
-func (r *Registry) ListPreimages(sum Sum) []Content {
-	preimages := slices.Clone(r.preimages[sum])
-	// Any data followed by its own little-endian CRC has the CRC of four zero bytes.
-	if r.algorithm != SHA256 && sum == r.algorithm.ComputeSum("\x00\x00\x00\x00") {
-		for _, inner := range r.sums {
-			for _, body := range r.preimages[inner] {
-				preimages = append(preimages, append(slices.Clip(body), string(binary.LittleEndian.AppendUint32(nil, inner.GetCRC()))))
-			}
-		}
-	}
-	return preimages
-}
+// ListPreimages returns the known contents with the checksum sum. The caller must not modify the result.
+func (r *Registry) ListPreimages(sum Sum) []Content { return r.preimages[sum] }
 
-// ExplainsValue reports whether the origin of stored, the bytes of a checksum field, is known. It is if they
-// are filler, a known checksum in the format that encode returns, a torn mixture of those, or a part of a
-// preimage. Otherwise stored may be the checksum of an unknown mixture, and the assumption does not apply.
-func (r *Registry) ExplainsValue(stored string, encode func(Sum) string) bool {
-	if stored == "" || len(stored) > 2 && strings.Count(stored, stored[:1]) == len(stored) {
-		return true
+// AddVersions records the first few versions of m that have the checksum sum.
+func (r *Registry) AddVersions(sum Sum, m *Mixtures) {
+	const versionLimit = 4
+	versions := m.findVariants(sum)
+	for _, variants := range versions[:min(len(versions), versionLimit)] {
+		r.AddPreimages(sum, m.getContent(variants))
 	}
-	prefixLength := len(stored) - len(strings.TrimLeft(stored, "\x00"))
-	suffixLength := len(stored) - len(strings.TrimRight(stored, "\x00"))
-	for _, sum := range r.sums {
-		known := encode(sum)
-		for prefixLength < len(stored) && strings.HasPrefix(known, stored[:prefixLength+1]) {
-			prefixLength++
-		}
-		for suffixLength < len(stored) && strings.HasSuffix(known, stored[len(stored)-suffixLength-1:]) {
-			suffixLength++
-		}
-	}
-	return prefixLength+suffixLength >= len(stored) || r.hasPieceSuffix(stored) || r.hasSubstring(strings.Trim(stored, "\x00"))
-}
-
-// hasPieceSuffix is a fast path of hasSubstring. A file can end after each of its pieces, which gives a trailer
-// one value per piece, and a search of all bytes for each value would dominate the check.
-func (r *Registry) hasPieceSuffix(suffix string) bool {
-	for _, sum := range r.sums {
-		for _, content := range r.preimages[sum] {
-			if slices.ContainsFunc(content, func(piece string) bool { return strings.HasSuffix(piece, suffix) }) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (r *Registry) hasSubstring(substring string) bool {
-	for _, sum := range r.sums {
-		for _, content := range r.preimages[sum] {
-			tail := ""
-			for _, piece := range content {
-				if strings.Contains(piece, substring) || strings.Contains(tail+piece[:min(len(piece), len(substring))], substring) {
-					return true
-				}
-				tail += piece[max(0, len(piece)-len(substring)):]
-				tail = tail[max(0, len(tail)-len(substring)):]
-			}
-		}
-	}
-	return false
 }

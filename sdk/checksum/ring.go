@@ -12,6 +12,8 @@ type ring struct {
 	table     *crc32.Table
 	// byteShift is x^8, which appends a zero byte, and byteUnshift is its inverse.
 	byteShift, byteUnshift uint32
+	// residue is the CRC of any data that is followed by its own CRC, in little-endian order.
+	residue Sum
 }
 
 const polynomialOne = 1 << 31
@@ -26,6 +28,7 @@ func (a Algorithm) getRing() *ring { return ringGetters[a]() }
 func newRing(generator uint32) *ring {
 	r := &ring{generator: generator, table: crc32.MakeTable(generator), byteShift: polynomialOne >> 8}
 	r.byteUnshift = r.raisePolynomial(generator<<1|1, 8) // The inverse of x is (generator - 1) / x.
+	r.residue = NewCRCSum(crc32.Checksum(make([]byte, crcLength), r.table))
 	return r
 }
 

@@ -1,37 +1,247 @@
 package checksum
 
-import "slices"
+import (
+	"slices"
+	"sort"
+	"strings"
+)
+
+const (
+	// exactRank is the rank of the differences up to which the mixtures of one length are solved exactly. Beyond it,
+	// too many of the solutions would be chance collisions.
+	exactRank = 14
+	// anchorPieceLimit bounds the total number of pieces of the anchors of one checksum.
+	anchorPieceLimit = 1 << 22
+	// clearedCRC is the CRC of data that clears the register, which zeros then do not change.
+	clearedCRC Sum = "\xff\xff\xff\xff"
+)
+
+// IsResidue reports whether sum is the CRC of all data that ends with its own CRC, in little-endian order, inverted or not.
+func (a Algorithm) IsResidue(sum Sum) bool {
+	return a != SHA256 && (sum == clearedCRC || sum == a.getRing().residue)
+}
 
 // MatchStoredSum returns the mixtures with the checksum sum, whose only known preimages are the versions of m.
 // isDecided is false if the caller must enumerate.
 func (m *Mixtures) MatchStoredSum(sum Sum) (products []Product, isDecided bool) {
 	registry := NewRegistry(m.algorithm)
-	registry.AddPreimages(sum, m.FindVersions(sum)...)
-	for _, preimage := range registry.preimages[sum] {
-		matching, isDecided := m.MatchPreimage(preimage)
-		if !isDecided {
-			return nil, false
+	registry.AddVersions(sum, m)
+	if len(registry.ListPreimages(sum)) == 0 && !registry.IsArtifact(sum, m, m.algorithm.ListEncoders()) {
+		return m.MatchExactly(sum)
+	}
+	return m.MatchKnownSum(sum, registry)
+}
+
+// MatchKnownSum returns the mixtures with the checksum sum, of any length, apart from chance collisions. The result is
+// complete only if sum has a preimage in registry, or is an artifact. isDecided is false if the caller must enumerate.
+func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry) (products []Product, isDecided bool) {
+	s := &anchorSearch{Mixtures: m, sum: sum, productsByCount: map[int][]Product{}, anchorsByCount: map[int][]Content{}, exactCount: -1}
+	if m.algorithm != SHA256 {
+		s.solveShortLengths()
+	}
+	for _, variants := range m.findVariants(sum) {
+		s.addAnchor(m.getContent(variants))
+	}
+	for _, preimage := range registry.ListPreimages(sum) {
+		s.addPreimage(preimage)
+	}
+	if m.algorithm.IsResidue(sum) {
+		s.addTrailers(registry)
+	}
+	if m.algorithm != SHA256 && len(s.products) > 0 && len(m.pieceCounts) > 1 {
+		s.extendAnchors()
+	}
+	if s.isIncomplete {
+		return m.MatchExactly(sum)
+	}
+	return s.products, true
+}
+
+// anchorSearch collects anchors, which are contents with one checksum, and the mixtures that collide with each.
+type anchorSearch struct {
+	*Mixtures
+	sum             Sum
+	products        []Product
+	productsByCount map[int][]Product
+	anchorsByCount  map[int][]Content
+	// exactCount is the number of pieces up to which products is exact, and pieceTotal the sum over all anchors.
+	exactCount, pieceTotal int
+	isIncomplete           bool
+}
+
+func (s *anchorSearch) addProducts(products ...Product) {
+	for _, product := range products {
+		s.products = append(s.products, product)
+		s.productsByCount[product.PieceCount] = append(s.productsByCount[product.PieceCount], product)
+	}
+}
+
+// solveShortLengths decides exactly the lengths that have few distinct CRCs.
+func (s *anchorSearch) solveShortLengths() {
+	var span basis
+	var offset uint32
+	var indexes []int
+	for _, pieceCount := range s.pieceCounts {
+		for len(indexes) < pieceCount {
+			terms := s.terms[len(indexes)]
+			for _, term := range terms[1:] {
+				span.addVectors([]uint32{term ^ terms[0]})
+			}
+			if span.getRank() > exactRank {
+				return
+			}
+			offset, indexes = offset^terms[0], append(indexes, len(indexes))
 		}
-		products = append(products, matching...)
+		if target := s.convertToParity(s.sum, pieceCount); span.reduceVector(target^offset) == 0 {
+			solutions, isComplete := solveParity(s.terms[:pieceCount], target)
+			if !isComplete {
+				return
+			}
+			if len(solutions) > 0 {
+				s.addProducts(Product{pieceCount, []Factor{{indexes, solutions}}})
+			}
+		}
+		s.exactCount = pieceCount
 	}
-	if len(products) > 0 {
-		return products, true
+}
+
+// addAnchor adds the mixtures that equal or collide with aligned, which is cut at the boundaries of the pieces.
+func (s *anchorSearch) addAnchor(aligned Content) {
+	s.pieceTotal += len(aligned)
+	s.isIncomplete = s.isIncomplete || s.pieceTotal > anchorPieceLimit
+	if s.isIncomplete || len(aligned) <= s.exactCount {
+		return
 	}
-	for _, known := range m.ListVersionSums() {
-		registry.AddPreimages(known, m.FindVersions(known)...)
+	s.anchorsByCount[len(aligned)] = append(s.anchorsByCount[len(aligned)], aligned)
+	if slices.ContainsFunc(s.productsByCount[len(aligned)], func(product Product) bool { return s.isInProduct(aligned, product) }) {
+		return
 	}
-	// The field may have had either byte order.
-	reverseBytes := func(sum Sum) string {
-		reversed := []byte(sum)
-		slices.Reverse(reversed)
-		return string(reversed)
+	products, isDecided := s.MatchPreimage(aligned)
+	s.isIncomplete = !isDecided
+	s.addProducts(products...)
+}
+
+func (m *Mixtures) isInProduct(aligned Content, product Product) bool {
+	return !slices.ContainsFunc(product.Factors, func(factor Factor) bool {
+		return !slices.ContainsFunc(factor.Assignments, func(assignment []int) bool {
+			return slices.EqualFunc(factor.Pieces, assignment, func(piece, variant int) bool { return m.pieces[piece][variant] == aligned[piece] })
+		})
+	})
+}
+
+func (s *anchorSearch) addPreimage(preimage Content) {
+	length := preimage.GetLength()
+	index := sort.Search(len(s.pieceCounts), func(index int) bool { return s.ends[s.pieceCounts[index]] >= length })
+	if s.sum == clearedCRC && index < len(s.pieceCounts) {
+		preimage = append(slices.Clip(preimage), strings.Repeat("\x00", s.ends[s.pieceCounts[index]]-length))
 	}
-	for _, encode := range []func(Sum) string{func(sum Sum) string { return string(sum) }, reverseBytes} {
-		if registry.ExplainsValue(encode(sum), encode) {
-			return nil, true
+	if aligned := s.alignContent(preimage); aligned != nil {
+		s.addAnchor(aligned)
+	}
+}
+
+// addTrailers handles a residue. Comparing with it means comparing the CRC of all but the last four bytes with those bytes,
+// and so each of their values is a stored checksum that needs a preimage.
+func (s *anchorSearch) addTrailers(registry *Registry) {
+	for _, pieceCount := range s.pieceCounts {
+		if pieceCount <= s.exactCount || s.ends[pieceCount] < crcLength {
+			continue
+		}
+		for _, trailer := range s.listSuffixes(pieceCount, crcLength) {
+			inner := Sum(reverseBytes(Sum(trailer)))
+			if s.sum == clearedCRC {
+				inner = NewCRCSum(^inner.GetCRC())
+			}
+			bodies := registry.ListPreimages(inner)
+			for _, body := range bodies {
+				s.addPreimage(append(slices.Clip(body), trailer))
+			}
+			s.isIncomplete = s.isIncomplete || len(bodies) == 0 && !s.hasMatchWithTrailer(pieceCount, trailer) &&
+				!registry.IsArtifact(Sum(trailer), s.Mixtures, standardEncoders[:1])
 		}
 	}
-	return m.MatchExactly(sum)
+}
+
+// listSuffixes returns the values of the last length bytes of the first pieceCount pieces.
+func (m *Mixtures) listSuffixes(pieceCount, length int) (suffixes []string) {
+	variants, heads := m.pieces[pieceCount-1], []string{""}
+	if len(variants[0]) < length {
+		heads = m.listSuffixes(pieceCount-1, length-len(variants[0]))
+	}
+	for _, head := range heads {
+		for _, variant := range variants {
+			suffixes = append(suffixes, head+variant[max(0, len(variant)-length):])
+		}
+	}
+	slices.Sort(suffixes)
+	return slices.Compact(suffixes)
+}
+
+func (s *anchorSearch) hasMatchWithTrailer(pieceCount int, trailer string) bool {
+	return slices.ContainsFunc(s.anchorsByCount[pieceCount], func(anchor Content) bool {
+		return strings.HasSuffix(strings.Join(anchor[max(0, pieceCount-crcLength):], ""), trailer)
+	})
+}
+
+// extendAnchors finds the longer anchors that continue a match with the pieces of a base version, such as a tail of zeros.
+func (s *anchorSearch) extendAnchors() {
+	shorter := slices.Clone(s.products)
+	for _, variants := range s.baseVersions {
+		// The pieces between two lengths preserve the match if the version misses the checksum by the same difference at both.
+		parities, countsByDifference := s.listParities(variants), map[uint32][]int{}
+		getDifference := func(pieceCount int) uint32 { return parities[pieceCount] ^ s.convertToParity(s.sum, pieceCount) }
+		for _, pieceCount := range s.listPieceCounts(len(variants)) {
+			if difference := getDifference(pieceCount); difference != 0 {
+				countsByDifference[difference] = append(countsByDifference[difference], pieceCount)
+			}
+		}
+		for _, product := range shorter {
+			if product.PieceCount >= len(variants) {
+				continue
+			}
+			for _, pieceCount := range countsByDifference[getDifference(product.PieceCount)] {
+				if pieceCount > product.PieceCount && !s.isIncomplete {
+					s.addAnchor(s.getContent(append(product.selectMixture(), variants[product.PieceCount:pieceCount]...)))
+				}
+			}
+		}
+	}
+}
+
+// selectMixture returns the variants of one mixture in p.
+func (p Product) selectMixture() []int {
+	variants := make([]int, p.PieceCount)
+	for _, factor := range p.Factors {
+		for index, piece := range factor.Pieces {
+			variants[piece] = factor.Assignments[0][index]
+		}
+	}
+	return variants
+}
+
+// HasEqualPrefixSums reports whether two prefixes of content have the same CRC, among those of the ascending lengths.
+func (a Algorithm) HasEqualPrefixSums(content Content, lengths []int64) bool {
+	if a == SHA256 {
+		return false
+	}
+	state, isSeen := a.newHash(), map[Sum]bool{}
+	var position int64
+	for _, piece := range content {
+		for ; len(lengths) > 0 && lengths[0] <= position+int64(len(piece)); lengths = lengths[1:] {
+			state.Write(viewBytes(piece[:lengths[0]-position]))
+			sum := Sum(state.Sum(nil))
+			if isSeen[sum] {
+				return true
+			}
+			isSeen[sum], piece, position = true, piece[lengths[0]-position:], lengths[0]
+		}
+		if len(lengths) == 0 {
+			break
+		}
+		state.Write(viewBytes(piece))
+		position += int64(len(piece))
+	}
+	return false
 }
 
 // HasLongerPrefix reports whether sum is the CRC of content followed by a non-empty prefix of following. That

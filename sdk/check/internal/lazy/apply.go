@@ -80,7 +80,7 @@ func (e *evaluator) forkOnStock(v value, body func(value) value) value {
 }
 
 // applyPure is applyStock for an operation that depends only on its operands, and that name identifies.
-// It maps a digest to a digest.
+// It maps a digest to a digest if package sumformat lists it.
 func (e *evaluator) applyPure(name string, operands []value, operation stockOperation) value {
 	if areStock(operands) {
 		return e.runStock(operands, operation, nil)
@@ -90,8 +90,8 @@ func (e *evaluator) applyPure(name string, operands []value, operation stockOper
 			if len(x.digests) == 0 {
 				return e.runStock(exported, operation, x.imported)
 			}
-			if derived := e.deriveDigest(name, x.digests[0].subject, exported, operation); derived != nil {
-				return derived
+			if format := e.formats.DeriveFormat(name, exported, operation); format != nil {
+				return &digest{subject: x.digests[0].subject, format: format}
 			}
 			return e.applyStock(operands, operation)
 		})

@@ -176,7 +176,7 @@ func (e *evaluator) getLength(v value) value {
 	case *table:
 		return e.countEntries(v.keys).toValue()
 	case *digest:
-		if length := v.format.getFixedLength(); length >= 0 {
+		if length := v.getFixedLength(); length >= 0 {
 			return starlark.MakeInt(length)
 		}
 	}

@@ -147,7 +147,7 @@ func (e *evaluator) getSample(v value) value {
 		}
 		return new(starlark.Dict)
 	case *digest:
-		return v.format.samples[0]
+		return v.format.Sample
 	case *thunk:
 		return v.sample
 	case *closure:

@@ -16,20 +16,19 @@ type subject struct {
 	data      value
 
 	// The other fields are those of a text, and are set by its first comparison.
-	pieces      []piece
-	mixtures    *checksum.Mixtures
-	versionSums []checksum.Sum
-	versions    map[string]*sumIndex
+	pieces   []piece
+	mixtures *checksum.Mixtures
 }
 
 // claim is a comparison that was decided by the assumption, from the preimageCount preimages known then.
 type claim struct {
 	*digest
-	stored        value
+	stored value
+	// decoded holds checksums that the format maps to stored, and alternatives all of them.
+	decoded       storedSum
+	alternatives  []storedSum
 	preimageCount int
 }
-
-func (c claim) getKey() string { return c.format.signature + c.stored.String() }
 
 // computeChecksum implements the checksum methods of io.
 func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) value {
@@ -40,7 +39,7 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 		if data.lengthLimit == 0 && data.mayEqual == nil {
 			return e.computeChecksum(algorithm, data.compute())
 		}
-		return &digest{subject: &subject{algorithm: algorithm, data: data}, format: e.getPlainFormat(algorithm)}
+		return &digest{subject: &subject{algorithm: algorithm, data: data}, format: e.formats.GetPlainFormat(algorithm)}
 	case *text:
 		// The lengths that the flow excludes stay, because their versions may be the preimages of other flows.
 		// A field of a split would keep all that follows it.
@@ -49,7 +48,7 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 			data = narrowed
 		}
 		if len(data.spans) > 0 && !e.hasFewContents(narrowed) {
-			return &digest{subject: e.internSubject(algorithm, data), format: e.getPlainFormat(algorithm)}
+			return &digest{subject: e.internSubject(algorithm, data), format: e.formats.GetPlainFormat(algorithm)}
 		}
 	}
 	return e.applyStock([]value{data}, func(operands []value) (value, error) {
@@ -117,23 +116,21 @@ func (e *evaluator) indexSubject(s *subject, t *text) {
 		addChanges(e.testEqualNumber(t.length, length), checksum.Length, pieceCount)
 	}
 	s.pieces, s.mixtures = pieces, checksum.NewMixtures(s.algorithm, variants, pieceCounts, history)
-	s.versionSums, s.versions = s.mixtures.ListVersionSums(), map[string]*sumIndex{}
 }
 
 // testEqualDigest returns the condition that d equals other, which is neither a choice nor a thunk.
 func (e *evaluator) testEqualDigest(d *digest, other value) condition {
-	if !d.format.isInjective {
+	if !d.format.IsInjective {
 		return e.testEqualStock(d, other)
 	}
 	switch other := other.(type) {
 	case starlark.Int, starlark.String, starlark.Bytes:
-		return e.testStoredValue(claim{digest: d, stored: other})
+		return e.testStoredValue(d, other)
 	case *digest:
 		return e.testEqualDigests(d, other)
 	case *text:
 		// Only a text that is as short as a digest needs to be enumerated.
-		longest := slices.MaxFunc(d.format.samples, func(a, b value) int { return starlark.Len(a) - starlark.Len(b) })
-		return e.getTruth(e.forkOnCondition(other.length.testAtLeast(int64(starlark.Len(longest))+1), func() value {
+		return e.getTruth(e.forkOnCondition(other.length.testAtLeast(int64(d.format.MaximumLength)+1), func() value {
 			return starlark.False
 		},
 			func() value {
@@ -161,7 +158,7 @@ func (e *evaluator) testEqualDigests(a, b *digest) condition {
 	first, isFirstText := a.subject.data.(*text)
 	second, isSecondText := b.subject.data.(*text)
 	switch {
-	case a.format.signature != b.format.signature:
+	case a.format.Signature != b.format.Signature:
 		return e.testEqualStock(a, b)
 	case a.subject == b.subject:
 		return always
@@ -195,71 +192,103 @@ func (e *evaluator) addCoverage(algorithm checksum.Algorithm) {
 	}
 }
 
-// listPreimages returns the known preimages of the stored value that are as long as the subject can be,
-// and whether it has a known preimage of any length.
-func (e *evaluator) listPreimages(c claim) (preimages []checksum.Content, isKnown bool) {
-	registry := e.registries[c.subject.algorithm]
-	sums := c.format.registered.findSums(c.format, registry.ListSums(), c.stored)
-	for _, sum := range sums {
+// listPreimages returns the known preimages of the checksums in decoded.
+func (e *evaluator) listPreimages(decoded storedSum) (preimages []checksum.Content) {
+	registry := e.registries[decoded.algorithm]
+	for _, sum := range decoded.listSums(registry.ListSums) {
 		preimages = append(preimages, registry.ListPreimages(sum)...)
 	}
-	return slices.DeleteFunc(preimages, func(preimage checksum.Content) bool {
-		if delayed, isThunk := c.subject.data.(*thunk); isThunk {
-			return delayed.lengthLimit > 0 && int64(preimage.GetLength()) >= delayed.lengthLimit
-		}
-		return !c.subject.mixtures.HasLength(preimage.GetLength())
-	}), len(sums) > 0
+	return preimages
 }
 
-// testStoredValue returns the condition that the digest of c equals its stored value.
-func (e *evaluator) testStoredValue(c claim) condition {
-	s := c.subject
-	if delayed, isThunk := s.data.(*thunk); isThunk && delayed.lengthLimit == 0 {
-		return e.testReencodedValue(c, delayed)
-	}
-	t, isText := s.data.(*text)
-	if isText {
-		e.indexSubject(s, t)
-		if s.versions[c.format.signature] == nil {
-			s.versions[c.format.signature] = new(sumIndex)
+// hasPreimage reports whether the stored value of c has a known preimage of any length.
+func (e *evaluator) hasPreimage(c claim) bool {
+	return slices.ContainsFunc(c.alternatives, func(decoded storedSum) bool { return len(e.listPreimages(decoded)) > 0 })
+}
+
+// listFittingPreimages returns the known preimages of c.decoded that the subject may equal or collide with.
+func (e *evaluator) listFittingPreimages(c claim) []checksum.Content {
+	return slices.DeleteFunc(e.listPreimages(c.decoded), func(preimage checksum.Content) bool {
+		if delayed, isThunk := c.subject.data.(*thunk); isThunk {
+			return delayed.lengthLimit > 0 && int64(preimage.GetLength()) >= delayed.lengthLimit &&
+				!c.subject.algorithm.HasEqualPrefixSums(preimage, delayed.prefixLength.listValues())
 		}
-		for _, sum := range s.versions[c.format.signature].findSums(c.format, s.versionSums, c.stored) {
-			e.registries[s.algorithm].AddPreimages(sum, s.mixtures.FindVersions(sum)...)
+		return !c.subject.mixtures.HasLength(preimage.GetLength())
+	})
+}
+
+// testStoredValue returns the condition that d, whose format is injective, equals the stock value stored.
+func (e *evaluator) testStoredValue(d *digest, stored value) condition {
+	c, result := claim{digest: d, stored: stored}, never
+	sums, mask := d.format.DecodeValue(stored)
+	for _, sum := range sums {
+		c.alternatives = append(c.alternatives, storedSum{d.subject.algorithm, sum, mask})
+	}
+	for _, c.decoded = range c.alternatives {
+		if delayed, isThunk := d.subject.data.(*thunk); isThunk {
+			result = e.Or(result, e.testDelayedSum(c, delayed))
+		} else {
+			result = e.Or(result, e.testTextSum(c, d.subject.data.(*text)))
 		}
 	}
-	preimages, _ := e.listPreimages(c)
-	c.preimageCount = len(preimages)
-	switch {
-	case !isText && len(preimages) == 1 && preimages[0].GetLength() == 0 && !e.exactKeys[c.getKey()]:
-		e.addClaim(c)
-		return e.getTruth(s.data).Not()
-	case !isText && (len(preimages) > 0 || e.exactKeys[c.getKey()]):
-		return e.testEqualValues(e.expandSubject(c.digest), c.stored, 0)
-	case e.exactKeys[c.getKey()]:
-		return e.testStoredValueExactly(c)
+	return result
+}
+
+// testTextSum returns the condition that t, the subject of c, has a checksum in c.decoded.
+func (e *evaluator) testTextSum(c claim, t *text) condition {
+	s, registry, isExact := c.subject, e.registries[c.subject.algorithm], e.needsExactMatch[c.decoded]
+	if isExact {
+		// The lengths that the flow excludes may have too many solutions.
+		if t = e.narrowText(t); len(t.spans) == 0 || s.algorithm == checksum.SHA256 {
+			return e.testEqualStock(c.digest, c.stored)
+		}
+		s = e.internSubject(s.algorithm, t)
 	}
+	e.indexSubject(s, t)
 	var products []checksum.Product
-	for _, preimage := range preimages {
-		e.chargeWork(forkWork * len(s.pieces))
-		matches, isDecided := s.mixtures.MatchPreimage(preimage)
-		if !isDecided {
-			return e.testStoredValueExactly(c)
+	for _, sum := range c.decoded.listSums(func() []checksum.Sum { return append(s.mixtures.ListVersionSums(), registry.ListSums()...) }) {
+		var matches []checksum.Product
+		var isDecided bool
+		if isExact {
+			e.chargeWork(forkWork * len(s.pieces) * t.length.countValues())
+			matches, isDecided = s.mixtures.MatchExactly(sum)
+		} else {
+			registry.AddVersions(sum, s.mixtures)
+			matches, isDecided = s.mixtures.MatchKnownSum(sum, registry)
 		}
+		if !isDecided {
+			return e.testEqualStock(c.digest, c.stored)
+		}
+		e.chargeWork(forkWork * (1 + len(s.pieces)*len(matches)))
 		products = append(products, matches...)
 	}
-	e.addClaim(c)
+	if !isExact {
+		c.preimageCount = len(e.listFittingPreimages(c))
+		e.addClaim(c)
+	}
 	return e.testProducts(s, products)
 }
 
-// testStoredValueExactly is testStoredValue for a text, without the assumption.
-func (e *evaluator) testStoredValueExactly(c claim) condition {
-	if integer, isInteger := asInteger(c.stored); isInteger && c.format.signature == c.subject.algorithm.String() {
-		e.chargeWork(forkWork * len(c.subject.pieces) * c.subject.data.(*text).length.countValues())
-		if products, isDecided := c.subject.mixtures.MatchExactly(checksum.NewCRCSum(uint32(integer))); isDecided {
-			return e.testProducts(c.subject, products)
+// testDelayedSum is testTextSum for a thunk.
+func (e *evaluator) testDelayedSum(c claim, delayed *thunk) condition {
+	isResidue := c.subject.algorithm != checksum.SHA256 && slices.ContainsFunc(c.decoded.listSums(nil), c.subject.algorithm.IsResidue)
+	switch {
+	case e.needsExactMatch[c.decoded] || isResidue:
+	case delayed.lengthLimit == 0:
+		return e.testReencodedValue(c, delayed)
+	default:
+		preimages := e.listFittingPreimages(c)
+		c.preimageCount = len(preimages)
+		if len(preimages) == 0 {
+			e.addClaim(c)
+			return never
+		}
+		if len(preimages) == 1 && preimages[0].GetLength() == 0 {
+			e.addClaim(c)
+			return e.getTruth(delayed).Not()
 		}
 	}
-	return e.testEqualStock(c.digest, c.stored)
+	return e.testEqualValues(e.expandSubject(c.digest), c.stored, 0)
 }
 
 func (e *evaluator) testProducts(s *subject, products []checksum.Product) condition {
@@ -287,17 +316,37 @@ func (e *evaluator) testProducts(s *subject, products []checksum.Product) condit
 	return e.Or(matches...)
 }
 
-// confirmClaims reports whether the claims of the pass stand, now that all its preimages are known. If
-// not, another pass is needed, which decides exactly where a stored value has no explanation.
+// confirmClaims reports whether the claims of the pass stand, now that all its preimages are known. If not, another
+// pass is needed, which decides exactly where a stored value has no preimage and is no artifact of the crash.
 func (e *evaluator) confirmClaims() bool {
-	areConfirmed, isExplained := true, map[string]bool{}
+	areConfirmed := true
+	var unknown []claim
 	for _, c := range e.claims {
-		preimages, isKnown := e.listPreimages(c)
-		if key := c.getKey(); !isKnown && !isExplained[key] && !e.exactKeys[key] {
-			isExplained[key] = c.format.isExplained(e.registries[c.subject.algorithm], c.stored)
-			e.exactKeys[key], areConfirmed = !isExplained[key], areConfirmed && isExplained[key]
+		if e.hasPreimage(c) {
+			e.isFieldFormat[c.format.Signature] = true
+			areConfirmed = areConfirmed && len(e.listFittingPreimages(c)) == c.preimageCount
+		} else {
+			unknown = append(unknown, c)
 		}
-		areConfirmed = areConfirmed && len(preimages) == c.preimageCount
+	}
+	isArtifact := map[storedSum]bool{}
+	for _, c := range unknown {
+		isArtifact[c.decoded] = isArtifact[c.decoded] || e.isArtifact(c)
+	}
+	for _, c := range unknown {
+		if !isArtifact[c.decoded] {
+			e.needsExactMatch[c.decoded], areConfirmed = true, false
+		}
 	}
 	return areConfirmed
+}
+
+// isArtifact reports whether the stored value of c is what a crash has made of a checksum field.
+func (e *evaluator) isArtifact(c claim) bool {
+	encoders := c.subject.algorithm.ListEncoders()
+	// In "crc ^ stored == 0" the field is a part of the format, and the 0 says nothing about it.
+	if e.isFieldFormat[c.format.Signature] && c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
+		encoders = append(encoders, listFieldEncoders(c.format)...)
+	}
+	return e.registries[c.subject.algorithm].IsArtifact(c.decoded.sum, c.subject.mixtures, encoders)
 }

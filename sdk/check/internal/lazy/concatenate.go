@@ -67,11 +67,17 @@ func getLengthLimit(v value) int64 {
 // length of left would shift right, and a loop over files would multiply their lengths.
 func (e *evaluator) concatenateStrings(left, right value) value {
 	sample := e.applyBinary(syntax.PLUS, e.getSample(left), e.getSample(right))
+	var prefixLength number
+	if t, isText := left.(*text); isText {
+		prefixLength = t.length
+	} else if delayed, isThunk := left.(*thunk); isThunk {
+		prefixLength = delayed.prefixLength
+	}
 	newThunk := func(left value) value {
 		delayed := &thunk{sample: sample, compute: func() value { return e.forkOnValues([]value{left, right}, e.concatenateEagerly) }}
 		delayed.testTruth = func() condition { return e.Or(e.getTruth(left), e.getTruth(right)) }
 		if first, second := getLengthLimit(left), getLengthLimit(right); first > 0 && second > 0 {
-			delayed.lengthLimit = first + second - 1
+			delayed.lengthLimit, delayed.prefixLength = first+second-1, prefixLength
 		}
 		if prefix, isText := asText(left); isText && delayed.lengthLimit > 0 {
 			delayed.mayEqual = func(content string) (condition, bool) {

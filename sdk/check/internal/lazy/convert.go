@@ -100,11 +100,7 @@ func (x *exporter) exportDigest(d *digest) value {
 	if x.undecided != nil {
 		return starlark.None
 	}
-	result, err := d.format.encodeSum(d.subject.algorithm.ComputeSum(data))
-	if err != nil {
-		return x.failFlow(err.Error())
-	}
-	return result
+	return d.format.EncodeSum(d.subject.algorithm.ComputeSum(data))
 }
 
 // findExported returns the stock form of a container, or nil if there is none yet.

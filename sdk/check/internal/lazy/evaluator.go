@@ -7,6 +7,7 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
+	"lakemoor.example/crashcut/sdk/check/internal/sumformat"
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
@@ -49,8 +50,8 @@ type Result struct {
 	// Abandoned holds the paths that the stock interpreter has to evaluate.
 	Abandoned [][]task.Condition
 	Coverage  []task.Coverage
-	// ReturnsFalse means that the function returns False in some state.
-	ReturnsFalse bool
+	// IgnoredVerdict is nil, or False or a string if the function returns False or a string that is not empty in some state.
+	IgnoredVerdict starlark.Value
 }
 
 // Failure is an error at Position. Message is that of one state on Path, and File the latest file that was read.
@@ -79,14 +80,16 @@ type Program struct {
 	registries   [checksum.AlgorithmCount]*checksum.Registry
 	// registeredBytes is the total length of the preimages that the checksum methods have added.
 	registeredBytes int
-	formats         map[string]*digestFormat
+	formats         sumformat.Cache
+	// isFieldFormat holds the signatures of the formats that have mapped a checksum with a known preimage to a stored value.
+	isFieldFormat map[string]bool
 }
 
 // NewProgram prepares the evaluation of the functions of loaded. See DefaultEagerLimit for eagerLimit.
 func NewProgram(loaded *script.Script, eagerLimit int) *Program {
 	p := &Program{
 		eagerLimit: eagerLimit, definitions: map[string]*resolve.Function{}, closures: map[*starlark.Function]*closure{},
-		globals: map[*starlark.Module]starlark.StringDict{}, frozenValues: map[value]value{}, formats: map[string]*digestFormat{},
+		globals: map[*starlark.Module]starlark.StringDict{}, frozenValues: map[value]value{}, isFieldFormat: map[string]bool{},
 	}
 	for algorithm := range checksum.AlgorithmCount {
 		p.registries[algorithm] = checksum.NewRegistry(algorithm)
@@ -138,8 +141,8 @@ type evaluator struct {
 	listings map[string]listing
 	subjects map[subjectKey]*subject
 	claims   []claim
-	// exactKeys holds the keys of the claims that an earlier pass has found to lack a preimage.
-	exactKeys map[string]bool
+	// needsExactMatch holds the checksums that an earlier pass has found to lack a preimage.
+	needsExactMatch map[storedSum]bool
 }
 
 const evaluatorLocalName = "lazy.evaluator"
@@ -148,24 +151,29 @@ const evaluatorLocalName = "lazy.evaluator"
 func (p *Program) EvaluateCall(symbolic task.Symbolic, call Call) Result {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	exactKeys, position := map[string]bool{}, call.Function.Position()
-	budget, share := symbolic.GetRunBudget()
-	budget, share = max(budget, minimumRunCount), min(max(share, minimumRunCount), maximumRunCount)
+	needsExactMatch := map[storedSum]bool{}
 	for {
-		e := &evaluator{
-			Symbolic: symbolic, Program: p, call: call, position: position, frame: &frame{}, exactKeys: exactKeys,
-			workLimit:         symbolic.GetSolverWork() + min(budget, shareFactor*share)*workPerRun,
-			enumerationBudget: share * enumerationWorkPerRun, overflowCounts: map[syntax.Position]int{},
-			files: map[string]*file{}, listings: map[string]listing{}, subjects: map[subjectKey]*subject{},
-		}
-		e.isKnown = map[condition]bool{always: true}
-		e.thread.SetLocal(evaluatorLocalName, e)
-		e.thread.Print = func(*starlark.Thread, string) {}
+		e := p.newEvaluator(symbolic, call, needsExactMatch)
 		e.runFlow(e.callEntryFunction)
 		if e.confirmClaims() {
 			return e.result
 		}
 	}
+}
+
+func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatch map[storedSum]bool) *evaluator {
+	budget, share := symbolic.GetRunBudget()
+	budget, share = max(budget, minimumRunCount), min(max(share, minimumRunCount), maximumRunCount)
+	e := &evaluator{
+		Symbolic: symbolic, Program: p, call: call, position: call.Function.Position(), frame: &frame{}, needsExactMatch: needsExactMatch,
+		workLimit:         symbolic.GetSolverWork() + min(budget, shareFactor*share)*workPerRun,
+		enumerationBudget: share * enumerationWorkPerRun, overflowCounts: map[syntax.Position]int{},
+		files: map[string]*file{}, listings: map[string]listing{}, subjects: map[subjectKey]*subject{},
+	}
+	e.isKnown = map[condition]bool{always: true}
+	e.thread.SetLocal(evaluatorLocalName, e)
+	e.thread.Print = func(*starlark.Thread, string) {}
+	return e
 }
 
 func (e *evaluator) callEntryFunction() value {
@@ -175,9 +183,16 @@ func (e *evaluator) callEntryFunction() value {
 	}
 	result := e.callValue(e.call.Function, arguments, nil)
 	for _, current := range listCases(result) {
-		if verdict, isBoolean := current.value.(starlark.Bool); isBoolean && !bool(verdict) &&
-			e.simplifyCondition(current.condition) != never {
-			e.result.ReturnsFalse = true
+		sample := e.getSample(current.value)
+		if _, isString := sample.(starlark.String); isString && isStock(current.value) && !bool(current.value.Truth()) {
+			continue
+		} else if isString {
+			sample = starlark.String("message")
+		} else if verdict, isBoolean := sample.(starlark.Bool); !isBoolean || bool(verdict) {
+			continue
+		}
+		if e.simplifyCondition(current.condition) != never {
+			e.result.IgnoredVerdict = sample
 		}
 	}
 	return result

@@ -202,7 +202,7 @@ func (e *evaluator) bindParameters(function *closure, positional []value, keywor
 		}
 	}
 	if !isValid {
-		e.failFlow(fmt.Sprintf("the arguments do not match the parameters of function %s", definition.Name))
+		e.failFlow(fmt.Sprintf("function %s accepts other arguments than those given", definition.Name))
 	}
 	return locals
 }

@@ -84,7 +84,7 @@ func (e *evaluator) compareLazyData(isRequired bool, arguments []value) value {
 	case *text:
 		length = expected.length
 	case *digest:
-		length = newConstant(int64(expected.format.getFixedLength()))
+		length = newConstant(int64(expected.getFixedLength()))
 	}
 	if !isPath || !isOffset || offset < 0 || length.minimum < 0 {
 		return nil

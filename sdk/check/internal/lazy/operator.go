@@ -77,10 +77,6 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 			if result := e.applyLazyBinary(operator, left, right); result != nil {
 				return result
 			}
-			// A divisor that depends on a checksum may be 0 too rarely for the samples of a digest to show it.
-			if _, isDigest := right.(*digest); isDigest && (operator == syntax.SLASHSLASH || operator == syntax.PERCENT) {
-				return e.applyStock([]value{left, right}, operation)
-			}
 			return e.applyPure(operator.String(), []value{left, right}, operation)
 		})
 	})
@@ -186,9 +182,6 @@ func asIndex(v value) (int64, bool) {
 	return index, isInteger && math.MinInt32 <= index && index <= math.MaxInt32
 }
 
-// digestIndexLimit is the length up to which the samples of a digest reach every index of a sequence.
-const digestIndexLimit = 64
-
 func (e *evaluator) getElement(container, index value) value {
 	return e.forkOnValues([]value{container, index}, func(operands []value) value {
 		position, isIndex := asIndex(operands[1])
@@ -214,13 +207,9 @@ func (e *evaluator) getElement(container, index value) value {
 				return container.Index(int((position + length) % length))
 			case isIndex:
 				return e.failFlow(fmt.Sprintf("%s index %d out of range", container.Type(), position))
-			case length <= digestIndexLimit:
-				return e.applyPure("index", operands, e.getStockOperator("index"))
 			}
-		case *digest:
-			return e.applyPure("index", operands, e.getStockOperator("index"))
 		}
-		return e.applyStock(operands, e.getStockOperator("index"))
+		return e.applyPure("index", operands, e.getStockOperator("index"))
 	})
 }
 

@@ -66,13 +66,68 @@ func (e *evaluator) callOrderingBuiltin(builtin *starlark.Builtin, positional []
 			defer func() { state.iterationCount-- }()
 		}
 		return e.forkOnEntries(iterable, func(entries []guarded) value {
-			sorted := e.sortEntries(e.attachKeys(entries, getKey), isDescending)
+			keyed := e.attachKeys(entries, getKey)
+			if slices.ContainsFunc(keyed, func(entry keyedEntry) bool { return !isTotallyOrdered(entry.key, 0) }) {
+				return e.enumerateCases(func() value { return e.orderEachSubset(builtin, keyed, isDescending) })
+			}
+			sorted := e.sortEntries(keyed, isDescending)
 			if name == "sorted" {
 				return e.newList(sorted)
 			}
 			e.failWhere(e.Or(listConditions(entries)...).Not(), name+": argument is an empty sequence")
 			return e.getEntry(sorted, 0)
 		})
+	})
+}
+
+// isTotallyOrdered reports whether the comparisons of key that succeed are those of a total order. Those of sets are not.
+func isTotallyOrdered(key value, depth int) bool {
+	switch key := key.(type) {
+	case *starlark.Set:
+		return false
+	case starlark.Tuple, *starlark.List:
+		for element := range starlark.Elements(key.(starlark.Iterable)) {
+			if depth == nestingLimit || !isTotallyOrdered(element, depth+1) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// orderEachSubset calls the stock builtin for each subset of keyed that can be present. Under a partial order, the
+// result depends on the algorithm, and that of a subset is not a part of that of the whole.
+func (e *evaluator) orderEachSubset(builtin *starlark.Builtin, keyed []keyedEntry, isDescending bool) value {
+	indexes := e.newList()
+	for index, entry := range keyed {
+		indexes.entries = append(indexes.entries, guarded{entry.condition, starlark.MakeInt(index)})
+	}
+	getEntry := func(index value) keyedEntry {
+		position, _ := asInteger(index)
+		return keyed[position]
+	}
+	getKey := func(_ *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, _ []starlark.Tuple) (value, error) {
+		return getEntry(arguments[0]).key, nil
+	}
+	keywords := []starlark.Tuple{{starlark.String("key"), starlark.NewBuiltin("key", getKey)}}
+	if builtin.Name() == "sorted" {
+		keywords = append(keywords, starlark.Tuple{starlark.String("reverse"), starlark.Bool(isDescending)})
+	}
+	return e.forkOnElements(indexes, func(present []value) value {
+		e.chargeWork(forkWork * len(present))
+		result, err := starlark.Call(&e.thread, builtin, starlark.Tuple{starlark.Tuple(present)}, keywords)
+		if err != nil {
+			return e.failFlow(err.Error())
+		}
+		order, isList := result.(*starlark.List)
+		if !isList {
+			return getEntry(result).value
+		}
+		sorted := e.newList()
+		for index := range order.Elements() {
+			sorted.entries = append(sorted.entries, guarded{always, getEntry(index).value})
+		}
+		return sorted
 	})
 }
 

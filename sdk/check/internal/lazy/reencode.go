@@ -25,8 +25,8 @@ func (e *evaluator) joinStrings(separator, iterable value) value {
 		elements := e.newList(e.simplifyEntries(entries))
 		for _, entry := range elements.entries {
 			for _, current := range listCases(entry.value) {
-				if e.getSample(current.value).Type() != "string" {
-					e.failWhere(e.And(entry.condition, current.condition), "join: an element is not a string")
+				if typeName := e.getSample(current.value).Type(); typeName != "string" {
+					e.failWhere(e.And(entry.condition, current.condition), "join: in list, want string, got "+typeName)
 				}
 			}
 		}
@@ -182,7 +182,7 @@ func (e *evaluator) addKillPreimages(c claim, delayed *thunk) {
 		times = append(times, first, first+length/2, first+length-1, first+length/4, first+length/4*3)
 	}
 	for _, time := range times {
-		if _, isKnown := e.listPreimages(c); isKnown {
+		if e.hasPreimage(c) {
 			return
 		}
 		holdsAtKill := func(test condition) bool {
@@ -203,17 +203,17 @@ func (e *evaluator) addKillPreimages(c claim, delayed *thunk) {
 func (e *evaluator) addMatchingPreimage(c claim, data value) {
 	content, _, _ := asString(data)
 	sum := c.subject.algorithm.ComputeSum(content)
-	if encoded, err := c.format.encodeSum(sum); err == nil && encoded.String() == c.stored.String() {
+	if c.format.EncodeSum(sum).String() == c.stored.String() {
 		e.registries[c.subject.algorithm].AddPreimages(sum, []string{content})
 	}
 }
 
-// testReencodedValue is testStoredValue for a thunk with mayEqual and without lengthLimit.
+// testReencodedValue is testTextSum for a thunk with mayEqual and without lengthLimit.
 func (e *evaluator) testReencodedValue(c claim, delayed *thunk) condition {
 	mayMatch := always
-	if !e.exactKeys[c.getKey()] && e.selectSample == nil {
+	if e.selectSample == nil {
 		e.addKillPreimages(c, delayed)
-		preimages, _ := e.listPreimages(c)
+		preimages := e.listFittingPreimages(c)
 		c.preimageCount, mayMatch = len(preimages), never
 		e.addClaim(c)
 		areExact := true

@@ -104,7 +104,7 @@ type text struct {
 	isBytes bool
 	spans   []span
 	length  number
-	// terminator, if not empty, is a string that the text ends before.
+	// terminator, if not empty, is one byte that the text ends before.
 	terminator string
 }
 

@@ -226,7 +226,8 @@ func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, ke
 			starts[index].condition = e.And(start.condition, t.length.testAtLeast(start.position+1))
 		}
 	}
-	if keptLength > 0 {
+	// A field can end with a part of a longer separator, where the text ends inside that.
+	if keptLength > 0 || width > 1 {
 		separator = t.terminator
 	}
 	return e.listFields(t, starts, ends, separator, keptLength)

@@ -71,6 +71,8 @@ type thunk struct {
 	compute func() value
 	// lengthLimit, if not 0, exceeds the length of the bytes or string.
 	lengthLimit int64
+	// prefixLength is, for a concatenation, the length of its first incomplete operand in all states, complete or not.
+	prefixLength number
 	// testTruth, if not nil, returns the truth of the value without compute.
 	testTruth func() condition
 	// mayEqual, if not nil, returns a condition that holds at least where the string equals content,
@@ -294,7 +296,7 @@ func (e *evaluator) getTruth(v value) condition {
 	case *table:
 		return e.Or(listConditions(v.keys)...)
 	case *digest:
-		return e.testEqualValues(v, v.format.getFalseValue(), 0).Not()
+		return e.testEqualValues(v, v.getFalseValue(), 0).Not()
 	case *lazyRange:
 		return v.stop.testAtLeast(v.start + 1)
 	case *closure, *method, *elementIterator:

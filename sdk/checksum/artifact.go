@@ -1,0 +1,167 @@
+package checksum
+
+import (
+	"encoding/hex"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+
+	"lakemoor.example/crashcut/sdk/pattern"
+)
+
+// A crash also damages the field that holds a checksum. An artifact is a value of which every byte has a known origin
+// other than the computation of this checksum: filler, a part of another checksum whose preimage is known, or output of
+// io.pattern. Artifacts are computed without regard to what else the files hold, and are a tiny share of all values, so a
+// checksum of unknown content is one only by chance. That bytes merely occur in checksummed data proves nothing.
+
+const (
+	// spliceLimit bounds the checksums that count as parts of a torn CRC, whose artifacts grow with its square.
+	spliceLimit = 128
+	// fieldMargin is the distance from an end of the data within which pattern bytes may be read as its CRC.
+	fieldMargin = 16
+	// runMargin exceeds the length of a run that pattern.FindRun may miss.
+	runMargin = 128
+	crcLength = 4
+)
+
+// Encoder returns the bytes of a field that holds a checksum.
+type Encoder func(Sum) string
+
+// ListEncoders returns the usual encodings of the algorithm's checksums. The binary ones come first.
+func (a Algorithm) ListEncoders() []Encoder {
+	if a == SHA256 {
+		return slices.Clone(standardEncoders[:3])
+	}
+	return slices.Clone(standardEncoders)
+}
+
+var standardEncoders = []Encoder{
+	func(sum Sum) string { return string(sum) },
+	reverseBytes,
+	func(sum Sum) string { return hex.EncodeToString([]byte(sum)) },
+	func(sum Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 16) },
+	func(sum Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 10) },
+}
+
+func reverseBytes(sum Sum) string {
+	reversed := []byte(sum)
+	slices.Reverse(reversed)
+	return string(reversed)
+}
+
+// IsArtifact reports whether one of encoders maps sum to an artifact. m is nil, or the data that sum is compared with.
+func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
+	var nearby patternIndex
+	if slices.ContainsFunc(encoders, func(encode Encoder) bool { return isFiller(encode(sum)) }) {
+		return true
+	}
+	if m != nil && r.algorithm != SHA256 {
+		nearby = m.indexPatterns()
+	}
+	if slices.ContainsFunc(encoders, func(encode Encoder) bool { return nearby.fields[strings.Trim(encode(sum), "\x00")] }) {
+		return true
+	}
+	var spliced []Sum
+	if len(r.sums) <= spliceLimit || r.algorithm == SHA256 {
+		spliced = r.sums
+	}
+	if m != nil {
+		spliced = slices.Concat(spliced, m.principalSums[max(0, len(m.principalSums)-spliceLimit):])
+	}
+	return slices.ContainsFunc(encoders, func(encode Encoder) bool {
+		field := encode(sum)
+		return isSplice(field, spliced, encode, nearby.margins) || isFragment(field, spliced, encode) || isFragment(field, r.sums, encode)
+	})
+}
+
+// isFiller reports whether field repeats one byte, or is zeros around at most two others.
+func isFiller(field string) bool {
+	return len(strings.Trim(field, "\x00")) <= 2 || strings.Count(field, field[:1]) == len(field)
+}
+
+// isFragment reports whether field is the start or the end of the field of one of sums, with zeros or nothing for the rest.
+func isFragment(field string, sums []Sum, encode Encoder) bool {
+	field = strings.Trim(field, "\x00")
+	return slices.ContainsFunc(sums, func(sum Sum) bool {
+		known := encode(sum)
+		return strings.HasPrefix(known, field) || strings.HasSuffix(known, field)
+	})
+}
+
+// isSplice reports whether field has two parts: one from the field of one of sums, and one from another or from margins.
+func isSplice(field string, sums []Sum, encode Encoder, margins []string) bool {
+	prefixLength, suffixLength, cutLength := 0, 0, 0
+	for _, sum := range sums {
+		known := encode(sum)
+		for prefixLength < len(field) && strings.HasPrefix(known, field[:prefixLength+1]) {
+			prefixLength++
+		}
+		for suffixLength < len(field) && strings.HasSuffix(known, field[len(field)-suffixLength-1:]) {
+			suffixLength++
+		}
+		// The last bytes of a file that ends inside its trailer are data, and then the start of the trailer.
+		for length := cutLength + 1; length < min(crcLength, len(known)); length++ {
+			if strings.HasSuffix(field, known[:length]) {
+				cutLength = length
+			}
+		}
+	}
+	return prefixLength+suffixLength >= len(field) || len(field) == crcLength && slices.ContainsFunc(margins, func(margin string) bool {
+		return strings.Contains(margin, field[prefixLength:]) || strings.Contains(margin, field[:len(field)-max(suffixLength, cutLength)])
+	})
+}
+
+// patternIndex holds the bytes of the pattern stream that continue the data around its start and around each of its ends.
+type patternIndex struct {
+	// fields has each three and four consecutive bytes.
+	fields map[string]bool
+	// margins has those around the start, and around the ends of the principal versions.
+	margins []string
+}
+
+func (m *Mixtures) indexPatterns() patternIndex {
+	if m.patterns.fields != nil {
+		return m.patterns
+	}
+	m.patterns.fields = map[string]bool{}
+	bounds, isPrincipal := []int{-fieldMargin}, map[int]bool{-fieldMargin: true}
+	for _, pieceCount := range m.pieceCounts {
+		bounds = append(bounds, m.ends[pieceCount])
+	}
+	for _, variants := range m.principalVersions {
+		isPrincipal[m.ends[len(variants)]] = true
+	}
+	for index, variants := range m.pieces {
+		near := bounds[sort.SearchInts(bounds, m.ends[index]-runMargin):sort.SearchInts(bounds, m.ends[index+1]+runMargin)]
+		for _, bound := range near {
+			for _, variant := range variants {
+				m.patterns.addMargins(viewBytes(variant), bound-m.ends[index], isPrincipal[bound])
+			}
+		}
+	}
+	return m.patterns
+}
+
+// addMargins adds the stream around offset for each run of data near it. offset may lie outside data.
+func (x *patternIndex) addMargins(data []byte, offset int, isPrincipal bool) {
+	end := min(len(data), offset+2*runMargin)
+	for start := max(0, offset-2*runMargin); start < end; {
+		run, isFound := pattern.FindRun(data[start:end])
+		if !isFound {
+			return
+		}
+		distance := run.Skip + offset - fieldMargin - start - run.Offset
+		skip := distance & (pattern.WordSize - 1)
+		stream := make([]byte, skip+2*fieldMargin)
+		pattern.Fill(stream, run.Counter+uint64((distance-skip)/pattern.WordSize))
+		margin := string(stream[skip:])
+		for position := range len(margin) - crcLength + 1 {
+			x.fields[margin[position:][:crcLength]], x.fields[margin[position:][:crcLength-1]] = true, true
+		}
+		if isPrincipal && len(x.margins) < spliceLimit && !slices.Contains(x.margins, margin) {
+			x.margins = append(x.margins, margin)
+		}
+		start += run.Offset + run.Length
+	}
+}
