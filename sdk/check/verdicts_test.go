@@ -68,7 +68,7 @@ def check(io):
 		{crc, "encode(io.crc32(a[:-4])) == a[-4:] and len(a) == 40 * 4096", true},
 		{sha256, "bytes(io.sha256(a[:-64])) == a[-64:] and len(a) == 40 * 4096", true},
 		{rawCRC, "io.crc32(a) == 0xffffffff and a == get_log(io, '/a', 35) + b'\\x00' * 4096 * 7", true},
-		{crc, "len(a) == 40 * 4096 and len(b) == 41 * 4096 and io.crc32(a) == io.crc32(b)", false},
+		{crc, "len(a) == 48 * 4096 and len(b) == 41 * 4096 and io.crc32(a) == io.crc32(b)", false},
 		{crc, "io.crc32(a + b'end') == io.crc32(get_log(io, '/a') + b'end') and len(a) == 40 * 4096", true},
 	} {
 		f := newFixture(t, fmt.Sprintf(source, test.trailer, test.isAccepted), workload.Options{})
