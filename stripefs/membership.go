@@ -73,14 +73,14 @@ func appendAddressee(message []byte, clusterID string, server int) []byte {
 // StartMember is StartServer for a server that clients reach by its address. It refuses the disk of
 // another server, and clients refuse it under a wrong index, in another cluster or on a replaced disk.
 // newClusterID must be unique. It becomes the ID of the cluster if this is the first start of metadata0.
-func StartMember(server int, local disk.Disk, model, newClusterID string) (wire.Handler, error) {
+func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterID string) (wire.Handler, error) {
 	stored, err := readMembership(local, server)
 	if err != nil {
 		return nil, err
 	}
 	initial := membership{Server: server, IsNew: CheckFormat(local) != nil}
 	m := &member{disk: local}
-	if m.handler, err = StartServer(server, local, model); err != nil {
+	if m.handler, err = StartServer(server, local, host, model); err != nil {
 		return nil, err
 	}
 	if stored != nil {

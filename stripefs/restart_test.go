@@ -60,7 +60,7 @@ func (n handlerNetwork) Exchange(requests []wire.Request) (responses [][]byte, e
 
 func startMembers(t *testing.T, disks []disk.Disk) (network handlerNetwork) {
 	for server, local := range disks {
-		handler, err := stripefs.StartMember(server, local, "posix", rand.Text())
+		handler, err := stripefs.StartMember(server, local, nil, "posix", rand.Text())
 		requireNoError(t, err)
 		network.handlers = append(network.handlers, handler)
 	}
@@ -125,7 +125,7 @@ func TestServerSyncsItsDiskUnlessItWasRecovered(t *testing.T) {
 				if call.Method == "Syncfs" {
 					count++
 				}
-			}}, "posix")
+			}}, nil, "posix")
 			requireNoError(t, err)
 		}
 		return count
@@ -149,7 +149,7 @@ func TestMisplacedServersAreRefused(t *testing.T) {
 	unjoinedDisks := newEmptyDisks(t, stripefs.ServerCount)
 	var unjoined handlerNetwork
 	for server, local := range unjoinedDisks {
-		handler, err := stripefs.StartServer(server, local, "posix")
+		handler, err := stripefs.StartServer(server, local, nil, "posix")
 		requireNoError(t, err)
 		unjoined.handlers = append(unjoined.handlers, handler)
 	}
@@ -172,7 +172,7 @@ func TestMisplacedServersAreRefused(t *testing.T) {
 		swapped.handlers[server], swapped.handlers[9] = swapped.handlers[9], swapped.handlers[server]
 		requireError(t, writeFile(swapped), fmt.Sprintf("address %d is that of storage7", server+1))
 
-		_, err := stripefs.StartMember(server, disks[9], "posix", rand.Text())
+		_, err := stripefs.StartMember(server, disks[9], nil, "posix", rand.Text())
 		requireError(t, err, "the directory belongs to storage7")
 		requireError(t, stripefs.Recover(replaceDisk(disks, server, disks[9])), "the directory belongs to storage7")
 	}
@@ -186,15 +186,15 @@ func TestForeignDisksAreRefused(t *testing.T) {
 	disks := newEmptyDisks(t, 2)
 	requireNoError(t, disks[0].Create("/notes"))
 	requireError(t, stripefs.Recover(disks), `metadata0: format version is ""`)
-	_, err := stripefs.StartServer(2, disks[0], "ext4-ordered")
+	_, err := stripefs.StartServer(2, disks[0], nil, "ext4-ordered")
 	requireError(t, err, `format version is ""`)
 
-	_, err = stripefs.StartServer(2, disks[1], "ext4-ordered")
+	_, err = stripefs.StartServer(2, disks[1], nil, "ext4-ordered")
 	requireNoError(t, err)
 	requireNoError(t, disks[1].Create("/chunks/100000000"))
-	_, err = stripefs.StartServer(2, disks[1], "posix")
+	_, err = stripefs.StartServer(2, disks[1], nil, "posix")
 	requireError(t, err, "the model exposes stale data")
 	requireNoError(t, disks[1].SetAttribute("/format", "user.version", "stripefs-0"))
-	_, err = stripefs.StartServer(2, disks[1], "ext4-ordered")
+	_, err = stripefs.StartServer(2, disks[1], nil, "ext4-ordered")
 	requireError(t, err, `format version is "stripefs-0"`)
 }

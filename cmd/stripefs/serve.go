@@ -41,7 +41,7 @@ authentication, so listen only where every peer is trusted.`,
 			ctx, stop := newInterruptContext(command)
 			defer stop()
 			host := wire.NewTCPHost(ctx, func(ctx context.Context) (wire.Network, error) { return dialPeers(ctx, peerAddresses) })
-			handler, err := stripefs.StartMember(server, host.AttachDisk(local), model, rand.Text())
+			handler, err := stripefs.StartMember(server, local, host, model, rand.Text())
 			if err != nil {
 				return fmt.Errorf("%s: %w", directory, err)
 			}

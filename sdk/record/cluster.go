@@ -21,7 +21,7 @@ import (
 
 // StartInProcess starts each server in this process on an empty in-memory disk. It records the same
 // trace as StartProcesses in a fraction of the time.
-func StartInProcess(servers []Server, start func(server int, local disk.Disk) (wire.Handler, error)) ([]Endpoint, error) {
+func StartInProcess[F ClusterStarter](servers []Server, start F) ([]Endpoint, error) {
 	disks, err := NewEmptyDisks(servers)
 	if err != nil {
 		return nil, err
@@ -38,10 +38,10 @@ func NewEmptyDisks(servers []Server) ([]disk.Disk, error) {
 	return buildFinalDisks(empty)
 }
 
-func startOnDisks(servers []Server, disks []disk.Disk, start func(server int, local disk.Disk) (wire.Handler, error)) ([]Endpoint, error) {
+func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F) ([]Endpoint, error) {
 	endpoints := make([]Endpoint, len(servers))
 	for index, server := range servers {
-		traced, err := startTracedServer(disks[index], func(local disk.Disk) (wire.Handler, error) { return start(index, local) })
+		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index))
 		if err != nil {
 			return nil, err
 		}
@@ -158,7 +158,7 @@ func (p *serverProcess) stopServer() (err error) {
 
 // ServeProcess is the main function of a child of StartProcesses. It returns when the parent closes
 // the connection.
-func ServeProcess(directory string, start StartFunction) error {
+func ServeProcess[F ServerStarter](directory string, start F) error {
 	local, err := disk.OpenDirectory(directory)
 	if err != nil {
 		return err

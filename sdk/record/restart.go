@@ -15,8 +15,8 @@ func GetFunctionSite(function any) Site { return getSite(reflect.ValueOf(functio
 
 // RecordRestart starts each server in this process on a disk that need not be empty, and records job.
 // The setup of the trace holds only the disk calls of the start and of job.Setup.
-func RecordRestart( //nolint:revive // It is the counterpart of Record.
-	ctx context.Context, servers []Server, disks []disk.Disk, start func(server int, local disk.Disk) (wire.Handler, error), job Job,
+func RecordRestart[F ClusterStarter]( //nolint:revive // It is the counterpart of Record.
+	ctx context.Context, servers []Server, disks []disk.Disk, start F, job Job,
 ) (*Trace, error) {
 	endpoints, err := startOnDisks(servers, disks, start)
 	if err != nil {

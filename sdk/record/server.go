@@ -59,13 +59,10 @@ type stepOutput struct {
 	IsWaiting bool
 }
 
-// StartFunction starts one server on a disk.
-type StartFunction func(local disk.Disk) (wire.Handler, error)
-
 // StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
 // The server may use its disk only while it starts, and in the tasks of its wire.Host.
-func StartTracedServer(local disk.Disk, start StartFunction) (wire.Handler, error) {
-	server, err := startTracedServer(local, start)
+func StartTracedServer[F ServerStarter](local disk.Disk, start F) (wire.Handler, error) {
+	server, err := startTracedServer(local, convertServerStarter(start))
 	return server.handleStep, err
 }
 
@@ -74,8 +71,8 @@ type tracedServer struct {
 	handler wire.Handler
 	monitor *orderMonitor
 	disk    *tracedDisk
-	// usesHost is whether the server has called wire.GetHost. Only then do its tasks run as coroutines.
-	usesHost bool
+	// idleTask, unless nil, has ended. The next task reuses its coroutine, whose stack has already grown.
+	idleTask *serverTask
 	// current is the running task. That of the start has the ID 0.
 	current *serverTask
 	// suspended holds the tasks that wait, in the order in which they began to.
@@ -85,14 +82,10 @@ type tracedServer struct {
 	actions    []serverAction
 }
 
-func startTracedServer(local disk.Disk, start StartFunction) (s *tracedServer, err error) {
+func startTracedServer(local disk.Disk, start hostedStartFunction) (s *tracedServer, err error) {
 	s = &tracedServer{monitor: newOrderMonitor(), current: &serverTask{}}
 	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, logEvent: s.logEvent}
-	hosted := wire.AttachHost(s.disk, func() wire.Host {
-		s.usesHost = true
-		return s
-	})
-	s.monitor.runOrdered(nil, func() { s.handler, err = start(hosted) })
+	s.monitor.runOrdered(nil, func() { s.handler, err = start(s.disk, s) })
 	return s, err
 }
 
@@ -138,6 +131,7 @@ func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
 		site := s.suspended[0].site
 		err = fmt.Errorf("%s:%d: deadlock: %s waits for a condition that no task establishes", site.File, site.Line, site.Function)
 	default:
+		s.stopTasks()
 		err = s.monitor.checkIdle()
 	}
 	output.Actions, s.actions = s.actions, nil

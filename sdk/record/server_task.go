@@ -10,12 +10,14 @@ import (
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
-var errNotInTask = errors.New("only a request or a timer can wait, and only on a wire.Host that the server got while it started")
+var errNotInTask = errors.New("only a request or a timer can wait on a wire.Host, and not inside SyncConcurrently")
 
 // serverTask is a request or a timer in progress on a tracedServer.
 type serverTask struct {
 	id int
-	// next, stop and yield are those of iter.Pull, or nil if the task is no coroutine.
+	// function is nil once it has returned.
+	function func() ([]byte, error)
+	// next, stop and yield are those of iter.Pull, or nil for the server's start.
 	next   func() (struct{}, bool)
 	stop   func()
 	yield  func(struct{}) bool
@@ -29,38 +31,55 @@ type serverTask struct {
 }
 
 func (s *tracedServer) startTask(id int, function func() ([]byte, error)) error {
-	task := &serverTask{id: id}
-	runToEnd := func() {
-		var response []byte
-		response, task.result = function()
-		s.addAction(serverAction{Kind: endAction, Message: response})
+	task := s.idleTask
+	if task == nil {
+		task = s.newTask()
 	}
-	if !s.usesHost {
-		s.current = task
-		runToEnd()
-		return task.result
+	s.idleTask, task.id, task.function = nil, id, function
+	return s.resumeTask(task)
+}
+
+// newTask returns a task whose coroutine runs one function after another.
+func (s *tracedServer) newTask() *serverTask {
+	task := new(serverTask)
+	runFunction := func() {
+		var response []byte
+		response, task.result = task.function()
+		task.function, task.responses = nil, nil
+		s.addAction(serverAction{Kind: endAction, Message: response})
 	}
 	task.next, task.stop = iter.Pull(func(yield func(struct{}) bool) {
 		task.yield = yield
-		callOrdered(runToEnd)
+		for isResumed := true; isResumed; isResumed = yield(struct{}{}) {
+			callOrdered(runFunction)
+		}
 	})
-	return s.resumeTask(task)
+	return task
 }
 
 func (s *tracedServer) resumeTask(task *serverTask) error {
 	s.current = task
-	if _, isSuspended := task.next(); isSuspended {
+	task.next()
+	switch {
+	case task.function != nil:
 		s.suspended = append(s.suspended, task)
+	case s.idleTask == nil && task.result == nil:
+		s.idleTask = task
+	default:
+		task.stop()
 	}
 	return task.result
 }
 
-// stopTasks unwinds the coroutines that a failed recording has left.
+// stopTasks ends the idle coroutine, and unwinds those that a failed recording has left.
 func (s *tracedServer) stopTasks() {
 	for _, s.current = range s.suspended {
 		s.current.stop()
 	}
-	s.suspended = nil
+	if s.idleTask != nil {
+		s.idleTask.stop()
+	}
+	s.suspended, s.idleTask = nil, nil
 }
 
 func (s *tracedServer) suspendTask() error {

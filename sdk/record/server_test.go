@@ -20,8 +20,7 @@ type hostedHandler func(server int, local disk.Disk, host wire.Host, path string
 func recordPaths(t *testing.T, handle hostedHandler, paths ...[]string) ([]*Trace, error) {
 	servers := []Server{{Name: "s0", Model: "unordered", SectorSize: 512}, {Name: "s1", Model: "unordered", SectorSize: 512}}
 	startServers := func() ([]Endpoint, error) {
-		return StartInProcess(servers, func(server int, local disk.Disk) (wire.Handler, error) {
-			host := wire.GetHost(local)
+		return StartInProcess(servers, func(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
 			return func(request []byte) ([]byte, error) { return request, handle(server, local, host, string(request)) }, nil
 		})
 	}

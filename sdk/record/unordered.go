@@ -17,7 +17,7 @@ import (
 // directly runs at a real time that the trace cannot hold, or after the recording. So it is an error.
 
 const (
-	unorderedAdvice = "The recorder cannot order it: use StartTimer and Exchange of wire.GetHost"
+	unorderedAdvice = "The recorder cannot order it: use StartTimer and Exchange of the server's wire.Host"
 	// serverLabel is the profiler label that a server's goroutines inherit.
 	serverLabel = "crashcut-server"
 	// goroutineExitTimeout is how long a goroutine may take to exit after the server has stopped waiting for it.

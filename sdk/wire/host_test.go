@@ -60,7 +60,7 @@ func checkCommits(t *testing.T, network Network) {
 func TestLocalClusterRunsTimersWhileATaskWaits(t *testing.T) {
 	cluster := new(LocalCluster)
 	cluster.StartServer = func(server int) (Handler, error) {
-		return []Handler{newGroupCommitHandler(GetHost(cluster.AttachDisk(nil))), newBatchCounter()}[server], nil
+		return []Handler{newGroupCommitHandler(cluster), newBatchCounter()}[server], nil
 	}
 	checkCommits(t, cluster)
 	if err := cluster.WaitUntil(func() bool { return false }); !errors.Is(err, errNoProgress) {
@@ -85,7 +85,7 @@ func TestTCPHostRunsTimersAndCallsPeers(t *testing.T) {
 	}
 	host := NewTCPHost(ctx, dialServers)
 	var server errgroup.Group
-	server.Go(func() error { return host.Serve(listener, newGroupCommitHandler(GetHost(host.AttachDisk(nil)))) })
+	server.Go(func() error { return host.Serve(listener, newGroupCommitHandler(host)) })
 	network, err := dialServers(ctx)
 	if err != nil {
 		t.Fatal(err)

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"lakemoor.example/crashcut/sdk/disk"
 )
 
 // localTimerLimit is the number of timers after which a wait in a LocalCluster fails.
@@ -17,7 +15,7 @@ var errNoProgress = errors.New("no task is left that could end the wait")
 // LocalCluster runs servers on the caller's goroutine, for an oracle. It is both their Host and the Network
 // of their only client. A timer runs only while a task or the client waits.
 type LocalCluster struct {
-	// StartServer is called at the first request to a server. It should pass the result of AttachDisk to the server.
+	// StartServer is called at the first request to a server. It should pass the cluster to the server as its Host.
 	StartServer func(server int) (Handler, error)
 
 	handlers map[int]Handler
@@ -31,11 +29,6 @@ type LocalCluster struct {
 type localTimer struct {
 	deadline time.Duration
 	task     func() error
-}
-
-// AttachDisk returns a view of local whose Host is c.
-func (c *LocalCluster) AttachDisk(local disk.Disk) disk.Disk {
-	return AttachHost(local, func() Host { return c })
 }
 
 // Exchange implements Host and Network.
@@ -56,9 +49,6 @@ func (c *LocalCluster) Exchange(requests []Request) ([][]byte, error) {
 func (c *LocalCluster) getHandler(server int) (handler Handler, err error) {
 	if handler = c.handlers[server]; handler != nil {
 		return handler, nil
-	}
-	if c.StartServer == nil {
-		return nil, fmt.Errorf("server %d is unreachable, because the caller's disk has no attached Host", server)
 	}
 	if handler, err = c.StartServer(server); err != nil {
 		return nil, err

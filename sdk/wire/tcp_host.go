@@ -6,8 +6,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"lakemoor.example/crashcut/sdk/disk"
 )
 
 // TCPHost is the Host of one server in production.
@@ -31,11 +29,6 @@ func NewTCPHost(ctx context.Context, dialPeers func(context.Context) (Network, e
 	h.changed.L = &h.mutex
 	h.mutex.Lock()
 	return h
-}
-
-// AttachDisk returns a view of local whose Host is h.
-func (h *TCPHost) AttachDisk(local disk.Disk) disk.Disk {
-	return AttachHost(local, func() Host { return h })
 }
 
 // Serve answers the connections of listener until the host's context is done or a task returns an error.

@@ -28,7 +28,7 @@ func (h *history) buildStartPhase() task.Phase {
 	}
 	run := func(context task.Context, key string) error {
 		server, _ := strconv.Atoi(key)
-		_, err := h.startServer(server, uncountedDisk{context.GetDisk(server), isServerFile})
+		_, err := h.startServer(server, uncountedDisk{context.GetDisk(server), isServerFile}, h.newLocalRank(context))
 		return err
 	}
 	return task.Phase{Name: startPhase, Layer: task.Filesystem, AllowsWrites: true, IsPrerequisite: true, Keys: keys, Run: run}
@@ -48,8 +48,8 @@ func (d uncountedDisk) SetAttribute(name, attribute, value string) error {
 	return d.Disk.SetAttribute(name, attribute, value)
 }
 
-func (h *history) startServer(server int, local disk.Disk) (wire.Handler, error) {
-	handler, err := stripefs.StartServer(server, local, h.trace.Servers[server].Model)
+func (h *history) startServer(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
+	handler, err := stripefs.StartServer(server, local, host, h.trace.Servers[server].Model)
 	return handler, attributeError(wrapError(err, damageStartFailed, stripefs.GetServerName(server)), stripefs.StartServer)
 }
 
@@ -59,7 +59,7 @@ type localRank struct{ wire.LocalCluster }
 func (h *history) newLocalRank(disks stripefs.Disks) *localRank {
 	rank := new(localRank)
 	rank.StartServer = func(server int) (wire.Handler, error) {
-		return h.startServer(server, rank.AttachDisk(disks.GetDisk(server)))
+		return h.startServer(server, disks.GetDisk(server), rank)
 	}
 	return rank
 }

@@ -27,8 +27,7 @@ var errKilled = errors.New("the server has been killed")
 // startMember starts a server as `stripefs serve` does.
 func (h *history) startMember(server int, local disk.Disk, process *serverProcess, newClusterID string) (wire.Handler, error) {
 	process.peers = stripefs.NewMemberNetwork(peerNetwork{process.Host})
-	local = wire.AttachHost(local, func() wire.Host { return process })
-	handler, err := stripefs.StartMember(server, local, h.trace.Servers[server].Model, newClusterID)
+	handler, err := stripefs.StartMember(server, local, process, h.trace.Servers[server].Model, newClusterID)
 	return handler, attributeError(wrapError(err, damageStartFailed, stripefs.GetServerName(server)), stripefs.StartMember)
 }
 
@@ -109,8 +108,8 @@ func (s *restartableServer) replaceProcess(callLimit int) (err error) {
 
 // recordMembers records one rank on servers that do not run until it calls restartServers.
 func (c *restartedCluster) recordMembers(setup, run func(record.Rank) error) (*trace.Trace, error) {
-	newServer := func(server int, local disk.Disk) (wire.Handler, error) {
-		return (&restartableServer{c.history, server, local, wire.GetHost(local), new(serverProcess)}).handleMessage, nil
+	newServer := func(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
+		return (&restartableServer{c.history, server, local, host, new(serverProcess)}).handleMessage, nil
 	}
 	job := record.Job{RankCount: 1, Setup: setup, Run: run}
 	return record.RecordRestart(context.Background(), c.trace.Servers, c.wrapDisks(), newServer, job)

@@ -72,8 +72,8 @@ func StartServers(servers []record.Server) ([]record.Endpoint, error) {
 	if len(servers) != stripefs.ServerCount {
 		return nil, fmt.Errorf("%d servers, expected %d", len(servers), stripefs.ServerCount)
 	}
-	return record.StartInProcess(servers, func(server int, local disk.Disk) (wire.Handler, error) {
-		return stripefs.StartServer(server, local, servers[server].Model)
+	return record.StartInProcess(servers, func(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
+		return stripefs.StartServer(server, local, host, servers[server].Model)
 	})
 }
 

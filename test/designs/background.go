@@ -17,9 +17,10 @@ var backgroundCollector = Design{
 		addSource(collectorFile),
 		{File: "stripefs/metadata.go", Old: `"syscall"`, New: "\"syscall\"\n\"lakemoor.example/crashcut/sdk/wire\""},
 		{File: "stripefs/metadata.go", Old: "type metadataServer struct {", New: "type metadataServer struct {\nhost wire.Host"},
+		{File: "stripefs/remote.go", Old: "&metadataServer{", New: "&metadataServer{host: host, "},
 		{
 			File: "stripefs/metadata.go", Function: "startServer", Old: "return s.reserveEpoch()",
-			New: "s.host = wire.GetHost(s.disk)\ns.host.StartTimer(collectionPeriod, s.collectGarbage)\nreturn s.reserveEpoch()",
+			New: "s.host.StartTimer(collectionPeriod, s.collectGarbage)\nreturn s.reserveEpoch()",
 		},
 	},
 	Bugs: []mutants.Mutant{{
@@ -39,7 +40,7 @@ var mirroring = Design{
 		addSource("stripefs/peers.go"),
 		addSource(mirrorFile),
 		{File: "stripefs/protocol.go", Old: "Operation operation", New: "Operation operation\nIsForReplica bool"},
-		{File: "stripefs/remote.go", Old: "&storageServer{", New: "&storageServer{mirror: mirror{index: server}, "},
+		{File: "stripefs/remote.go", Old: "&storageServer{", New: "&storageServer{mirror: mirror{index: server, host: host}, "},
 		{File: "stripefs/client_data.go", Function: "readChunk", Old: "c.callAll(c.single[:])", New: "c.readFromEitherCopy()"},
 		{File: storageFile, Old: "type storageServer struct {", New: "type storageServer struct {\nmirror"},
 		{File: storageFile, Function: "startServer", Old: "return s.conf", New: formatCheckedCall("s.startMirror()") + "return s.conf"},

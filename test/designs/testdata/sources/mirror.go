@@ -61,7 +61,6 @@ func (d replicaDisk) WriteAt(path string, data []byte, offset int64) error {
 }
 
 func (s *storageServer) startMirror() error {
-	s.host = wire.GetHost(s.disk)
 	s.host.StartTimer(0, s.resynchronizeChunks)
 	if kind, err := s.disk.GetKind(replicasPath); kind != disk.Absent || err != nil {
 		return err
