@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -19,6 +20,9 @@ const (
 	largestDefaultLimit = 16
 	extraEventBudget    = 3000
 )
+
+// A further execution that makes exchangeLimitFactor times the exchanges of the first, plus exchangeLimitMargin, is in an endless loop.
+const exchangeLimitFactor, exchangeLimitMargin = 4, 1000
 
 // rankError is an error of the recorded program, and not of a server or the recorder.
 type rankError struct{ error }
@@ -45,9 +49,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 		return nil, err
 	}
 	set := executionSet{job: job, startServers: startServers, profile: firstProfile, executions: []*Trace{first}}
-	if limit != 1 {
-		err = set.addExecutions(ctx, limit)
-	}
+	err = set.addExecutions(ctx, limit)
 	return set.executions, err
 }
 
@@ -77,15 +79,24 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	first.Execution.UntriedRaceCount = classCount
 	for index := 0; index < len(plans) && len(s.executions) < limit; index++ {
+		assignments = slices.DeleteFunc(assignments, func(other map[string]int) bool { return maps.Equal(other, plans[index].directoryServers) })
 		if err := s.addExecution(ctx, plans[index]); err != nil {
 			return fmt.Errorf("if %s: %w", plans[index].describeDifferences(), err)
 		}
 		first.Execution.UntriedRaceCount -= len(plans[index].races)
 	}
+	if s.profile.hasSharedServer() {
+		const text = "calls that no barrier orders were evaluated only in the orders of the recorded schedules"
+		first.Execution.Coverage = append(first.Execution.Coverage, trace.ScheduleCoverage{Kind: "untried_schedules", Text: text})
+	}
+	if count := len(assignments); count > 0 {
+		const text = "placements of directories that need more --executions"
+		first.Execution.Coverage = append(first.Execution.Coverage, trace.ScheduleCoverage{Kind: "untried_placements", Text: text, Count: count})
+	}
 	return nil
 }
 
-// addExecution records one plan. It only notes an error of the program, which is then no execution of it.
+// addExecution records one plan. It notes an error that has kept the execution from being recorded.
 func (s *executionSet) addExecution(ctx context.Context, selected plan) error {
 	endpoints, err := s.startServers()
 	if err != nil {
@@ -93,6 +104,7 @@ func (s *executionSet) addExecution(ctx context.Context, selected plan) error {
 	}
 	first := s.executions[0]
 	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
+	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
 	if s.payloads == nil {
 		s.payloads = payloadPool{}
 		s.payloads.sharePayloads(first)

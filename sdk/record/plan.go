@@ -21,6 +21,8 @@ type plan struct {
 	stallSeed uint64
 	// idleExchangeLimit is that of recorder.detectPolling.
 	idleExchangeLimit int
+	// exchangeLimit, unless 0, is far more exchanges than the program makes unless it waits for something that never happens.
+	exchangeLimit int
 }
 
 // getTimerPolicy returns the policy of the further execution with the given index, from 0.

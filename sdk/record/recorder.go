@@ -137,6 +137,8 @@ type recorder struct {
 	races              map[segmentID]*activeRace
 	holds              []*hold
 	profile            profile
+	// hasRankError is whether the trace has an event for which IsRankError holds.
+	hasRankError bool
 }
 
 // beginPlan ends the setup.
@@ -152,14 +154,13 @@ func (r *recorder) beginPlan(selected plan) {
 // runRanks runs function on rankCount ranks until all have returned and the servers are idle, or until an error.
 func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Rank) error) error {
 	r.ranks, r.runningRankCount = make([]*tracedRank, rankCount), rankCount
+	defer r.stopRanks()
 	for index := range r.ranks {
 		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index)}
-		var stop func()
-		rank.next, stop = iter.Pull(func(yield func(struct{}) bool) {
+		rank.next, rank.stop = iter.Pull(func(yield func(struct{}) bool) {
 			rank.yield = yield
 			rank.result = function(rank)
 		})
-		defer stop()
 		r.ranks[index] = rank
 		r.clock.scheduleDelivery(0, rank.resumeExecution)
 	}
@@ -169,7 +170,10 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 		return err
 	case len(r.tasks) > 0:
 		return r.checkServers()
-	case r.gather != nil:
+	case r.gather == nil || r.hasRankError:
+	case r.canRecordRankError():
+		r.addRankError(r.gather.firstRank, r.describeDeadlock())
+	default:
 		return rankError{r.describeDeadlock()}
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // GetFunctionSite returns the first line of a Go function.

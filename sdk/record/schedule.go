@@ -86,6 +86,9 @@ func (r *recorder) scheduleServerWait(priority int, deliver func()) {
 
 // scheduleExchange delivers the requests of a rank, or holds them.
 func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
+	if r.isAwaitingFailedRank(e) {
+		return
+	}
 	r.detectPolling(rank)
 	deliver := func() { r.deliverRequests(e, 0, len(e.requests)) }
 	position, exchangeIndex := e.segment.segmentID, len(e.segment.exchangeSizes)-1

@@ -28,6 +28,7 @@ type tracedRank struct {
 	idleExchangeCount int
 
 	next   func() (struct{}, bool)
+	stop   func()
 	yield  func(struct{}) bool
 	result error
 	// hasReturned is whether result is set.
@@ -45,6 +46,9 @@ func (t *tracedRank) resumeExecution() error {
 	case t.result == nil && len(t.openCalls) > 0:
 		return t.locateError(errors.New("the rank exited inside a call"))
 	case t.result == nil:
+		return nil
+	case t.recorder.canRecordRankError():
+		t.recorder.addRankError(t, t.result)
 		return nil
 	case len(t.recorder.ranks) > 1:
 		return rankError{fmt.Errorf("%w (rank %d)", t.result, t.index)}

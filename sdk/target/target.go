@@ -102,6 +102,7 @@ func (s *service) openTrace(indexed trace.Indexed, contract string) (err error) 
 	if s.program, err = s.definition.BuildProgram(indexed, contract); err != nil {
 		return err
 	}
+	s.program = addRankErrorPhases(s.program, indexed.Trace)
 	return s.program.ValidatePhases()
 }
 

@@ -11,11 +11,26 @@ type Execution struct {
 	Description string
 	Races       []Race
 
-	// Errors, in the first execution, holds the errors with which the workload ended in other schedules.
+	// Errors, in the first execution, holds the errors of other schedules that could not be recorded.
 	Errors []string
 	// UntriedRaceCount, in the first execution, counts the kinds of races that the limit on executions has left out.
 	UntriedRaceCount int
+	// Coverage, in the first execution, says which other schedules and placements are left out.
+	Coverage []ScheduleCoverage
 }
+
+// ScheduleCoverage is an entry of a report's coverage.
+type ScheduleCoverage struct {
+	Kind, Text string
+	Count      int
+}
+
+// RankErrorOffset is the Offset that tells the Mark of an error from those of a program.
+const RankErrorOffset = -1
+
+// IsRankError reports whether e is the end of a rank that has returned an error, which only a further execution
+// can have. Data is then the error's text, Name the failed call and Site its line, if a call failed.
+func (e *Event) IsRankError() bool { return e.Op == Mark && e.Offset == RankErrorOffset }
 
 // Race is a pair of conflicting calls whose order the recorder has chosen.
 type Race struct {

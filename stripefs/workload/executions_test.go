@@ -33,6 +33,16 @@ func TestNumberOfExecutions(t *testing.T) {
 			name: "a schedule ends with an error", minimum: 1, maximum: 16, expectedError: "no such file",
 			script: "ranks = 2\ndef run(io, rank):\n  if rank == 0: return io.create('/a')\n  [io.exists('/b') for i in range(9)]\n  io.open('/a')",
 		},
+		{
+			name: "ranks poll and wait for one that has ended with an error", minimum: 2, maximum: 16, expectedError: "no such file",
+			script: "ranks = 3\ndef run(io, rank):\n  if rank == 0: io.create('/a')\n" +
+				"  if rank == 1: [io.exists('/b') for i in range(9)]; io.rename('/a', '/b')\n" +
+				"  while rank == 2 and not io.exists('/b'): pass\n  io.attempt(io.checkpoint, '/c', 1, 'data')\n  io.mark('end')",
+		},
+		{
+			name: "a schedule deadlocks", minimum: 2, maximum: 16, expectedError: "deadlock",
+			script: "ranks = 2\ndef run(io, rank):\n  if rank == 0: io.create('/a')\n  if [io.exists('/a') for i in range(9)][-1]: io.barrier()",
+		},
 	} {
 		script, err := LoadScript(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(test.script)}})
 		if err != nil {
@@ -42,7 +52,14 @@ func TestNumberOfExecutions(t *testing.T) {
 		if err != nil || len(executions) < test.minimum || len(executions) > test.maximum {
 			t.Fatalf("%s: %d executions and the error %v, expected %d to %d", test.name, len(executions), err, test.minimum, test.maximum)
 		}
-		actual := strings.Join(executions[0].Execution.Errors, "\n")
+		var actual string
+		for _, execution := range executions {
+			for _, event := range execution.Events {
+				if event.IsRankError() {
+					actual += string(event.Data) + "\n"
+				}
+			}
+		}
 		if (actual == "") != (test.expectedError == "") || !strings.Contains(actual, test.expectedError) {
 			t.Errorf("%s: other schedules end with %q, expected %q", test.name, actual, test.expectedError)
 		}

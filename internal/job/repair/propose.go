@@ -65,6 +65,7 @@ func DiagnoseFinding(found report.Finding, recorded *trace.Trace, source *script
 			defect.Pattern = finding.DescribePattern(t.trace, ordering)
 		}
 	}
+	defect.diagnoseRankError(found, t.trace, source)
 	return defect
 }
 

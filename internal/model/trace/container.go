@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the version of the binary format, which docs/architecture.md describes.
-const Version = 2
+const Version = 3
 
 // The limits of the binary format, after decompression.
 const (
@@ -42,15 +42,16 @@ type Header struct {
 	// EventCount and CallCount are the lengths of Trace.Events and Trace.Calls in the first execution.
 	EventCount, CallCount int
 	ExecutionCount        int
-	// IsVersion1 is Trace.IsVersion1.
-	IsVersion1 bool
+	// IsVersion1 and IsVersion2 are those of Trace.
+	IsVersion1, IsVersion2 bool
 }
 
 func getHeader(t *Trace) Header {
 	return Header{
 		Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls),
 
-		DiskFormat: t.System.DiskFormat, ProgramPath: t.System.ProgramPath, ExecutionCount: 1, IsVersion1: t.IsVersion1,
+		DiskFormat: t.System.DiskFormat, ProgramPath: t.System.ProgramPath, ExecutionCount: 1,
+		IsVersion1: t.IsVersion1, IsVersion2: t.IsVersion2,
 	}
 }
 
@@ -104,6 +105,8 @@ func sealContainer(header Header, data []byte) ([]byte, error) {
 	version := uint32(Version)
 	if header.IsVersion1 {
 		version = 1
+	} else if header.IsVersion2 {
+		version = 2
 	}
 	binary.LittleEndian.PutUint32(data[len(magic):], version)
 	binary.LittleEndian.PutUint64(data[sizeOffset:], size)
@@ -120,8 +123,8 @@ func openContainer(content []byte) (header Header, sections *reader, err error) 
 		return header, nil, fmt.Errorf("the trace is truncated: it has only %d bytes", len(content))
 	}
 	version := binary.LittleEndian.Uint32(content[len(magic):])
-	header.IsVersion1 = version == 1
-	if version != Version && !header.IsVersion1 {
+	header.IsVersion1, header.IsVersion2 = version == 1, version == 2
+	if version < 1 || version > Version {
 		return header, nil, fmt.Errorf("the trace is corrupt or from a newer release: it has format version %d, and this build reads versions 1 to %d", version, Version)
 	}
 	if size := binary.LittleEndian.Uint64(content[sizeOffset:]); size != uint64(len(content)) {
@@ -167,7 +170,7 @@ func decodeContainer(content []byte, payloads *payloadDecoder) (*Trace, error) {
 	if err := sections.getError(); err != nil {
 		return nil, err
 	}
-	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1}
+	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1, IsVersion2: header.IsVersion2}
 	t.System.DiskFormat, t.System.ProgramPath = header.DiskFormat, header.ProgramPath
 	decodeRecords(records, payloads, t)
 	if header.ExecutionCount = 1; len(records.data) > 0 || getHeader(t) != header {

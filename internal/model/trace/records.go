@@ -43,7 +43,7 @@ func decodeRecords(r *reader, payloads *payloadDecoder, t *Trace) {
 }
 
 // The smallest encoded sizes of the records, one byte per field.
-const serverSize, siteSize, eventSize, callSize, callTypeSize, raceSize = 3, 3, 11, 14, 2, 3
+const serverSize, siteSize, eventSize, callSize, callTypeSize, raceSize, coverageSize = 3, 3, 11, 14, 2, 3, 3
 
 func codeTrace(c coder, t *Trace) {
 	codeList(c, &t.Servers, serverSize, func(server, _ *Server) {
@@ -81,6 +81,13 @@ func codeTrace(c coder, t *Trace) {
 		})
 		codeIntegers(c, &t.Workload.ExecutionLimit)
 		codeExecution(c, &t.Execution)
+	}
+	if !t.IsVersion1 && !t.IsVersion2 {
+		codeList(c, &t.Execution.Coverage, coverageSize, func(entry, _ *sdktrace.ScheduleCoverage) {
+			c.codeString(&entry.Kind)
+			c.codeString(&entry.Text)
+			codeIntegers(c, &entry.Count)
+		})
 	}
 }
 

@@ -14,6 +14,9 @@ func ListExecutionCoverage(recorded *trace.Trace) []report.CoverageEntry {
 		const text = "kinds of races between calls that need more --executions"
 		entries = append(entries, report.CoverageEntry{Kind: untriedRaces, Text: text, Count: int64(count)})
 	}
+	for _, entry := range recorded.Execution.Coverage {
+		entries = append(entries, report.CoverageEntry{Kind: report.CoverageKind(entry.Kind), Text: entry.Text, Count: int64(entry.Count)})
+	}
 	if messages := recorded.Execution.Errors; len(messages) > 0 {
 		const text = "other schedules were not evaluated, because the workload ends with an error in them"
 		entries = append(entries, report.CoverageEntry{Kind: scheduleErrors, Text: text, Items: slices.Sorted(slices.Values(messages))})

@@ -43,7 +43,9 @@ func GetID(g *persistence.Graph, failure task.Failure, cause Cause) string {
 	}
 	o := resolveCause(g, failure.Layer, cause)
 	fields := []string{string(failure.Layer), failure.Damage}
-	if failure.Layer == task.Application {
+	if racing := findFaultyRacingCall(g.Trace, failure); racing != nil {
+		fields = append(fields, describeCallSite(g.Trace, findCanonicalCall(g.Trace, racing))...)
+	} else if failure.Layer == task.Application {
 		fields = append(fields, identifyApplicationCause(g, o)...)
 	} else {
 		fields = append(fields, o.listFunctions()...)

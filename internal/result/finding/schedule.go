@@ -19,6 +19,11 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 			o.Crash.Execution = crash.Execution
 		}
 	}
+	if found.Damage == DamageRankError || found.Layer == string(task.Application) && len(crash.Lost) == 0 {
+		if describeRankError(t, found); found.Damage == DamageRankError {
+			return
+		}
+	}
 	if race, isFound := findRace(t, *found); isFound {
 		found.MissingSynchronization = race.Description
 		needsNoCrash := crash.Restart == nil && len(found.Orderings) == 1 && found.Orderings[0].Kind == report.Atomicity &&
@@ -37,11 +42,15 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 	for _, o := range found.Orderings {
 		first, second := getEventCall(t, o.First.Event), getEventCall(t, o.Second.Event)
 		if first != nil && second != nil && first.Rank != second.Rank && countBarriers(t, first) == countBarriers(t, second) {
-			found.MissingSynchronization = fmt.Sprintf("no barrier is between rank %d's %s of %s (%s) and rank %d's %s of %s (%s)",
-				first.Rank, o.First.Call, o.First.Path, o.First.Source, second.Rank, o.Second.Call, o.Second.Path, o.Second.Source)
+			found.MissingSynchronization = describeMissingBarrier(first.Rank, o.First, second.Rank, o.Second)
 			return
 		}
 	}
+}
+
+func describeMissingBarrier(firstRank int32, first report.Operation, secondRank int32, second report.Operation) string {
+	return fmt.Sprintf("no barrier is between rank %d's %s of %s (%s) and rank %d's %s of %s (%s)",
+		firstRank, first.Call, first.Path, first.Source, secondRank, second.Call, second.Path, second.Source)
 }
 
 // attributeToRace replaces the cause of found with the two disk calls of one client call that race has separated.

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// copyScheduleCase copies a script of testdata/schedules to the workspace.
+func (w *workspace) copyScheduleCase(name string) {
+	content, err := os.ReadFile(filepath.Join("testdata", "schedules", name))
+	w.requireSuccess(err)
+	w.writeFile(name, string(content))
+}
+
+func TestErrorInAnotherScheduleIsARaceWithATestedBarrier(t *testing.T) {
+	w := newWorkspace(t)
+	w.copyScheduleCase("directory_rename.star")
+	actual := w.parseReports(w.runCommand(1, "check", "directory_rename.star", "--json", "--witness-directory", "w").stdout, 1)[0]
+	if len(actual.Findings) != 2 {
+		t.Errorf("%d findings, expected the error and the failed check", len(actual.Findings))
+	}
+	for _, found := range actual.Findings {
+		w.requireText(found.MissingSynchronization, "rank 0's rename of /step.tmp")
+		if w.requireText(found.Fix, "io.barrier()"); found.Schedule == "" || !found.IsFixVerified {
+			t.Errorf("%q has the schedule %q and the fix %+v, expected a schedule and a tested fix", found.Title, found.Schedule, found.Advice)
+		}
+		w.runCommand(1, "replay", "w/directory_rename."+found.ID+".witness")
+	}
+}
+
+func TestScheduleThatCannotBeRecordedDoesNotPass(t *testing.T) {
+	w := newWorkspace(t)
+	w.copyScheduleCase("missed_signal.star")
+	w.requireText(w.runCommand(3, "check", "missed_signal.star").stdout, "could not be recorded")
+}
+
+func TestCoverageNamesOmittedSchedulesAndPlacements(t *testing.T) {
+	w := newWorkspace(t)
+	w.copyScheduleCase("placement.star")
+	coverage := w.parseReports(w.runCommand(0, "check", "placement.star", "--json", "--executions", "1").stdout, 1)[0].Coverage
+	if !coverage.HasKind("untried_schedules") || !coverage.HasKind("untried_placements") {
+		t.Errorf("the coverage is %+v, expected untried schedules and placements", coverage)
+	}
+}

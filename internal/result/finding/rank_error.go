@@ -1,0 +1,87 @@
+package finding
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// DamageRankError is the damage of the states that follow an event for which IsRankError holds.
+const DamageRankError = "workload ends with an error"
+
+// FindErrorRace returns the call with which the first rank of t ends with an error, and the call of another rank that
+// it races with. Each is nil if there is none. failed is not among t.Calls, and its only event is the error.
+func FindErrorRace(t *trace.Trace) (failed, racing *trace.Call) {
+	index := int32(slices.IndexFunc(t.Events, func(event trace.Event) bool { return event.IsRankError() }))
+	if index < 0 || t.Events[index].Name == "" {
+		return nil, nil
+	}
+	event := &t.Events[index]
+	failed = &trace.Call{Rank: event.Process - int32(len(t.Servers)), Parent: trace.None, Site: event.Site, Begin: index, End: index}
+	failed.Name, failed.Path, _ = strings.Cut(event.Name, " ")
+	return failed, findRacingCall(t, failed)
+}
+
+// findFaultyRacingCall returns the call that identifies failure if that is a rank's error, and otherwise nil. Which
+// of the calls that race with it fails depends on the schedule.
+func findFaultyRacingCall(t *trace.Trace, failure task.Failure) (racing *trace.Call) {
+	if failure.Damage == DamageRankError {
+		_, racing = FindErrorRace(t)
+	}
+	return racing
+}
+
+// describeRankError names the race that makes a rank of t end with an error. It is the cause of found if the damage is DamageRankError.
+func describeRankError(t *trace.Trace, found *report.Finding) {
+	if found.Damage == DamageRankError {
+		found.Title = DamageRankError + " in another schedule"
+		found.Fix = "The failure needs no crash. Order the racing calls with a barrier, or handle the error."
+	}
+	failed, racing := FindErrorRace(t)
+	if racing == nil {
+		return
+	}
+	describeCall := func(call *trace.Call) report.Operation {
+		operation := report.Operation{Call: call.Name, Path: call.Path, Event: call.End}
+		operation.Function, operation.Source = describeSite(t, call.Site)
+		return operation
+	}
+	first, second := describeCall(failed), describeCall(racing)
+	found.MissingSynchronization = describeMissingBarrier(failed.Rank, first, racing.Rank, second)
+	if found.Damage == DamageRankError {
+		found.Title = fmt.Sprintf("%s: %s races with %s", DamageRankError, failed.Name, racing.Name)
+		if racing.End > failed.End {
+			first, second = second, first
+		}
+		found.Orderings = []report.Ordering{{Kind: report.Order, First: first, Second: second}}
+	}
+}
+
+// findRacingCall returns the nearest call of another rank, between the same barriers as failed, that changes a
+// component of the path of failed or a name below it. It returns nil if there is none.
+func findRacingCall(t *trace.Trace, failed *trace.Call) (nearest *trace.Call) {
+	isRelated := func(path string) bool {
+		return path != "" && failed.Path != "" && (strings.HasPrefix(failed.Path+"/", path+"/") || strings.HasPrefix(path, failed.Path+"/"))
+	}
+	getDistance := func(call *trace.Call) int32 {
+		distance := max(call.End-failed.Begin, failed.Begin-call.End)
+		if len(call.Path) > len(failed.Path) && call.NewPath != failed.Path {
+			distance += trace.MaxEventCount
+		}
+		return distance
+	}
+	barrierCount := countBarriers(t, failed)
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		isCandidate := call.Rank != failed.Rank && call.Begin != trace.None && GetSyncName(call) == "fsync_dir" &&
+			(isRelated(call.Path) || isRelated(call.NewPath))
+		if isCandidate && (nearest == nil || getDistance(call) < getDistance(nearest)) && countBarriers(t, call) == barrierCount {
+			nearest = call
+		}
+	}
+	return nearest
+}

@@ -1,0 +1,50 @@
+package record
+
+import (
+	"fmt"
+	"strings"
+
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// A program that succeeds in the first execution and ends with an error in another has a race. That execution is
+// recorded like any other: the rank ends with an event for its error, and the other ranks run as far as they can.
+
+// canRecordRankError reports whether the execution is a further one, and no endless loop has made it too long to evaluate.
+func (r *recorder) canRecordRankError() bool {
+	return r.hasRankError || r.profile.exchangeCount < r.plan.exchangeLimit
+}
+
+func (r *recorder) addRankError(rank *tracedRank, err error) {
+	event := trace.Event{
+		Op: trace.Mark, Process: rank.process, Call: trace.None, Site: trace.None, Offset: trace.RankErrorOffset,
+		Data: fmt.Appendf(nil, "%v (rank %d)", err, rank.index),
+	}
+	for index := int32(len(r.trace.Calls) - 1); index >= 0; index-- {
+		if call := &r.trace.Calls[index]; int(call.Rank) == rank.index && call.Parent == trace.None && call.Begin != trace.None {
+			if event.Site = call.Site; r.failedCalls[index] || len(rank.openCalls) > 0 {
+				event.Name = strings.TrimSpace(call.Name + " " + call.Path)
+			}
+			break
+		}
+	}
+	r.trace.Events, r.hasRankError = append(r.trace.Events, event), true
+}
+
+// isAwaitingFailedRank reports whether the sender of e polls for a rank that has ended with an error, and can stop
+// before e without leaving a call half done.
+func (r *recorder) isAwaitingFailedRank(e *exchange) bool {
+	return r.hasRankError && r.profile.exchangeCount > r.plan.exchangeLimit && (e.call == trace.None || len(e.segment.exchangeSizes) == 1)
+}
+
+// stopRanks unwinds the ranks that still wait. Their open calls fail, and what they do while they unwind is not recorded.
+func (r *recorder) stopRanks() {
+	recorded := r.trace
+	for _, rank := range r.ranks {
+		for _, call := range rank.openCalls {
+			r.failedCalls[call] = true
+		}
+		rank.stop()
+	}
+	r.trace = recorded
+}
