@@ -89,7 +89,7 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
 		})
 	}
-	a := &explanationAudit{classUnit: u, table: table, leaves: classes.Leaves, explanation: explanation, selector: audit.NewSelector(u.graph)}
+	a := &explanationAudit{u, table, classes.Leaves, explanation, audit.NewSelector(u.graph)}
 	if pair := explanation.FindWrongProjection(a.selector); pair != nil {
 		return nil, &protocol.TargetError{Message: fmt.Sprintf(
 			"audit failed: the state of %s would be counted with the wrong verdict; %s", u.describeCrash(pair), engineDefectAdvice)}
@@ -194,7 +194,8 @@ func (u *classUnit) describeDisagreement(set persistence.Set, predicted string, 
 		replayed = fmt.Sprintf("fails with %q", verdict.Failures[0].Message)
 	}
 	return &protocol.TargetError{Message: fmt.Sprintf(
-		"audit failed: %s %s in its class, but %s as a whole image; the target is nondeterministic or keeps state in memory between runs, or %s",
+		"audit failed: %s %s in its class, but %s as a whole image; "+
+			"the target is nondeterministic or keeps state in memory between runs, or %s",
 		u.describeCrash(set), predicted, replayed, engineDefectAdvice)}
 }
 

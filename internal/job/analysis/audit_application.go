@@ -37,7 +37,8 @@ func (a *explanationAudit) auditApplication() error {
 	} else if limit <= len(probes) {
 		return nil
 	}
-	_, err = a.compareApplicationPairs(slices.DeleteFunc(slices.Collect(a.selector.SelectPairs(limit, prediction)), func(pair persistence.Set) bool {
+	pairs := slices.Collect(a.selector.SelectPairs(limit, prediction))
+	_, err = a.compareApplicationPairs(slices.DeleteFunc(pairs, func(pair persistence.Set) bool {
 		return slices.ContainsFunc(probes, func(probe persistence.Set) bool { return slices.Equal(probe, pair) })
 	}))
 	return err

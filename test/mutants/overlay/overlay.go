@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -134,7 +135,7 @@ func writeSources(sources map[string]string, directory string) (string, error) {
 }
 
 // Build compiles mainPackage, such as "./cmd/stripefs", of the module that contains the working
-// directory to outputPath, with the edits applied.
+// directory to outputPath, with the edits applied. "PACKAGE.test" names the test program of a package.
 func Build(ctx context.Context, mainPackage string, edits []Edit, outputPath string) error {
 	moduleRoot, err := FindModuleRoot(ctx)
 	if err != nil {
@@ -163,7 +164,12 @@ func buildSources(ctx context.Context, moduleRoot, mainPackage string, sources m
 		return err
 	}
 	// Debug information is most of the time of a link, and call sites do not need it.
-	command := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-buildvcs=false", "-ldflags=-s -w", "-o", outputPath, mainPackage)
+	flags, subcommand := []string{"-overlay", overlayPath, "-buildvcs=false", "-ldflags=-s -w", "-o", outputPath}, []string{"build"}
+	mainPackage, isTest := strings.CutSuffix(mainPackage, ".test")
+	if isTest {
+		subcommand = []string{"test", "-c", "-vet=off"}
+	}
+	command := exec.CommandContext(ctx, "go", slices.Concat(subcommand, flags, []string{mainPackage})...)
 	command.Dir = moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build %s: %w\n%s", mainPackage, err, output)

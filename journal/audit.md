@@ -1,0 +1,39 @@
+# The audit
+
+At 36b1068 each execution replayed 16 whole images, for a fifth of a night's work. They caught none of nine known false passes of
+the lazy evaluator: each fault changes under 3% of the states, and most lie in a small part of a larger workload.
+
+## Options
+
+A prototype compared selections at equal cost, on 12 known faults, the same beside 4 MiB in other tasks ("padded"), and beside 4 MiB
+that the check reads inline ("inline").
+
+| selection | known | padded | inline | 20 seeded faults |
+| --- | --- | --- | --- | --- |
+| 16 whole images | 0 | 1 | 1 | 10 |
+| members of the check's branches, from the solver | 5 | 2 | 0 | 15 |
+| application replays of mixed losses | 11 | 1 | 1 | 19 |
+| stock interpreter on cached sectors, with mutation of new inputs | 12 | 9 | 3 | 14 |
+| those two and four whole images, within the old cost | 11 | 8 | 2 | 18 |
+
+The inline case failed for two reasons. A uniform choice of nodes spends every sample on the 2,000 sectors of the bulk data, and each
+run read those again. Mutation made it worse, because every loss in the bulk data is a new input.
+
+## What was built
+
+The figures are detections with the evaluator of 36b1068. Only 9 of the known cases and 7 of each other kind were available. "Before" is
+the inline case with the bulk data written first, so that no early cut avoids it. The selections were chosen with these cases known.
+
+| change | known (9) | padded (7) | inline (7) | before (7) |
+| --- | --- | --- | --- | --- |
+| select a source line first; enumerate the lines that are small and read lazily; memoize each `read_file`; no mutation | 9 | 5 | 5 | 5 |
+| every second sample is a kill after a call (finds the split); a focus also has the lines that write a flag (finds the generation count) | 9 | 7 | 7 | 7 |
+
+The findings and counts of 59 jobs of generator seed 4242 did not change. On a loaded machine, in one run each, they took 73.7
+core-seconds with the 16 images and 82.9 with this audit, of which the cross-check took 13.7.
+
+## Tests
+
+Six of 20 seeded faults had survived all tests, because no test had more than four sectors in a comparison, or more than eight elements
+in a list. `test/scale` now detects all 24 faults of `test/enginefaults`, which include those six. Comparing verdicts was too coarse for
+large inputs, where nearly every state fails for some reason, so it compares the result of each task.
