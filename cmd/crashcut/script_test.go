@@ -28,13 +28,16 @@ func TestCheckThatCannotFailIsAnError(t *testing.T) {
 	w.requireScriptOutput(markingWorkload+"def test(io, path): return io.exists(path)\ndef check(io): io.for_each(['/a'], test)",
 		5, "job.star:4: test returned False")
 	w.requireScriptOutput(markingWorkload+"def check(io): io.reached('Saved') and fail()", 5, `job.star:4: io.reached("Saved") is never true`)
+	w.requireScriptOutput(markingWorkload+"def check(io): io.reached('saved') and io.reached('Saved')", 5, `io.reached("Saved") is never true`)
+	w.requireScriptOutput(markingWorkload+"def check(io): return None if io.exists('/a') else 'lost'", 5, "job.star:4: check returned a string")
+	w.requireScriptOutput(markingWorkload+"def check(io): io.exists('/a') or b''.startswith(b'')", 5, "job.star:4: bytes has no .startswith")
 	w.requireScriptOutput(markingWorkload+"def verify(io): fail()", 2, "job.star:4: verify is never called")
 }
 
 func TestCoverageNamesUnmarkedLabels(t *testing.T) {
-	const check = "def check(io): io.reached('aborted') or io.holds('/a', 0, 'hello') and io.reached('saved')"
+	const check = "def check(io): io.reached('step %d' % 2) or io.reached('step %d' % 1) and io.size('/a')"
 	w := newWorkspace(t)
-	w.requireScriptOutput(markingWorkload+check, 0, "never marked: aborted")
+	w.requireScriptOutput(markingWorkload+"    io.fsync_dir('/'); io.mark('step 1')\n"+check, 0, "never marked: step 2")
 	w.requireScriptOutput(markingWorkload+"def check(io): io.reached('aborted') or io.size('/a')", 1, "never marked: aborted")
 }
 

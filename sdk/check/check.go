@@ -49,10 +49,12 @@ type Check struct {
 
 // New returns the check of loaded. The marks of recorded answer io.reached.
 func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem) *Check {
-	return &Check{
+	c := &Check{
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
 		marks: indexMarks(recorded.Trace), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
 	}
+	c.usage.isExcused, c.usage.isMisspelled = map[string]bool{}, c.newSpellingTest(recorded.Trace)
+	return c
 }
 
 // GetPhases returns the oracle phase of the check, or none if the script does not define one.

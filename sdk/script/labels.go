@@ -1,0 +1,58 @@
+package script
+
+import (
+	"regexp"
+	"slices"
+
+	"go.starlark.net/syntax"
+)
+
+var (
+	// observerNames are the methods of io whose results in run can depend on the schedule.
+	observerNames = []string{"attempt", "exists", "size", "list_dir", "read", "read_file"}
+	numberPattern = regexp.MustCompile(`-?([0-9]+|%[ds]|\{\})`)
+)
+
+// GetLabelFamily returns what the labels have in common that differ only in their numbers. label may be a format.
+func GetLabelFamily(label string) string { return numberPattern.ReplaceAllString(label, "0") }
+
+// HasStringLiteral reports whether content is a literal of the script.
+func (s *Script) HasStringLiteral(content string) bool {
+	return slices.ContainsFunc(s.Modules, func(module Module) bool { return slices.Contains(listStringLiterals(module.Syntax), content) })
+}
+
+func listStringLiterals(root syntax.Node) (contents []string) {
+	syntax.Walk(root, func(node syntax.Node) bool {
+		if literal, isLiteral := node.(*syntax.Literal); isLiteral && literal.Token == syntax.STRING {
+			contents = append(contents, literal.Value.(string))
+		}
+		return true
+	})
+	return contents
+}
+
+// MayMarkInRace reports whether run or a function that it calls spells label, and observes what other ranks do.
+// Otherwise a label that one schedule does not mark is one that none marks, or that the script does not spell out.
+func (s *Script) MayMarkInRace(label string) bool {
+	definitions := map[string][]*syntax.DefStmt{}
+	for _, module := range s.Modules {
+		for _, statement := range module.Syntax.Stmts {
+			if definition, isDefinition := statement.(*syntax.DefStmt); isDefinition {
+				definitions[definition.Name.Name] = append(definitions[definition.Name.Name], definition)
+			}
+		}
+	}
+	observes, spellsLabel := false, false
+	for pending := []string{"run"}; len(pending) > 0; pending = pending[1:] {
+		for _, definition := range definitions[pending[0]] {
+			visitIdentifiers(definition, func(identifier *syntax.Ident) {
+				observes, pending = observes || slices.Contains(observerNames, identifier.Name), append(pending, identifier.Name)
+			})
+			spellsLabel = spellsLabel || slices.ContainsFunc(listStringLiterals(definition), func(literal string) bool {
+				return GetLabelFamily(literal) == GetLabelFamily(label) || GetLabelFamily(literal+"0") == GetLabelFamily(label)
+			})
+		}
+		delete(definitions, pending[0])
+	}
+	return observes && spellsLabel
+}
