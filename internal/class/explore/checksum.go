@@ -107,9 +107,11 @@ func (x *explorer) buildChecksumMatch(
 	}
 	mixtures := checksum.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
 	products, isDecided := mixtures.MatchStoredSum(sum)
-	if !isDecided && listFollowing == nil {
+	switch {
+	case isDecided || len(mixtures.FindVersions(sum)) > 0 || algorithm.IsResidue(sum): // Undecided collisions must be enumerated.
+	case listFollowing == nil:
 		isDecided = pieces.isHistoryComplete()
-	} else if !isDecided {
+	default:
 		isDecided = algorithm.HasLongerPrefix(x.getLatestContent(elements), x.getLatestContent(listFollowing()), sum)
 	}
 	if !isDecided {

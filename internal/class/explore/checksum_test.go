@@ -136,6 +136,10 @@ func TestVerifiedRangeAgreesWithWholeImages(t *testing.T) {
 		return data
 	}
 	long, otherLong, sealed := drawBytes(random, 200*512), drawBytes(random, 200*512), drawSealedSectors()
+	// The old content holds the sum of a mixture that no process kill leaves, in a sector that the mixture replaces.
+	mixed := slices.Concat(otherLong[:512], long[512:1024], otherLong[1024:1536])
+	nested := slices.Clone(otherLong[:1536])
+	copy(nested[600:], verified.ComputeSum(checksum.SHA256, mixed))
 	for name, test := range map[string]struct {
 		algorithm                    checksum.Algorithm
 		initial, written, summedData []byte
@@ -147,6 +151,7 @@ func TestVerifiedRangeAgreesWithWholeImages(t *testing.T) {
 		"torn length":              {checksum.CRC32, nil, long, long, 90_000},
 		"beyond the end":           {checksum.CRC32, nil, long, long, 1 << 40},
 		"structural collision":     {checksum.CRC32, drawSealedSectors(), sealed, sealed, 5 * 512},
+		"sum inside the data":      {checksum.SHA256, nested, long[:1536], mixed, 1536},
 		"sum of an unseen mixture": {checksum.CRC32, otherLong[:2048], long[:2048], slices.Concat(long[:1536], otherLong[1536:2048]), 2048},
 	} {
 		t.Run(name, func(t *testing.T) {
