@@ -47,6 +47,8 @@ func TestScriptsHaveTheFailuresOfTheirImages(t *testing.T) {
 	}{
 		{"long_file", "ext4-ordered", "commit", 4096, 1, 1},
 		{"many_names", "ext4-ordered", "commit", 4096, 2, 3},
+		{"many_ranks", "ext4-ordered", "commit", 4096, 1, 7},
+		{"wide_values", "ext4-ordered", "commit", 512, 1, 1},
 		{"log_lines", "ext4-ordered", "commit", 512, 1, 3},
 		{"long_history", "ext4-ordered", "close", 512, 1, 3},
 		{"long_history", "ext4-journal", "commit", 512, 1, 3},
