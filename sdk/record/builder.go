@@ -62,7 +62,7 @@ func (b *traceBuilder) addDiskEvents(server, call int32, events []diskEvent) {
 		}
 		*list = append(*list, trace.Event{
 			Op: event.Op, Process: server, Call: call, Site: b.getSiteIndex(event.Site),
-			Path: event.Path, NewPath: event.NewPath, Name: event.Name, Offset: event.Offset, Data: event.Data,
+			Path: event.Path, NewPath: event.NewPath, Name: event.Name, Offset: event.Offset, Length: event.Length, Data: event.Data,
 		})
 	}
 }

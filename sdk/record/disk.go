@@ -12,7 +12,7 @@ import (
 type diskEvent struct {
 	Op                  trace.Op
 	Path, NewPath, Name string
-	Offset              int64
+	Offset, Length      int64
 	Data                []byte
 	Site                Site
 	// aliasesRequest is whether Data is part of a message that its sender may reuse.
@@ -113,6 +113,11 @@ func (d *tracedDisk) Fsync(path string) error {
 
 func (d *tracedDisk) Fdatasync(path string) error {
 	return d.logCall(diskEvent{Op: trace.Fdatasync, Path: path}, func() error { return d.Disk.Fdatasync(path) })
+}
+
+func (d *tracedDisk) SyncRange(path string, offset, length int64) error {
+	event := diskEvent{Op: trace.Fdatasync, Path: path, Offset: offset, Length: length}
+	return d.logCall(event, func() error { return d.Disk.Fdatasync(path) })
 }
 
 func (d *tracedDisk) Syncfs() error {

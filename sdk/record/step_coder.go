@@ -108,6 +108,7 @@ func (c *stepCoder) codeOutput(output *stepOutput) {
 func (c *stepCoder) codeEvent(event *diskEvent) {
 	codeInteger(c, &event.Op)
 	codeInteger(c, &event.Offset)
+	codeInteger(c, &event.Length)
 	codeInteger(c, &event.Site.Line)
 	c.codeStrings(&event.Path, &event.NewPath, &event.Name, &event.Site.Function, &event.Site.File)
 	offset, length := -1, len(event.Data)

@@ -50,7 +50,7 @@ func (s *service) RecordHistory(request protocol.HistoryRequest) error {
 			}
 		}
 		recorded.Checker, recorded.Workload = request.Checker, request.Script
-		recorded.Execution = trace.Execution{Index: len(executions), Description: history.Description}
+		recorded.Execution = trace.Execution{Index: len(executions), Description: history.Description, Coverage: history.Coverage}
 		executions = append(executions, recorded)
 	}
 	return s.definition.WriteTrace(request.OutputPath, executions...)

@@ -7,11 +7,13 @@ type History struct {
 	RankCount    int
 	// Description says how the order of Calls differs from the observed one.
 	Description string
+	// Coverage, in the first history of a program, becomes Execution.Coverage.
+	Coverage []ScheduleCoverage
 }
 
 // HistoryCall is one call of one process.
 type HistoryCall struct {
-	// Name is create, open, write, truncate, fsync, close, fsync_dir, mkdir, rmdir, rename, unlink or mark.
+	// Name is create, open, write, truncate, fsync, sync_range, close, fsync_dir, mkdir, rmdir, rename, unlink or mark.
 	Name string
 	Rank int
 	Site Site
@@ -19,8 +21,8 @@ type HistoryCall struct {
 	Path, NewPath string
 	// FileID identifies the operand across renames. RemovedID is that of the file that the call removes or replaces, or 0.
 	FileID, RemovedID int
-	// Offset is the position of write, or the size of truncate.
-	Offset int64
+	// Offset is the position of write or sync_range, or the size of truncate. Length is that of sync_range.
+	Offset, Length int64
 	// Data is the argument of write, or the output of a mark.
 	Data []byte
 	// Predecessors index the calls of other ranks that the process has waited for, directly or not, since its last call.

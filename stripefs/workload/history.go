@@ -68,6 +68,8 @@ func (r *historyRank) executeCall(call *trace.HistoryCall) (err error) {
 		return file.Truncate(call.Offset)
 	case "fsync":
 		return file.Sync()
+	case "sync_range":
+		return file.SyncRange(call.Offset, call.Length)
 	case "close":
 		delete(r.files, call.FileID)
 		return file.Close()

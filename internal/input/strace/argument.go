@@ -122,6 +122,9 @@ func (c *call) parseDescriptor(text string) descriptor {
 		absolutePath, isDeleted := strings.CutSuffix(string(c.appendBytes(nil, escapes)), " (deleted)")
 		d.target, d.isDeleted = absolutePath, d.isDeleted || isDeleted
 	}
+	if d.isDevice && d.description != nil && strings.HasPrefix(d.description.target, controllerPrefix) {
+		d.target = d.description.target
+	}
 	return d
 }
 

@@ -172,6 +172,7 @@ func (m *model) controlDevice(t *thread, c *call) {
 	if request := c.getArgument(1); request == "FIOCLEX" || request == "FIONCLEX" {
 		t.setCloseOnExec(c.getDescriptor(0).number, request == "FIOCLEX")
 	}
+	m.identifyController(t, c)
 	m.rejectCloning(c)
 }
 

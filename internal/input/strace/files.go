@@ -143,7 +143,7 @@ func readData(offsetIndex int) func(*model, *thread, *call) {
 func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int) (*openDescription, int64) {
 	description := m.findAnyDescription(c, d)
 	if description == nil || description.file == nil {
-		m.receiveBytes(t, d, c.getResult(), c.name == "tee")
+		m.receiveBytes(t, d, c.getStreamLength(d), c.name == "tee")
 	}
 	if description == nil {
 		return nil, 0

@@ -14,6 +14,10 @@ type handler struct {
 	exit func(*model, *thread, *call)
 	// fail runs instead of both at the line where a call has failed.
 	fail func(*model, *thread, *call)
+	// failureErrno, unless empty, lets the parser drop a call that fails with another error.
+	failureErrno string
+	// isSync makes a history run exit at the line where the call began.
+	isSync bool
 	// names runs before enter, and also for a call that fails.
 	names nameResolver
 	// ignoresData lets the parser drop the call's strings.
@@ -73,7 +77,7 @@ func listProcessHandlers() map[string]handler {
 		"mmap":   {exit: (*model).mapFile},
 		"munmap": {enter: (*model).unmapFile},
 		"mremap": {exit: (*model).remapFile},
-		"msync":  {exit: (*model).syncMapping},
+		"msync":  {exit: (*model).syncMapping, isSync: true},
 		"shmat":  {exit: (*model).attachSegment},
 		"shmdt":  {enter: (*model).detachSegment},
 
@@ -99,7 +103,7 @@ func listFileHandlers() map[string]handler {
 
 		"write writev":              {enter: (*model).sendBuffer, exit: writeFile(noArgument)},
 		"pwrite64 pwritev pwritev2": {enter: (*model).sendBuffer, exit: writeFile(3)},
-		"read readv":                {exit: readData(noArgument), ignoresData: true},
+		"read readv":                {exit: readData(noArgument), fail: (*model).observeHangup, failureErrno: "EIO", ignoresData: true},
 		"pread64 preadv preadv2":    {exit: readData(3), ignoresData: true},
 		"copy_file_range splice":    copyData(transfer{source: 0, sourceOffset: 1, destination: 2, destinationOffset: 3}),
 		"sendfile":                  copyData(transfer{source: 1, sourceOffset: 2, destination: 0, destinationOffset: noArgument}),
@@ -110,10 +114,10 @@ func listFileHandlers() map[string]handler {
 		"fallocate":          {enter: (*model).beginContentChange, exit: (*model).allocateFile},
 		"setxattr lsetxattr": {exit: setAttribute(firstPath), names: resolveLookup(firstPath)},
 		"fsetxattr":          {exit: setAttribute(firstDescriptor)},
-		"fsync":              {exit: syncFile(trace.Fsync)},
-		"fdatasync":          {exit: syncFile(trace.Fdatasync)},
-		"syncfs":             {exit: (*model).syncFileSystem},
-		"sync":               {exit: (*model).syncAllServers},
+		"fsync":              {exit: syncFile(trace.Fsync), isSync: true},
+		"fdatasync":          {exit: syncFile(trace.Fdatasync), isSync: true},
+		"syncfs":             {exit: (*model).syncFileSystem, isSync: true},
+		"sync":               {exit: (*model).syncAllServers, isSync: true},
 
 		"removexattr lremovexattr": {exit: rejectAttributeRemoval(firstPath)},
 		"fremovexattr":             {exit: rejectAttributeRemoval(firstDescriptor)},

@@ -1,6 +1,7 @@
 package strace
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -25,6 +26,15 @@ type historyBuilder struct {
 	owners []*process
 	clocks []clock
 	isOpen map[rankFile]bool
+	// entryChanges is indexed like Calls, and initialEntries holds the names of the files of Setup.
+	entryChanges   []entryChange
+	initialEntries map[trace.Inode]fileName
+	// outputs is outputTracker.outputs, and isConcurrentSync the result of findConcurrentSyncs.
+	outputs          map[*call][]byte
+	isConcurrentSync map[*call]bool
+	// agents holds the sync agent of each concurrent sync, and idleAgents those of each process that have none.
+	agents     map[*call]*process
+	idleAgents map[*process][]*process
 }
 
 type rankFile struct {
@@ -35,15 +45,27 @@ type rankFile struct {
 // RecordHistory is Record for a program whose one traced directory is on a parallel file system. The paths of
 // the results start with the name of the server. The first is the observed schedule, and the others are possible ones.
 func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, error) {
-	r, calls, _, err := recordCalls(ctx, options)
+	m, calls, _, err := recordCalls(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	return r.buildHistory(calls, "/"+options.Servers[0].Name)
+	return m.buildHistory(calls, m.forwarded.outputs, "/"+options.Servers[0].Name)
 }
 
-func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.History, error) {
-	b := &historyBuilder{root: root, isOpen: map[rankFile]bool{}}
+func (r *recording) buildHistory(calls []*call, outputs map[*call][]byte, root string) ([]*sdktrace.History, error) {
+	b := &historyBuilder{
+		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, outputs: outputs,
+		isConcurrentSync: findConcurrentSyncs(calls), agents: map[*call]*process{}, idleAgents: map[*process][]*process{},
+	}
+	initialDisks, err := newDisks(r)
+	if err != nil {
+		return nil, err
+	}
+	for inode, f := range initialDisks.files {
+		for _, name := range f.names {
+			b.initialEntries[inode] = name
+		}
+	}
 	b.Setup = []sdktrace.HistoryCall{{Name: "mkdir", Path: root}}
 	for index, event := range r.setup {
 		added := sdktrace.HistoryCall{Name: event.Op.String(), Path: path.Join(root, event.Path), FileID: index, Data: event.Data}
@@ -60,11 +82,19 @@ func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.Histor
 		}
 	}
 	r.history = b
-	if _, err := r.applyCalls(calls); err != nil {
+	m, err := r.applyCalls(calls)
+	if err != nil {
+		return nil, err
+	}
+	coverage, err := b.checkSharedMemory(m.regions)
+	if err != nil {
 		return nil, err
 	}
 	b.RankCount = max(len(b.owners), 1)
-	return listSchedules(&b.History), nil
+	widenRangeSyncs(b.Calls)
+	schedules := b.listSchedules()
+	schedules[0].Coverage = append(schedules[0].Coverage, coverage...)
+	return schedules, nil
 }
 
 func describeUnsupportedCall(name, absolutePath string) error {
@@ -90,28 +120,32 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 		c.setError("%w", describeUnsupportedCall(added.Name+" after its removal", m.getAbsolutePath(f)))
 	case event.Op.IsSync() && m.namespace.GetKind(f.inode) == disk.Directory:
 		added.Name = "fsync_dir"
+	case event.Op.IsSync() && event.Length > 0:
+		added.Name, added.Length = "sync_range", event.Length
 	case event.Op.IsSync():
-		added.Name, added.Offset = "fsync", 0
+		added.Name = "fsync"
 	case event.Op == trace.Rename:
 		added.NewPath = path.Join(b.root, event.NewPath)
 	}
 	if f != nil {
 		added.Path, added.FileID = path.Join(b.root, event.Path), int(f.inode)
 	}
-	rank, hasRank := b.findRank(c.thread.process)
+	rank, hasRank := b.findRank(cmp.Or(b.agents[c], c.thread.process))
 	if !hasRank {
 		c.setError("more than %d processes use the directory concurrently", maxRankCount)
 		return
 	}
-	if c.removedFile != nil {
+	if c.removedFile != nil && (event.Op != trace.Rename || c.removedFile != f) {
 		added.RemovedID = int(c.removedFile.inode)
 	}
-	if key := (rankFile{rank, f}); !b.isOpen[key] && slices.Contains([]string{"create", "write", "truncate", "fsync"}, added.Name) {
+	needsHandle := slices.Contains([]string{"create", "write", "truncate", "fsync", "sync_range"}, added.Name)
+	if key := (rankFile{rank, f}); needsHandle && !b.isOpen[key] {
 		if b.isOpen[key] = true; event.Op != trace.Create {
 			b.addCall(rank, sdktrace.HistoryCall{Name: "open", Site: getProgramSite("open", b.owners[rank]), Path: added.Path, FileID: added.FileID})
 		}
 	}
 	b.addCall(rank, added)
+	b.entryChanges[len(b.Calls)-1] = m.getEntryChange(event)
 }
 
 // addClose adds the close of a file that p has used.
@@ -155,7 +189,7 @@ func (b *historyBuilder) addCall(rank int, added sdktrace.HistoryCall) {
 		}
 	}
 	added.Rank = rank
-	b.Calls = append(b.Calls, added)
+	b.Calls, b.entryChanges = append(b.Calls, added), append(b.entryChanges, entryChange{})
 	callerClock[rank] = len(b.Calls)
 	known.mergeClock(callerClock)
 }

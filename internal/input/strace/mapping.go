@@ -1,6 +1,7 @@
 package strace
 
 import (
+	"fmt"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -20,6 +21,10 @@ type mapping struct {
 // each is ordered after all that a process with write access has done before, as threads are.
 type sharedRegion struct {
 	clock clock
+	// hasOrderedCalls is whether the region has advanced the clock of a process.
+	hasOrderedCalls bool
+	// isFilePointer is whether a name of the region matches filePointerPattern. It then orders nothing.
+	isFilePointer bool
 	// processes holds all that have ever mapped the region.
 	processes []*process
 }
@@ -27,7 +32,7 @@ type sharedRegion struct {
 func (p *process) addMapping(added mapping) {
 	p.mappings = append(p.mappings, added)
 	if r := added.region; r != nil {
-		p.clock.mergeClock(r.clock)
+		r.hasOrderedCalls = p.clock.mergeClock(r.clock) || r.hasOrderedCalls
 		if !slices.Contains(r.processes, p) {
 			r.processes = append(r.processes, p)
 		}
@@ -37,12 +42,13 @@ func (p *process) addMapping(added mapping) {
 // propagateClock merges the clock of p into those of all processes that it can reach through shared memory.
 func (p *process) propagateClock() {
 	for _, own := range p.mappings {
-		if !own.isWritable || !own.region.clock.mergeClock(p.clock) {
+		if !own.isWritable || own.region.isFilePointer || !own.region.clock.mergeClock(p.clock) {
 			continue
 		}
 		for _, other := range own.region.processes {
 			isMapped := slices.ContainsFunc(other.mappings, func(candidate mapping) bool { return candidate.region == own.region })
 			if isMapped && other.clock.mergeClock(p.clock) {
+				own.region.hasOrderedCalls = true
 				other.propagateClock()
 			}
 		}
@@ -88,7 +94,7 @@ func (c *call) getAddressRange() (start, end int64) {
 
 func (m *model) findRegion(name string) *sharedRegion {
 	if m.regions[name] == nil {
-		m.regions[name] = &sharedRegion{clock: m.timeline.newClock()}
+		m.regions[name] = &sharedRegion{clock: m.timeline.newClock(), isFilePointer: filePointerPattern.MatchString(name)}
 	}
 	return m.regions[name]
 }
@@ -103,7 +109,7 @@ func (m *model) mapFile(t *thread, c *call) {
 	}
 	switch d := c.getDescriptor(4); {
 	case c.hasFlag(3, "MAP_ANONYMOUS") || d.target == "/dev/zero":
-		added.region = &sharedRegion{clock: m.timeline.newClock()}
+		added.region = m.findRegion(fmt.Sprint("anonymous mapping ", c.entryLine))
 	case m.locatePath(d.target).server == untraced:
 		added.region = m.findRegion(m.getOriginalPath(d.target))
 	case added.isWritable:
@@ -118,7 +124,8 @@ func (m *model) mapFile(t *thread, c *call) {
 // attachSegment models shmat. The size of the segment is not known, and does not matter.
 func (m *model) attachSegment(t *thread, c *call) {
 	start, end := getPageRange(c.getResult(), 1)
-	t.process.addMapping(mapping{start: start, end: end, region: m.findRegion(c.getArgument(0)), isWritable: !c.hasFlag(2, "SHM_RDONLY")})
+	region := m.findRegion("System V segment " + c.getArgument(0))
+	t.process.addMapping(mapping{start: start, end: end, region: region, isWritable: !c.hasFlag(2, "SHM_RDONLY")})
 }
 
 func (m *model) detachSegment(t *thread, c *call) {

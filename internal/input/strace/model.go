@@ -51,11 +51,12 @@ type model struct {
 	sockets  *socketPeers
 	streams  map[string]*stream
 	channels map[any]clock
-	// regions is indexed by the original path of a file, or the ID of a System V segment.
+	// regions is indexed by the original path of a file, or a description of other memory.
 	regions map[string]*sharedRegion
 	// originalPaths, fifos and untracedLinks back getOriginalPath, isFIFO and readLink.
 	originalPaths, untracedLinks map[string]string
 	fifos                        map[string]bool
+	forwarded                    outputTracker
 }
 
 // logTime is a point in the log. rank orders the points of one line.
@@ -85,6 +86,7 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 		disks: initialDisks, timeline: newTimeline(len(r.roots) + 1), nameChangeLines: map[string]int{},
 		sockets: newSocketPeers(calls), streams: map[string]*stream{}, channels: map[any]clock{}, regions: map[string]*sharedRegion{},
 		originalPaths: map[string]string{}, untracedLinks: map[string]string{}, fifos: map[string]bool{},
+		forwarded: outputTracker{outputs: map[*call][]byte{}},
 	}
 	if err != nil || len(calls) == 0 {
 		return m, err
@@ -134,6 +136,9 @@ func (m *model) beginCall(c *call) {
 	if h.enter != nil && c.errno == "" {
 		h.enter(m, t, c)
 	}
+	if h.isSync && m.history != nil {
+		m.history.beginSync(m, c)
+	}
 	m.pendingCalls = append(m.pendingCalls, c)
 	m.recordError(c)
 }
@@ -151,9 +156,12 @@ func (m *model) finishCall(c *call) {
 		m.acquireNames(t, c.names)
 	}
 	eventCount := m.eventCount
-	if c.errno == "" && h.exit != nil {
+	switch {
+	case h.isSync && m.history != nil:
+		m.history.finishSync(c)
+	case c.errno == "" && h.exit != nil:
 		h.exit(m, t, c)
-	} else if c.errno != "" && h.fail != nil {
+	case c.errno != "" && h.fail != nil:
 		h.fail(m, t, c)
 	}
 	if m.eventCount > eventCount {

@@ -50,6 +50,18 @@ func (m *model) addOutput(t *thread, c *call, data []byte) {
 	if length := min(len(data), len(spliced)); bytes.Equal(data[:length], spliced[:length]) {
 		data, t.process.splicedOutput = data[length:], spliced[length:]
 	}
+	switch {
+	case !t.process.isForwarder():
+	case m.history == nil:
+		m.forwarded.attributeOutput(c, data)
+	default:
+		data = m.history.outputs[c]
+	}
+	m.addMark(t, c, data)
+}
+
+// addMark records that c has printed data, unless that is empty.
+func (m *model) addMark(t *thread, c *call, data []byte) {
 	if len(data) > 0 {
 		label := strings.ToValidUTF8(strings.TrimSpace(string(data[:min(len(data), maxLabelLength)])), "?")
 		m.addEvent(t, c, nil, trace.Event{Op: trace.Mark, Process: int32(len(m.roots)), Name: label, Data: data})

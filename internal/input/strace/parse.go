@@ -152,7 +152,8 @@ func (c *call) parseText(text string) (*call, error) {
 		c.errno = strings.Clone(errno) // A connect that is in progress counts as successful.
 	}
 	switch {
-	case c.errno != "" && h.fail == nil && h.names == nil, result == "0" && h.ignoresZeroResult,
+	case c.errno != "" && (h.fail == nil && h.names == nil || h.failureErrno != "" && c.errno != h.failureErrno),
+		result == "0" && h.ignoresZeroResult,
 		result == unknownResult && (!h.needsNoResult || strings.HasPrefix(comment, "ERESTART")):
 		return nil, nil
 	}
@@ -162,7 +163,7 @@ func (c *call) parseText(text string) (*call, error) {
 	}
 	c.name, c.result, c.comment = strings.Clone(name), strings.Clone(result), strings.Clone(comment)
 	for _, argument := range splitList(arguments) {
-		if h.ignoresData {
+		if h.ignoresData && (len(c.arguments) == 0 || !strings.Contains(c.arguments[0], controllerDevice)) {
 			argument = removeStrings(argument)
 		}
 		c.arguments = append(c.arguments, strings.Clone(argument))

@@ -194,6 +194,10 @@ func (u nameUse) isBeforeRemoval(removal nameUse) bool {
 func (m *model) beginNameChange(t *thread, use nameUse) {
 	if use.created != "" && len(use.existing) > 0 {
 		m.originalPaths[use.created] = m.getOriginalPath(use.existing[0])
+		// sem_open maps a temporary file, and then links it to the semaphore's name.
+		if region := m.regions[m.originalPaths[use.created]]; region != nil {
+			region.isFilePointer = filePointerPattern.MatchString(use.created)
+		}
 	}
 	if opensExistingFile := use.absent == "" && use.removed == "" && m.findFile(m.locatePath(use.created)) != nil; !opensExistingFile {
 		m.releaseNames(t, use)

@@ -18,6 +18,12 @@ type process struct {
 	mappings    []mapping
 	// splicedOutput is the buffer of the last vmsplice to the standard output, which a write may repeat.
 	splicedOutput []byte
+	// isLauncher is whether program matches launcherPattern. mpiRank is the child of a launcher that the process is or
+	// descends from, or nil.
+	isLauncher bool
+	mpiRank    *process
+	// startClock is clock at the start of program, if that is a forwarder.
+	startClock clock
 }
 
 // thread holds the state that clone either shares or copies.
@@ -57,7 +63,10 @@ func (m *model) startThread(parent *thread, c *call) {
 	child := *parent
 	if !c.hasAnyFlag("CLONE_THREAD") {
 		p := parent.process
-		child.process = &process{program: p.program, clock: slices.Clone(p.clock), recordLocks: map[lockChannel]bool{}}
+		child.process = &process{
+			program: p.program, isLauncher: p.isLauncher, mpiRank: p.mpiRank, startClock: p.startClock,
+			clock: slices.Clone(p.clock), recordLocks: map[lockChannel]bool{},
+		}
 		for _, inherited := range p.mappings {
 			child.process.addMapping(inherited)
 		}
@@ -100,8 +109,15 @@ func (m *model) unshareState(t *thread, c *call) {
 
 func executeProgram(pathIndex int) func(*model, *thread, *call) {
 	return func(_ *model, t *thread, c *call) {
-		t.process.program = path.Base(string(c.getBytes(pathIndex)))
-		t.process.mappings, t.process.threadCount = nil, 1
+		p, wasLauncher := t.process, t.process.isLauncher
+		p.program, p.mappings, p.threadCount = path.Base(string(c.getBytes(pathIndex))), nil, 1
+		p.isLauncher = launcherPattern.MatchString(p.program)
+		if wasLauncher && !p.isLauncher {
+			p.mpiRank = p
+		}
+		if p.isForwarder() {
+			p.startClock = slices.Clone(p.clock)
+		}
 	}
 }
 

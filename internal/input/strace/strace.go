@@ -59,9 +59,9 @@ func Record(ctx context.Context, options Options) (*trace.Trace, error) {
 	return t, err
 }
 
-// recordCalls is Record, and also returns the log. The order of its calls is final.
-func recordCalls(ctx context.Context, options Options) (r *recording, calls []*call, t *trace.Trace, err error) {
-	r = &recording{exclusions: options.Exclusions}
+// recordCalls is Record, and also returns the log and its model. The order of its calls is final.
+func recordCalls(ctx context.Context, options Options) (m *model, calls []*call, t *trace.Trace, err error) {
+	r := &recording{exclusions: options.Exclusions}
 	if t, r.roots, err = options.prepareTrace(); err != nil {
 		return nil, nil, nil, err
 	}
@@ -73,8 +73,7 @@ func recordCalls(ctx context.Context, options Options) (r *recording, calls []*c
 	if calls, err = r.traceCommand(ctx, options, scratchDirectory); err != nil {
 		return nil, nil, nil, err
 	}
-	m, err := r.modelCalls(calls)
-	if err != nil {
+	if m, err = r.modelCalls(calls); err != nil {
 		return nil, nil, nil, err
 	}
 	t.Setup, t.Events, t.Sites = slices.Clone(r.setup), m.timeline.listEvents(), m.sites
@@ -82,7 +81,7 @@ func recordCalls(ctx context.Context, options Options) (r *recording, calls []*c
 	if err := trace.Validate(t); err != nil {
 		return nil, nil, nil, err
 	}
-	return r, calls, t, verifyTrace(t, r.roots, options.Exclusions, filepath.Join(scratchDirectory, "image"))
+	return m, calls, t, verifyTrace(t, r.roots, options.Exclusions, filepath.Join(scratchDirectory, "image"))
 }
 
 // traceCommand runs the command, and completes r.
@@ -170,6 +169,10 @@ func (o Options) runCommand(ctx context.Context, logPath string) (string, error)
 	if err != nil {
 		return "", err
 	}
+	pythonPath, err := installSiteCustomization(filepath.Dir(logPath))
+	if err != nil {
+		return "", err
+	}
 	reader, writer, err := openTerminal()
 	if err != nil {
 		return "", fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
@@ -181,7 +184,8 @@ func (o Options) runCommand(ctx context.Context, logPath string) (string, error)
 	}
 	command := exec.CommandContext(ctx, stracePath, arguments...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = o.WorkingDirectory, o.Stdin, writer, o.Stderr
-	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment) // The last value counts.
+	// The last value of a variable counts.
+	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment, []string{pythonPath})
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
 	if err := errors.Join(command.Start(), writer.Close()); err != nil {

@@ -8,17 +8,21 @@ import (
 	"strings"
 )
 
-// stream is one direction of a pipe, a FIFO or a connection. A read is matched to writes by byte offset.
+// stream is one direction of a pipe, a FIFO, a terminal or a connection. A read is matched to writes by byte offset.
 type stream struct {
 	// unread holds the writes that have not been read completely, oldest first.
 	unread []streamWrite
 	// closeClock is what a reader learns from the end of the stream. It is nil until a writer closes it.
 	closeClock clock
+	// fragments holds what a forwarder has read and not printed yet.
+	fragments []fragment
 }
 
 type streamWrite struct {
 	length int64
 	clock  clock
+	// call is nil once a forwarder has begun to read the write.
+	call *call
 }
 
 // isFIFO reports whether the command has made a FIFO at absolutePath, or there is one after the command.
@@ -37,8 +41,10 @@ func (m *model) isFIFO(absolutePath string) bool {
 func (m *model) findStream(target string, isSending bool) *stream {
 	var name string
 	switch {
-	case strings.HasPrefix(target, "pipe:"):
+	case strings.HasPrefix(target, "pipe:"), isSending && strings.HasPrefix(target, terminalPrefix):
 		name = target
+	case !isSending && strings.HasPrefix(target, controllerPrefix):
+		name = strings.TrimPrefix(target, controllerPrefix)
 	case strings.HasPrefix(target, "/"):
 		if m.isFIFO(target) {
 			name = m.getOriginalPath(target)
@@ -69,6 +75,9 @@ func (c *call) getTransferLength() int64 {
 // sendBuffer models the start of a write to any descriptor.
 func (m *model) sendBuffer(t *thread, c *call) {
 	if d := c.getDescriptor(0); d.target != m.outputTarget {
+		if m.history != nil {
+			m.addMark(t, c, m.history.outputs[c])
+		}
 		m.sendBytes(t, c, d)
 	} else {
 		m.addOutput(t, c, c.getWrittenBytes())
@@ -82,10 +91,12 @@ func (m *model) sendBytes(t *thread, c *call, d descriptor) {
 		m.releaseProtocol(t, protocol)
 	case d.isEventfd():
 		m.releaseChannel(t, eventfdChannel{d.description})
+	case d.isController():
+		m.releaseChannel(t, inputChannel(d.target))
 	default:
 		m.releaseContent(t, d)
 	}
-	s, length := m.findStream(d.target, true), c.getTransferLength()
+	s, length := m.findStream(d.target, true), c.getStreamLength(d)
 	if s == nil || length == 0 {
 		return
 	}
@@ -96,7 +107,7 @@ func (m *model) sendBytes(t *thread, c *call, d descriptor) {
 		}
 	}
 	c.sentStream, c.sentClock = s, slices.Clone(t.process.clock)
-	s.unread = append(s.unread, streamWrite{length, c.sentClock})
+	s.unread = append(s.unread, streamWrite{length, c.sentClock, c})
 }
 
 // unknownProtocol is that of a socket that strace cannot decode, as an old version cannot on a new kernel.
@@ -116,6 +127,9 @@ func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool)
 				other.forwardedStream.readBytes(other.sentClock, other.getResult(), true)
 			}
 		}
+		if !isPeek && t.process.isForwarder() {
+			m.forwarded.addSources(t.process, s, length)
+		}
 		if s.readBytes(t.process.clock, length, isPeek) {
 			return
 		}
@@ -128,6 +142,8 @@ func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool)
 		m.acquireChannel(t, protocolChannel(unknownProtocol))
 	case d.isEventfd():
 		m.acquireChannel(t, eventfdChannel{d.description})
+	case d.isTerminal():
+		m.acquireChannel(t, inputChannel(controllerPrefix+d.target))
 	case d.target == "anon_inode:inotify":
 		m.acquireChannel(t, notificationChannel{})
 	case d.isFile():

@@ -10,13 +10,14 @@ import (
 func TestSynchronizationOrdersProcesses(t *testing.T) {
 	requirePrograms(t, "cc")
 	programPath := filepath.Join(t.TempDir(), "synchronize")
-	if output, err := exec.Command("cc", "-w", "-o", programPath, "testdata/synchronize.c").CombinedOutput(); err != nil {
+	if output, err := exec.Command("cc", "-w", "-o", programPath, "testdata/synchronize.c", "-lutil").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	for expected, mechanisms := range map[string]string{
-		"": "sleep other-name other-lock other-eventfd unread-tcp unread-late-accept",
+		"": "sleep other-name other-lock other-eventfd unread-tcp unread-late-accept unread-terminal",
 		"x<y": `bound-tcp wildcard-tcp late-accept connect udp fifo fifo-open eventfd vmsplice pipe-close poll select flock flock-exit
-			record-lock access untraced-name removed-name size content listing inotify signal semaphore shared-memory`,
+			record-lock access untraced-name removed-name size content listing inotify signal semaphore shared-memory
+			terminal terminal-input terminal-close`,
 	} {
 		for mechanism := range strings.FieldsSeq(mechanisms) {
 			t.Run(mechanism, func(t *testing.T) {

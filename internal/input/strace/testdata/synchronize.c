@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <pty.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <string.h>
@@ -97,6 +98,11 @@ int main(int argument_count, char **arguments) {
 	MECHANISM("eventfd", ends[0] = eventfd(0, 0), send_message(ends[0]), receive_message(ends[0]))
 	MECHANISM("vmsplice", pipe(ends), vmsplice(ends[1], &(struct iovec){&message, 8}, 1, 0), receive_message(ends[0]))
 	MECHANISM("pipe-close", pipe(ends), , close(ends[1]); receive_message(ends[0]))
+	MECHANISM("terminal", openpty(ends, ends + 1, NULL, NULL, NULL), send_message(ends[1]), receive_message(ends[0]))
+	MECHANISM("terminal-input", openpty(ends, ends + 1, NULL, NULL, NULL), write(ends[0], "\r", 1), receive_message(ends[1]))
+	MECHANISM("terminal-close", openpty(ends, ends + 1, NULL, NULL, NULL), , close(ends[1]); receive_message(ends[0]))
+	MECHANISM("unread-terminal", openpty(ends, ends + 1, NULL, NULL, NULL); write(ends[1], "\n\n\n\n", 4), send_message(ends[1]),
+	          usleep(100000); receive_message(ends[0]))
 	MECHANISM("poll", pipe(ends), send_message(ends[1]), poll(&(struct pollfd){ends[0], POLLIN}, 1, -1))
 	MECHANISM("select", pipe(ends); FD_SET(ends[0], &readable), send_message(ends[1]), select(ends[0] + 1, &readable, NULL, NULL, NULL))
 	MECHANISM("flock", flock(ends[0] = open_file("lock"), LOCK_EX), flock(ends[0], LOCK_UN), flock(open_file("lock"), LOCK_EX))

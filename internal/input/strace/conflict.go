@@ -1,0 +1,127 @@
+package strace
+
+import (
+	"path"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+)
+
+// blockShift is the binary logarithm of the blocks by which writes are indexed.
+const blockShift = 16
+
+// entryChange holds the directory entries at the Path and the NewPath of a call that changes names. They
+// identify a directory by its inode, so they do not depend on the order of the call and a rename of that directory.
+type entryChange struct{ entry, newEntry fileName }
+
+// getEntryChange returns the entries that event has just changed.
+func (d *disks) getEntryChange(event trace.Event) (change entryChange) {
+	getEntry := func(entryPath string) fileName {
+		return fileName{d.findFile(location{event.Process, path.Dir(entryPath)}).inode, path.Base(entryPath)}
+	}
+	switch event.Op {
+	case trace.Rename:
+		return entryChange{getEntry(event.Path), getEntry(event.NewPath)}
+	case trace.Create, trace.Mkdir, trace.Unlink, trace.Rmdir:
+		change.entry = getEntry(event.Path)
+	}
+	return change
+}
+
+// conflictFinder holds the calls so far that a later one can conflict with, as indexes of calls.
+type conflictFinder struct {
+	calls     []sdktrace.HistoryCall
+	conflicts [][]int
+	// objects is indexed by a fileName, or by a trace.Inode for its existence.
+	objects map[any]objectHistory
+	// blocks is indexed by a file ID and a block.
+	blocks map[[2]int64][]int
+	// truncates and writes are indexed by a file ID. writes omits those that a truncate has cut.
+	truncates, writes map[int][]int
+}
+
+// objectHistory holds the last exclusive call on an object, and the shared calls since.
+type objectHistory struct{ exclusive, shared []int }
+
+// findConflicts returns, for each call, earlier ones that it must follow so that every call succeeds and the final
+// files are the observed ones.
+func findConflicts(calls []sdktrace.HistoryCall, changes []entryChange) [][]int {
+	f := conflictFinder{
+		calls: calls, conflicts: make([][]int, len(calls)), objects: map[any]objectHistory{}, blocks: map[[2]int64][]int{},
+		truncates: map[int][]int{}, writes: map[int][]int{},
+	}
+	for index, call := range calls {
+		if call.Name == "mark" || call.Name == "close" {
+			continue
+		}
+		f.useObject(index, trace.Inode(call.FileID), call.Name == "create" || call.Name == "mkdir" || call.RemovedID == call.FileID)
+		if call.RemovedID != 0 && call.RemovedID != call.FileID {
+			f.useObject(index, trace.Inode(call.RemovedID), true)
+		}
+		for _, entry := range slices.Compact([]fileName{changes[index].entry, changes[index].newEntry}) {
+			if entry.name != "" {
+				f.useObject(index, entry, true)
+				f.useObject(index, entry.directory, false)
+			}
+		}
+		switch call.Name {
+		case "write":
+			f.addWrite(index)
+		case "truncate":
+			f.addTruncate(index)
+		}
+	}
+	return f.conflicts
+}
+
+func (f *conflictFinder) useObject(index int, key any, isExclusive bool) {
+	object := f.objects[key]
+	f.conflicts[index] = append(f.conflicts[index], object.exclusive...)
+	if isExclusive {
+		f.conflicts[index], f.objects[key] = append(f.conflicts[index], object.shared...), objectHistory{exclusive: []int{index}}
+	} else {
+		f.objects[key] = objectHistory{object.exclusive, append(object.shared, index)}
+	}
+}
+
+func (f *conflictFinder) getEnd(index int) int64 {
+	return f.calls[index].Offset + int64(len(f.calls[index].Data))
+}
+
+// addWrite orders a write after those that it overlaps, and after the truncates to a size below its end.
+func (f *conflictFinder) addWrite(index int) {
+	fileID, start, end := f.calls[index].FileID, f.calls[index].Offset, f.getEnd(index)
+	for block := start >> blockShift; block<<blockShift < end; block++ {
+		key := [2]int64{int64(fileID), block}
+		f.blocks[key] = append(slices.DeleteFunc(f.blocks[key], func(other int) bool {
+			otherStart, otherEnd := f.calls[other].Offset, f.getEnd(other)
+			if otherStart < end && start < otherEnd {
+				f.conflicts[index] = append(f.conflicts[index], other)
+			}
+			return start <= otherStart && otherEnd <= end
+		}), index)
+	}
+	for _, truncate := range slices.Backward(f.truncates[fileID]) {
+		if f.calls[truncate].Offset < end {
+			f.conflicts[index] = append(f.conflicts[index], truncate)
+			break
+		}
+	}
+	f.conflicts[index], f.writes[fileID] = slices.Compact(f.conflicts[index]), append(f.writes[fileID], index)
+}
+
+// addTruncate orders a truncate after the previous one, and after the writes that end beyond its size.
+func (f *conflictFinder) addTruncate(index int) {
+	fileID, size := f.calls[index].FileID, f.calls[index].Offset
+	truncates := f.truncates[fileID]
+	f.conflicts[index] = append(f.conflicts[index], truncates[max(len(truncates)-1, 0):]...)
+	f.truncates[fileID] = append(truncates, index)
+	f.writes[fileID] = slices.DeleteFunc(f.writes[fileID], func(write int) bool {
+		isCut := f.getEnd(write) > size
+		if isCut {
+			f.conflicts[index] = append(f.conflicts[index], write)
+		}
+		return isCut
+	})
+}

@@ -1,0 +1,123 @@
+package strace
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+)
+
+// buildLogHistory returns the observed history of a log that starts with the file /d/f. Text in single quotes is escaped.
+func buildLogHistory(log string) (*sdktrace.History, error) {
+	log = regexp.MustCompile(`'.*?'`).ReplaceAllStringFunc(log, func(text string) string {
+		return `\x` + strings.ReplaceAll(fmt.Sprintf("% x", strings.Trim(text, "'")), " ", `\x`)
+	})
+	r := &recording{roots: []string{"/d"}, setup: []trace.Event{{Op: trace.Create, Path: "/f"}}, workingDirectory: "/", outputTarget: "/out"}
+	calls := requireValue(parseLog(strings.NewReader(log)))
+	schedules, err := r.buildHistory(calls, requireValue(r.applyCalls(calls)).forwarded.outputs, "/disk")
+	if err != nil {
+		return nil, err
+	}
+	return schedules[0], nil
+}
+
+func requireHistoryCalls(t *testing.T, log, expected string) {
+	t.Helper()
+	var calls []string
+	for _, call := range requireValue(buildLogHistory(log)).Calls {
+		calls = append(calls, fmt.Sprintf("%d:%s(%s)%v", call.Rank, call.Name, call.Data, call.Predecessors))
+	}
+	if actual := strings.Join(calls, " "); actual != expected {
+		t.Errorf("calls %q, expected %q", actual, expected)
+	}
+}
+
+func TestSyncIsConcurrentWithTheCallsOfOtherThreads(t *testing.T) {
+	requireHistoryCalls(t, `1 open("'/d/f'", O_WRONLY) = 3<'/d/f'>
+1 pwrite64(3<'/d/f'>, "'a'", 1, 0) = 1
+1 clone(flags=CLONE_THREAD|CLONE_FILES) = 2
+2 fsync(3<'/d/f'> <unfinished ...>
+1 pwrite64(3<'/d/f'>, "'b'", 1, 1) = 1
+1 write(1<'/out'>, "'during'", 6) = 6
+2 <... fsync resumed>) = 0
+1 write(1<'/out'>, "'after'", 5) = 5
+`, "0:open()[] 0:write(a)[] 1:open()[1] 1:fsync()[] 0:write(b)[] 0:mark(during)[] 0:mark(after)[3]")
+}
+
+func TestSyncPrecedesTheLaterWriteOfAnotherProcess(t *testing.T) {
+	requireHistoryCalls(t, `1 open("'/d/f'", O_WRONLY) = 3<'/d/f'>
+1 fork() = 2
+2 fsync(3<'/d/f'> <unfinished ...>
+1 pwrite64(3<'/d/f'>, "'a'", 1, 0) = 1
+2 <... fsync resumed>) = 0
+`, "0:open()[] 0:fsync()[] 1:open()[] 1:write(a)[]")
+}
+
+const launcherLog = `1 execve("'/bin/mpiexec'", [], 0) = 0
+1 fork() = 2
+1 fork() = 3
+2 execve("'/model'", [], 0) = 0
+3 execve("'/model'", [], 0) = 0
+`
+
+func TestForwardedLinesBelongToTheirRanks(t *testing.T) {
+	requireHistoryCalls(t, launcherLog+`2 write(1<pipe:[2]>, "'a'\x0a", 2) = 2
+3 write(1<pipe:[3]>, "'b'\x0a", 2) = 2
+1 read(4<pipe:[2]>, "", 9) = 2
+1 read(5<pipe:[3]>, "", 9) = 2
+1 write(1<'/out'>, "'[0] '", 4) = 4
+1 write(1<'/out'>, "'a'\x0a'[1] b'\x0a'end'\x0a", 12) = 12
+`, "0:mark([0] a\n)[] 1:mark([1] b\n)[] 2:mark(end\n)[1 0]")
+}
+
+func TestMemoryThatRanksShareIsRefusedUnlessItIsAFilePointer(t *testing.T) {
+	const log = launcherLog + `2 mmap(NULL, 8, PROT_WRITE, MAP_SHARED, 4<'PATH'>, 0) = 0x1000
+3 mmap(NULL, 8, PROT_WRITE, MAP_SHARED, 4<'PATH'>, 0) = 0x1000
+2 mkdir("'/d/a'", 0755) = 0
+3 mkdir("'/d/b'", 0755) = 0
+`
+	for _, filePointerPath := range []string{"/dev/shm/sem.OMPIO_f", "/tmp/ompi.1/1/f_cid-0-2.sm"} {
+		requireHistoryCalls(t, strings.ReplaceAll(log, "PATH", filePointerPath), "0:mkdir()[] 1:mkdir()[]")
+	}
+	const windowPath = "/dev/shm/window"
+	if _, err := buildLogHistory(strings.ReplaceAll(log, "PATH", windowPath)); err == nil || !strings.Contains(err.Error(), windowPath) {
+		t.Errorf("error %v, expected one that names %s", err, windowPath)
+	}
+}
+
+func TestSchedulesReverseExactlyTheUnorderedPairs(t *testing.T) {
+	const rankCount, callCount = 6, 30
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		b := &historyBuilder{History: sdktrace.History{RankCount: rankCount}, entryChanges: make([]entryChange, callCount)}
+		var ancestors [callCount]uint64
+		for index := range callCount {
+			call := sdktrace.HistoryCall{Name: "mark", Rank: random.IntN(rankCount), FileID: index}
+			for earlier, other := range b.Calls {
+				if other.Rank != call.Rank && random.IntN(callCount) == 0 {
+					call.Predecessors = append(call.Predecessors, earlier)
+				}
+				if other.Rank == call.Rank || slices.Contains(call.Predecessors, earlier) {
+					ancestors[index] |= ancestors[earlier] | 1<<earlier
+				}
+			}
+			b.Calls = append(b.Calls, call)
+		}
+		alwaysEarlier := slices.Repeat([]uint64{1<<callCount - 1}, callCount)
+		for _, schedule := range b.listSchedules() {
+			var earlier uint64
+			for _, call := range schedule.Calls {
+				alwaysEarlier[call.FileID] &= earlier
+				earlier |= 1 << call.FileID
+			}
+		}
+		if !slices.Equal(alwaysEarlier, ancestors[:]) {
+			t.Fatalf("seed %d: the calls that are earlier in all schedules are %x, expected %x", seed, alwaysEarlier, ancestors)
+		}
+	}
+}
