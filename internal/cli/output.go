@@ -197,7 +197,13 @@ type jsonReport struct {
 	report.Report
 	// Changes maps finding IDs to new, known, fixed or unverified.
 	Changes       map[string]triage.Change `json:"changes,omitempty"`
-	AcceptedRisks []triage.Risk            `json:"accepted_risks,omitempty"`
+	AcceptedRisks []jsonRisk               `json:"accepted_risks,omitempty"`
+}
+
+type jsonRisk struct {
+	triage.Risk
+	// UncheckedStates counts the states that have no verdict past the failure of the finding.
+	UncheckedStates report.Count `json:"unchecked_states"`
 }
 
 func writeJSON(output io.Writer, batch render.Batch) error {
@@ -212,7 +218,7 @@ func writeJSON(output io.Writer, batch render.Batch) error {
 		}
 		for _, finding := range jobReport.Findings {
 			if risk, exists := batch.Risks[finding.ID]; exists {
-				line.AcceptedRisks = append(line.AcceptedRisks, risk)
+				line.AcceptedRisks = append(line.AcceptedRisks, jsonRisk{risk, finding.FailedStates})
 			}
 		}
 		failures = errors.Join(failures, encoder.Encode(line))

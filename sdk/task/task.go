@@ -72,6 +72,9 @@ type Program struct {
 	Recover func(disks []disk.Disk) error
 	// Scenarios use the system after Recover.
 	Scenarios []Scenario
+	// BuildContinuedOracle, if not nil, returns the application's oracle with the phases that it needs. Where
+	// it can, that oracle continues past the failures whose Source is among skippedSources.
+	BuildContinuedOracle func(skippedSources []string) ([]Phase, error)
 }
 
 // Context is everything that a task may observe or change.
@@ -152,6 +155,8 @@ type Failure struct {
 	// names it instead of the calls before the crash: with IsSiteTentative, only if no operation must be lost.
 	Site            trace.Site
 	IsSiteTentative bool
+	// Source, if not empty, is the script line at which the failure has stopped a check. Only whole images need it.
+	Source string
 	// IsSampled means that the classes test for this damage in only some of the states where a whole image shows it.
 	IsSampled bool
 }

@@ -41,7 +41,7 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 	if err != nil {
 		return task.Program{}, err
 	}
-	scriptPhases, scriptScenarios, err := h.buildScriptPhases()
+	application, err := h.buildScriptProgram()
 	if err != nil {
 		return task.Program{}, err
 	}
@@ -51,12 +51,13 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		Oracle: slices.Concat(
 			h.buildFileSystemPhases(),
 			h.buildCheckpointPhases(directories),
-			scriptPhases,
+			application.Oracle,
 			[]task.Phase{h.buildNewFilePhase()},
 		),
-		Recover: stripefs.Recover,
+		Recover:              stripefs.Recover,
+		BuildContinuedOracle: application.BuildContinuedOracle,
 		Scenarios: slices.Concat(
-			recoveryScenarios, h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories), scriptScenarios,
+			recoveryScenarios, h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories), application.Scenarios,
 		),
 	}, nil
 }

@@ -2,6 +2,9 @@ package oracle
 
 import (
 	"errors"
+	"fmt"
+	"strings"
+	"unicode"
 
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
@@ -13,12 +16,37 @@ import (
 // restartPhase runs the script's restart function.
 const restartPhase = "oracle-restart"
 
-func (h *history) buildRestartPhase(loaded *workload.Script) task.Phase {
+// buildRestartPhase returns the phase of restart. Unless changePhase is empty, it is that of task.Scenario.BuildClassifier.
+func (h *history) buildRestartPhase(loaded *workload.Script, changePhase string) task.Phase {
 	run := func(context task.Context, _ string) error {
-		session := stripefs.NewSession(h.newLocalRank(context))
-		return describeRestartError(loaded.RunRestart(session, new(h.newView(context))))
+		var rank record.Rank = h.newLocalRank(context)
+		if changePhase != "" {
+			rank = &classifyingRank{Rank: rank, spawnChange: func(key string) { context.Spawn(changePhase, key) }}
+		}
+		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), new(h.newView(context))))
 	}
 	return task.Phase{Name: restartPhase, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: run}
+}
+
+// classifyingRank reports each change by its call site and path, together with those of the change or sync before it.
+type classifyingRank struct {
+	record.Rank
+	spawnChange  func(key string)
+	site         record.Site
+	previousCall string
+}
+
+func (r *classifyingRank) BeginCall(_ string, site record.Site) { r.site = site }
+
+func (r *classifyingRank) EndCall(call record.Call, isSuccessful bool) {
+	if !isSuccessful || call.Name == "open" || call.Name == "close" || call.Name == "read" {
+		return
+	}
+	current := fmt.Sprint(r.site, call.Name, strings.FieldsFunc(call.Path, unicode.IsDigit))
+	if call.Name != "fsync" && call.Name != "fsync_dir" {
+		r.spawnChange(r.previousCall + "\x00" + current)
+	}
+	r.previousCall = current
 }
 
 func describeRestartError(err error) error {
@@ -41,7 +69,10 @@ func (h *history) buildScriptScenario(loaded *workload.Script, oracle []task.Pha
 		return t, err
 	}
 	return task.Scenario{
-		Name: workload.RestartName, Layer: task.Application, FollowsCalls: true, Run: run, KeepsFirstCut: true,
+		Name: workload.RestartName, Layer: task.Application, Run: run, KeepsFirstCut: true,
+		BuildClassifier: func(changePhase string) []task.Phase {
+			return []task.Phase{h.buildStartPhase(), h.buildRestartPhase(loaded, changePhase)}
+		},
 		BuildOracle: func(*trace.Trace, task.Restart) ([]task.Phase, error) { return oracle, nil },
 	}
 }

@@ -1,10 +1,14 @@
 package explain
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // AddWitnessFinding adds a finding whose only known state is that of witness. PredictVerdict ignores it.
@@ -19,5 +23,30 @@ func (e *Explanation) AddWitnessFinding(found *report.Finding, witness persisten
 	}
 	e.Categories = slices.Insert(e.Categories, index, Category{Finding: found, Witness: witness})
 	e.Guards = e.table.Export(slices.Insert(roots, index, e.table.ProjectOntoStates(e.table.NewSingleton(witness))))
+	return nil
+}
+
+// ExportRejected returns two roots: the pairs that fail, and those that were not explored.
+func (e *Explanation) ExportRejected() guard.Exported {
+	return e.table.Export([]guard.Guard{e.failed, e.unexplored})
+}
+
+// AddLimits makes the states of classes, which has one root per limit, unexplorable unless they fail. PredictVerdict ignores them.
+func (e *Explanation) AddLimits(limits []task.LimitError, classes guard.Exported) error {
+	if len(limits) == 0 {
+		return nil
+	}
+	roots, err := e.table.Import(e.Guards)
+	added, addedErr := e.table.Import(classes)
+	if err = errors.Join(err, addedErr); err != nil {
+		return err
+	}
+	if len(added) != len(limits) {
+		return fmt.Errorf("%d limits have %d classes", len(limits), len(added))
+	}
+	for index, class := range added {
+		e.Categories, roots = append(e.Categories, Category{Limit: &limits[index]}), append(roots, e.table.ProjectOntoStates(class))
+	}
+	e.Guards = e.table.Export(roots)
 	return nil
 }

@@ -11,4 +11,10 @@
 //  4. The class engine evaluates every crash state of that trace.
 //
 // Each step is deterministic, and is bounded by a budget of graph nodes.
+//
+// A scenario that belongs to the workload, such as a script's restart, replaces steps 1 and 2. The class engine finds
+// the first crashes after which it makes each change, and members of these classes are its representatives
+// (class_search.go). A class that a budget leaves out is unexplorable.
+//
+// The package also continues a check past its known failures, to find those that they hide (masked.go).
 package lifecycle

@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strconv"
 
@@ -153,28 +152,4 @@ func (s *search) listVolatileChanges(crash persistence.Set, calls []record.DiskC
 		}
 	}
 	return pairs
-}
-
-// listCallPairs returns the sites of the consecutive client calls that scenario makes after crash.
-func (s *search) listCallPairs(crash persistence.Set, scenario *task.Scenario) (pairs []string) {
-	second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
-	if second == nil {
-		return []string{fmt.Sprint("fails: ", len(result.Failures) > 0)}
-	}
-	var previous trace.Site
-	for _, call := range second.recorded.Calls {
-		site := getSite(second.recorded, call.Site)
-		pairs, previous = append(pairs, fmt.Sprint(previous, site, s.hasExecutedMark(crash))), site
-	}
-	return pairs
-}
-
-// hasExecutedMark reports whether the program had promised anything before crash.
-func (s *search) hasExecutedMark(crash persistence.Set) bool {
-	for node := range crash.GetNodes() {
-		if s.graph.Trace.Events[s.graph.GetEvent(node)].Op == trace.Mark {
-			return true
-		}
-	}
-	return false
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
@@ -15,9 +17,30 @@ import (
 
 // addFinding records a finding, and ends the search in its layer. One bug would otherwise show in every scenario.
 func (s *search) addFinding(found report.Finding) {
+	if s.hasFinding(found.ID) {
+		return
+	}
 	s.result.Findings = append(s.result.Findings, found)
 	s.addCoverage("findings of restarts, which count only the state of their witness", 0, found.ID)
 	s.setFailedLayer(task.Layer(found.Layer))
+}
+
+func (s *search) hasFinding(id string) bool {
+	return slices.ContainsFunc(s.result.Findings, func(found report.Finding) bool { return found.ID == id })
+}
+
+// admitFailure reports whether a failure of scenario after crash can be a finding of its own. If a finding
+// of a lower layer may be its cause, crash is unexplorable instead.
+func (s *search) admitFailure(crash persistence.Set, scenario *task.Scenario) bool {
+	layer := scenario.Layer.GetIndex()
+	if scenario.BuildClassifier == nil {
+		return layer < s.layerLimit
+	}
+	if layer > s.layerLimit {
+		limit := task.LimitError{Reason: "a restart fails, perhaps because of a finding in a lower layer", Source: scenario.Name}
+		s.addLimit(limit, s.table.NewSingleton(crash))
+	}
+	return layer <= s.layerLimit
 }
 
 // explainFailure returns the finding for the smallest crash near crash that evaluate rejects with the
@@ -42,6 +65,7 @@ func (s *search) explainFailure(
 }
 
 // checkEntryPoint adds a finding if the file system's oracle rejects crash after Recover, and not after the recovery phases.
+// If Recover exceeds a limit that the phases do not, they do not stand for it, and no state has a verdict from them.
 func (s *search) checkEntryPoint(crash persistence.Set) {
 	if s.layerLimit == 0 {
 		return
@@ -53,8 +77,15 @@ func (s *search) checkEntryPoint(crash persistence.Set) {
 		return failures
 	}
 	evaluate := func(crash persistence.Set) []task.Failure { return listFailures(program.UseEntryPoint(), crash) }
+	site := record.GetFunctionSite(program.Recover)
+	if limits := runAsTask("recover", task.Filesystem, s.builder.Build(crash).GetDisks(), program.Recover).Limits; len(limits) > 0 {
+		if _, phaseLimits := task.RunProgram(task.Program{Recovery: program.Recovery}, s.builder.Build(crash).GetDisks(), nil); phaseLimits == nil {
+			s.addLimit(task.LimitError{Reason: "Recover: " + limits[0].Reason, Source: fmt.Sprint(site.File, ":", site.Line)}, guard.True)
+		}
+		s.hasRecoveryLimit, s.layerLimit = true, 0
+		return
+	}
 	if failures := evaluate(crash); len(failures) > 0 && len(listFailures(program, crash)) == 0 {
-		site := record.GetFunctionSite(program.Recover)
 		failure := slices.MinFunc(failures, finding.CompareFailures)
 		found := s.explainFailure(crash, failure, site, evaluate)
 		attributeToEntryPoint(&found, program)
@@ -64,6 +95,9 @@ func (s *search) checkEntryPoint(crash persistence.Set) {
 
 // addScenarioFinding reports a scenario that fails without a second crash.
 func (s *search) addScenarioFinding(crash persistence.Set, scenario *task.Scenario, failure task.Failure) {
+	if !s.admitFailure(crash, scenario) {
+		return
+	}
 	found := s.explainFailure(crash, failure, record.GetFunctionSite(scenario.Run), func(crash persistence.Set) []task.Failure {
 		_, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
 		return result.Failures
@@ -74,6 +108,11 @@ func (s *search) addScenarioFinding(crash persistence.Set, scenario *task.Scenar
 
 // shrinkFirstCrash replaces the power loss of each server in the first crash by a kill, if a second crash still fails.
 func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*secondTrace, report.Finding) {
+	// A lower layer has one finding, whose ID may change with the first crash.
+	isSame := func(other explain.Category) bool {
+		return other.Finding != nil && other.Finding.Layer == found.Layer &&
+			(second.scenario.BuildClassifier == nil || other.Finding.ID == found.ID)
+	}
 	for server := range int32(len(s.graph.Trace.Servers)) {
 		crash := s.graph.EncodeCrash(second.firstCrash)
 		lostCount := len(crash.Lost)
@@ -86,8 +125,9 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 			continue
 		}
 		if other, _ := s.recordRestart(set, s.builder.Build(set).GetDisks(), second.scenario); other != nil && other.buildGraph() == nil {
-			if category, _, _ := other.findFailure(); category.Finding != nil && category.Finding.Layer == found.Layer {
-				second, found = other, *category.Finding
+			categories, _, _ := other.findFailures(s.runBudget)
+			if index := slices.IndexFunc(categories, isSame); index >= 0 {
+				second, found = other, *categories[index].Finding
 			}
 		}
 	}
@@ -121,6 +161,9 @@ func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding)
 
 // addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
 func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
+	if !s.admitFailure(second.firstCrash, second.scenario) || s.hasFinding(found.ID) {
+		return
+	}
 	second, found = s.shrinkFirstCrash(second, found)
 	s.attributeToRecovery(second, &found)
 	crash := s.graph.EncodeCrash(second.firstCrash)

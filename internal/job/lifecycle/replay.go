@@ -41,6 +41,13 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 	if request.Restart == nil {
 		return replayImage(r.builder.Build(request.Set), request.Directory, r.program, newCutPredicate(r.graph, request.Set))
 	}
+	if len(request.Restart.SkippedSources) > 0 {
+		program, err := r.buildContinuedProgram(request.Restart.SkippedSources)
+		if err != nil {
+			return result, err
+		}
+		return replayImage(r.builder.Build(request.Set), request.Directory, program, newCutPredicate(r.graph, request.Set))
+	}
 	index := slices.IndexFunc(r.program.Scenarios, func(s task.Scenario) bool { return s.Name == request.Restart.Scenario })
 	if index < 0 || r.program.Recover == nil {
 		return result, fmt.Errorf("the target has no restart scenario %q for this trace", request.Restart.Scenario)

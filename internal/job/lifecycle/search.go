@@ -1,12 +1,14 @@
 package lifecycle
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -44,6 +46,13 @@ type search struct {
 	seed uint64
 	// layerLimit is the index of the lowest layer with a finding.
 	layerLimit int
+	// hasRecoveryLimit is set once Recover has exceeded a limit, which ends the search.
+	hasRecoveryLimit bool
+	runBudget        int64
+	table            *guard.Table
+	// passing is the first crashes that pass, and limits holds those that the search leaves without a verdict.
+	passing    guard.Guard
+	limits     map[task.LimitError][]guard.Guard
 	firstSyncs map[localPath]int32
 	// initialSize is the cost of the initial disks and of the client calls.
 	initialSize int64
@@ -54,23 +63,39 @@ type search struct {
 	err             error
 }
 
-// Search evaluates the life cycle after representative crashes, and returns at most one finding per
-// layer. It adds to features. A program without Recover has no life cycle.
+// Search evaluates the life cycle after representative crashes. It adds to features.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
 	s := &search{
-		Runner:          r,
-		features:        features,
-		layerLimit:      task.LayerCount,
-		representatives: make([][]representative, len(r.program.Scenarios)),
+		Runner: r, features: features, layerLimit: task.LayerCount, runBudget: request.RunBudget, table: guard.NewTable(r.graph),
+		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
 	}
-	if r.program.Recover == nil {
-		s.addCoverage("second crashes were not searched, because the target declares no Recover function", 0, "")
-		return s.result, nil
+	rejected, err := s.table.Import(request.Rejected)
+	if err != nil {
+		return s.result, err
+	}
+	s.passing = s.table.Or(rejected...).Not()
+	s.searchScenarios(request)
+	s.searchMaskedFailures(request.Findings)
+	var roots []guard.Guard
+	s.result.Limits = slices.SortedFunc(maps.Keys(s.limits), task.CompareLimits)
+	for _, limit := range s.result.Limits {
+		roots = append(roots, s.table.Or(s.limits[limit]...))
+	}
+	s.result.LimitGuards, s.result.Coverage = s.table.Export(roots), s.summary.Coverage
+	return s.result, s.err
+}
+
+func (s *search) searchScenarios(request protocol.LifecycleRequest) {
+	if s.program.Recover == nil {
+		if s.graph.Trace.Target != "" {
+			s.addCoverage("second crashes were not searched, because the target declares no Recover function", 0, "")
+		}
+		return
 	}
 	if request.FailedLayer != "" {
 		s.setFailedLayer(request.FailedLayer)
 	}
-	t := r.graph.Trace
+	t := s.graph.Trace
 	for _, server := range t.Servers {
 		s.seed = xxh3.HashStringSeed(server.Model, s.seed+uint64(server.SectorSize))
 	}
@@ -81,13 +106,16 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	for _, crash := range request.FailedSamples {
 		s.checkEntryPoint(crash)
 	}
-	if s.layerLimit == 0 {
-		return s.result, nil
+	if s.layerLimit > 0 {
+		s.firstSyncs = indexFirstSyncs(t)
+		s.selectRepresentatives()
+		s.runScenarios()
 	}
-	s.firstSyncs = indexFirstSyncs(t)
-	s.selectRepresentatives()
-	s.runScenarios()
-	return s.result, s.err
+	for index := range s.program.Scenarios {
+		if scenario := &s.program.Scenarios[index]; scenario.BuildClassifier != nil && s.err == nil && !s.hasRecoveryLimit {
+			s.searchClasses(scenario)
+		}
+	}
 }
 
 func (s *search) selectRepresentatives() {
@@ -123,9 +151,9 @@ func (s *search) runScenarios() {
 			}
 			hasMore = true
 			if cost := list[round].size / imageCostDivisor; cost > budget {
-				s.addCoverage("restarts that were left out, because they exceed the budget", 1, scenario.Name)
+				s.addSkippedScenario("restarts that were left out, because they exceed the budget", 1, scenario)
 			} else {
-				budget -= cost + s.runScenario(list[round].crash, scenario)
+				budget -= cost + s.runScenario(list[round].crash, guard.False, scenario)
 			}
 		}
 	}
@@ -159,15 +187,24 @@ func (s *search) addCoverage(text string, count int64, item string) {
 		entry.Items = []string{item}
 	}
 	s.summary.AddCoverage(entry)
-	s.result.Coverage = s.summary.Coverage
 }
 
-// setFailedLayer ends the scenarios of layer and of those above it.
+func (s *search) addSkippedScenario(text string, count int64, scenario *task.Scenario) {
+	s.summary.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios, Text: text, Count: count, Items: []string{scenario.Name}})
+}
+
+// addLimit makes the first crashes in class unexplorable, unless they fail.
+func (s *search) addLimit(limit task.LimitError, class guard.Guard) {
+	s.limits[limit] = append(s.limits[limit], class)
+}
+
+// setFailedLayer ends the scenarios of layer and of those above it, which would show the same bug again.
+// A scenario with a classifier is part of the workload, and goes on.
 func (s *search) setFailedLayer(layer task.Layer) {
 	s.layerLimit = min(s.layerLimit, layer.GetIndex())
 	for _, scenario := range s.program.Scenarios {
-		if scenario.Layer.GetIndex() >= s.layerLimit {
-			s.addCoverage("restart scenarios that are not searched until the findings are fixed", 0, scenario.Name)
+		if scenario.Layer.GetIndex() >= s.layerLimit && scenario.BuildClassifier == nil {
+			s.addSkippedScenario("restart scenarios that are not searched until the findings are fixed", 0, &scenario)
 		}
 	}
 }
@@ -186,7 +223,7 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 	changes = append(changes, s.listVolatileChanges(crash, calls, changes)...)
 	for index := range s.program.Scenarios {
 		scenario := &s.program.Scenarios[index]
-		if scenario.Layer.GetIndex() >= s.layerLimit || s.isFurtherExecution() && !scenario.KeepsFirstCut {
+		if scenario.BuildClassifier != nil || scenario.Layer.GetIndex() >= s.layerLimit || s.isFurtherExecution() && !scenario.KeepsFirstCut {
 			continue
 		}
 		features := []string{""}
@@ -203,9 +240,6 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 				return nil
 			})
 			features = append(features, strconv.FormatBool(hasPassed(result)))
-		}
-		if scenario.FollowsCalls {
-			features = append(features, s.listCallPairs(crash, scenario)...)
 		}
 		s.addRepresentative(index, representative{crash, size, s.addFeatures(scenario.Name, features)}, features)
 	}
@@ -231,32 +265,38 @@ func (s *search) addRepresentative(scenarioIndex int, added representative, allF
 	s.representatives[scenarioIndex] = append(kept, added)
 }
 
-// runScenario restarts after crash, evaluates all second crashes, and returns the cost.
-func (s *search) runScenario(crash persistence.Set, scenario *task.Scenario) int64 {
-	const limitText = "restarts that exceeded a limit, so that not all their second crashes were evaluated"
+// runScenario restarts after crash, evaluates all second crashes, and returns the cost. If these exceed a limit, class
+// becomes unexplorable. It is guard.False for a scenario that a job can pass without.
+func (s *search) runScenario(crash persistence.Set, class guard.Guard, scenario *task.Scenario) int64 {
 	second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
 	if len(result.Failures) > 0 {
 		s.addScenarioFinding(crash, scenario, result.Failures[0])
 		return 0
 	}
 	if second == nil {
-		s.addCoverage(limitText, 1, result.Limits[0].Error())
-		return 0
+		s.addLimit(result.Limits[0], s.table.Or(class, s.table.NewSingleton(crash)))
+		return task.MaximumDiskCalls
 	}
-	var category explain.Category
+	var categories []explain.Category
 	var runCount int64
 	if scenario.BuildOracle != nil {
 		if s.err = second.buildGraph(); s.err == nil {
-			category, runCount, s.err = second.findFailure()
+			categories, runCount, s.err = second.findFailures(s.runBudget)
 		}
 	}
-	switch s.result.RunCount += runCount; {
-	case category.Finding != nil:
-		s.addSecondCrashFinding(second, *category.Finding)
-	case category.Limit != nil:
-		s.addCoverage(limitText, 1, category.Limit.Error())
-	default:
+	for _, category := range categories {
+		switch {
+		case category.Finding != nil:
+			s.addSecondCrashFinding(second, *category.Finding)
+		case class != guard.False:
+			s.addLimit(task.LimitError{Reason: "after a second crash, " + category.Limit.Reason, Source: category.Limit.Source}, class)
+		default:
+			s.addSkippedScenario("restarts that exceeded a limit, so that not all their second crashes were evaluated", 1, scenario)
+		}
+	}
+	if len(categories) == 0 {
 		s.addCoverage("restarts from representative states, with second crashes", 1, scenario.Name)
 	}
+	s.result.RunCount += runCount
 	return runCount + int64(len(second.recorded.Events))
 }

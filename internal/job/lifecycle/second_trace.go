@@ -237,7 +237,7 @@ func (c *composer) addMark(label string, site trace.Site) int32 {
 }
 
 func (c *composer) addDiskCall(event trace.Event, site trace.Site) {
-	event.Call, event.Site, event.ConcurrentCount = trace.None, c.getSiteIndex(site), 0
+	event.Call, event.Site = trace.None, c.getSiteIndex(site)
 	c.trace.Events = append(c.trace.Events, event)
 }
 
@@ -248,10 +248,21 @@ func (c *composer) copyServerEvents(graph *persistence.Graph, crash persistence.
 			c.trace.Setup = append(c.trace.Setup, event)
 		}
 	}
-	for _, index := range graph.Order.GetEvents(server) {
-		if event := graph.Trace.Events[index]; event.Op.IsDiskCall() && crash.Contains(graph.GetEventNode(index)) {
-			c.addDiskCall(event, getSite(graph.Trace, event.Site))
+	events := graph.Order.GetEvents(server)
+	for position, index := range events {
+		event := graph.Trace.Events[index]
+		if !event.Op.IsDiskCall() || !crash.Contains(graph.GetEventNode(index)) {
+			continue
 		}
+		// The server's messages are not copied.
+		concurrent := events[max(0, position-int(event.ConcurrentCount)):position]
+		event.ConcurrentCount = 0
+		for _, other := range concurrent {
+			if graph.Trace.Events[other].Op.IsDiskCall() {
+				event.ConcurrentCount++
+			}
+		}
+		c.addDiskCall(event, getSite(graph.Trace, event.Site))
 	}
 	c.addMessage(server, c.operator)
 }
@@ -283,27 +294,37 @@ func (s *secondTrace) getDigest() string {
 	return fmt.Sprintf("%016x-%d", hasher.Sum64(), s.graph.GetNodeCount())
 }
 
-// findFailure evaluates all second crashes. It returns the finding with the earliest witness, or
-// else a reason for unexplorable states, or else the zero category.
+// findFailure is the first result of findFailures with the default budget, or the zero category.
 func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err error) {
+	categories, runCount, err := s.findFailures(0)
+	return append(categories, explain.Category{})[0], runCount, err
+}
+
+// findFailures evaluates all second crashes. It returns the findings, the one with the earliest witness
+// first, and then the reasons for unexplorable states.
+func (s *secondTrace) findFailures(runBudget int64) (categories []explain.Category, runCount int64, err error) {
 	table := guard.NewTable(s.graph)
 	start := s.graph.GetEventNode(s.beginEvent)
 	if s.hasExecuted == nil {
 		start = s.graph.GetEventNode(s.startedEvent)
 	}
 	domain := explore.Domain{Condition: table.NewLiteral(start), HasExecuted: s.hasExecuted}
-	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{}, domain)
+	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{RunBudget: runBudget}, domain)
 	// Whole images are expensive, so only the workload without calls, which every suite has, pays for them.
 	if err == nil && len(classes.Leaves) == 0 && len(s.runner.graph.Trace.Calls) == 0 && s.program.Recover != nil {
-		found = s.findEntryPointFailure(start)
-	}
-	if err != nil || len(classes.Leaves) == 0 {
-		return found, classes.RunCount, err
-	}
-	for _, category := range explain.Explain(table, classes).Categories {
-		if found.Finding == nil || category.Finding != nil && category.Witness.CountNodes() < found.Witness.CountNodes() {
-			found = category
+		if found := s.findEntryPointFailure(start); found.Finding != nil {
+			categories = append(categories, found)
 		}
 	}
-	return found, classes.RunCount, nil
+	if err != nil || len(classes.Leaves) == 0 {
+		return categories, classes.RunCount, err
+	}
+	categories = explain.Explain(table, classes).Categories
+	slices.SortStableFunc(categories, func(a, b explain.Category) int {
+		if a.Finding == nil || b.Finding == nil {
+			return 0 // The limits are last already.
+		}
+		return a.Witness.CountNodes() - b.Witness.CountNodes()
+	})
+	return categories, classes.RunCount, nil
 }

@@ -5,6 +5,7 @@ package protocol
 import (
 	"fmt"
 
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -85,15 +86,23 @@ type ApplicationVerdict struct {
 type LifecycleRequest struct {
 	// FailedLayer is the lowest layer in which a first crash fails, or empty.
 	FailedLayer task.Layer
-	// FailedSamples are pairs that pass in their class, and fail in a replay.
+	// FailedSamples are pairs that pass in their class, and fail or exceed a limit in a replay.
 	FailedSamples []persistence.Set
+	// Findings are those of the first crashes, and the roots of Rejected are the pairs that do not pass.
+	Findings []report.Finding
+	Rejected guard.Exported
+	// RunBudget is explore.Options.RunBudget. It also scales the budget of a scenario with a classifier.
+	RunBudget int64
 }
 
 // LifecycleResult holds findings whose only known state is that of their witness.
 type LifecycleResult struct {
 	Findings []report.Finding
-	Coverage []report.CoverageEntry
-	RunCount int64
+	// Limits leave first crashes without a verdict. LimitGuards has one root for each.
+	Limits      []task.LimitError
+	LimitGuards guard.Exported
+	Coverage    []report.CoverageEntry
+	RunCount    int64
 }
 
 // ReplayResult is the result of a replay. It passes if both lists are empty.

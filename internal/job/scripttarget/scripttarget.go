@@ -30,7 +30,15 @@ func buildProgram(recorded trace.Indexed, _ string) (task.Program, error) {
 	}
 	disks := fileSystem(recorded.Servers)
 	getSnapshot := func(isFinal bool) map[string][]byte { return buildSnapshot(recorded.Trace, isFinal) }
-	return task.Program{Oracle: check.NewTracedPhases(loaded, recorded, disks, disks.listServerNames(), getSnapshot)}, nil
+	buildOracle := func(skippedSources []string) ([]task.Phase, error) {
+		continued, err := loaded.SkipFailures(context.Background(), skippedSources)
+		if err != nil {
+			return nil, err
+		}
+		return check.NewTracedPhases(continued, recorded, disks, disks.listServerNames(), getSnapshot), nil
+	}
+	oracle, err := buildOracle(nil)
+	return task.Program{Oracle: oracle, BuildContinuedOracle: buildOracle}, err
 }
 
 // buildSnapshot returns the regular files and the directories of the initial or the final disks.

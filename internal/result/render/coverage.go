@@ -53,6 +53,9 @@ func describeRestart(restart *report.Restart) string {
 	if restart == nil {
 		return ""
 	}
+	if len(restart.SkippedSources) > 0 {
+		return "the check continues past its failure at " + EscapeText(strings.Join(restart.SkippedSources, ", ")) + ", which hides this one"
+	}
 	text := "recovery"
 	if restart.Scenario != "" {
 		text += " and the scenario " + strconv.Quote(restart.Scenario)

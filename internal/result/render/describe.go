@@ -172,6 +172,7 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 		add("Risk", fmt.Sprintf("the acceptance expired after %s: %s", risk.Expiry, risk.Reason))
 	} else if exists {
 		add("Risk", fmt.Sprintf("accepted until %s: %s", risk.Expiry, risk.Reason))
+		add("Unchecked", "states with no verdict past this failure, and no second crash: "+formatFailedCount(jobReport, finding.FailedStates))
 	}
 	if b.GetReplayCommand != nil {
 		add("Replay", b.GetReplayCommand(jobReport, finding))

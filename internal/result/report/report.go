@@ -103,6 +103,8 @@ type Restart struct {
 	Crash *Crash `json:"crash,omitempty"`
 	// TraceDigest identifies the second trace if Crash is set. Another build may record another one.
 	TraceDigest string `json:"trace_digest,omitempty"`
+	// SkippedSources, unless empty, replaces the scenario. The check must continue past its failures at these lines.
+	SkippedSources []string `json:"skipped_sources,omitempty"`
 }
 
 // LostRange is Count consecutive micro-operations of one event, starting at its First.

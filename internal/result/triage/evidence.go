@@ -19,6 +19,7 @@ func ExplainMissingEvidence(finding report.Finding, earlier report.Summary, curr
 		compareConfigurations(task.Layer(finding.Layer), earlier.Configuration, current.Configuration),
 		compareCoverage(earlier.Coverage, current.Coverage),
 		findSuccessor(finding, earlier.Findings, current.Findings),
+		explainHiding(finding, current.Summary),
 	)
 }
 

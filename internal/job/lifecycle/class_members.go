@@ -1,0 +1,168 @@
+package lifecycle
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+const (
+	// classSolverBudget limits the search for any member of a class, and pointSolverBudget that for one at a given cut.
+	classSolverBudget, pointSolverBudget = 20_000_000, 20_000
+	// completeMarkCount is the size up to which each mark of a family gives required representatives.
+	completeMarkCount = 6
+	// scannedEndCount is the number of calls at each end of a family among which the first and last member of a class is sought.
+	scannedEndCount = 4
+)
+
+// changeClass is the first crashes after which a scenario makes one kind of change.
+type changeClass struct {
+	guard guard.Guard
+	// example implies guard.
+	example guard.Cube
+}
+
+// classMember is a crash in a class.
+type classMember struct {
+	crash persistence.Set
+	class guard.Guard
+}
+
+// memberSelector chooses the members of classes. Whether a second crash fails depends on what a change overwrites, and on
+// the marks that the first crash follows. Both differ within a class, so it gets members at many cuts, with each lossMode.
+type memberSelector struct {
+	graph     *persistence.Graph
+	table     *guard.Table
+	solver    *guard.Solver
+	evaluator *guard.Evaluator
+	classes   []changeClass
+	families  []*callFamily
+	// members caches findMembers.
+	members map[crashPoint]*[lossModeCount][]persistence.Set
+}
+
+func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelector {
+	return &memberSelector{
+		graph: table.GetGraph(), table: table, solver: table.NewSolver(), evaluator: table.NewEvaluator(), classes: classes,
+		families: listCallFamilies(table.GetGraph()), members: map[crashPoint]*[lossModeCount][]persistence.Set{},
+	}
+}
+
+// findMembers returns one member of class per lossMode with the cut of point, or none. Classes share members where they can.
+func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (members []classMember) {
+	cut := point.buildCube(m.graph)
+	defer m.solver.Undo(m.solver.GetMark())
+	for _, node := range cut.In {
+		m.solver.Assume(m.table.NewLiteral(node))
+	}
+	for _, node := range cut.Out {
+		m.solver.Assume(m.table.NewLiteral(node).Not())
+	}
+	var anyCube guard.Cube
+	if m.solver.Solve(class, pointSolverBudget, &anyCube) != guard.Satisfiable {
+		return nil
+	}
+	if m.members[point] == nil {
+		m.members[point] = new([lossModeCount][]persistence.Set)
+		for mode := range lossModeCount {
+			m.members[point][mode] = []persistence.Set{completeCube(m.graph, cut, mode)}
+		}
+	}
+	for mode := range lossModeCount {
+		known := &m.members[point][mode]
+		index := slices.IndexFunc(*known, func(crash persistence.Set) bool { return m.table.Evaluate(class, crash) })
+		if index < 0 {
+			cube, isFound := m.findNearbyCube(class, (*known)[0])
+			if !isFound {
+				cube = anyCube
+			}
+			cube = guard.Cube{In: slices.Concat(cube.In, cut.In), Out: slices.Concat(cube.Out, cut.Out)}
+			index, *known = len(*known), append(*known, completeCube(m.graph, cube, mode))
+		}
+		members = append(members, classMember{(*known)[index], class})
+	}
+	return members
+}
+
+// findNearbyCube returns a cube of class that agrees with crash wherever the solver has a choice.
+func (m *memberSelector) findNearbyCube(class guard.Guard, crash persistence.Set) (cube guard.Cube, isFound bool) {
+	m.evaluator.SetPair(crash.Contains)
+	m.solver.IsPreferred = m.evaluator.EvaluateFormula
+	isFound = m.solver.Solve(class, pointSolverBudget, &cube) == guard.Satisfiable
+	m.solver.IsPreferred = nil
+	return cube, isFound
+}
+
+// findFirstMembers returns the members of class after the first of ends that has any.
+func (m *memberSelector) findFirstMembers(class guard.Guard, ends []persistence.Node, isPrefix bool) []classMember {
+	for _, end := range ends {
+		if members := m.findMembers(class, crashPoint{end + 1, isPrefix}); members != nil {
+			return members
+		}
+	}
+	return nil
+}
+
+// listExamples returns one member of each class per lossMode.
+func (m *memberSelector) listExamples() (members []classMember) {
+	for mode := range lossModeCount {
+		first := len(members)
+		for _, class := range m.classes {
+			if !slices.ContainsFunc(members[first:], func(other classMember) bool { return m.table.Evaluate(class.guard, other.crash) }) {
+				members = append(members, classMember{completeCube(m.graph, class.example, mode), class.guard})
+			}
+		}
+	}
+	return members
+}
+
+// listBoundaryMembers returns members of each class after the first and the last call of each family at which it can occur.
+func (m *memberSelector) listBoundaryMembers() (members []classMember) {
+	for _, family := range m.families {
+		for _, class := range m.classes {
+			if family.isMark && len(family.ends) <= completeMarkCount {
+				for _, end := range family.ends {
+					members = append(members, m.findMembers(class.guard, crashPoint{end: end + 1})...)
+				}
+			}
+			// A class that occurs in only one step of many is found beside its example.
+			anchor, _ := slices.BinarySearch(family.ends, slices.Max(append(slices.Clip(class.example.In), 0)))
+			var ends []persistence.Node
+			for index, end := range family.ends {
+				if index < scannedEndCount || index >= len(family.ends)-scannedEndCount || index == anchor || index == anchor-1 {
+					ends = append(ends, end)
+				}
+			}
+			members = append(members, m.findFirstMembers(class.guard, ends, false)...)
+			slices.Reverse(ends)
+			members = append(members, m.findFirstMembers(class.guard, ends, true)...)
+		}
+	}
+	return members
+}
+
+// iteratePoints yields the cuts after all calls. Every prefix of the sequence is spread over the families, and over each of them.
+func (m *memberSelector) iteratePoints() iter.Seq[crashPoint] {
+	return func(yield func(crashPoint) bool) {
+		for round, hasMore := uint(0), true; hasMore; round++ {
+			hasMore = false
+			for _, family := range m.families {
+				width := bits.Len(uint(len(family.ends) - 1))
+				if round >= 1<<width {
+					continue
+				}
+				hasMore = true
+				index := bits.Reverse(round) >> (bits.UintSize - width)
+				if int(index) >= len(family.ends) {
+					continue
+				}
+				if end := family.ends[index] + 1; !yield(crashPoint{end, false}) || !yield(crashPoint{end, true}) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package lifecycle
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// callFamily is the client calls that differ only in their rank, step or data.
+type callFamily struct {
+	isMark bool
+	// ends holds the ascending nodes at which the calls return.
+	ends []persistence.Node
+}
+
+// listCallFamilies groups the marks, and the client calls that change or sync a disk, by their call stack and path.
+func listCallFamilies(graph *persistence.Graph) (families []*callFamily) {
+	type familyKey struct {
+		site       int32
+		name, path string
+	}
+	t, byKey := graph.Trace, map[familyKey]*callFamily{}
+	hasEffect := make([]bool, len(t.Calls))
+	for index := range t.Events {
+		if event := &t.Events[index]; event.Call != trace.None && event.Op.IsDiskCall() {
+			hasEffect[event.Call] = true
+		}
+	}
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		if call.End == trace.None || !hasEffect[index] && call.Name != "mark" {
+			continue
+		}
+		key := familyKey{call.Site, call.Name, explore.RemoveDigits(call.Path)}
+		if byKey[key] == nil {
+			byKey[key] = &callFamily{isMark: call.Name == "mark"}
+			families = append(families, byKey[key])
+		}
+		byKey[key].ends = append(byKey[key].ends, graph.GetEventNode(call.End))
+	}
+	for _, family := range families {
+		slices.Sort(family.ends)
+	}
+	return families
+}
+
+// crashPoint is a cut. The zero value is the empty one.
+type crashPoint struct {
+	// end is one more than the last node of the cut.
+	end persistence.Node
+	// isPrefix selects all events that were recorded before the last one, instead of those that happen before it.
+	isPrefix bool
+}
+
+// buildCube returns the last executed event and the next event of each process.
+func (p crashPoint) buildCube(graph *persistence.Graph) (cube guard.Cube) {
+	isExecuted := func(event int32) bool {
+		node := graph.GetEventNode(event)
+		return node < p.end && (p.isPrefix || node == p.end-1 || graph.Order.HappensBefore(event, graph.GetEvent(p.end-1)))
+	}
+	for process := range int32(len(graph.Trace.Processes)) {
+		events := graph.Order.GetEvents(process)
+		count, _ := slices.BinarySearchFunc(events, 0, func(event int32, _ int) int {
+			if isExecuted(event) {
+				return -1
+			}
+			return 1
+		})
+		if count > 0 {
+			cube.In = append(cube.In, graph.GetEventNode(events[count-1]))
+		}
+		if count < len(events) {
+			cube.Out = append(cube.Out, graph.GetEventNode(events[count]))
+		}
+	}
+	return cube
+}
+
+// lossMode selects the unsynced micro-operations that a crash loses where its class leaves the choice.
+type lossMode uint8
+
+const (
+	loseAll lossMode = iota
+	loseNone
+	// loseAlternateSectors keeps all names and sizes, and tears the data.
+	loseAlternateSectors
+	lossModeCount
+)
+
+// completeCube returns the member of cube that has the smallest cut, and the losses of mode.
+func completeCube(graph *persistence.Graph, cube guard.Cube, mode lossMode) persistence.Set {
+	if mode == loseNone {
+		return buildCrash(graph, cube.In, cube.Out)
+	}
+	required := graph.NewSet()
+	for _, node := range cube.In {
+		required.Add(node)
+	}
+	graph.CloseDownward(required)
+	if mode == loseAll {
+		return required
+	}
+	optional, lost, isLost := buildCrash(graph, cube.In, cube.Out), slices.Clone(cube.Out), true
+	optional.Subtract(required)
+	for node := range optional.GetNodes() {
+		if effects := graph.GetEffects(node); len(effects) > 0 && effects[0].Kind == persistence.SetSector {
+			if isLost {
+				lost = append(lost, node)
+			}
+			isLost = !isLost
+		}
+	}
+	return buildCrash(graph, cube.In, lost)
+}
+
+// listAllCrashes returns each state of graph with each set of markNodes that it permits, or nil if there are more than limit.
+func listAllCrashes(graph *persistence.Graph, markNodes []persistence.Node, limit int) (crashes []persistence.Set) {
+	persistNodes := graph.NewPersistSet()
+	if persistNodes.CountNodes() > limit/8 {
+		return nil
+	}
+	for state := range graph.EnumerateStates() {
+		first, smallest := len(crashes), slices.Clone(state)
+		graph.CloseDownward(smallest)
+		crashes = append(crashes, smallest)
+		for _, mark := range markNodes {
+			for _, crash := range crashes[first:min(len(crashes), limit+1)] {
+				extended := slices.Clone(crash)
+				extended.Add(mark)
+				graph.CloseDownward(extended)
+				persisted := slices.Clone(extended)
+				persisted.Intersect(persistNodes)
+				isEqual := func(other persistence.Set) bool { return slices.Equal(other, extended) }
+				if slices.Equal(persisted, state) && !slices.ContainsFunc(crashes[first:], isEqual) {
+					crashes = append(crashes, extended)
+				}
+			}
+		}
+		if len(crashes) > limit {
+			return nil
+		}
+	}
+	return crashes
+}

@@ -1,0 +1,108 @@
+package mutants
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+func readRestartCase(t *testing.T, name string) string {
+	return readFile(t, filepath.Join("testdata/restarts", name+".star"))
+}
+
+func writeTemporaryFile(t *testing.T, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestMissingSyncOfRestartIsFoundAtEveryStep(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"second_crash_one_sector", "second_crash_earlier_mark", "second_crash_middle_step", "second_crash_torn"} {
+		if found := requireOneFinding(t, writeWorkload(t, readRestartCase(t, name))); found.Crash.Restart.Crash == nil {
+			t.Errorf("%s: the finding is %+v, expected a second crash", name, found)
+		}
+	}
+}
+
+func TestMissingSyncOfLargeRestartIsFound(t *testing.T) {
+	t.Parallel()
+	runCheck(t, exitFailed, writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_one_sector"), "4096", "32 << 20", 1)))
+}
+
+func TestIncompleteRestartSearchIsUnknown(t *testing.T) {
+	t.Parallel()
+	path := writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_middle_step"), "IS_SYNCED = False", "IS_SYNCED = True", 1))
+	result := runCheck(t, exitUnknown, "--run-budget", "64", path)[0]
+	if !slices.ContainsFunc(result.Unexplorable, func(entry report.Unexplorable) bool { return entry.Source == "restart" }) {
+		t.Errorf("the unexplorable states are %+v, expected some for the search of restart", result.Unexplorable)
+	}
+	runCheck(t, exitPassed, path)
+}
+
+func TestNonterminatingRecoverIsUnknown(t *testing.T) {
+	t.Parallel()
+	const repair = "if err := repairDisks(zeroingDisks); err != nil {"
+	mutant := Mutant{Name: "loop", Edits: newEdit("stripefs/restart.go", "Recover", repair, `
+		for _, local := range disks[:MetadataServerCount] {
+			for names, _ := local.List(intentsPath); len(names) > 0; {
+				names, _ = local.List(intentsPath)
+			}
+		}
+		`+repair)}
+	targetPath := filepath.Join(t.TempDir(), "target")
+	if err := mutant.BuildTarget(t.Context(), targetPath); err != nil {
+		t.Fatal(err)
+	}
+	result := runCheck(t, exitUnknown, "--target", targetPath, "--executions", "1", "testdata/restarts/move.star")[0]
+	if len(result.Unexplorable) != 1 || !strings.HasPrefix(result.Unexplorable[0].Source, "stripefs/restart.go:") {
+		t.Errorf("the unexplorable states are %+v, expected one entry that names Recover", result.Unexplorable)
+	}
+}
+
+func TestAcceptedFindingMasksNoOther(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"masked_by_earlier_fail", "masked_restart_search"} {
+		path, directory := writeWorkload(t, readRestartCase(t, name)), t.TempDir()
+		findings := runCheck(t, exitFailed, "--witness-directory", directory, path)[0].Findings
+		maskedIndex := slices.IndexFunc(findings, func(found report.Finding) bool { return found.Crash.Restart != nil })
+		if len(findings) != 2 || maskedIndex < 0 || !slices.Equal(findings[maskedIndex].Files, []string{"/state"}) {
+			t.Fatalf("%s: the findings are %+v, expected one of a first crash and a masked one of /state", name, findings)
+		}
+		runCrashcut(t, exitFailed, "replay", filepath.Join(directory, "workload."+findings[maskedIndex].ID+".witness"))
+		risks := findings[1-maskedIndex].ID + " 2999-12-31 Informational.\n"
+		output := runCrashcut(t, exitFailed, "check", "--accepted-risks", writeTemporaryFile(t, risks), path)
+		if !strings.Contains(output, "states with no verdict past this failure") {
+			t.Errorf("%s: the report does not count the unchecked states:\n%s", name, output)
+		}
+	}
+}
+
+func TestBaselineDoesNotMarkHiddenFindingAsFixed(t *testing.T) {
+	t.Parallel()
+	const truncation = `status = io.create("/status")`
+	source := readRestartCase(t, "masked_by_earlier_fail")
+	earlier := writeWorkload(t, strings.Replace(source, truncation, `status = io.open("/status")`, 1))
+	baselinePath := writeTemporaryFile(t, runCrashcut(t, exitFailed, "check", "--json", earlier))
+	id := runCheck(t, exitFailed, earlier)[0].Findings[0].ID
+	for expected, current := range map[string]string{
+		"known": source,
+		// The check cannot continue past the error of read_file.
+		"unverified": strings.NewReplacer(
+			truncation, `io.rename("/status", "/hidden"); io.fsync_dir("/"); status = io.open("/hidden")`,
+			`io.write(status, 0, "idle")`, `io.rename("/hidden", "/status")`).Replace(source),
+		"fixed": strings.Replace(source, `io.write(state, 0, io.pattern("new", 8192))`, "pass", 1),
+	} {
+		output := runCrashcut(t, exitFailed, "check", "--json", "--baseline", baselinePath, writeWorkload(t, current))
+		if !strings.Contains(output, `"`+id+`":"`+expected+`"`) {
+			t.Errorf("the finding %s is not marked as %s:\n%s", id, expected, output)
+		}
+	}
+}
