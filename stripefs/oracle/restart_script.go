@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 
+	"lakemoor.example/crashcut/sdk/check"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -25,7 +26,9 @@ func (h *history) buildRestartPhase(loaded *workload.Script, changePhase string)
 		}
 		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), new(h.newView(context))))
 	}
-	return task.Phase{Name: restartPhase, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: run}
+	return check.RejectScriptErrors(task.Phase{
+		Name: restartPhase, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: run,
+	})
 }
 
 // classifyingRank reports each change by its call site and path, together with those of the change or sync before it.

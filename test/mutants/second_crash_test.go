@@ -106,3 +106,8 @@ func TestBaselineDoesNotMarkHiddenFindingAsFixed(t *testing.T) {
 		}
 	}
 }
+
+func TestTypeErrorOfRestartIsNoFinding(t *testing.T) {
+	t.Parallel()
+	runCheck(t, exitError, writeWorkload(t, "def run(io, rank): io.create('/a')\ndef restart(io): io.exists('/a') or b'' + ''\n"))
+}
