@@ -80,6 +80,9 @@ func JudgeCrashes(recorded *record.Trace, sampleCount int) error {
 	if len(restarts.Findings) > 0 {
 		return fmt.Errorf("a restart fails: %+v", restarts.Findings[0])
 	}
+	if len(restarts.Limits) > 0 {
+		return fmt.Errorf("a restart is unexplorable: %w", &restarts.Limits[0])
+	}
 	return judgeSample(graph, program, sampleCount)
 }
 
