@@ -12,6 +12,8 @@ type ScreenRequest struct {
 	RecordRequest
 	Contract  string
 	RunBudget int64
+	// IsTentative makes the process forget the workload unless it passes, because the caller may not report its causes.
+	IsTentative bool
 }
 
 // ScreenResult has one element of Executions per recorded execution.
