@@ -43,3 +43,40 @@ fails safe. Traces did not store call stacks, so version 2 adds them.
 The hash of the check covers the syntax trees that `check` and `restart` reach, not the file. A hash of the file would make every
 edit of `run`, which is what a fix is, `unverified`. A fix that changes the restart logic is `unverified`, because it cannot be
 told from a weakened check.
+
+# Two keys
+
+## Problem
+
+At 36b1068 one ID served both acceptance and comparison. It was too wide for the first: two writes to one file, `/fort.6` and
+`/fort.20`, and two storage bugs that lose the same `write` each shared one. It was too narrow for the second: 12 of a night's 17
+new causes were known ones under another directory name.
+
+## Options for the ID that an acceptance names
+
+| add | result |
+| --- | --- |
+| the failing assertion | not built: one missing sync fails several, and the witness selects which |
+| every literal of the call stack | not built: other data or sizes would void an acceptance |
+| the build's hash, below the application | not built: an ID must survive a rebuild |
+| **a constant offset, the next mark, rename or removal, the numbers that the script spells out in paths, and only the unsynced files of a site** | chosen for the application; none depends on the schedule |
+| **the workload's distinct changes, by call, path pattern and length** | chosen below it: a trace shows the lost call, and never the missing one |
+
+Two storage bugs that lose the same call in the same workload still share an ID; nothing in a trace separates them. A suite has one
+finding per cause, whose ID is the sum of those of its failing executions. The sum is commutative, and a further bug changes it.
+
+An ID of 36b1068 accepts nothing, because it can cover several bugs. Reports keep it as `former_id`, which matches stored baselines
+and witnesses, and names the replacement of a stored acceptance.
+
+## The cause ID
+
+It has no paths, and the stack ends at the innermost function that makes both calls of the cause. The innermost frame alone would
+join all callers of a helper that only writes. Unrelated main files all have a `run` with `io.write(file, ...)`, so there the
+identifiers of the check count too.
+
+## Calls and files that matter
+
+The second call of an atomicity was the one after which the whole run passes again. Where updates overlap, that is the end of the
+last one. Restricting the search to the leaves of the damaged file fails, because a leaf's file is only the one read last. Continuing
+one rank in down-closed sets fails too, because each server's order pulls in the others. The guard is therefore evaluated with all
+other files or ranks held at the witness. The explicit engine has no guard, and keeps the earlier rule.

@@ -48,3 +48,5 @@ The floor for this design is one more evaluation of 35 of 300 workloads, or 12% 
   needed a barrier too. A sync for another rank now precedes the next change that another rank could observe.
 - The node that repairs a state was often another rank's write, because one rank starts to fail before the other has finished.
   It is now searched among the classes of the damaged file. A check that fails on a quorum of files still names two ranks.
+- A fix repeated the expression of a handle, `open_temporary()`, which truncated the file again, and the empty file passed the check.
+  An expression is now repeated only if it provably has no side effect, and a trial counts only if each rank makes the same changes.

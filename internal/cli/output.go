@@ -66,6 +66,9 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	if unused := r.risks.ListUnusedIDs(batch.Causes); len(unused) > 0 && slices.ContainsFunc(batch.Reports, r.risks.HasUnacceptedFinding) {
 		printError(r, fmt.Errorf("note: these accepted risks match no finding, perhaps because their IDs have changed: %s", strings.Join(unused, ", ")))
 	}
+	for _, replacement := range r.risks.ListReplacements(batch.Reports) {
+		printError(r, fmt.Errorf("note: the accepted risk %s; replace the ID if that is the bug that was accepted", replacement))
+	}
 	if r.flags.witnessDirectory != "" {
 		r.assignWitnessNames(jobs)
 		r.writeWitnesses(ctx, origin.blobs, jobs)
@@ -212,8 +215,10 @@ func writeJSON(output io.Writer, batch render.Batch) error {
 	for _, jobReport := range batch.Reports {
 		line := jsonReport{Report: jobReport, Changes: map[string]triage.Change{}}
 		for _, cause := range batch.Causes {
-			if cause.Change != "" && slices.Contains(cause.Jobs, jobReport.Name) {
-				line.Changes[cause.ID] = cause.Change
+			for _, id := range cause.ListFindingIDs(jobReport.Name) {
+				if cause.Change != "" {
+					line.Changes[id] = cause.Change
+				}
 			}
 		}
 		for _, finding := range jobReport.Findings {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -116,7 +115,7 @@ func describeVerification(expected report.Finding, earlier report.Summary, curre
 	earlier.Coverage = current.Coverage // A witness stores none.
 	subject, reason := "finding "+expected.ID, triage.ExplainMissingEvidence(expected, earlier, current)
 	switch {
-	case slices.ContainsFunc(current.Findings, func(finding report.Finding) bool { return finding.ID == expected.ID }):
+	case triage.HasFinding(current, expected):
 		return "still failing: " + subject + " is present", exitFailed
 	case risks.GetConclusion(current) == triage.Failed:
 		return "still failing: " + subject + " was not found, but states fail under another ID, perhaps for the same cause", exitFailed

@@ -87,8 +87,13 @@ func (t *tally) selectFindingID(added *explanation) string {
 
 // countVerdicts adds the first stateCount verdicts to the summary.
 func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], stateCount int64) {
-	type findingFile struct{ id, file string }
+	type findingFile struct {
+		explanation   *explanation
+		file          string
+		isFileCertain bool
+	}
 	var passedCount int64
+	failures := map[findingFile]task.Failure{}
 	failedCounts, limitCounts := map[findingFile]int64{}, map[task.LimitError]int64{}
 	for state, verdict := range verdicts {
 		if stateCount--; stateCount < 0 {
@@ -97,8 +102,9 @@ func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], 
 		judged := JudgedState{State: state, Limit: verdict.Limit, evaluator: t.Evaluator, verdict: verdict}
 		switch {
 		case verdict.Failure != nil:
-			judged.FindingID = t.findExplanation(state, verdict.Failure).FindingID
-			failedCounts[findingFile{judged.FindingID, verdict.Failure.File}]++
+			key := findingFile{t.findExplanation(state, verdict.Failure), verdict.Failure.File, finding.IsFileCertain(*verdict.Failure)}
+			judged.FindingID, failures[key] = key.explanation.FindingID, *verdict.Failure
+			failedCounts[key]++
 		case verdict.Limit != nil:
 			limitCounts[*verdict.Limit]++
 		default:
@@ -110,10 +116,12 @@ func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], 
 	}
 	t.summary.Merge(report.Summary{States: report.States{Passed: newCount(passedCount)}})
 	for key, failedCount := range failedCounts {
-		partial := report.Finding{ID: key.id, FailedStates: newCount(failedCount)}
-		if key.file != "" {
-			partial.Files = []string{key.file}
+		partial := report.Finding{ID: key.explanation.FindingID, FailedStates: newCount(failedCount)}
+		var examples []finding.Example
+		if cause := key.explanation.Cause; cause != nil {
+			examples = []finding.Example{{Cause: *cause}}
 		}
+		partial.Files = finding.SelectFiles(t.graph, examples, []task.Failure{failures[key]}, t.persistNodes)
 		t.summary.Merge(report.Summary{States: report.States{Failed: partial.FailedStates}, Findings: report.Findings{partial}})
 	}
 	for limit, limitCount := range limitCounts {

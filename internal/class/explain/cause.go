@@ -23,20 +23,26 @@ type example struct {
 
 // cause is a finding under construction.
 type cause struct {
+	// first gives the IDs.
+	first example
 	// examples[0] is the witness. No two examples name the same lines.
 	examples []example
 	guards   []guard.Guard
-	files    []string
+	failures []task.Failure
 }
 
-func (c *cause) buildFinding(graph *persistence.Graph, id string) *report.Finding {
+func (e *explainer) buildFinding(c *cause) *report.Finding {
 	var examples []finding.Example
 	for _, x := range c.examples {
 		examples = append(examples, x.Example)
 	}
-	result := finding.BuildFromExamples(graph, c.examples[0].failure, examples)
-	result.ID = id
-	result.Files = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.files))), func(file string) bool { return file == "" })
+	result := finding.BuildFromExamples(e.graph, c.examples[0].failure, examples)
+	finding.AssignIDs(e.graph, c.first.failure, c.first.Cause, &result)
+	var dependencies []persistence.Node
+	if c.first.failure.Layer == task.Application {
+		e.table.VisitLiterals(e.table.Or(c.guards...), func(node persistence.Node, _ bool) { dependencies = append(dependencies, node) })
+	}
+	result.Files = finding.SelectFiles(e.graph, examples, c.failures, dependencies)
 	return &result
 }
 
@@ -71,7 +77,11 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 		class := e.table.And(leaf.Guard, lower.Not())
 		// Shrinking may cross into any leaf with the same damage: that is how a short file and a
 		// missing one lead to the same early pointer.
-		fails := e.table.And(e.selectFailure(*leaf.Failure, e.table.Or(byDamage[leaf.Failure.Damage]...)), lower.Not())
+		related := e.table.Or(byDamage[leaf.Failure.Damage]...)
+		if leaf.Failure.Layer == task.Application {
+			related = e.excludeIndependentFiles(leaves, leaf, related, explained)
+		}
+		fails := e.table.And(e.selectFailure(*leaf.Failure, related), lower.Not())
 		// A witness outside the causes found so far does not shrink to one of them by coincidence.
 		witness, ordering, found := e.findOrdering(e.table.And(class, explained.Not()), fails)
 		if !found {
@@ -86,11 +96,27 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 			if index == group.earliest && !e.table.Evaluate(others, c.examples[0].Witness) {
 				member.Guard = e.table.And(member.Guard, others.Not())
 			}
-			c.guards, c.files = append(c.guards, member.Guard), append(c.files, member.Failure.File)
+			c.guards, c.failures = append(c.guards, member.Guard), append(c.failures, *member.Failure)
 		}
 		explained = e.table.Or(explained, e.table.Or(members...))
 	}
 	return e.table.Or(all...)
+}
+
+// excludeIndependentFiles returns the union of the leaves with the file and the damage of leaf if that one overlaps
+// explained, and otherwise related. Overlapping leaves come from independent assertions, and shrinking from one into the
+// other would report only the earlier of two mistakes.
+func (e *explainer) excludeIndependentFiles(leaves []explore.Leaf, leaf explore.Leaf, related, explained guard.Guard) guard.Guard {
+	if e.solver.Solve(e.table.And(leaf.Guard, explained), solverStepBudget, nil) != guard.Satisfiable {
+		return related
+	}
+	var guards []guard.Guard
+	for _, other := range leaves {
+		if other.Failure.Damage == leaf.Failure.Damage && other.Failure.File == leaf.Failure.File {
+			guards = append(guards, other.Guard)
+		}
+	}
+	return e.table.Or(guards...)
 }
 
 // groupLeaves drops the leaves that lower covers, and returns the others by signature, earliest first.
@@ -161,45 +187,23 @@ func (e *explainer) addWitness(leaves, members []explore.Leaf, found finding.Exa
 	index := slices.IndexFunc(leaves, isWitnessed)
 	if index >= 0 {
 		added.failure = *leaves[index].Failure
-		added.Cause.Second = e.findOwnRepair(leaves, added)
 	}
+	added.Cause.Second = e.findOwnRepair(added, e.table.Or(e.images.knownClass, e.images.unexplored))
 	id := finding.GetID(e.graph, added.failure, found.Cause)
 	if e.causes[id] == nil {
-		e.causes[id] = &cause{}
+		e.causes[id] = &cause{first: example{found, added.failure}}
 	}
 	c := e.causes[id]
 	e.addExample(c, added)
 	// The witness must satisfy the cause's guard even if shrinking moved it into another group's leaf, or an unexplored one.
 	if slices.Equal(c.examples[0].Witness, found.Witness) && !slices.ContainsFunc(members, isWitnessed) {
 		if index >= 0 {
-			c.guards, c.files = append(c.guards, leaves[index].Guard), append(c.files, added.failure.File)
+			c.guards, c.failures = append(c.guards, leaves[index].Guard), append(c.failures, added.failure)
 		} else {
 			c.guards = append(c.guards, e.table.NewSingleton(found.Witness))
 		}
 	}
 	return c
-}
-
-// findOwnRepair returns the second node of the cause of x. Where ranks update their own files at once, a state keeps
-// failing until the last rank is done, so the shrinker names that rank's copy of the call that repairs the file.
-func (e *explainer) findOwnRepair(leaves []explore.Leaf, x example) persistence.Node {
-	g, layer := e.graph, x.failure.Layer
-	first, second := finding.GetCall(g, layer, x.Cause.First), finding.GetCall(g, layer, x.Cause.Second)
-	if x.Cause.Kind != report.Atomicity || first == nil || second == nil || first.Rank == second.Rank {
-		return x.Cause.Second
-	}
-	var guards []guard.Guard
-	for _, leaf := range leaves {
-		if leaf.Failure.File == x.failure.File {
-			guards = append(guards, leaf.Guard)
-		}
-	}
-	fileFails := e.table.Or(guards...)
-	node := finding.FindRepairingNode(g, x.Witness, func(set persistence.Set) bool { return e.table.Evaluate(fileFails, set) })
-	if own := finding.GetCall(g, layer, node); own != nil && own.Rank == first.Rank && own.Site == second.Site {
-		return node
-	}
-	return x.Cause.Second
 }
 
 // addExample appends added to c, unless c is full or names the same lines already, and reports whether it did.

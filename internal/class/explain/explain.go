@@ -89,7 +89,7 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 	var roots, unions []guard.Guard
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		c := e.causes[id]
-		explanation.Categories = append(explanation.Categories, Category{Finding: c.buildFinding(e.graph, id), Witness: c.examples[0].Witness})
+		explanation.Categories = append(explanation.Categories, Category{Finding: e.buildFinding(c), Witness: c.examples[0].Witness})
 		union := e.solver.ReduceUnion(c.guards)
 		roots, unions = append(roots, table.ProjectOntoStates(union)), append(unions, union)
 	}

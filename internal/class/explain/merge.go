@@ -24,7 +24,7 @@ func (e *explainer) mergeCauses() {
 		if primary == c {
 			continue
 		}
-		primary.guards, primary.files = append(primary.guards, c.guards...), append(primary.files, c.files...)
+		primary.guards, primary.failures = append(primary.guards, c.guards...), append(primary.failures, c.failures...)
 		for _, added := range c.examples {
 			e.addExample(primary, added)
 		}

@@ -50,7 +50,7 @@ func (e *explainer) explainRemainder(
 		if layer == task.Application && !e.sharesFile(atomicNodes, ordering.First) && e.causes[finding.GetID(g, *leaf.Failure, ordering)] != c {
 			part := explore.Leaf{Guard: e.table.And(leaf.Guard, e.buildCauseGuard(found)), Failure: leaf.Failure}
 			other := e.addWitness(leaves, []explore.Leaf{part}, found)
-			other.guards, other.files = append(other.guards, part.Guard), append(other.files, leaf.Failure.File)
+			other.guards, other.failures = append(other.guards, part.Guard), append(other.failures, *leaf.Failure)
 			others = e.table.Or(others, part.Guard)
 			continue
 		}

@@ -17,7 +17,7 @@ type CauseQuery struct {
 	ListsOccurrences bool `json:"lists_occurrences,omitempty"`
 }
 
-// CauseHistory is one finding ID across the jobs of all developers, including those past retention.
+// CauseHistory is one cause ID across the jobs of all developers, including those past retention.
 type CauseHistory struct {
 	ID       string     `json:"id"`
 	Layer    string     `json:"layer"`

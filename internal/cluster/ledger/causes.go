@@ -19,12 +19,23 @@ func (j *Job) getOccurrence() api.Occurrence {
 	}
 }
 
+// listCauses returns the job's first finding with each cause ID.
+func (j *Job) listCauses() (findings []*report.Finding) {
+	for index := range j.Summary.Findings {
+		finding := &j.Summary.Findings[index]
+		if !slices.ContainsFunc(findings, func(other *report.Finding) bool { return other.GetCauseID() == finding.GetCauseID() }) {
+			findings = append(findings, finding)
+		}
+	}
+	return findings
+}
+
 func addOccurrence(history api.CauseHistory, finding *report.Finding, occurrence api.Occurrence) api.CauseHistory {
 	if history.JobCount++; history.JobCount == 1 || occurrence.SubmittedAt.Before(history.First.SubmittedAt) {
 		history.First = occurrence
 	}
 	if !occurrence.SubmittedAt.Before(history.Last.SubmittedAt) {
-		history.ID, history.Layer, history.Title, history.Last = finding.ID, finding.Layer, finding.Title, occurrence
+		history.ID, history.Layer, history.Title, history.Last = finding.GetCauseID(), finding.Layer, finding.Title, occurrence
 	}
 	return history
 }
@@ -38,11 +49,11 @@ func (l *Ledger) expireJobs(limit time.Time) {
 	l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool {
 		occurrence := record.getOccurrence()
 		occurrence.IsExpired = record.isExpired(limit)
-		for index := range record.Summary.Findings {
-			if finding := &record.Summary.Findings[index]; occurrence.IsExpired {
-				causes[finding.ID] = addOccurrence(causes[finding.ID], finding, occurrence)
+		for _, finding := range record.listCauses() {
+			if occurrence.IsExpired {
+				causes[finding.GetCauseID()] = addOccurrence(causes[finding.GetCauseID()], finding, occurrence)
 			} else {
-				isRetained[finding.ID] = true
+				isRetained[finding.GetCauseID()] = true
 			}
 		}
 		return occurrence.IsExpired
@@ -64,16 +75,15 @@ func (l *Ledger) GetCauses(query api.CauseQuery) []api.CauseHistory {
 		maps.Copy(histories, l.ExpiredCauses)
 	}
 	for _, record := range l.Jobs {
-		for index := range record.Summary.Findings {
-			finding := &record.Summary.Findings[index]
-			history, isSelected := histories[finding.ID]
+		for _, finding := range record.listCauses() {
+			history, isSelected := histories[finding.GetCauseID()]
 			if !isSelected && len(query.IDs) > 0 {
 				continue
 			}
 			if query.ListsOccurrences {
 				history.Occurrences = append(history.Occurrences, record.getOccurrence())
 			}
-			histories[finding.ID] = addOccurrence(history, finding, record.getOccurrence())
+			histories[finding.GetCauseID()] = addOccurrence(history, finding, record.getOccurrence())
 		}
 	}
 	maps.DeleteFunc(histories, func(_ string, history api.CauseHistory) bool { return history.JobCount == 0 })

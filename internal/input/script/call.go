@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -18,7 +19,9 @@ type Frame struct {
 	// Statements contain the call that the frame makes, outermost first. There are none if that call was not found.
 	Statements []Statement
 
-	file     *file
+	file *file
+	// isPure reports whether an expression of the frame's function has no side effect.
+	isPure   func(syntax.Expr) bool
 	receiver syntax.Expr
 	// arguments are the first two of the I/O call, and result is the variable that receives its result. Each may be nil.
 	arguments [2]syntax.Expr
@@ -32,6 +35,7 @@ func (s *Script) ResolveStack(site trace.Site, name string) (frames []Frame) {
 	for depth, position := range site.ListFrames() {
 		frame := Frame{Site: position, file: s.files[position.File]}
 		definition := s.findFunction(position)
+		frame.isPure = func(expression syntax.Expr) bool { return s.isPure(frame.file, definition, expression, nil) }
 		call, enclosing := findCall(definition, position.Line, name)
 		if call != nil {
 			frame.setStatements(enclosing)
@@ -108,6 +112,16 @@ func getCalleeName(call *syntax.CallExpr) string {
 	return ""
 }
 
+// FormatConstantOffset returns the offset argument of the write at site if it is a literal, or else "".
+func (s *Script) FormatConstantOffset(site trace.Site) string {
+	if call, _ := findCall(s.findFunction(site), site.Line, "write"); call != nil {
+		if literal, isLiteral := getArgument(call, 1, "offset").(*syntax.Literal); isLiteral {
+			return fmt.Sprint(literal.Value)
+		}
+	}
+	return ""
+}
+
 // getArgument returns the argument of call at index or with one of keywords, or nil.
 func getArgument(call *syntax.CallExpr, index int, keywords ...string) syntax.Expr {
 	for position, argument := range call.Args {
@@ -172,9 +186,9 @@ func (f Frame) FormatParent(index int) string {
 	return ""
 }
 
-// formatExpression returns "" for nil, for an expression on several lines, and for one that may make an I/O call.
+// formatExpression returns "" for nil, for an expression on several lines, and for one that may have a side effect.
 func (f Frame) formatExpression(expression syntax.Expr) string {
-	if expression == nil || slices.Contains(listVariables(expression), f.GetReceiver()) {
+	if expression == nil || slices.Contains(listVariables(expression), f.GetReceiver()) || !f.isPure(expression) {
 		return ""
 	}
 	start, end := syntax.Start(expression), getEnd(expression)

@@ -17,23 +17,7 @@ type global struct{ fileName, name string }
 // the main file depend on, or "" if the script binds none of them. Comments, layout, file names and the
 // order of function definitions do not change the result.
 func (s *Script) FormatReachableCode(names ...string) string {
-	var pending []global
-	for _, name := range names {
-		pending = append(pending, global{s.main, name})
-	}
-	isVisited, isReachable := map[global]bool{}, map[syntax.Stmt]bool{}
-	writers := s.indexWriters()
-	for ; len(pending) > 0; pending = pending[1:] {
-		current := pending[0]
-		if isVisited[current] {
-			continue
-		}
-		isVisited[current] = true
-		for _, statement := range writers[current] {
-			isReachable[statement] = true
-			pending = append(pending, listDependencies(current, statement)...)
-		}
-	}
+	isReachable := s.findReachableStatements(names)
 	var definitions, others []string
 	for _, name := range slices.Sorted(maps.Keys(s.files)) {
 		for _, statement := range s.files[name].tree.Stmts {
@@ -51,6 +35,51 @@ func (s *Script) FormatReachableCode(names ...string) string {
 	}
 	slices.Sort(definitions)
 	return strings.Join(append(definitions, others...), "\n")
+}
+
+// ListReachableStrings returns the string literals of the statements that FormatReachableCode covers, in no particular order.
+func (s *Script) ListReachableStrings(names ...string) (literals []string) {
+	for statement := range s.findReachableStatements(names) {
+		syntax.Walk(statement, func(node syntax.Node) bool {
+			if literal, isLiteral := node.(*syntax.Literal); isLiteral && literal.Token == syntax.STRING {
+				literals = append(literals, literal.Value.(string))
+			}
+			return true
+		})
+	}
+	return literals
+}
+
+// ListReachableIdentifiers returns the sorted, distinct identifiers of the statements that FormatReachableCode covers.
+func (s *Script) ListReachableIdentifiers(names ...string) (identifiers []string) {
+	for statement := range s.findReachableStatements(names) {
+		if _, isLoad := statement.(*syntax.LoadStmt); !isLoad {
+			identifiers = append(identifiers, listVariables(statement)...)
+		}
+	}
+	slices.Sort(identifiers)
+	return slices.Compact(identifiers)
+}
+
+func (s *Script) findReachableStatements(names []string) map[syntax.Stmt]bool {
+	var pending []global
+	for _, name := range names {
+		pending = append(pending, global{s.main, name})
+	}
+	isVisited, isReachable := map[global]bool{}, map[syntax.Stmt]bool{}
+	writers := s.indexWriters()
+	for ; len(pending) > 0; pending = pending[1:] {
+		current := pending[0]
+		if isVisited[current] {
+			continue
+		}
+		isVisited[current] = true
+		for _, statement := range writers[current] {
+			isReachable[statement] = true
+			pending = append(pending, listDependencies(current, statement)...)
+		}
+	}
+	return isReachable
 }
 
 // indexWriters maps each global to the top-level statements that bind it or may modify its value.

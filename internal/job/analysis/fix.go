@@ -148,6 +148,14 @@ func (u *fixUnit) startTrial(search fixSearch, insertions repair.Change) (job.Re
 	if err != nil {
 		return job.Result{}, err
 	}
+	changed, err := u.readExecution(hash, 0)
+	if err != nil {
+		return job.Result{}, err
+	}
+	if !repair.HaveSameEffects(u.original, changed) {
+		search.Trials = append(search.Trials, repair.Trial{Insertions: insertions, IsRejected: true})
+		return u.startNextTrial(search)
+	}
 	return u.scheduleUnits(trialState{Search: search, Insertions: insertions, Trace: hash}, []job.Unit{{}})
 }
 

@@ -17,6 +17,9 @@ import (
 
 // addFinding records a finding, and ends the search in its layer. One bug would otherwise show in every scenario.
 func (s *search) addFinding(found report.Finding) {
+	if found.FormerID == "" || found.Crash.Restart != nil { // Otherwise the ID is that of a call of the first trace.
+		finding.BindToWorkload(s.graph.Trace, &found)
+	}
 	if s.hasFinding(found.ID) {
 		return
 	}
@@ -161,6 +164,7 @@ func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding)
 
 // addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
 func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
+	finding.BindToWorkload(s.graph.Trace, &found)
 	if !s.admitFailure(second.firstCrash, second.scenario) || s.hasFinding(found.ID) {
 		return
 	}

@@ -34,7 +34,8 @@ const missingMarksNote = "The check asks for labels, but the script marks none, 
 // Trial is the evaluation of the script with some insertions.
 type Trial struct {
 	Insertions Change
-	// IsRejected is whether the script could not be recorded or evaluated, as with a barrier that only some ranks reach.
+	// IsRejected is whether the script could not be recorded or evaluated, as with a barrier that only some ranks reach,
+	// or whether the insertions change what it writes.
 	IsRejected bool
 	// IsPartial is whether some states were unexplorable.
 	IsPartial bool

@@ -154,9 +154,17 @@ func (s *shrinker) dropConcurrentEvents(required []persistence.Node) {
 	}
 }
 
-// FindRepairingNode returns the node at which witness stops failing if it continues with nothing lost, or NoNode.
-func FindRepairingNode(g *persistence.Graph, witness persistence.Set, fails func(persistence.Set) bool) persistence.Node {
-	return append((&shrinker{graph: g, fails: fails, witness: witness}).findRepairingNode(), NoNode)[0]
+// FindFirstPassingNode adds nodes to a copy of witness, without their predecessors, and returns the one at which it
+// stops failing, or NoNode.
+func FindFirstPassingNode(witness persistence.Set, nodes []persistence.Node, fails func(persistence.Set) bool) persistence.Node {
+	index := findFirstPass(len(nodes), func(index int) bool {
+		continued := slices.Clone(witness)
+		for _, node := range nodes[:index+1] {
+			continued.Add(node)
+		}
+		return fails(continued)
+	})
+	return append(slices.Clip(nodes), NoNode)[index]
 }
 
 // findRepairingNode continues the witness with nothing lost, and returns the node at which it stops

@@ -32,7 +32,6 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 	primary := resolveCause(g, failure.Layer, examples[0].Cause)
 	crash := g.EncodeCrash(witness)
 	result := report.Finding{
-		ID:             GetID(g, failure, examples[0].Cause),
 		Layer:          string(failure.Layer),
 		Title:          formatTitle(failure.Damage, primary) + formatSubject(g, primary),
 		CrashedServers: ListCrashedServers(g.Trace, crash),
@@ -42,8 +41,10 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 		Recovered:      failure.Recovered,
 		Crash:          &crash,
 	}
+	AssignIDs(g, failure, examples[0].Cause, &result)
+	result.Files = SelectFiles(g, examples, []task.Failure{failure}, nil)
 	// A failure that names no file, such as a checker's, is reported for the file of the lost operation.
-	if file := cmp.Or(failure.File, primary.getDamagedPath()); file != "" {
+	if file := primary.getDamagedPath(); len(result.Files) == 0 && file != "" {
 		result.Files = []string{file}
 	}
 	var orderings []ordering

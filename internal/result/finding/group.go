@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -137,8 +138,6 @@ func listSufficientSyncs(g *persistence.Graph, layer task.Layer, cause Cause) []
 	if GetSyncName(call) != "fsync" {
 		syncedPath = path.Dir(cmp.Or(call.NewPath, call.Path))
 	}
-	return append(
-		syncs,
-		MissingSync{layer: layer, sites: GetSites(g, layer, cause.Second), isBefore: true, pathPattern: GetPathPattern(syncedPath)},
-	)
+	pattern := findConstantNames(script.ParseWorkload(g.Trace.Workload)).getPattern(syncedPath)
+	return append(syncs, MissingSync{layer: layer, sites: GetSites(g, layer, cause.Second), isBefore: true, pathPattern: pattern})
 }

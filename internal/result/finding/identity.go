@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -16,41 +15,64 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// idLength is the number of hexadecimal digits in a finding ID.
-const idLength = 12
+// identity holds the fields of report.Finding with these names; see journal/finding-identity.md.
+type identity struct{ id, causeID, formerID string }
 
-// variablePart matches what differs between the ranks, steps and runs of one program: hashes with
-// their fan-out directory, UUIDs and numbers.
-var variablePart = regexp.MustCompile(`(?:\b[0-9a-f]{2}/)?\b[0-9a-f]{8,}(?:-[0-9a-f]{4,})*\b|\d+`)
-
-// GetPathPattern returns path with an asterisk for each number and hash.
-func GetPathPattern(filePath string) string {
-	if extension := path.Ext(filePath); slices.Contains([]string{".h5", ".hdf5", ".nc4"}, extension) {
-		return GetPathPattern(strings.TrimSuffix(filePath, extension)) + extension
-	}
-	return variablePart.ReplaceAllLiteralString(filePath, "*")
+// AssignIDs gives found the IDs of failure and cause.
+func AssignIDs(g *persistence.Graph, failure task.Failure, cause Cause, found *report.Finding) {
+	i := getIdentity(g, failure, cause)
+	found.ID, found.CauseID, found.FormerID = i.id, i.causeID, i.formerID
 }
 
-// GetID returns the ID of the finding for failure and cause. It never depends on line numbers, ranks,
-// steps, servers, data or the name of the script; see journal/finding-identity.md.
-//
-// Below the application, one function serves every workload, so the ID is made of the damage, the
-// ordering kind, and each side's call name and function. In the application it also holds the call
-// stack, the identifiers of its statements and the path patterns, which tell programs apart.
+func hashFields(fields ...[]string) string {
+	return digest.HashBytes([]byte(strings.Join(slices.Concat(fields...), "\x00"))).String()[:report.IDLength]
+}
+
+// GetID returns the ID of the finding for failure and cause. It never depends on line numbers, servers,
+// the schedule or the name of the script.
 func GetID(g *persistence.Graph, failure task.Failure, cause Cause) string {
+	return getIdentity(g, failure, cause).id
+}
+
+func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identity {
 	if isSiteAtFault(failure, cause) {
-		return getSiteID(failure)
+		return bindCause(g.Trace, getSiteID(failure))
 	}
-	o := resolveCause(g, failure.Layer, cause)
-	fields := []string{string(failure.Layer), failure.Damage}
+	o, prefix := resolveCause(g, failure.Layer, cause), []string{string(failure.Layer), failure.Damage}
 	if racing := findFaultyRacingCall(g.Trace, failure); racing != nil {
-		fields = append(fields, describeCallSite(g.Trace, findCanonicalCall(g.Trace, racing))...)
-	} else if failure.Layer == task.Application {
-		fields = append(fields, identifyApplicationCause(g, o)...)
-	} else {
-		fields = append(fields, o.listFunctions()...)
+		return identifyCall(g.Trace, ordering{}, prefix, earlyRole, racing)
 	}
-	return digest.HashBytes([]byte(strings.Join(fields, "\x00"))).String()[:idLength]
+	if failure.Layer != task.Application {
+		return bindCause(g.Trace, hashFields(prefix, o.listFunctions()))
+	}
+	return identifyApplicationCause(g, o, prefix)
+}
+
+// bindCause returns the identity of a cause that is known only by its functions. Unrelated bugs can lose the same
+// disk call, but they need different workloads, so the ID includes the distinct changes that the workload of t makes.
+func bindCause(t *trace.Trace, causeID string) identity {
+	type change struct {
+		name, path string
+		length     int
+	}
+	isVisited := map[change]bool{}
+	var changes []string
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		key := change{name: call.Name}
+		if t.Workload.Main != "" && hasSourceLine(t, call) { // Only a script is deterministic in its paths and sizes.
+			key.path, key.length = call.Path, len(call.Data)
+		}
+		if call.Begin != trace.None && call.Parent == trace.None && HasEffect(call) && !isVisited[key] {
+			isVisited[key], changes = true, append(changes, fmt.Sprintln(key.name, GetPathPattern(key.path), key.length))
+		}
+	}
+	return identity{id: hashFields([]string{causeID}, sortDistinct(changes)), causeID: causeID}
+}
+
+// BindToWorkload derives the ID of found, which was built from the trace of a restart, from the workload of t.
+func BindToWorkload(t *trace.Trace, found *report.Finding) {
+	found.ID = bindCause(t, found.GetFormerID()).id
 }
 
 func (o ordering) listFunctions() []string {
@@ -68,139 +90,121 @@ func (o ordering) listFunctions() []string {
 	return fields
 }
 
-// identifyApplicationCause describes the one call that the fix belongs to. The other side of the cause
-// is one of several consequences, and which of them a witness shows depends on the schedule.
-func identifyApplicationCause(g *persistence.Graph, o ordering) []string {
-	t := g.Trace
+// identifyApplicationCause describes the one call that the fix belongs to. The other side of the cause is one of
+// several consequences, and which of them a witness shows depends on the schedule, so the ID omits it.
+func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string) identity {
+	t, source := g.Trace, script.ParseWorkload(g.Trace.Workload)
+	getPattern := findConstantNames(source).getPattern
 	role, s := selectFaultySide(g, o)
-	switch {
-	case s.event == nil:
-		return append([]string{digest.HashBytes(t.Checker).String()}, script.ParseWorkload(t.Workload).FormatReachableCode("check"))
-	case s.call == nil || s.call.Site == trace.None || t.Sites[s.call.Site].Line == 0:
-		// Without source lines, one side cannot tell two mistakes on one file apart.
-		return append(o.listFunctions(), o.first.getFinalPathPattern(t), o.second.getFinalPathPattern(t)+o.getEarlyStructure())
+	if s.event == nil {
+		return bindCause(t, hashFields(prefix, []string{digest.HashBytes(t.Checker).String(), source.FormatReachableCode("check")}))
 	}
-	call := findCanonicalCall(t, s.call)
+	if !hasSourceLine(t, s.call) {
+		// Without source lines, one side cannot tell two mistakes on one file apart, and base names stand for the code site.
+		hashPaths := func(convert func(string) string) string {
+			paths := []string{convert(o.first.getFinalPath(t)), convert(o.second.getFinalPath(t)) + o.getEarlyStructure()}
+			return hashFields(prefix, o.listFunctions(), paths)
+		}
+		getBasePattern := func(filePath string) string { return path.Base(GetPathPattern(filePath)) }
+		return identity{hashPaths(getPattern), hashPaths(getBasePattern), hashPaths(GetPathPattern)}
+	}
+	return identifyCall(t, o, prefix, role, s.call)
+}
+
+// identifyCall returns the identity of the mistake that role and the site of call describe.
+func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, call *trace.Call) identity {
+	source := script.ParseWorkload(t.Workload)
+	getPattern := findConstantNames(source).getPattern
+	call = findCanonicalCall(t, call)
 	if role == unsyncedRole {
-		call = findFirstUnsyncedCall(t, call)
+		call = findCanonicalCall(t, findFirstUnsyncedCall(t, call))
 	}
-	return append([]string{string(role)}, describeCallSite(t, findCanonicalCall(t, call))...)
-}
-
-// faultRole is the mistake that a call stands for.
-type faultRole string
-
-const (
-	// unsyncedRole is a call that no sync follows in time.
-	unsyncedRole faultRole = "unsynced"
-	// earlyRole is a call that takes effect before the work that it depends on is done.
-	earlyRole faultRole = "early"
-	// lateRole is a call without which the initial disks fail.
-	lateRole faultRole = "late"
-)
-
-func selectFaultySide(g *persistence.Graph, o ordering) (faultRole, side) {
-	switch {
-	case o.first.event == nil:
-		return lateRole, o.second
-	case o.kind == report.Atomicity:
-		return earlyRole, o.first
-	case o.second.event != nil && (!g.Order.HappensBefore(o.first.Event, o.second.Event) || isSyncPending(g.Trace, o)):
-		return earlyRole, o.second
+	frames := t.Sites[call.Site].ListFrames()
+	describeSite := func(frames []trace.Site) []string {
+		fields := []string{string(role), call.Name}
+		for _, frame := range frames {
+			fields = append(fields, frame.Function, strings.Join(source.ListIdentifiers(frame.File, frame.Line), " "))
+		}
+		return slices.Concat(prefix, fields, []string{fmt.Sprint(countEarlierSites(t, call))})
 	}
-	return unsyncedRole, o.first
-}
-
-// isSyncPending reports whether the rank of the first side syncs it before its next barrier, while the
-// second side is on another rank. The sync then exists, and only the wait for it is missing.
-func isSyncPending(t *trace.Trace, o ordering) bool {
-	if !o.isAcrossRanks() {
-		return false
+	all := listCallsAtSite(t, call)
+	faulty := all
+	if role == unsyncedRole {
+		faulty = selectUnsyncedCalls(t, all)
 	}
-	first := o.first.call
-	index := slices.IndexFunc(t.Calls, func(call trace.Call) bool {
-		return call.Rank == first.Rank && call.Begin > first.Begin && (call.Name == "barrier" || isSyncOf(&call, first))
-	})
-	return index >= 0 && t.Calls[index].Name != "barrier"
+	enclosing := frames[:countEnclosingFrames(t, o, frames)]
+	context := []string{source.FormatConstantOffset(frames[0]), "", ""}
+	if commit, _ := findCommitCall(t, all[slices.IndexFunc(all, func(index int) bool { return &t.Calls[index] == call })]); commit != nil {
+		context[1], context[2] = commit.Name, getPattern(commit.Path)
+	}
+	// A function of a loaded file is shared between programs. Those of unrelated main files often have equal names.
+	program := path.Base(enclosing[len(enclosing)-1].File)
+	if enclosing[len(enclosing)-1].File == t.Workload.Main {
+		program = strings.Join(source.ListReachableIdentifiers("check"), " ")
+	}
+	return identity{
+		id:       hashFields(describeSite(frames), context, listPathPatterns(t, faulty, getPattern)),
+		causeID:  hashFields(describeSite(enclosing), []string{context[0], program}),
+		formerID: hashFields(describeSite(frames), listPathPatterns(t, all, GetPathPattern)),
+	}
 }
 
-func isSyncOf(sync, call *trace.Call) bool {
-	return sync.Name == GetSyncName(call) && slices.Contains([]uint64{call.FileID, call.DirectoryID, call.NewDirectoryID}, sync.FileID)
+// countEnclosingFrames returns the number of frames from the innermost to the first whose function makes both calls of o.
+func countEnclosingFrames(t *trace.Trace, o ordering, frames []trace.Site) int {
+	if !hasSourceLine(t, o.first.call) || !hasSourceLine(t, o.second.call) {
+		return len(frames)
+	}
+	first, second := t.Sites[o.first.call.Site].ListFrames(), t.Sites[o.second.call.Site].ListFrames()
+	sharedCount := 0
+	for sharedCount < min(len(first), len(second), len(frames))-1 && first[len(first)-1-sharedCount] == second[len(second)-1-sharedCount] {
+		sharedCount++
+	}
+	return len(frames) - sharedCount
 }
 
-// isSameSite reports whether call is a traced call with the name and the site of other.
-func isSameSite(call, other *trace.Call) bool {
-	return call.Begin != trace.None && call.Site == other.Site && call.Name == other.Name
-}
-
-// findCanonicalCall returns the first call of the lowest rank at the site of call, which no schedule changes.
-func findCanonicalCall(t *trace.Trace, call *trace.Call) *trace.Call {
+// countEarlierSites returns the position of call among the lines of its function that make the same call on its file.
+func countEarlierSites(t *trace.Trace, call *trace.Call) int {
+	site, earlierSites := t.Sites[call.Site], map[int32]bool{}
 	for index := range t.Calls {
 		other := &t.Calls[index]
-		if isSameSite(other, call) && cmp.Or(cmp.Compare(other.Rank, call.Rank), cmp.Compare(other.Begin, call.Begin)) < 0 {
-			call = other
-		}
-	}
-	return call
-}
-
-// findFirstUnsyncedCall returns the earliest call of the rank that changes the same file in the same way
-// as call, with no sync of it, barrier or mark between them.
-func findFirstUnsyncedCall(t *trace.Trace, call *trace.Call) *trace.Call {
-	first, syncName := call, GetSyncName(call)
-	for index := len(t.Calls) - 1; index >= 0 && t.Calls[index].Begin != trace.None; index-- {
-		switch other := &t.Calls[index]; {
-		case other.Rank != call.Rank || other.Parent != trace.None || other.Begin >= call.Begin:
-		case other.Name == "barrier" || other.Name == "mark" || isSyncOf(other, call):
-			return first
-		case syncName != "" && other.FileID == call.FileID && GetSyncName(other) == syncName:
-			first = other
-		}
-	}
-	return first
-}
-
-// GetSyncName returns the name of the call that makes call durable: "fsync", "fsync_dir", or "" if there is none.
-func GetSyncName(call *trace.Call) string {
-	switch call.Name {
-	case "write", "truncate":
-		return "fsync"
-	case "create":
-		if !call.Created {
-			return "fsync"
-		}
-		return "fsync_dir"
-	case "mkdir", "unlink", "rmdir", "rename":
-		return "fsync_dir"
-	}
-	return ""
-}
-
-// describeCallSite returns the name and the stack of call, its position among the lines of its function
-// that make the same call on its file, and the patterns of all names of the files that its site acts on.
-func describeCallSite(t *trace.Trace, call *trace.Call) []string {
-	site, source := t.Sites[call.Site], script.ParseWorkload(t.Workload)
-	fields := []string{call.Name}
-	for _, frame := range site.ListFrames() {
-		fields = append(fields, frame.Function, strings.Join(source.ListIdentifiers(frame.File, frame.Line), " "))
-	}
-	earlierSites := map[int32]bool{}
-	for _, other := range t.Calls {
 		isEarlier := other.Begin != trace.None && other.Begin < call.Begin && other.Rank == call.Rank
 		if isEarlier && other.Name == call.Name && other.FileID == call.FileID && other.Site != trace.None &&
 			t.Sites[other.Site].Function == site.Function && t.Sites[other.Site].Callers == site.Callers {
 			earlierSites[other.Site] = true
 		}
 	}
-	return append(append(fields, fmt.Sprint(len(earlierSites))), listPathPatterns(t, call)...)
+	return len(earlierSites)
 }
 
-func listPathPatterns(t *trace.Trace, call *trace.Call) []string {
+// listCallsAtSite returns the indexes of the traced calls with the name and the site of call.
+func listCallsAtSite(t *trace.Trace, call *trace.Call) (indexes []int) {
+	for index := range t.Calls {
+		if isSameSite(&t.Calls[index], call) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// selectUnsyncedCalls returns those of indexes that their rank does not sync before it commits, or all if there are none.
+func selectUnsyncedCalls(t *trace.Trace, indexes []int) []int {
+	unsynced := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		_, isSynced := findCommitCall(t, index)
+		return isSynced
+	})
+	if len(unsynced) == 0 {
+		return indexes
+	}
+	return unsynced
+}
+
+// listPathPatterns returns the patterns of all names of the files that the calls with the sorted indexes act on.
+func listPathPatterns(t *trace.Trace, indexes []int, getPattern func(string) string) []string {
 	var paths []string
 	awaitsRename := map[uint64]bool{}
 	for index := range t.Calls {
-		if other := &t.Calls[index]; isSameSite(other, call) {
-			paths, awaitsRename[other.FileID] = append(paths, other.Path, other.NewPath), other.Name != "rename"
+		if other := &t.Calls[index]; len(indexes) > 0 && indexes[0] == index {
+			indexes, paths, awaitsRename[other.FileID] = indexes[1:], append(paths, other.Path, other.NewPath), other.Name != "rename"
 		} else if other.Name == "rename" && awaitsRename[other.FileID] {
 			// Only the first rename counts, because the number of steps decides how often a file is rotated.
 			paths, awaitsRename[other.FileID] = append(paths, path.Base(other.NewPath)), false
@@ -208,7 +212,7 @@ func listPathPatterns(t *trace.Trace, call *trace.Call) []string {
 	}
 	paths = sortDistinct(paths)
 	for index := range paths {
-		paths[index] = GetPathPattern(paths[index])
+		paths[index] = getPattern(paths[index])
 	}
 	return sortDistinct(paths)
 }
@@ -219,9 +223,9 @@ func sortDistinct(values []string) []string {
 	return slices.DeleteFunc(slices.Compact(values), func(value string) bool { return value == "" })
 }
 
-// getFinalPathPattern returns the pattern of the side's path, or of the path that it is last renamed or
+// getFinalPath returns the side's path, or the path that it is last renamed or
 // linked to. A temporary name may be random.
-func (s side) getFinalPathPattern(t *trace.Trace) string {
+func (s side) getFinalPath(t *trace.Trace) string {
 	if s.event == nil {
 		return ""
 	}
@@ -233,12 +237,12 @@ func (s side) getFinalPathPattern(t *trace.Trace) string {
 				final = cmp.Or(call.NewPath, path)
 			}
 		}
-		return GetPathPattern(final)
+		return final
 	}
 	for _, event := range t.Events[s.Event:] {
 		if event.Process == s.event.Process && event.Path == path && (event.NewPath != "" || event.Op == trace.Create) {
 			final = cmp.Or(event.NewPath, path)
 		}
 	}
-	return GetPathPattern(final)
+	return final
 }

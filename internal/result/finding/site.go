@@ -2,9 +2,7 @@ package finding
 
 import (
 	"fmt"
-	"strings"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -16,12 +14,13 @@ func isSiteAtFault(failure task.Failure, cause Cause) bool {
 }
 
 func getSiteID(failure task.Failure) string {
-	return digest.HashBytes([]byte(strings.Join([]string{string(failure.Layer), failure.Damage, failure.Site.Function}, "\x00"))).String()[:idLength]
+	return hashFields([]string{string(failure.Layer), failure.Damage, failure.Site.Function})
 }
 
-// AttributeToSite gives found the ID, the title and the fix that name failure.Site. Its orderings then only describe the crash.
+// AttributeToSite gives found the cause ID, the title and the fix that name failure.Site.
+// Its orderings then only describe the crash.
 func AttributeToSite(found *report.Finding, failure task.Failure) {
 	site := failure.Site
-	found.ID, found.Title = getSiteID(failure), failure.Damage+" in "+site.Function
+	found.CauseID, found.FormerID, found.Title = getSiteID(failure), "", failure.Damage+" in "+site.Function
 	found.Fix = fmt.Sprintf("Correct %s (%s:%d), or the code that it calls. It runs after the crash.", site.Function, site.File, site.Line)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -17,7 +18,7 @@ func formatSubject(g *persistence.Graph, o ordering) string {
 	case s.event == nil || o.layer == task.Filesystem:
 		return ""
 	case o.layer == task.Application && s.Path != "":
-		return " (" + s.getFinalPathPattern(g.Trace) + ")"
+		return " (" + findConstantNames(script.ParseWorkload(g.Trace.Workload)).getPattern(s.getFinalPath(g.Trace)) + ")"
 	case o.libraryFunction != "":
 		return " (" + o.libraryFunction + ")"
 	case o.layer == task.Checkpoint && s.call != nil && s.call.Parent == trace.None && o.first.Function != "":

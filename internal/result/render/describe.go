@@ -122,8 +122,9 @@ func DescribeLimits(jobReport report.Report) []Field {
 func (b Batch) GetTags(findingID, layer string) []string {
 	tags := []string{layer}
 	for _, cause := range b.Causes {
-		if cause.ID == findingID && cause.Change != "" {
+		if cause.Change != "" && slices.Contains(cause.FindingIDs, findingID) {
 			tags = append(tags, string(cause.Change))
+			break
 		}
 	}
 	if b.Risks.IsAccepted(findingID) {

@@ -109,12 +109,12 @@ func (w *textWriter) writeJob(jobReport report.Report) {
 
 func (w *textWriter) writeFinding(jobReport report.Report, finding report.Finding) {
 	w.startParagraph()
-	w.writeHeading(finding.ID, finding.Layer, finding.Title)
+	w.writeHeading(finding.ID, w.batch.GetTags(finding.ID, finding.Layer), finding.Title)
 	w.WriteString(FormatFields(w.batch.DescribeFinding(jobReport, finding)))
 }
 
-func (w *textWriter) writeHeading(findingID, layer, title string) {
-	heading := fmt.Sprintf("%s [%s] %s", findingID, strings.Join(w.batch.GetTags(findingID, layer), ", "), title)
+func (w *textWriter) writeHeading(findingID string, tags []string, title string) {
+	heading := fmt.Sprintf("%s [%s] %s", findingID, strings.Join(tags, ", "), title)
 	fmt.Fprintf(w, "  %s\n", w.applyStyle(styleBold, EscapeText(heading)))
 }
 
@@ -125,9 +125,16 @@ func (w *textWriter) writeSummary() {
 		w.WriteString(FormatFields(describeBatchCoverage(w.batch.Reports)))
 	}
 	for _, cause := range w.batch.Causes {
-		w.writeHeading(cause.ID, cause.Layer, cause.Title)
+		w.writeHeading(cause.ID, w.batch.GetCauseTags(cause), cause.Title)
 		fmt.Fprintf(w, "      %s\n", EscapeText(DescribeJobs(cause)))
 	}
+}
+
+// GetCauseTags is GetTags for a cause, which is accepted only if all its findings are.
+func (b Batch) GetCauseTags(cause triage.Cause) []string {
+	index := slices.IndexFunc(cause.FindingIDs, func(id string) bool { return !b.Risks.IsAccepted(id) })
+	b.Causes = []triage.Cause{cause}
+	return b.GetTags(cause.FindingIDs[max(0, index)], cause.Layer)
 }
 
 // DescribeJobs returns the jobs that have, or had, a cause.
@@ -137,6 +144,9 @@ func DescribeJobs(cause triage.Cause) string {
 		preposition = "was in"
 	}
 	text := fmt.Sprintf("%s %s: %s", preposition, FormatQuantity(len(cause.Jobs), "job"), formatList(cause.Jobs, maximumListedJobs))
+	if len(cause.FindingIDs) > 1 {
+		text += "; the same code site as " + formatList(cause.FindingIDs[1:], maximumListedJobs)
+	}
 	if cause.Reason != "" {
 		text += "; " + cause.Reason
 	}

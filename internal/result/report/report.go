@@ -56,7 +56,12 @@ type States struct {
 
 // Finding is one cause of failed states.
 type Finding struct {
-	ID           string `json:"id"`
+	// ID identifies one mistake in one program. An acceptance names it.
+	ID string `json:"id"`
+	// CauseID identifies the code site of the mistake, whatever the paths. Batches are grouped and compared by it.
+	CauseID string `json:"cause_id,omitempty"`
+	// FormerID is empty if GetFormerID returns CauseID.
+	FormerID     string `json:"former_id,omitempty"`
 	Layer        string `json:"layer"`
 	Title        string `json:"title"`
 	FailedStates Count  `json:"failed_states"`

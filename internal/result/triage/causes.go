@@ -14,63 +14,144 @@ type Change string
 
 // The changes, in the order in which a summary lists them.
 const (
-	New   Change = "new"
-	Known Change = "known"
+	New Change = "new"
+	// Undetermined is a cause that the earlier batch lacks, but may have in states that it did not judge.
+	Undetermined Change = "undetermined"
+	Known        Change = "known"
 	// Unverified is a cause of the earlier batch that was not found again, without evidence of a fix.
 	Unverified Change = "unverified"
 	Fixed      Change = "fixed"
 )
 
-var changeOrder = []Change{New, Known, Unverified, Fixed}
+var changeOrder = []Change{New, Undetermined, Known, Unverified, Fixed}
 
-// Cause is one finding ID across the jobs of a batch.
+// Cause is the findings of a batch that have one cause ID and one Change.
 type Cause struct {
-	ID     string `json:"id"`
-	Layer  string `json:"layer"`
-	Title  string `json:"title"`
-	Change Change `json:"change,omitempty"`
-	// Reason says why the change is Unverified.
+	// ID is the first of FindingIDs, which is sorted. Layer and Title are those of that finding.
+	ID         string   `json:"id"`
+	FindingIDs []string `json:"finding_ids"`
+	CauseID    string   `json:"cause_id"`
+	Layer      string   `json:"layer"`
+	Title      string   `json:"title"`
+	Change     Change   `json:"change,omitempty"`
+	// Reason says why the change is Undetermined or Unverified.
 	Reason string `json:"reason,omitempty"`
-	// Jobs has the sorted names of the jobs with the finding; for Fixed and Unverified, those of the earlier batch.
+	// Jobs has the sorted names of the jobs with the findings; for Fixed and Unverified, those of the earlier batch.
 	Jobs []string `json:"jobs"`
+
+	occurrences []occurrence
+}
+
+// occurrence is a finding of the job at jobIndex in its batch.
+type occurrence struct {
+	jobIndex           int
+	jobName, findingID string
+}
+
+// ListFindingIDs returns the IDs that the cause has in the jobs called jobName.
+func (c Cause) ListFindingIDs(jobName string) (ids []string) {
+	for _, entry := range c.occurrences {
+		if entry.jobName == jobName {
+			ids = append(ids, entry.findingID)
+		}
+	}
+	return ids
 }
 
 // GroupCauses returns the causes of a batch, the most widespread first.
-func GroupCauses(reports []report.Report) []Cause { return sortCauses(collectCauses(reports)) }
+func GroupCauses(reports []report.Report) []Cause {
+	return sortCauses(collectCauses(reports, func(report.Report, report.Finding) (Change, string) { return "", "" }))
+}
 
 // CompareBatches returns the causes of both batches, each with its Change.
 func CompareBatches(earlier, current []report.Report) []Cause {
-	causes, earlierCauses := collectCauses(current), collectCauses(earlier)
-	for id, cause := range causes {
-		cause.Change = New
-		if _, exists := earlierCauses[id]; exists {
-			cause.Change = Known
-		}
-		causes[id] = cause
-	}
 	earlierByName, currentByName := groupByName(earlier), groupByName(current)
-	for _, jobReport := range earlier {
-		for _, finding := range jobReport.Findings {
-			cause := earlierCauses[finding.ID]
-			if len(currentByName[jobReport.Name]) < len(earlierByName[jobReport.Name]) {
-				cause.Reason = cmp.Or(cause.Reason, "the job "+jobReport.Name+" is missing")
-			}
-			for _, successor := range currentByName[jobReport.Name] {
-				cause.Reason = cmp.Or(cause.Reason, ExplainMissingEvidence(finding, jobReport.Summary, successor))
-			}
-			earlierCauses[finding.ID] = cause
+	earlierFindings, currentFindings := indexFindings(earlier...), indexFindings(current...)
+	causes := collectCauses(current, func(jobReport report.Report, finding report.Finding) (Change, string) {
+		predecessors := earlierByName[jobReport.Name]
+		if earlierFindings.hasCause(finding) && !isFurtherMistake(finding, predecessors, jobReport) {
+			return Known, ""
 		}
-	}
-	for id, cause := range earlierCauses {
-		if _, exists := causes[id]; exists {
-			continue
+		if reason := explainUnfinishedBaseline(earlier, predecessors); reason != "" {
+			return Undetermined, reason
 		}
-		if cause.Change = Fixed; cause.Reason != "" {
+		return New, ""
+	})
+	for _, cause := range collectCauses(earlier, func(jobReport report.Report, finding report.Finding) (_ Change, reason string) {
+		if currentFindings.hasCause(finding) {
+			return Known, ""
+		}
+		if len(currentByName[jobReport.Name]) < len(earlierByName[jobReport.Name]) {
+			reason = "the job " + jobReport.Name + " is missing"
+		}
+		for _, successor := range currentByName[jobReport.Name] {
+			reason = cmp.Or(reason, ExplainMissingEvidence(finding, jobReport.Summary, successor))
+		}
+		return Fixed, reason
+	}) {
+		if cause.Reason != "" {
 			cause.Change = Unverified
 		}
-		causes[id] = cause
+		if cause.Change != Known {
+			causes = append(causes, cause)
+		}
 	}
 	return sortCauses(causes)
+}
+
+// findingIndex holds the IDs of some findings.
+type findingIndex struct{ ids, causeIDs, formerIDs map[string]bool }
+
+func indexFindings(reports ...report.Report) findingIndex {
+	index := findingIndex{map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	for _, jobReport := range reports {
+		for _, finding := range jobReport.Findings {
+			index.ids[finding.ID], index.causeIDs[finding.GetCauseID()], index.formerIDs[finding.GetFormerID()] = true, true, true
+		}
+	}
+	return index
+}
+
+// hasFinding also matches a finding with one that an earlier release reported.
+func (i findingIndex) hasFinding(finding report.Finding) bool {
+	return i.ids[finding.ID] || i.ids[finding.GetFormerID()] || i.formerIDs[finding.ID]
+}
+
+func (i findingIndex) hasCause(finding report.Finding) bool {
+	return i.hasFinding(finding) || i.causeIDs[finding.GetCauseID()]
+}
+
+// HasFinding reports whether jobReport has finding, which may come from a report of an earlier release.
+func HasFinding(jobReport report.Report, finding report.Finding) bool {
+	return indexFindings(jobReport).hasFinding(finding) || finding.Workload != nil && indexFindings(jobReport).hasCause(finding)
+}
+
+// isFurtherMistake reports whether jobReport has finding in addition to all that its predecessors had at the same code site.
+func isFurtherMistake(finding report.Finding, predecessors []report.Report, jobReport report.Report) bool {
+	earlier, current := indexFindings(predecessors...), indexFindings(jobReport)
+	if earlier.hasFinding(finding) || !earlier.hasCause(finding) {
+		return false
+	}
+	return !slices.ContainsFunc(predecessors, func(predecessor report.Report) bool {
+		return slices.ContainsFunc(predecessor.Findings, func(other report.Finding) bool {
+			return other.GetCauseID() == finding.GetCauseID() && !current.hasFinding(other)
+		})
+	})
+}
+
+// explainUnfinishedBaseline returns why baseline may lack a finding that existed already, or "". predecessors are its
+// jobs with the name of the finding's job.
+func explainUnfinishedBaseline(baseline, predecessors []report.Report) string {
+	if len(predecessors) > 0 {
+		baseline = predecessors
+	}
+	for _, jobReport := range baseline {
+		isUnfinished := jobReport.Status != report.Complete && jobReport.Status != report.Error
+		if isUnfinished || len(predecessors) > 0 && !HasAllFindings(jobReport) {
+			return "the earlier job " + jobReport.Name + " was not fully judged"
+		}
+	}
+	return ""
 }
 
 func groupByName(reports []report.Report) map[string][]report.Report {
@@ -88,30 +169,40 @@ func HasAllFindings(jobReport report.Report) bool {
 		(len(jobReport.Unexplorable) > 0 || jobReport.States.Unexplorable.IsZero())
 }
 
-func collectCauses(reports []report.Report) map[string]Cause {
-	causes := map[string]Cause{}
-	for _, jobReport := range reports {
+// collectCauses groups the findings of reports by their cause ID and by the Change that classify returns.
+func collectCauses(reports []report.Report, classify func(report.Report, report.Finding) (_ Change, reason string)) []Cause {
+	causes := map[[2]string]Cause{}
+	for jobIndex, jobReport := range reports {
 		for _, finding := range jobReport.Findings {
-			cause, exists := causes[finding.ID]
-			if !exists {
-				cause = Cause{ID: finding.ID, Layer: finding.Layer, Title: finding.Title}
+			change, reason := classify(jobReport, finding)
+			key := [2]string{finding.GetCauseID(), string(change)}
+			cause, exists := causes[key]
+			if !exists || finding.ID < cause.ID {
+				cause.ID, cause.CauseID, cause.Layer, cause.Title, cause.Change = finding.ID, key[0], finding.Layer, finding.Title, change
 			}
-			cause.Jobs = append(cause.Jobs, jobReport.Name)
-			causes[finding.ID] = cause
+			if !exists || cause.occurrences[len(cause.occurrences)-1].jobIndex != jobIndex {
+				cause.Jobs = append(cause.Jobs, jobReport.Name)
+			}
+			cause.Reason, cause.FindingIDs = cmp.Or(cause.Reason, reason), append(cause.FindingIDs, finding.ID)
+			cause.occurrences = append(cause.occurrences, occurrence{jobIndex, jobReport.Name, finding.ID})
+			causes[key] = cause
 		}
 	}
-	return causes
+	return slices.Collect(maps.Values(causes))
 }
 
-func sortCauses(causes map[string]Cause) []Cause {
-	for _, cause := range causes {
+func sortCauses(causes []Cause) []Cause {
+	for index, cause := range causes {
 		slices.Sort(cause.Jobs)
+		slices.Sort(cause.FindingIDs)
+		causes[index].FindingIDs = slices.Compact(cause.FindingIDs)
 	}
-	return slices.SortedFunc(maps.Values(causes), func(a, b Cause) int {
+	return slices.SortedFunc(slices.Values(causes), func(a, b Cause) int {
 		return cmp.Or(
 			cmp.Compare(slices.Index(changeOrder, a.Change), slices.Index(changeOrder, b.Change)),
 			cmp.Compare(len(b.Jobs), len(a.Jobs)),
 			strings.Compare(a.ID, b.ID),
+			strings.Compare(a.CauseID, b.CauseID),
 		)
 	})
 }

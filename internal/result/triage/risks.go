@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // Risk is a finding that does not fail a run until it expires.
@@ -35,8 +37,24 @@ func (r Risks) IsAccepted(findingID string) bool {
 // ListUnusedIDs returns the sorted IDs of the entries that match none of causes.
 func (r Risks) ListUnusedIDs(causes []Cause) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(id string) bool {
-		return slices.ContainsFunc(causes, func(cause Cause) bool { return cause.ID == id && cause.Change != Unverified })
+		return slices.ContainsFunc(causes, func(cause Cause) bool {
+			return slices.Contains(cause.FindingIDs, id) && cause.Change != Unverified
+		})
 	})
+}
+
+// ListReplacements returns "OLD is now NEW (TITLE)" for each finding of reports that has an entry only under the ID of an
+// earlier release. Such an ID can cover several bugs, so it accepts none.
+func (r Risks) ListReplacements(reports []report.Report) (replacements []string) {
+	for _, jobReport := range reports {
+		for _, finding := range jobReport.Findings {
+			if r.IsAccepted(finding.GetFormerID()) && !r.IsAccepted(finding.ID) {
+				replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", finding.GetFormerID(), finding.ID, finding.Title))
+			}
+		}
+	}
+	slices.Sort(replacements)
+	return slices.Compact(replacements)
 }
 
 var (

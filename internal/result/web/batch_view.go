@@ -123,7 +123,7 @@ func (b viewBuilder) newBatchView(jobs []api.Job) (view batchView) {
 		}
 	}
 	for _, cause := range b.batch.Causes {
-		view.Causes = append(view.Causes, causeView{cause, b.batch.GetTags(cause.ID, cause.Layer), locations[cause.ID], b.histories[cause.ID]})
+		view.Causes = append(view.Causes, causeView{cause, b.batch.GetCauseTags(cause), locations[cause.ID], b.histories[cause.CauseID]})
 	}
 	return view
 }

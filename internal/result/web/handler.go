@@ -163,7 +163,7 @@ func (h handler) getHistories(ctx context.Context, causes []triage.Cause) (map[s
 	}
 	var query api.CauseQuery
 	for _, cause := range causes {
-		query.IDs = append(query.IDs, cause.ID)
+		query.IDs = append(query.IDs, cause.CauseID)
 	}
 	list, err := h.source.GetCauses(ctx, query)
 	histories := map[string]*api.CauseHistory{}

@@ -57,7 +57,7 @@ func (b viewBuilder) newJobView(index int, current api.Job) jobView {
 	for _, finding := range jobReport.Findings {
 		converted := findingView{
 			ID: finding.ID, Title: finding.Title, Location: describeLocation(finding), Tags: b.batch.GetTags(finding.ID, finding.Layer),
-			Fields: b.batch.DescribeFinding(jobReport, finding), History: b.histories[finding.ID],
+			Fields: b.batch.DescribeFinding(jobReport, finding), History: b.histories[finding.GetCauseID()],
 		}
 		if finding.Crash != nil {
 			location := locateTrace(current, finding)

@@ -54,7 +54,7 @@ func decodeStableFindings(encoded json.RawMessage, mergesApplication bool) (repo
 	var stable report.Summary
 	err := json.Unmarshal(encoded, &findings)
 	for _, found := range findings {
-		if mergesApplication && found.Layer == string(task.Application) {
+		if found.ID = found.GetFormerID(); mergesApplication && found.Layer == string(task.Application) {
 			found.ID = ""
 		}
 		stable.Merge(report.Summary{

@@ -46,10 +46,11 @@ function createBaselineSelector(view) {
 /** @type {(causes: CauseView[], jobs: JobRow[]) => Child} */
 function createCauseTable(causes, jobs) {
   const rows = causes.map(cause => {
-    const affected = jobs.filter(job => job.state !== 'replaced' && job.finding_ids?.includes(cause.id));
-    const routes = affected.map(job => ({job: job.key, finding: cause.id}));
-    const route = routes[0] ?? (cause.history && {cause: cause.id});
-    return {key: cause.id, cells: [
+    const findID = (/** @type {(typeof jobs)[number]} */ job) => job.finding_ids?.find(id => cause.finding_ids.includes(id));
+    const affected = jobs.filter(job => job.state !== 'replaced' && findID(job));
+    const routes = affected.map(job => ({job: job.key, finding: findID(job)}));
+    const route = routes[0] ?? (cause.history && {cause: cause.cause_id});
+    return {key: cause.id + cause.cause_id + cause.tags, cells: [
       [
         cause.tags.map(createBadge), route ? createLink(route, cause.title) : cause.title,
         createNote(createElement('code', {}, cause.id, cause.location && ' · ' + cause.location)),

@@ -31,6 +31,7 @@ interface CauseHistory {
   id: string; layer: string; title: string; first: Occurrence; last: Occurrence; job_count: number; occurrences?: Occurrence[];
 }
 interface CauseView {
+  finding_ids: string[]; cause_id: string;
   id: string; title: string; reason?: string; jobs: string[]; tags: string[]; location: string; history: CauseHistory | null;
 }
 

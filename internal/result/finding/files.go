@@ -1,0 +1,125 @@
+package finding
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// checkDamage is the damage of a failure of a script's check. Its File is the path that the check read last.
+const checkDamage = "check failed"
+
+// IsFileCertain reports whether failure.File is known to matter to the failure.
+func IsFileCertain(failure task.Failure) bool {
+	return failure.Damage != checkDamage || strings.Contains(failure.Message, failure.File+": ")
+}
+
+// SelectFiles returns the sorted paths that matter to failures, whose causes are those of examples. dependencies are
+// further nodes that the failures depend on.
+//
+// The file that a check read last counts only if a call at a site of a cause changes it. If another one is dropped,
+// the files of the operations that the witnesses lack replace it.
+func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failure, dependencies []persistence.Node) []string {
+	var files, uncertain []string
+	for _, failure := range failures {
+		if IsFileCertain(failure) {
+			files = append(files, failure.File)
+		} else {
+			uncertain = append(uncertain, failure.File)
+		}
+	}
+	if len(uncertain) == 0 {
+		return sortDistinct(files)
+	}
+	renames, events := listRenames(g.Trace), groupEventsBySites(g, dependencies)
+	isChanged := map[string]bool{}
+	var replacements []string
+	for _, example := range examples {
+		missing := example.Cause.First
+		if example.Cause.Second != NoNode && (example.Cause.Kind == report.Atomicity || missing == NoNode) {
+			missing = example.Cause.Second
+		}
+		for _, node := range []persistence.Node{example.Cause.First, example.Cause.Second} {
+			if node == NoNode || !g.IsPersist(node) {
+				continue
+			}
+			_, moves := renames.listNames(g.Trace, g.GetEvent(node))
+			moveCount := len(slices.DeleteFunc(moves, func(event int32) bool {
+				return example.Witness == nil || !example.Witness.Contains(g.GetEventNode(event))
+			}))
+			for _, event := range append([]int32{g.GetEvent(node)}, events[GetSites(g, task.Application, node)]...) {
+				names, _ := renames.listNames(g.Trace, event)
+				for _, name := range names {
+					// The check of a traced program sees each disk as a directory.
+					isChanged[name], isChanged["/"+g.Trace.Processes[g.Trace.Events[event].Process]+name] = true, true
+				}
+				if node == missing && example.Witness != nil {
+					replacements = append(replacements, names[min(moveCount, len(names)-1)])
+				}
+			}
+		}
+	}
+	for _, file := range uncertain {
+		if isChanged[file] || len(isChanged) == 0 {
+			files = append(files, file)
+		} else {
+			files, replacements = append(files, replacements...), nil
+		}
+	}
+	return sortDistinct(files)
+}
+
+// groupEventsBySites returns one event for each client call with a source line that has a micro-operation among nodes.
+func groupEventsBySites(g *persistence.Graph, nodes []persistence.Node) map[Sites][]int32 {
+	events, isVisited := map[Sites][]int32{}, map[*trace.Call]bool{nil: true}
+	for _, node := range nodes {
+		if call := GetCall(g, task.Application, node); g.IsPersist(node) && !isVisited[call] && hasSourceLine(g.Trace, call) {
+			sites := GetSites(g, task.Application, node)
+			isVisited[call], events[sites] = true, append(events[sites], g.GetEvent(node))
+		}
+	}
+	return events
+}
+
+// rename is a change of a path, as the application sees it.
+type rename struct {
+	event            int32
+	oldPath, newPath string
+}
+
+type renameList []rename
+
+func listRenames(t *trace.Trace) (renames renameList) {
+	for index := range t.Calls {
+		if call := &t.Calls[index]; call.NewPath != "" && call.Begin != trace.None {
+			renames = append(renames, rename{call.Begin, call.Path, call.NewPath})
+		}
+	}
+	for index := 0; len(t.Calls) == 0 && index < len(t.Events); index++ {
+		if event := &t.Events[index]; event.NewPath != "" {
+			renames = append(renames, rename{int32(index), event.Path, event.NewPath})
+		}
+	}
+	return renames
+}
+
+// listNames returns the path that event acts on and each path that the file has later, and the events that rename it.
+func (r renameList) listNames(t *trace.Trace, event int32) (names []string, events []int32) {
+	s := resolveEvent(t, task.Application, event, false, "")
+	names = []string{s.Path}
+	if s.call != nil {
+		event = s.call.Begin
+	}
+	start, _ := slices.BinarySearchFunc(r, event, func(entry rename, event int32) int { return cmp.Compare(entry.event, event) })
+	for _, entry := range r[start:] {
+		if rest, hasPrefix := strings.CutPrefix(names[len(names)-1], entry.oldPath); hasPrefix && (rest == "" || rest[0] == '/') {
+			names, events = append(names, entry.newPath+rest), append(events, entry.event)
+		}
+	}
+	return names, events
+}
