@@ -53,7 +53,7 @@ func TestCausePairsRelatedCalls(t *testing.T) {
 		"bookkeeper_journal_mark": "/bookie0/ledger1", "sw4_station_series": "/run/station0.x", "overlapping_updates": "/run/a",
 	} {
 		hasMatch := false
-		for _, found := range runCheck(t, exitFailed, getTriagePath(name), "--skip-fix-tests", "--executions", "1")[0].Findings {
+		for _, found := range runCheck(t, exitFailed, getTriagePath(name), "--skip-fix-tests")[0].Findings {
 			for _, ordering := range found.Orderings {
 				first, second := ordering.First.Path, ordering.Second.Path
 				if ordering.Kind != report.Atomicity || strings.Contains(first, "checkpoint") {

@@ -77,19 +77,28 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 		class := e.table.And(leaf.Guard, lower.Not())
 		// Shrinking may cross into any leaf with the same damage: that is how a short file and a
 		// missing one lead to the same early pointer.
+		explainWithin := func(related guard.Guard) (x finding.Example, fails guard.Guard) {
+			fails = e.table.And(e.selectFailure(*leaf.Failure, related), lower.Not())
+			// A witness outside the causes found so far does not shrink to one of them by coincidence.
+			var isFound bool
+			if x.Witness, x.Cause, isFound = e.findOrdering(e.table.And(class, explained.Not()), fails); !isFound {
+				x.Witness, x.Cause, _ = e.findOrdering(class, fails)
+			}
+			return x, fails
+		}
 		related := e.table.Or(byDamage[leaf.Failure.Damage]...)
-		if leaf.Failure.Layer == task.Application {
-			related = e.excludeIndependentFiles(leaves, leaf, related, explained)
+		found, fails := explainWithin(related)
+		if own, isIndependent := e.findIndependentLeaves(leaves, leaf, found.Witness, explained); isIndependent {
+			other, otherFails := explainWithin(own)
+			if e.sharesFile([]persistence.Node{found.Cause.First, found.Cause.Second}, other.Cause.First) {
+				e.selectFailure(*leaf.Failure, related)
+			} else {
+				found, fails = other, otherFails
+			}
 		}
-		fails := e.table.And(e.selectFailure(*leaf.Failure, related), lower.Not())
-		// A witness outside the causes found so far does not shrink to one of them by coincidence.
-		witness, ordering, found := e.findOrdering(e.table.And(class, explained.Not()), fails)
-		if !found {
-			witness, ordering, _ = e.findOrdering(class, fails)
-		}
-		c := e.addWitness(leaves, group.leaves, finding.Example{Witness: witness, Cause: ordering})
+		c := e.addWitness(leaves, group.leaves, found)
 		// The states of the leaf that have other causes are counted under those.
-		others := e.explainRemainder(c, leaves, leaf, ordering, class, fails)
+		others := e.explainRemainder(c, leaves, leaf, found.Cause, class, fails)
 		var members []guard.Guard
 		for index, member := range group.leaves {
 			members = append(members, member.Guard)
@@ -103,20 +112,21 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 	return e.table.Or(all...)
 }
 
-// excludeIndependentFiles returns the union of the leaves with the file and the damage of leaf if that one overlaps
-// explained, and otherwise related. Overlapping leaves come from independent assertions, and shrinking from one into the
-// other would report only the earlier of two mistakes.
-func (e *explainer) excludeIndependentFiles(leaves []explore.Leaf, leaf explore.Leaf, related, explained guard.Guard) guard.Guard {
-	if e.solver.Solve(e.table.And(leaf.Guard, explained), solverStepBudget, nil) != guard.Satisfiable {
-		return related
-	}
+// findIndependentLeaves returns the union of the leaves with the file and the damage of leaf, and whether witness has
+// left them for an independent assertion. Only the leaves of independent assertions overlap, and shrinking from one into
+// the other would report only the earlier of two mistakes.
+func (e *explainer) findIndependentLeaves(
+	leaves []explore.Leaf, leaf explore.Leaf, witness persistence.Set, explained guard.Guard,
+) (own guard.Guard, isIndependent bool) {
 	var guards []guard.Guard
 	for _, other := range leaves {
 		if other.Failure.Damage == leaf.Failure.Damage && other.Failure.File == leaf.Failure.File {
 			guards = append(guards, other.Guard)
 		}
 	}
-	return e.table.Or(guards...)
+	own = e.table.Or(guards...)
+	return own, leaf.Failure.Layer == task.Application && !e.table.Evaluate(own, witness) &&
+		e.solver.Solve(e.table.And(leaf.Guard, explained), solverStepBudget, nil) == guard.Satisfiable
 }
 
 // groupLeaves drops the leaves that lower covers, and returns the others by signature, earliest first.

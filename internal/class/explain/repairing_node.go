@@ -48,7 +48,28 @@ func (e *explainer) findOwnRepair(x example, fails guard.Guard) persistence.Node
 			return node
 		}
 	}
+	if e.images.unexplored != guard.False && first.Rank != second.Rank && e.hasCopy(first, second) {
+		return e.findCopyOfSecond(x, first.Rank)
+	}
 	return x.Cause.Second
+}
+
+// findCopyOfSecond returns the node of rank that has the site and the iteration of the second node of x, or that node
+// if the witness lacks no such copy.
+func (e *explainer) findCopyOfSecond(x example, rank int32) persistence.Node {
+	g, second := e.graph, finding.GetCall(e.graph, x.failure.Layer, x.Cause.Second)
+	diskSite, copies := g.Trace.Events[g.GetEvent(x.Cause.Second)].Site, map[int32][]persistence.Node{}
+	for node := range persistence.Node(g.GetNodeCount()) {
+		call := finding.GetCall(g, x.failure.Layer, node)
+		if call != nil && call.Site == second.Site && g.IsPersist(node) && g.Trace.Events[g.GetEvent(node)].Site == diskSite {
+			copies[call.Rank] = append(copies[call.Rank], node)
+		}
+	}
+	index := slices.Index(copies[second.Rank], x.Cause.Second)
+	if index < 0 || index >= len(copies[rank]) || x.Witness.Contains(copies[rank][index]) {
+		return x.Cause.Second
+	}
+	return copies[rank][index]
 }
 
 // hasCopy reports whether the rank of second calls the line of first for another file before second.

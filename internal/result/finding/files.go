@@ -2,6 +2,7 @@ package finding
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"strings"
 
@@ -65,13 +66,18 @@ func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failu
 		}
 	}
 	for _, file := range uncertain {
-		if isChanged[file] || len(isChanged) == 0 {
+		if hasPathOrAncestor(isChanged, file) || len(isChanged) == 0 {
 			files = append(files, file)
 		} else {
 			files, replacements = append(files, replacements...), nil
 		}
 	}
 	return sortDistinct(files)
+}
+
+func hasPathOrAncestor(paths map[string]bool, filePath string) bool {
+	parent := path.Dir(filePath)
+	return parent != filePath && (paths[filePath] || hasPathOrAncestor(paths, parent))
 }
 
 // groupEventsBySites returns one event for each client call with a source line that has a micro-operation among nodes.

@@ -56,7 +56,7 @@ func readSampleBatch(t *testing.T) Batch {
 	if err != nil {
 		t.Fatal(err)
 	}
-	earlier := []report.Report{{Name: "clean", Summary: report.Summary{Findings: report.Findings{
+	earlier := []report.Report{{Name: "clean", Status: report.Complete, Summary: report.Summary{Findings: report.Findings{
 		{ID: "cccccccccccc", Layer: "checkpoint", Title: "an earlier bug"}, {ID: "bbbbbbbbbbbb"},
 	}}}}
 	return Batch{

@@ -58,7 +58,11 @@ func TestCompareBatches(t *testing.T) {
 		{ID: "fixed", Layer: "application", Change: Fixed, Jobs: []string{"a"}},
 		{ID: "tally", Layer: "application", Change: Fixed, Jobs: []string{"tally"}},
 	}
-	if actual := CompareBatches(earlier, current); !reflect.DeepEqual(actual, expected) {
+	actual := CompareBatches(earlier, current)
+	for index := range actual {
+		actual[index].FindingIDs, actual[index].CauseID, actual[index].occurrences = nil, "", nil
+	}
+	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("causes = %+v\nexpected %+v", actual, expected)
 	}
 }

@@ -50,7 +50,7 @@ function createCauseTable(causes, jobs) {
     const affected = jobs.filter(job => job.state !== 'replaced' && findID(job));
     const routes = affected.map(job => ({job: job.key, finding: findID(job)}));
     const route = routes[0] ?? (cause.history && {cause: cause.cause_id});
-    return {key: cause.id + cause.cause_id + cause.tags, cells: [
+    return {key: cause.id, cells: [
       [
         cause.tags.map(createBadge), route ? createLink(route, cause.title) : cause.title,
         createNote(createElement('code', {}, cause.id, cause.location && ' · ' + cause.location)),
