@@ -42,6 +42,7 @@ type Check struct {
 	marks         map[string]mark
 	blobs         *blobStore
 	program       *lazy.Program
+	hasRestart    bool
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
@@ -76,13 +77,16 @@ func (c *Check) runTask(context task.Context, key string) error {
 
 // runTaskWith runs a task, and uses interpreted if that needs the stock interpreter.
 func (c *Check) runTaskWith(interpreted *run, context task.Context, key string) error {
-	view := fsview.View{Context: context, FileSystem: c.fileSystem}
+	view := c.newView(context)
 	key, isInterpreted := strings.CutPrefix(key, interpretedPrefix)
 	stored, _ := c.tasks.Load(key[:taskKeyLength])
 	if expected, isExpectation := stored.(expectation); isExpectation {
 		return c.usage.recordError(expected.compareFile(view))
 	}
 	call := stored.(invocation)
+	if call.depth == 0 && c.hasRestart && hasRestartFailed(context) {
+		return nil
+	}
 	var arguments starlark.Tuple
 	if call.item != nil {
 		arguments = starlark.Tuple{copyPlainData(call.item)}

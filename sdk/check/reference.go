@@ -22,6 +22,6 @@ func (c *Check) runReference(context task.Context, key string) (cost int64, err 
 func readCachedFile(view fsview.View, path string, offset, length int64) (string, error) {
 	key := "check.read/" + strconv.FormatInt(offset, 10) + "+" + strconv.FormatInt(length, 10) + "/" + path
 	return view.Context.Evaluate(key, func(context task.Context) (string, error) {
-		return fsview.View{Context: context, FileSystem: view.FileSystem}.ReadFile(path, offset, length)
+		return view.WithContext(context).ReadFile(path, offset, length)
 	})
 }

@@ -19,7 +19,9 @@ var eagerLimit = lazy.DefaultEagerLimit
 func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, arguments starlark.Tuple) {
 	view.Context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
 		host := lazyHost{c, view.Context, call.depth}
-		result := c.program.EvaluateCall(symbolic, lazy.Call{Function: call.function, Arguments: arguments, View: view, Host: host})
+		result := c.program.EvaluateCall(symbolic, lazy.Call{
+			Function: call.function, Arguments: arguments, View: view, Host: host, Overlay: getRestartOutcome(view.Context).overlay,
+		})
 		for _, failure := range result.Failures {
 			err := &task.Failure{
 				Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message,

@@ -86,11 +86,3 @@ func (u *usageLog) validateUsage() error {
 	}
 	return u.firstLabelError
 }
-
-// RejectScriptErrors returns phase, which runs a function of a script, with a Validate that reports the script's own errors.
-func RejectScriptErrors(phase task.Phase) task.Phase {
-	usage, run := new(usageLog), phase.Run
-	phase.Run = func(context task.Context, key string) error { return usage.recordError(run(context, key)) }
-	phase.Validate = usage.validateUsage
-	return phase
-}

@@ -90,8 +90,8 @@ func (v View) HoldsData(name string, offset int64, expected string, getBlob func
 // query, so a check may compute the expected bytes, such as a checksum, anew in each of its runs.
 func (v View) holdsShortData(name string, offset int64, expected string) (bool, error) {
 	fileSystem, length := v.FileSystem, int64(len(expected))
-	element := task.Element{Key: formatRangeKey(offset, length, "path/"+name), Read: func(context task.Context, _ int64) (string, error) {
-		node, err := View{context, fileSystem}.ResolvePath(name)
+	element := task.Element{Key: formatRangeKey(offset, length, v.Scope+"path/"+name), Read: func(context task.Context, _ int64) (string, error) {
+		node, err := v.WithContext(context).ResolvePath(name)
 		if err != nil || node.Kind != disk.File {
 			return "", err
 		}

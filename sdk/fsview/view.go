@@ -28,7 +28,12 @@ const DamageWrongRead = "wrong read result"
 type View struct {
 	Context    task.Context
 	FileSystem FileSystem
+	// Scope is part of the keys of queries by path. It tells apart the file systems that the tasks of one program read.
+	Scope string
 }
+
+// WithContext returns the view for a query that receives context.
+func (v View) WithContext(context task.Context) View { return View{context, v.FileSystem, v.Scope} }
 
 // Query is a function for task.Queries.Evaluate, with its key.
 type Query struct {
@@ -38,8 +43,7 @@ type Query struct {
 
 // newQuery returns the query that runs function on a view of the query's own context.
 func (v View) newQuery(key string, function func(View) (string, error)) Query {
-	fileSystem := v.FileSystem
-	return Query{key, func(context task.Context) (string, error) { return function(View{context, fileSystem}) }}
+	return Query{v.Scope + key, func(context task.Context) (string, error) { return function(v.WithContext(context)) }}
 }
 
 func (v View) evaluateQuery(query Query) (string, error) {
@@ -61,6 +65,14 @@ func (v View) QueryNode(name string) Query {
 			return Node{}.encodeNode(), err
 		}
 		node, err := inner.FileSystem.LookUpName(inner.Context, directory, path.Base(name))
+		return node.encodeNode(), err
+	})
+}
+
+// QueryName returns the query of FileSystem.LookUpName. DecodeNode decodes its result.
+func (v View) QueryName(directory Node, name string) Query {
+	return v.newQuery("fsview.name/"+directory.Handle+"/"+name, func(inner View) (string, error) {
+		node, err := inner.FileSystem.LookUpName(inner.Context, directory, name)
 		return node.encodeNode(), err
 	})
 }

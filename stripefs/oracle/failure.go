@@ -34,8 +34,6 @@ const (
 	damageRetainedStepLost  = "retained step lost"
 	damageStepNotPruned     = "step not pruned"
 	damageSaveFailed        = "save failed after a restart"
-
-	damageRestartFailed = "restart failed"
 )
 
 // newFailure returns a failure whose message is "FILE: expected EXPECTED, found RECOVERED".

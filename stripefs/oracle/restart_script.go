@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"lakemoor.example/crashcut/sdk/check"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -14,21 +15,19 @@ import (
 	"lakemoor.example/crashcut/stripefs/workload"
 )
 
-// restartPhase runs the script's restart function.
-const restartPhase = "oracle-restart"
-
-// buildRestartPhase returns the phase of restart. Unless changePhase is empty, it is that of task.Scenario.BuildClassifier.
-func (h *history) buildRestartPhase(loaded *workload.Script, changePhase string) task.Phase {
-	run := func(context task.Context, _ string) error {
-		var rank record.Rank = h.newLocalRank(context)
+// describeRestart returns the script's restart function. See check.Restart for changePhase.
+func (h *history) describeRestart(loaded *workload.Script, changePhase string) check.Restart {
+	interpret := func(view fsview.View) error {
+		var rank record.Rank = h.newLocalRank(view.Context)
 		if changePhase != "" {
-			rank = &classifyingRank{Rank: rank, spawnChange: func(key string) { context.Spawn(changePhase, key) }}
+			rank = &classifyingRank{Rank: rank, spawnChange: func(key string) { view.Context.Spawn(changePhase, key) }}
 		}
-		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), new(h.newView(context))))
+		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), &view))
 	}
-	return check.RejectScriptErrors(task.Phase{
-		Name: restartPhase, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: run,
-	})
+	return check.Restart{
+		Function: loaded.GetFunction(workload.RestartName), ArgumentLists: loaded.ListRestartArguments(),
+		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, ChangePhase: changePhase,
+	}
 }
 
 // classifyingRank reports each change by its call site and path, together with those of the change or sync before it.
@@ -57,11 +56,11 @@ func describeRestartError(err error) error {
 	if _, isFailure := errors.AsType[*task.Failure](err); err == nil || isLimit || isFailure {
 		return err
 	}
-	return &task.Failure{Damage: damageRestartFailed, Message: err.Error()}
+	return &task.Failure{Damage: check.DamageRestartFailed, Message: err.Error()}
 }
 
 // buildScriptScenario crashes the script's restart function. oracle runs it again, and then check.
-func (h *history) buildScriptScenario(loaded *workload.Script, oracle []task.Phase) task.Scenario {
+func (h *history) buildScriptScenario(loaded *workload.Script, application *check.Check, oracle []task.Phase) task.Scenario {
 	run := func(recovered task.Restart) (*trace.Trace, error) {
 		t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
 			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), nil))
@@ -74,7 +73,7 @@ func (h *history) buildScriptScenario(loaded *workload.Script, oracle []task.Pha
 	return task.Scenario{
 		Name: workload.RestartName, Layer: task.Application, Run: run, KeepsFirstCut: true,
 		BuildClassifier: func(changePhase string) []task.Phase {
-			return []task.Phase{h.buildStartPhase(), h.buildRestartPhase(loaded, changePhase)}
+			return []task.Phase{h.buildStartPhase(), application.GetPhasesWithRestart(h.describeRestart(loaded, changePhase))[0]}
 		},
 		BuildOracle: func(*trace.Trace, task.Restart) ([]task.Phase, error) { return oracle, nil },
 	}

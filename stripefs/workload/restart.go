@@ -37,6 +37,8 @@ func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View) error 
 	maps.Copy(methods, script.NewReadMethods(func(*starlark.Thread) script.Reader { return reader }))
 	holds := map[string]script.Method[restartReader]{"holds": callHolds}
 	maps.Copy(methods, script.NewMethods(holds, func(*starlark.Thread) restartReader { return reader }))
+	io := &starlarkstruct.Module{Name: "io", Members: methods}
+	maps.Copy(methods, newLoopMethods(io, reader))
 	for name, method := range methods {
 		call := func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 			if thread.Steps += restartStepsPerCall; view != nil {
@@ -56,11 +58,75 @@ func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View) error 
 		limit = &task.LimitError{Reason: reason, Source: script.FormatSource(thread.CallFrame(0).Pos)}
 		thread.Cancel(reason)
 	}
-	_, err := starlark.Call(thread, s.GetFunction(RestartName), starlark.Tuple{&starlarkstruct.Module{Name: "io", Members: methods}}, nil)
-	if limit != nil {
-		return limit
+	for _, arguments := range s.ListRestartArguments() {
+		_, err := starlark.Call(thread, s.GetFunction(RestartName), append(starlark.Tuple{io}, arguments...), nil)
+		if limit != nil {
+			return limit
+		}
+		if err != nil {
+			return script.LocateError(err)
+		}
 	}
-	return script.LocateError(err)
+	return nil
+}
+
+// isRestartPerRank reports whether restart requires a second argument, which is the rank.
+func isRestartPerRank(loaded *script.Script) bool {
+	function := loaded.GetFunction(RestartName)
+	return function != nil && !function.HasVarargs() && !function.HasKwargs() && function.NumParams() > 1 && function.ParamDefault(1) == nil
+}
+
+// ListRestartArguments returns the arguments after io of each call of restart, in order.
+func (s *Script) ListRestartArguments() []starlark.Tuple {
+	if !isRestartPerRank(s.Script) {
+		return []starlark.Tuple{nil}
+	}
+	rankCount, _ := getRankCount(s.Script) // The recording has validated it.
+	lists := make([]starlark.Tuple, rankCount)
+	for rank := range lists {
+		lists[rank] = starlark.Tuple{starlark.MakeInt(rank)}
+	}
+	return lists
+}
+
+// AcceptsCreate reports whether the arguments of io.create are well formed, and give a valid layout.
+func AcceptsCreate(positional starlark.Tuple, keywords []starlark.Tuple) bool {
+	_, layout, err := unpackCreate(func(pairs ...any) error { return starlark.UnpackArgs("create", positional, keywords, pairs...) })
+	return err == nil && layout.Validate() == nil
+}
+
+// newLoopMethods returns for_each and for_each_name, which in restart call their function in order.
+func newLoopMethods(io starlark.Value, reader script.Reader) starlark.StringDict {
+	callEach := func(thread *starlark.Thread, items starlark.Iterable, function *starlark.Function) (starlark.Value, error) {
+		for item := range starlark.Elements(items) {
+			if _, err := starlark.Call(thread, function, starlark.Tuple{io, item}, nil); err != nil {
+				return nil, err
+			}
+		}
+		return starlark.None, nil
+	}
+	return script.NewMethods(map[string]script.Method[*starlark.Thread]{
+		"for_each": func(thread *starlark.Thread, arguments script.Arguments) (starlark.Value, error) {
+			var items starlark.Iterable
+			var function *starlark.Function
+			if err := arguments.Unpack("items", &items, "function", &function); err != nil {
+				return nil, err
+			}
+			return callEach(thread, items, function)
+		},
+		"for_each_name": func(thread *starlark.Thread, arguments script.Arguments) (starlark.Value, error) {
+			var path string
+			var function *starlark.Function
+			if err := arguments.Unpack("path", &path, "function", &function); err != nil {
+				return nil, err
+			}
+			names, err := reader.ListDirectory(path)
+			if err != nil {
+				return nil, err
+			}
+			return callEach(thread, names.(starlark.Iterable), function)
+		},
+	}, func(thread *starlark.Thread) *starlark.Thread { return thread })
 }
 
 type restartReader interface {

@@ -145,10 +145,15 @@ func adaptHandleCall(call func(*stripefs.File) error) sessionFunction {
 	}
 }
 
+func unpackCreate(unpack func(pairs ...any) error) (path string, layout stripefs.Layout, err error) {
+	layout = stripefs.GetDefaultLayout()
+	err = unpack("path", &path, "stripe_count?", &layout.StripeCount, "stripe_size?", &layout.StripeSize)
+	return path, layout, err
+}
+
 func callCreate(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
-	var path string
-	layout := stripefs.GetDefaultLayout()
-	if err := arguments.Unpack("path", &path, "stripe_count?", &layout.StripeCount, "stripe_size?", &layout.StripeSize); err != nil {
+	path, layout, err := unpackCreate(arguments.Unpack)
+	if err != nil {
 		return nil, err
 	}
 	file, err := session.Create(path, layout)

@@ -34,16 +34,29 @@ func newScript(loaded *script.Script, err error) (*Script, error) {
 	if err != nil {
 		return nil, err
 	}
-	rankCount := 1
-	if value, isSet := loaded.Globals["ranks"]; isSet {
-		if err := starlark.AsInt(value, &rankCount); err != nil || rankCount < 1 || rankCount > record.MaximumRankCount {
-			return nil, fmt.Errorf("%s: ranks is %s, expected an integer from 1 to %d", loaded.Source.Main, value, record.MaximumRankCount)
-		}
+	rankCount, err := getRankCount(loaded)
+	if err != nil {
+		return nil, err
+	}
+	restartParameters := []string{"io"}
+	if isRestartPerRank(loaded) {
+		restartParameters = append(restartParameters, "rank")
 	}
 	if err := errors.Join(
-		loaded.ValidateSignature("setup", "io"), loaded.ValidateSignature("run", "io", "rank"), loaded.ValidateSignature(RestartName, "io"),
+		loaded.ValidateSignature("setup", "io"), loaded.ValidateSignature("run", "io", "rank"),
+		loaded.ValidateSignature(RestartName, restartParameters...),
 	); err != nil {
 		return nil, err
 	}
 	return &Script{loaded, rankCount}, nil
+}
+
+func getRankCount(loaded *script.Script) (int, error) {
+	rankCount := 1
+	if value, isSet := loaded.Globals["ranks"]; isSet {
+		if err := starlark.AsInt(value, &rankCount); err != nil || rankCount < 1 || rankCount > record.MaximumRankCount {
+			return 0, fmt.Errorf("%s: ranks is %s, expected an integer from 1 to %d", loaded.Source.Main, value, record.MaximumRankCount)
+		}
+	}
+	return rankCount, nil
 }

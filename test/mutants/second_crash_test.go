@@ -34,7 +34,7 @@ func TestMissingSyncOfRestartIsFoundAtEveryStep(t *testing.T) {
 
 func TestMissingSyncOfLargeRestartIsFound(t *testing.T) {
 	t.Parallel()
-	runCheck(t, exitFailed, writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_one_sector"), "4096", "32 << 20", 1)))
+	requireOneFinding(t, writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_one_sector"), "4096", "32 << 20", 1)))
 }
 
 func TestIncompleteRestartSearchIsUnknown(t *testing.T) {

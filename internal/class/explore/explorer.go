@@ -61,6 +61,8 @@ type explorer struct {
 	symbolicSolver *guard.Solver
 	// lazyInputs holds the conditions of the contents and sizes that task.Symbolic has listed.
 	lazyInputs []guard.Guard
+	// overlay is the argument of SetOverlay.
+	overlay any
 	// hasExecuted is Domain.HasExecuted.
 	hasExecuted func(event int32) bool
 

@@ -12,6 +12,8 @@ func (e *evaluator) callBuiltin(builtin *starlark.Builtin, positional []value, k
 	call := func(operands []value) (value, error) { return e.callStock(builtin, operands, len(positional)) }
 	signature, isUniversal := fmt.Sprintf("%s/%d", name, len(positional)), starlark.Universe[name] == value(builtin)
 	switch {
+	case e.restart != nil && restartModule.Members[name] == value(builtin):
+		return e.callRestartMethod(builtin, positional, keywords)
 	case ioModule.Members[name] == value(builtin):
 		return e.callIOMethod(builtin, positional, keywords)
 	case isUniversal && (name == "sorted" || name == "min" || name == "max"):

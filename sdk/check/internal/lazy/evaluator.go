@@ -114,6 +114,8 @@ type Call struct {
 	Arguments starlark.Tuple
 	View      fsview.View
 	Host      Host
+	// Overlay is nil, or the changes that View shows.
+	Overlay *Overlay
 }
 
 // evaluator is one pass over a call.
@@ -123,6 +125,8 @@ type evaluator struct {
 	call   Call
 	thread starlark.Thread
 	result Result
+	// restart is nil unless the call may write.
+	restart *restartState
 
 	flowState
 	frame    *frame

@@ -25,6 +25,7 @@ func init() { // An initializer would refer to itself through the methods.
 	ioModule = script.NewCheckModule(func(thread *starlark.Thread) script.Checker {
 		return checker{thread.Local(evaluatorLocalName).(*evaluator)}
 	})
+	initializeRestartModule()
 }
 
 // callIOMethod handles the arguments that stay lazy, and otherwise is the general form.
@@ -147,6 +148,12 @@ func (e *evaluator) loadCell(sectors *fsview.File, index int64) *cell {
 
 // readText returns up to length bytes of a file from offset. The stock interpreter decides where a read returns an error.
 func (e *evaluator) readText(node fsview.Node, offset, length int64) *text {
+	if content := e.call.Overlay.getContent(node); content != nil {
+		offset = min(offset, fsview.MaximumOffset)
+		available := content.length.addConstant(-offset).clampRange(0, length)
+		e.abandonWhere(available.testAtLeast(fsview.MaximumReadLength + 1))
+		return content.getSubtext(offset, available)
+	}
 	opened := e.openFile(node)
 	available := opened.size.addConstant(-min(offset, fsview.MaximumOffset)).clampRange(0, length)
 	if available.maximum > fsview.MaximumReadLength {
@@ -184,6 +191,9 @@ func (e *evaluator) evaluatePredicate(query fsview.Query) value {
 
 func (e *evaluator) forkOnNode(path string, body func(fsview.Node) value) value {
 	e.lastPath = path
+	if e.restart != nil {
+		return e.forkOnRestartNode(path, body)
+	}
 	cases := e.listQueryCases(e.call.View.QueryNode(path))
 	partition := make([]condition, len(cases))
 	for index, current := range cases {
@@ -196,7 +206,7 @@ func (e *evaluator) forkOnNode(path string, body func(fsview.Node) value) value 
 func (e *evaluator) forkOnKind(operation, path string, expected disk.Kind, body func(fsview.Node) value) value {
 	return e.forkOnNode(path, func(node fsview.Node) value {
 		if err := node.RequireKind(expected); err != nil {
-			return e.failFlow(disk.WrapError(operation, path, err).Error())
+			return e.raiseError(disk.WrapError(operation, path, err))
 		}
 		return body(node)
 	})
@@ -208,12 +218,12 @@ type listing struct {
 	failed condition
 }
 
-func (e *evaluator) listNames(directory fsview.Node) []guarded {
+func (e *evaluator) listStoredNames(directory fsview.Node) []guarded {
 	result, isKnown := e.listings[directory.Handle]
 	if !isKnown {
 		var names []task.Case
 		names, result.failed = e.ListSpawns(func(context task.Context) error {
-			return e.call.View.FileSystem.SpawnForEachName(context, "", "", directory)
+			return getStoredFileSystem(e.call.View).SpawnForEachName(context, "", "", directory)
 		})
 		for _, name := range names {
 			result.names = append(result.names, guarded{name.Condition, starlark.String(name.Value)})
@@ -238,11 +248,14 @@ type checker struct{ *evaluator }
 
 func (c checker) HasPath(path string) (value, error) {
 	c.lastPath = path
+	if c.restart != nil {
+		return c.testRestartPath(path), nil
+	}
 	return c.evaluatePredicate(c.call.View.QueryExistence(path)), nil
 }
 
 func (c checker) GetSize(path string) (value, error) {
-	return c.forkOnKind("size", path, disk.File, func(node fsview.Node) value { return c.openFile(node).size.toValue() }), nil
+	return c.forkOnKind("size", path, disk.File, func(node fsview.Node) value { return c.getFileSize(node).toValue() }), nil
 }
 
 func (c checker) ListDirectory(path string) (value, error) {
@@ -252,7 +265,7 @@ func (c checker) ListDirectory(path string) (value, error) {
 func (c checker) ReadFile(path string, offset, length int64) (value, error) {
 	if offset < 0 {
 		c.lastPath = path
-		return nil, disk.WrapError("read_file", path, syscall.EINVAL)
+		return c.raiseError(disk.WrapError("read_file", path, syscall.EINVAL)), nil
 	}
 	if length < 0 {
 		length = fsview.MaximumOffset
@@ -268,6 +281,10 @@ func (c checker) GetPattern(label string, length int) starlark.Bytes {
 
 func (c checker) HoldsData(path string, offset int64, expected string) (value, error) {
 	c.lastPath = path
+	if c.restart != nil {
+		c.abandonWhere(newCondition(offset < 0 || offset >= magnitudeLimit))
+		return c.compareLazyData(false, []value{starlark.String(path), starlark.MakeInt64(offset), newLiteral(expected, true)}), nil
+	}
 	return c.evaluatePredicate(c.call.View.QueryMatch(path, offset, c.call.Host.GetBlob(expected))), nil
 }
 

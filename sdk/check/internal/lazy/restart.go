@@ -1,0 +1,209 @@
+package lazy
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"unicode"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/starlarkstruct"
+
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// restartStepsPerCall is what the stock interpreter charges in restart for a call of a method of io.
+const restartStepsPerCall = 100
+
+// RestartOptions is what the evaluator cannot know about the function restart.
+type RestartOptions struct {
+	// AcceptsCreate reports whether the stock io.create accepts these arguments.
+	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
+	// ListsChanges makes Result.Spawns hold a key for each kind of change: its call site and path without digits,
+	// together with those of the change or sync before it.
+	ListsChanges bool
+}
+
+// restartState is what an evaluator of restart has besides the Overlay.
+type restartState struct {
+	RestartOptions
+	// isRemoved holds, by the handle of a file, the condition that it has lost its name.
+	isRemoved map[string]condition
+	// previousCall is a string, or a choice of them, that describes the latest change or sync.
+	previousCall value
+	// attemptFrame is that of the innermost running io.attempt, or nil.
+	attemptFrame *frame
+}
+
+// restartModule is the argument io of restart. It shares the methods that read with ioModule.
+var restartModule *starlarkstruct.Module
+
+// writeMethod is a method of restartModule that ioModule lacks.
+type writeMethod struct {
+	// The first stockCount parameters receive stock values.
+	parameters []string
+	stockCount int
+	call       func(e *evaluator, arguments []value) value
+}
+
+var writeMethods map[string]writeMethod
+
+func initializeRestartModule() {
+	writeMethods = map[string]writeMethod{
+		"mkdir": {[]string{"path"}, 1, (*evaluator).callMkdir}, "rmdir": {[]string{"path"}, 1, (*evaluator).callRmdir},
+		"unlink": {[]string{"path"}, 1, (*evaluator).callUnlink}, "fsync_dir": {[]string{"path"}, 1, (*evaluator).callFsyncDirectory},
+		"rename": {[]string{"old", "new"}, 2, (*evaluator).callRename}, "open": {[]string{"path"}, 1, (*evaluator).callOpen},
+		"create": {[]string{"path", "stripe_count?", "stripe_size?"}, 1, (*evaluator).callCreate},
+		"fsync":  {[]string{"handle"}, 1, (*evaluator).callFsync}, "close": {[]string{"handle"}, 1, (*evaluator).callClose},
+		"write":    {[]string{"handle", "offset", "data"}, 2, (*evaluator).callWrite},
+		"read":     {[]string{"handle", "offset", "length"}, 3, (*evaluator).callRead},
+		"truncate": {[]string{"handle", "size"}, 1, (*evaluator).callTruncate},
+		"for_each": {[]string{"items", "function"}, 0, (*evaluator).callForEachInOrder},
+		"for_each_name": {[]string{"path", "function"}, 1, func(e *evaluator, arguments []value) value {
+			names, _ := checker{e}.ListDirectory(e.requirePath(arguments[0])) // It raises its errors.
+			return e.callForEachInOrder([]value{names, arguments[1]})
+		}},
+	}
+	members := maps.Clone(ioModule.Members)
+	delete(members, "expect")
+	delete(members, "reached")
+	// callBuiltin intercepts these. Only stock code, such as sorted with a key, can reach the function.
+	abandon := func(thread *starlark.Thread, _ *starlark.Builtin, _ starlark.Tuple, _ []starlark.Tuple) (value, error) {
+		return thread.Local(evaluatorLocalName).(*evaluator).abandonFlow(), nil
+	}
+	for _, name := range append(slices.Collect(maps.Keys(writeMethods)), "attempt", "checkpoint") {
+		members[name] = starlark.NewBuiltin(name, abandon)
+	}
+	restartModule = &starlarkstruct.Module{Name: "io", Members: members}
+}
+
+// EvaluateRestart is EvaluateCall for a function that may write. It calls the function once per element of argumentLists.
+func (p *Program) EvaluateRestart(
+	symbolic task.Symbolic, call Call, argumentLists []starlark.Tuple, options RestartOptions,
+) (Result, *Overlay) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	needsExactMatch := map[storedSum]bool{}
+	for {
+		call.Overlay = &Overlay{
+			IsBypassed: never, entries: map[string]map[string]value{}, versions: map[string][]fileVersion{},
+			contents: map[string]*text{}, isNewDirectory: map[string]bool{},
+		}
+		e := p.newEvaluator(symbolic, call, needsExactMatch)
+		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}, previousCall: starlark.String("")}
+		e.runFlow(func() value {
+			calls := make(starlark.Tuple, len(argumentLists))
+			for index, arguments := range argumentLists {
+				calls[index] = append(starlark.Tuple{restartModule}, arguments...)
+			}
+			return e.iterateValue(calls, func(arguments value, _ *junction) value {
+				return e.callValue(call.Function, arguments.(starlark.Tuple), nil)
+			})
+		})
+		if !e.confirmClaims() {
+			continue
+		}
+		for _, path := range e.result.Abandoned {
+			call.Overlay.IsBypassed = e.Or(call.Overlay.IsBypassed, e.And(path...))
+		}
+		return e.result, call.Overlay
+	}
+}
+
+// callRestartMethod calls a member of restartModule. The stock interpreter decides wherever an argument is invalid.
+func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []value, keywords []starlark.Tuple) value {
+	name := builtin.Name()
+	if ioModule.Members[name] == value(builtin) {
+		e.chargeSteps(restartStepsPerCall - stepsPerCall)
+		return e.callIOMethod(builtin, positional, keywords)
+	}
+	e.chargeSteps(restartStepsPerCall)
+	method, isSupported := writeMethods[name]
+	switch {
+	case e.selectSample != nil || e.enumerationLimit > 0: // These may take back their flows, but not their writes.
+		isSupported = false
+	case name == "attempt" && len(positional) > 0:
+		return e.callAttempt(positional[0], positional[1:], keywords)
+	case name == "create" && len(positional)+len(keywords) > 1:
+		e.applyStock(flattenArguments(positional, keywords), func(operands []value) (value, error) {
+			stockKeywords := make([]starlark.Tuple, len(keywords))
+			for index, pair := range operands[len(positional):] {
+				stockKeywords[index] = pair.(starlark.Tuple)
+			}
+			e.abandonWhere(newCondition(!e.restart.AcceptsCreate(operands[:len(positional)], stockKeywords)))
+			return starlark.None, nil
+		})
+	}
+	arguments := make([]value, len(method.parameters))
+	var pairs []any
+	for index, parameter := range method.parameters {
+		pairs = append(pairs, parameter, &arguments[index])
+	}
+	if !isSupported || starlark.UnpackArgs(name, positional, keywords, pairs...) != nil {
+		return e.abandonFlow()
+	}
+	var forkFrom func(index int, arguments []value) value
+	forkFrom = func(index int, arguments []value) value {
+		if index == method.stockCount {
+			return method.call(e, arguments)
+		}
+		return e.forkOnStock(arguments[index], func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) })
+	}
+	return forkFrom(0, arguments)
+}
+
+// callForEachInOrder is io.for_each in restart, where each call sees the writes of the earlier ones.
+func (e *evaluator) callForEachInOrder(arguments []value) value {
+	return e.forkOnValue(arguments[1], func(function value) value {
+		e.abandonWhere(newCondition(e.getSample(function).Type() != "function"))
+		return requireFlow(e.iterateValue(arguments[0], func(item value, _ *junction) value {
+			e.callValue(function, []value{restartModule, item}, nil)
+			return starlark.None
+		}))
+	})
+}
+
+// callAttempt implements io.attempt. raiseError returns from it.
+func (e *evaluator) callAttempt(function value, positional []value, keywords []starlark.Tuple) value {
+	caller, outer, position := e.frame, e.restart.attemptFrame, e.position
+	defer func() { e.restart.attemptFrame = outer }()
+	attempt := &frame{depth: caller.depth}
+	e.frame, e.restart.attemptFrame = attempt, attempt
+	result := e.joinFlows(&attempt.returnTarget, func() value {
+		e.callValue(function, positional, keywords)
+		return starlark.None
+	})
+	e.frame, e.position = caller, position
+	return requireFlow(result)
+}
+
+// raiseError ends the flow with an error of the file system, which io.attempt can handle. It does not return.
+func (e *evaluator) raiseError(err error) value {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	switch {
+	case e.restart == nil || e.restart.attemptFrame == nil || !isErrno:
+		return e.failFlow(err.Error())
+	case e.selectSample != nil || e.enumerationLimit > 0:
+		return e.abandonFlow()
+	}
+	e.frame = e.restart.attemptFrame
+	e.jumpTo(&e.frame.returnTarget, starlark.String(errno.Error()))
+	panic(endOfFlow{})
+}
+
+// recordCall follows a successful call that changes or syncs the file system.
+func (e *evaluator) recordCall(name, path string, isChange bool) value {
+	if !e.restart.ListsChanges {
+		return starlark.None
+	}
+	current := e.position.String() + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), "")
+	for _, previous := range listCases(e.restart.previousCall) {
+		if isAfter := e.applyFacts(previous.condition); isChange && isAfter != never {
+			e.spawnTask(string(previous.value.(starlark.String))+"\x00"+current, isAfter)
+		}
+	}
+	e.restart.previousCall = e.selectValue(e.getSelector(), starlark.String(current), e.restart.previousCall)
+	return starlark.None
+}

@@ -1,0 +1,115 @@
+package lazy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/fsview"
+)
+
+// fileHandle is the result of io.open and io.create. Stock operations see in it what they see in the stock one.
+type fileHandle struct {
+	file     fsview.Node
+	path     string
+	isClosed condition
+}
+
+func (h *fileHandle) String() string        { return fmt.Sprintf("<handle %q>", h.path) }
+func (h *fileHandle) Type() string          { return "handle" }
+func (h *fileHandle) Freeze()               {}
+func (h *fileHandle) Truth() starlark.Bool  { return true }
+func (h *fileHandle) Hash() (uint32, error) { return starlark.String(h.path).Hash() }
+
+// requireHandle abandons the states in which argument is not an open handle, or its file has been removed and needsFile is set.
+func (e *evaluator) requireHandle(argument value, needsFile bool) *fileHandle {
+	handle, isHandle := argument.(*fileHandle)
+	if !isHandle {
+		e.abandonFlow()
+	}
+	if e.abandonWhere(handle.isClosed); needsFile {
+		e.abandonWhere(e.testRemoved(handle.file))
+	}
+	return handle
+}
+
+// requireOffset returns an integer argument, and abandons the states in which it is negative or beyond what can be read.
+func (e *evaluator) requireOffset(argument value) number {
+	offset, isInteger := asNumber(argument)
+	if !isInteger {
+		e.abandonFlow()
+	}
+	e.abandonWhere(e.Or(offset.testAtLeast(0).Not(), offset.testAtLeast(fsview.MaximumReadLength+1)))
+	return offset.clampRange(0, fsview.MaximumReadLength)
+}
+
+func (e *evaluator) callFsync(arguments []value) value {
+	return e.recordCall("fsync", e.requireHandle(arguments[0], true).path, false)
+}
+
+func (e *evaluator) callClose(arguments []value) value {
+	handle := e.requireHandle(arguments[0], false)
+	handle.isClosed = e.Or(handle.isClosed, e.getSelector())
+	return starlark.None
+}
+
+func (e *evaluator) callRead(arguments []value) value {
+	handle, offset, length := e.requireHandle(arguments[0], true), e.requireOffset(arguments[1]), e.requireOffset(arguments[2])
+	return e.forkOnVersion(handle.file, func(version fsview.Node) value {
+		return e.simplifyText(e.readText(version, offset.minimum, length.minimum))
+	})
+}
+
+func (e *evaluator) callWrite(arguments []value) value {
+	handle, offset := e.requireHandle(arguments[0], true), e.requireOffset(arguments[1]).minimum
+	writeData := func(argument value) value {
+		data, isText := asText(argument)
+		if !isText {
+			return e.abandonFlow()
+		}
+		return e.forkOnCondition(data.length.testAtLeast(1), func() value {
+			narrowed := e.narrowText(data)
+			e.changeContent(handle.file, true, func(content *text, isWritten condition) *text {
+				return e.writeText(content, isWritten, offset, narrowed)
+			})
+			return starlark.None
+		}, returnNone)
+	}
+	e.forkOnValue(arguments[2], func(data value) value {
+		if _, isDigest := data.(*digest); isDigest {
+			return e.forkOnStock(data, writeData)
+		}
+		return writeData(data)
+	})
+	return e.recordCall("write", handle.path, true)
+}
+
+func (e *evaluator) callTruncate(arguments []value) value {
+	handle, size := e.requireHandle(arguments[0], true), e.mergeOffsets(arguments[1])
+	e.changeContent(handle.file, false, func(content *text, isTruncated condition) *text { return e.truncateText(content, isTruncated, size) })
+	return e.recordCall("truncate", handle.path, true)
+}
+
+// mergeOffsets is requireOffset for a choice, such as that of the positions at which a scan can stop.
+func (e *evaluator) mergeOffsets(argument value) number {
+	cases := listCases(e.forkOnValue(argument, func(selected value) value { return e.requireOffset(selected).toValue() }))
+	var bounds []occurrence
+	for _, current := range cases {
+		offset, _ := asNumber(current.value)
+		for _, bound := range offset.listValues() {
+			bounds = append(bounds, occurrence{bound, e.And(current.condition, offset.testAtLeast(bound))})
+		}
+	}
+	e.chargeWork(forkWork * len(bounds))
+	slices.SortStableFunc(bounds, func(a, b occurrence) int { return cmp.Compare(a.position, b.position) })
+	var values []int64
+	conditions, isAtLeast := map[int64]condition{}, never
+	for _, bound := range slices.Backward(bounds) {
+		isAtLeast = e.Unite(bound.condition, isAtLeast)
+		values, conditions[bound.position] = append(values, bound.position), isAtLeast
+	}
+	values = uniteValues(values)
+	return newNumber(values, func(index int) condition { return conditions[values[index]] })
+}

@@ -1,0 +1,196 @@
+package lazy
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
+)
+
+// The limits of POSIX file systems, in bytes.
+const nameLengthLimit, pathLengthLimit = 255, 4095
+
+// requirePath returns the clean form of a valid, absolute path, and abandons the flow for any other argument.
+func (e *evaluator) requirePath(argument value) string {
+	name, _ := argument.(starlark.String)
+	isTooLong := func(component string) bool { return len(component) > nameLengthLimit }
+	if !path.IsAbs(string(name)) || len(name) > pathLengthLimit || strings.Contains(string(name), "\x00") ||
+		slices.ContainsFunc(strings.Split(string(name), "/"), isTooLong) {
+		e.abandonFlow()
+	}
+	return path.Clean(string(name))
+}
+
+// link is a name in a directory, with the node that it has in the flow.
+type link struct {
+	directory, node fsview.Node
+	name            string
+}
+
+// forkOnLink calls body for each resolution of a clean path. parentError is set if its parent is not a directory.
+func (e *evaluator) forkOnLink(name string, body func(last link, parentError error) value) value {
+	if name == "/" {
+		return body(link{node: e.call.View.FileSystem.GetRoot()}, nil)
+	}
+	return e.forkOnLink(path.Dir(name), func(parent link, err error) value {
+		if err == nil {
+			err = parent.node.RequireKind(disk.Directory)
+		}
+		if err != nil {
+			return body(link{}, err)
+		}
+		return e.forkOnValue(e.getEntryValue(parent.node, path.Base(name)), func(entry value) value {
+			return body(link{parent.node, entry.(nodeValue).node, path.Base(name)}, nil)
+		})
+	})
+}
+
+// forkOnRestartNode is forkOnNode while the overlay is changing, so that no query of a path can be cached.
+func (e *evaluator) forkOnRestartNode(name string, body func(fsview.Node) value) value {
+	return e.forkOnLink(e.requirePath(starlark.String(name)), func(last link, _ error) value { return e.forkOnVersion(last.node, body) })
+}
+
+func (e *evaluator) testRestartPath(name string) value {
+	return e.forkOnLink(e.requirePath(starlark.String(name)), func(last link, _ error) value {
+		return starlark.Bool(last.node.Kind != disk.Absent)
+	})
+}
+
+// changeLink calls change for each resolution of a path other than the root, and raises the error of either.
+func (e *evaluator) changeLink(operation string, argument value, change func(last link) (value, error)) value {
+	name := e.requirePath(argument)
+	e.abandonWhere(newCondition(name == "/"))
+	return e.forkOnLink(name, func(last link, err error) (result value) {
+		if err == nil {
+			result, err = change(last)
+		}
+		if err != nil {
+			return e.raiseError(disk.WrapError(operation, name, err))
+		}
+		if operation != "open" {
+			e.recordCall(operation, name, true)
+		}
+		return result
+	})
+}
+
+// removeNode precedes the removal or replacement of the name of node. notEmptyError is that of a directory with entries.
+func (e *evaluator) removeNode(node fsview.Node, notEmptyError error) {
+	switch node.Kind {
+	case disk.Directory:
+		e.forkOnCondition(e.Or(listConditions(e.listNames(node))...), func() value { return e.raiseError(notEmptyError) }, returnNone)
+	case disk.File:
+		e.restart.isRemoved[node.Handle] = e.Or(e.getSelector(), e.testRemoved(node))
+	default:
+	}
+}
+
+func (e *evaluator) testRemoved(file fsview.Node) condition {
+	if isRemoved, isKnown := e.restart.isRemoved[file.Handle]; isKnown {
+		return isRemoved
+	}
+	return never
+}
+
+func (e *evaluator) removePath(operation string, argument value, kind disk.Kind) value {
+	return e.changeLink(operation, argument, func(last link) (value, error) {
+		if err := last.node.RequireKind(kind); err != nil {
+			return nil, err
+		}
+		e.removeNode(last.node, disk.WrapError(operation, e.requirePath(argument), syscall.ENOTEMPTY))
+		e.setEntry(last.directory, last.name, fsview.Node{})
+		return starlark.None, nil
+	})
+}
+
+func (e *evaluator) callUnlink(arguments []value) value {
+	return e.removePath("unlink", arguments[0], disk.File)
+}
+
+func (e *evaluator) callRmdir(arguments []value) value {
+	return e.removePath("rmdir", arguments[0], disk.Directory)
+}
+
+func (e *evaluator) callMkdir(arguments []value) value {
+	return e.changeLink("mkdir", arguments[0], func(last link) (value, error) {
+		if last.node.Kind != disk.Absent {
+			return nil, syscall.EEXIST
+		}
+		directory := e.call.Overlay.newNode(disk.Directory)
+		e.call.Overlay.isNewDirectory[directory.Handle] = true
+		e.setEntry(last.directory, last.name, directory)
+		return starlark.None, nil
+	})
+}
+
+func (e *evaluator) callOpen(arguments []value) value {
+	return e.changeLink("open", arguments[0], func(last link) (value, error) {
+		return &fileHandle{last.node, e.requirePath(arguments[0]), never}, last.node.RequireKind(disk.File)
+	})
+}
+
+func (e *evaluator) callCreate(arguments []value) value {
+	return e.changeLink("create", arguments[0], func(last link) (value, error) {
+		switch overlay, selector := e.call.Overlay, e.getSelector(); last.node.Kind {
+		case disk.Absent:
+			last.node = overlay.newNode(disk.File)
+			overlay.versions[last.node.Handle] = []fileVersion{overlay.newVersion(selector, selector, newZeros(0))}
+			e.setEntry(last.directory, last.name, last.node)
+		case disk.File:
+			e.replaceContent(last.node, newZeros(0))
+		default:
+		}
+		return &fileHandle{last.node, e.requirePath(arguments[0]), never}, last.node.RequireKind(disk.File)
+	})
+}
+
+func (e *evaluator) callFsyncDirectory(arguments []value) value {
+	name := e.requirePath(arguments[0])
+	e.forkOnLink(name, func(last link, err error) value {
+		if err == nil {
+			err = last.node.RequireKind(disk.Directory)
+		}
+		if err != nil {
+			e.raiseError(disk.WrapError("fsync_dir", name, err))
+		}
+		return starlark.None
+	})
+	return e.recordCall("fsync_dir", name, false)
+}
+
+func (e *evaluator) callRename(arguments []value) value {
+	oldPath, newPath := e.requirePath(arguments[0]), e.requirePath(arguments[1])
+	e.abandonWhere(newCondition(oldPath == "/" || newPath == "/"))
+	wrapError := func(err error) error { return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err} }
+	e.forkOnLink(oldPath, func(source link, sourceError error) value {
+		return e.forkOnLink(newPath, func(destination link, err error) value {
+			switch {
+			case sourceError != nil:
+				err = sourceError
+			case err != nil:
+			case strings.HasPrefix(newPath, oldPath+"/"):
+				err = syscall.EINVAL
+			case source.node.Kind == disk.Absent:
+				err = syscall.ENOENT
+			case oldPath == newPath:
+				return starlark.None
+			case destination.node.Kind != disk.Absent:
+				err = destination.node.RequireKind(source.node.Kind)
+			}
+			if err != nil {
+				return e.raiseError(wrapError(err))
+			}
+			e.removeNode(destination.node, wrapError(syscall.ENOTEMPTY))
+			e.setEntry(destination.directory, destination.name, source.node)
+			e.setEntry(source.directory, source.name, fsview.Node{})
+			return starlark.None
+		})
+	})
+	return e.recordCall("rename", oldPath, true)
+}

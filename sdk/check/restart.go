@@ -1,0 +1,106 @@
+package check
+
+import (
+	"errors"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/check/internal/lazy"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+const (
+	// DamageRestartFailed is the task.Failure.Damage of every error in restart. It is part of finding IDs.
+	DamageRestartFailed = "restart failed"
+
+	// restartPhaseName is also the scratch set that has the empty key where the stock interpreter has failed in restart.
+	restartPhaseName = "oracle-restart"
+)
+
+// Restart is a function of the script that runs before check, and may write.
+type Restart struct {
+	// Function is called once per element of ArgumentLists, which follows the argument io.
+	Function      *starlark.Function
+	ArgumentLists []starlark.Tuple
+	// Interpret makes these calls in the stock interpreter, with the real client. view shows the same disks.
+	Interpret func(view fsview.View) error
+	// AcceptsCreate reports whether io.create accepts these arguments.
+	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
+	// ChangePhase, unless empty, is the argument of task.Scenario.BuildClassifier.
+	ChangePhase string
+}
+
+// restartOutcome is the result of the lazy evaluator for restart, in one exploration.
+type restartOutcome struct {
+	overlay   *lazy.Overlay
+	hasFailed task.Condition
+}
+
+// getRestartOutcome returns the outcome without changes if the evaluator has run no restart for context.
+func getRestartOutcome(context task.Context) restartOutcome {
+	if holder, isHolder := context.(task.OverlayContext); isHolder && holder.GetOverlay() != nil {
+		return holder.GetOverlay().(restartOutcome)
+	}
+	return restartOutcome{hasFailed: task.Never}
+}
+
+// newView returns the file system as restart has left it.
+func (c *Check) newView(context task.Context) fsview.View {
+	view := fsview.View{Context: context, FileSystem: c.fileSystem}
+	if overlay := getRestartOutcome(context).overlay; overlay != nil {
+		return overlay.WrapView(view)
+	}
+	return view
+}
+
+// GetPhasesWithRestart returns the phase of restart, followed by those of GetPhases. check does not run where restart fails.
+func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
+	runRestart := func(context task.Context, key string) error {
+		if key != interpretedPrefix && task.HasLazyDisks(context) {
+			c.evaluateRestart(context, restart)
+			return nil
+		}
+		err := restart.Interpret(c.newView(context))
+		if _, isFailure := errors.AsType[*task.Failure](err); isFailure {
+			context.Insert(restartPhaseName, "")
+		}
+		return c.usage.recordError(err)
+	}
+	c.hasRestart = true
+	return append([]task.Phase{{
+		Name: restartPhaseName, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: runRestart,
+		Validate: c.usage.validateUsage,
+	}}, c.GetPhases()...)
+}
+
+func hasRestartFailed(context task.Context) bool {
+	hasFailed := getRestartOutcome(context).hasFailed
+	return context.Contains(restartPhaseName, "") || hasFailed != task.Never && context.(task.OverlayContext).BranchOnCondition(hasFailed)
+}
+
+// evaluateRestart runs restart for all states at once. It spawns the stock interpreter for those that the evaluator abandons.
+func (c *Check) evaluateRestart(context task.Context, restart Restart) {
+	context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
+		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}}
+		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, ListsChanges: restart.ChangePhase != ""}
+		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
+		var failed []task.Condition
+		for _, failure := range result.Failures {
+			err := &task.Failure{Damage: DamageRestartFailed, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
+			symbolic.ReturnError(failure.Path, c.usage.recordError(err))
+			failed = append(failed, symbolic.And(failure.Path...))
+		}
+		for _, change := range result.Spawns {
+			symbolic.Spawn(change.Path, restart.ChangePhase, change.Key)
+		}
+		for _, path := range result.Abandoned {
+			symbolic.Spawn(path, restartPhaseName, interpretedPrefix)
+		}
+		for _, coverage := range result.Coverage {
+			context.AddCoverage(coverage)
+		}
+		context.(task.OverlayContext).SetOverlay(restartOutcome{overlay, symbolic.Or(failed...)})
+	})
+}
