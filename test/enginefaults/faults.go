@@ -73,7 +73,7 @@ var Faults = []Fault{
 		"if len(o.values) > 64 { index = max(0, index-1) }"), "Scripts/long_file", ""},
 	{"lazy-last-entry", insertBefore(lazyPackage+"equal.go", "testEqualEntries", "arePresent :=",
 		"if column == len(second)-1 && column >= 8 { addMatch(next, column+1, isMatch); continue }"), "Scripts/many_names", ""},
-	{"lazy-last-name", insertBefore(lazyPackage+"io.go", "listNames", "for _, name := range names",
+	{"lazy-last-name", insertBefore(lazyPackage+"io.go", "listStoredNames", "for _, name := range names",
 		"if len(names) > 16 { names = names[:len(names)-1] }"), "Scripts/many_names", ""},
 	{"lazy-third-variant", insertBefore(lazyPackage+"io.go", "loadCell", "return loaded",
 		"if len(loaded.variants) > 2 { loaded.variants[2] = loaded.variants[0] }"), "Scripts/long_history/ordered", "log_beside_bulk_data"},
