@@ -32,6 +32,7 @@ func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
 		{"directory_rename wait", stepCheck, 0},
 		{"middle_rank sleep", manifestCheck, 1},
 		{"middle_rank wait", manifestCheck, 0},
+		{"shared_log sleep", manifestCheck, 1},
 		{"lines sleep", manifestCheck, 1},
 		{"forwarded_lines sleep | tee", completeCheck, 1},
 		{"forwarded_lines wait | tee", completeCheck, 0},

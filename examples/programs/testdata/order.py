@@ -65,6 +65,15 @@ def run_middle_rank(mode: str) -> None:
     publish_file("manifest")
 
 
+def run_shared_log(mode: str) -> None:
+    def write_log(offset: int) -> None:
+        os.pwrite(os.open("log", os.O_WRONLY | os.O_CREAT), b"x", offset)
+
+    follow_process(start_process(lambda: (publish_file("part"), write_log(0))), mode)
+    write_log(1)
+    publish_file("manifest")
+
+
 def run_lines(mode: str) -> None:
     follow_process(start_process(lambda: (publish_file("part"), print_line("written"))), mode)
     print_line("publishing")

@@ -52,27 +52,47 @@ func findConflicts(calls []sdktrace.HistoryCall, changes []entryChange) [][]int 
 		truncates: map[int][]int{}, writes: map[int][]int{},
 	}
 	for index, call := range calls {
-		if call.Name == "mark" || call.Name == "close" {
-			continue
-		}
-		f.useObject(index, trace.Inode(call.FileID), call.Name == "create" || call.Name == "mkdir" || call.RemovedID == call.FileID)
-		if call.RemovedID != 0 && call.RemovedID != call.FileID {
-			f.useObject(index, trace.Inode(call.RemovedID), true)
-		}
-		for _, entry := range slices.Compact([]fileName{changes[index].entry, changes[index].newEntry}) {
-			if entry.name != "" {
-				f.useObject(index, entry, true)
-				f.useObject(index, entry.directory, false)
-			}
-		}
 		switch call.Name {
+		case "mark", "close":
+		case "fsync", "sync_range":
+			f.useOpenFile(index)
 		case "write":
+			f.useOpenFile(index)
 			f.addWrite(index)
 		case "truncate":
+			f.useOpenFile(index)
 			f.addTruncate(index)
+		default:
+			f.addNameCall(index, changes[index])
 		}
 	}
 	return f.conflicts
+}
+
+// useOpenFile orders a call before the removal of its file, and returns the file's creation, if that is a call.
+func (f *conflictFinder) useOpenFile(index int) (creation []int) {
+	inode := trace.Inode(f.calls[index].FileID)
+	object := f.objects[inode]
+	f.objects[inode] = objectHistory{object.exclusive, append(object.shared, index)}
+	return object.exclusive
+}
+
+func (f *conflictFinder) addNameCall(index int, change entryChange) {
+	call := &f.calls[index]
+	if canCreate := call.Name == "open" && change.entry.name != ""; canCreate {
+		f.conflicts[index] = f.conflicts[f.useOpenFile(index)[0]]
+		return
+	}
+	f.useObject(index, trace.Inode(call.FileID), call.Name == "create" || call.Name == "mkdir" || call.RemovedID == call.FileID)
+	if call.RemovedID != 0 && call.RemovedID != call.FileID {
+		f.useObject(index, trace.Inode(call.RemovedID), true)
+	}
+	for _, entry := range slices.Compact([]fileName{change.entry, change.newEntry}) {
+		if entry.name != "" {
+			f.useObject(index, entry, true)
+			f.useObject(index, entry.directory, false)
+		}
+	}
 }
 
 func (f *conflictFinder) useObject(index int, key any, isExclusive bool) {

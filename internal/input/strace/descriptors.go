@@ -108,7 +108,7 @@ func (m *model) closeEntry(t *thread, number int) {
 	entry.isClosed = true
 	t.descriptors[number] = entry
 	if m.history != nil && entry.description.file != nil {
-		m.history.addClose(m, t.process, entry.description.file)
+		m.history.addClose(t.process, entry.description.file)
 	}
 	if entry.description.isWritable {
 		m.closeStream(t, entry.description.target)

@@ -89,6 +89,8 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 			f = reopened.file
 		case f == nil && (flagsIndex == noArgument || hasFlag("O_CREAT")):
 			f = m.addNameEvent(t, c, trace.Event{Op: trace.Create, Process: l.server, Path: l.path})
+		case m.history != nil && (flagsIndex == noArgument || hasFlag("O_CREAT")):
+			m.history.addCreatingOpen(m, c, f, l.path)
 		}
 		if f == nil {
 			c.reportUnknownFile(d.target)

@@ -29,6 +29,8 @@ type historyBuilder struct {
 	// entryChanges is indexed like Calls, and initialEntries holds the names of the files of Setup.
 	entryChanges   []entryChange
 	initialEntries map[trace.Inode]fileName
+	// creations holds the index in Calls of each create.
+	creations map[*file]int
 	// outputs is outputTracker.outputs, and isConcurrentSync the result of findConcurrentSyncs.
 	outputs          map[*call][]byte
 	isConcurrentSync map[*call]bool
@@ -54,7 +56,7 @@ func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, e
 
 func (r *recording) buildHistory(calls []*call, outputs map[*call][]byte, root string) ([]*sdktrace.History, error) {
 	b := &historyBuilder{
-		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, outputs: outputs,
+		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, creations: map[*file]int{}, outputs: outputs,
 		isConcurrentSync: findConcurrentSyncs(calls), agents: map[*call]*process{}, idleAgents: map[*process][]*process{},
 	}
 	initialDisks, err := newDisks(r)
@@ -124,11 +126,9 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 		added.Name, added.Length = "sync_range", event.Length
 	case event.Op.IsSync():
 		added.Name = "fsync"
-	case event.Op == trace.Rename:
-		added.NewPath = path.Join(b.root, event.NewPath)
 	}
 	if f != nil {
-		added.Path, added.FileID = path.Join(b.root, event.Path), int(f.inode)
+		added.FileID = int(f.inode) // permuteCalls sets the paths.
 	}
 	rank, hasRank := b.findRank(cmp.Or(b.agents[c], c.thread.process))
 	if !hasRank {
@@ -140,22 +140,40 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 	}
 	needsHandle := slices.Contains([]string{"create", "write", "truncate", "fsync", "sync_range"}, added.Name)
 	if key := (rankFile{rank, f}); needsHandle && !b.isOpen[key] {
-		if b.isOpen[key] = true; event.Op != trace.Create {
-			b.addCall(rank, sdktrace.HistoryCall{Name: "open", Site: getProgramSite("open", b.owners[rank]), Path: added.Path, FileID: added.FileID})
+		if event.Op == trace.Create {
+			b.isOpen[key], b.creations[f] = true, len(b.Calls)
+		} else {
+			b.addOpen(rank, f)
 		}
 	}
 	b.addCall(rank, added)
 	b.entryChanges[len(b.Calls)-1] = m.getEntryChange(event)
 }
 
+// addCreatingOpen adds an open with O_CREAT that has found f at filePath. If another process has created f there,
+// this one does so in the schedules in which it comes first.
+func (b *historyBuilder) addCreatingOpen(m *model, c *call, f *file, filePath string) {
+	p, change := c.thread.process, m.getEntryChange(trace.Event{Op: trace.Create, Path: filePath})
+	creation, isCreated := b.creations[f]
+	if !isCreated || b.entryChanges[creation] != change || p.clock[b.Calls[creation].Rank] > creation {
+		return
+	}
+	if rank, hasRank := b.findRank(p); hasRank && !b.isOpen[rankFile{rank, f}] {
+		b.addOpen(rank, f)
+		b.entryChanges[len(b.Calls)-1] = change
+	}
+}
+
+func (b *historyBuilder) addOpen(rank int, f *file) {
+	b.isOpen[rankFile{rank, f}] = true
+	b.addCall(rank, sdktrace.HistoryCall{Name: "open", Site: getProgramSite("open", b.owners[rank]), FileID: int(f.inode)})
+}
+
 // addClose adds the close of a file that p has used.
-func (b *historyBuilder) addClose(m *model, p *process, f *file) {
+func (b *historyBuilder) addClose(p *process, f *file) {
 	if key := (rankFile{slices.Index(b.owners, p), f}); b.isOpen[key] {
 		delete(b.isOpen, key)
-		filePath, _ := m.getPath(f)
-		b.addCall(key.rank, sdktrace.HistoryCall{
-			Name: "close", Site: getProgramSite("close", p), Path: path.Join(b.root, filePath), FileID: int(f.inode),
-		})
+		b.addCall(key.rank, sdktrace.HistoryCall{Name: "close", Site: getProgramSite("close", p), FileID: int(f.inode)})
 	}
 }
 

@@ -145,7 +145,13 @@ func (b *historyBuilder) permuteCalls(order, positions []int) *sdktrace.History 
 			call.Predecessors[position] = positions[predecessor]
 		}
 		inode := trace.Inode(call.FileID)
-		if change.entry.name != "" {
+		switch _, exists := entries[inode]; {
+		case call.Name == "mark":
+		case exists && call.Name == "create":
+			call.Name = "open"
+		case !exists && call.Name == "open":
+			call.Name, entries[inode] = "create", change.entry
+		case !exists:
 			entries[inode] = change.entry
 		}
 		if call.Name != "mark" {
