@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,13 +40,13 @@ type measurement struct {
 	slots  chan struct{}
 	group  sync.WaitGroup
 
-	mutex        sync.Mutex
-	join         *job.Unit
-	pendingCount int
-	summary      report.Summary
+	mutex   sync.Mutex
+	tree    job.Tree
+	summary report.Summary
 	// The times are in seconds.
-	durations    []float64
-	criticalPath float64
+	durations []float64
+	// endTimes maps the path of a finished unit to the end of its longest chain of dependencies.
+	endTimes map[string]float64
 }
 
 func main() {
@@ -75,11 +76,11 @@ func measureTrace(path string) {
 	defer os.RemoveAll(directory)
 	m := &measurement{
 		runner: execution.Runner{Executor: analysis.ExecuteUnit, Blobs: execution.NewLocalBlobs(directory), ScratchRoot: directory},
-		slots:  make(chan struct{}, *workerCount), pendingCount: 1,
+		slots:  make(chan struct{}, *workerCount), tree: job.NewTree(), endTimes: map[string]float64{},
 	}
 	m.spec = job.Spec{Trace: m.putFile(path), Target: m.putFile(*targetPath), Options: job.Options{TallyBudget: *budget}}
 	start := time.Now()
-	m.runUnit("root", 0, job.Unit{})
+	m.runUnit(job.RootPath, 0, job.Unit{})
 	m.group.Wait()
 	untallied := new(big.Int)
 	for _, entry := range m.summary.Unexplorable {
@@ -89,7 +90,7 @@ func measureTrace(path string) {
 	}
 	share := new(big.Float).Quo(new(big.Float).SetInt(untallied), new(big.Float).SetInt(m.summary.States.Total.ToInt()))
 	fmt.Printf("%s: %d units, %.2f s in all, longest %.2f s, critical path %.2f s, wall %.2f s, over the budget %.2g, counts %.8s\n",
-		filepath.Base(path), len(m.durations), m.summary.Statistics.CPUSeconds, slices.Max(m.durations), m.criticalPath,
+		filepath.Base(path), len(m.durations), m.summary.Statistics.CPUSeconds, slices.Max(m.durations), m.getEndTime(job.RootPath),
 		time.Since(start).Seconds(), share, digest.HashBytes(fmt.Append(nil, m.summary.States)))
 }
 
@@ -107,15 +108,24 @@ func (m *measurement) runUnit(name string, readyTime float64, unit job.Unit) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.summary.Merge(result.Summary)
-	readyTime += duration
-	m.durations, m.criticalPath = append(m.durations, duration), max(m.criticalPath, readyTime)
-	var units []job.Unit
-	units, m.join = job.Advance(m.join, result, m.pendingCount-1)
-	if m.pendingCount += len(units) - 1; len(result.Children) == 0 {
-		readyTime = m.criticalPath // Only a join unit can be new.
+	m.durations, m.endTimes[name] = append(m.durations, duration), readyTime+duration
+	for index, path := range m.tree.ApplyResult(&m.summary, name, result).AddedPaths {
+		child, startTime := m.tree.Pending[path], m.endTimes[name]
+		if parentPath, isJoin := strings.CutSuffix(path, "/j"); isJoin {
+			startTime = m.getEndTime(parentPath)
+		} else if index >= len(result.Children) {
+			startTime = m.getEndTime(job.RootPath)
+		}
+		m.group.Go(func() { m.runUnit(path, startTime, child) })
 	}
-	for index, child := range units {
-		m.group.Go(func() { m.runUnit(fmt.Sprint(name, "/", index), readyTime, child) })
+}
+
+// getEndTime returns the latest of m.endTimes in the subtree at rootPath.
+func (m *measurement) getEndTime(rootPath string) (latest float64) {
+	for path, endTime := range m.endTimes {
+		if strings.HasPrefix(path+"/", rootPath+"/") {
+			latest = max(latest, endTime)
+		}
 	}
+	return latest
 }

@@ -67,9 +67,22 @@ type Unit struct {
 	Payload []byte `json:"payload,omitempty"`
 	// Blobs are read by the unit in addition to the trace and the target.
 	Blobs []digest.Hash `json:"blobs,omitempty"`
-	// Group is that of the result whose Join the unit is. In a waiting unit, OtherGroups has the joins of the other groups.
+	// Nested, unless nil in a Result.Join, makes the subtree of that result a job of its own. The join then receives
+	// the summaries and errors of those units here, instead of the job's report.
+	Nested *NestedJob `json:"nested,omitempty"`
+	// OnlyCounts means that neither the unit nor its descendants describe a finding.
+	OnlyCounts bool `json:"only_counts,omitempty"`
+	// Group is that of the result whose FinalJoin the unit is. In a waiting unit, OtherGroups has the joins of the other groups.
 	Group       int    `json:"group,omitempty"`
 	OtherGroups []Unit `json:"other_groups,omitempty"`
+}
+
+// ListBlobs returns the blobs that must exist while the unit has no result.
+func (u Unit) ListBlobs() []digest.Hash {
+	if u.Nested == nil {
+		return u.Blobs
+	}
+	return append(u.Nested.Summary.ListBlobs(), u.Blobs...)
 }
 
 // Result is a deterministic function of a Spec and a Unit, apart from Summary.Statistics.
@@ -78,9 +91,13 @@ type Result struct {
 	Summary report.Summary `json:"summary"`
 	// Children partition the work that remains of the unit.
 	Children []Unit `json:"children,omitempty"`
-	// Join, if not nil, is a unit that waits until the job has no other. Its Blobs then also hold the
-	// Outputs of all results of its Group meanwhile, sorted. It is ignored if the group has a waiting unit.
-	Join    *Unit         `json:"join,omitempty"`
+	// Join, if not nil, is a unit that waits for Children and all their descendants, and then takes the place of
+	// this unit. Its Blobs then also hold their Outputs and those of this result, sorted.
+	Join *Unit `json:"subtree_join,omitempty"`
+	// FinalJoin, if not nil, is a unit that waits until the job has no other. It is ignored if Group has a waiting one.
+	// Up to ledger version 2, every join was of this kind.
+	FinalJoin *Unit `json:"join,omitempty"`
+	// Outputs go to FinalJoin if it is set, or else to the nearest Join, or else to the waiting final join of Group.
 	Outputs []digest.Hash `json:"outputs,omitempty"`
 	Group   int           `json:"group,omitempty"`
 	// Advice replaces that of the job's findings, by their IDs.
@@ -100,11 +117,8 @@ func GetArtifactName(name string, execution int) string {
 // ListBlobs returns each blob that the result names, once.
 func (r Result) ListBlobs() []digest.Hash {
 	hashes := append(r.Summary.ListBlobs(), r.Outputs...)
-	for _, child := range r.Children {
-		hashes = append(hashes, child.Blobs...)
-	}
-	if r.Join != nil {
-		hashes = append(hashes, r.Join.Blobs...)
+	for _, unit := range slices.Concat(r.Children, r.Join.listGroups(), r.FinalJoin.listGroups()) {
+		hashes = append(hashes, unit.Blobs...)
 	}
 	slices.SortFunc(hashes, func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)

@@ -11,7 +11,8 @@ import (
 )
 
 // payloadVersion covers the arguments of all kinds, and the blobs that their units exchange.
-const payloadVersion = 3
+// Payloads from firstBinaryVersion on are CBOR, and the fields that they lack decode as zero.
+const payloadVersion, firstBinaryVersion = 4, 3
 
 // taggedPayload is the Payload of every unit but the root.
 type taggedPayload struct {
@@ -38,7 +39,7 @@ func (k Kind[Arguments]) DecodeArguments(unit Unit) (arguments Arguments, err er
 		return arguments, err
 	case payload.Kind != string(k):
 		return arguments, fmt.Errorf("the unit has the kind %.40q, expected %q", payload.Kind, k)
-	case payload.Version == payloadVersion:
+	case payload.Version >= firstBinaryVersion:
 		err = codec.Unmarshal(payload.Arguments, &arguments)
 	default:
 		err = json.Unmarshal(payload.Arguments, &arguments)
@@ -92,7 +93,7 @@ func decodePayload(data []byte) (taggedPayload, error) {
 	if err := codec.Unmarshal(data, &payload); err != nil {
 		return payload, fmt.Errorf("invalid unit payload %.16q: %w", data, err)
 	}
-	if payload.Version != payloadVersion {
+	if payload.Version < firstBinaryVersion || payload.Version > payloadVersion {
 		return payload, fmt.Errorf("the unit has the payload version %d, and this release writes version %d", payload.Version, payloadVersion)
 	}
 	return payload, nil

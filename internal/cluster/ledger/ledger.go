@@ -15,9 +15,9 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// formatVersion is the version of snapshots and of commands. The fields that version 1 lacks
+// formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks
 // decode as zero, so its log replays to the same state, and no later submission reuses its results.
-const formatVersion, oldestFormatVersion = 2, 1
+const formatVersion, oldestFormatVersion = 3, 1
 
 func checkFormatVersion(kind string, version int) error {
 	if version < oldestFormatVersion || version > formatVersion {
@@ -55,13 +55,9 @@ type Job struct {
 	Status  report.Status  `json:"status"`
 	Error   string         `json:"error,omitempty"`
 	Summary report.Summary `json:"summary"`
-	// Pending maps a path to a leaf of the split tree that has no result yet. Summary and Pending
-	// together cover the job exactly once.
-	Pending map[string]job.Unit `json:"pending,omitempty"`
-	// Join is the unit that becomes pending when no other is.
-	Join               *job.Unit `json:"join,omitempty"`
-	CommittedUnitCount int64     `json:"committed_unit_count"`
-	ResumeCount        int       `json:"resume_count,omitempty"`
+	job.Tree
+	CommittedUnitCount int64 `json:"committed_unit_count"`
+	ResumeCount        int   `json:"resume_count,omitempty"`
 	// Revision is the log index of the last change.
 	Revision uint64 `json:"revision"`
 }
@@ -126,7 +122,7 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 	captured.Jobs = make([]*Job, len(l.Jobs))
 	for index, record := range l.Jobs {
 		clone := *record // Summary.Merge copies on write.
-		clone.Pending = maps.Clone(record.Pending)
+		clone.Tree = record.Clone()
 		captured.Jobs[index] = &clone
 	}
 	return func() ([]byte, error) { return codec.Marshal(captured) }

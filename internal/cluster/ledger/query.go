@@ -105,10 +105,8 @@ func (l *Ledger) ListLiveBlobs() []digest.Hash {
 		for _, hash := range record.Summary.ListBlobs() {
 			live[hash] = true
 		}
-		units := slices.Collect(maps.Values(record.Pending))
-		units = append(units, record.Join.ListJoins()...)
-		for _, unit := range units {
-			for _, hash := range unit.Blobs {
+		for _, unit := range record.ListUnits() {
+			for _, hash := range unit.ListBlobs() {
 				live[hash] = true
 			}
 		}

@@ -98,7 +98,7 @@ func (l *Ledger) addJob(record *Job, build digest.Hash, limits Limits) *api.Erro
 		if refusal := l.admitWork(record.Developer, 1, limits); refusal != nil {
 			return refusal
 		}
-		record.Status, record.Pending = report.Queued, map[string]job.Unit{"": {}}
+		record.Status, record.Tree = report.Queued, job.NewTree()
 	}
 	l.Jobs = append(l.Jobs, record)
 	l.indexNewJob(record)

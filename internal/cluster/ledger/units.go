@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"strconv"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -52,16 +51,10 @@ func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (effec
 			record.Build = digest.Hash{}
 		}
 		record.CommittedUnitCount++
-		delete(record.Pending, id.Path)
-		transition := job.ApplyResult(&record.Summary, record.Join, request.Result, len(record.Pending))
-		record.Status, record.Error, record.Join = transition.Status, transition.Error, transition.Join
-		for index, child := range transition.Added {
-			path := id.Path + "/" + strconv.Itoa(index)
-			record.Pending[path] = child
-			effect.Children = append(effect.Children, path)
-		}
+		transition := record.ApplyResult(&record.Summary, id.Path, request.Result)
+		record.Status, record.Error, effect.Children = transition.Status, transition.Error, transition.AddedPaths
 		if record.Status.IsFinal() {
-			record.Pending, effect.Finished = nil, []*Job{record}
+			record.Tree, effect.Finished = job.Tree{}, []*Job{record}
 		}
 	})
 	return effect

@@ -37,26 +37,25 @@ func (t *tallier) runLocally(ctx context.Context, graph *persistence.Graph, prec
 	}
 	runs := []*unitRun{newRun()}
 	err := runs[0].startJob(t, runs[0].completePrecount(graph, precount), digest.Hash{}, budget)
-	var join *job.Unit
+	tree, paths := job.NewTree(), []string{job.RootPath}
 	for err == nil {
-		var units, added []job.Unit
+		var addedPaths []string
 		for index, run := range runs {
-			added, join = job.Advance(join, run.result, len(units)+len(runs)-1-index)
-			units = append(units, added...)
+			addedPaths = append(addedPaths, tree.Advance(paths[index], run.result)...)
 		}
-		if len(units) == 0 {
+		if paths = addedPaths; len(paths) == 0 {
 			return runs[0].parts, nil
 		}
-		runs = make([]*unitRun, len(units))
+		runs = make([]*unitRun, len(paths))
 		var group errgroup.Group
 		group.SetLimit(runtime.GOMAXPROCS(0))
-		for index, unit := range units {
+		for index, path := range paths {
 			runs[index] = newRun()
 			group.Go(func() error {
 				if err := context.Cause(ctx); err != nil {
 					return err
 				}
-				return runs[index].decodeAndRun(unit)
+				return runs[index].decodeAndRun(tree.Pending[path])
 			})
 		}
 		err = group.Wait()

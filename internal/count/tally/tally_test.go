@@ -85,19 +85,19 @@ func (f *fixture) formatState(set persistence.Set) string {
 func runJob(t *testing.T, seed uint64, root job.Result, execute func(job.Unit) (job.Result, error)) (summary report.Summary, payloads []payload) {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 1))
-	var pending, added []job.Unit
-	var join *job.Unit
+	var pending []string
+	tree, path := job.NewTree(), job.RootPath
 	for result := root; ; {
 		if result.Error != "" {
 			t.Fatal(result.Error)
 		}
 		summary.Merge(result.Summary)
-		added, join = job.Advance(join, result, len(pending))
-		if pending = append(pending, added...); len(pending) == 0 {
+		if pending = append(pending, tree.Advance(path, result)...); len(pending) == 0 {
 			return summary, payloads
 		}
 		index := random.IntN(len(pending))
-		unit := pending[index]
+		path = pending[index]
+		unit := tree.Pending[path]
 		decoded, err := unitKind.DecodeArguments(unit)
 		requireNoError(t, err)
 		pending, payloads = slices.Delete(pending, index, index+1), append(payloads, decoded)

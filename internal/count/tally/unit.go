@@ -92,7 +92,7 @@ func (u *unitRun) finishRun(err error) (job.Result, error) {
 		return job.Result{}, err
 	}
 	u.result.Summary.Statistics.SubproblemCount = u.workBudget.SubproblemCount
-	return u.result, nil
+	return u.result.WrapUnits(func(unit job.Unit) job.Unit { unit.OnlyCounts = true; return unit }), nil
 }
 
 func (u *unitRun) putRecord(header string, record any) (digest.Hash, error) {

@@ -28,7 +28,7 @@ type executionArguments struct {
 }
 
 func (a executionArguments) wrapUnit(unit job.Unit) job.Unit {
-	return executionKind.NewUnit(executionArguments{Index: a.Index, Payload: unit.Payload, FindingIDs: a.FindingIDs}, unit.Blobs...)
+	return executionKind.WrapUnit(unit, executionArguments{Index: a.Index, Payload: unit.Payload, FindingIDs: a.FindingIDs})
 }
 
 // splitExecutions returns the result of the root unit of a trace with count executions.
@@ -80,7 +80,7 @@ func executeExecutionUnit(
 	if err != nil {
 		return job.Result{}, err
 	}
-	result, err := dispatchUnit(ctx, spec, job.Unit{Payload: arguments.Payload, Blobs: unit.Blobs}, environment)
+	result, err := dispatchUnit(ctx, spec, unit.Unwrap(arguments.Payload), environment)
 	if err == nil {
 		err = describeExecutions(ctx, spec, environment, result.Summary.Findings)
 	}
@@ -102,12 +102,8 @@ func (a executionArguments) wrapResult(result job.Result) job.Result {
 			result.Summary.Findings[index] = report.Finding{ID: id, OtherIDs: []string{found.ID}, FailedStates: found.FailedStates, Files: found.Files}
 		}
 	}
-	for child := range result.Children {
-		result.Children[child] = a.wrapUnit(result.Children[child])
-	}
-	if result.Group = a.Index; result.Join != nil {
-		result.Join = new(a.wrapUnit(*result.Join))
-	}
+	result = result.WrapUnits(a.wrapUnit)
+	result.Group = a.Index // A job of ledger version 2 has a final join for each execution.
 	artifacts := map[string]string{}
 	for name, hash := range result.Summary.Artifacts {
 		artifacts[job.GetArtifactName(name, a.Index)] = hash

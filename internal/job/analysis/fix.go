@@ -44,7 +44,7 @@ type fixUnit struct {
 	statistics report.Statistics
 }
 
-// markPendingFixes makes the job start a unit of job.FixKind after all its others, if a fix of one of findings can be tested.
+// markPendingFixes makes the job start a unit of job.FixKind, if a fix of one of findings can be tested.
 func markPendingFixes(spec job.Spec, findings report.Findings) {
 	for index, found := range findings {
 		findings[index].IsFixPending = !spec.Options.SkipFixTests && spec.IsHermetic() && repair.IsRepairable(found)
@@ -156,7 +156,7 @@ func (u *fixUnit) startTrial(search fixSearch, insertions repair.Change) (job.Re
 		search.Trials = append(search.Trials, repair.Trial{Insertions: insertions, IsRejected: true})
 		return u.startNextTrial(search)
 	}
-	return u.scheduleUnits(trialState{Search: search, Insertions: insertions, Trace: hash}, []job.Unit{{}})
+	return u.scheduleTrial(trialState{Search: search, Insertions: insertions, Trace: hash})
 }
 
 func isTargetError(err error) bool {
@@ -199,18 +199,18 @@ func (u *fixUnit) recordScript(insertions repair.Change) (digest.Hash, error) {
 	return u.environment.PutBlob(u.ctx, content)
 }
 
-// finishTrial adds the trial of state, whose job has ended with status, to the search.
-func (u *fixUnit) finishTrial(state trialState, status report.Status) (job.Result, error) {
-	defects, err := u.diagnoseFindings(state.Summary.Findings, state.Trace, state.Insertions)
+// finishTrial adds the trial of state, whose job is trial, to the search.
+func (u *fixUnit) finishTrial(state trialState, trial job.NestedJob) (job.Result, error) {
+	defects, err := u.diagnoseFindings(trial.Summary.Findings, state.Trace, state.Insertions)
 	if err != nil {
 		return job.Result{}, err
 	}
 	state.Search.Trials = append(state.Search.Trials, repair.Trial{
 		Insertions: state.Insertions,
-		IsRejected: status != report.Complete,
-		IsPartial:  slices.ContainsFunc(state.Summary.Unexplorable, report.Unexplorable.MayHideFindings),
+		IsRejected: trial.GetFinalError() != "",
+		IsPartial:  slices.ContainsFunc(trial.Summary.Unexplorable, report.Unexplorable.MayHideFindings),
 		Defects:    defects,
-		LacksMarks: state.Summary.Coverage.HasKind(report.UnmarkedLabels) &&
+		LacksMarks: trial.Summary.Coverage.HasKind(report.UnmarkedLabels) &&
 			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
 	})
 	u.statistics.FixTrialCount++

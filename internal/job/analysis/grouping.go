@@ -37,7 +37,7 @@ type deferredResult struct {
 
 // deferResult passes a result to the grouping unit. Only the findings of the first execution are reported at once.
 func deferResult(ctx context.Context, environment job.Environment, deferred deferredResult) (job.Result, error) {
-	result := job.Result{Group: groupingGroup, Join: new(groupingKind.NewUnit(groupingArguments{}))}
+	result := job.Result{Group: groupingGroup, FinalJoin: new(groupingKind.NewUnit(groupingArguments{}))}
 	result.Summary.Statistics, deferred.Result.Summary.Statistics = deferred.Result.Summary.Statistics, report.Statistics{}
 	if deferred.Execution == 0 {
 		result.Summary.Merge(deferred.Result.Summary)
@@ -85,8 +85,8 @@ func executeGroupingUnit(
 	}
 	// The descriptions must be in the report before another execution adds states to them.
 	result.Summary.Merge(report.Summary{Findings: groups.Findings})
-	if len(added) > 0 { // An execution with more shards has its findings later.
-		result.Join = new(groupingKind.NewUnit(groupingArguments{hashes}, hashes...))
+	if len(added) > 0 { // The descendants of a deferred result may have further findings.
+		result.FinalJoin = new(groupingKind.NewUnit(groupingArguments{hashes}, hashes...))
 	}
 	return result, nil
 }

@@ -47,8 +47,8 @@ type jobState struct {
 	report report.Report
 	// pendingCount is the number of queued and running units.
 	pendingCount int
-	// join is the unit that is queued when no other is pending.
-	join *job.Unit
+	// tree also keeps the units that have failed, so that no join runs without an input.
+	tree job.Tree
 	// unitCount is the number of units that have ever been queued.
 	unitCount int64
 	// failure is the first reason why a unit has no result.
@@ -74,10 +74,10 @@ func (p *Pool) Add(spec job.Spec, cost int64, observe func(report.Report)) {
 	defer p.mutex.Unlock()
 	state, exists := p.jobs[spec]
 	if !exists {
-		state = &jobState{spec: spec, cost: cost, report: report.Report{Status: report.Queued}}
+		state = &jobState{spec: spec, cost: cost, tree: job.NewTree(), report: report.Report{Status: report.Queued}}
 		state.ctx, state.cancel = context.WithCancel(p.ctx)
 		p.jobs[spec] = state
-		p.enqueueUnit(state, job.Unit{})
+		p.enqueueUnit(state, job.RootPath)
 	}
 	state.observers = append(state.observers, observe)
 	observe(state.report)
@@ -93,9 +93,9 @@ func (p *Pool) Wait() {
 }
 
 // enqueueUnit requires p.mutex.
-func (p *Pool) enqueueUnit(state *jobState, unit job.Unit) {
+func (p *Pool) enqueueUnit(state *jobState, path string) {
 	state.pendingCount++
-	heap.Push(&p.queue, queuedUnit{state, unit, job.Priority{EarlierUnitCount: state.unitCount, Cost: state.cost}})
+	heap.Push(&p.queue, queuedUnit{state, path, state.tree.Pending[path], job.Priority{EarlierUnitCount: state.unitCount, Cost: state.cost}})
 	state.unitCount++
 	p.changed.Signal()
 }
@@ -117,7 +117,7 @@ func (p *Pool) runWorker() {
 		result, err := p.executeUntilStopped(next)
 		p.mutex.Lock()
 		p.runningCount--
-		p.commitResult(next.job, result, err)
+		p.commitResult(next.job, next.path, result, err)
 	}
 }
 
@@ -163,7 +163,7 @@ func (p *Pool) executeWithRetries(next queuedUnit) (job.Result, error) {
 
 // commitResult requires p.mutex. The other units of a job go on after one has failed, so that an
 // incomplete job has all the findings that it can have.
-func (p *Pool) commitResult(state *jobState, result job.Result, err error) {
+func (p *Pool) commitResult(state *jobState, path string, result job.Result, err error) {
 	state.pendingCount--
 	if state.report.Status.IsFinal() {
 		return
@@ -171,22 +171,16 @@ func (p *Pool) commitResult(state *jobState, result job.Result, err error) {
 	if err != nil && state.failure == "" {
 		state.failure = err.Error()
 	}
-	if state.failure != "" {
-		state.join = nil // It would lack an input.
-	}
-	transition := job.ApplyResult(&state.report.Summary, state.join, result, state.pendingCount)
-	state.join = transition.Join
-	if err != nil {
-		transition.Added = nil // A fix unit that has failed would be added again, without end.
-	}
-	for _, unit := range transition.Added {
-		p.enqueueUnit(state, unit)
-	}
-	if err != nil && state.pendingCount > 0 {
+	if err == nil {
+		transition := state.tree.ApplyResult(&state.report.Summary, path, result)
+		for _, addedPath := range transition.AddedPaths {
+			p.enqueueUnit(state, addedPath)
+		}
+		state.report.Status, state.report.Error = transition.Status, transition.Error
+	} else if state.pendingCount > 0 {
 		return
 	}
-	state.report.Status, state.report.Error = transition.Status, transition.Error
-	if state.failure != "" && state.pendingCount == 0 && result.Error == "" {
+	if state.pendingCount == 0 && !state.report.Status.IsFinal() {
 		state.report.Status, state.report.Error = report.Incomplete, state.failure
 	}
 	if state.report.Status.IsFinal() {

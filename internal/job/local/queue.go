@@ -8,6 +8,7 @@ import (
 
 type queuedUnit struct {
 	job      *jobState
+	path     string
 	unit     job.Unit
 	priority job.Priority
 }
