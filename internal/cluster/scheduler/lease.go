@@ -37,6 +37,8 @@ func (s *Scheduler) removeLease(l *lease) {
 		l.unit.job.session.addLeases(0, -1)
 	}
 	s.updateIdleness(l.worker)
+	developer := l.unit.job.getDeveloper()
+	developer.unitDuration = max(s.now-l.grantedAt, developer.unitDuration*3/4)
 	if l.isExpedited {
 		l.unit.job.session.expeditedCount--
 	}

@@ -15,9 +15,11 @@ const (
 	preemptionAge = 2 * time.Second
 	// deficitTimeout is how long a share waits for slots to become free before it preempts.
 	deficitTimeout = 500 * time.Millisecond
+	// turnTimeout is the same for the last slot of another developer.
+	turnTimeout = 2 * time.Second
 	// preemptionInterval lets the workers learn of one round of preemptions before the next.
 	preemptionInterval = api.HeartbeatInterval + 200*time.Millisecond
-	// A share that loses its last slot is demoted, and twice as long each time.
+	// A share that loses its last slot is demoted, and twice as long each time until it commits a unit.
 	minimumDemotion, maximumDemotion = 5 * time.Second, 40 * time.Second
 )
 
@@ -95,19 +97,21 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
 // selectVictim returns the lease that yields its slot to the unit waiting of the share claimant, or nil.
 func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int) *lease {
 	parent, isEligible := claimant.parent, s.newEligibilityTest(waiting)
-	findLeaseAbove := func(leaseCount int) *lease {
+	findLease := func(keptLeaseCount int, minimumAge time.Duration) (best *lease) {
 		for _, l := range overdue {
 			owner := parent.findChild(l)
-			if !l.isPreempted && owner.leaseCount-owner.preemptedCount > leaseCount && s.isAvailable(l.worker) && isEligible(l.worker) {
-				return l
+			if !l.isPreempted && owner.leaseCount-owner.preemptedCount > keptLeaseCount && s.now-l.grantedAt >= minimumAge &&
+				(best == nil || l.unit.preemptionCount < best.unit.preemptionCount) && s.isAvailable(l.worker) && isEligible(l.worker) {
+				best = l
 			}
 		}
-		return nil
+		return best
 	}
-	victim := findLeaseAbove(entitlement)
-	// With more developers than slots they take turns, which needs a preemption only if no unit is about to finish.
-	if victim == nil && parent == &s.root && entitlement == 1 && len(overdue) == parent.leaseCount && claimant.demotedUntil <= s.now {
-		return findLeaseAbove(0)
+	victim := findLease(entitlement, 0)
+	// With more developers than slots they take turns. That needs a preemption only if no unit is about to finish,
+	// and it would only waste work among developers whose units are similarly long.
+	if victim == nil && parent == &s.root && entitlement == 1 && len(overdue) == parent.leaseCount && s.now-claimant.satisfiedAt >= turnTimeout {
+		return findLease(0, 3*claimant.unitDuration)
 	}
 	return victim
 }
@@ -115,6 +119,7 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 // preemptLease takes the slot of l from owner. The lease lasts until its worker no longer lists the unit.
 func (s *Scheduler) preemptLease(l *lease, owner *share) {
 	s.counters.Preemptions++
+	l.unit.preemptionCount++
 	l.isPreempted, s.nextPreemptionAt = true, s.now+preemptionInterval
 	l.unit.job.session.addLeases(0, +1)
 	l.worker.awaitsCommitsUntil = s.now + maximumDemotion

@@ -144,3 +144,14 @@ func TestShortUnitsAreNeverPreempted(t *testing.T) {
 		t.Errorf("%d units were preempted", s.Scheduler.GetCounters().Preemptions)
 	}
 }
+
+func TestDevelopersWithEquallyLongUnitsDoNotPreemptEachOther(t *testing.T) {
+	const developerCount = 7
+	s := newSlotSimulation(t, 2)
+	for index := range developerCount {
+		s.submitJobs(fmt.Sprint(index), "night", 1, 4*time.Second)
+	}
+	if s.runFor(2 * time.Minute); s.Scheduler.GetCounters().Preemptions >= developerCount {
+		t.Errorf("%d units were preempted, expected at most one for each developer's first turn", s.Scheduler.GetCounters().Preemptions)
+	}
+}

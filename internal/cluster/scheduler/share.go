@@ -34,8 +34,10 @@ type share struct {
 	// peakLeaseCount is the highest leaseCount since updateDeficits, which sets satisfiedAt.
 	peakLeaseCount int
 	satisfiedAt    time.Duration
-	// Until demotedUntil the share loses ties, and takes the last slot of no other. demotion is that period's length.
+	// Until demotedUntil the share loses ties. demotion is that period's length.
 	demotion, demotedUntil time.Duration
+	// unitDuration is the duration of a developer's longest recent lease.
+	unitDuration time.Duration
 }
 
 // acquireChild returns the child named key, which gains one job.
@@ -161,3 +163,5 @@ func removeElement[T comparable](elements []T, element T) []T {
 	}
 	return elements
 }
+
+func (a *activeJob) getDeveloper() *share { return a.session.parent.parent }
