@@ -222,7 +222,7 @@ func writeJSON(output io.Writer, batch render.Batch) error {
 			}
 		}
 		for _, finding := range jobReport.Findings {
-			if risk, exists := batch.Risks[finding.ID]; exists {
+			if risk, exists := batch.Risks[finding.GetAcceptanceID()]; exists {
 				line.AcceptedRisks = append(line.AcceptedRisks, jsonRisk{risk, finding.FailedStates})
 			}
 		}

@@ -127,10 +127,21 @@ func (b Batch) GetTags(findingID, layer string) []string {
 			break
 		}
 	}
-	if b.Risks.IsAccepted(findingID) {
+	if b.isAccepted(findingID) {
 		tags = append(tags, "accepted")
 	}
 	return tags
+}
+
+func (b Batch) isAccepted(findingID string) bool {
+	for _, jobReport := range b.Reports {
+		for index := range jobReport.Findings {
+			if finding := &jobReport.Findings[index]; finding.ID == findingID {
+				return b.Risks.IsAccepted(finding.GetAcceptanceID())
+			}
+		}
+	}
+	return b.Risks.IsAccepted(findingID)
 }
 
 // DescribeFinding returns what broke, why, how to fix it and how to reproduce it.
@@ -143,6 +154,9 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	}
 	if finding.Workload != nil {
 		add("Workload", EscapeText(finding.Workload.Name)+", the smallest that fails; --witness-directory saves its script")
+		if jobReport.Status == report.Complete {
+			add("Acceptance ID", finding.AcceptanceID)
+		}
 	}
 	add("Files", EscapeText(formatList(finding.Files, maximumListedFiles)))
 	add("Damage", strings.TrimSpace(finding.Message))
@@ -169,7 +183,7 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	} else if jobReport.Status == report.Complete {
 		add("Failed states", "counted under another finding that covers them too")
 	}
-	if risk, exists := b.Risks[finding.ID]; exists && risk.IsExpired {
+	if risk, exists := b.Risks[finding.GetAcceptanceID()]; exists && risk.IsExpired {
 		add("Risk", fmt.Sprintf("the acceptance expired after %s: %s", risk.Expiry, risk.Reason))
 	} else if exists {
 		add("Risk", fmt.Sprintf("accepted until %s: %s", risk.Expiry, risk.Reason))

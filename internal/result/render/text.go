@@ -132,7 +132,7 @@ func (w *textWriter) writeSummary() {
 
 // GetCauseTags is GetTags for a cause, which is accepted only if all its findings are.
 func (b Batch) GetCauseTags(cause triage.Cause) []string {
-	index := slices.IndexFunc(cause.FindingIDs, func(id string) bool { return !b.Risks.IsAccepted(id) })
+	index := slices.IndexFunc(cause.FindingIDs, func(id string) bool { return !b.isAccepted(id) })
 	b.Causes = []triage.Cause{cause}
 	return b.GetTags(cause.FindingIDs[max(0, index)], cause.Layer)
 }

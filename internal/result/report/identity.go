@@ -15,16 +15,9 @@ func (f Finding) GetCauseID() string { return cmp.Or(f.CauseID, f.ID) }
 // GetFormerID returns the ID that the finding has in a report of engine version 3.
 func (f Finding) GetFormerID() string { return cmp.Or(f.FormerID, f.GetCauseID()) }
 
-// getMergeKey returns the key under which a summary combines findings. A suite has one finding per cause.
-func (f Finding) getMergeKey() string {
-	if f.Workload != nil {
-		return f.GetCauseID()
-	}
-	return f.ID
-}
+// GetAcceptanceID returns the ID that an accepted risk must name.
+func (f Finding) GetAcceptanceID() string { return cmp.Or(f.AcceptanceID, f.ID) }
 
-// addIDs returns the sum of two IDs. The ID of a suite's finding is the sum over the executions that have its
-// cause, so a further bug at the same code site changes it.
 func addIDs(a, b string) string {
 	first, _ := strconv.ParseUint(a, 16, 64)
 	second, _ := strconv.ParseUint(b, 16, 64)

@@ -16,10 +16,7 @@ import (
 func (s *Summary) Merge(other Summary) {
 	s.States = s.States.Add(other.States)
 	s.Statistics = s.Statistics.Add(other.Statistics)
-	s.Findings = mergeLists(s.Findings, other.Findings, compareMergeKeys, cloneFinding, mergeFindings)
-	if len(other.Findings) > 0 {
-		slices.SortFunc(s.Findings, compareFindingIDs)
-	}
+	s.Findings = mergeLists(s.Findings, other.Findings, compareFindingIDs, cloneFinding, mergeFindings)
 	s.Unexplorable = mergeLists(s.Unexplorable, other.Unexplorable, compareReasons,
 		func(entry Unexplorable) Unexplorable { return entry },
 		func(a, b Unexplorable) Unexplorable {
@@ -112,8 +109,6 @@ func mergeLists[T any](current, added []T, compare func(a, b T) int, clone func(
 
 func compareFindingIDs(a, b Finding) int { return strings.Compare(a.ID, b.ID) }
 
-func compareMergeKeys(a, b Finding) int { return strings.Compare(a.getMergeKey(), b.getMergeKey()) }
-
 func compareReasons(a, b Unexplorable) int {
 	return cmp.Or(strings.Compare(a.Reason, b.Reason), strings.Compare(a.Source, b.Source))
 }
@@ -135,8 +130,8 @@ func mergeFindings(a, b Finding) Finding {
 	if compareDescriptions(b, a) < 0 {
 		best = b
 	}
-	if a.Workload != nil && b.Workload != nil && a.CauseID+b.CauseID != "" {
-		best.ID, best.CauseID = addIDs(a.ID, b.ID), a.GetCauseID()
+	if a.AcceptanceID+b.AcceptanceID != "" {
+		best.AcceptanceID = addIDs(a.AcceptanceID, b.AcceptanceID)
 	}
 	best.FailedStates = a.FailedStates.Add(b.FailedStates)
 	best.Files, best.OtherIDs = uniteStrings(a.Files, b.Files), uniteStrings(a.OtherIDs, b.OtherIDs)
@@ -180,7 +175,7 @@ func compareDescriptions(a, b Finding) int {
 
 func encodeDescription(finding Finding) []byte {
 	finding.FailedStates, finding.Files = Count{}, nil
-	finding.ID, finding.OtherIDs = "", nil
+	finding.AcceptanceID, finding.OtherIDs = "", nil
 	encoded, err := finding.MarshalJSON()
 	if err != nil {
 		panic(err) // A Finding holds only strings and integers.

@@ -60,6 +60,9 @@ type Finding struct {
 	ID string `json:"id"`
 	// CauseID identifies the code site of the mistake, whatever the paths. Batches are grouped and compared by it.
 	CauseID string `json:"cause_id,omitempty"`
+	// AcceptanceID is set in a suite, whose findings have the CauseID as their ID. It is the sum of the IDs of all
+	// executions with the cause, so a further bug at the same code site changes it. It grows like FailedStates.
+	AcceptanceID string `json:"acceptance_id,omitempty"`
 	// FormerID is empty if GetFormerID returns CauseID.
 	FormerID     string `json:"former_id,omitempty"`
 	Layer        string `json:"layer"`

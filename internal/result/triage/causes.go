@@ -44,8 +44,8 @@ type Cause struct {
 
 // occurrence is a finding of the job at jobIndex in its batch.
 type occurrence struct {
-	jobIndex           int
-	jobName, findingID string
+	jobIndex                         int
+	jobName, findingID, acceptanceID string
 }
 
 // ListFindingIDs returns the IDs that the cause has in the jobs called jobName.
@@ -184,7 +184,7 @@ func collectCauses(reports []report.Report, classify func(report.Report, report.
 				cause.Jobs = append(cause.Jobs, jobReport.Name)
 			}
 			cause.Reason, cause.FindingIDs = cmp.Or(cause.Reason, reason), append(cause.FindingIDs, finding.ID)
-			cause.occurrences = append(cause.occurrences, occurrence{jobIndex, jobReport.Name, finding.ID})
+			cause.occurrences = append(cause.occurrences, occurrence{jobIndex, jobReport.Name, finding.ID, finding.GetAcceptanceID()})
 			causes[key] = cause
 		}
 	}

@@ -40,5 +40,5 @@ func (r Risks) GetConclusion(jobReport report.Report) Conclusion {
 
 // HasUnacceptedFinding reports whether a job has a finding that is not an accepted risk.
 func (r Risks) HasUnacceptedFinding(jobReport report.Report) bool {
-	return slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.IsAccepted(finding.ID) })
+	return slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.IsAccepted(finding.GetAcceptanceID()) })
 }

@@ -38,7 +38,7 @@ func (r Risks) IsAccepted(findingID string) bool {
 func (r Risks) ListUnusedIDs(causes []Cause) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(id string) bool {
 		return slices.ContainsFunc(causes, func(cause Cause) bool {
-			return slices.Contains(cause.FindingIDs, id) && cause.Change != Unverified
+			return cause.Change != Unverified && slices.ContainsFunc(cause.occurrences, func(o occurrence) bool { return o.acceptanceID == id })
 		})
 	})
 }
@@ -48,7 +48,7 @@ func (r Risks) ListUnusedIDs(causes []Cause) []string {
 func (r Risks) ListReplacements(reports []report.Report) (replacements []string) {
 	for _, jobReport := range reports {
 		for _, finding := range jobReport.Findings {
-			if r.IsAccepted(finding.GetFormerID()) && !r.IsAccepted(finding.ID) {
+			if r.IsAccepted(finding.GetFormerID()) && !r.IsAccepted(finding.GetAcceptanceID()) {
 				replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", finding.GetFormerID(), finding.ID, finding.Title))
 			}
 		}
