@@ -43,3 +43,18 @@ func TestCoverageNamesOmittedSchedulesAndPlacements(t *testing.T) {
 		t.Errorf("the coverage is %+v, expected untried schedules and placements", coverage)
 	}
 }
+
+func TestRelaxedGraphDictatesTheFailingExecution(t *testing.T) {
+	w := newWorkspace(t)
+	w.copyScheduleCase("middle_rank_first.star")
+	w.copyScheduleCase("placement.star")
+	reports := w.parseReports(w.runCommand(1, "check", ".", "--json", "--witness-directory", "w").stdout, 2)
+	for index, expected := range []string{"some ranks run ahead", "directories are placed on other servers"} {
+		if len(reports[index].Findings) != 1 {
+			t.Fatalf("%s has %d findings, expected 1", reports[index].Name, len(reports[index].Findings))
+		}
+		found := reports[index].Findings[0]
+		w.requireText(found.Schedule, expected)
+		w.runCommand(1, "replay", "w/"+reports[index].Name+"."+found.ID+".witness")
+	}
+}

@@ -27,10 +27,12 @@ func main() {
 	}
 }
 
+var newSelector = target.Definition{BuildProgram: oracle.BuildIndexedProgram}.NewSelector(oracle.BuildClientPhases)
+
 func newDefinition() target.Definition {
 	return target.Definition{
 		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildIndexedProgram,
-		RecordWorkload: workload.RecordSource,
+		RecordWorkload: workload.Options{NewSelector: newSelector}.RecordSource,
 		FileAccess:     &target.FileAccess{RecordHistory: workload.RecordHistory, OpenFileSystem: oracle.OpenFileSystem},
 	}
 }

@@ -44,7 +44,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	if limit < 0 || limit > trace.MaxExecutionCount {
 		return nil, fmt.Errorf("the number of executions is %d, expected 1 to %d", limit, trace.MaxExecutionCount)
 	}
-	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{}, nil)
+	first, firstProfile, err := recordVerified(ctx, endpoints, job)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +61,10 @@ type executionSet struct {
 	executions   []*Trace
 	signatures   []xxh3.Uint128
 	payloads     payloadPool
+	// selector is nil if the job has none. It may omit executions only with canOmit.
+	selector     Selector
+	canOmit      bool
+	omittedCount int
 }
 
 func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) error {
@@ -77,27 +81,30 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
 		plans = append(plans, s.profile.newRandomPlan(index, assignments))
 	}
+	if limit > 1 && len(plans) > 0 && s.job.NewSelector != nil {
+		s.selector = s.job.NewSelector(first)
+		s.canOmit = requestedCount == 0 && len(first.Events) > shortEventCount && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits
+	}
 	first.Execution.UntriedRaceCount = classCount
-	for index := 0; index < len(plans) && len(s.executions) < limit; index++ {
+	for index := 0; index < len(plans) && len(s.executions)+s.omittedCount < limit; index++ {
+		if s.canOmit && s.selector.CoversApplication() && plans[index].hasOnlyCommonRaces() {
+			limit--
+			continue
+		}
 		assignments = slices.DeleteFunc(assignments, func(other map[string]int) bool { return maps.Equal(other, plans[index].directoryServers) })
-		if err := s.addExecution(ctx, plans[index]); err != nil {
-			return fmt.Errorf("if %s: %w", plans[index].describeDifferences(), err)
+		isNeeded := func(recorded *Trace) bool { return !s.canOmit || !s.selector.IsRedundant(recorded) }
+		if err := s.addExecution(ctx, plans[index], isNeeded); err != nil {
+			return err
 		}
 		first.Execution.UntriedRaceCount -= len(plans[index].races)
 	}
-	if s.profile.hasSharedServer() {
-		const text = "calls that no barrier orders were evaluated only in the orders of the recorded schedules"
-		first.Execution.Coverage = append(first.Execution.Coverage, trace.ScheduleCoverage{Kind: "untried_schedules", Text: text})
-	}
-	if count := len(assignments); count > 0 {
-		const text = "placements of directories that need more --executions"
-		first.Execution.Coverage = append(first.Execution.Coverage, trace.ScheduleCoverage{Kind: "untried_placements", Text: text, Count: count})
-	}
-	return nil
+	first.Execution.Coverage = s.describeCoverage(len(assignments))
+	return s.addDictatedExecutions(ctx)
 }
 
-// addExecution records one plan. It notes an error that has kept the execution from being recorded.
-func (s *executionSet) addExecution(ctx context.Context, selected plan) error {
+// addExecution records one plan, and retains the execution if it is new and isNeeded. It notes an error that has kept
+// the execution from being recorded.
+func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) error {
 	endpoints, err := s.startServers()
 	if err != nil {
 		return err
@@ -106,26 +113,38 @@ func (s *executionSet) addExecution(ctx context.Context, selected plan) error {
 	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
 	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
 	if s.payloads == nil {
-		s.payloads = payloadPool{}
+		s.payloads, s.signatures = payloadPool{}, []xxh3.Uint128{computeSignature(first)}
 		s.payloads.sharePayloads(first)
 	}
-	recorded, _, err := recordVerified(ctx, endpoints, s.job, selected, s.payloads)
+	recorded, _, err := recordWithPool(ctx, endpoints, s.job, selected, s.payloads)
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
 		if !slices.Contains(first.Execution.Errors, err.Error()) {
 			first.Execution.Errors = append(first.Execution.Errors, err.Error())
 		}
 		return nil
-	} else if err != nil {
-		return err
 	}
-	if s.signatures == nil {
-		s.signatures = []xxh3.Uint128{computeSignature(first)}
-	}
-	if signature := computeSignature(recorded); !slices.Contains(s.signatures, signature) {
+	if err == nil && s.addSignature(recorded) {
+		if !isNeeded(recorded) {
+			s.omittedCount++
+			return nil
+		}
 		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
-		s.executions, s.signatures = append(s.executions, recorded), append(s.signatures, signature)
+		if s.executions, err = append(s.executions, recorded), verifyDisks(recorded, endpoints); s.selector != nil {
+			s.selector.RetainExecution(recorded)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
 	}
 	return nil
+}
+
+// addSignature reports whether no earlier execution has the signature of recorded.
+func (s *executionSet) addSignature(recorded *Trace) bool {
+	signature := computeSignature(recorded)
+	isNew := !slices.Contains(s.signatures, signature)
+	s.signatures = append(s.signatures, signature)
+	return isNew
 }
 
 // computeSignature returns a hash that is equal for two executions in which each server has the same history.

@@ -2,6 +2,8 @@ package record
 
 import (
 	"math/bits"
+	"path"
+	"slices"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -80,4 +82,25 @@ func (p Placement) listAssignments(t *Trace) (assignments []map[string]int) {
 		}
 	}
 	return assignments
+}
+
+// separateDirectories returns a map from directory paths to servers that puts the given directories of t on one
+// server, and the others on the next. It returns nil if there is nothing to separate.
+func (p Placement) separateDirectories(t *Trace, isSeparated map[uint64]bool) map[string]int {
+	isInRoot := func(call Call) bool { return call.Name == "mkdir" && path.Dir(call.Path) == "/" }
+	index := slices.IndexFunc(t.Calls, isInRoot)
+	if p.ServerCount < 2 || len(isSeparated) == 0 || index < 0 {
+		return nil
+	}
+	// The root cannot move. Directories that have had the same path share their placement.
+	rootID, isPathSeparated, assignment := t.Calls[index].DirectoryID, map[string]bool{}, map[string]int{}
+	for _, call := range t.Calls {
+		if call.Name == "mkdir" {
+			isPathSeparated[call.Path] = isPathSeparated[call.Path] || isSeparated[call.FileID]
+			if assignment[call.Path] = p.GetServer(rootID); isPathSeparated[call.Path] != isSeparated[rootID] {
+				assignment[call.Path] = (p.GetServer(rootID) + 1) % p.ServerCount
+			}
+		}
+	}
+	return assignment
 }

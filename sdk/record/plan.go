@@ -3,6 +3,8 @@ package record
 import (
 	"slices"
 	"strings"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // plan says how one execution differs from the first. The zero value is the first.
@@ -12,6 +14,7 @@ type plan struct {
 	// of every other rank.
 	rankOrder int
 	races     []race
+	pauses    []trace.Pause
 	// directoryServers maps the path of a new directory to its server.
 	directoryServers map[string]int
 	timers           timerPolicy
@@ -88,6 +91,7 @@ func (p plan) describeDifferences() string {
 		{p.rankOrder > 0, "higher ranks run ahead of lower ones"},
 		{p.rankOrder < 0, "lower ranks run ahead of higher ones"},
 		{len(p.races) > 0, "conflicting calls are reordered"},
+		{len(p.pauses) > 0, "some ranks run ahead of others"},
 		{p.stallSeed != 0, "random messages are delayed"},
 		{p.reversesServerWaits, "requests between servers and concurrent syncs are reordered"},
 		{len(p.directoryServers) > 0, "directories are placed on other servers"},

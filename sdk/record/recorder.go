@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -35,6 +36,10 @@ type Job struct {
 	Seed uint64
 	// Placement lets RecordExecutions place directories. The client must then call GetPlacement.
 	Placement Placement
+	// Workload becomes that of the traces.
+	Workload trace.Workload
+	// NewSelector, if not nil, lets RecordExecutions add executions that fail and omit redundant ones.
+	NewSelector func(first *Trace) Selector
 }
 
 func (j Job) validateFields() error {
@@ -47,12 +52,24 @@ func (j Job) validateFields() error {
 // Record runs job against servers whose disks were empty when they started. It checks that the
 // trace rebuilds their disks. It returns the first error of any rank.
 func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) {
-	recorded, _, err := recordVerified(ctx, endpoints, job, plan{}, nil)
+	recorded, _, err := recordVerified(ctx, endpoints, job)
 	return recorded, err
 }
 
-// recordVerified takes the payloads of the trace from payloads, unless that is nil.
-func recordVerified(ctx context.Context, endpoints []Endpoint, job Job, selected plan, payloads payloadPool) (*Trace, *profile, error) {
+// recordVerified records the first execution.
+func recordVerified(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, *profile, error) {
+	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, job, plan{}, nil)
+	if err == nil {
+		err = verifyDisks(recorded, endpoints)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return recorded, recordedProfile, nil
+}
+
+// recordWithPool takes the payloads of the trace from payloads, unless that is nil.
+func recordWithPool(ctx context.Context, endpoints []Endpoint, job Job, selected plan, payloads payloadPool) (*Trace, *profile, error) {
 	for _, endpoint := range endpoints {
 		if endpoint.inProcess != nil {
 			endpoint.inProcess.disk.payloads = payloads
@@ -65,13 +82,7 @@ func recordVerified(ctx context.Context, endpoints []Endpoint, job Job, selected
 	if err == nil && payloads != nil {
 		payloads.sharePayloads(recorded)
 	}
-	if err == nil {
-		err = verifyDisks(recorded, endpoints)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return recorded, recordedProfile, nil
+	return recorded, recordedProfile, err
 }
 
 func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, selected plan) (*Trace, *profile, error) {
@@ -105,7 +116,7 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	if err := r.runRanks(ctx, job.RankCount, job.Run); err != nil {
 		return nil, nil, err
 	}
-	r.profile.calls = r.trace.Calls
+	r.profile.calls, r.trace.Workload = r.trace.Calls, job.Workload
 	r.removeFailedCalls()
 	// Pointers into r would keep the servers' in-memory disks alive.
 	err := r.checkServers()

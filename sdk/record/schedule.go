@@ -92,7 +92,10 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 	r.detectPolling(rank)
 	deliver := func() { r.deliverRequests(e, 0, len(e.requests)) }
 	position, exchangeIndex := e.segment.segmentID, len(e.segment.exchangeSizes)-1
+	pauseIndex := r.takePause(rank)
 	switch current := r.races[position]; {
+	case pauseIndex >= 0:
+		r.holds = append(r.holds, &hold{priority: -pauseIndex, deliver: deliver})
 	case r.plan.rankOrder != 0 && !rank.hasBegunPhase:
 		rank.hasBegunPhase = true
 		r.holds = append(r.holds, &hold{priority: r.plan.rankOrder * rank.index, deliver: deliver})
@@ -107,6 +110,20 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 	default:
 		deliver()
 	}
+}
+
+// takePause returns the index of the last pause that rank has reached since the previous call, or -1.
+func (r *recorder) takePause(rank *tracedRank) int {
+	reachedIndex := -1
+	for ; rank.pauseIndex < len(r.plan.pauses); rank.pauseIndex++ {
+		if pause := r.plan.pauses[rank.pauseIndex]; pause.Rank == rank.index {
+			if pause.ReturnCount > rank.returnCount {
+				break
+			}
+			reachedIndex = rank.pauseIndex
+		}
+	}
+	return reachedIndex
 }
 
 // activeRace is the progress of a race of the plan.

@@ -26,6 +26,8 @@ type tracedRank struct {
 	hasBegunPhase bool
 	// idleExchangeCount counts the exchanges since the rank's last disk call or collective call.
 	idleExchangeCount int
+	// returnCount counts the successful calls, and pauseIndex is the first element of plan.pauses that may still hold the rank.
+	returnCount, pauseIndex int
 
 	next   func() (struct{}, bool)
 	stop   func()
@@ -133,7 +135,9 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	details.Name, details.Rank, details.Parent, details.Site, details.Begin = begun.Name, begun.Rank, begun.Parent, begun.Site, begun.Begin
 	details.End = r.addEvent(trace.Event{Op: trace.CallEnd, Process: t.process, Call: index})
 	r.trace.Calls[index] = details
-	if !isSuccessful {
+	if isSuccessful {
+		t.returnCount++
+	} else {
 		r.failedCalls[index] = true
 	}
 }

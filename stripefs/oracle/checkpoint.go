@@ -28,7 +28,7 @@ func (h *history) buildCheckpointPhases(directories map[string]*checkpointDirect
 func (j judge) checkDirectory(directory *checkpointDirectory) error {
 	h := j.history
 	j.context.SetSource(j.getSource(directory.steps[0].ranks[0].call))
-	latest, err := checkpoint.FindLatest(stripefs.NewLocalClient(j.context), directory.path)
+	latest, err := checkpoint.FindLatest(j.newClient(), directory.path)
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (j judge) checkDirectory(directory *checkpointDirectory) error {
 
 // hasIntactLaterStep reports whether the library lists a step after latest whose bytes are all stored.
 func (j judge) hasIntactLaterStep(directory *checkpointDirectory, latest *checkpoint.Step) bool {
-	listed, _ := checkpoint.ListSteps(stripefs.NewLocalClient(j.context), directory.path)
+	listed, _ := checkpoint.ListSteps(j.newClient(), directory.path)
 	return slices.ContainsFunc(listed, func(found checkpoint.Step) bool {
 		if latest != nil && found.Number <= latest.Number {
 			return false
@@ -95,6 +95,9 @@ func describeStep(step *checkpoint.Step) string {
 
 // checkRestore requires that Restore gives a rank its bytes. latest is the result of FindLatest, and step its calls.
 func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.Step, step *savedStep, rank int) error {
+	if j.replacement != nil {
+		return j.compareExtent(directory.path, latest, step, rank)
+	}
 	var restored *checkpoint.Step
 	read := rankRead{judge: j, directory: directory.path, rank: rank, function: checkpoint.Restore}
 	read.readData = func(client *stripefs.Client) (data []byte, err error) {
@@ -106,7 +109,7 @@ func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.S
 			return err
 		}
 	}
-	data, err := read.readData(stripefs.NewLocalClient(j.context))
+	data, err := read.readData(j.newClient())
 	if err != nil {
 		return read.describeError(err)
 	}
@@ -129,7 +132,7 @@ func (j judge) checkFallback(directory *checkpointDirectory, restored *checkpoin
 	if restored != nil {
 		rankCount = max(1, len(restored.Sizes))
 	}
-	next, _, err := checkpoint.Restore(stripefs.NewLocalClient(j.context), directory.path, (rank+1)%rankCount)
+	next, _, err := checkpoint.Restore(j.newClient(), directory.path, (rank+1)%rankCount)
 	if own, other := describeStep(restored), describeStep(next); err == nil && own != other {
 		failure := newFailure(damageCheckpointCorrupt, directory.path, "one step on all ranks", own+" and "+other)
 		return nil, attributeError(failure, checkpoint.Restore)
@@ -156,7 +159,7 @@ func (j judge) checkAge(directory *checkpointDirectory, restored *checkpoint.Ste
 // every durable step which it lists is readable.
 func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep) error {
 	h := j.history
-	listed, err := checkpoint.ListSteps(stripefs.NewLocalClient(j.context), directory.path)
+	listed, err := checkpoint.ListSteps(j.newClient(), directory.path)
 	if err != nil {
 		return err
 	}
@@ -203,6 +206,9 @@ type stepReader interface {
 // checkListedStep requires that a step before the latest gives a rank its bytes. Without stepReader it
 // reads the extent, whose content is known only if the library stored the bytes verbatim.
 func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *savedStep, rank int) error {
+	if j.replacement != nil {
+		return j.compareExtent(directory, found, step, rank)
+	}
 	read := rankRead{judge: j, directory: directory, rank: rank, function: checkpoint.ReadExtent}
 	reader, hasReader := any(found).(stepReader)
 	read.readData = func(client *stripefs.Client) ([]byte, error) {
@@ -215,7 +221,7 @@ func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *s
 	if err := read.predictFailure(found, step); err != nil || read.isIntact && !hasReader {
 		return err
 	}
-	data, err := read.readData(stripefs.NewLocalClient(j.context))
+	data, err := read.readData(j.newClient())
 	if err != nil {
 		return read.describeError(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"path"
 	"sync/atomic"
 
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -16,6 +17,8 @@ type history struct {
 	order    *trace.Order
 	patterns pattern.Cache
 	contract contract
+	// replacement is nil, or the file system of BuildClientPhases. The history then has only its trace.
+	replacement fsview.FileSystem
 	// sectorSize is the smallest unit in which a server can tear a write.
 	sectorSize int64
 	// mixedSectors holds the contents of recent sectors that no single update explains.

@@ -10,6 +10,9 @@ import (
 type fileSystem struct{ history *history }
 
 func (h *history) newView(context task.Context) fsview.View {
+	if h.replacement != nil {
+		return fsview.View{Context: context, FileSystem: h.replacement}
+	}
 	return fsview.View{Context: context, FileSystem: fileSystem{h}}
 }
 

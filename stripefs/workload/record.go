@@ -20,6 +20,8 @@ type Options struct {
 	Seed                        uint64
 	// ExecutionLimit is the limit of record.RecordExecutions.
 	ExecutionLimit int
+	// NewSelector is that of record.Job.
+	NewSelector func(*record.Trace) record.Selector
 }
 
 // GetServers returns the disks of a stripefs cluster, in server order.
@@ -85,24 +87,26 @@ func RecordExecutions(ctx context.Context, script *Script, options Options) ([]*
 	}
 	source := script.Source
 	source.Seed, source.ExecutionLimit = options.Seed, options.ExecutionLimit
-	return script.recordExecutions(ctx, source, servers)
+	return options.recordScript(ctx, script, source, servers)
 }
 
-// RecordSource is RecordExecutions for a script that is not loaded yet.
-func RecordSource(ctx context.Context, source trace.Workload, servers []record.Server) ([]*record.Trace, error) {
+// RecordSource is RecordExecutions for a script that is not loaded yet. Of the options, it uses only NewSelector.
+func (o Options) RecordSource(ctx context.Context, source trace.Workload, servers []record.Server) ([]*record.Trace, error) {
 	script, err := LoadScript(ctx, source)
 	if err != nil {
 		return nil, err
 	}
-	return script.recordExecutions(ctx, source, servers)
+	return o.recordScript(ctx, script, source, servers)
 }
 
-func (s *Script) recordExecutions(ctx context.Context, source trace.Workload, servers []record.Server) ([]*record.Trace, error) {
+func (o Options) recordScript(ctx context.Context, s *Script, source trace.Workload, servers []record.Server) ([]*record.Trace, error) {
 	endpoints, err := StartServers(servers)
 	if err != nil {
 		return nil, err
 	}
-	return RecordOnEndpoints(ctx, endpoints, s.NewJob(ctx), source)
+	job := s.NewJob(ctx)
+	job.NewSelector = o.NewSelector
+	return RecordOnEndpoints(ctx, endpoints, job, source)
 }
 
 // RecordOnEndpoints records the first execution of job on endpoints and the others in this process, with the seed
@@ -112,11 +116,7 @@ func RecordOnEndpoints(ctx context.Context, endpoints []record.Endpoint, job rec
 	for index, endpoint := range endpoints {
 		servers[index] = endpoint.Server
 	}
-	job.Seed, job.Placement = source.Seed, stripefs.GetPlacement()
+	job.Seed, job.Placement, job.Workload = source.Seed, stripefs.GetPlacement(), source
 	startServers := func() ([]record.Endpoint, error) { return StartServers(servers) }
-	executions, err := record.RecordExecutions(ctx, endpoints, startServers, job, source.ExecutionLimit)
-	for _, recorded := range executions {
-		recorded.Workload = source
-	}
-	return executions, err
+	return record.RecordExecutions(ctx, endpoints, startServers, job, source.ExecutionLimit)
 }

@@ -48,7 +48,7 @@ func TestSamplesOfEverySuiteFamilyCanBeRecorded(t *testing.T) {
 		}
 		for index := family.Start; index < family.Start+family.Count; index += stride {
 			generated := families.GetWorkload(index)
-			if _, err := workload.RecordSource(t.Context(), generated.GetSource(), generated.ListServers()); err != nil {
+			if _, err := (workload.Options{}).RecordSource(t.Context(), generated.GetSource(), generated.ListServers()); err != nil {
 				t.Errorf("%v\n%s", err, generated.Script)
 			}
 		}

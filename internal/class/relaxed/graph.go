@@ -1,0 +1,63 @@
+package relaxed
+
+import (
+	"errors"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// The limits of a graph keep its cost below that of the executions which it replaces.
+const (
+	maximumIndexSteps   = 1 << 22
+	maximumClockEntries = 1 << 25
+)
+
+// ErrUnsupported is the error of Build for a trace that is too large, or whose calls are not those of a file system.
+var ErrUnsupported = errors.New("the trace has no relaxed graph")
+
+// Graph is the relaxed graph of an execution. Its trace has the calls, the marks and the barriers of that execution.
+// Its servers are artificial: they hold an empty marker file per change, and their messages are the edges.
+type Graph struct {
+	*persistence.Graph
+	Table *guard.Table
+	// IsPartial means that a real execution may have a state that the graph lacks: calls race that do not commute,
+	// or a truncate can tear a sector.
+	IsPartial bool
+	history     *history
+}
+
+// Build returns the relaxed graph of recorded.
+func Build(recorded *trace.Trace) (*Graph, error) {
+	h := newHistory(recorded)
+	if h == nil || h.rootID == 0 {
+		return nil, ErrUnsupported
+	}
+	g, budget := &Graph{IsPartial: h.conflicts.hasConflict || h.canTearSector, history: h}, maximumIndexSteps
+	for _, f := range h.files {
+		g.IsPartial = f.indexSectors(h.sectorSize, &budget) || g.IsPartial
+	}
+	if budget <= 0 {
+		return nil, ErrUnsupported
+	}
+	for _, d := range h.directories {
+		slices.Sort(d.names)
+	}
+	h.assignGroups()
+	e := &encoder{history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}, markerEvents: map[*change]int32{}}
+	encoded := e.encodeTrace()
+	if int(e.messageCount)*len(encoded.Processes) > maximumClockEntries {
+		return nil, ErrUnsupported
+	}
+	var err error
+	if g.Graph, err = persistence.Build(encoded); err != nil {
+		return nil, err
+	}
+	for c, event := range e.markerEvents {
+		c.node, _ = g.GetPersistNodes(event)
+	}
+	g.Table = guard.NewTable(g.Graph)
+	return g, nil
+}

@@ -1,0 +1,131 @@
+package relaxed
+
+import (
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// NewLosslessGuard returns the condition that the changes of every call that has returned have persisted.
+// With isDataIncluded false, it is about names and sizes only.
+func (g *Graph) NewLosslessGuard(isDataIncluded bool) guard.Guard {
+	table := g.Table
+	var clauses []guard.Guard
+	for index := range g.history.calls {
+		for _, c := range g.history.calls[index].changes {
+			if !c.call.isSetup() && (isDataIncluded || c.journalIDs != nil) {
+				hasReturned := table.NewLiteral(g.GetEventNode(g.Trace.Calls[index].End))
+				clauses = append(clauses, table.Or(hasReturned.Not(), table.NewLiteral(c.node)))
+			}
+		}
+	}
+	return table.And(clauses...)
+}
+
+// crash is the smallest cut of a cube, with the changes that the cube needs to be persisted or lost.
+type crash struct {
+	*history
+	persisted, lost map[*change]bool
+	// lossyDirectories hold the lost names and sizes.
+	lossyDirectories map[uint64]bool
+	// executed has the innermost calls of the cut, by phase and rank. next has the first call of each rank beyond the cut.
+	executed [][][]*call
+	next     []*call
+}
+
+// DictateSchedule returns a schedule in which the calls of the smallest cut of cube run first. Among them, a call that
+// must be lost waits for those of other ranks that would force it.
+func (g *Graph) DictateSchedule(cube guard.Cube) (schedule trace.Schedule) {
+	c := g.newCrash(cube)
+	addPause := func(before *call) {
+		schedule.Pauses = append(schedule.Pauses, trace.Pause{Rank: int(before.Rank), ReturnCount: before.returnCount})
+	}
+	for _, queues := range c.executed {
+		for rank := range queues {
+			queues[rank] = c.skipToLoss(queues[rank])
+		}
+		for rank := c.selectRank(queues); rank >= 0; rank = c.selectRank(queues) {
+			addPause(queues[rank][0])
+			queues[rank] = c.skipToLoss(queues[rank][1:])
+		}
+	}
+	for _, next := range c.next {
+		if next != nil {
+			addPause(next)
+		}
+	}
+	schedule.SeparatedDirectoryIDs = c.lossyDirectories
+	return schedule
+}
+
+func (g *Graph) newCrash(cube guard.Cube) *crash {
+	included, excluded, rankCount := g.NewSet(), g.NewSet(), len(g.Trace.Processes)-len(g.Trace.Servers)
+	for _, node := range cube.In {
+		included.Add(node)
+	}
+	for _, node := range cube.Out {
+		excluded.Add(node)
+	}
+	g.CloseDownward(included)
+	c := &crash{
+		history: g.history, persisted: map[*change]bool{}, lost: map[*change]bool{},
+		lossyDirectories: map[uint64]bool{}, next: make([]*call, rankCount),
+	}
+	for index := range g.history.calls {
+		switch current := &g.history.calls[index]; {
+		case current.isSetup() || current.hasChildren || len(current.changes) == 0 && !current.isSync():
+		case !included.Contains(g.GetEventNode(g.Trace.Calls[index].Begin)):
+			c.next[current.Rank] = cmp.Or(c.next[current.Rank], current)
+		default:
+			for len(c.executed) <= current.phase {
+				c.executed = append(c.executed, make([][]*call, rankCount))
+			}
+			c.executed[current.phase][current.Rank] = append(c.executed[current.phase][current.Rank], current)
+			for _, made := range current.changes {
+				if c.persisted[made], c.lost[made] = included.Contains(made.node), excluded.Contains(made.node); c.lost[made] {
+					for _, id := range made.journalIDs {
+						c.lossyDirectories[id] = true
+					}
+				}
+			}
+		}
+	}
+	return c
+}
+
+func (c *crash) skipToLoss(calls []*call) []*call {
+	for len(calls) > 0 && !slices.ContainsFunc(calls[0].changes, func(made *change) bool { return c.lost[made] }) {
+		calls = calls[1:]
+	}
+	return calls
+}
+
+// selectRank returns a rank whose queue is not empty, or -1. It prefers one whose first call no other queue forces.
+func (c *crash) selectRank(queues [][]*call) int {
+	for rank, queue := range queues {
+		forcesHead := func(other *call) bool { return int(other.Rank) != rank && c.forcesLoss(other, queue[0]) }
+		if len(queue) > 0 && !slices.ContainsFunc(queues, func(others []*call) bool { return slices.ContainsFunc(others, forcesHead) }) {
+			return rank
+		}
+	}
+	return slices.IndexFunc(queues, func(queue []*call) bool { return len(queue) > 0 })
+}
+
+// forcesLoss reports whether a change of earlier that must be lost persists if later runs after it.
+func (c *crash) forcesLoss(later, earlier *call) bool {
+	if later.isSync() && later.FileID == earlier.FileID {
+		return true
+	}
+	if !slices.ContainsFunc(earlier.changes, func(made *change) bool { return c.lost[made] && made.journalIDs != nil }) {
+		return false
+	}
+	syncedID := later.FileID
+	if synced := c.files[syncedID]; synced != nil {
+		syncedID = synced.directoryID
+	}
+	isLossy := func(id uint64) bool { return c.lossyDirectories[id] }
+	return later.isSync() && isLossy(syncedID) ||
+		slices.ContainsFunc(later.changes, func(made *change) bool { return c.persisted[made] && slices.ContainsFunc(made.journalIDs, isLossy) })
+}

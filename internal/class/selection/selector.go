@@ -1,0 +1,157 @@
+// Package selection decides which further executions of a workload are worth evaluating.
+//
+// It splits the question by layer. The application's check runs once on the relaxed graph, which stands for all
+// schedules and placements of calls that commute; a failure there dictates an execution. The storage system is
+// judged by what it does: an execution is redundant if its servers show no feature that the retained ones lack.
+// See journal/relaxed-graph.md.
+package selection
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+const (
+	// solverStepBudget limits each search for a failing crash.
+	solverStepBudget = 1 << 20
+	// runBudget is lower than that of a job, because a recording has one core and a limit only retains executions.
+	runBudget = explore.DefaultRunBudget / 4
+)
+
+// Oracle is what a target judges its crashes with.
+type Oracle struct {
+	BuildProgram func(trace.Indexed) (task.Program, error)
+	// BuildClientPhases returns the phases of BuildProgram above the file system's layer, for another file system.
+	// isComplete is false if it omits one that needs the real servers.
+	BuildClientPhases func(trace.Indexed, fsview.FileSystem) (phases []task.Phase, isComplete bool)
+}
+
+// Selector implements record.Selector. Whatever it cannot decide retains an execution, so it has no errors: the job
+// reports those of the oracle.
+type Selector struct {
+	oracle Oracle
+	first  *trace.Trace
+	graph  *relaxed.Graph
+	// isCovered is whether the relaxed graph has every schedule of the application, and none of its crashes fails.
+	isCovered bool
+	// suspects are the failures of the relaxed graph that no execution is known to have, and unexplored the
+	// retained executions that have not been searched for them.
+	suspects   []*suspect
+	unexplored []*trace.Trace
+	// features are those of the retained executions, apart from unprofiled.
+	features   featureSet
+	unprofiled []*trace.Trace
+}
+
+// New explores the relaxed graph of the first execution.
+func New(oracle Oracle, first *trace.Trace) *Selector {
+	s := &Selector{oracle: oracle, first: first, features: featureSet{}}
+	s.RetainExecution(first)
+	var err error
+	if s.graph, err = relaxed.Build(first); err != nil {
+		return s
+	}
+	phases, isComplete := oracle.BuildClientPhases(trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order}, s.graph.OpenFileSystem())
+	var isExplored bool
+	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: phases})
+	s.isCovered = isComplete && isExplored && len(s.suspects) == 0 && !s.graph.IsPartial
+	return s
+}
+
+// failureKey identifies an assertion of an oracle, whichever rank or file breaks it.
+type failureKey struct {
+	layer          task.Layer
+	damage, source string
+}
+
+func getFailureKey(failure *task.Failure) failureKey {
+	key := failureKey{layer: failure.Layer, damage: failure.Damage}
+	if failure.Layer == task.Application {
+		key.source, _, _ = strings.Cut(failure.Message, ": ")
+	}
+	return key
+}
+
+// findFailures returns the assertions of program that some crash breaks, and whether all other crashes are known to pass.
+func findFailures(table *guard.Table, program task.Program) (failures []*suspect, isExplored bool) {
+	// An exploration that asks to be split is too long for one core.
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, MaximumSplit: 2})
+	isExplored = err == nil && result.Split == 0
+	solver := table.NewSolver()
+	for _, leaf := range result.Leaves {
+		index := -1
+		if leaf.Failure != nil {
+			index = slices.IndexFunc(failures, func(known *suspect) bool { return known.key == getFailureKey(leaf.Failure) })
+		}
+		if index >= 0 {
+			failures[index].guards = append(failures[index].guards, leaf.Guard)
+			continue
+		}
+		if leaf.Failure == nil && !isExplored {
+			continue
+		}
+		switch answer := solver.Solve(leaf.Guard, solverStepBudget, nil); {
+		case answer == guard.Satisfiable && leaf.Failure != nil:
+			failures = append(failures, &suspect{key: getFailureKey(leaf.Failure), guards: []guard.Guard{leaf.Guard}})
+		case answer != guard.Unsatisfiable:
+			isExplored = false
+		}
+	}
+	return failures, isExplored
+}
+
+// CoversApplication implements record.Selector.
+func (s *Selector) CoversApplication() bool { return s.isCovered }
+
+// RetainExecution implements record.Selector.
+func (s *Selector) RetainExecution(recorded *trace.Trace) {
+	s.unexplored, s.unprofiled = append(s.unexplored, recorded), append(s.unprofiled, recorded)
+	s.isCovered = s.isCovered && hasSameCalls(s.first, recorded)
+}
+
+// IsRedundant implements record.Selector.
+func (s *Selector) IsRedundant(recorded *trace.Trace) bool {
+	if !s.isCovered || !hasSameCalls(s.first, recorded) {
+		return false
+	}
+	for ; len(s.unprofiled) > 0; s.unprofiled = s.unprofiled[1:] {
+		if s.addFeatures(s.features, s.unprofiled[0], true) != nil {
+			return false
+		}
+	}
+	features := featureSet{}
+	err := s.addFeatures(features, recorded, false)
+	maps.DeleteFunc(features, func(found feature, _ bool) bool { return s.features[found] })
+	return err == nil && len(features) == 0
+}
+
+// addFeatures adds those of recorded. With isRetained, it omits those of syncs that the oracle does not hold to their contract.
+func (s *Selector) addFeatures(features featureSet, recorded *trace.Trace, isRetained bool) error {
+	g, err := persistence.Build(recorded)
+	if err != nil {
+		return err
+	}
+	features.addFeatures(g, func(a, b int32) bool { return a <= b && (!isRetained || g.Order.HappensBefore(a, b)) })
+	program, err := s.oracle.BuildProgram(trace.Indexed{Trace: recorded, Order: g.Order})
+	if err != nil {
+		return err
+	}
+	program = task.Program{Oracle: slices.DeleteFunc(slices.Clone(program.Oracle), isClientPhase)}
+	failures, _ := task.RunProgram(program, image.NewBuilder(g).Build(g.NewPersistSet()).GetDisks(), func(int32) bool { return true })
+	for _, failure := range failures {
+		features[feature{kind: endsWithDamage, name: failure.Damage}] = true
+	}
+	return nil
+}
+
+func isClientPhase(phase task.Phase) bool { return phase.Layer.GetIndex() > task.Filesystem.GetIndex() }

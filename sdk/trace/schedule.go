@@ -1,0 +1,12 @@
+package trace
+
+// Schedule dictates a further execution.
+type Schedule struct {
+	// Pauses end in their order, each when nothing else can run.
+	Pauses []Pause
+	// SeparatedDirectoryIDs, unless empty, are directories of the first execution that share a server with no other.
+	SeparatedDirectoryIDs map[uint64]bool
+}
+
+// Pause holds the first request of a rank after ReturnCount of its calls have succeeded.
+type Pause struct{ Rank, ReturnCount int }

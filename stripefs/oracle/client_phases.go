@@ -1,0 +1,64 @@
+package oracle
+
+import (
+	"context"
+	"slices"
+
+	"lakemoor.example/crashcut/checkpoint"
+	"lakemoor.example/crashcut/sdk/check"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/stripefs/workload"
+)
+
+// BuildClientPhases is the argument of target.Definition.NewSelector. It omits the second crashes of a script's
+// restart, and the data of checkpoints that are not stored verbatim.
+func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem) (phases []task.Phase, isComplete bool) {
+	h := &history{trace: t.Trace, order: t.Order, patterns: t.Patterns, replacement: replacement}
+	directories := h.indexCheckpoints()
+	phases = h.buildCheckpointPhases(directories)
+	if t.Workload.Main == "" {
+		return phases, false
+	}
+	loaded, err := script.Load(context.Background(), t.Workload)
+	if err != nil {
+		return phases, false
+	}
+	application := check.New(loaded, t, replacement)
+	if loaded.GetFunction(workload.RestartName) != nil {
+		restart := h.describeRestart(&workload.Script{Script: loaded}, "")
+		restart.Interpret = func(fsview.View) error { return &task.LimitError{Reason: "restart needs the servers"} }
+		return append(phases, application.GetPhasesWithRestart(restart)...), false
+	}
+	isComplete = true
+	for _, directory := range directories {
+		for _, step := range directory.steps {
+			isComplete = isComplete && !slices.ContainsFunc(step.ranks, func(saved savedData) bool { return !saved.isVerbatim })
+		}
+	}
+	return append(phases, application.GetPhases()...), isComplete
+}
+
+// newClient returns the client with which the checkpoint library reads.
+func (j judge) newClient() *stripefs.Client {
+	if j.replacement != nil {
+		return stripefs.NewViewClient(j.newView(j.context))
+	}
+	return stripefs.NewLocalClient(j.context)
+}
+
+// compareExtent takes the place of the library's read of a rank's bytes on history.replacement. step may be nil.
+func (j judge) compareExtent(directory string, found *checkpoint.Step, step *savedStep, rank int) error {
+	if step == nil || !step.ranks[rank].isVerbatim {
+		return nil
+	}
+	extent := found.GetExtent(directory, rank)
+	mismatch, err := j.newView(j.context).CompareData(extent.Path, extent.Offset, step.ranks[rank].getBlob())
+	if mismatch == "" || err != nil {
+		return err
+	}
+	return newFailure(damageCheckpointCorrupt, extent.Path, "the saved bytes", mismatch)
+}

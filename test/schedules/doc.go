@@ -1,0 +1,2 @@
+// Package schedules compares the relaxed graph and the selection of executions with many recorded executions.
+package schedules
