@@ -26,8 +26,8 @@ const (
 	scaledByteLimit = 1 << 30
 	scaledRankLimit = 256
 
-	// One workload in brokenInterval has a bug.
-	brokenInterval = 5
+	// One workload in brokenInterval has a bug, and one in restartInterval a restart function that writes.
+	brokenInterval, restartInterval = 5, 5
 	// resubmissionShare is the share of workloads that are an edited copy of another.
 	resubmissionShare = 0.3
 	minimumSteps      = 2
@@ -47,6 +47,8 @@ type Options struct {
 	Count int    `json:"count"`
 	// Scale multiplies the calls, bytes and ranks of each workload, up to 1 GiB and 256 ranks.
 	Scale int `json:"scale"`
+	// WithoutRestarts leaves out the patterns with a restart function, and so gives the nights of 36b1068.
+	WithoutRestarts bool `json:"without_restarts,omitempty"`
 }
 
 // Workload is one script of a night.
@@ -79,8 +81,9 @@ type generator struct {
 	options  Options
 	random   *rand.Rand
 	patterns []Pattern
-	// remainingPatterns holds the patterns to draw next. Drawing without replacement puts every pattern in a night.
-	remainingPatterns []Pattern
+	// remainingPatterns holds the patterns to draw next, by HasRestart. Drawing without replacement puts every pattern in a night.
+	remainingPatterns map[bool][]Pattern
+	restartCount      int
 	measurer          measurer
 }
 
@@ -93,7 +96,7 @@ func Generate(options Options) ([]Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := generator{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), patterns: patterns}
+	g := generator{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), patterns: patterns, remainingPatterns: map[bool][]Pattern{}}
 	drafts := make([]draft, options.Count)
 	for index := range drafts {
 		// Drafts are in size order, so a copy of the previous one keeps the distribution.
@@ -101,6 +104,9 @@ func Generate(options Options) ([]Workload, error) {
 			drafts[index] = g.editDraft(drafts[index-1])
 		} else if drafts[index], err = g.drawDraft(index); err != nil {
 			return nil, err
+		}
+		if drafts[index].pattern.HasRestart {
+			g.restartCount++
 		}
 	}
 	g.random.Shuffle(len(drafts), func(i, j int) { drafts[i], drafts[j] = drafts[j], drafts[i] })
@@ -118,18 +124,20 @@ func drawElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func (g *generator) drawPattern() Pattern {
-	if len(g.remainingPatterns) == 0 {
+// drawPattern returns the pattern of the index-th draft. Those with a restart are spread evenly over the sizes.
+func (g *generator) drawPattern(index int) Pattern {
+	hasRestart := !g.options.WithoutRestarts && g.restartCount < (index+restartInterval/2)/restartInterval
+	remaining := g.remainingPatterns[hasRestart]
+	if len(remaining) == 0 {
 		for _, pattern := range g.patterns {
-			g.remainingPatterns = append(g.remainingPatterns, slices.Repeat([]Pattern{pattern}, cmp.Or(patternWeights[pattern.Name], defaultWeight))...)
+			if pattern.HasRestart == hasRestart {
+				remaining = append(remaining, slices.Repeat([]Pattern{pattern}, cmp.Or(patternWeights[pattern.Name], defaultWeight))...)
+			}
 		}
-		g.random.Shuffle(len(g.remainingPatterns), func(i, j int) {
-			g.remainingPatterns[i], g.remainingPatterns[j] = g.remainingPatterns[j], g.remainingPatterns[i]
-		})
+		g.random.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
 	}
-	pattern := g.remainingPatterns[0]
-	g.remainingPatterns = g.remainingPatterns[1:]
-	return pattern
+	g.remainingPatterns[hasRestart] = remaining[1:]
+	return remaining[0]
 }
 
 // drawSize draws from the index-th of Count equally likely ranges of call counts, so that every
@@ -146,7 +154,7 @@ func (g *generator) drawSize(index int) Size {
 
 func (g *generator) drawDraft(index int) (draft, error) {
 	target := g.drawSize(index)
-	result := draft{pattern: g.drawPattern(), parameters: Parameters{
+	result := draft{pattern: g.drawPattern(index), parameters: Parameters{
 		Ranks: 1, Steps: minimumSteps, Writes: 1, TransferSize: 1,
 		StripeCount: drawElement(g.random, stripeCounts), StripeSize: drawElement(g.random, stripeSizes),
 		Label: g.drawLabel(),

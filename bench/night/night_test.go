@@ -1,6 +1,8 @@
 package night
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"math/big"
 	"path/filepath"
 	"reflect"
@@ -21,7 +23,7 @@ func generateNight(t *testing.T, options Options) []Workload {
 }
 
 func TestNightHasTheLabsShape(t *testing.T) {
-	workloads := generateNight(t, Options{Seed: 1, Count: 300, Scale: 1})
+	workloads := generateNight(t, Options{Seed: 1, Count: 300, Scale: 1, WithoutRestarts: true})
 	var calls, bytes, ranks []int
 	var totalBytes, brokenCount, resubmissionCount int
 	forms := map[string]bool{}
@@ -58,7 +60,27 @@ func TestNightHasTheLabsShape(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	allForms = slices.DeleteFunc(allForms, hasRestart)
 	requireRange("forms", len(forms), len(allForms), len(allForms))
+}
+
+func hasRestart(workload Workload) bool { return strings.Contains(workload.Script, "def restart(") }
+
+func TestAFifthOfANightHasARestart(t *testing.T) {
+	workloads := generateNight(t, Options{Seed: 1, Count: 100, Scale: 1})
+	if count := len(workloads) - len(slices.DeleteFunc(workloads, hasRestart)); count < 19 || count > 22 {
+		t.Errorf("%d of 100 workloads have a restart, expected about 20", count)
+	}
+}
+
+func TestNightWithoutRestartsIsThatOfTheRelease(t *testing.T) {
+	hash := sha256.New()
+	for _, workload := range generateNight(t, Options{Seed: 7, Count: 20, Scale: 1, WithoutRestarts: true}) {
+		hash.Write([]byte(workload.Script))
+	}
+	if actual := hex.EncodeToString(hash.Sum(nil)); actual != "aa702a899d2e369c0c80b133d8000ba0e4fe5a235c465e7c6b5deb571cf7ce36" {
+		t.Errorf("the scripts have the hash %s, which is not that of 36b1068", actual)
+	}
 }
 
 func TestNightIsAFunctionOfItsOptions(t *testing.T) {

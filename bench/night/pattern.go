@@ -14,7 +14,7 @@ import (
 //go:embed prelude.star
 var prelude string
 
-//go:embed patterns/*.star
+//go:embed patterns/*.star restart_patterns/*.star
 var patternFiles embed.FS
 
 // defaultWeight is the relative frequency of a pattern that is not in patternWeights.
@@ -28,9 +28,11 @@ var bugDeclaration = regexp.MustCompile(`(?m)^# bug (\w+)(?: ranks>=(\d+))?:`)
 
 // Pattern is a parameterized workload. It is correct unless one of its bugs is selected.
 type Pattern struct {
-	Name   string
-	Bugs   []Bug
-	source string
+	Name string
+	Bugs []Bug
+	// HasRestart marks the patterns of restart_patterns, whose restart function writes.
+	HasRestart bool
+	source     string
 }
 
 // Bug is one broken form of a pattern.
@@ -40,9 +42,9 @@ type Bug struct {
 	MinimumRanks int
 }
 
-// ListPatterns returns the embedded patterns in name order.
+// ListPatterns returns the embedded patterns in name order, those with a restart last.
 func ListPatterns() ([]Pattern, error) {
-	paths, err := fs.Glob(patternFiles, "patterns/*.star")
+	paths, err := fs.Glob(patternFiles, "*/*.star")
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +55,7 @@ func ListPatterns() ([]Pattern, error) {
 			return nil, err
 		}
 		pattern := Pattern{Name: strings.TrimSuffix(path.Base(file), ".star"), source: string(source)}
+		pattern.HasRestart = path.Dir(file) == "restart_patterns"
 		for _, match := range bugDeclaration.FindAllStringSubmatch(pattern.source, -1) {
 			minimumRanks, err := strconv.Atoi(cmp.Or(match[2], "1"))
 			if err != nil {

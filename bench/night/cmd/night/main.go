@@ -38,6 +38,7 @@ func newGenerateCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the night")
 	command.Flags().IntVar(&options.Count, "count", 300, "number of workloads")
 	command.Flags().IntVar(&options.Scale, "scale", 1, "factor on calls, bytes and ranks; 10 gives up to 20,000 calls, 1 GiB and 256 ranks")
+	command.Flags().BoolVar(&options.WithoutRestarts, "without-restarts", false, "leave out the restart functions, as 36b1068 did")
 	return command
 }
 
