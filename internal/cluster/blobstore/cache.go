@@ -77,8 +77,25 @@ func NewCache(config CacheConfig) (*Cache, error) {
 		metrics: newCacheMetrics(config.Registerer), entries: map[digest.Hash]*cacheEntry{}}, nil
 }
 
-// KeepConnected is Client.KeepConnected.
-func (c *Cache) KeepConnected(ctx context.Context) { c.client.KeepConnected(ctx) }
+// KeepConnected refreshes the list of storage nodes before it expires, until ctx ends. That also keeps the
+// connections to the coordinators in use, so that no transfer waits for a listing, a handshake or a route.
+func (c *Cache) KeepConnected(ctx context.Context) {
+	var knownBases []digest.Hash
+	for {
+		delay := keepAliveInterval
+		if _, err := c.client.refreshNodes(ctx); err != nil { // A transfer that needs the list reports the failure.
+			delay = time.Second
+		} else if bases := c.client.listClusterBases(); !slices.Equal(bases, knownBases) {
+			knownBases = bases
+			c.loadPreferredBase(ctx)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
 
 // Close closes the idle connections.
 func (c *Cache) Close() {

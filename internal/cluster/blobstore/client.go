@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	nodeListLifetime = time.Minute
+	nodeListLifetime  = time.Minute
+	keepAliveInterval = 15 * time.Second
 	// backoffPeriod is how long a node that did not answer is tried last.
 	backoffPeriod = 10 * time.Second
 )
@@ -44,9 +45,11 @@ type Client struct {
 	listings singleflight.Group
 	// uploadSlots bounds the large uploads, each of which holds its compressed blob.
 	uploadSlots *semaphore.Weighted
+	bases       baseSet
 
 	mutex         sync.Mutex
 	nodes         []string
+	clusterBases  []digest.Hash
 	nodesListedAt time.Time
 	// listedCoordinators is the result of listCoordinators at nodesListedAt.
 	listedCoordinators []string
@@ -62,6 +65,7 @@ func NewClient(credential *credentials.Credential) *Client {
 		httpClient:   credential.NewHTTPClient(credentials.Coordinator),
 		coordinators: credential.Coordinators,
 		uploadSlots:  semaphore.NewWeighted(maximumConcurrentBlobs),
+		bases:        baseSet{installedPaths: listInstalledPrograms()},
 		failedAt:     map[string]time.Time{},
 		answeredAt:   map[string]time.Time{},
 		probeQueues:  map[string]*coalesce.Queue[probe, bool]{},
@@ -103,41 +107,26 @@ func (c *Client) refreshNodes(ctx context.Context) ([]string, error) {
 	}
 }
 
-// KeepConnected refreshes the list of storage nodes before it expires, until ctx ends. That also keeps the
-// connections to the coordinators open, so that no transfer waits for a listing or a handshake.
-func (c *Client) KeepConnected(ctx context.Context) {
-	for {
-		_, _ = c.refreshNodes(ctx) // A transfer that needs the list reports the failure.
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(nodeListLifetime / 2):
-		}
-	}
-}
-
-// fetchNodes returns the list of storage nodes from whichever coordinator answers first.
+// fetchNodes returns the list of storage nodes from whichever coordinator answers first. The other requests
+// continue, so that their connections get established.
 func (c *Client) fetchNodes() ([]string, error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
+	ctx := context.Background()
 	coordinators := c.listCoordinators()
 	// The nodes of the previous list include the replacements of dead coordinators.
 	c.mutex.Lock()
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(coordinators, c.nodes))))
 	c.mutex.Unlock()
-	replies := askAll(addresses, func(address string) (nodes []string, err error) {
-		err = c.getJSON(ctx, address, nodesPath, &nodes)
-		return nodes, err
-	})
+	replies := askAll(addresses, func(address string) (nodeListing, error) { return c.requestNodes(ctx, address) })
 	kind := ErrUnavailable
 	var failure error
 	for range addresses {
 		reply := <-replies
-		if failure = reply.err; failure == nil && len(reply.value) > 0 {
+		if failure = reply.err; failure == nil && len(reply.value.nodes) > 0 {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.nodes, c.nodesListedAt, c.listedCoordinators = reply.value, time.Now(), coordinators
-			return reply.value, nil
+			c.nodes, c.nodesListedAt, c.listedCoordinators = reply.value.nodes, time.Now(), coordinators
+			c.clusterBases = reply.value.bases
+			return reply.value.nodes, nil
 		}
 		if errors.Is(failure, ErrForbidden) {
 			kind = ErrForbidden
@@ -145,6 +134,26 @@ func (c *Client) fetchNodes() ([]string, error) {
 	}
 	return nil, fmt.Errorf("%w: no coordinator lists the storage nodes: %v", kind,
 		failure) //nolint:errorlint // Only kind classifies the error.
+}
+
+type nodeListing struct {
+	nodes []string
+	bases []digest.Hash
+}
+
+func (c *Client) requestNodes(ctx context.Context, address string) (listing nodeListing, err error) {
+	err = c.sendExchange(ctx, exchange{method: http.MethodGet, address: address, path: nodesPath, timeout: slowTimeout,
+		receive: func(header http.Header, body io.Reader) error {
+			for _, text := range header.Values(basesHeader) {
+				hash, err := digest.ParseHash(text)
+				if err != nil {
+					return err
+				}
+				listing.bases = append(listing.bases, hash)
+			}
+			return json.NewDecoder(body).Decode(&listing.nodes)
+		}})
+	return listing, err
 }
 
 // ListLiveBlobs returns the blobs that the ledger names, from the first of coordinators that answers.

@@ -64,7 +64,7 @@ func (s *Service) decodeCopy(content io.Writer, hash digest.Hash) error {
 		return err
 	}
 	defer file.Close()
-	return decodeBlob(content, file, hash)
+	return decodeBlob(content, file, hash, s.storeBase)
 }
 
 func (s *Service) handleChunks(writer http.ResponseWriter, _ *http.Request, hash digest.Hash) error {

@@ -17,7 +17,7 @@ func (c *Client) DownloadBytes(ctx context.Context, hash digest.Hash) ([]byte, e
 	var content bytes.Buffer
 	err := c.downloadBlob(ctx, hash, func(encoded io.Reader) error {
 		content.Reset()
-		return decodeBlob(&content, encoded, hash)
+		return decodeBlob(&content, encoded, hash, c.getBase)
 	})
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func (c *Client) DownloadBytes(ctx context.Context, hash digest.Hash) ([]byte, e
 // DownloadFile atomically creates an executable file at path with the verified content of a blob.
 func (c *Client) DownloadFile(ctx context.Context, hash digest.Hash, path string) error {
 	return c.downloadBlob(ctx, hash, func(encoded io.Reader) error {
-		return durable.WriteExecutable(path, func(content io.Writer) error { return decodeBlob(content, encoded, hash) })
+		return durable.WriteExecutable(path, func(content io.Writer) error { return decodeBlob(content, encoded, hash, c.getBase) })
 	})
 }
 

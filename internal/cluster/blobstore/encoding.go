@@ -1,11 +1,12 @@
 // Package blobstore keeps traces, builds and the outputs of work units, addressed by their hash.
 //
 // A Service on each storage node keeps durable copies, a Client uploads and downloads them, and a
-// Cache on each worker keeps recent blobs and passes them to other workers. A blob is compressed once,
-// by its uploader; that zstd stream is what is stored and sent, and every receiver verifies it.
+// Cache on each worker keeps recent blobs and passes them to other workers. A blob is encoded once, as a
+// zstd stream or a patch; that is what is stored and sent, and every receiver verifies it.
 package blobstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/zeebo/blake3"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/blobstore/delta"
 )
 
 // MaximumBlobBytes limits the size of a blob, both before and after compression.
@@ -63,17 +65,30 @@ func encodeBlob(encoded io.Writer, content io.Reader) error {
 	return errors.Join(err, encoder.Close())
 }
 
-// decodeBlob decompresses encoded to content and verifies the result. It returns the errors of encoded
-// and content as they are, and ErrCorrupt for any other failure.
-func decodeBlob(content io.Writer, encoded io.Reader, expected digest.Hash) error {
-	decoder := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(decoder)
+// decodeBlob writes the content of encoded and verifies it. It returns the errors of encoded and content, and the
+// transient ones of getBase, as they are, and ErrCorrupt for any other failure.
+func decodeBlob(content io.Writer, encoded io.Reader, expected digest.Hash, getBase baseGetter) error {
 	hasher := blake3.New()
 	source := &boundedReader{reader: encoded}
 	destination := &boundedWriter{writer: io.MultiWriter(hasher, content)}
-	err := decoder.Reset(source)
-	if err == nil {
-		_, err = decoder.WriteTo(destination)
+	header, err := io.ReadAll(io.LimitReader(source, int64(patchHeaderBytes)))
+	if err != nil {
+		return err
+	}
+	if baseHash := parsePatchHeader(header); baseHash.IsZero() || baseHash == expected {
+		err = decompressStream(destination, io.MultiReader(bytes.NewReader(header), source))
+	} else {
+		var patch []byte
+		var base *delta.Base
+		if patch, err = io.ReadAll(io.LimitReader(source, delta.MaximumPatchedBytes)); err != nil {
+			return err
+		}
+		if base, err = getBase(baseHash); errors.Is(err, ErrNotFound) && !errors.Is(err, errPatchedBase) {
+			return fmt.Errorf("%w: %s: no node has its base %s", ErrCorrupt, expected, baseHash)
+		} else if err != nil {
+			return err
+		}
+		err = base.ApplyPatch(destination, patch)
 	}
 	switch {
 	case source.err != nil:
@@ -87,6 +102,16 @@ func decodeBlob(content io.Writer, encoded io.Reader, expected digest.Hash) erro
 		return fmt.Errorf("%w: content has hash %s, expected %s", ErrCorrupt, actual, expected)
 	}
 	return nil
+}
+
+func decompressStream(content io.Writer, compressed io.Reader) error {
+	decoder := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(decoder)
+	err := decoder.Reset(compressed)
+	if err == nil {
+		_, err = decoder.WriteTo(content)
+	}
+	return err
 }
 
 var errTooLarge = fmt.Errorf("%w: it exceeds the limit of %d bytes", ErrCorrupt, int64(MaximumBlobBytes))

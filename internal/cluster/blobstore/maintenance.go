@@ -3,6 +3,7 @@ package blobstore
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 // Run repairs, scrubs and collects this node's copies until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer s.client.Close()
+	if installed := s.listInstalledBases(); len(installed) > 0 {
+		_, _ = s.storeBase(installed[0]) // This only saves the first upload the time.
+	}
 	for {
 		delay := s.config.MaintenanceInterval
 		if err := s.maintainCopies(ctx); err != nil && ctx.Err() == nil {
@@ -54,13 +58,18 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 			isLive[hash] = true
 		}
 	}
-	removedCount, err := s.store.collectGarbage(isLive, retainedBefore)
-	s.metrics.collectedCopies.Add(float64(removedCount))
+	isNeeded := maps.Clone(isLive)
+	baseFailures, err := s.maintainBases(isNeeded)
+	if err == nil {
+		var removedCount int
+		removedCount, err = s.store.collectGarbage(isNeeded, retainedBefore)
+		s.metrics.collectedCopies.Add(float64(removedCount))
+	}
 	if err != nil {
 		s.config.Logger.Error("blob garbage collection failed", "error", err)
 	}
 	s.scrubCopies(hashes)
-	s.repair.finishRound(scannedAt, s.repairCopies(ctx, isLive))
+	s.repair.finishRound(scannedAt, append(s.repairCopies(ctx, isLive), baseFailures...))
 	return nil
 }
 

@@ -51,7 +51,7 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 func (c *Cache) writeFiles(hash digest.Hash, encoded *relay, body io.Reader, receivedBytes prometheus.Counter) (err error) {
 	received := &boundedReader{reader: body}
 	decode := func(source io.Reader) error {
-		return durable.WriteExecutable(c.getPath(hash), func(content io.Writer) error { return decodeBlob(content, source, hash) })
+		return durable.WriteExecutable(c.getPath(hash), func(content io.Writer) error { return decodeBlob(content, source, hash, c.client.getBase) })
 	}
 	if encoded == nil {
 		err = decode(received)

@@ -72,7 +72,7 @@ func (c *Client) sendProbes(address string, probes []probe) (hasCopy []bool, err
 	sentAt := time.Now()
 	defer time.AfterFunc(responseTimeout, func() { c.demoteUnresponsiveNode(address, sentAt) }).Stop()
 	err = c.sendExchange(ctx, exchange{method: http.MethodPost, address: address, path: retainPath, timeout: slowTimeout,
-		body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))),
+		body: newSectionReader(body),
 		receive: func(_ http.Header, response io.Reader) error {
 			data, err := io.ReadAll(response)
 			return errors.Join(err, codec.Unmarshal(data, &hasCopy))

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,15 +52,18 @@ type ServiceConfig struct {
 
 // Service is one storage node. It is an http.Handler for PathPrefix.
 type Service struct {
-	config           ServiceConfig
-	store            *store
-	client           *Client
-	tracker          tracker
-	features         featureIndex
-	repair           repairStatus
-	mux              *http.ServeMux
-	metrics          serviceMetrics
-	inlineStoreSlots *semaphore.Weighted
+	config                            ServiceConfig
+	store                             *store
+	client                            *Client
+	tracker                           tracker
+	features                          featureIndex
+	repair                            repairStatus
+	mux                               *http.ServeMux
+	metrics                           serviceMetrics
+	inlineStoreSlots, conversionSlots *semaphore.Weighted
+	// listInstalledBases returns the programs against which a client may make a patch. The first is the preferred base.
+	listInstalledBases func() []digest.Hash
+	baseStores         singleflight.Group
 	// restorations merges the concurrent calls of restoreCopies for one blob, such as a target that many jobs name.
 	restorations singleflight.Group
 	// scrubOffset is the position in the live blobs at which the next round of scrubbing starts.
@@ -72,14 +76,15 @@ func NewService(config ServiceConfig) (*Service, error) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, DefaultGracePeriod)
 	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, DefaultMaintenanceInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	store, err := openStore(config.Directory)
-	if err != nil {
+	s := &Service{config: config, client: NewClient(config.Credential), mux: http.NewServeMux(),
+		tracker:          tracker{sources: map[digest.Hash][]source{}},
+		inlineStoreSlots: semaphore.NewWeighted(maximumInlineStoreCount), conversionSlots: semaphore.NewWeighted(maximumConcurrentBlobs)}
+	var err error
+	if s.store, err = openStore(config.Directory, s.storeBase); err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, store: store, client: NewClient(config.Credential), mux: http.NewServeMux(),
-		tracker:          tracker{sources: map[digest.Hash][]source{}},
-		inlineStoreSlots: semaphore.NewWeighted(maximumInlineStoreCount)}
-	s.metrics = newServiceMetrics(config.Registerer, store, &s.repair)
+	s.listInstalledBases = sync.OnceValue(s.client.bases.hashInstalledBases)
+	s.metrics = newServiceMetrics(config.Registerer, s.store, &s.repair)
 	s.client.getNodes = func(context.Context) ([]string, error) { return s.getNodes(), nil }
 
 	const blobPattern = PathPrefix + "{hash}"
@@ -88,6 +93,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.mux.Handle("GET "+livePath, credentials.RequireRole(http.HandlerFunc(s.handleLive), credentials.Coordinator))
 	s.mux.Handle("GET "+blobPattern, handleBlob(s.handleDownload))
 	s.mux.Handle("PUT "+blobPattern, handleBlob(s.handleUpload))
+	s.mux.Handle("PUT "+blobPattern+programSuffix, handleBlob(s.handleProgram))
 	s.mux.Handle("PUT "+blobPattern+copySuffix, credentials.RequireRole(handleBlob(s.handleCopy), credentials.Coordinator))
 	s.mux.HandleFunc("POST "+retainPath, s.handleProbes)
 	s.mux.Handle("POST "+blobPattern+verifySuffix, handleBlob(s.handleVerify))
@@ -120,6 +126,9 @@ func (s *Service) getNodes() []string {
 }
 
 func (s *Service) handleNodes(writer http.ResponseWriter, _ *http.Request) {
+	for _, hash := range s.listInstalledBases() {
+		writer.Header().Add(basesHeader, hash.String())
+	}
 	_ = json.NewEncoder(writer).Encode(s.getNodes()) // The client detects a truncated response.
 }
 

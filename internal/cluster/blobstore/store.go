@@ -1,14 +1,17 @@
 package blobstore
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -19,7 +22,7 @@ import (
 )
 
 const (
-	// The name of the directory of copies is the version of their format.
+	// The name of the directory of copies is the version of its layout.
 	copyDirectoryName      = "v1"
 	temporaryDirectoryName = "incoming"
 	// verificationLifetime is how long retainCopy trusts a copy without reading it again.
@@ -29,6 +32,8 @@ const (
 // store holds the durable copies of one storage node.
 type store struct {
 	directory string
+	// getBase returns a base of which the store has a whole copy.
+	getBase baseGetter
 	// directorySyncs makes the names of concurrently stored copies durable with one sync.
 	directorySyncs *coalesce.Queue[struct{}, struct{}]
 
@@ -44,10 +49,12 @@ type copyState struct {
 	size       int64
 	retainedAt time.Time
 	verifiedAt time.Time
+	// base is nil until getCopyBase has read the file.
+	base *digest.Hash
 }
 
-func openStore(directory string) (*store, error) {
-	s := &store{directory: directory, copies: map[digest.Hash]*copyState{}}
+func openStore(directory string, getBase baseGetter) (*store, error) {
+	s := &store{directory: directory, getBase: getBase, copies: map[digest.Hash]*copyState{}}
 	copyDirectory, temporaryDirectory := filepath.Join(directory, copyDirectoryName), filepath.Join(directory, temporaryDirectoryName)
 	s.directorySyncs = coalesce.NewQueue(math.MaxInt, func(waiters []struct{}) ([]struct{}, error) {
 		return waiters, durable.SyncDirectory(copyDirectory)
@@ -103,12 +110,18 @@ func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
 			err = fmt.Errorf("%w: %w", ErrDiskFull, err)
 		}
 	}()
+	// A patch must not replace a whole copy, which may be the base of others.
+	buffered := bufio.NewReaderSize(encoded, patchHeaderBytes)
+	header, _ := buffered.Peek(patchHeaderBytes) // decodeBlob reports a failure.
+	if !parsePatchHeader(header).IsZero() && s.isWholeCopy(hash) && s.retainCopy(hash) == nil {
+		return nil
+	}
 	file, err := os.CreateTemp(filepath.Join(s.directory, temporaryDirectoryName), "")
 	if err != nil {
 		return err
 	}
 	written := &boundedWriter{writer: file}
-	if err = decodeBlob(io.Discard, io.TeeReader(encoded, written), hash); err == nil {
+	if err = decodeBlob(io.Discard, io.TeeReader(buffered, written), hash, s.getBase); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -195,7 +208,7 @@ func (s *store) verifyCopy(hash digest.Hash, maximumAge time.Duration) error {
 		if isRecent && size == state.size {
 			return nil
 		}
-		err = decodeBlob(io.Discard, file, hash)
+		err = decodeBlob(io.Discard, file, hash, s.getBase)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -216,6 +229,54 @@ func (s *store) hasCopy(hash digest.Hash) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.copies[hash] != nil
+}
+
+// getCopyBase returns the base of a copy, or zero if the copy is whole.
+func (s *store) getCopyBase(hash digest.Hash) (digest.Hash, error) {
+	s.mutex.Lock()
+	state := s.copies[hash]
+	if state != nil && state.base != nil {
+		defer s.mutex.Unlock()
+		return *state.base, nil
+	}
+	s.mutex.Unlock()
+	if state == nil {
+		return digest.Hash{}, ErrNotFound
+	}
+	file, _, err := s.openCopy(hash)
+	if err != nil {
+		return digest.Hash{}, err
+	}
+	defer file.Close()
+	header, err := io.ReadAll(io.LimitReader(file, int64(patchHeaderBytes)))
+	if err != nil {
+		return digest.Hash{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state.base = new(parsePatchHeader(header))
+	return *state.base, nil
+}
+
+func (s *store) isWholeCopy(hash digest.Hash) bool {
+	base, err := s.getCopyBase(hash)
+	return err == nil && base.IsZero()
+}
+
+// listBases returns the bases of all copies. After an error the set may be incomplete.
+func (s *store) listBases() (bases map[digest.Hash]bool, failure error) {
+	s.mutex.Lock()
+	hashes := slices.Collect(maps.Keys(s.copies))
+	s.mutex.Unlock()
+	bases = map[digest.Hash]bool{}
+	for _, hash := range hashes {
+		if base, err := s.getCopyBase(hash); err != nil && !errors.Is(err, ErrNotFound) {
+			failure = err
+		} else if !base.IsZero() {
+			bases[base] = true
+		}
+	}
+	return bases, failure
 }
 
 // getCopySize returns 0 if there is no copy.

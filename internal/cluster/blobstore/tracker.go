@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// minimumSharedBytes is the encoded size below which a redirection costs more than the blob.
-	minimumSharedBytes = 128 << 10
+	// minimumSharedBytes is the encoded size below which a redirection and a new connection cost more than the blob.
+	minimumSharedBytes = 768 << 10
 	// fanOut is the number of workers that each worker serves one blob to.
 	fanOut = 2
 	// sourceLifetime is how long a live worker is assumed to keep a blob.

@@ -17,15 +17,16 @@ import (
 const PathPrefix = "/v1/blobs/"
 
 const (
-	nodesPath    = PathPrefix + "nodes"
-	livePath     = PathPrefix + "live"
-	statusPath   = PathPrefix + "status"
-	retainPath   = PathPrefix + "retain"
-	verifySuffix = "/verify"
-	copySuffix   = "/copy"
-	chunksSuffix = "/chunks"
-	deltaInfix   = "/delta/"
-	featureInfix = "/feature/"
+	nodesPath     = PathPrefix + "nodes"
+	livePath      = PathPrefix + "live"
+	statusPath    = PathPrefix + "status"
+	retainPath    = PathPrefix + "retain"
+	verifySuffix  = "/verify"
+	copySuffix    = "/copy"
+	programSuffix = "/program"
+	chunksSuffix  = "/chunks"
+	deltaInfix    = "/delta/"
+	featureInfix  = "/feature/"
 
 	encodedContentType = "application/zstd"
 
@@ -34,6 +35,8 @@ const (
 	peerHeader = "Crashcut-Peer"
 	// sourcesHeader, with the status 300, lists the sourceIDs of workers that serve the blob.
 	sourcesHeader = "Crashcut-Sources"
+	// basesHeader accompanies the list of nodes, once for each result of Service.listInstalledBases.
+	basesHeader = "Crashcut-Base"
 
 	// responseTimeout is the first limit on the wait for an answer that needs no disk work. It is
 	// short because another node can answer instead; slowTimeout applies when none did.

@@ -19,7 +19,7 @@ const maximumBufferedBytes = 32 << 20
 // UploadBytes returns once data is synced on enough storage nodes to survive the loss of any one.
 func (c *Client) UploadBytes(ctx context.Context, data []byte) (digest.Hash, error) {
 	hash := digest.HashBytes(data)
-	return hash, c.uploadBlob(ctx, hash, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
+	return hash, c.uploadBlob(ctx, hash, newSectionReader(data))
 }
 
 // UploadFile is UploadBytes for the content of the file at path.
@@ -78,28 +78,35 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content 
 	defer c.uploadSlots.Release(1)
 	uploadWhole := func() error { return c.uploadWhole(ctx, hash, content, responsive) }
 	if c.UsesDeltas && content.Size() >= minimumDeltaBytes {
+		if isPatchable(content) {
+			return c.uploadProgram(ctx, hash, content, responsive)
+		}
 		return c.uploadWithDelta(ctx, hash, content, uploadWhole)
 	}
 	return uploadWhole()
 }
 
-// uploadWhole sends content to one node after another until one has made it durable.
 func (c *Client) uploadWhole(ctx context.Context, hash digest.Hash, content *io.SectionReader, responsive []string) error {
-	nodes, err := c.rankNodes(ctx, hash)
-	if err != nil {
-		return err
-	}
 	encoded, release, err := encodeForUpload(io.NewSectionReader(content, 0, content.Size()), content.Size())
 	if err != nil {
 		return err
 	}
 	defer release()
+	return c.sendEncodedBlob(ctx, hash, "", encoded, responsive)
+}
+
+// sendEncodedBlob tries one node after another until one has made the blob durable.
+func (c *Client) sendEncodedBlob(ctx context.Context, hash digest.Hash, suffix string, encoded *io.SectionReader, responsive []string) error {
+	nodes, err := c.rankNodes(ctx, hash)
+	if err != nil {
+		return err
+	}
 	// The nodes that have just answered come first, in rendezvous order to spread the load.
 	isUnresponsive := func(node string) bool { return !slices.Contains(responsive, node) }
 	isResponsive := func(node string) bool { return !isUnresponsive(node) }
 	var failures []error
 	for _, node := range slices.Concat(slices.DeleteFunc(slices.Clone(nodes), isUnresponsive), slices.DeleteFunc(nodes, isResponsive)) {
-		err := c.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash), body: encoded,
+		err := c.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash) + suffix, body: encoded,
 			timeout: getWriteTimeout(encoded.Size())})
 		if err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrForbidden) || ctx.Err() != nil {
 			return err
@@ -114,7 +121,7 @@ func encodeForUpload(source io.Reader, size int64) (encoded *io.SectionReader, r
 	if size <= maximumBufferedBytes {
 		var buffer bytes.Buffer
 		err := encodeBlob(&buffer, source)
-		return io.NewSectionReader(bytes.NewReader(buffer.Bytes()), 0, int64(buffer.Len())), func() {}, err
+		return newSectionReader(buffer.Bytes()), func() {}, err
 	}
 	file, err := os.CreateTemp("", "crashcut-upload-")
 	if err != nil {

@@ -1,4 +1,5 @@
-// Package delta describes one byte string by its differences from a similar one, using content-defined chunks.
+// Package delta describes one byte string by its differences from a similar one, its base. A delta needs only
+// the hashes of the base's content-defined chunks. A patch needs its content, and also suits executables.
 package delta
 
 import (

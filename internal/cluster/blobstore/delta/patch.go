@@ -1,0 +1,205 @@
+package delta
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	// MaximumPatchedBytes limits the size of a Base and of the content of a patch.
+	MaximumPatchedBytes = 128 << 20
+	// maximumMatchBytes keeps a match in the processor's cache while it is corrected, hashed and written.
+	maximumMatchBytes = 128 << 10
+)
+
+// patch is encoded as its streams, each compressed by itself and preceded by its length. Numbers are varints.
+type patch struct {
+	// commands has three numbers for each step: the length of a literal, the length of the match after it, and
+	// the change of the shift.
+	commands, literals stream
+	// moves has the change of the move from each region to the next.
+	moves stream
+	// gaps has the number of correct bytes before each corrected word of a match, and before its end. slots has a byte
+	// for each such word: the getDifferenceSlot of its difference, or 0 if the difference is the next of differences.
+	gaps, slots, differences stream
+}
+
+func (p *patch) listStreams() []*stream {
+	return []*stream{&p.commands, &p.literals, &p.moves, &p.gaps, &p.slots, &p.differences}
+}
+
+// stream is a queue of bytes. Reading past its end returns zero and sets isOverrun.
+type stream struct {
+	data      []byte
+	isOverrun bool
+}
+
+func (s *stream) writeLength(length int) { s.data = binary.AppendUvarint(s.data, uint64(length)) }
+
+func (s *stream) writeSigned(value int32) { s.data = binary.AppendVarint(s.data, int64(value)) }
+
+func (s *stream) readLength() int {
+	length, byteCount := binary.Uvarint(s.data)
+	if byteCount <= 0 || length > MaximumPatchedBytes {
+		s.isOverrun = true
+		return 0
+	}
+	s.data = s.data[byteCount:]
+	return int(length)
+}
+
+func (s *stream) readSigned() int32 {
+	value, byteCount := binary.Varint(s.data)
+	s.data, s.isOverrun = s.data[max(byteCount, 0):], s.isOverrun || byteCount <= 0
+	return int32(value)
+}
+
+func (s *stream) readBytes(count int) (data []byte) {
+	if count > len(s.data) {
+		s.isOverrun = true
+		return nil
+	}
+	data, s.data = s.data[:count], s.data[count:]
+	return data
+}
+
+// The options are constant and valid.
+var (
+	streamEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18), zstd.WithEncoderCRC(false),
+		zstd.WithAllLitEntropyCompression(true))
+	getStreamDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaximumPatchedBytes))
+	})
+)
+
+// AppendPatch appends the patch that turns the base into content, which has at most MaximumPatchedBytes.
+func (b *Base) AppendPatch(encoded, content []byte) []byte {
+	var p patch
+	matches := findMatches(b.content, content)
+	moves := b.estimateMoves(content, matches)
+	var previousMove uint32
+	for _, move := range moves {
+		p.moves.writeSigned(int32(move - previousMove))
+		previousMove = move
+	}
+	var previous match
+	var prediction []byte
+	var differences [256]uint32
+	addStep := func(m match) {
+		p.commands.writeLength(m.start - previous.end)
+		p.commands.writeLength(m.end - m.start)
+		p.commands.writeSigned(int32(m.shift - previous.shift))
+		p.literals.data, previous = append(p.literals.data, content[previous.end:m.start]...), m
+		prediction = b.appendPrediction(prediction[:0], m, moves)
+		p.writeCorrections(prediction, content[m.start:m.end], &differences)
+	}
+	for _, m := range matches {
+		for ; m.start < m.end; m.start += maximumMatchBytes {
+			addStep(match{m.start, min(m.end, m.start+maximumMatchBytes), m.shift})
+		}
+	}
+	addStep(match{len(content), len(content), -len(content)})
+	for _, current := range p.listStreams() {
+		compressed := streamEncoder.EncodeAll(current.data, nil)
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(compressed))), compressed...)
+	}
+	return encoded
+}
+
+// readPaddedWord returns the first word of data, with zeros in place of the bytes past its end.
+func readPaddedWord(data []byte) uint32 {
+	if len(data) >= wordBytes {
+		return readWord(data, 0)
+	}
+	var word [wordBytes]byte
+	copy(word[:], data)
+	return readWord(word[:], 0)
+}
+
+func (p *patch) writeCorrections(prediction, actual []byte, differences *[256]uint32) {
+	for offset := 0; offset < len(actual); offset += wordBytes {
+		gap := countEqualBytes(prediction[offset:], actual[offset:])
+		p.gaps.writeLength(gap)
+		if offset += gap; offset == len(actual) {
+			return
+		}
+		difference := readPaddedWord(actual[offset:]) - readPaddedWord(prediction[offset:])
+		slot := getDifferenceSlot(difference)
+		if differences[slot] != difference {
+			differences[slot], slot = difference, 0
+			p.differences.writeSigned(int32(difference))
+		}
+		p.slots.data = append(p.slots.data, slot)
+	}
+}
+
+func (p *patch) applyCorrections(prediction []byte, differences *[256]uint32) {
+	for offset := 0; offset < len(prediction); offset += wordBytes {
+		if offset += p.gaps.readLength(); offset >= len(prediction) {
+			return
+		}
+		slot := p.slots.readBytes(1)
+		if slot == nil {
+			return
+		}
+		difference := differences[slot[0]]
+		if slot[0] == 0 {
+			difference = uint32(p.differences.readSigned())
+			differences[getDifferenceSlot(difference)] = difference
+		}
+		var word [wordBytes]byte
+		binary.LittleEndian.PutUint32(word[:], readPaddedWord(prediction[offset:])+difference)
+		copy(prediction[offset:], word[:])
+	}
+}
+
+func decodePatch(encoded []byte) (p *patch, err error) {
+	decoder, err := getStreamDecoder()
+	if err != nil {
+		return nil, err
+	}
+	p, input := &patch{}, stream{data: encoded}
+	for _, current := range p.listStreams() {
+		if current.data, err = decoder.DecodeAll(input.readBytes(input.readLength()), nil); err != nil || input.isOverrun {
+			return nil, errors.Join(ErrInvalid, err)
+		}
+	}
+	return p, nil
+}
+
+// ApplyPatch writes the content that the result of AppendPatch describes. The caller must verify that content.
+func (b *Base) ApplyPatch(content io.Writer, encoded []byte) error {
+	p, err := decodePatch(encoded)
+	if err != nil {
+		return err
+	}
+	moves := make([]uint32, b.countRegions())
+	for region := range moves {
+		moves[region] = moves[max(region-1, 0)] + uint32(p.moves.readSigned())
+	}
+	var m match
+	var differences [256]uint32
+	output := make([]byte, 0, 2*maximumMatchBytes)
+	for len(p.commands.data) > 0 {
+		literal := p.literals.readBytes(p.commands.readLength())
+		m.start = m.end + len(literal)
+		m.end = m.start + p.commands.readLength()
+		m.shift += int(p.commands.readSigned())
+		if p.commands.isOverrun || p.literals.isOverrun || m.end > MaximumPatchedBytes || m.start+m.shift < 0 || m.end+m.shift > len(b.content) {
+			return ErrInvalid
+		}
+		output = b.appendPrediction(append(output, literal...), m, moves)
+		p.applyCorrections(output[len(output)-(m.end-m.start):], &differences)
+		if len(output) >= maximumMatchBytes || len(p.commands.data) == 0 {
+			if _, err := content.Write(output); err != nil {
+				return err
+			}
+			output = output[:0]
+		}
+	}
+	return nil
+}
