@@ -68,8 +68,8 @@ type finishedJob struct {
 	source                *inputFile
 	report                report.Report
 	startedAt, finishedAt time.Time
-	// submittedAt is from the leader's clock.
-	submittedAt time.Time
+	// submittedAt and committedAt are from the leader's clock.
+	submittedAt, committedAt time.Time
 }
 
 // runJobs runs the command, and requires a report for each input.

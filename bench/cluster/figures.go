@@ -202,5 +202,5 @@ func (b *benchmark) runSmallJobs(
 		time.Sleep(interval)
 	}
 	err = group.Wait()
-	return finished, errors.Join(err, b.setSubmissionTimes(ctx, finished))
+	return finished, errors.Join(err, b.setLeaderTimes(ctx, finished))
 }

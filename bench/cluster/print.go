@@ -33,7 +33,7 @@ func (m *measurement) sumStatistics() (sum report.Statistics) {
 func (m *measurement) getReportTime(percent int) float64 {
 	times := make([]float64, len(m.jobs))
 	for index, finished := range m.jobs {
-		times[index] = finished.finishedAt.Sub(m.startedAt).Seconds()
+		times[index] = finished.committedAt.Sub(m.startedAt).Seconds()
 	}
 	return getPercentile(times, percent)
 }
@@ -98,14 +98,14 @@ func (b *benchmark) printMeasurement(m *measurement) {
 	b.printLine("  faults: %d workers died or restarted, %.0f leases lost, %.0f unit failures", lostWorkerCount,
 		m.getCoordinatorIncrease(coordinatorPrefix+"lost_leases_total"), m.getCoordinatorIncrease(coordinatorPrefix+"unit_failures_total"))
 	b.printCoordinators(m)
-	slowest := slices.SortedFunc(slices.Values(m.jobs), func(x, y finishedJob) int { return y.finishedAt.Compare(x.finishedAt) })
+	slowest := slices.SortedFunc(slices.Values(m.jobs), func(x, y finishedJob) int { return y.committedAt.Compare(x.committedAt) })
 	for _, finished := range slowest[:min(len(slowest), slowestJobCount)] {
 		statistics := finished.report.Statistics
 		b.printLine(
 			"  late job %s: submitted after %.1f s, reported after %.1f s, %d units, %.1f core-seconds",
 			finished.report.Name,
 			finished.submittedAt.Sub(m.startedAt).Seconds(),
-			finished.finishedAt.Sub(m.startedAt).Seconds(),
+			finished.committedAt.Sub(m.startedAt).Seconds(),
 			statistics.UnitCount,
 			statistics.CPUSeconds,
 		)

@@ -129,10 +129,10 @@ func (b *benchmark) runBatch(
 		return nil, err
 	}
 	m.workersAfter, err = b.scrapeWorkers(ctx)
-	return m, errors.Join(err, b.setSubmissionTimes(ctx, m.jobs))
+	return m, errors.Join(err, b.setLeaderTimes(ctx, m.jobs))
 }
 
-func (b *benchmark) setSubmissionTimes(ctx context.Context, jobs []finishedJob) error {
+func (b *benchmark) setLeaderTimes(ctx context.Context, jobs []finishedJob) error {
 	query := api.JobQuery{OmitFindings: true}
 	for _, finished := range jobs {
 		query.JobIDs = append(query.JobIDs, finished.report.JobID)
@@ -140,6 +140,7 @@ func (b *benchmark) setSubmissionTimes(ctx context.Context, jobs []finishedJob) 
 	list, err := b.operator.GetJobs(ctx, query)
 	for index := range min(len(jobs), len(list.Jobs)) {
 		jobs[index].submittedAt = list.Jobs[index].SubmittedAt
+		jobs[index].committedAt = list.Jobs[index].FinishedAt
 	}
 	return err
 }

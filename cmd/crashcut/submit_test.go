@@ -35,7 +35,7 @@ func TestSubmitReportsWhatCheckReports(t *testing.T) {
 
 	w.writeFile("in/broken.star", w.readFile("in/fixed.star"))
 	result := w.runCommand(2, "submit", "in", "absent.star", "--baseline-batch", "monday night")
-	w.requireText(result.stdout, "2 jobs: 2 passed", broken.Findings[0].ID+" [application, fixed]")
+	w.requireText(result.stdout, "3 jobs: 2 passed, 1 error", broken.Findings[0].ID+" [application, fixed]")
 }
 
 func TestJobsAreStoppedResumedRefusedAndCancelled(t *testing.T) {

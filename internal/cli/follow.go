@@ -31,7 +31,7 @@ func (c *connection) readBaseline(ctx context.Context, output *reporter) error {
 
 // followJobs updates the unfinished jobs of output until they are final. --timeout and --fail-fast
 // stop them; an interrupt, which ends ctx, leaves them running.
-func (c *connection) followJobs(ctx context.Context, output *reporter) error {
+func (c *connection) followJobs(ctx context.Context, output *reporter, origin jobOrigin) error {
 	// Equal inputs of one batch share a job.
 	indexesByID := map[string][]int{}
 	for index, current := range output.getJobs() {
@@ -39,10 +39,13 @@ func (c *connection) followJobs(ctx context.Context, output *reporter) error {
 			indexesByID[id] = append(indexesByID[id], index)
 		}
 	}
-	jobIDs := slices.Sorted(maps.Keys(indexesByID))
+	jobIDs, canStream := slices.Sorted(maps.Keys(indexesByID)), output.canStream()
 	observe := func(current api.Job) {
 		for _, index := range indexesByID[current.Report.JobID] {
 			output.observeJob(index, current)
+		}
+		if canStream && current.IsFinal() {
+			output.streamReports(ctx, origin)
 		}
 	}
 	go c.warnWithoutWorkers(output.runContext, output)
@@ -85,12 +88,13 @@ func printNextCommand(output *reporter, status report.Status, prefix string) {
 
 // reportJobs follows the jobs of output if isWaiting, and then reports them.
 func (c *connection) reportJobs(ctx context.Context, output *reporter, isWaiting bool) error {
+	flags := formatOptionalFlag("config", c.configFlag)
+	origin := jobOrigin{c, flags, func(jobID string) string { return render.FormatDownloadCommand(jobID, flags...) }}
 	if isWaiting {
-		if err := c.followJobs(ctx, output); err != nil {
+		if err := c.followJobs(ctx, output, origin); err != nil {
 			output.addErrors(err)
 			return withExitStatus(output.status, nil)
 		}
 	}
-	flags := formatOptionalFlag("config", c.configFlag)
-	return output.writeReports(ctx, jobOrigin{c, flags, func(jobID string) string { return render.FormatDownloadCommand(jobID, flags...) }})
+	return output.writeReports(ctx, origin)
 }

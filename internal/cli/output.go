@@ -53,9 +53,7 @@ func formatOptionalFlag(name, value string) []string {
 func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	r.endRun()
 	jobs := slices.DeleteFunc(r.getJobs(), func(current api.Job) bool { return current.Report.Status == "" })
-	batch := render.Batch{Risks: r.risks, GetReplayCommand: func(jobReport report.Report, finding report.Finding) string {
-		return r.formatReplayCommand(origin, jobReport, finding)
-	}}
+	batch := r.newBatch(origin)
 	for _, current := range jobs {
 		batch.Reports = append(batch.Reports, current.Report)
 		r.status = combineStatuses(r.status, conclusionStatuses[r.risks.GetConclusion(current.Report)])
@@ -82,7 +80,7 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 		jobs, batch.Reports = append(jobs, rejected), append(batch.Reports, rejected.Report)
 	}
 	if !r.flags.isJSON && len(jobs) > len(r.rejectedInputs) {
-		r.addErrors(render.WriteText(r.stdout, batch, render.IsTerminal(r.stdout) && os.Getenv("NO_COLOR") == ""))
+		r.addErrors(render.WriteText(r.stdout, batch, r.hasColor()))
 	}
 	r.writeFile(r.flags.junitPath, func(output io.Writer) error { return render.WriteJUnit(output, batch) })
 	r.writeFile(r.flags.htmlPath, func(output io.Writer) error { return web.WriteFile(ctx, output, r.title, batch, jobs, origin.blobs) })
@@ -162,7 +160,7 @@ func (r *reporter) writeWitnesses(ctx context.Context, blobs web.Blobs, jobs []a
 	var group errgroup.Group
 	group.SetLimit(witnessParallelism)
 	for _, current := range jobs {
-		if len(current.Report.Findings) == 0 {
+		if len(current.Report.Findings) == 0 || r.printedJobIDs[current.Report.JobID] {
 			continue
 		}
 		group.Go(func() error {
@@ -213,6 +211,9 @@ func writeJSON(output io.Writer, batch render.Batch) error {
 	encoder := json.NewEncoder(output)
 	var failures error
 	for _, jobReport := range batch.Reports {
+		if batch.PrintedJobIDs[jobReport.JobID] {
+			continue
+		}
 		line := jsonReport{Report: jobReport, Changes: map[string]triage.Change{}}
 		for _, cause := range batch.Causes {
 			for _, id := range cause.ListFindingIDs(jobReport.Name) {

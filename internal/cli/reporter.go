@@ -63,6 +63,9 @@ type reporter struct {
 	baseline []report.Report
 	// witnessOwners maps a witness file name to a job ID. writeReports sets it before it writes witnesses.
 	witnessOwners map[string]string
+	// isSubmission is whether the command is submit, and printedJobIDs has the jobs that streamReport has printed.
+	isSubmission  bool
+	printedJobIDs map[string]bool
 	// runContext ends when jobs must stop: on an interrupt, a timeout, or a finding under --fail-fast.
 	runContext context.Context
 	stop       context.CancelCauseFunc
@@ -80,6 +83,7 @@ type reporter struct {
 // The caller must call endRun.
 func newReporter(command *cobra.Command, flags reportFlags) (*reporter, error) {
 	r := &reporter{flags: flags, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr()}
+	r.isSubmission, r.printedJobIDs = command.Name() == "submit", map[string]bool{}
 	r.title = fmt.Sprintf("crashcut %s %.80s", command.Name(), strings.Join(command.Flags().Args(), " "))
 	if flags.timeout < 0 {
 		return nil, fmt.Errorf("--timeout is %s; expected a positive duration", flags.timeout)

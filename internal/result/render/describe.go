@@ -17,9 +17,11 @@ const (
 
 // Batch is a set of reports with the context in which they are shown.
 type Batch struct {
-	Reports []report.Report
-	Causes  []triage.Cause
-	Risks   triage.Risks
+	// PrintedJobIDs has the jobs that are already on standard output.
+	PrintedJobIDs map[string]bool
+	Reports       []report.Report
+	Causes        []triage.Cause
+	Risks         triage.Risks
 	// GetReplayCommand returns the instruction that reproduces a finding.
 	GetReplayCommand func(jobReport report.Report, finding report.Finding) string
 }

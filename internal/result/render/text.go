@@ -38,6 +38,9 @@ func WriteText(output io.Writer, batch Batch, hasColor bool) error {
 	w := textWriter{batch: batch, hasColor: hasColor, mergesCoverage: len(batch.Reports) > 1}
 	var others []report.Report
 	for _, jobReport := range batch.Reports {
+		if batch.PrintedJobIDs[jobReport.JobID] {
+			continue
+		}
 		if batch.Risks.GetConclusion(jobReport) == triage.Passed {
 			w.writeJob(jobReport)
 		} else {
@@ -51,6 +54,16 @@ func WriteText(output io.Writer, batch Batch, hasColor bool) error {
 	hasChanges := slices.ContainsFunc(batch.Causes, func(cause triage.Cause) bool { return cause.Change != "" })
 	if len(batch.Reports) > 1 || hasChanges {
 		w.writeSummary()
+	}
+	_, err := io.WriteString(output, w.String())
+	return err
+}
+
+// WriteJobText prints one job of a batch of several, ahead of WriteText.
+func WriteJobText(output io.Writer, batch Batch, jobReport report.Report, hasColor bool) error {
+	w := textWriter{batch: batch, hasColor: hasColor, mergesCoverage: true}
+	if w.writeJob(jobReport); batch.Risks.GetConclusion(jobReport) != triage.Passed {
+		w.startParagraph()
 	}
 	_, err := io.WriteString(output, w.String())
 	return err
