@@ -62,6 +62,7 @@ type Workload struct {
 	Size
 	Parameters Parameters `json:"parameters"`
 	Script     string     `json:"-"`
+	HasRestart bool       `json:"-"`
 }
 
 // The values of Workload.Expected.
@@ -244,7 +245,7 @@ func (g *generator) assignBugs(drafts []draft) {
 func (g *generator) finishDraft(index int, draft draft) (Workload, error) {
 	workload := Workload{
 		Name: fmt.Sprintf("s%d-%03d-%s", g.options.Seed, index, draft.pattern.Name), Pattern: draft.pattern.Name,
-		Expected: Correct, IsResubmission: draft.isResubmission, Parameters: draft.parameters,
+		Expected: Correct, IsResubmission: draft.isResubmission, Parameters: draft.parameters, HasRestart: draft.pattern.HasRestart,
 	}
 	if draft.parameters.Bug != "" {
 		workload.Name += "-" + draft.parameters.Bug

@@ -17,11 +17,11 @@ import (
 // smallSectorSuffix ends the names of the workloads that are recorded with sectors of 512 bytes.
 const smallSectorSuffix = "-sector512"
 
-// SelectForms returns the correct and broken forms of the patterns whose names match pattern.
+// SelectForms returns the correct and broken forms of the patterns without a restart whose names match pattern.
 func SelectForms(parameters night.Parameters, pattern string) ([]night.Workload, error) {
 	forms, err := night.GenerateForms(parameters)
 	expression := regexp.MustCompile(pattern)
-	forms = slices.DeleteFunc(forms, func(form night.Workload) bool { return !expression.MatchString(form.Name) })
+	forms = slices.DeleteFunc(forms, func(form night.Workload) bool { return form.HasRestart || !expression.MatchString(form.Name) })
 	for index := range forms {
 		forms[index].Name += fmt.Sprintf("-%d", parameters.Ranks)
 	}
