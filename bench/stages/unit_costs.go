@@ -6,7 +6,6 @@ import (
 	"log"
 	"time"
 
-	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -28,7 +27,7 @@ func (d diskList) GetDisk(server int) disk.Disk { return d[server] }
 // the trace at path must keep their names and their first content, and should exceed the processor's cache.
 func printUnitCosts(path string) {
 	start := getProcessTime()
-	pattern.Fill(heap.AllocateOnHugePages(generatedLength), 0)
+	pattern.GetStream(0, generatedLength)
 	fmt.Printf("generate %.2f s per GiB, ", (getProcessTime()-start).Seconds()*(1<<30/generatedLength))
 
 	graph, err := persistence.ReadGraph(path)

@@ -7,9 +7,12 @@
 package pattern
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/base/heap"
 )
 
 // WordSize is the number of bytes that one counter value yields.
@@ -29,6 +32,20 @@ func Generate(label string, length int) []byte {
 	return data
 }
 
+// streams is indexed by the first counter.
+var streams heap.WeakCache[uint64]
+
+// GetStream returns length immutable bytes of the stream, starting at the word of counter. It does not generate
+// those that are still in memory.
+func GetStream(counter uint64, length int) []byte {
+	return streams.GetBytes(counter, length, func() []byte {
+		data := heap.AllocateUninitialized(length)
+		heap.AdviseHugePages(data)
+		Fill(data, counter)
+		return data
+	})
+}
+
 // Cache maps a counter to a slice of the stream that starts there. The slices are immutable.
 type Cache map[uint64][]byte
 
@@ -36,13 +53,15 @@ type Cache map[uint64][]byte
 func (c Cache) Generate(label string, length int) []byte {
 	counter := xxh3.HashString(label)
 	if known := len(c[counter]); known < length {
-		c[counter] = Generate(label, max(length, 2*known))
+		c[counter] = GetStream(counter, max(length, 2*known))
 	}
 	return c[counter][:length:length]
 }
 
 // Fill overwrites data with the stream, starting at the word of counter.
 func Fill(data []byte, counter uint64) {
+	filledLength := fillVectors(data, counter)
+	data, counter = data[filledLength:], counter+uint64(filledLength/WordSize)
 	// Four independent words per iteration, with the first multiplication replaced by an addition.
 	for product, step := counter*multiplier0, uint64(multiplier0); len(data) >= 4*WordSize; data = data[4*WordSize:] {
 		binary.LittleEndian.PutUint64(data, mixProduct(product))
@@ -104,6 +123,12 @@ func FindRun(data []byte) (run Run, isFound bool) {
 // extendRun returns the maximal run around the word of counter, which is at data[start:].
 func extendRun(data []byte, start int, counter uint64) Run {
 	end, next := start, counter
+	var block [1024]byte
+	for ; end+len(block) <= len(data); end, next = end+len(block), next+uint64(len(block)/WordSize) {
+		if Fill(block[:], next); !bytes.HasPrefix(data[end:], block[:]) {
+			break
+		}
+	}
 	for end+WordSize <= len(data) && binary.LittleEndian.Uint64(data[end:]) == computeWord(next) {
 		end += WordSize
 		next++

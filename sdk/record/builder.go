@@ -15,8 +15,8 @@ type traceBuilder struct {
 	messageCount int32
 	payloadBytes int64
 	failedCalls  map[int32]bool
-	// lastSlice is the latest result of sliceCallData.
-	lastSlice callSlice
+	// finders is indexed by server.
+	finders []trace.SliceFinder
 }
 
 func (b *traceBuilder) getSiteIndex(site Site) int32 {

@@ -54,20 +54,14 @@ func DeclareCallData(rank Rank, data []byte, offset int64) {
 	}
 }
 
-// callSlice is the offset of a server's write in the data of its call.
-type callSlice struct {
-	server, call int32
-	offset       int
-}
-
 // sliceCallData returns a slice of the call's data that equals event.Data, or else an immutable event.Data.
 func (b *traceBuilder) sliceCallData(server, call int32, event *diskEvent) []byte {
-	payload, start := event.Data, 0
-	if b.lastSlice.server == server && b.lastSlice.call == call { // The writes of one request ascend.
-		start = b.lastSlice.offset
+	for int(server) >= len(b.finders) {
+		b.finders = append(b.finders, trace.SliceFinder{})
 	}
-	offset, isFound := trace.FindInCall(&b.trace, call, payload, start)
-	if b.lastSlice = (callSlice{server, call, offset}); !isFound {
+	payload := event.Data
+	offset, isFound := b.finders[server].FindInCall(&b.trace, call, payload)
+	if !isFound {
 		if event.aliasesRequest {
 			return bytes.Clone(payload)
 		}

@@ -23,17 +23,15 @@ const (
 // hundreds of times a second on a small heap, without using memory themselves.
 func Prepare(ballastSize int) (ballast []byte) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // The collection below is the only one needed.
-	AllocateOnHugePages(hugeSize)                    // The advice belongs to the addresses, so it outlives the allocation.
+	AdviseHugePages(AllocateUninitialized(hugeSize)) // The advice belongs to the addresses, so it outlives the allocation.
 	ballast = make([]byte, ballastSize)
 	runtime.GC()
 	return ballast
 }
 
-// AllocateOnHugePages returns length zero bytes, on huge pages if length is large enough and the kernel has them.
-func AllocateOnHugePages(length int) []byte {
-	data := make([]byte, length)
-	if length >= 2*hugePageSize {
+// AdviseHugePages puts the untouched memory of data on huge pages, if it is large enough and the kernel has them.
+func AdviseHugePages(data []byte) {
+	if len(data) >= 2*hugePageSize {
 		_ = unix.Madvise(data, unix.MADV_HUGEPAGE) // A failure only costs time.
 	}
-	return data
 }

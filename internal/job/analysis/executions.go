@@ -42,13 +42,13 @@ func splitExecutions(count int) (result job.Result) {
 // executionEnvironment serves the trace file of one execution, which is not a stored blob.
 type executionEnvironment struct {
 	job.Environment
-	hash      digest.Hash
-	writeFile func() (string, error)
+	hash    digest.Hash
+	getPath func() (string, error)
 }
 
 func (e executionEnvironment) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
 	if hash == e.hash {
-		return e.writeFile()
+		return e.getPath()
 	}
 	return e.Environment.GetBlobPath(ctx, hash)
 }
@@ -59,6 +59,16 @@ func OpenExecution(ctx context.Context, spec job.Spec, environment job.Environme
 	if err != nil {
 		return spec, nil, err
 	}
+	executionPath := trace.GetExecutionPath(tracePath, index)
+	header, err := trace.ReadHeader(executionPath)
+	if err != nil {
+		return spec, nil, err
+	}
+	if !header.IsVersion1 && !header.IsVersion2 {
+		spec.Trace, spec.Execution = digest.HashBytes([]byte(trace.GetExecutionPath(spec.Trace.String(), index))), index
+		return spec, executionEnvironment{environment, spec.Trace, func() (string, error) { return executionPath, nil }}, nil
+	}
+	// The target of an older trace reads only whole files.
 	content, err := trace.ReadExecutionFile(tracePath, index)
 	if err != nil {
 		return spec, nil, err

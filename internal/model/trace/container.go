@@ -5,9 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
+	"io"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 )
 
@@ -24,12 +23,10 @@ const (
 
 const (
 	magic = "CRASHCUT"
-	// The preamble is the magic, the version as a uint32 and the file size as a uint64.
+	// The preamble is the magic, the version as a uint32 and the size of the container as a uint64.
 	sizeOffset     = len(magic) + 4
 	preambleLength = sizeOffset + 8
 	checksumLength = 16
-	// maxCompressionRatio is that of a zstd run-length block: 128 KiB in 4 bytes.
-	maxCompressionRatio = 1 << 15
 )
 
 // Header is the part of a trace file that can be read without decompression.
@@ -55,156 +52,135 @@ func getHeader(t *Trace) Header {
 	}
 }
 
-var getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
-	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderCRC(false))
-})
+// hasSharedLiterals reports whether all executions have one literal section.
+func (h Header) hasSharedLiterals() bool { return !h.IsVersion1 && !h.IsVersion2 }
 
-var getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
-	return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
-})
-
-// Encode validates t and returns its binary form. Equal traces give equal bytes.
-func Encode(t *Trace) ([]byte, error) { return encodeExecution(t, runCache{}) }
-
-func encodeExecution(t *Trace, runs runCache) ([]byte, error) {
-	if err := Validate(t); err != nil {
-		return nil, err
-	}
-	var records writer
-	literals, err := encodeRecords(&records, t, runs)
-	if err != nil {
-		return nil, err
-	}
-	if len(records.data) > MaxRecordBytes {
-		return nil, fmt.Errorf("%d bytes of records exceed the limit of %d", len(records.data), MaxRecordBytes)
-	}
-	return encodeContainer(getHeader(t), records.data, literals)
+// container is a trace file up to its checksum. Only a mapped literal section follows it.
+type container struct {
+	header     Header
+	literals   literalSection
+	executions []storedExecution
+	// file and mappedOffset locate a mapped section after openContainer.
+	file         io.ReaderAt
+	mappedOffset int64
 }
 
-func encodeContainer(header Header, records, literals []byte) ([]byte, error) {
-	compressor, err := getCompressor()
-	if err != nil {
-		return nil, err
-	}
-	file := writer{data: make([]byte, preambleLength)}
-	codeHeader(&file, &header)
-	for _, section := range [][]byte{records, literals} {
-		file.writeInteger(int64(len(section)))
-		file.writeBytes(compressor.EncodeAll(section, nil))
-	}
-	return sealContainer(header, file.data)
+type storedExecution struct {
+	eventCount, callCount int
+	// literals is empty if the header hasSharedLiterals.
+	records, literals section
 }
 
-// sealContainer fills in the preamble of data and appends the checksum.
-func sealContainer(header Header, data []byte) ([]byte, error) {
-	size := uint64(len(data) + checksumLength)
+// codeSections codes all that is between the header and the checksum.
+func codeSections(c coder, stored *container) {
+	for index := range stored.executions {
+		execution := &stored.executions[index]
+		if index > 0 {
+			codeIntegers(c, &execution.eventCount, &execution.callCount)
+		}
+		codeSection(c, &execution.records)
+		if !stored.header.hasSharedLiterals() {
+			codeSection(c, &execution.literals)
+		}
+	}
+	if stored.header.hasSharedLiterals() {
+		codeLiteralSection(c, &stored.literals)
+	}
+}
+
+func checkFileSize(size int64) error {
 	if size > MaxEncodedBytes {
-		return nil, fmt.Errorf("%d encoded bytes exceed the limit of %d", size, int64(MaxEncodedBytes))
+		return fmt.Errorf("the file exceeds the limit of %d bytes", int64(MaxEncodedBytes))
 	}
-	copy(data, magic)
-	version := uint32(Version)
-	if header.IsVersion1 {
+	return nil
+}
+
+// encodeFile returns the pieces of the file. mappedPieces are those of a mapped literal section.
+func (c *container) encodeFile(mappedPieces [][]byte) ([][]byte, error) {
+	file, version := writer{data: make([]byte, preambleLength)}, uint32(Version)
+	if c.header.IsVersion1 {
 		version = 1
-	} else if header.IsVersion2 {
+	} else if c.header.IsVersion2 {
 		version = 2
 	}
-	binary.LittleEndian.PutUint32(data[len(magic):], version)
-	binary.LittleEndian.PutUint64(data[sizeOffset:], size)
-	checksum := xxh3.Hash128(data).Bytes()
-	return append(data, checksum[:]...), nil
+	c.header.ExecutionCount = len(c.executions)
+	codeHeader(&file, &c.header)
+	codeSections(&file, c)
+	size := int64(len(file.data) + checksumLength)
+	copy(file.data, magic)
+	binary.LittleEndian.PutUint32(file.data[len(magic):], version)
+	binary.LittleEndian.PutUint64(file.data[sizeOffset:], uint64(size))
+	checksum := xxh3.Hash128(file.data).Bytes()
+	pieces := [][]byte{file.data, checksum[:]}
+	if c.literals.isMapped() {
+		pieces = append(append(pieces, make([]byte, getMappedOffset(size)-size)), mappedPieces...)
+		size = getMappedOffset(size) + int64(c.literals.length)
+	}
+	return pieces, checkFileSize(size)
 }
 
-// openContainer verifies content, and returns its header and a reader of its sections.
-func openContainer(content []byte) (header Header, sections *reader, err error) {
-	if !bytes.HasPrefix([]byte(magic), content[:min(len(content), len(magic))]) {
-		return header, nil, errors.New("not a trace file: the magic number is missing (the name of a JSON Lines trace must end in .jsonl)")
+func describeWrongSize(size, expectedSize int64) error {
+	return fmt.Errorf("the trace is truncated or corrupt: it has %d bytes, expected %d", size, expectedSize)
+}
+
+// readContainerBytes returns the version of a file of fileSize bytes, and its container without the checksum, which it verifies.
+func readContainerBytes(file io.ReaderAt, fileSize int64) (version uint32, content []byte, err error) {
+	preamble := make([]byte, min(fileSize, int64(preambleLength)))
+	if _, err := file.ReadAt(preamble, 0); err != nil && fileSize > 0 {
+		return 0, nil, err
 	}
-	if len(content) < preambleLength+checksumLength {
-		return header, nil, fmt.Errorf("the trace is truncated: it has only %d bytes", len(content))
+	if !bytes.HasPrefix([]byte(magic), preamble[:min(len(preamble), len(magic))]) {
+		return 0, nil, errors.New("not a trace file: the magic number is missing (the name of a JSON Lines trace must end in .jsonl)")
 	}
-	version := binary.LittleEndian.Uint32(content[len(magic):])
-	header.IsVersion1, header.IsVersion2 = version == 1, version == 2
+	const minimumSize = int64(preambleLength + checksumLength)
+	if fileSize < minimumSize {
+		return 0, nil, fmt.Errorf("the trace is truncated: it has only %d bytes", fileSize)
+	}
+	version = binary.LittleEndian.Uint32(preamble[len(magic):])
 	if version < 1 || version > Version {
-		return header, nil, fmt.Errorf("the trace is corrupt or from a newer release: it has format version %d, and this build reads versions 1 to %d", version, Version)
+		const format = "the trace is corrupt or from a newer release: it has format version %d, and this build reads versions 1 to %d"
+		return 0, nil, fmt.Errorf(format, version, Version)
 	}
-	if size := binary.LittleEndian.Uint64(content[sizeOffset:]); size != uint64(len(content)) {
-		return header, nil, fmt.Errorf("the trace is truncated or corrupt: it has %d bytes, expected %d", len(content), size)
+	size := int64(binary.LittleEndian.Uint64(preamble[sizeOffset:]))
+	if size < minimumSize || size > fileSize {
+		return 0, nil, describeWrongSize(fileSize, size)
 	}
-	end := len(content) - checksumLength
+	content = make([]byte, size)
+	if _, err := file.ReadAt(content, 0); err != nil {
+		return 0, nil, err
+	}
+	end := size - checksumLength
 	if xxh3.Hash128(content[:end]).Bytes() != [checksumLength]byte(content[end:]) {
-		return header, nil, errors.New("the trace is corrupt: its checksum does not match")
+		return 0, nil, errors.New("the trace is corrupt: its checksum does not match")
 	}
-	sections = &reader{data: content[preambleLength:end]}
-	header.ExecutionCount = 1
-	if codeHeader(sections, &header); header.ExecutionCount < 1 || header.ExecutionCount > MaxExecutionCount {
-		sections.setError(fmt.Errorf("%d executions, expected 1 to %d", header.ExecutionCount, MaxExecutionCount))
+	return version, content[:end], nil
+}
+
+// openContainer reads and verifies the container of a file of fileSize bytes.
+func openContainer(file io.ReaderAt, fileSize int64) (*container, error) {
+	if err := checkFileSize(fileSize); err != nil {
+		return nil, err
 	}
-	return header, sections, sections.getError()
-}
-
-// DecodeHeader verifies the checksum of a binary trace and returns its header.
-func DecodeHeader(content []byte) (Header, error) {
-	header, _, err := openContainer(content)
-	return header, err
-}
-
-// Decode returns the validated trace that Encode stored in content. It does not retain content.
-// Payloads may share memory, so the caller must not modify them.
-func Decode(content []byte) (*Trace, error) { return decodeTrace(content, true, MaxPayloadBytes) }
-
-// decodeTrace allocates at most payloadLimit bytes for payloads, and no more than that for records.
-func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, error) {
-	return decodeContainer(content, &payloadDecoder{needsData: needsData, remainingBytes: payloadLimit})
-}
-
-func decodeContainer(content []byte, payloads *payloadDecoder) (*Trace, error) {
-	header, sections, err := openContainer(content)
+	version, content, err := readContainerBytes(file, fileSize)
 	if err != nil {
 		return nil, err
 	}
-	records := &reader{data: sections.readSection(min(payloads.remainingBytes, MaxRecordBytes))}
-	if payloads.needsData {
-		payloads.literals = sections.readSection(payloads.remainingBytes)
-		payloads.remainingBytes -= len(payloads.literals)
+	size, r := int64(len(content)+checksumLength), &reader{data: content[preambleLength:]}
+	c := &container{file: file, mappedOffset: getMappedOffset(size)}
+	c.header = Header{IsVersion1: version == 1, IsVersion2: version == 2, ExecutionCount: 1}
+	codeHeader(r, &c.header)
+	if count := c.header.ExecutionCount; count < 1 || count > MaxExecutionCount {
+		r.setError(fmt.Errorf("%d executions, expected 1 to %d", count, MaxExecutionCount))
+		return nil, r.getError()
 	}
-	if err := sections.getError(); err != nil {
-		return nil, err
+	c.executions = make([]storedExecution, c.header.ExecutionCount)
+	c.executions[0] = storedExecution{eventCount: c.header.EventCount, callCount: c.header.CallCount}
+	codeSections(r, c)
+	if c.literals.isMapped() {
+		size = c.mappedOffset + int64(r.checkLength("section length", int64(c.literals.length), MaxPayloadBytes))
 	}
-	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1, IsVersion2: header.IsVersion2}
-	t.System.DiskFormat, t.System.ProgramPath = header.DiskFormat, header.ProgramPath
-	decodeRecords(records, payloads, t)
-	if header.ExecutionCount = 1; len(records.data) > 0 || getHeader(t) != header {
-		records.setError(errors.New("the records do not match the header"))
+	if r.err == nil && size != fileSize {
+		return nil, describeWrongSize(fileSize, size)
 	}
-	if err := records.getError(); err != nil {
-		return nil, err
-	}
-	if err := Validate(t); err != nil {
-		return nil, err
-	}
-	return t, nil
-}
-
-// readSection decompresses the next section, which may have at most limit bytes.
-func (r *reader) readSection(limit int) []byte {
-	length := r.readLength("section length", limit)
-	compressed := r.readBytes()
-	if length > len(compressed)*maxCompressionRatio {
-		r.setError(fmt.Errorf("%d compressed bytes cannot hold a section of %d bytes", len(compressed), length))
-	}
-	if r.err != nil {
-		return nil
-	}
-	decompressor, err := getDecompressor()
-	if err != nil {
-		r.setError(err)
-		return nil
-	}
-	section, err := decompressor.DecodeAll(compressed, make([]byte, 0, length))
-	if err != nil {
-		r.setError(err)
-	} else if len(section) != length {
-		r.setError(fmt.Errorf("a section has %d bytes, expected %d", len(section), length))
-	}
-	return section
+	return c, r.getError()
 }

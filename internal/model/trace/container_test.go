@@ -191,18 +191,21 @@ func TestEncodeRejectsIndexesOutOfRange(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	sample := newSampleTrace()
 	var records writer
-	literals, err := encodeRecords(&records, sample, runCache{})
-	if err != nil {
+	splitter := newPayloadSplitter(getHeader(sample))
+	if err := encodeRecords(&records, sample, splitter); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(records.data, literals)
+	f.Add(records.data, slices.Concat(splitter.literals.pieces...))
 	f.Fuzz(func(t *testing.T, records, literals []byte) {
 		const payloadLimit = 1 << 20
-		(&reader{data: records}).readSection(payloadLimit)
-		content, err := encodeContainer(getHeader(sample), records, literals)
+		_, _ = section{len(literals), records}.decompressFrame(payloadLimit)
+		c := container{header: getHeader(sample), executions: []storedExecution{{records: compressSection(records)}}}
+		c.literals.section = compressSection(literals)
+		pieces, err := c.encodeFile(nil)
 		if err != nil {
 			t.Fatal(err)
 		}
+		content := slices.Concat(pieces...)
 		withoutData, withoutDataErr := decodeTrace(content, false, payloadLimit)
 		decoded, err := decodeTrace(content, true, payloadLimit)
 		if err != nil {

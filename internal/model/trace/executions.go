@@ -1,97 +1,137 @@
 package trace
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 )
 
-// In a trace file, each further execution follows the sections of the first as its two counts and its two
-// sections. The rest of the header applies to all.
+// Encode validates t and returns its binary form. Equal recordings give equal bytes.
+func Encode(t *Trace) ([]byte, error) { return EncodeExecutions([]*Trace{t}) }
 
 // EncodeExecutions is Encode for the executions of one workload.
 func EncodeExecutions(executions []*Trace) ([]byte, error) {
-	if len(executions) == 1 {
-		return Encode(executions[0])
-	}
-	file, runs := writer{data: make([]byte, preambleLength)}, runCache{}
-	for index, execution := range executions {
-		content, err := encodeExecution(execution, runs)
-		if err != nil {
+	pieces, err := encodePieces(executions)
+	return slices.Concat(pieces...), err
+}
+
+// encodePieces is EncodeExecutions without the concatenation, which would copy the literal section.
+func encodePieces(executions []*Trace) ([][]byte, error) {
+	c := container{header: getHeader(executions[0])}
+	splitter := newPayloadSplitter(c.header)
+	for _, t := range executions {
+		if err := Validate(t); err != nil {
 			return nil, err
 		}
-		header, sections, err := openContainer(content)
-		if err != nil {
+		records := writer{data: make([]byte, 0, 2*eventSize*len(t.Events))}
+		if err := encodeRecords(&records, t, splitter); err != nil {
 			return nil, err
 		}
-		if header.ExecutionCount = len(executions); index == 0 {
-			codeHeader(&file, &header)
-		} else {
-			codeIntegers(&file, &header.EventCount, &header.CallCount)
+		if len(records.data) > MaxRecordBytes {
+			return nil, fmt.Errorf("%d bytes of records exceed the limit of %d", len(records.data), MaxRecordBytes)
 		}
-		file.data = append(file.data, sections.data...)
+		added := storedExecution{eventCount: len(t.Events), callCount: len(t.Calls), records: compressSection(records.data)}
+		if !c.header.hasSharedLiterals() {
+			literals, _ := splitter.literals.encodeSection()
+			added.literals, splitter = literals.section, newPayloadSplitter(c.header)
+		}
+		c.executions = append(c.executions, added)
 	}
-	return sealContainer(Header{}, file.data)
+	var mappedPieces [][]byte
+	c.literals, mappedPieces = splitter.literals.encodeSection()
+	return c.encodeFile(mappedPieces)
+}
+
+// Decode returns the validated trace that Encode stored in content. It does not retain content.
+// Payloads may share memory, so the caller must not modify them.
+func Decode(content []byte) (*Trace, error) { return decodeTrace(content, true, MaxPayloadBytes) }
+
+// decodeTrace allocates at most payloadLimit bytes for payloads, and no more than that for records.
+func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, error) {
+	c, err := openContent(content)
+	if err != nil {
+		return nil, err
+	}
+	return c.decodeFirstExecution(&payloadDecoder{needsData: needsData, remainingBytes: payloadLimit})
+}
+
+// DecodeHeader verifies the checksums of a binary trace and returns its header.
+func DecodeHeader(content []byte) (Header, error) {
+	c, err := openContent(content)
+	if err != nil {
+		return Header{}, err
+	}
+	return c.header, nil
+}
+
+func openContent(content []byte) (*container, error) {
+	c, err := openContainer(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		return nil, err
+	}
+	return c, c.verifyMappedSection()
+}
+
+func (c *container) decodeFirstExecution(payloads *payloadDecoder) (*Trace, error) {
+	data, err := c.executions[0].records.decompressFrame(min(payloads.remainingBytes, MaxRecordBytes))
+	if err == nil && payloads.needsData {
+		payloads.literals, err = c.readLiterals(payloads.remainingBytes)
+		payloads.remainingBytes -= len(payloads.literals)
+	}
+	if err != nil {
+		return nil, err
+	}
+	records, header := &reader{data: data}, c.header
+	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1, IsVersion2: header.IsVersion2}
+	t.System.DiskFormat, t.System.ProgramPath = header.DiskFormat, header.ProgramPath
+	decodeRecords(records, payloads, t)
+	if header.ExecutionCount = 1; len(records.data) > 0 || getHeader(t) != header {
+		records.setError(errors.New("the records do not match the header"))
+	}
+	if err := records.getError(); err != nil {
+		return nil, err
+	}
+	if err := Validate(t); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// selectExecution removes the other executions from c.
+func (c *container) selectExecution(index int) error {
+	if index < 0 || index >= len(c.executions) {
+		return fmt.Errorf("execution %d does not exist: the trace has %d", index, len(c.executions))
+	}
+	c.executions = c.executions[index : index+1]
+	c.header.EventCount, c.header.CallCount, c.header.ExecutionCount = c.executions[0].eventCount, c.executions[0].callCount, 1
+	return nil
 }
 
 // ExtractExecution returns the binary trace that holds only one execution of content.
 func ExtractExecution(content []byte, index int) ([]byte, error) {
-	header, rest, err := openContainer(content)
-	switch {
-	case err != nil:
-		return nil, err
-	case index < 0 || index >= header.ExecutionCount:
-		return nil, fmt.Errorf("execution %d does not exist: the trace has %d", index, header.ExecutionCount)
-	case header.ExecutionCount == 1:
-		return content, nil
-	}
-	sections := rest.skipSections()
-	for range index {
-		codeIntegers(rest, &header.EventCount, &header.CallCount)
-		sections = rest.skipSections()
-	}
-	if err := rest.getError(); err != nil {
-		return nil, err
-	}
-	file := writer{data: make([]byte, preambleLength)}
-	header.ExecutionCount = 1
-	codeHeader(&file, &header)
-	return sealContainer(header, slices.Concat(file.data, sections))
+	return editContainer(content, func(c *container) error { return c.selectExecution(index) })
 }
 
-// skipSections returns the encoded records and literals of one execution.
-func (r *reader) skipSections() []byte {
-	start := r.data
-	for range 2 {
-		r.readInteger()
-		r.readBytes()
-	}
-	return start[:len(start)-len(r.data)]
+// ReplaceTarget returns a binary trace that differs from content only in its Target. It does not decode
+// the events, so the caller must know that the two builds record the same trace.
+func ReplaceTarget(content []byte, target string) ([]byte, error) {
+	return editContainer(content, func(c *container) error {
+		c.header.Target = target
+		return nil
+	})
 }
 
-// ReadExecutionFile is ExtractExecution for the binary trace at path.
-func ReadExecutionFile(path string, index int) ([]byte, error) {
-	content, err := readContent(path)
+func editContainer(content []byte, edit func(*container) error) ([]byte, error) {
+	c, err := openContent(content)
 	if err != nil {
 		return nil, err
 	}
-	return ExtractExecution(content, index)
-}
-
-// ReadExecution is ReadFileWithoutData for any execution.
-func ReadExecution(path string, index int) (*Trace, error) { return readExecution(path, index, false) }
-
-// ReadExecutionWithData is ReadFile for any execution.
-func ReadExecutionWithData(path string, index int) (*Trace, error) {
-	return readExecution(path, index, true)
-}
-
-func readExecution(path string, index int, needsData bool) (*Trace, error) {
-	if isJSONLines(path) {
-		return ReadFile(path)
-	}
-	content, err := ReadExecutionFile(path, index)
-	if err != nil {
+	mappedBytes, err := io.ReadAll(c.openMappedSection())
+	if err := errors.Join(err, edit(c)); err != nil {
 		return nil, err
 	}
-	return decodeTrace(content, needsData, MaxPayloadBytes)
+	pieces, err := c.encodeFile([][]byte{mappedBytes})
+	return slices.Concat(pieces...), err
 }

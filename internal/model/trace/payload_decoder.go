@@ -1,7 +1,10 @@
 package trace
 
 import (
+	"encoding/binary"
 	"fmt"
+
+	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/sdk/pattern"
@@ -11,95 +14,125 @@ import (
 type payloadDecoder struct {
 	// Unless needsData, every payload is a slice of zeros.
 	needsData bool
-	zeros     []byte
 	// remainingBytes is what the decoder may still allocate.
-	remainingBytes    int
-	literals          []byte
-	extents, payloads [][]byte
-	patterns          pattern.Cache
+	remainingBytes int
+	literals       []byte
+	// literalEnd is the end of the last literal segment.
+	literalEnd int
+	extents    []extent
+	payloads   [][]byte
+	// patterns holds the extents that a payload is a slice of. The others are never generated as a whole.
+	patterns pattern.Cache
 }
 
+// assembledPayloads holds the payloads that have several segments, by hashSegments.
+var assembledPayloads heap.WeakCache[xxh3.Uint128]
+
 func (d *payloadDecoder) decodePayloads(r *reader, t *Trace) {
-	var extents []extent
-	codeExtents(r, &extents)
-	if d.needsData {
-		d.patterns = d.generateExtents(r, extents)
+	codeExtents(r, &d.extents)
+	for index := 0; d.needsData && index < len(d.extents); index++ {
+		d.reserveBytes(r, d.extents[index].length)
 	}
+	d.patterns = pattern.Cache{}
+	var segments []segment
 	for payload := range getPayloads(t) {
-		var segments []segment
-		codeSegments(r, &segments)
+		codeSegments(r, &segments, &d.literalEnd)
 		length := 0
 		for _, element := range segments {
-			length += r.checkLength("segment length", int64(element.length), MaxPayloadBytes)
+			length += d.checkSegment(r, element)
+		}
+		if d.needsData && len(segments) > 1 {
+			d.reserveBytes(r, length)
 		}
 		switch {
 		case r.err != nil:
 			return
 		case length == 0:
 		case !d.needsData:
-			*payload = d.getZeros(r, length)
+			*payload = heap.GetZeros(r.checkLength("payload size", int64(length), d.remainingBytes))
 		case len(segments) == 1:
-			*payload = d.getSegment(r, segments[0])
+			*payload = d.getSegment(segments[0])
 		default:
-			*payload = d.allocateBytes(r, length)[:0]
-			for _, element := range segments {
-				*payload = append(*payload, d.getSegment(r, element)...)
-			}
+			*payload = assembledPayloads.GetBytes(d.hashSegments(segments), length, func() []byte { return d.assembleSegments(segments, length) })
 		}
 		d.payloads = append(d.payloads, *payload)
 	}
 }
 
-// generateExtents checks the total size of extents before it allocates any.
-func (d *payloadDecoder) generateExtents(r *reader, extents []extent) (cache pattern.Cache) {
-	total := 0
-	for _, element := range extents {
-		total += r.checkLength("extent length", int64(element.length), MaxPayloadBytes)
-	}
-	buffer := d.allocateBytes(r, total)
-	if r.err != nil || len(extents) == 0 {
-		return nil
-	}
-	cache = pattern.Cache{}
-	for _, element := range extents {
-		data := buffer[:element.length:element.length]
-		pattern.Fill(data, element.counter)
-		d.extents, cache[element.counter], buffer = append(d.extents, data), data, buffer[element.length:]
-	}
-	return cache
+func (d *payloadDecoder) reserveBytes(r *reader, length int) {
+	d.remainingBytes -= r.checkLength("payload size", int64(length), d.remainingBytes)
 }
 
-// allocateBytes returns length zero bytes.
-func (d *payloadDecoder) allocateBytes(r *reader, length int) []byte {
-	length = r.checkLength("payload size", int64(length), d.remainingBytes)
-	d.remainingBytes -= length
-	return heap.AllocateOnHugePages(length)
-}
-
-func (d *payloadDecoder) getZeros(r *reader, length int) []byte {
-	if length = r.checkLength("payload size", int64(length), d.remainingBytes); length > len(d.zeros) {
-		d.zeros = make([]byte, max(length, min(2*len(d.zeros), d.remainingBytes)))
-	}
-	return d.zeros[:length:length]
-}
-
-// getSegment returns the bytes of a segment whose length is not negative.
-func (d *payloadDecoder) getSegment(r *reader, element segment) []byte {
-	var source []byte
+// checkSegment fails unless element lies within its source, and returns its length.
+func (d *payloadDecoder) checkSegment(r *reader, element segment) int {
+	length, sourceLength := r.checkLength("segment length", int64(element.length), MaxPayloadBytes), -1
 	switch {
-	case r.err != nil:
-		return nil
+	case !d.needsData:
+		return length
 	case element.source == literalSource:
-		source, d.literals = d.literals, d.literals[min(element.length, len(d.literals)):]
+		sourceLength = len(d.literals)
 	case element.source == extentSource && uint(element.index) < uint(len(d.extents)):
-		source = d.extents[element.index]
+		sourceLength = d.extents[element.index].length
 	case element.source == payloadSource && uint(element.index) < uint(len(d.payloads)):
+		sourceLength = len(d.payloads[element.index])
+	}
+	if element.offset < 0 || element.offset > sourceLength-length {
+		r.setError(fmt.Errorf("a segment of %d bytes at offset %d exceeds its source of %d bytes", length, element.offset, sourceLength))
+	}
+	return length
+}
+
+// getSegment returns the bytes of a checked segment.
+func (d *payloadDecoder) getSegment(element segment) []byte {
+	var source []byte
+	switch element.source {
+	case literalSource:
+		source = d.literals
+	case payloadSource:
 		source = d.payloads[element.index]
+	case extentSource:
+		whole := d.extents[element.index]
+		if source = d.patterns[whole.counter]; len(source) < whole.length {
+			source = pattern.GetStream(whole.counter, whole.length)
+			d.patterns[whole.counter] = source
+		}
 	}
-	if element.offset < 0 || element.offset > len(source)-element.length {
-		r.setError(fmt.Errorf("a segment of %d bytes at offset %d exceeds its source of %d bytes", element.length, element.offset, len(source)))
-		return nil
+	return source[element.offset:][:element.length:element.length]
+}
+
+// hashSegments returns a key that determines the bytes of checked segments, in any trace.
+func (d *payloadDecoder) hashSegments(segments []segment) xxh3.Uint128 {
+	var description []byte
+	for _, element := range segments {
+		var content xxh3.Uint128
+		if element.source == extentSource {
+			content = xxh3.Uint128{Hi: d.extents[element.index].counter, Lo: uint64(element.offset)}
+		} else {
+			content = xxh3.Hash128(d.getSegment(element))
+		}
+		for _, value := range [...]uint64{uint64(element.source), uint64(element.length), content.Hi, content.Lo} {
+			description = binary.LittleEndian.AppendUint64(description, value)
+		}
 	}
-	end := element.offset + element.length
-	return source[element.offset:end:end]
+	return xxh3.Hash128(description)
+}
+
+// assembleSegments returns the concatenation of checked segments, which has length bytes.
+func (d *payloadDecoder) assembleSegments(segments []segment, length int) []byte {
+	payload := heap.AllocateUninitialized(length)
+	heap.AdviseHugePages(payload)
+	rest := payload
+	for _, element := range segments {
+		part := rest[:element.length]
+		rest = rest[element.length:]
+		if element.source != extentSource {
+			copy(part, d.getSegment(element))
+			continue
+		}
+		var firstWord [pattern.WordSize]byte
+		counter := d.extents[element.index].counter + uint64(element.offset/pattern.WordSize)
+		pattern.Fill(firstWord[:], counter)
+		pattern.Fill(part[copy(part, firstWord[element.offset%pattern.WordSize:]):], counter+1)
+	}
+	return payload
 }

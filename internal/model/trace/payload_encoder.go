@@ -1,13 +1,10 @@
 package trace
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/sdk/pattern"
 )
@@ -17,7 +14,7 @@ import (
 type segmentSource uint8
 
 const (
-	// literalSource is the next unused bytes of the literal section.
+	// literalSource is the literal section.
 	literalSource segmentSource = iota
 	// extentSource is an extent: a range of the pattern stream, which overlapping runs share.
 	extentSource
@@ -48,10 +45,18 @@ func codeExtents(c coder, extents *[]extent) {
 	})
 }
 
-func codeSegments(c coder, segments *[]segment) {
+// codeSegments codes the offset of a literal segment as its difference from *literalEnd, the end of the previous one.
+func codeSegments(c coder, segments *[]segment, literalEnd *int) {
 	codeList(c, segments, segmentSize, func(element, _ *segment) {
 		codeIntegers(c, &element.source)
-		codeIntegers(c, &element.index, &element.offset, &element.length)
+		codeIntegers(c, &element.index)
+		if element.source != literalSource {
+			codeIntegers(c, &element.offset, &element.length)
+			return
+		}
+		codeDelta(c, &element.offset, *literalEnd)
+		codeIntegers(c, &element.length)
+		*literalEnd = element.offset + element.length
 	})
 }
 
@@ -74,119 +79,55 @@ func getPayloads(t *Trace) iter.Seq2[*[]byte, int32] {
 	}
 }
 
-// runCache holds the results of pattern.FindRun by the identity of its argument, because the executions of a
-// workload share the memory of their payloads.
-type runCache map[sliceIdentity]pattern.Run
-
-type sliceIdentity struct {
-	firstByte *byte
-	length    int
-}
-
-// findRun is pattern.FindRun.
-func (c runCache) findRun(data []byte) (run pattern.Run, isFound bool) {
-	if len(data) < PageSize { // A lookup would cost as much.
-		return pattern.FindRun(data)
-	}
-	identity := sliceIdentity{&data[0], len(data)}
-	run, isCached := c[identity]
-	if !isCached {
-		run, _ = pattern.FindRun(data)
-		c[identity] = run
-	}
-	return run, run.Length > 0
-}
-
 type payloadEncoder struct {
-	runs     runCache
-	payloads [][]byte
 	segments [][]segment
-	// indexByHash finds payloads that are stored with literal bytes.
-	indexByHash map[uint64]int
-	literals    []byte
-	// copiedBytes is the size of the payloads that a decoder has to concatenate.
-	copiedBytes int
+	// assembledIndexes holds the first payload of each content that has several segments, and copiedBytes their total size.
+	assembledIndexes map[*splitPayload]int
+	copiedBytes      int
 }
 
-// encodePayloads writes the extents and the segments of all payloads, and returns the literal section.
-func encodePayloads(w *writer, t *Trace, runs runCache) ([]byte, error) {
-	encoder := payloadEncoder{runs: runs, indexByHash: map[uint64]int{}}
+// encodePayloads writes the extents and the segments of all payloads.
+func encodePayloads(w *writer, t *Trace, splitter *payloadSplitter) error {
+	encoder, finder := payloadEncoder{assembledIndexes: map[*splitPayload]int{}}, SliceFinder{}
 	for payload, call := range getPayloads(t) {
 		var segments []segment
-		if offset, isFound := FindInCall(t, call, *payload, 0); isFound {
+		if offset, isFound := finder.FindInCall(t, call, *payload); isFound {
 			segments = []segment{{source: payloadSource, index: int(call), offset: offset, length: len(*payload)}}
-		} else {
-			segments = encoder.splitPayload(*payload)
+		} else if len(*payload) > 0 {
+			segments = encoder.listSegments(splitter.splitPayload(*payload))
 		}
 		if len(segments) > MaxEventCount {
-			return nil, fmt.Errorf("a payload of %d segments exceeds the limit of %d", len(segments), MaxEventCount)
+			return fmt.Errorf("a payload of %d segments exceeds the limit of %d", len(segments), MaxEventCount)
 		}
-		encoder.payloads, encoder.segments = append(encoder.payloads, *payload), append(encoder.segments, segments)
+		encoder.segments = append(encoder.segments, segments)
 	}
 	extents := encoder.mergeExtents()
-	byteCount := len(encoder.literals) + encoder.copiedBytes
+	byteCount := splitter.literals.length + encoder.copiedBytes
 	for _, element := range extents {
 		byteCount += element.length
 	}
 	if byteCount > MaxPayloadBytes || len(extents) > MaxEventCount {
-		return nil, fmt.Errorf("%d bytes of data in %d patterns exceed the limits of %d and %d", byteCount, len(extents), int64(MaxPayloadBytes), MaxEventCount)
+		const format = "%d bytes of data in %d patterns exceed the limits of %d and %d"
+		return fmt.Errorf(format, byteCount, len(extents), int64(MaxPayloadBytes), MaxEventCount)
 	}
 	codeExtents(w, &extents)
+	literalEnd := 0
 	for index := range encoder.segments {
-		codeSegments(w, &encoder.segments[index])
+		codeSegments(w, &encoder.segments[index], &literalEnd)
 	}
-	return encoder.literals, nil
+	return nil
 }
 
-// FindInCall returns the offset, at least start, of payload in the data of a call. A striped write is split at page
-// boundaries of the file, so only those offsets and start are candidates.
-func FindInCall(t *Trace, callIndex int32, payload []byte, start int) (offset int, isFound bool) {
-	const probeLength, maxComparisons = 32, 8
-	if callIndex == None || len(payload) < probeLength {
-		return 0, false
+// listSegments returns the segments of the next payload. A reader assembles each content only once.
+func (e *payloadEncoder) listSegments(payload *splitPayload) []segment {
+	if index, exists := e.assembledIndexes[payload]; exists {
+		return []segment{{source: payloadSource, index: index, length: len(payload.data)}}
 	}
-	call, comparisonCount := &t.Calls[callIndex], 0
-	for offset = start; offset+len(payload) <= len(call.Data) && comparisonCount < maxComparisons; {
-		if bytes.HasPrefix(call.Data[offset:], payload[:probeLength]) {
-			if bytes.HasPrefix(call.Data[offset:], payload) {
-				return offset, true
-			}
-			comparisonCount++
-		}
-		offset += PageSize - int((call.Offset+int64(offset))&(PageSize-1))
+	if len(payload.segments) > 1 {
+		e.assembledIndexes[payload] = len(e.segments)
+		e.copiedBytes += len(payload.data)
 	}
-	return 0, false
-}
-
-// splitPayload separates the pattern runs of payload from its literal bytes.
-func (e *payloadEncoder) splitPayload(payload []byte) (segments []segment) {
-	literalCount := len(e.literals)
-	for rest := payload; len(rest) > 0; {
-		run, isFound := e.runs.findRun(rest)
-		if !isFound {
-			run.Offset = len(rest)
-		}
-		if run.Offset > 0 {
-			e.literals = append(e.literals, rest[:run.Offset]...)
-			segments = append(segments, segment{source: literalSource, length: run.Offset})
-		}
-		if isFound {
-			segments = append(segments, segment{source: extentSource, counter: run.Counter, offset: run.Skip, length: run.Length})
-		}
-		rest = rest[run.Offset+run.Length:]
-	}
-	if len(e.literals) > literalCount {
-		hash := xxh3.Hash(payload)
-		if index, exists := e.indexByHash[hash]; exists && bytes.Equal(e.payloads[index], payload) {
-			e.literals = e.literals[:literalCount]
-			return []segment{{source: payloadSource, index: index, length: len(payload)}}
-		}
-		e.indexByHash[hash] = len(e.payloads)
-	}
-	if len(segments) > 1 {
-		e.copiedBytes += len(payload)
-	}
-	return segments
+	return slices.Clone(payload.segments)
 }
 
 // mergeExtents returns the union of all pattern runs, and makes their segments refer to it.

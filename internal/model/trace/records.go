@@ -18,15 +18,15 @@ func codeHeader(c coder, header *Header) {
 	}
 }
 
-// encodeRecords writes all of t except for its header and the literal bytes of its payloads, which it returns.
-func encodeRecords(w *writer, t *Trace, runs runCache) (literals []byte, err error) {
+// encodeRecords writes all of t except for its header and the literal bytes of its payloads, which splitter collects.
+func encodeRecords(w *writer, t *Trace, splitter *payloadSplitter) error {
 	codeTrace(w, t)
 	w.writeInteger(int64(len(t.Workload.Files)))
 	for _, name := range slices.Sorted(maps.Keys(t.Workload.Files)) {
 		w.codeString(&name)
 		w.writeBytes(t.Workload.Files[name])
 	}
-	return encodePayloads(w, t, runs)
+	return encodePayloads(w, t, splitter)
 }
 
 func decodeRecords(r *reader, payloads *payloadDecoder, t *Trace) {
