@@ -18,6 +18,12 @@ var (
 // HeartbeatInterval is the period of a worker's heartbeats, whether it is busy or idle.
 const HeartbeatInterval = time.Second
 
+// QueueTimeout is the time after which a worker returns a unit that still waits for a slot, by no longer listing it.
+const QueueTimeout = 400 * time.Millisecond
+
+// InlineBlobs maps the hash of a small blob to its compressed content, which is never modified.
+type InlineBlobs map[digest.Hash][]byte
+
 // UnitID identifies a unit by its job and its path in the split tree.
 type UnitID struct {
 	JobID string `json:"job_id"`
@@ -54,15 +60,19 @@ type WorkerState struct {
 // registered the grants of the previous one: the leader releases the leases that are not listed.
 type LeaseRequest struct {
 	Worker WorkerState `json:"worker"`
-	// UnitCount is the number of free slots.
+	// UnitCount is the number of free slots. If it is 0, the leader answers at once.
 	UnitCount int `json:"unit_count"`
+	// QueueCount is the number of further units that may wait on the worker for a slot.
+	QueueCount int `json:"queue_count,omitempty"`
 	// Wait is how long the leader holds back an empty answer, at most MaximumWait.
 	Wait time.Duration `json:"wait"`
 }
 
-// LeaseResponse has at most LeaseRequest.UnitCount grants.
+// LeaseResponse has at most UnitCount plus QueueCount grants.
 type LeaseResponse struct {
 	Grants []Grant `json:"grants,omitempty"`
+	// Prefetches has blobs that the worker's next units will probably need.
+	Prefetches []digest.Hash `json:"prefetches,omitempty"`
 }
 
 // Grant is a leased unit. The lease lasts while heartbeats list it.
@@ -70,6 +80,8 @@ type Grant struct {
 	ID   UnitID   `json:"id"`
 	Spec job.Spec `json:"spec"`
 	Unit job.Unit `json:"unit"`
+	// InlineBlobs has those of Unit.Blobs that are on no storage node.
+	InlineBlobs InlineBlobs `json:"inline_blobs,omitempty"`
 }
 
 // HeartbeatResponse carries the leader's instructions to a worker.
@@ -90,6 +102,8 @@ type CompleteRequest struct {
 	WorkerName string     `json:"worker_name"`
 	ID         UnitID     `json:"id"`
 	Result     job.Result `json:"result"`
+	// InlineBlobs has new blobs that the result names, other than those of its summary.
+	InlineBlobs InlineBlobs `json:"inline_blobs,omitempty"`
 	// Build is the hash of the worker's program.
 	Build digest.Hash `json:"build,omitzero"`
 }

@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -109,9 +108,33 @@ func (c *Cache) getPath(hash digest.Hash) string {
 
 // Acquire returns a verified, read-only, executable file that holds the blob until release is called.
 func (c *Cache) Acquire(ctx context.Context, hash digest.Hash) (path string, release func(), err error) {
+	// Other callers and other workers may wait for the download, so it outlives ctx.
+	return c.acquireFile(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
+}
+
+// AcquireContent is Acquire for a blob whose content the caller has.
+func (c *Cache) AcquireContent(ctx context.Context, hash digest.Hash, data []byte) (path string, release func(), err error) {
+	return c.acquireFile(ctx, hash, func(*relay) error {
+		return c.writeContent(hash, func(content io.Writer) error {
+			_, err := content.Write(data)
+			return err
+		})
+	})
+}
+
+func (c *Cache) writeContent(hash digest.Hash, write func(io.Writer) error) error {
+	err := durable.WriteExecutable(c.getPath(hash), write)
+	if isDiskFull(err) { // The next attempt then has space.
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.shrinkLocked(0)
+	}
+	return err
+}
+
+func (c *Cache) acquireFile(ctx context.Context, hash digest.Hash, load func(*relay) error) (path string, release func(), err error) {
 	for {
-		// Other callers and other workers may wait for the download, so it outlives ctx.
-		entry, err := c.acquireEntry(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
+		entry, err := c.acquireEntry(ctx, hash, load)
 		if err != nil {
 			return "", nil, err
 		}
@@ -128,14 +151,8 @@ func (c *Cache) Put(ctx context.Context, data []byte) (digest.Hash, error) {
 	if err != nil {
 		return digest.Hash{}, err
 	}
-	entry, err := c.acquireEntry(ctx, hash, func(*relay) error {
-		return durable.WriteExecutable(c.getPath(hash), func(content io.Writer) error {
-			_, err := io.Copy(content, bytes.NewReader(data))
-			return err
-		})
-	})
-	if err == nil { // The blob is durable even if it could not be cached.
-		c.releaseEntry(entry)
+	if _, release, err := c.AcquireContent(ctx, hash, data); err == nil { // The blob is durable even if it could not be cached.
+		release()
 	}
 	return hash, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"net/http"
 	"time"
 
@@ -52,8 +53,8 @@ func (c *Client) downloadOrRedirect(
 		for _, node := range nodes {
 			err := c.sendExchange(ctx, exchange{method: http.MethodGet, address: node, path: getBlobPath(hash),
 				source: source, timeout: timeout, receive: receive})
-			switch {
-			case err == nil || ctx.Err() != nil:
+			switch _, isLocal := errors.AsType[*fs.PathError](err); {
+			case err == nil || ctx.Err() != nil || isLocal:
 				return err
 			case errors.Is(err, errTimeout) && timeout != slowTimeout:
 				slowNodes = append(slowNodes, node)

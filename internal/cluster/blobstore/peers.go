@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/base/durable"
 )
 
 // downloadBlob fetches a blob from the workers that the tracker names, or else from a storage node.
@@ -51,7 +50,7 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 func (c *Cache) writeFiles(hash digest.Hash, encoded *relay, body io.Reader, receivedBytes prometheus.Counter) (err error) {
 	received := &boundedReader{reader: body}
 	decode := func(source io.Reader) error {
-		return durable.WriteExecutable(c.getPath(hash), func(content io.Writer) error { return decodeBlob(content, source, hash, c.client.getBase) })
+		return c.writeContent(hash, func(content io.Writer) error { return decodeBlob(content, source, hash, c.client.getBase) })
 	}
 	if encoded == nil {
 		err = decode(received)
@@ -59,11 +58,6 @@ func (c *Cache) writeFiles(hash digest.Hash, encoded *relay, body io.Reader, rec
 		err = encoded.recordStream(received, decode)
 	}
 	receivedBytes.Add(float64(received.byteCount))
-	if isDiskFull(err) { // The next attempt then has space.
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.shrinkLocked(0)
-	}
 	return err
 }
 

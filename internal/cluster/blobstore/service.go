@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -38,6 +39,10 @@ type ServiceConfig struct {
 	GetCoordinators func() []string
 	// GetLiveBlobs returns every blob that the ledger names, as of a moment after the call began.
 	GetLiveBlobs func(context.Context) ([]digest.Hash, error)
+	// FindInlineBlob, unless nil, returns an encoded blob that is in the ledger, or nil.
+	FindInlineBlob func(digest.Hash) []byte
+	// ObserveBuild, unless nil, is called when the node has received a build.
+	ObserveBuild func(digest.Hash)
 	// MinimumFreeBytes is the free space below which developers' uploads are refused. Blobs of
 	// accepted jobs may use half of it; the other half is left for the ledger.
 	MinimumFreeBytes int64
@@ -148,6 +153,12 @@ func getPeerRole(request *http.Request) credentials.Role {
 
 func (s *Service) handleDownload(writer http.ResponseWriter, request *http.Request, hash digest.Hash) error {
 	file, size, err := s.store.openCopy(hash)
+	if errors.Is(err, ErrNotFound) && s.config.FindInlineBlob != nil {
+		if encoded := s.config.FindInlineBlob(hash); encoded != nil {
+			s.metrics.sentBytes.Add(float64(sendEncoded(writer, bytes.NewReader(encoded), int64(len(encoded)))))
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -192,6 +203,9 @@ func (s *Service) storeCopy(sender credentials.Role, hash digest.Hash, encoded i
 		return err
 	}
 	s.metrics.receivedBytes.Add(float64(size))
+	if s.config.ObserveBuild != nil && !s.store.isWholeCopy(hash) {
+		s.config.ObserveBuild(hash)
+	}
 	return nil
 }
 

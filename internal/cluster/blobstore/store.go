@@ -113,7 +113,8 @@ func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
 	// A patch must not replace a whole copy, which may be the base of others.
 	buffered := bufio.NewReaderSize(encoded, patchHeaderBytes)
 	header, _ := buffered.Peek(patchHeaderBytes) // decodeBlob reports a failure.
-	if !parsePatchHeader(header).IsZero() && s.isWholeCopy(hash) && s.retainCopy(hash) == nil {
+	base := parsePatchHeader(header)
+	if !base.IsZero() && s.isWholeCopy(hash) && s.retainCopy(hash) == nil {
 		return nil
 	}
 	file, err := os.CreateTemp(filepath.Join(s.directory, temporaryDirectoryName), "")
@@ -136,7 +137,7 @@ func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.forgetLocked(hash)
-	s.copies[hash] = &copyState{size: written.byteCount, retainedAt: time.Now(), verifiedAt: time.Now()}
+	s.copies[hash] = &copyState{size: written.byteCount, retainedAt: time.Now(), verifiedAt: time.Now(), base: &base}
 	s.byteCount += written.byteCount
 	return nil
 }

@@ -94,9 +94,8 @@ func (c *Client) Resume(ctx context.Context, selection api.JobSelection) (api.Jo
 }
 
 // LeaseUnits waits for units. It returns none if request.Wait passes first.
-func (c *Client) LeaseUnits(ctx context.Context, request api.LeaseRequest) ([]api.Grant, error) {
-	response, err := callMethod(ctx, c, api.Lease, request, request.Wait)
-	return response.Grants, err
+func (c *Client) LeaseUnits(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
+	return callMethod(ctx, c, api.Lease, request, request.Wait)
 }
 
 // SendHeartbeat renews a worker's leases, or announces them to a new leader.

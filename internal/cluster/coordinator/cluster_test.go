@@ -270,8 +270,8 @@ func (w *testWorker) setRunning(running ...api.UnitID) {
 func (w *testWorker) runUnits(ctx context.Context, beforeUnit func(api.Grant)) {
 	for ctx.Err() == nil {
 		// A call fails only when ctx ends.
-		grants, _ := w.client.LeaseUnits(ctx, api.LeaseRequest{Worker: w.getState(), UnitCount: 1, Wait: 10 * time.Second})
-		for _, grant := range grants {
+		response, _ := w.client.LeaseUnits(ctx, api.LeaseRequest{Worker: w.getState(), UnitCount: 1, Wait: 10 * time.Second})
+		for _, grant := range response.Grants {
 			w.setRunning(grant.ID)
 			if beforeUnit != nil {
 				beforeUnit(grant)

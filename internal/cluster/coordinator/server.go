@@ -174,6 +174,8 @@ func newServer(config Config) (s *Server, err error) {
 		Credential:       config.Credential,
 		GetCoordinators:  func() []string { return s.getStatus().GetAddresses() },
 		GetLiveBlobs:     s.getLiveBlobs,
+		FindInlineBlob:   s.findInlineBlob,
+		ObserveBuild:     s.prefetchBuild,
 		MinimumFreeBytes: config.MinimumFreeBytes,
 		GracePeriod:      config.BlobGracePeriod,
 		Logger:           config.Logger,

@@ -198,15 +198,15 @@ func (w *simulatedWorker) requestUnits() {
 	requestNumber := w.requestCount
 	w.requestDeadline = s.now + time.Second
 	s.callLeader(w.state.Name, func(c *simulatedCoordinator) {
-		_, _ = c.state.Scheduler.RequestUnits(request, func(grants []api.Grant) { // It fails for a former incarnation.
-			s.requireCondition(len(grants) <= request.UnitCount, "%d grants for %d slots", len(grants), request.UnitCount)
-			for _, grant := range grants {
+		_, _ = c.state.Scheduler.RequestUnits(request, func(response api.LeaseResponse) { // It fails for a former incarnation.
+			s.requireCondition(len(response.Grants) <= request.UnitCount, "%d grants for %d slots", len(response.Grants), request.UnitCount)
+			for _, grant := range response.Grants {
 				s.requireCondition(c.state.Ledger.IsPending(grant.ID), "unit %s was granted but is not pending", grant.ID)
 			}
 			s.sendMessage(c.address, w.state.Name, func() {
 				if w.requestCount == requestNumber {
 					w.requestCount, w.requestDeadline = w.requestCount+1, 0
-					for _, grant := range grants {
+					for _, grant := range response.Grants {
 						w.runUnit(grant)
 					}
 				}

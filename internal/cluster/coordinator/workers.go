@@ -3,31 +3,32 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
-	"lakemoor.example/crashcut/internal/job"
 )
 
 // maximumMessageLength bounds a worker's failure message, which may become a job's error.
 const maximumMessageLength = 4096
 
 func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
-	answers := make(chan []api.Grant, 1)
+	answers := make(chan api.LeaseResponse, 1)
 	var pending *scheduler.Request
 	err := s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) (err error) {
-		pending, err = current.RequestUnits(request, func(grants []api.Grant) { answers <- grants })
+		pending, err = current.RequestUnits(request, func(response api.LeaseResponse) { answers <- response })
 		return err
 	})
 	if err != nil {
 		return api.LeaseResponse{}, err
 	}
 	select {
-	case grants := <-answers:
-		return api.LeaseResponse{Grants: grants}, nil
+	case response := <-answers:
+		return response, nil
 	case <-ctx.Done():
 	case <-time.After(min(request.Wait, api.MaximumWait)):
 	}
@@ -36,7 +37,7 @@ func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.
 		current.CancelRequest(pending)
 		return nil
 	})
-	return api.LeaseResponse{Grants: <-answers}, nil
+	return <-answers, nil
 }
 
 func (s *Server) recordHeartbeat(_ context.Context, state api.WorkerState) (response api.HeartbeatResponse, err error) {
@@ -50,7 +51,7 @@ func (s *Server) recordHeartbeat(_ context.Context, state api.WorkerState) (resp
 }
 
 func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) (api.CompleteResponse, error) {
-	if err := s.ensureResultBlobs(ctx, request.Result); err != nil {
+	if err := s.ensureResultBlobs(ctx, request); err != nil {
 		return api.CompleteResponse{}, err
 	}
 	// Even a result that looks obsolete goes through the log: a deposed leader cannot tell.
@@ -63,14 +64,16 @@ func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) 
 
 // ensureResultBlobs keeps the ledger from naming a blob that is gone. Until a result is committed, its
 // blobs are neither repaired nor kept past the grace period, and a worker can be cut off for longer.
-func (s *Server) ensureResultBlobs(ctx context.Context, result job.Result) error {
-	hashes := result.ListBlobs()
-	if len(hashes) == 0 {
-		return nil
+func (s *Server) ensureResultBlobs(ctx context.Context, request api.CompleteRequest) error {
+	if len(request.Result.Summary.ListBlobs()) == 0 &&
+		!slices.ContainsFunc(request.Result.ListBlobs(), func(hash digest.Hash) bool { return request.InlineBlobs[hash] == nil }) {
+		return nil // The common case needs no lock.
 	}
+	// The ledger of a follower may not have the unit yet.
 	if err := s.requireLeadership(); err != nil {
 		return err
 	}
+	hashes := readLedger(s.machine, func(state *ledger.Ledger) []digest.Hash { return state.ListNewBlobs(request) })
 	err := s.blobs.EnsureDurable(ctx, hashes...)
 	if errors.Is(err, blobstore.ErrNotFound) {
 		return api.NewError(api.MissingBlob, "%v", err)
@@ -89,4 +92,15 @@ func (s *Server) failUnit(_ context.Context, request api.FailRequest) (api.Empty
 			"is_worker_fault", request.IsWorkerFault, "error", request.Message)
 	}
 	return api.Empty{}, err
+}
+
+func (s *Server) prefetchBuild(target digest.Hash) {
+	_ = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error { // A follower has nothing to do.
+		current.PrefetchBuild(target)
+		return nil
+	})
+}
+
+func (s *Server) findInlineBlob(hash digest.Hash) []byte {
+	return readLedger(s.machine, func(state *ledger.Ledger) []byte { return state.FindInlineBlob(hash) })
 }

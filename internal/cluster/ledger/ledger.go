@@ -56,8 +56,10 @@ type Job struct {
 	Error   string         `json:"error,omitempty"`
 	Summary report.Summary `json:"summary"`
 	job.Tree
-	CommittedUnitCount int64 `json:"committed_unit_count"`
-	ResumeCount        int   `json:"resume_count,omitempty"`
+	// InlineBlobs has those blobs of the units that are on no storage node.
+	InlineBlobs        api.InlineBlobs `json:"inline_blobs,omitempty"`
+	CommittedUnitCount int64           `json:"committed_unit_count"`
+	ResumeCount        int             `json:"resume_count,omitempty"`
 	// Revision is the log index of the last change.
 	Revision uint64 `json:"revision"`
 }
@@ -122,7 +124,7 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 	captured.Jobs = make([]*Job, len(l.Jobs))
 	for index, record := range l.Jobs {
 		clone := *record // Summary.Merge copies on write.
-		clone.Tree = record.Clone()
+		clone.Tree, clone.InlineBlobs = record.Clone(), maps.Clone(record.InlineBlobs)
 		captured.Jobs[index] = &clone
 	}
 	return func() ([]byte, error) { return codec.Marshal(captured) }

@@ -106,6 +106,7 @@ func (l *Ledger) ListLiveBlobs() []digest.Hash {
 			live[hash] = true
 		}
 		for _, unit := range record.ListUnits() {
+			unit.Blobs = slices.DeleteFunc(slices.Clone(unit.Blobs), func(hash digest.Hash) bool { return record.InlineBlobs[hash] != nil })
 			for _, hash := range unit.ListBlobs() {
 				live[hash] = true
 			}

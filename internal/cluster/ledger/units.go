@@ -56,6 +56,7 @@ func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (effec
 		if record.Status.IsFinal() {
 			record.Tree, effect.Finished = job.Tree{}, []*Job{record}
 		}
+		record.addInlineBlobs(request.InlineBlobs)
 	})
 	return effect
 }

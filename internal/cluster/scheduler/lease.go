@@ -53,3 +53,20 @@ func (s *Scheduler) releaseLeases(w *worker, isSelected func(*lease) bool) {
 		}
 	}
 }
+
+func (l *lease) isLive() bool { return !l.worker.isSilent }
+
+// setSilence offers the units of a worker to the others, or withdraws those that none has taken.
+func (s *Scheduler) setSilence(w *worker, isSilent bool) {
+	if w.isSilent == isSilent {
+		return
+	}
+	w.isSilent = isSilent
+	for _, l := range w.leases {
+		if isSilent {
+			s.enqueueUnit(l.unit)
+		} else {
+			s.dequeueUnit(l.unit)
+		}
+	}
+}

@@ -65,8 +65,8 @@ func (s *slotSimulation) stepWorker(index int) {
 	}
 	request := api.LeaseRequest{Worker: *state, UnitCount: 1}
 	state.Running = nil
-	_, err := s.Scheduler.RequestUnits(request, func(grants []api.Grant) {
-		for _, grant := range grants {
+	_, err := s.Scheduler.RequestUnits(request, func(response api.LeaseResponse) {
+		for _, grant := range response.Grants {
 			state.Running, s.endTimes[index] = []api.UnitID{grant.ID}, s.now+s.unitDurations[grant.ID.JobID]
 		}
 	})

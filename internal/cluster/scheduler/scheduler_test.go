@@ -70,8 +70,8 @@ func (l *testLeader) getWorker(name string) *api.WorkerState {
 // pollUnits leaves a request open. Its grants appear in the worker's Running.
 func (l *testLeader) pollUnits(name string, unitCount int) *Request {
 	state := l.getWorker(name)
-	request, err := l.Scheduler.RequestUnits(api.LeaseRequest{Worker: *state, UnitCount: unitCount}, func(grants []api.Grant) {
-		for _, grant := range grants {
+	request, err := l.Scheduler.RequestUnits(api.LeaseRequest{Worker: *state, UnitCount: unitCount}, func(response api.LeaseResponse) {
+		for _, grant := range response.Grants {
 			state.Running = append(state.Running, grant.ID)
 		}
 	})

@@ -122,38 +122,14 @@ func (s *share) compareClaims(other *share, now time.Duration) int {
 		cmp.Compare(s.lastGrant, other.lastGrant))
 }
 
-// selectSession returns the session that gets the grant with the given sequence number, when w is
-// the next idle worker. s has a ready job.
-func (s *share) selectSession(sequenceNumber int64, w *worker, now time.Duration) *share {
-	s.lastGrant = sequenceNumber
-	var best *share
+// findDueChild returns the child with a ready job and the strongest claim, or nil.
+func (s *share) findDueChild(now time.Duration) (due *share) {
 	for _, child := range s.children {
-		if child.readyJobCount > 0 && (best == nil || child.compareClaims(best, now) < 0) {
-			best = child
+		if child.readyJobCount > 0 && (due == nil || child.leaseCount <= due.leaseCount && child.compareClaims(due, now) < 0) {
+			due = child
 		}
 	}
-	if best == nil {
-		return s
-	}
-	// A share whose target the worker has may be ahead by one lease and a quarter, which is about the number of
-	// its finished units that are being committed. A share without a lease is never passed over, nor is
-	// one for which a unit on w was preempted.
-	if best.leaseCount > 0 && w.awaitsCommitsUntil <= now && !best.hasTargetOn(w) {
-		leaseLimit := best.leaseCount + 1 + best.leaseCount/4
-		if index := slices.IndexFunc(s.children,
-			func(child *share) bool { return child.leaseCount <= leaseLimit && child.hasTargetOn(w) }); index >= 0 {
-			best = s.children[index]
-		}
-	}
-	return best.selectSession(sequenceNumber, w, now)
-}
-
-// hasTargetOn reports whether w has the target of the first ready job of one of the share's sessions.
-func (s *share) hasTargetOn(w *worker) bool {
-	if len(s.readyJobs) > 0 {
-		return w.blobs[s.readyJobs[0].record.Spec.Target]
-	}
-	return s.readyJobCount > 0 && slices.ContainsFunc(s.children, func(child *share) bool { return child.hasTargetOn(w) })
+	return due
 }
 
 // removeElement removes the first occurrence of element, if there is one, and keeps the order.

@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
 )
 
 // renewalTimeout is the time after which a lease ends if its worker's heartbeats do not list it. It
@@ -22,6 +23,8 @@ type worker struct {
 	formerIncarnation *uint64
 	slotCount         int
 	heardAt           time.Duration
+	// isSilent means that heardAt is older than silenceTimeout.
+	isSilent bool
 
 	leases []*lease
 	// request is the unanswered long poll, and idleElement the worker's element in idleWorkers.
@@ -39,6 +42,10 @@ type worker struct {
 
 	blobs        map[digest.Hash]bool
 	hasInventory bool
+	// lastJob and lastTarget belong to the latest grants. No other target is announced to the worker before keepsTargetUntil.
+	lastJob          *ledger.Job
+	lastTarget       digest.Hash
+	keepsTargetUntil time.Duration
 }
 
 // RecordHeartbeat renews a worker's leases.
@@ -60,6 +67,7 @@ func (s *Scheduler) updateWorker(state api.WorkerState) (w *worker, obsolete []a
 		return nil, nil, err
 	}
 	w.heardAt, w.slotCount, w.freeScratchBytes = s.now, max(state.SlotCount, 1), state.FreeScratchBytes
+	s.setSilence(w, false)
 	for _, id := range state.Running {
 		u := s.findUnit(id)
 		if u == nil {
@@ -126,6 +134,7 @@ func (s *Scheduler) expireWorkers() {
 		if s.now-w.heardAt > workerTimeout {
 			expired = append(expired, w)
 		}
+		s.setSilence(w, s.now-w.heardAt > silenceTimeout)
 		s.updateIdleness(w) // A suspension or a drain may have ended.
 	}
 	for _, w := range expired {

@@ -35,11 +35,15 @@ func (w *worker) getState() (state api.WorkerState, freeSlotCount int) {
 	return state, w.freeSlotCount
 }
 
-// leaseUnits keeps one lease request in flight while a slot is free. The units run until lifetime ends.
+// leaseUnits keeps one lease request in flight while a slot is free. For as long as the leader fills the queue, which has
+// room for one unit per slot, it also asks whenever a queued unit has started. The units run until lifetime ends.
 func (w *worker) leaseUnits(ctx, lifetime context.Context) {
-	for ctx.Err() == nil {
+	for usesQueue := false; ctx.Err() == nil; {
 		state, freeSlotCount := w.getState()
-		if freeSlotCount == 0 {
+		request := api.LeaseRequest{
+			Worker: state, UnitCount: max(freeSlotCount, 0), QueueCount: w.config.SlotCount + min(freeSlotCount, 0), Wait: leaseWait,
+		}
+		if request.UnitCount == 0 && (!usesQueue || request.QueueCount == 0) {
 			select {
 			case <-ctx.Done():
 			case <-w.slotFreed:
@@ -47,11 +51,13 @@ func (w *worker) leaseUnits(ctx, lifetime context.Context) {
 			continue
 		}
 		requestedAt := time.Now()
-		grants, err := w.client.LeaseUnits(ctx, api.LeaseRequest{Worker: state, UnitCount: freeSlotCount, Wait: leaseWait})
+		response, err := w.client.LeaseUnits(ctx, request)
 		if err != nil {
 			w.handleCallError(ctx, "lease", err)
 		}
-		for _, grant := range grants {
+		usesQueue = len(response.Grants) > request.UnitCount
+		w.prefetchBlobs(lifetime, response.Prefetches...)
+		for _, grant := range response.Grants {
 			w.config.Logger.Debug("unit granted", "unit", grant.ID.String(), "requested_at", requestedAt)
 			w.startUnit(lifetime, grant)
 		}

@@ -1,14 +1,8 @@
 package worker
 
 import (
-	"context"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/job/execution"
 )
 
 // The statuses of an execution.
@@ -35,26 +29,6 @@ func newMetrics(registerer prometheus.Registerer, slotCount int) metrics {
 		unitSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{Name: "crashcut_worker_unit_seconds",
 			Help: "Duration of unit executions, by outcome.", Buckets: prometheus.ExponentialBuckets(0.01, 4, 8)}, []string{"outcome"}),
 		blobWaitSeconds: factory.NewCounter(prometheus.CounterOpts{Name: "crashcut_worker_blob_wait_seconds_total",
-			Help: "Time that units spent waiting for blob downloads and uploads."}),
+			Help: "Time that units spent waiting for their blobs."}),
 	}
-}
-
-// timedBlobs measures the time that units wait for blobs.
-type timedBlobs struct {
-	blobs   execution.Blobs
-	metrics metrics
-}
-
-func (b timedBlobs) recordWait(startedAt time.Time) {
-	b.metrics.blobWaitSeconds.Add(time.Since(startedAt).Seconds())
-}
-
-func (b timedBlobs) Acquire(ctx context.Context, hash digest.Hash) (path string, release func(), err error) {
-	defer b.recordWait(time.Now())
-	return b.blobs.Acquire(ctx, hash)
-}
-
-func (b timedBlobs) Put(ctx context.Context, data []byte) (digest.Hash, error) {
-	defer b.recordWait(time.Now())
-	return b.blobs.Put(ctx, data)
 }

@@ -27,7 +27,7 @@ var (
 	errAbandoned = errors.New("the executor ignores its timeout")
 )
 
-// startUnit occupies a slot, unless this worker still runs or reports the unit from an earlier grant.
+// startUnit reserves a slot, unless this worker still runs or reports the unit from an earlier grant.
 func (w *worker) startUnit(lifetime context.Context, grant api.Grant) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -37,16 +37,29 @@ func (w *worker) startUnit(lifetime context.Context, grant api.Grant) {
 	ctx, cancel := context.WithCancelCause(lifetime)
 	w.running[grant.ID] = cancel
 	w.freeSlotCount--
+	hasSlot := w.slots.TryAcquire(1) // The first grants get the free slots.
 	w.units.Go(func() {
 		defer cancel(nil)
-		holdsSlot := w.runUnit(ctx, lifetime, grant)
+		w.prefetchInputs(ctx, grant)
+		holdsReservation := true
+		if hasSlot || w.waitForSlot(ctx) {
+			holdsReservation = w.runUnit(ctx, lifetime, grant)
+		} else {
+			w.config.Logger.Debug("unit ended", "unit", grant.ID.String(), "outcome", statusObsolete)
+		}
 		w.mutex.Lock()
 		delete(w.running, grant.ID)
 		w.mutex.Unlock()
-		if holdsSlot {
-			w.freeSlot()
+		if holdsReservation {
+			w.endReservation()
 		}
 	})
+}
+
+func (w *worker) waitForSlot(ctx context.Context) (hasSlot bool) {
+	ctx, cancel := context.WithTimeout(ctx, api.QueueTimeout)
+	defer cancel()
+	return w.slots.Acquire(ctx, 1) == nil
 }
 
 func (w *worker) cancelUnits(ids []api.UnitID) {
@@ -59,7 +72,7 @@ func (w *worker) cancelUnits(ids []api.UnitID) {
 	}
 }
 
-func (w *worker) freeSlot() {
+func (w *worker) endReservation() {
 	w.mutex.Lock()
 	w.freeSlotCount++
 	w.mutex.Unlock()
@@ -69,27 +82,33 @@ func (w *worker) freeSlot() {
 	}
 }
 
-// runUnit frees the slot before it reports, so that the commit overlaps with the next lease. A unit that the
-// leader has stopped keeps its slot, so that the next lease request no longer lists it.
-func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsSlot bool) {
+// runUnit frees the slot before it stores and reports the result, so that those overlap with the next unit. A unit that
+// the leader has stopped keeps its reservation, so that the next lease request no longer lists it.
+func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsReservation bool) {
 	startedAt := time.Now()
+	blobs := &unitBlobs{cache: w.cache, waitSeconds: w.metrics.blobWaitSeconds, inputs: grant.InlineBlobs, outputs: map[digest.Hash][]byte{}}
 	w.metrics.busySlots.Inc()
-	result, err := w.executeUnit(ctx, grant)
+	result, err := w.executeUnit(ctx, grant, blobs)
 	w.metrics.busySlots.Dec()
+	w.slots.Release(1)
 	duration := time.Since(startedAt)
 	isWorkerFault := err != nil && w.isOwnFault(err)
 	switch {
 	case errors.Is(err, errObsolete):
-		holdsSlot = true
+		holdsReservation = true
 	case isWorkerFault:
-		time.AfterFunc(faultDelay, w.freeSlot)
+		time.AfterFunc(faultDelay, w.endReservation)
 	default:
-		w.freeSlot()
+		w.endReservation()
 	}
 
-	status := statusObsolete
+	status, request := statusObsolete, api.CompleteRequest{WorkerName: w.config.Name, ID: grant.ID, Result: result, Build: w.build}
 	if err == nil {
-		status, err = w.commitResult(lifetime, grant.ID, result)
+		request.InlineBlobs, err = blobs.storeOutputs(lifetime, result)
+		isWorkerFault = err != nil
+	}
+	if err == nil {
+		status, err = w.commitResult(lifetime, request)
 	}
 	if err != nil && !errors.Is(err, errObsolete) {
 		status = statusFailed
@@ -102,7 +121,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsS
 	if errors.Is(err, errAbandoned) {
 		w.stopWithError(fmt.Errorf("unit %s: %w", grant.ID, err))
 	}
-	return holdsSlot
+	return holdsReservation
 }
 
 // isOwnFault reports whether the cause of a unit's error is this machine. A blob that no storage node has would
@@ -112,16 +131,15 @@ func (w *worker) isOwnFault(err error) bool {
 		job.CheckScratchSpace(w.scratchRoot) != nil
 }
 
-func (w *worker) executeUnit(ctx context.Context, grant api.Grant) (job.Result, error) {
+func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBlobs) (job.Result, error) {
 	runner := execution.Runner{
 		Executor:    w.config.Executor,
-		Blobs:       timedBlobs{w.cache, w.metrics},
+		Blobs:       blobs,
 		ScratchRoot: w.scratchRoot,
 		Sandbox:     w.config.Sandbox,
 		Timeout:     w.config.UnitTimeout,
 		Table:       w.openTable(grant),
 	}
-	w.prefetchBlobs(ctx, grant)
 	type completion struct {
 		result job.Result
 		err    error
@@ -139,26 +157,10 @@ func (w *worker) executeUnit(ctx context.Context, grant api.Grant) (job.Result, 
 	}
 }
 
-// prefetchBlobs overlaps the downloads that the unit would make one after another. Only a root unit
-// is sure to need the target.
-func (w *worker) prefetchBlobs(ctx context.Context, grant api.Grant) {
-	hashes := append([]digest.Hash{grant.Spec.Trace}, grant.Unit.Blobs...)
-	if grant.ID.Path == "" && !grant.Spec.Target.IsZero() {
-		hashes = append(hashes, grant.Spec.Target)
-	}
-	for _, hash := range hashes {
-		go func() {
-			if _, release, err := w.cache.Acquire(ctx, hash); err == nil { // The unit's own request reports a failure.
-				release()
-			}
-		}()
-	}
-}
-
 // commitResult retries through leader changes. It returns an error if the result is rejected.
-func (w *worker) commitResult(ctx context.Context, id api.UnitID, result job.Result) (status string, err error) {
+func (w *worker) commitResult(ctx context.Context, request api.CompleteRequest) (status string, err error) {
 	for ctx.Err() == nil {
-		response, err := w.client.CompleteUnit(ctx, api.CompleteRequest{WorkerName: w.config.Name, ID: id, Result: result, Build: w.build})
+		response, err := w.client.CompleteUnit(ctx, request)
 		switch {
 		case err == nil && response.IsApplied:
 			return statusCommitted, nil

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -78,10 +79,12 @@ type worker struct {
 	// fatalErrors receives the reasons to stop the process.
 	fatalErrors chan error
 	units       sync.WaitGroup
+	slots       *semaphore.Weighted
 
 	mutex sync.Mutex
 	// running has each unit from its grant until its status is committed.
-	running       map[api.UnitID]context.CancelCauseFunc
+	running map[api.UnitID]context.CancelCauseFunc
+	// freeSlotCount is negative while units are queued.
 	freeSlotCount int
 }
 
@@ -126,6 +129,7 @@ func Run(ctx context.Context, config Config) error {
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),
 		slotFreed: make(chan struct{}, 1), peersChanged: make(chan uint64, 1), fatalErrors: make(chan error, 1),
 		running: map[api.UnitID]context.CancelCauseFunc{}, freeSlotCount: config.SlotCount,
+		slots: semaphore.NewWeighted(int64(config.SlotCount)),
 	}
 	config.Logger.Info("worker started", "name", config.Name, "address", config.Address, "slot_count", config.SlotCount)
 	return w.serveUnits(ctx, w.newHandler(registry))

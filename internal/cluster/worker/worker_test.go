@@ -28,6 +28,7 @@ type fixture struct {
 	authority     *credentials.Authority
 	workerAddress string
 	grants        chan api.Grant
+	responses     chan api.LeaseResponse
 	completions   chan api.CompleteRequest
 	failures      chan api.FailRequest
 	// completeError and heartbeatError, if set, are the answers to those calls.
@@ -80,6 +81,8 @@ func (f *fixture) newCoordinatorMux() *http.ServeMux {
 		select {
 		case grant := <-f.grants:
 			return api.LeaseResponse{Grants: []api.Grant{grant}}, nil
+		case response := <-f.responses:
+			return response, nil
 		case <-ctx.Done():
 			return api.LeaseResponse{}, nil
 		}
@@ -141,6 +144,7 @@ func startFixture(t *testing.T, config Config) *fixture {
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(t)
 	addresses := []string{listener.Addr().String()}
 	f := &fixture{t: t, authority: testutil.RequireValue(credentials.NewAuthority(addresses))(t), grants: make(chan api.Grant, 8),
+		responses:   make(chan api.LeaseResponse),
 		completions: make(chan api.CompleteRequest, 8), failures: make(chan api.FailRequest, 8), workerExits: make(chan error, 1)}
 	coordinator := f.issueCredential(credentials.Coordinator)
 	mux := f.newCoordinatorMux()
@@ -205,11 +209,11 @@ func (f *fixture) requireFailure(expected api.UnitID, expectedMessage string, is
 
 func TestResultNamesADurableBlob(t *testing.T) {
 	f := startFixture(t, Config{})
-	hash := f.requireCompletion(f.grantUnit("job", "tr a-z A-Z < $0")).Result.Children[0].Blobs[0]
+	hash := f.requireCompletion(f.grantUnit("job", "tr a-z A-Z < $0; head -c 20000 /dev/urandom")).Result.Children[0].Blobs[0]
 	if output := testutil.RequireValue(blobstore.NewClient(f.issueCredential(credentials.Developer)).DownloadBytes(t.Context(), hash))(
 		t,
-	); string(output) != "TRACE CONTENT" {
-		t.Errorf("output is %q", output)
+	); string(output[:len(output)-20000]) != "TRACE CONTENT" {
+		t.Errorf("output is %.20q", output)
 	}
 	f.waitUntil("the inventory lists both blobs", func() bool { return f.heartbeat.IsInventory && len(f.heartbeat.AddedBlobs) == 2 })
 }
@@ -311,4 +315,31 @@ func TestPeerServerAdmitsOnlyUnrevokedWorkers(t *testing.T) {
 	f.peers = api.PeerList{Version: 1, Revoked: []string{peer.GetIdentity().Serial}}
 	f.mutex.Unlock()
 	f.waitUntil("the revoked worker is rejected", func() bool { return getStatus(peer, blobPath) == http.StatusForbidden })
+}
+
+func TestSmallOutputTravelsWithTheResultAndTheGrant(t *testing.T) {
+	f := startFixture(t, Config{})
+	parent := f.requireCompletion(f.grantUnit("parent", "tr a-z A-Z < $0"))
+	child := api.Grant{ID: api.UnitID{JobID: "child"}, Unit: parent.Result.Children[0], InlineBlobs: parent.InlineBlobs}
+	child.Spec.Trace, child.Unit.Payload, child.Unit.OnlyCounts = child.Unit.Blobs[0], []byte("cat $0 $0"), true
+	f.grants <- child
+	hash := digest.HashBytes([]byte("TRACE CONTENTTRACE CONTENT"))
+	testutil.RequireValue(blobstore.DecodeInlineBlob(hash, f.requireCompletion(child.ID).InlineBlobs[hash]))(t)
+}
+
+func TestQueuedUnitIsReturnedBehindALongOne(t *testing.T) {
+	f := startFixture(t, Config{DrainTimeout: time.Millisecond})
+	long := api.Grant{ID: api.UnitID{JobID: "long"}, Spec: job.Spec{Trace: traceHash}, Unit: job.Unit{Payload: []byte(spinningScript)}}
+	queued := api.Grant{ID: api.UnitID{JobID: "queued"}, Spec: long.Spec, Unit: job.Unit{Payload: []byte("true")}}
+	f.responses <- api.LeaseResponse{Grants: []api.Grant{long, queued}}
+	f.waitUntil("a heartbeat lists only the long unit", func() bool { return slices.Equal(f.heartbeat.Running, []api.UnitID{long.ID}) })
+	if len(f.completions)+len(f.failures) > 0 {
+		t.Error("the queued unit has run without a slot, or has failed")
+	}
+}
+
+func TestAnnouncedBlobIsFetched(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.responses <- api.LeaseResponse{Prefetches: []digest.Hash{traceHash}}
+	f.waitUntil("the inventory lists the blob", func() bool { return slices.Contains(f.heartbeat.AddedBlobs, traceHash) })
 }

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+// pruningInterval is the number of a job's commits after which its unused inline blobs are removed. That
+// takes time for each of its units.
+const pruningInterval = 256
+
+// addInlineBlobs follows the commit of a result.
+func (j *Job) addInlineBlobs(blobs api.InlineBlobs) {
+	if j.InlineBlobs == nil {
+		j.InlineBlobs = maps.Clone(blobs)
+	}
+	maps.Copy(j.InlineBlobs, blobs)
+	if j.Status.IsFinal() || j.CommittedUnitCount%pruningInterval == 0 {
+		j.InlineBlobs = j.SelectInlineBlobs(j.ListUnits()...)
+	}
+}
+
+// SelectInlineBlobs returns the inline blobs that units name.
+func (j *Job) SelectInlineBlobs(units ...job.Unit) (selected api.InlineBlobs) {
+	for _, unit := range units {
+		for _, hash := range unit.Blobs {
+			if encoded, isInline := j.InlineBlobs[hash]; isInline {
+				if selected == nil {
+					selected = api.InlineBlobs{}
+				}
+				selected[hash] = encoded
+			}
+		}
+	}
+	return selected
+}
+
+// ListNewBlobs returns the blobs that become live on the storage nodes if request is committed.
+func (l *Ledger) ListNewBlobs(request api.CompleteRequest) []digest.Hash {
+	var inputs []digest.Hash
+	if record := l.jobsByID[request.ID.JobID]; record != nil {
+		unit, isPending := record.Pending[request.ID.Path]
+		if !isPending {
+			return nil // A path never becomes pending a second time.
+		}
+		inputs = unit.Blobs
+	}
+	published := request.Result.Summary.ListBlobs()
+	return slices.DeleteFunc(request.Result.ListBlobs(), func(hash digest.Hash) bool {
+		return (request.InlineBlobs[hash] != nil || slices.Contains(inputs, hash)) && !slices.Contains(published, hash)
+	})
+}
+
+// FindInlineBlob returns the compressed content of an inline blob of any job, or nil.
+func (l *Ledger) FindInlineBlob(hash digest.Hash) []byte {
+	for _, record := range slices.Backward(l.Jobs) {
+		if encoded := record.InlineBlobs[hash]; encoded != nil {
+			return encoded
+		}
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package scheduler
+
+import (
+	"cmp"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+)
+
+// A worker that changes builds must fetch the new one and start its processes. This file keeps each worker with
+// few builds, but leaves none idle for that; see journal/scheduling.md.
+const (
+	// localityWindow is the number of a session's most costly ready jobs among which a worker's cache decides.
+	localityWindow = 32
+	// A share without a lease waits up to holderTimeout for a worker with its target, if at least minimumHolderCount have it.
+	minimumHolderCount = 8
+	holderTimeout      = 100 * time.Millisecond
+	// targetLifetime is how long a worker is kept for its last target when another is announced.
+	targetLifetime = 5 * time.Second
+	// One of these many workers fetches an uploaded build, and one of workersPerJobPrefetch that of each new job.
+	workersPerBuildPrefetch, workersPerJobPrefetch = 100, 400
+)
+
+// getTargetAffinity is 2 if the worker probably has a process of target, 1 if it has the file, and else 0.
+func (w *worker) getTargetAffinity(target digest.Hash) int {
+	switch {
+	case !w.blobs[target]:
+		return 0
+	case w.lastTarget == target:
+		return 2
+	}
+	return 1
+}
+
+// getAffinity ranks a job by what the worker need not fetch or start for it.
+func (w *worker) getAffinity(active *activeJob) int {
+	if active.failedWorkers[w.name] {
+		return -1
+	}
+	affinity := 3 * w.getTargetAffinity(active.record.Spec.Target)
+	if w.lastJob == active.record {
+		return affinity + 2
+	} else if w.blobs[active.record.Spec.Trace] {
+		return affinity + 1
+	}
+	return affinity
+}
+
+// findIdleHolder returns the idle worker with the highest affinity among those with the job's trace or target, or nil.
+func (s *Scheduler) findIdleHolder(active *activeJob) (best *worker) {
+	// A sole idle worker chooses its job instead: it may have the trace of another one.
+	if s.idleWorkers.Len() == 1 {
+		return nil
+	}
+	bestAffinity := 0
+	for _, hash := range [...]digest.Hash{active.record.Spec.Trace, active.record.Spec.Target} {
+		for _, w := range s.holders[hash] {
+			if w.idleElement == nil {
+				continue
+			}
+			if affinity := w.getAffinity(active); affinity > bestAffinity && s.isAvailable(w) {
+				best, bestAffinity = w, affinity
+			}
+		}
+	}
+	return best
+}
+
+// selectSession returns the session below parent that gets the next grant, when w is the next idle worker. parent has a ready job.
+func (s *Scheduler) selectSession(parent *share, w *worker) *share {
+	due := parent.findDueChild(s.now)
+	if due == nil {
+		return parent
+	}
+	best, target := due, due.getNextTarget()
+	bestAffinity, hasManyHolders := w.getTargetAffinity(target), len(s.holders[target]) >= minimumHolderCount
+	mayWait := due.leaseCount > 0 && (bestAffinity == 0 || hasManyHolders) || hasManyHolders && s.now-due.satisfiedAt <= holderTimeout
+	// A share for which a unit on w was preempted is never passed over.
+	if mayWait && bestAffinity < 2 && w.awaitsCommitsUntil <= s.now {
+		for _, child := range parent.children {
+			if child.readyJobCount == 0 || child.leaseCount > getLeaseLimit(due) {
+				continue
+			}
+			affinity := w.getTargetAffinity(child.getNextTarget())
+			if affinity > bestAffinity || affinity == bestAffinity && child.compareClaims(best, s.now) < 0 {
+				best, bestAffinity = child, affinity
+			}
+		}
+	}
+	return s.selectSession(best, w)
+}
+
+// getLeaseLimit returns the most leases with which a sibling may precede the share due. Their difference is
+// about the number of finished units that are being committed.
+func getLeaseLimit(due *share) int { return due.leaseCount + 1 + due.leaseCount/4 }
+
+// getNextTarget returns the target of one of the share's first ready jobs.
+func (s *share) getNextTarget() digest.Hash {
+	for _, child := range s.children {
+		if child.readyJobCount > 0 {
+			return child.getNextTarget()
+		}
+	}
+	return s.readyJobs[0].record.Spec.Target
+}
+
+// PrefetchBuild tells some idle workers to fetch a build whose jobs are about to be submitted.
+func (s *Scheduler) PrefetchBuild(target digest.Hash) {
+	s.requestPrefetches(len(s.workers)/workersPerBuildPrefetch-len(s.holders[target]), target)
+}
+
+// requestPrefetches assigns up to workerCount idle workers without a recent target to target.
+func (s *Scheduler) requestPrefetches(workerCount int, target digest.Hash) {
+	for element := s.idleWorkers.Front(); element != nil && workerCount > 0 && !target.IsZero(); {
+		w := element.Value.(*worker)
+		if element = element.Next(); s.now < w.keepsTargetUntil {
+			continue
+		}
+		workerCount--
+		s.assignTarget(w, target)
+		w.request.response.Prefetches = []digest.Hash{target}
+		s.answerRequest(w.request)
+	}
+}
+
+func (s *Scheduler) assignTarget(w *worker, target digest.Hash) {
+	s.addHolder(target, w)
+	w.lastTarget, w.keepsTargetUntil = target, s.now+targetLifetime
+}
+
+// grantQueuedUnits fills the queue of a worker whose slots are all in use, so that it fetches the next unit's blobs
+// meanwhile. A queued unit may wait behind a long one, so it must be one that would otherwise wait at the leader.
+func (s *Scheduler) grantQueuedUnits(w *worker) {
+	if s.now < max(s.heldUntil, w.awaitsCommitsUntil) || s.idleWorkers.Len() > 0 || !s.isAvailable(w) ||
+		len(w.leases) > 0 && s.now-w.leases[0].grantedAt >= api.QueueTimeout*3/4 {
+		return
+	}
+	for request := w.request; len(request.response.Grants) < request.unitCount+request.queueCount && s.readyUnitCount > len(s.workers)*w.slotCount; {
+		session := s.selectSession(&s.root, w)
+		active := w.selectJob(session.readyJobs)
+		// A session with few jobs waits for their critical paths, and for fair shares its first slots must be free ones.
+		if session.readyJobCount < 3 || session.leaseCount == 0 || len(active.failedWorkers) > 0 {
+			return
+		}
+		s.grantUnit(active.readyUnits.Front().Value.(*unit), w)
+	}
+}
+
+// selectJob returns the job with the highest affinity among the first of jobs.
+func (w *worker) selectJob(jobs []*activeJob) *activeJob {
+	best, bestAffinity := jobs[0], w.getAffinity(jobs[0])
+	for _, active := range jobs[1:min(len(jobs), localityWindow)] {
+		if affinity := w.getAffinity(active); cmp.Or(best.getPriority().CompareRounds(active.getPriority()), affinity-bestAffinity) > 0 {
+			best, bestAffinity = active, affinity
+		}
+	}
+	return best
+}
