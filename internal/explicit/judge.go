@@ -49,7 +49,7 @@ func (j *targetJudge) AppendInput(key []byte, _ persistence.Set) []byte { return
 
 func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set) (outcomes []explore.Outcome, err error) {
 	if j.client == nil {
-		if j.client, err = j.startTarget(ctx); err != nil {
+		if j.client, err = protocol.AcquireTrace(ctx, j.environment, j.spec, j.graph, protocol.Explorer); err != nil {
 			return nil, err
 		}
 	}
@@ -58,7 +58,7 @@ func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set)
 
 // Replay uses a new process, so that state which a target keeps between images cannot confirm its own failures.
 func (j *targetJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
-	client, err := j.startTarget(ctx)
+	client, err := protocol.AcquireTrace(ctx, j.environment, j.spec, j.graph, protocol.Witness)
 	if err != nil {
 		return protocol.ReplayResult{}, err
 	}
@@ -72,18 +72,6 @@ func (j *targetJudge) Close() float64 {
 		j.client = nil
 	}
 	return j.cpuSeconds
-}
-
-func (j *targetJudge) startTarget(ctx context.Context) (*protocol.Client, error) {
-	tracePath, err := j.environment.GetBlobPath(ctx, j.spec.Trace)
-	if err != nil {
-		return nil, err
-	}
-	targetPath, err := protocol.GetTargetPath(ctx, j.environment, j.spec)
-	if err != nil {
-		return nil, err
-	}
-	return protocol.OpenTrace(ctx, j.environment, targetPath, tracePath, j.spec, j.graph)
 }
 
 func (j *targetJudge) closeTarget(client *protocol.Client) {

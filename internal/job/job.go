@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -139,6 +140,9 @@ type Environment interface {
 	// NewCommand prepares a process for submitted code. It can read the files from GetBlobPath and
 	// the system's programs, and write only to the scratch directory.
 	NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd
+	// AcquireProcess is like NewCommand for a process that answers requests, and starts it or reuses one. The process reads only
+	// the two files of request, and writes only to its own directory.
+	AcquireProcess(ctx context.Context, request process.Request) (*process.Process, error)
 	// HidesPath reports whether absolutePath exists on the machine, but not for such a process.
 	HidesPath(absolutePath string) bool
 	Table

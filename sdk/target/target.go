@@ -62,11 +62,13 @@ type service struct {
 	files      openFiles
 	definition Definition
 	history    *screeningHistory
-	program    task.Program
-	graph      *persistence.Graph
-	runner     *lifecycle.Runner
-	judge      *explore.ImageJudge
-	encodings  map[explore.OutcomeAddress][]byte
+	// indexed and graph outlive an Open of the same trace. All that follows them starts anew, so that no result depends on earlier requests.
+	indexed   trace.Indexed
+	graph     *persistence.Graph
+	program   task.Program
+	runner    *lifecycle.Runner
+	judge     *explore.ImageJudge
+	encodings map[explore.OutcomeAddress][]byte
 }
 
 func (s *service) Describe() protocol.Declarations {
@@ -75,6 +77,10 @@ func (s *service) Describe() protocol.Declarations {
 
 func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, error) {
 	declarations := s.Describe()
+	if request.IsSameTrace && s.graph != nil {
+		declarations.GraphDigest = s.graph.ComputeDigest()
+		return declarations, s.buildProgram(request.Contract)
+	}
 	t, patterns, err := tracefile.ReadFileWithPatterns(request.TracePath)
 	if err != nil {
 		return declarations, protocol.MarkTransient(err) // The service has validated the trace.
@@ -91,14 +97,20 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 }
 
 func (s *service) openTrace(indexed trace.Indexed, contract string) (err error) {
-	*s = service{definition: s.definition, history: s.history}
-	if contract, err = s.definition.selectContract(contract); err != nil {
-		return err
-	}
+	*s = service{definition: s.definition, history: s.history, indexed: indexed}
 	if s.graph, err = persistence.Build(indexed.Trace); err != nil {
 		return err
 	}
-	indexed.Order = s.graph.Order
+	s.indexed.Order = s.graph.Order
+	return s.buildProgram(contract)
+}
+
+func (s *service) buildProgram(contract string) (err error) {
+	indexed := s.indexed
+	*s = service{definition: s.definition, history: s.history, indexed: indexed, graph: s.graph}
+	if contract, err = s.definition.selectContract(contract); err != nil {
+		return err
+	}
 	if s.program, err = s.definition.BuildProgram(indexed, contract); err != nil {
 		return err
 	}

@@ -137,6 +137,7 @@ func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBl
 		Blobs:       blobs,
 		ScratchRoot: w.scratchRoot,
 		Sandbox:     w.config.Sandbox,
+		Processes:   w.processes,
 		Timeout:     w.config.UnitTimeout,
 		Table:       w.openTable(grant),
 	}

@@ -28,6 +28,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/sharedtable"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -72,6 +73,7 @@ type worker struct {
 	table       *sharedtable.Node
 	revocations node.Revocations
 	scratchRoot string
+	processes   *process.Pool
 	metrics     metrics
 	// slotFreed wakes the lease loop. peersChanged wakes the peer list loop with the latest version.
 	slotFreed    chan struct{}
@@ -113,17 +115,23 @@ func Run(ctx context.Context, config Config) error {
 	registry, incarnation := node.NewRegistry(), rand.Uint64()
 	coordinators := client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator))
 	defer coordinators.Close()
-	cache, err := blobstore.NewCache(blobstore.CacheConfig{Directory: filepath.Join(config.DataDirectory, "blob-cache"),
+	cacheDirectory := filepath.Join(config.DataDirectory, "blob-cache")
+	cache, err := blobstore.NewCache(blobstore.CacheConfig{Directory: cacheDirectory,
 		MaximumBytes: config.CacheBytes, Credential: config.Credential, PeerAddress: config.Address,
 		GetCoordinators: coordinators.GetCoordinators, Incarnation: incarnation, Registerer: registry})
 	if err != nil {
 		return err
 	}
 	defer cache.Close()
+	processes := process.NewPool(scratchRoot.Path, config.Sandbox, config.SlotCount)
+	defer processes.Close()
+	if err := processes.PrepareSandboxes(cacheDirectory); err != nil {
+		return err
+	}
 	tableClient := config.Credential.NewHTTPClient(credentials.Worker)
 	defer tableClient.CloseIdleConnections()
 	w := &worker{
-		config: config, incarnation: incarnation, build: build, cache: cache, scratchRoot: scratchRoot.Path,
+		config: config, incarnation: incarnation, build: build, cache: cache, scratchRoot: scratchRoot.Path, processes: processes,
 		metrics:   newMetrics(registry, config.SlotCount),
 		client:    coordinators,
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),

@@ -22,8 +22,18 @@ type sample struct {
 
 func (u *classUnit) startAuditor() (err error) {
 	if u.auditor == nil {
-		u.auditor, err = u.startTarget()
+		u.auditor, err = u.startTarget(protocol.Auditor)
 	}
+	return err
+}
+
+// prepareAuditor is startAuditor for a request. A witness, which replays in real directories, gets a process without earlier units.
+func (u *classUnit) prepareAuditor(request protocol.ReplayRequest) (err error) {
+	if request.Directory == "" || u.auditor != nil && !u.auditor.IsReused() {
+		return u.startAuditor()
+	}
+	u.closeAuditor()
+	u.auditor, err = u.startTarget(protocol.Witness)
 	return err
 }
 
@@ -31,7 +41,7 @@ func (u *classUnit) replayImage(request protocol.ReplayRequest) (protocol.Replay
 	if u.replayWithChecker != nil {
 		return u.replayWithChecker(request)
 	}
-	if err := u.startAuditor(); err != nil {
+	if err := u.prepareAuditor(request); err != nil {
 		return protocol.ReplayResult{}, err
 	}
 	u.summary.Statistics.ReplayCount++

@@ -90,7 +90,7 @@ func (u *classUnit) loadValue(hash digest.Hash, value any) error {
 // startCheckerSearch follows the exploration of the target, if the trace has one.
 func (u *classUnit) startCheckerSearch(state checkerState) (job.Result, error) {
 	if !u.spec.Target.IsZero() {
-		client, err := u.startTarget()
+		client, err := u.startTarget(protocol.Explorer)
 		if err != nil {
 			return job.Result{}, err
 		}
@@ -288,7 +288,7 @@ func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result prot
 	var files *image.Image
 	if c.Files.IsZero() {
 		files = c.source.Build(request.Set)
-	} else if err = c.startAuditor(); err == nil {
+	} else if err = c.prepareAuditor(request); err == nil {
 		result, files, err = checker.ReplayOnTarget(c.auditor, c.graph, request)
 	}
 	if files == nil {

@@ -45,11 +45,11 @@ const (
 // classUnit is one unit of the class engine before the tally. A small job explores, explains, audits
 // and starts to count in its root unit. A large one explores in shards, and does the rest in a join unit.
 type classUnit struct {
-	ctx                   context.Context
-	spec                  job.Spec
-	environment           job.Environment
-	tracePath, targetPath string
-	graph                 *persistence.Graph
+	ctx         context.Context
+	spec        job.Spec
+	environment job.Environment
+	tracePath   string
+	graph       *persistence.Graph
 	// blobs are those that the unit names.
 	blobs []digest.Hash
 	// auditor is the process that replays whole images. It is not the one that explored, so it has
@@ -199,13 +199,8 @@ func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 	return u.joinShards(results, precount)
 }
 
-func (u *classUnit) startTarget() (client *protocol.Client, err error) {
-	if u.targetPath == "" {
-		if u.targetPath, err = protocol.GetTargetPath(u.ctx, u.environment, u.spec); err != nil {
-			return nil, err
-		}
-	}
-	return protocol.OpenTrace(u.ctx, u.environment, u.targetPath, u.tracePath, u.spec, u.graph)
+func (u *classUnit) startTarget(role protocol.Role) (*protocol.Client, error) {
+	return protocol.AcquireTrace(u.ctx, u.environment, u.spec, u.graph, role)
 }
 
 func (u *classUnit) closeTarget(client *protocol.Client) {
@@ -228,7 +223,7 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 }
 
 func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardResult, error) {
-	client, err := u.startTarget()
+	client, err := u.startTarget(protocol.Explorer)
 	if err != nil {
 		return shardResult{}, err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -40,6 +41,8 @@ type Runner struct {
 	ScratchRoot string
 	// Sandbox is nil if submitted code is trusted.
 	Sandbox *sandbox.Limits
+	// Processes, unless nil, keeps processes and sandboxes between units. It has the same ScratchRoot and Sandbox.
+	Processes *process.Pool
 	// IsTrusted, unless nil, reports whether a blob is a program that runs outside the sandbox.
 	IsTrusted func(digest.Hash) bool
 	// Timeout limits one execution. Zero means no limit.
@@ -48,11 +51,26 @@ type Runner struct {
 
 // Execute runs the executor in a new environment, and turns a panic into an error. It returns no result
 // after a timeout or a cancellation, since the executor may have taken a killed process for a verdict.
-func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (result job.Result, err error) {
-	environment, err := r.NewEnvironment()
-	if err != nil {
-		return job.Result{}, err
+func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error) {
+	for requiresNewProcesses := false; ; requiresNewProcesses = true {
+		environment, err := r.NewEnvironment()
+		if err != nil {
+			return job.Result{}, err
+		}
+		environment.requiresNewProcesses = requiresNewProcesses
+		result, err := r.executeInEnvironment(ctx, spec, unit, environment)
+		// An error, such as a disagreement of the audit, counts only if it recurs without the memory of earlier units.
+		hasError := result.Error != "" || err != nil && ctx.Err() == nil && !errors.Is(err, ErrTimeout)
+		if !hasError || !environment.hasReusedProcess.Load() {
+			return result, err
+		}
 	}
+}
+
+// executeInEnvironment closes environment.
+func (r Runner) executeInEnvironment(
+	ctx context.Context, spec job.Spec, unit job.Unit, environment *Environment,
+) (result job.Result, err error) {
 	// Ending the context kills the processes that the executor left running.
 	ctx, cancel := context.WithCancelCause(ctx)
 	if r.Timeout > 0 {
@@ -72,7 +90,7 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (resu
 		return job.Result{}, err
 	}
 	var isBystander atomic.Bool
-	go monitorSpace(ctx, cancel, environment.scratchDirectory, &isBystander)
+	go monitorSpace(ctx, cancel, environment, &isBystander)
 	result, err = r.Executor(ctx, spec, unit, environment)
 	if err != nil && isBystander.Load() {
 		err = fmt.Errorf("%w: %w", ErrEnvironment, err)
@@ -87,13 +105,17 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (resu
 // Environment is the job.Environment of one execution.
 type Environment struct {
 	job.Table
-	runner           Runner
-	scratchDirectory string
+	runner               Runner
+	scratchDirectory     string
+	requiresNewProcesses bool
+	hasReusedProcess     atomic.Bool
 
 	mutex        sync.Mutex
 	blobPaths    []string
 	trustedPaths []string
 	releases     []func()
+	// processDirectories are those of the results of AcquireProcess.
+	processDirectories []string
 }
 
 // NewEnvironment creates an environment with an empty scratch directory. The caller must close it.
@@ -101,6 +123,9 @@ func (r Runner) NewEnvironment() (*Environment, error) {
 	directory, err := os.MkdirTemp(r.ScratchRoot, "")
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrEnvironment, err)
+	}
+	if r.Processes == nil {
+		r.Processes = process.NewPool(r.ScratchRoot, r.Sandbox, 0)
 	}
 	return &Environment{Table: r.Table, runner: r, scratchDirectory: directory}, nil
 }
@@ -135,6 +160,35 @@ func (e *Environment) GetScratchDirectory() string { return e.scratchDirectory }
 // NewCommand implements job.Environment. The process can read the blobs that were requested before.
 func (e *Environment) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
 	return e.getLauncher(path).NewCommand(ctx, path, arguments...)
+}
+
+// AcquireProcess implements job.Environment.
+func (e *Environment) AcquireProcess(ctx context.Context, request process.Request) (*process.Process, error) {
+	request.RequiresNewProcess = request.RequiresNewProcess || e.requiresNewProcesses
+	acquired, err := e.runner.Processes.Acquire(ctx, request, e.getLauncher(request.Path).Limits != nil)
+	if err != nil {
+		return nil, err
+	}
+	if acquired.IsReused {
+		e.hasReusedProcess.Store(true)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !slices.Contains(e.processDirectories, acquired.Directory) {
+		e.processDirectories = append(e.processDirectories, acquired.Directory)
+	}
+	return acquired, nil
+}
+
+// measureFiles returns the space that the unit and its processes occupy.
+func (e *Environment) measureFiles() (usedBytes int64) {
+	e.mutex.Lock()
+	directories := append([]string{e.scratchDirectory}, e.processDirectories...)
+	e.mutex.Unlock()
+	for _, directory := range directories {
+		usedBytes += sandbox.MeasureDirectory(directory)
+	}
+	return usedBytes
 }
 
 // HidesPath reports whether absolutePath exists on this machine, but not for confined commands.

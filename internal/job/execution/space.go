@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 
 // monitorSpace cancels a unit whose scratch directory stays full, since it would keep all other units from running.
 // It sets isBystander if the file system became free again while the unit had few files. It returns when ctx ends.
-func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, directory string, isBystander *atomic.Bool) {
+func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, environment *Environment, isBystander *atomic.Bool) {
 	var fullSince time.Time
 	var usedBytes int64
 	for ticks := time.Tick(spacePollInterval); ; {
@@ -31,7 +30,7 @@ func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, directory
 			return
 		case <-ticks:
 		}
-		err := job.CheckScratchSpace(directory)
+		err := job.CheckScratchSpace(environment.scratchDirectory)
 		if !errors.Is(err, job.ErrScratchFull) {
 			if !fullSince.IsZero() {
 				isBystander.Store(usedBytes < halfPeriodBytes/2)
@@ -42,7 +41,7 @@ func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, directory
 		if fullSince.IsZero() {
 			fullSince = time.Now()
 		}
-		usedBytes = sandbox.MeasureDirectory(directory)
+		usedBytes = environment.measureFiles()
 		if time.Since(fullSince) >= maximumFullPeriod*halfPeriodBytes/time.Duration(halfPeriodBytes+usedBytes)-spacePollInterval {
 			cancel(fmt.Errorf("%w; the unit's files have %d MiB", err, usedBytes>>20))
 		}

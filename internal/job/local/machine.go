@@ -15,6 +15,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -109,7 +110,10 @@ func (m *Machine) NewEnvironment() (*execution.Environment, error) { return m.ru
 // ExploreSources runs one job per source on parallelism cores, and returns when observer has the outcome of
 // each. Jobs start while later workloads are still being recorded.
 func (m *Machine) ExploreSources(ctx context.Context, observer Observer, preparer input.Preparer, sources []input.Source, parallelism int) {
-	execute := m.runner.Execute
+	runner := m.runner
+	runner.Processes = process.NewPool(runner.ScratchRoot, runner.Sandbox, parallelism)
+	defer runner.Processes.Close()
+	execute := runner.Execute
 	if m.cache != nil {
 		execute = m.cache.Wrap(execute)
 	}

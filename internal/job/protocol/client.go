@@ -4,17 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/rpc"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -27,22 +22,9 @@ func (e *TargetError) Error() string { return e.Message }
 // version2TransientPrefix starts the message of a TransientError in version2, which has no Reply.
 const version2TransientPrefix = "transient: "
 
-// exitTimeout is how long Close waits before it kills the process.
-const exitTimeout = time.Second
-
-// timerSlack is how late the kernel may end a sleep in a target. After each request, Go's monitor thread
-// would otherwise wake up 50 times at intervals of 20 µs; see journal/night-speed.md.
-const timerSlack = 2 * time.Millisecond
-
 // Launcher prepares processes for submitted code. job.Environment implements it.
 type Launcher interface {
 	NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd
-}
-
-// stream joins the two pipes of a connection. Closing it closes the writer.
-type stream struct {
-	io.Reader
-	io.WriteCloser
 }
 
 // Client is a connection to one target process. Its methods return a *TargetError for an error that
@@ -52,59 +34,32 @@ type Client struct {
 	Version      int
 	Declarations Declarations
 
-	command    *exec.Cmd
-	input      io.Closer
-	connection *rpc.Client
-	stderr     prefixBuffer
+	// process is nil after Close, which sets cpuSeconds.
+	process    *process.Process
+	cpuSeconds float64
 	decoder    explore.OutcomeDecoder
 }
 
-// StartTarget runs the target at targetPath. The caller must call Close.
+// StartTarget runs the target at targetPath outside a work unit. The caller must call Close.
 func StartTarget(ctx context.Context, launcher Launcher, targetPath string) (*Client, error) {
-	client := &Client{command: launcher.NewCommand(ctx, targetPath, Subcommand)}
-	client.command.Stderr = &client.stderr
-	// A target uses one core. Go would first start, and then stop, a processor for each of the others.
-	client.command.Env = append(client.command.Environ(), "GOMAXPROCS=1")
-	client.command.WaitDelay = exitTimeout
-	input, err := client.command.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	client.input = input
-	output, err := client.command.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	if err := startWithTimerSlack(client.command); err != nil {
-		return nil, fmt.Errorf("start the target: %w", err)
-	}
-	handshake := make([]byte, len(formatHandshake(Version)))
-	length, _ := io.ReadFull(output, handshake)
-	for version := version2; version <= Version; version++ {
-		if string(handshake) == formatHandshake(version) {
-			client.Version = version
-		}
-	}
-	if client.Version == 0 {
-		client.Close()
-		if length == 0 {
-			return nil, client.describeExit()
-		}
-		return nil, &TargetError{fmt.Sprintf("the program is not a target for this release: it printed %q, expected %q",
-			handshake[:length], formatHandshake(Version))}
-	}
-	client.connection = rpc.NewClient(stream{output, input})
-	return client, nil
+	return connectClient(process.StartCommand(launcher.NewCommand(ctx, targetPath, Subcommand)))
 }
 
-// startWithTimerSlack starts command with timerSlack, which a process inherits from the thread that creates it.
-func startWithTimerSlack(command *exec.Cmd) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	// A failure leaves the default slack, which only costs time.
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
-	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }() // 0 restores the thread's default.
-	return command.Start()
+func connectClient(started *process.Process, err error) (*Client, error) {
+	if err != nil {
+		return nil, fmt.Errorf("start the target: %w", err)
+	}
+	handshake := started.ReadHandshake(len(formatHandshake(Version)))
+	for version := version2; version <= Version; version++ {
+		if handshake == formatHandshake(version) {
+			return &Client{Version: version, process: started}, nil
+		}
+	}
+	if err := stopTarget(started); handshake == "" {
+		return nil, err
+	}
+	return nil, &TargetError{fmt.Sprintf("the program is not a target for this release: it printed %q, expected %q",
+		handshake, formatHandshake(Version))}
 }
 
 // Explore runs the class engine.
@@ -139,9 +94,16 @@ func (c *Client) GetCoverage() ([]task.Coverage, error) {
 	return callMethod[[]task.Coverage](c, "GetCoverage", true)
 }
 
-// Replay runs the production recovery and the oracle on one whole image, for one cut.
+// Replay runs the production recovery and the oracle on one whole image, for one cut. A target with its own
+// directory uses a temporary one there in place of request.Directory.
 func (c *Client) Replay(request ReplayRequest) (ReplayResult, error) {
-	return callMethod[ReplayResult](c, "Replay", request)
+	if request.Directory == "" || c.GetDirectory() == "" {
+		return callMethod[ReplayResult](c, "Replay", request)
+	}
+	return ReplayInScratch(c.GetDirectory(), func(directory string) (ReplayResult, error) {
+		request.Directory = directory
+		return callMethod[ReplayResult](c, "Replay", request)
+	})
 }
 
 // SearchLifecycle restarts the system after representative crashes, uses it and crashes it again. A target of version 2 cannot.
@@ -162,18 +124,32 @@ func ReplayInScratch(scratchDirectory string, replay func(directory string) (Rep
 	return replay(directory)
 }
 
-// Close ends the process. It may be called more than once.
+// Close ends the use of the process. It may be called more than once.
 func (c *Client) Close() {
-	if c.command.ProcessState == nil {
-		_ = c.input.Close() // A target exits at the end of its input.
-		defer time.AfterFunc(exitTimeout, func() { _ = c.command.Process.Kill() }).Stop()
-		_ = c.command.Wait() // The exit status stays in ProcessState.
+	if c.process != nil {
+		c.cpuSeconds, c.process = c.process.Release(), nil
 	}
 }
 
-// GetCPUSeconds returns the processor time that the process used. It requires a previous Close.
-func (c *Client) GetCPUSeconds() float64 {
-	return (c.command.ProcessState.UserTime() + c.command.ProcessState.SystemTime()).Seconds()
+// GetCPUSeconds returns the processor time of the client's requests. It requires a previous Close.
+func (c *Client) GetCPUSeconds() float64 { return c.cpuSeconds }
+
+// exchangeMessages returns the error in the header of the reply, or else decodes its body into destination.
+func (c *Client) exchangeMessages(method string, request, destination any) (reported string, err error) {
+	if c.process == nil {
+		return "", os.ErrClosed
+	}
+	var reply header
+	if c.process.Send(header{ServiceMethod: methodPrefix + method}, request) != nil || c.process.Receive(&reply) != nil {
+		return "", stopTarget(c.process)
+	}
+	if reply.Error != "" {
+		destination = nil
+	}
+	if c.process.Receive(destination) != nil {
+		return "", stopTarget(c.process)
+	}
+	return reply.Error, nil
 }
 
 func callMethod[T any](c *Client, method string, request any) (T, error) {
@@ -182,15 +158,14 @@ func callMethod[T any](c *Client, method string, request any) (T, error) {
 	if c.Version == version2 {
 		destination = &reply.Value
 	}
-	err := c.connection.Call(serviceName+"."+method, request, destination)
-	if reported, isReported := errors.AsType[rpc.ServerError](err); isReported {
-		reply.ErrorCode, reply.ErrorMessage = DeterministicError, string(reported)
-		if message, isTransient := strings.CutPrefix(reply.ErrorMessage, version2TransientPrefix); isTransient {
-			reply.ErrorCode, reply.ErrorMessage = TransientError, message
-		}
-	} else if err != nil {
-		c.Close()
-		return reply.Value, c.describeExit()
+	reported, err := c.exchangeMessages(method, request, destination)
+	switch message, isTransient := strings.CutPrefix(reported, version2TransientPrefix); {
+	case err != nil:
+		return reply.Value, err
+	case isTransient:
+		reply.ErrorCode, reply.ErrorMessage = TransientError, message
+	case reported != "":
+		reply.ErrorCode, reply.ErrorMessage = DeterministicError, message
 	}
 	switch reply.ErrorCode {
 	case NoError:
@@ -202,16 +177,7 @@ func callMethod[T any](c *Client, method string, request any) (T, error) {
 	}
 }
 
-func (c *Client) describeExit() error {
-	return fmt.Errorf("the target stopped without a reply (%v): %s", c.command.ProcessState, strings.TrimSpace(string(c.stderr)))
-}
-
-// prefixBuffer keeps the first stderrLimit bytes written to it.
-type prefixBuffer []byte
-
-const stderrLimit = 1024
-
-func (b *prefixBuffer) Write(data []byte) (int, error) {
-	*b = append(*b, data[:min(len(data), stderrLimit-len(*b))]...)
-	return len(data), nil
+// stopTarget ends a process that has broken the protocol, and describes its exit.
+func stopTarget(broken *process.Process) error {
+	return fmt.Errorf("the target stopped without a reply %w", broken.Stop())
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/rpc"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
@@ -67,7 +69,10 @@ func TestMain(m *testing.M) {
 	default:
 		fmt.Println(Subcommand, os.Args[2])
 		_ = rpc.RegisterName("Target", version2Receiver{})
-		rpc.ServeConn(stream{os.Stdin, os.Stdout})
+		rpc.ServeConn(struct {
+			io.Reader
+			io.WriteCloser
+		}{os.Stdin, os.Stdout})
 	}
 }
 
@@ -104,7 +109,7 @@ func TestClientRejectsAnUnknownVersion(t *testing.T) {
 func TestOpenTraceRefusesAnIncompatibleTarget(t *testing.T) {
 	graph := testutil.RequireValue(persistence.Build(tracetest.NewSingleServer("unordered", nil, nil)))(t)
 	for version, expected := range map[string]string{"2": "declares no disk format", "current": "build different graphs"} {
-		_, err := OpenTrace(t.Context(), mockLauncher{}, version, "trace", job.Spec{}, graph)
+		_, err := OpenTrace(t.Context(), mockLauncher{}, version, "trace", job.Spec{Target: digest.Hash{1}}, graph)
 		if _, isTargetError := errors.AsType[*TargetError](err); !isTargetError || !strings.Contains(err.Error(), expected) {
 			t.Errorf("version %s: got %v, expected %q", version, err, expected)
 		}

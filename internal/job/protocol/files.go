@@ -66,18 +66,3 @@ func (c *Client) DescribeFiles(options explore.Options) (fileview.Description, e
 func (c *Client) ReadFiles(pair persistence.Set) (RecoveredFiles, error) {
 	return callMethod[RecoveredFiles](c, "ReadFiles", pair)
 }
-
-func (r receiver) RecordHistory(request HistoryRequest, reply *Reply[bool]) error {
-	*reply = newReply(true, r.target.RecordHistory(request))
-	return nil
-}
-
-func (r receiver) DescribeFiles(options explore.Options, reply *Reply[fileview.Description]) error {
-	*reply = newReply(r.target.DescribeFiles(options))
-	return nil
-}
-
-func (r receiver) ReadFiles(pair persistence.Set, reply *Reply[RecoveredFiles]) error {
-	*reply = newReply(r.target.ReadFiles(pair))
-	return nil
-}

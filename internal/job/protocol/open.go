@@ -13,7 +13,7 @@ import (
 // version2Engine is the engine version of every target of version2.
 const version2Engine = "2"
 
-// OpenTrace runs the target of spec and opens the trace of spec in it. graph is that of the trace.
+// OpenTrace is AcquireTrace outside a work unit. graph is that of the trace.
 func OpenTrace(
 	ctx context.Context, launcher Launcher, targetPath, tracePath string, spec job.Spec, graph *persistence.Graph,
 ) (*Client, error) {
@@ -21,16 +21,21 @@ func OpenTrace(
 	if err != nil {
 		return nil, err
 	}
-	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract}
-	request.IsOtherBuild = targetPath != ScriptTargetPath && graph.Trace.Target != spec.Target.String()
-	if err = client.openTrace(request, graph); err == nil {
-		err = client.Declarations.RequireEngine(spec)
+	return client.openOrClose(tracePath, spec, graph)
+}
+
+// openOrClose opens the trace of spec and returns c, or else closes c.
+func (c *Client) openOrClose(tracePath string, spec job.Spec, graph *persistence.Graph) (_ *Client, err error) {
+	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract, IsSameTrace: c.IsReused()}
+	request.IsOtherBuild = !spec.Target.IsZero() && graph.Trace.Target != spec.Target.String()
+	if err = c.openTrace(request, graph); err == nil {
+		err = c.Declarations.RequireEngine(spec)
 	}
 	if err != nil {
-		client.Close()
+		c.Close()
 		return nil, err
 	}
-	return client, nil
+	return c, nil
 }
 
 func (c *Client) openTrace(request OpenRequest, graph *persistence.Graph) (err error) {

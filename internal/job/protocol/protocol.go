@@ -1,5 +1,5 @@
-// Package protocol defines the requests that the service sends to a target process, as net/rpc
-// calls over the target's standard input and output.
+// Package protocol defines the requests that the service sends to a target process, as gobs
+// on the target's standard input and output.
 package protocol
 
 import (
@@ -18,9 +18,16 @@ const (
 	Version = 3
 	// version2 is the oldest version that a Client supports. Stored traces and witnesses name such builds.
 	version2 = 2
-	// serviceName is the net/rpc name of the target's receiver.
-	serviceName = "Target"
+	// methodPrefix precedes the name of a method in a header.
+	methodPrefix = "Target."
 )
+
+// header precedes each request and reply. Its encoding is compatible with net/rpc, which earlier targets use.
+type header struct {
+	ServiceMethod string
+	// Error, unless empty, replaces the reply.
+	Error string
+}
 
 // formatHandshake returns the first output of a target that serves version.
 func formatHandshake(version int) string { return fmt.Sprintf("%s %d\n", Subcommand, version) }
@@ -60,6 +67,8 @@ type OpenRequest struct {
 	TracePath, Contract string
 	// IsOtherBuild is whether another build has recorded the trace.
 	IsOtherBuild bool
+	// IsSameTrace is whether the trace is that of the previous request, so that the target need not decode it again.
+	IsSameTrace bool
 }
 
 // ReplayRequest asks for the verdict of one (cut, state) pair.

@@ -15,8 +15,3 @@ func (c *Client) RecordWorkload(request RecordRequest) error {
 	_, err := callMethod[bool](c, "RecordWorkload", request)
 	return err
 }
-
-func (r receiver) RecordWorkload(request RecordRequest, reply *Reply[bool]) error {
-	*reply = newReply(true, r.target.RecordWorkload(request))
-	return nil
-}

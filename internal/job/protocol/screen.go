@@ -38,8 +38,3 @@ type ScreenedExecution struct {
 func (c *Client) ScreenWorkload(request ScreenRequest) (ScreenResult, error) {
 	return callMethod[ScreenResult](c, "ScreenWorkload", request)
 }
-
-func (r receiver) ScreenWorkload(request ScreenRequest, reply *Reply[ScreenResult]) error {
-	*reply = newReply(r.target.ScreenWorkload(request))
-	return nil
-}

@@ -1,9 +1,12 @@
 package protocol
 
 import (
+	"bufio"
+	"encoding/gob"
 	"errors"
 	"io"
-	"net/rpc"
+	"reflect"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -33,55 +36,64 @@ type transientError struct{ error }
 // MarkTransient gives err the code TransientError.
 func MarkTransient(err error) error { return transientError{err} }
 
+// handler decodes the body of a request, and returns the body of its reply.
+type handler func(*gob.Decoder) (any, error)
+
+func newHandler[Request, Value any](method func(Request) (Value, error)) handler {
+	return func(requests *gob.Decoder) (any, error) {
+		var request Request
+		if err := requests.Decode(&request); err != nil {
+			return nil, err
+		}
+		return newReply(method(request)), nil
+	}
+}
+
+// listHandlers names the methods. net/rpc would find them by reflection, which keeps the linker from removing unused code.
+func listHandlers(target Target) map[string]handler {
+	return map[string]handler{
+		"Describe":        newHandler(func(bool) (Declarations, error) { return target.Describe(), nil }),
+		"DescribeFiles":   newHandler(target.DescribeFiles),
+		"Explore":         newHandler(target.Explore),
+		"GetCoverage":     newHandler(func(bool) ([]task.Coverage, error) { return target.GetCoverage(), nil }),
+		"JudgeImages":     newHandler(target.JudgeImages),
+		"Open":            newHandler(target.Open),
+		"ReadFiles":       newHandler(target.ReadFiles),
+		"RecordHistory":   newHandler(func(request HistoryRequest) (bool, error) { return true, target.RecordHistory(request) }),
+		"RecordWorkload":  newHandler(func(request RecordRequest) (bool, error) { return true, target.RecordWorkload(request) }),
+		"Replay":          newHandler(target.Replay),
+		"ScreenWorkload":  newHandler(target.ScreenWorkload),
+		"SearchLifecycle": newHandler(target.SearchLifecycle),
+	}
+}
+
 // ServeTarget writes the handshake, and then answers requests until they end.
-func ServeTarget(target Target, requests io.Reader, replies io.WriteCloser) error {
+func ServeTarget(target Target, requests io.Reader, replies io.Writer) error {
 	if _, err := io.WriteString(replies, formatHandshake(Version)); err != nil {
 		return err
 	}
-	server := rpc.NewServer()
-	if err := server.RegisterName(serviceName, receiver{target}); err != nil {
-		return err
+	handlers, buffer := listHandlers(target), bufio.NewWriter(replies)
+	decoder, encoder := gob.NewDecoder(requests), gob.NewEncoder(buffer)
+	for {
+		var request header
+		if err := decoder.Decode(&request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		handle := handlers[strings.TrimPrefix(request.ServiceMethod, methodPrefix)]
+		if handle == nil {
+			request.Error = "the target has no method " + request.ServiceMethod
+			handle = func(requests *gob.Decoder) (any, error) { return false, requests.DecodeValue(reflect.Value{}) }
+		}
+		reply, err := handle(decoder)
+		if err == nil {
+			err = errors.Join(encoder.Encode(request), encoder.Encode(reply), buffer.Flush())
+		}
+		if err != nil {
+			return err
+		}
 	}
-	server.ServeConn(stream{requests, replies})
-	return nil
-}
-
-// receiver gives the methods of a Target the signatures that net/rpc requires.
-type receiver struct{ target Target }
-
-func (r receiver) Describe(_ bool, reply *Reply[Declarations]) error {
-	*reply = newReply(r.target.Describe(), nil)
-	return nil
-}
-
-func (r receiver) Open(request OpenRequest, reply *Reply[Declarations]) error {
-	*reply = newReply(r.target.Open(request))
-	return nil
-}
-
-func (r receiver) Explore(options explore.Options, reply *Reply[explore.ExportedResult]) error {
-	*reply = newReply(r.target.Explore(options))
-	return nil
-}
-
-func (r receiver) JudgeImages(states []persistence.Set, reply *Reply[[][]byte]) error {
-	*reply = newReply(r.target.JudgeImages(states))
-	return nil
-}
-
-func (r receiver) GetCoverage(_ bool, reply *Reply[[]task.Coverage]) error {
-	*reply = newReply(r.target.GetCoverage(), nil)
-	return nil
-}
-
-func (r receiver) Replay(request ReplayRequest, reply *Reply[ReplayResult]) error {
-	*reply = newReply(r.target.Replay(request))
-	return nil
-}
-
-func (r receiver) SearchLifecycle(request LifecycleRequest, reply *Reply[LifecycleResult]) error {
-	*reply = newReply(r.target.SearchLifecycle(request))
-	return nil
 }
 
 func newReply[T any](value T, err error) Reply[T] {

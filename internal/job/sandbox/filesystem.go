@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,11 +21,9 @@ var systemPaths = []string{
 
 var devicePaths = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
 
-// temporaryDirectories are private and writable. POSIX semaphores, and so Python's multiprocessing, need /dev/shm.
-var temporaryDirectories = []string{"/dev/shm", "/tmp"}
-
 var deviceLinks = map[string]string{
 	"/dev/fd": "/proc/self/fd", "/dev/stdin": "/proc/self/fd/0", "/dev/stdout": "/proc/self/fd/1", "/dev/stderr": "/proc/self/fd/2",
+	programLink: "/proc/self/fd/3",
 }
 
 const (
@@ -108,7 +105,10 @@ func openMounts(rules policy) ([]bindMount, error) {
 			mounts = append(mounts, bindMount{path: filepath.Clean(path), flags: readOnlyFlags})
 		}
 	}
-	for _, directory := range temporaryDirectories {
+	for index, directory := range rules.SourceDirectories {
+		mounts = append(mounts, bindMount{path: formatSourceMountPoint(index), source: directory, flags: readOnlyFlags})
+	}
+	for _, directory := range rules.listTemporaryDirectories() {
 		added, err := createTemporaryMounts(directory, rules.ScratchDirectory, mounts)
 		if err != nil {
 			return nil, err
@@ -129,6 +129,15 @@ func openMounts(rules policy) ([]bindMount, error) {
 	}
 	slices.SortFunc(mounts, func(a, b bindMount) int { return strings.Compare(a.path, b.path) })
 	return mounts, nil
+}
+
+// listTemporaryDirectories returns the private, writable directories besides the scratch directory. Checkers need them: POSIX
+// semaphores, and so Python's multiprocessing, are files in /dev/shm.
+func (p policy) listTemporaryDirectories() []string {
+	if len(p.SourceDirectories) > 0 {
+		return nil
+	}
+	return []string{"/dev/shm", "/tmp"}
 }
 
 // createTemporaryMounts returns a writable mount of a new directory at directory, unless one of others shows the real one.
@@ -153,30 +162,34 @@ func createTemporaryMounts(directory, scratchDirectory string, others []bindMoun
 	return mounts, err
 }
 
+// mountPointUnescaper reverses the four escapes of getmntent(3). A library for them would become a dependency of every target.
+var mountPointUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
 // restrictMounts gives each mount of the namespace the flags of the element of mounts at its path, or else
 // readOnlyFlags. A remount is not recursive, so the mounts below a bound directory need their own.
 func restrictMounts(mounts []bindMount) error {
-	attached, err := mountinfo.GetMounts(nil)
+	attached, err := os.ReadFile("/proc/self/mounts")
 	if err != nil {
 		return err
 	}
-	for _, info := range attached {
+	for line := range strings.Lines(string(attached)) {
+		mountPoint := mountPointUnescaper.Replace(strings.Split(line, " ")[1])
 		flags := uintptr(readOnlyFlags)
-		if index := slices.IndexFunc(mounts, func(mount bindMount) bool { return mount.path == info.Mountpoint }); index >= 0 {
+		if index := slices.IndexFunc(mounts, func(mount bindMount) bool { return mount.path == mountPoint }); index >= 0 {
 			flags = mounts[index].flags
 		}
 		var status unix.Statfs_t
-		err := unix.Statfs(info.Mountpoint, &status)
+		err := unix.Statfs(mountPoint, &status)
 		if errors.Is(err, unix.ENOENT) { // A later mount covers this one.
 			continue
 		}
 		if err == nil {
 			// A user namespace cannot clear these flags of an inherited mount. Their ST_ and MS_ values are equal.
 			flags |= uintptr(status.Flags & (unix.ST_RDONLY | unix.ST_NOSUID | unix.ST_NODEV | unix.ST_NOEXEC))
-			err = unix.Mount("", info.Mountpoint, "", unix.MS_REMOUNT|unix.MS_BIND|flags, "")
+			err = unix.Mount("", mountPoint, "", unix.MS_REMOUNT|unix.MS_BIND|flags, "")
 		}
 		if err != nil {
-			return fmt.Errorf("restrict the mount of %s: %w", info.Mountpoint, err)
+			return fmt.Errorf("restrict the mount of %s: %w", mountPoint, err)
 		}
 	}
 	return nil

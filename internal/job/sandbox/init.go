@@ -60,15 +60,22 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if err := enterFileSystem(rules); err != nil {
 		return 0, err
 	}
+	server := programServer{rules: rules}
+	if err := server.detachSources(); err != nil {
+		return 0, err
+	}
 	if err := dropPrivileges(rules); err != nil {
 		return 0, err
+	}
+	go func() { exitWithError(monitorScratchDirectory(rules.ScratchDirectory, rules.ScratchBytes)) }()
+	if len(rules.SourceDirectories) > 0 {
+		return 0, server.servePrograms()
 	}
 	programID, err := syscall.ForkExec(arguments[0], arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}})
 	if err != nil {
 		return 0, fmt.Errorf("execute %s: %w", arguments[0], err)
 	}
 	go func() { exitWithError(monitorMemory(rules.MemoryBytes)) }()
-	go func() { exitWithError(monitorScratchDirectory(rules.ScratchDirectory, rules.ScratchBytes)) }()
 	return waitForProgram(programID)
 }
 

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The limits are polled because an unprivileged process has no cgroup to set them on, and because a
@@ -25,23 +27,43 @@ const (
 func monitorMemory(limitBytes int64) error {
 	for {
 		time.Sleep(memoryPollInterval)
-		entries, err := os.ReadDir("/proc")
-		if err != nil {
+		if _, err := measureMemory(limitBytes); err != nil {
 			return err
 		}
-		if len(entries) > maximumProcessCount {
-			return fmt.Errorf("the program has more than %d processes", maximumProcessCount)
-		}
-		var usedBytes int64
-		for _, entry := range entries {
-			if entry.IsDir() && entry.Name() != "1" {
-				usedBytes += getMemoryBytes(entry.Name())
-			}
-		}
-		if usedBytes > limitBytes {
-			return fmt.Errorf("the program uses %d MiB, over the memory limit of %d MiB", usedBytes>>20, limitBytes>>20)
+	}
+}
+
+// measureMemory returns the memory of the processes of the namespace, or an error if they exceed a limit.
+func measureMemory(limitBytes int64) (usedBytes int64, err error) {
+	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		return 0, err
+	}
+	if len(entries) > maximumProcessCount {
+		return 0, fmt.Errorf("the program has more than %d processes", maximumProcessCount)
+	}
+	for _, entry := range entries {
+		if entry.IsDir() && entry.Name() != "1" {
+			usedBytes += getMemoryBytes(entry.Name())
 		}
 	}
+	if usedBytes > limitBytes {
+		return 0, fmt.Errorf("the program uses %d MiB, over the memory limit of %d MiB", usedBytes>>20, limitBytes>>20)
+	}
+	return usedBytes, nil
+}
+
+// MeasureProcess returns the usage of a running process, without that of its descendants.
+func MeasureProcess(processID int) Usage {
+	return Usage{CPUTime: getCPUTime(processID), MemoryBytes: getMemoryBytes(strconv.Itoa(processID))}
+}
+
+// getCPUTime returns 0 for a process that has been reaped.
+func getCPUTime(processID int) time.Duration {
+	const schedulerClock = 2 // The clock IDs are those of clock_getcpuclockid(3).
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^processID<<3|schedulerClock), &used)
+	return time.Duration(used.Nano())
 }
 
 // getMemoryBytes returns the memory of a process that the kernel cannot reclaim, or 0 if it has exited.

@@ -38,7 +38,7 @@ func dropPrivileges(rules policy) error {
 		return nil
 	}
 	permittedAccess := map[string]uint64{rules.ScratchDirectory: writeAccess, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE}
-	for _, directory := range temporaryDirectories {
+	for _, directory := range rules.listTemporaryDirectories() {
 		permittedAccess[directory] = writeAccess
 	}
 	if err := restrictWrites(permittedAccess); err != nil {

@@ -30,8 +30,8 @@ const ExitAborted = 125
 
 const (
 	initProgramName = "crashcut-sandbox"
-	// ownProgramPath names the running program inside a sandbox too.
-	ownProgramPath = "/proc/self/exe"
+	// OwnProgramPath names the running program inside a sandbox too.
+	OwnProgramPath = "/proc/self/exe"
 	// confinedVariable is set in the environment of a sandbox.
 	confinedVariable = "CRASHCUT_SANDBOX"
 	// unprivilegedID is the user and group ID inside the sandbox.
@@ -58,6 +58,8 @@ type Limits struct {
 type policy struct {
 	Limits
 	ScratchDirectory string
+	// SourceDirectories is set only for a Reusable.
+	SourceDirectories []string
 	// UserID and GroupID are those of the worker, which the init process cannot see until it has mapped them.
 	UserID, GroupID int
 }
@@ -67,17 +69,23 @@ type policy struct {
 // of these keep their absolute paths; /tmp and /dev/shm are further names of directories below scratchDirectory.
 // A program that is killed by a signal exits with 128 plus its number.
 func NewCommand(ctx context.Context, limits Limits, scratchDirectory string, readablePaths []string, path string, arguments ...string) *exec.Cmd {
+	return newInitCommand(ctx, policy{Limits: limits, ScratchDirectory: scratchDirectory}, readablePaths, path, arguments...)
+}
+
+func newInitCommand(ctx context.Context, rules policy, readablePaths []string, path string, arguments ...string) *exec.Cmd {
+	limits, scratchDirectory := rules.Limits, rules.ScratchDirectory
 	command := NewUnconfinedCommand(ctx, scratchDirectory, path, arguments...)
 	if command.Err != nil {
 		return command
 	}
 	searchPath := formatSearchPath(limits.ReadablePaths)
-	if limits.ReadablePaths = slices.Concat(readablePaths, limits.ReadablePaths); command.Path != ownProgramPath {
-		limits.ReadablePaths = append(limits.ReadablePaths, command.Path)
+	if rules.ReadablePaths = slices.Concat(readablePaths, limits.ReadablePaths); command.Path != OwnProgramPath {
+		rules.ReadablePaths = append(rules.ReadablePaths, command.Path)
 	}
-	encodedPolicy, err := json.Marshal(policy{Limits: limits, ScratchDirectory: scratchDirectory, UserID: os.Geteuid(), GroupID: os.Getegid()})
+	rules.UserID, rules.GroupID = os.Geteuid(), os.Getegid()
+	encodedPolicy, err := json.Marshal(rules)
 	command.Args = append([]string{initProgramName, string(encodedPolicy), command.Path}, arguments...)
-	command.Path, command.Err = ownProgramPath, err
+	command.Path, command.Err = OwnProgramPath, err
 	command.Env = []string{
 		"PATH=" + searchPath, "LANG=C.UTF-8", confinedVariable + "=1", "HOME=" + scratchDirectory, "TMPDIR=" + scratchDirectory,
 		// A Go program keeps to the one core of its slot, and collects garbage before the limit.
