@@ -94,9 +94,8 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 			Reason: "check exceeded the interpreter's recursion limit", Source: fmt.Sprintf("%s:%d", site.File, site.Line),
 		}
 	}
-	return &task.Failure{
-		Damage: DamageCheckFailed, File: r.lastPath, Message: script.LocateError(err).Error(), Source: script.GetErrorSource(err),
-	}
+	failure := &task.Failure{Damage: DamageCheckFailed, File: r.lastPath, Message: script.LocateError(err).Error()}
+	return task.StopError{Failure: failure, Source: script.GetErrorSource(err)}
 }
 
 func (r *run) newStepLimit() *task.LimitError {

@@ -73,7 +73,7 @@ type Program struct {
 	// Scenarios use the system after Recover.
 	Scenarios []Scenario
 	// BuildContinuedOracle, if not nil, returns the application's oracle with the phases that it needs. Where
-	// it can, that oracle continues past the failures whose Source is among skippedSources.
+	// it can, that oracle continues past each StopError whose Source is among skippedSources.
 	BuildContinuedOracle func(skippedSources []string) ([]Phase, error)
 }
 
@@ -155,13 +155,19 @@ type Failure struct {
 	// names it instead of the calls before the crash: with IsSiteTentative, only if no operation must be lost.
 	Site            trace.Site
 	IsSiteTentative bool
-	// Source, if not empty, is the script line at which the failure has stopped a check. Only whole images need it.
-	Source string
 	// IsSampled means that the classes test for this damage in only some of the states where a whole image shows it.
 	IsSampled bool
 }
 
 func (f *Failure) Error() string { return f.Message }
+
+// StopError is a Failure that has stopped a check at the script line Source, so that its later statements have not run.
+type StopError struct {
+	*Failure
+	Source string
+}
+
+func (e StopError) Unwrap() error { return e.Failure }
 
 // LimitError reports that a logical budget ended a task before it reached a verdict.
 type LimitError struct {

@@ -77,13 +77,25 @@ func (m *maskedSearch) addHidingFinding(found report.Finding) {
 }
 
 // runProgram returns the failures of program on the image of crash, and the local paths that its oracle reads.
-func (m *maskedSearch) runProgram(program task.Program, crash persistence.Set) (failures []task.Failure, isRead map[localPath]bool) {
+// The Source of a failure that stops nothing is empty.
+func (m *maskedSearch) runProgram(program task.Program, crash persistence.Set) (failures []task.StopError, isRead map[localPath]bool) {
 	disks, isRead := m.builder.Build(crash).GetDisks(), map[localPath]bool{}
 	task.RunProgram(task.Program{Recovery: program.Recovery}, disks, nil)
 	for server, local := range disks {
 		disks[server] = &disk.Observed{Inner: local, Observe: func(call disk.Call) { isRead[localPath{int32(server), call.Path}] = true }}
 	}
-	failures, _ = task.RunProgram(task.Program{Oracle: program.Oracle}, disks, newCutPredicate(m.graph, crash))
+	oracle := slices.Clone(program.Oracle)
+	for index, phase := range oracle {
+		oracle[index].Run = func(context task.Context, key string) error {
+			err := phase.Run(context, key)
+			if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
+				stop, _ := errors.AsType[task.StopError](err)
+				failures = append(failures, task.StopError{Failure: failure, Source: stop.Source})
+			}
+			return err
+		}
+	}
+	task.RunProgram(task.Program{Oracle: oracle}, disks, newCutPredicate(m.graph, crash))
 	return failures, isRead
 }
 
@@ -115,7 +127,7 @@ func (m *maskedSearch) skipFailures(found report.Finding) (readsMore bool) {
 		}
 		failures, isRead = m.runProgram(m.program, witness)
 		// A failure of another file may have another cause, so the exploration must see it.
-		failures = slices.DeleteFunc(failures, func(failure task.Failure) bool { return !m.failedFiles[finding.GetPathPattern(failure.File)] })
+		failures = slices.DeleteFunc(failures, func(failure task.StopError) bool { return !m.failedFiles[finding.GetPathPattern(failure.File)] })
 	}
 }
 
