@@ -31,8 +31,8 @@ func insertBefore(file, function, anchor, statement string) overlay.Edit {
 
 // Faults lists all faults. Their labels are model-labelled.
 var Faults = []Fault{
-	{"disk-eighth-sector", insertBefore(diskPackage+"content.go", "resolveStoredBytes", "r.byteCases.Clear()",
-		"if sectorStart == 7*c.sectorSize { assignments = nil }"), "WideQueries", "overwrite"},
+	{"disk-eighth-sector", insertBefore(diskPackage+"content.go", "findWrites", "end := first",
+		"if offset == 7*c.sectorSize { return nil }"), "WideQueries", "overwrite"},
 	{"disk-middle-assignment", insertBefore(diskPackage+"inode.go", "addAssignments", "noneLater :=",
 		"if len(assignments) > 2 { assignments = slices.Delete(slices.Clone(assignments), 1, 2) }"), "WideQueries", ""},
 	{"disk-truncate-to-zero", insertBefore(diskPackage+"content.go", "addEffect", "switch",
@@ -50,6 +50,18 @@ var Faults = []Fault{
 		"if r.pathCount > 2 { return }"), "Scripts/many_names", ""},
 	{"explore-last-block", insertBefore(explorePackage+"shard.go", "ownsIndex", "blockSize :=",
 		"if index >= 2*blockCount { return false }"), "WideQueries", ""},
+
+	{"template-ignores-fixed-nodes", replaceText("internal/model/persistence/symmetry.go", "IsOrderIsomorphism",
+		"range fixed", "range fixed[:0]"), "Templates", ""},
+	{"template-ignores-other-processes", replaceText("internal/model/persistence/symmetry.go", "IsOrderIsomorphism",
+		"&g.nodes[renamed[index]]", "&g.nodes[node]"), "Templates", ""},
+	{"template-ignores-trims", replaceText(diskPackage+"sector.go", "DescribeSector", "history.shape, first)", "history.shape, 0)"),
+		"Templates", ""},
+	{"template-ignores-equal-values", replaceText(diskPackage+"sector.go", "addValue", "h.shape, index)", "h.shape, 0)"), "Templates", ""},
+	{"template-ignores-condition", replaceText(explorePackage+"index_template.go", "findTemplate",
+		"range l.conditionNodes", "range l.conditionNodes[:0]"), "Templates", ""},
+	{"template-ignores-events", replaceText(explorePackage+"index_template.go", "findTemplate",
+		"range decision.events", "range decision.events[:0]"), "Templates", ""},
 
 	{"guard-wide-conjunction", insertBefore(guardPackage+"guard.go", "conjoinOperands", "slices.Sort(list)",
 		"if sign == True && len(list) > 32 { list = list[1:] }"), "KeepTheirValue", ""},

@@ -1,6 +1,10 @@
 package branch
 
-import "lakemoor.example/crashcut/internal/class/guard"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+)
 
 // partition is a list of guards of which every (cut, state) pair satisfies exactly one.
 type partition struct {
@@ -19,6 +23,14 @@ type Variable[T comparable] struct {
 func NewConstant[T comparable](value T) *Variable[T] {
 	return &Variable[T]{partition{guards: alwaysTrue}, []T{value}}
 }
+
+// NewVariable returns the variable that has values[i] where guards[i] holds. The guards must partition all pairs.
+func NewVariable[T comparable](values []T, guards []guard.Guard) *Variable[T] {
+	return &Variable[T]{partition{guards: guards}, values}
+}
+
+// FindValue returns the index of value in the order of VisitCases, or -1.
+func (v *Variable[T]) FindValue(value T) int { return slices.Index(v.values, value) }
 
 var (
 	alwaysTrue = []guard.Guard{guard.True}

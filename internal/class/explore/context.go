@@ -95,6 +95,14 @@ func (x *explorer) GetMaximum(table, key string) int64 {
 }
 
 func (x *explorer) HasExecutedAny(events ...int32) bool {
+	hasExecuted := x.branchOnEvents(events)
+	if x.scope.template != nil {
+		x.scope.template.recordEvents(events, hasExecuted)
+	}
+	return hasExecuted
+}
+
+func (x *explorer) branchOnEvents(events []int32) bool {
 	x.rules.CheckCutQuery()
 	if x.hasExecuted != nil {
 		return slices.ContainsFunc(events, x.hasExecuted)

@@ -25,6 +25,7 @@
 //  2. Package branch enumerates a task's paths depth first, and package lazydisk supplies the possible results
 //     of each disk call (function.go).
 //  3. Queries are cached until something that they read is written (query.go, element.go, query_cache.go).
+//     The sectors of one write share the solver's work (sector_template.go, index_template.go).
 //  4. When a task ends, its writes, spawns and errors are published, each guarded by the union of the paths
 //     that made it (leaves.go).
 //  5. A function with more paths than its budget gives up the rest, which become a leaf with a limit (budget.go).

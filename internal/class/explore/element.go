@@ -1,6 +1,8 @@
 package explore
 
 import (
+	"slices"
+
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -9,11 +11,26 @@ import (
 
 // getElement returns all results of element, without a decision.
 func (x *explorer) getElement(element task.Element) *textVariable {
+	return x.getElementResult(element).getVariable(x.table)
+}
+
+// getElementResult is getElement for a caller that may need few of the guards.
+func (x *explorer) getElementResult(element task.Element) *elementResult {
 	getSlot := func(results *resultCache) *cachedResult { return results.elements.GetSlot(element.Key, element.Index) }
-	return getCachedResult(x, getSlot, func() *textVariable {
-		read := func(context task.Context) (string, error) { return element.Read(context, element.Index) }
-		return x.exploreText(element.Index%repeatInterval == 0, read)
-	})
+	usesTemplates := x.queries.writeCount == 0
+	if known := getSlot(&x.queries.shared); usesTemplates && (known.value == nil || x.engine.IsStale(known.reads)) {
+		if derived := x.deriveElement(element); derived != nil {
+			*known, x.cost = cachedResult{derived, derived.template.reads}, x.cost+1
+			x.engine.RecordReadSet(known.reads)
+			return derived
+		}
+	}
+	result := getCachedResult(x, getSlot, func() *elementResult { return x.exploreElement(element) })
+	if usesTemplates && result.template != nil && result.template.reads == nil {
+		result.template.reads = getSlot(&x.queries.shared).reads
+		x.queries.templates.addTemplate(element.Key, result.template)
+	}
+	return result
 }
 
 func (x *explorer) EvaluateElement(element task.Element) (string, error) {
@@ -25,7 +42,12 @@ func (x *explorer) EvaluateElement(element task.Element) (string, error) {
 	x.cost, x.scope.hasMergedElement = x.cost+1, true
 	x.recordKey(element.Key)
 	x.engine.RecordCall(uint64(element.Index))
-	return x.readText(x.getElement(element))
+	result := x.getElementResult(element)
+	value, err := x.readText(result.getVariable(x.table))
+	if x.scope.template != nil && err == nil {
+		x.scope.template.recordElement(result, value)
+	}
+	return value, err
 }
 
 // comparison is the result of AreAllEqual for all pairs.
@@ -65,7 +87,15 @@ func (x *explorer) compareElements(count int, getPair func(int) (task.Element, s
 	for index := range count {
 		element, expected := getPair(index)
 		isEqual, noEarlierError := guard.False, noError
-		for o, condition := range x.getElement(element).VisitCases {
+		results := x.getElementResult(element)
+		if results.variable == nil {
+			if match := slices.Index(results.values, expected); match >= 0 {
+				isEqual = x.table.Instantiate(results.template.guards[match], results.nodes)
+			}
+			conjuncts = append(conjuncts, isEqual)
+			continue
+		}
+		for o, condition := range results.variable.VisitCases {
 			if o.err != nil {
 				failures.Add(queryResult[bool]{err: o.err}, x.table.And(noEarlierError, condition))
 				noError = x.table.And(noError, condition.Not())

@@ -19,14 +19,20 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	var (
 		index, exploredCount             int
 		hasFailed, mustRepeat, mayInline bool
+		hasPassed                        bool
 		// overBudget keeps the leaves of one index apart, so that a continuation can name it.
 		overBudget leafCollector
 	)
-	function := func() error { return check(x, index) }
+	loop := &templateLoop{explorer: x}
+	function := func() error {
+		loop.recorded.beginRun()
+		return check(x, index)
+	}
 	// An element merges the reasons for a value, of which a failure needs each: they are its causes.
 	// An index that fails after reading one is explored again with inline elements, as are those after
 	// it while they fail. If that exceeds the budget, merged elements have to suffice.
 	onError := func(runIndex int, path branch.Path, err error) {
+		hasPassed = false
 		switch leaf := x.describeError(err); {
 		case leaf.IsOverBudget():
 			overBudget.addPath(x.table, runIndex, path, leaf, false)
@@ -38,14 +44,15 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 		}
 	}
 	initial := scope{source: x.scope.source, kind: taskrules.Query, siblingCount: multiplySiblings(max(1, x.scope.siblingCount), count)}
+	initial.template, initial.onSuccess = &loop.recorded, func(int) { loop.recorded.endRun() }
 	for index = range count {
-		if !x.ownsIndex(index, count) {
+		if !x.ownsIndex(index, count) || !hasFailed && loop.passesIndex(check, index) {
 			continue
 		}
 		if x.isExclusive = true; outerIndex == noIndex {
 			x.outermostIndex = index
 		}
-		mayInline = true
+		mayInline, hasPassed = true, true
 		for isDone := false; !isDone; isDone = !mustRepeat {
 			initial.checksRepeat, initial.inlinesElements = exploredCount%repeatInterval == 0, hasFailed
 			hasFailed, mustRepeat = false, false
@@ -55,6 +62,7 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 				hasFailed, mustRepeat, mayInline = false, true, false
 			}
 		}
+		loop.finishIndex(hasPassed)
 		for _, leaf := range overBudget.takeLeaves(x.table) {
 			x.addLeaf(leaf)
 		}

@@ -27,6 +27,8 @@ type scope struct {
 	onSuccess func(runIndex int)
 	// onDiskCall, if set, is called before each disk call.
 	onDiskCall func(disk.Call)
+	// template, if set, records the decisions of each run.
+	template *indexTemplate
 
 	runIndex, callCount int
 	// isCancelled ends the exploration after the current run, because its results will be dropped.

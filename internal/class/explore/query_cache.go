@@ -71,7 +71,8 @@ type queryCache struct {
 	private    []resultCache
 	writeCount int
 
-	errors map[string]error
+	templates sectorTemplates
+	errors    map[string]error
 	// idleCases is the storage of the last exploration of a text.
 	idleCases branch.Cases[queryResult[string]]
 }

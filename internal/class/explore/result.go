@@ -24,6 +24,9 @@ type Options struct {
 	Continuation *Continuation
 	// CrossCheckBudget scales the comparison of each phase with its task.Phase.RunReference. 0 omits it.
 	CrossCheckBudget audit.Cost
+	// DisablesTemplates explores each sector by itself. It is off because that gives the same classes in several times
+	// the time. Tests set it to get a reference; see journal/sector-templates.md.
+	DisablesTemplates bool
 }
 
 // Leaf is a class of (cut, state) pairs for which one task does not return nil. Exactly one of

@@ -49,6 +49,8 @@ type resolver struct {
 	bytes           branch.Variable[string]
 	lengthChanges   []assignment[int64]
 	byteAssignments []assignment[string]
+	latestRead      Read
+	readCount       int
 }
 
 func (c *content) addEffect(node persistence.Node, effect persistence.Effect) {
@@ -78,10 +80,19 @@ func (c *content) sortSectors() {
 	})
 }
 
-// resolveLength sets lengthCases to how many bytes of x the crashed image has, after layers.
-func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
-	initial := x.clipSize(int64(len(c.initial)))
-	changes, current, start := r.lengthChanges[:0], initial, 0
+// findWrites returns the writes of the sector at offset.
+func (c *content) findWrites(offset int64) []sectorWrite {
+	first := sort.Search(len(c.sectors), func(index int) bool { return c.sectors[index].offset >= offset })
+	end := first
+	for end < len(c.sectors) && c.sectors[end].offset == offset {
+		end++
+	}
+	return c.sectors[first:end]
+}
+
+// appendLengthChanges appends the size changes that alter how many bytes of x the file has, with that number.
+func (c *content) appendLengthChanges(changes []assignment[int64], x extent) []assignment[int64] {
+	current, start := x.clipSize(int64(len(c.initial))), 0
 	// Between two descents the sizes are sorted, so a binary search skips equal lengths.
 	for index := 0; index <= len(c.descents); index++ {
 		end := len(c.sizes)
@@ -98,10 +109,15 @@ func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
 			start += sort.Search(end-start, func(offset int) bool { return x.clipSize(c.sizes[start+offset].value) != current })
 		}
 	}
-	r.lengthChanges = changes
+	return changes
+}
+
+// resolveLength sets lengthCases to how many bytes of x the crashed image has, after layers.
+func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
+	r.lengthChanges = c.appendLengthChanges(r.lengthChanges[:0], x)
 	r.lengthCases.Clear()
 	r.lengthCases.AreSeparated = c.hasLongHistory()
-	addAssignments(r.table, &r.lengthCases, initial, changes)
+	addAssignments(r.table, &r.lengthCases, x.clipSize(int64(len(c.initial))), r.lengthChanges)
 	for layer := range iterateFamilies(r.table, layers, x) {
 		applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
 	}
@@ -112,7 +128,6 @@ func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
 func (r *resolver) resolveStoredBytes(c *content, x extent) {
 	sectorStart, length := x.start-x.start%c.sectorSize, x.end-x.start
 	assignments := r.byteAssignments[:0]
-	index := sort.Search(len(c.sectors), func(index int) bool { return c.sectors[index].offset >= sectorStart })
 	zeroings := c.zeroings
 	addZeroings := func(end persistence.Node) {
 		for ; len(zeroings) > 0 && zeroings[0].node < end; zeroings = zeroings[1:] {
@@ -122,8 +137,7 @@ func (r *resolver) resolveStoredBytes(c *content, x extent) {
 			}
 		}
 	}
-	for ; index < len(c.sectors) && c.sectors[index].offset == sectorStart; index++ {
-		write := &c.sectors[index]
+	for _, write := range c.findWrites(sectorStart) {
 		addZeroings(write.rank)
 		assignments = append(assignments, assignment[string]{write.node, slicePadded(write.value, x.start-sectorStart, length)})
 	}
@@ -244,7 +258,8 @@ func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
 	position, end := offset, offset+int64(len(buffer))
 	for position < end {
 		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
-		position += int64(copy(buffer[position-offset:], editBytes(r.readExtent(c, x), c.local, x)))
+		r.latestRead.Data = editBytes(r.readExtent(c, x), c.local, x)
+		position += int64(copy(buffer[position-offset:], r.latestRead.Data))
 		if position < x.end {
 			break
 		}

@@ -109,8 +109,10 @@ func (d *Disk) ReadAt(path string, buffer []byte, offset int64) (int, error) {
 	if err == nil && offset < 0 {
 		err = syscall.EINVAL
 	}
+	d.readCount++
+	d.latestRead = Read{Disk: d, Path: path, Offset: offset, Length: int64(len(buffer)), Err: disk.WrapError("read", path, err)}
 	if err != nil {
-		return 0, disk.WrapError("read", path, err)
+		return 0, d.latestRead.Err
 	}
 	return d.readAt(&inode.content, buffer, offset), nil
 }

@@ -70,6 +70,12 @@ type editLayer struct {
 	continuesFamily bool
 }
 
+// findTrims returns the range of the groups of a layer with isTrimOnly that end the file inside x.
+func (l *editLayer) findTrims(x extent) (first, end int) {
+	first = sort.Search(len(l.groups), func(index int) bool { return l.groups[index].edits[0].offset > x.start })
+	return first, sort.Search(len(l.groups), func(index int) bool { return l.groups[index].edits[0].offset >= x.end })
+}
+
 // applyLayer replaces cases, the value of x before layer, by its value after layer, given the effect
 // of edits on it. It overwrites before.
 func applyLayer[T comparable](
@@ -78,8 +84,7 @@ func applyLayer[T comparable](
 	groups, edited := layer.groups, layer.getUnion()
 	if layer.isTrimOnly {
 		// Recovery can trim a file to thousands of sizes. All those before x act alike, and those after it not at all.
-		first := sort.Search(len(groups), func(index int) bool { return groups[index].edits[0].offset > x.start })
-		end := sort.Search(len(groups), func(index int) bool { return groups[index].edits[0].offset >= x.end })
+		first, end := layer.findTrims(x)
 		if end == 0 {
 			return
 		}
