@@ -87,10 +87,6 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	first.Execution.UntriedRaceCount = classCount
 	for index := 0; index < len(plans) && len(s.executions)+s.omittedCount < limit; index++ {
-		if s.canOmit && s.selector.CoversApplication() && plans[index].hasOnlyCommonRaces() {
-			limit--
-			continue
-		}
 		assignments = slices.DeleteFunc(assignments, func(other map[string]int) bool { return maps.Equal(other, plans[index].directoryServers) })
 		isNeeded := func(recorded *Trace) bool { return !s.canOmit || !s.selector.IsRedundant(recorded) }
 		if err := s.addExecution(ctx, plans[index], isNeeded); err != nil {

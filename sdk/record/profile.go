@@ -26,8 +26,6 @@ type segment struct {
 	servers       []int
 	// usesDisk is whether a request has changed or synced a disk.
 	usesDisk bool
-	// firstDiskExchange is the index of the first exchange that has.
-	firstDiskExchange int
 }
 
 // profile is what the choice of further executions needs to know about the first.
@@ -53,9 +51,6 @@ func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segmen
 			segmentID: segmentID{rank.index, rank.segmentIndex}, phase: rank.phase, sequence: len(p.segments), call: rank.getCurrentCall(),
 		}
 		rank.segment, p.segments = current, append(p.segments, current)
-	}
-	if !current.usesDisk {
-		current.firstDiskExchange = len(current.exchangeSizes)
 	}
 	current.exchangeSizes = append(current.exchangeSizes, len(requests))
 	for _, request := range requests {

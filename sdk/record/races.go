@@ -23,8 +23,6 @@ type race struct {
 	// isSplit lets the first half of the exchange's requests precede inner too.
 	isSplit     bool
 	description string
-	// classSize is the number of races in the class.
-	classSize int
 }
 
 // relation says how the objects of two calls are related. A lower value is a closer conflict.
@@ -195,7 +193,6 @@ func packRaces(classes [][]race) (packed []race, remaining [][]race) {
 		if index < 0 {
 			remaining = append(remaining, races)
 		} else {
-			races[index].classSize = len(races)
 			packed = append(packed, races[index])
 		}
 	}

@@ -2,25 +2,22 @@ package record
 
 import (
 	"context"
-	"slices"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
 const (
 	// shortEventCount is the length up to which a workload retains all its executions, as those of the suites do.
-	shortEventCount = trace.MaxEventCount
+	shortEventCount = 300
 	// A job records at least minimumDictationCount dictated schedules if it has that many, and more, up to
 	// maximumDictationCount, while they have at most dictationEventBudget events.
 	minimumDictationCount, maximumDictationCount, dictationEventBudget = 3, 12, 50_000
-	// rareRaceCount is the most instances of a class of races that the first execution is likely to miss.
-	rareRaceCount = 4
 )
 
 // Selector judges the executions of one workload with its oracle. target.Definition.NewSelector returns one.
 type Selector interface {
-	// CoversApplication reports whether the application passes in every schedule and placement, provided that the
-	// storage system keeps its contract.
+	// CoversApplication reports whether the application has no bug in any schedule or placement that the first
+	// execution lacks, provided that the storage system keeps its contract.
 	CoversApplication() bool
 	// IsRedundant reports whether CoversApplication holds, and the storage system does nothing in recorded that it
 	// does not do in a retained execution.
@@ -56,13 +53,6 @@ func (s *executionSet) addDictatedExecutions(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// hasOnlyCommonRaces reports whether p forces races, but only such as the rank orders or the first execution have too.
-func (p plan) hasOnlyCommonRaces() bool {
-	return len(p.races) > 0 && !slices.ContainsFunc(p.races, func(r race) bool {
-		return r.classSize <= rareRaceCount && r.outer.usesDisk && r.inner.usesDisk && (r.isSplit || r.exchangeIndex > r.outer.firstDiskExchange)
-	})
 }
 
 func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []trace.ScheduleCoverage) {

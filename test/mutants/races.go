@@ -2,7 +2,7 @@ package mutants
 
 import "lakemoor.example/crashcut/test/mutants/overlay"
 
-// raceMutants need one call between two requests of another, which only a further execution has.
+// raceMutants need an order of calls or requests that only a further execution has.
 var raceMutants = []Mutant{
 	{
 		Name: "garbage-in-second-request", Description: "fsync_dir gets the removed files in a request after its sync",
@@ -17,6 +17,14 @@ var raceMutants = []Mutant{
 			return s.syncDirectoryAndRelease(in.ID, out)`,
 		}},
 		Workload: "races/late_unlink.star", Expected: FilesystemFinding, Ordering: "order unlink/unlink fsync_dir/unlink",
+	},
+	{
+		Name: "stale-last-name", Description: "fsync_dir syncs only the last created entry, although a rename has followed it",
+		Edits: []overlay.Edit{{
+			File: directoryFile, Function: "noteChange", Old: `c.lastWrittenName = ""`,
+			New: `if c.lastWrittenName == name { c.lastWrittenName = "" }`,
+		}},
+		Workload: "races/early_rename.star", Expected: FilesystemFinding, Ordering: "durability rename/rename fsync_dir",
 	},
 	{
 		Name: "write-ignores-generation", Description: "a write raises the size although a truncate has removed its data",

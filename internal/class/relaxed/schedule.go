@@ -8,22 +8,6 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// NewLosslessGuard returns the condition that the changes of every call that has returned have persisted.
-// With isDataIncluded false, it is about names and sizes only.
-func (g *Graph) NewLosslessGuard(isDataIncluded bool) guard.Guard {
-	table := g.Table
-	var clauses []guard.Guard
-	for index := range g.history.calls {
-		for _, c := range g.history.calls[index].changes {
-			if !c.call.isSetup() && (isDataIncluded || c.journalIDs != nil) {
-				hasReturned := table.NewLiteral(g.GetEventNode(g.Trace.Calls[index].End))
-				clauses = append(clauses, table.Or(hasReturned.Not(), table.NewLiteral(c.node)))
-			}
-		}
-	}
-	return table.And(clauses...)
-}
-
 // crash is the smallest cut of a cube, with the changes that the cube needs to be persisted or lost.
 type crash struct {
 	*history

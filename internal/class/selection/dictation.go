@@ -62,9 +62,7 @@ func (o Oracle) findRecordedFailures(recorded *trace.Trace) (failures []*suspect
 
 // DictateSchedule implements record.Selector. It takes the suspects in turn.
 func (s *Selector) DictateSchedule() (schedule trace.Schedule, isFound bool) {
-	for ; len(s.suspects) > 0 && len(s.unexplored) > 0; s.unexplored = s.unexplored[1:] {
-		s.ConfirmFailures(s.unexplored[0])
-	}
+	s.searchRetainedExecutions()
 	for len(s.suspects) > 0 {
 		current := s.suspects[0]
 		s.suspects = s.suspects[1:]
@@ -105,4 +103,30 @@ func (s *Selector) findCube(current *suspect) (cube guard.Cube, isFound bool) {
 		return cube, true
 	}
 	return cube, false
+}
+
+// confirmSingleCause reports whether one more sync call removes every failure of the relaxed graph, and the first
+// execution has them all.
+func (s *Selector) confirmSingleCause() bool {
+	var all suspect
+	for _, current := range s.suspects {
+		all.guards = append(all.guards, current.guards...)
+	}
+	table := s.graph.Table
+	failing := table.Or(all.guards...)
+	cube, _ := s.findCube(&all)
+	removesFailures := func(synced guard.Guard) bool {
+		return table.NewSolver().Solve(table.And(failing, synced), solverStepBudget, nil) == guard.Unsatisfiable
+	}
+	if !slices.ContainsFunc(s.graph.ListSyncGuards(cube.Out), removesFailures) {
+		return false
+	}
+	s.searchRetainedExecutions()
+	return len(s.suspects) == 0
+}
+
+func (s *Selector) searchRetainedExecutions() {
+	for ; len(s.suspects) > 0 && len(s.unexplored) > 0; s.unexplored = s.unexplored[1:] {
+		s.ConfirmFailures(s.unexplored[0])
+	}
 }

@@ -42,8 +42,15 @@ const (
 	// leavesUnordered: the disk call at laterSite can persist without that at site, which belongs to the same call or
 	// to the previous one on the same file or directory.
 	leavesUnordered
+	// isInterrupted: a call of some name changes a file or directory in the middle of another, before its disk call at site.
+	isInterrupted
 	// leavesUnsent: a call has made no disk call before the sync of another rank that covers it.
 	leavesUnsent
+	// returnsUnforced, closesUnforced and isOvertaken are what the stricter contracts forbid: the disk call at site can be
+	// lost after its call or a close of its file has returned, or while the next call on any file persists.
+	returnsUnforced
+	closesUnforced
+	isOvertaken
 	// endsWithDamage: the oracle finds a damage of some name on the final disks, which have not been recovered.
 	endsWithDamage
 )
@@ -58,7 +65,7 @@ type feature struct {
 
 type featureSet map[feature]bool
 
-// featureFinder visits the calls of one execution in the order in which they begin.
+// featureFinder visits the calls of one execution in the order in which they return.
 type featureFinder struct {
 	*persistence.Graph
 	features featureSet
@@ -68,12 +75,14 @@ type featureFinder struct {
 	// lastCalls and unsyncedCalls hold calls by the ID of a file or directory.
 	lastCalls     map[uint64]int32
 	unsyncedCalls map[uint64][]int32
+	// lastChanges is the last element of changes so far that is not empty.
+	lastChanges []int32
 }
 
 // addFeatures adds those of g. A sync covers a call if isBefore holds for the end of that and its own beginning.
 func (s featureSet) addFeatures(g *persistence.Graph, isBefore func(a, b int32) bool) {
 	t := g.Trace
-	f := &featureFinder{g, s, isBefore, make([][]int32, len(t.Calls)), map[uint64]int32{}, map[uint64][]int32{}}
+	f := &featureFinder{g, s, isBefore, make([][]int32, len(t.Calls)), map[uint64]int32{}, map[uint64][]int32{}, nil}
 	for index := range int32(len(t.Events)) {
 		event := &t.Events[index]
 		if !event.Op.IsDiskCall() || event.Call == trace.None {
@@ -92,9 +101,9 @@ func (s featureSet) addFeatures(g *persistence.Graph, isBefore func(a, b int32) 
 			*changes = append(*changes, index)
 		}
 	}
-	for index := range int32(len(t.Calls)) {
-		if t.Calls[index].Begin != trace.None {
-			f.visitCall(index)
+	for index := range t.Events {
+		if event := &t.Events[index]; event.Op == trace.CallEnd {
+			f.visitCall(event.Call)
 		}
 	}
 }
@@ -114,12 +123,14 @@ func (f *featureFinder) getLastNode(event int32) persistence.Node {
 func (f *featureFinder) visitCall(index int32) {
 	call := &f.Trace.Calls[index]
 	f.addUnordered(index, index)
+	f.addContractFeatures(index)
 	for _, id := range []uint64{call.FileID, call.ReplacedID, call.DirectoryID, call.NewDirectoryID} {
 		if id == 0 || len(f.changes[index]) == 0 {
 			continue
 		}
 		if previous, exists := f.lastCalls[id]; exists && previous != index {
 			f.addUnordered(previous, index)
+			f.addInterruption(previous, index)
 		}
 		f.lastCalls[id] = index
 	}
@@ -138,14 +149,37 @@ func (f *featureFinder) visitCall(index int32) {
 	}
 }
 
+func (f *featureFinder) addContractFeatures(index int32) {
+	call := &f.Trace.Calls[index]
+	addUnlessOrdered := func(kind featureKind, events []int32, later persistence.Node) {
+		for _, event := range events {
+			if !f.Precedes(f.getLastNode(event), later) {
+				f.features[feature{kind: kind, site: f.getSite(f.Trace.Events[event].Site)}] = true
+			}
+		}
+	}
+	if changes := f.changes[index]; len(changes) > 0 {
+		addUnlessOrdered(returnsUnforced, changes, f.GetEventNode(call.End))
+		addUnlessOrdered(isOvertaken, f.lastChanges, f.getLastNode(changes[0]))
+		f.lastChanges = changes
+	}
+	if call.Name == "close" {
+		for _, unsynced := range f.unsyncedCalls[call.FileID] {
+			if f.Trace.Calls[unsynced].Rank == call.Rank {
+				addUnlessOrdered(closesUnforced, f.changes[unsynced], f.GetEventNode(call.End))
+			}
+		}
+	}
+}
+
 func (f *featureFinder) visitSync(syncIndex int32) {
 	t, sync := f.Trace, &f.Trace.Calls[syncIndex]
 	f.unsyncedCalls[sync.FileID] = slices.DeleteFunc(f.unsyncedCalls[sync.FileID], func(index int32) bool {
 		call := &t.Calls[index]
-		if index != syncIndex && !f.isBefore(call.End, sync.Begin) {
+		if f.addUnordered(index, syncIndex); index != syncIndex && !f.isBefore(call.End, sync.Begin) {
 			return false
 		}
-		if f.addUnordered(index, syncIndex); len(f.changes[index]) == 0 && call.Rank != sync.Rank {
+		if len(f.changes[index]) == 0 && call.Rank != sync.Rank {
 			f.addFeature(leavesUnsent, call, trace.None)
 		}
 		for _, event := range f.changes[index] {
@@ -171,6 +205,13 @@ func (f *featureFinder) addUnordered(earlierCall, laterCall int32) {
 				f.features[found], added = true, sites
 			}
 		}
+	}
+}
+
+func (f *featureFinder) addInterruption(innerCall, outerCall int32) {
+	events, inner, outer := f.Trace.Events, f.changes[innerCall][0], f.changes[outerCall]
+	if position, _ := slices.BinarySearch(outer, inner); position > 0 && position < len(outer) {
+		f.features[feature{kind: isInterrupted, name: f.Trace.Calls[innerCall].Name, site: f.getSite(events[outer[position]].Site)}] = true
 	}
 }
 

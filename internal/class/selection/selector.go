@@ -42,7 +42,7 @@ type Selector struct {
 	oracle Oracle
 	first  *trace.Trace
 	graph  *relaxed.Graph
-	// isCovered is whether the relaxed graph has every schedule of the application, and none of its crashes fails.
+	// isCovered is whether the relaxed graph has every schedule of the application, and no cause of failure that the first execution lacks.
 	isCovered bool
 	// suspects are the failures of the relaxed graph that no execution is known to have, and unexplored the
 	// retained executions that have not been searched for them.
@@ -64,7 +64,7 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 	phases, isComplete := oracle.BuildClientPhases(trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order}, s.graph.OpenFileSystem())
 	var isExplored bool
 	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: phases})
-	s.isCovered = isComplete && isExplored && len(s.suspects) == 0 && !s.graph.IsPartial
+	s.isCovered = isComplete && isExplored && !s.graph.IsPartial && (len(s.suspects) == 0 || s.confirmSingleCause())
 	return s
 }
 

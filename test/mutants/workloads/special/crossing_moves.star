@@ -1,5 +1,4 @@
-# Two ranks move two directories into each other. A correct file system refuses one of the calls,
-# which ends the recording, so this cannot be a general workload.
+# Two ranks move two directories into each other. A correct file system refuses one of the calls.
 ranks = 2
 paths = ["/a/x", "/b/y"]
 
@@ -8,4 +7,4 @@ def setup(io):
         io.mkdir(path)
 
 def run(io, rank):
-    io.rename(paths[rank], paths[1 - rank] + "/moved")
+    io.attempt(io.rename, paths[rank], paths[1 - rank] + "/moved")

@@ -1,0 +1,67 @@
+package mutants
+
+import (
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// lengthenWorkload adds so many events to a script that its redundant executions are omitted.
+func lengthenWorkload(source string) string {
+	return strings.Replace(source, "def run(", "def run_calls(", 1) + `
+def run(io, rank):
+    file = io.create("/padding.%d" % rank)
+    for index in range(25):
+        io.write(file, index, "x")
+        io.fsync(file)
+    io.fsync_dir("/")
+    io.barrier()
+    run_calls(io, rank)
+`
+}
+
+func TestLongWorkloadRetainsOnlyTheExecutionsWithAServerRace(t *testing.T) {
+	t.Parallel()
+	for _, mutant := range raceMutants {
+		if mutant.Workload == "races/truncate.star" {
+			continue // Its race needs more executions than a long workload has.
+		}
+		path := writeWorkload(t, lengthenWorkload(readFile(t, workloadDirectory+"/"+mutant.Workload)))
+		runCheck(t, exitFailed, "--target", buildMutant(t, mutant.Name), path)
+		if coverage := runCheck(t, exitPassed, path)[0].Coverage; !coverage.HasKind("redundant_executions") {
+			t.Errorf("%s: the coverage of the correct build is %+v", mutant.Workload, coverage)
+		}
+	}
+}
+
+func TestMissingSyncHidesNoMissingBarrierOfTheSameCheck(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 2
+def run(io, rank):
+    if rank == 0:
+        [io.exists("/a") for _ in range(30)]
+        io.write(io.create("/a"), 0, "a")
+    else:
+        file = io.create("/b")
+        io.write(file, 0, "b")
+        io.fsync(file)
+    BARRIER
+    if rank == 0:
+        io.create("/done")
+def check(io):
+    for name in ["a", "b"] if io.exists("/done") else []:
+        io.expect("/" + name, 0, name)
+`
+	checkVariant := func(statement string) report.Report {
+		path := writeWorkload(t, lengthenWorkload(strings.Replace(source, "BARRIER", statement, 1)))
+		return runCheck(t, exitFailed, path)[0]
+	}
+	if findings := checkVariant("pass").Findings; len(findings) != 2 {
+		t.Errorf("%d findings, expected the missing sync and the missing barrier", len(findings))
+	}
+	if single := checkVariant("io.barrier()"); len(single.Findings) != 1 || !single.Coverage.HasKind("redundant_executions") {
+		t.Errorf("%d findings and the coverage %+v, expected the missing sync and redundant executions", len(single.Findings), single.Coverage)
+	}
+}
