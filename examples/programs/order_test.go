@@ -39,6 +39,7 @@ func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
 		{"numbered_line", `if io.reached("saved#2"): io.expect("/disk/part", 0, "x")`, 0},
 		{"numbered_line", `if io.reached("saved#1"): io.expect("/disk/part", 0, "x")`, 1},
 		{"print early | tee", completeCheck, 1},
+		{"print early | (sleep 1; cat)", completeCheck, 1},
 		{"terminal early", completeCheck, 1},
 		{"terminal late", completeCheck, 0},
 		{"synchronous_write server", overwriteCheck, 1},

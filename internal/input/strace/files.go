@@ -145,6 +145,9 @@ func readData(offsetIndex int) func(*model, *thread, *call) {
 func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int) (*openDescription, int64) {
 	description := m.findAnyDescription(c, d)
 	if description == nil || description.file == nil {
+		if s := m.findStream(d.target, false); s != nil && m.outputs == nil {
+			m.forwarded.observeRead(t.process, c, s, c.getStreamLength(d))
+		}
 		m.receiveBytes(t, d, c.getStreamLength(d), c.name == "tee")
 	}
 	if description == nil {

@@ -6,9 +6,19 @@ import (
 	"strings"
 )
 
-// A forwarder, such as an MPI launcher, prints what other processes write to it. If the marks were its own, each line
-// would follow all lines that the forwarder had read, and all that their writers had done. A history therefore holds a
-// forwarded line at the write that it came from.
+// A forwarder prints what other processes write to it: an MPI launcher, or any process that follows a read with a write
+// of as many bytes, as tee does. If the marks were its own, each line would follow all lines that the forwarder had happened
+// to read, and all that their writers had done. A trace therefore holds a forwarded line at the write that it came from.
+
+// relayState decides whether a write of a process forwards its last read.
+type relayState struct {
+	// lastRead is nil unless the last call of the process has read writes from stream.
+	lastRead *call
+	stream   *stream
+	writes   []streamWrite
+	// waitClock is what the process has waited for apart from stream. readClock includes stream, but not what only poll has shown.
+	waitClock, readClock clock
+}
 
 // outputTracker attributes the output of forwarders to its sources, by content.
 type outputTracker struct {
@@ -29,19 +39,55 @@ type fragment struct {
 	number int
 }
 
-func (p *process) isForwarder() bool { return p.isLauncher || p.program == "tee" }
+func (c *call) isStandardOutputWrite() bool {
+	return strings.HasPrefix(c.name, "write") && c.getDescriptor(0).number == 1
+}
 
 func removeCarriageReturns(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r"), nil) }
 
-// addSources registers the writes to a standard output among the next length bytes of s, which forwarder reads.
-func (o *outputTracker) addSources(forwarder *process, s *stream, length int64) {
+// observeRead models the start of a read of length bytes from s by p.
+func (o *outputTracker) observeRead(p *process, c *call, s *stream, length int64) {
+	r := &p.relay
+	if r.stream != s && !p.isLauncher {
+		r.waitClock = r.readClock
+	}
+	r.lastRead, r.stream, r.writes = c, s, nil
 	for index := 0; index < len(s.unread) && length > 0; index++ {
-		c := s.unread[index].call
+		r.writes = append(r.writes, s.unread[index])
 		s.unread[index].call, length = nil, length-s.unread[index].length
-		if c == nil || c.thread.process.isForwarder() || !strings.HasPrefix(c.name, "write") || c.getDescriptor(0).number != 1 {
-			continue
+	}
+	if p.isLauncher {
+		o.addSources(r)
+	}
+}
+
+// observeReturn updates r after c, which has moved the clock of its process from previous to current.
+func (r *relayState) observeReturn(c *call, previous, current clock) {
+	if r.lastRead != c {
+		r.lastRead = nil
+	}
+	if !slices.Equal(previous, current) && !strings.Contains(c.name, "poll") && !strings.Contains(c.name, "select") {
+		if r.readClock = slices.Clone(current); r.lastRead == nil && !c.thread.process.isLauncher {
+			r.waitClock = r.readClock
 		}
-		if hasWaitedForMore := slices.Clone(s.unread[index].clock).mergeClock(forwarder.startClock); hasWaitedForMore {
+	}
+}
+
+// observeWrite sets c.isForwarding for a write to the standard output of p.
+func (o *outputTracker) observeWrite(p *process, c *call) {
+	r := &p.relay
+	c.isForwarding = p.isLauncher
+	if !p.isLauncher && r.lastRead != nil && r.lastRead.getResult() == c.getResult() {
+		c.isForwarding = true
+		o.addSources(r)
+	}
+}
+
+// addSources registers the writes to a standard output among those of the last read.
+func (o *outputTracker) addSources(r *relayState) {
+	for _, write := range r.writes {
+		c, s := write.call, r.stream
+		if c == nil || c.isForwarding || !c.isStandardOutputWrite() || slices.Clone(write.clock).mergeClock(r.waitClock) {
 			continue
 		}
 		if !slices.Contains(o.sources, s) {

@@ -31,8 +31,7 @@ type historyBuilder struct {
 	initialEntries map[trace.Inode]fileName
 	// creations holds the index in Calls of each create.
 	creations map[*file]int
-	// outputs is outputTracker.outputs, and isConcurrentSync the result of findConcurrentSyncs.
-	outputs          map[*call][]byte
+	// isConcurrentSync is the result of findConcurrentSyncs.
 	isConcurrentSync map[*call]bool
 	// agents holds the sync agent of each concurrent sync, and idleAgents those of each process that have none.
 	agents     map[*call]*process
@@ -47,16 +46,16 @@ type rankFile struct {
 // RecordHistory is Record for a program whose one traced directory is on a parallel file system. The paths of
 // the results start with the name of the server. The first is the observed schedule, and the others are possible ones.
 func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, error) {
-	m, calls, _, err := recordCalls(ctx, options)
+	r, calls, _, err := recordCalls(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	return m.buildHistory(calls, m.forwarded.outputs, "/"+options.Servers[0].Name)
+	return r.buildHistory(calls, "/"+options.Servers[0].Name)
 }
 
-func (r *recording) buildHistory(calls []*call, outputs map[*call][]byte, root string) ([]*sdktrace.History, error) {
+func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.History, error) {
 	b := &historyBuilder{
-		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, creations: map[*file]int{}, outputs: outputs,
+		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, creations: map[*file]int{},
 		isConcurrentSync: findConcurrentSyncs(calls), agents: map[*call]*process{}, idleAgents: map[*process][]*process{},
 	}
 	initialDisks, err := newDisks(r)

@@ -19,7 +19,8 @@ func buildLogHistory(log string) (*sdktrace.History, error) {
 	})
 	r := &recording{roots: []string{"/d"}, setup: []trace.Event{{Op: trace.Create, Path: "/f"}}, workingDirectory: "/", outputTarget: "/out"}
 	calls := requireValue(parseLog(strings.NewReader(log)))
-	schedules, err := r.buildHistory(calls, requireValue(r.applyCalls(calls)).forwarded.outputs, "/disk")
+	r.outputs = requireValue(r.applyCalls(calls)).forwarded.outputs
+	schedules, err := r.buildHistory(calls, "/disk")
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +74,19 @@ func TestForwardedLinesBelongToTheirRanks(t *testing.T) {
 1 write(1<'/out'>, "'[0] '", 4) = 4
 1 write(1<'/out'>, "'a'\x0a'[1] b'\x0a'end'\x0a", 12) = 12
 `, "0:mark([0] a\n)[] 1:mark([1] b\n)[] 2:mark(end\n)[1 0]")
+}
+
+func TestLateCopyOfTwoLinesKeepsTheirTimes(t *testing.T) {
+	const log = `1 fork() = 2
+2 write(1<pipe:[2]>, "'a'\x0a", 2) = 2
+2 mkdir("'/d/x'", 0755) = 0
+2 write(1<pipe:[2]>, "'b'\x0a", 2) = 2
+`
+	const copyLog = `1 read(4<pipe:[2]>, "", 9) = 4
+1 write(1<'/out'>, "'a'\x0a'b'\x0a", 4) = 4
+`
+	requireHistoryCalls(t, log+copyLog, "0:mark(a\n)[] 0:mkdir()[] 0:mark(b\n)[]")
+	requireHistoryCalls(t, log+"1 wait4(2, NULL, 0, NULL) = 2\n"+copyLog, "0:mkdir()[] 1:mark(a\nb\n)[0]")
 }
 
 func TestMemoryThatRanksShareIsRefusedUnlessItIsAFilePointer(t *testing.T) {

@@ -23,7 +23,8 @@ type recording struct {
 	// outputTarget is the descriptor target of the command's standard output.
 	outputTarget string
 
-	// formats is known from the second pass over the log on, and sources caches findSource.
+	// formats and outputs, which is outputTracker.outputs, are known from the second pass over the log on. sources caches findSource.
+	outputs map[*call][]byte
 	formats map[trace.Inode]*fileformat.Format
 	sources map[frame]trace.Site
 	// history, if not nil, receives the calls instead of the timeline.
@@ -72,8 +73,8 @@ func (r *recording) modelCalls(calls []*call) (*model, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.formats = m.detectFormats()
-	if hasChanged, err := m.reorderWrites(); err != nil || !hasChanged && len(r.formats) == 0 {
+	r.formats, r.outputs = m.detectFormats(), m.forwarded.outputs
+	if hasChanged, err := m.reorderWrites(); err != nil || !hasChanged && len(r.formats)+len(r.outputs) == 0 {
 		return m, err
 	}
 	return r.applyCalls(calls)
@@ -151,6 +152,9 @@ func (m *model) finishCall(c *call) {
 	}
 	m.pendingCalls = slices.Delete(m.pendingCalls, index, index+1)
 	t, h := c.thread, handlers[c.name]
+	if m.outputs == nil {
+		defer t.process.relay.observeReturn(c, slices.Clone(t.process.clock), t.process.clock)
+	}
 	if h.names != nil {
 		m.applyPrecedingNameCalls(c)
 		m.acquireNames(t, c.names)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -51,13 +52,22 @@ func (m *model) addOutput(t *thread, c *call, data []byte) {
 		data, t.process.splicedOutput = data[length:], spliced[length:]
 	}
 	switch {
-	case !t.process.isForwarder():
-	case m.history == nil:
+	case !c.isForwarding:
+	case m.outputs == nil:
 		m.forwarded.attributeOutput(c, data)
 	default:
-		data = m.history.outputs[c]
+		data = m.outputs[c]
 	}
 	m.addMark(t, c, data)
+}
+
+// addForwardedMark records what a forwarder prints of c. The marks of a timeline are one process, so there the later
+// calls of t do not wait for it.
+func (m *model) addForwardedMark(t *thread, c *call) {
+	if m.history == nil && m.outputs[c] != nil {
+		t = &thread{process: &process{clock: slices.Clone(t.process.clock)}}
+	}
+	m.addMark(t, c, m.outputs[c])
 }
 
 // addMark records that c has printed data, unless that is empty.

@@ -49,6 +49,8 @@ type call struct {
 	sentClock  clock
 	// forwardedStream is the stream from which it takes those bytes, or nil.
 	forwardedStream *stream
+	// isForwarding marks the write of a forwarder.
+	isForwarding bool
 }
 
 // unfinishedCall is the first half of a call that the output of another thread interrupted.

@@ -22,8 +22,7 @@ type process struct {
 	// descends from, or nil.
 	isLauncher bool
 	mpiRank    *process
-	// startClock is clock at the start of program, if that is a forwarder.
-	startClock clock
+	relay      relayState
 }
 
 // thread holds the state that clone either shares or copies.
@@ -64,9 +63,9 @@ func (m *model) startThread(parent *thread, c *call) {
 	if !c.hasAnyFlag("CLONE_THREAD") {
 		p := parent.process
 		child.process = &process{
-			program: p.program, isLauncher: p.isLauncher, mpiRank: p.mpiRank, startClock: p.startClock,
-			clock: slices.Clone(p.clock), recordLocks: map[lockChannel]bool{},
+			program: p.program, isLauncher: p.isLauncher, mpiRank: p.mpiRank, clock: slices.Clone(p.clock), recordLocks: map[lockChannel]bool{},
 		}
+		child.process.relay.readClock = slices.Clone(p.clock)
 		for _, inherited := range p.mappings {
 			child.process.addMapping(inherited)
 		}
@@ -114,9 +113,6 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 		p.isLauncher = launcherPattern.MatchString(p.program)
 		if wasLauncher && !p.isLauncher {
 			p.mpiRank = p
-		}
-		if p.isForwarder() {
-			p.startClock = slices.Clone(p.clock)
 		}
 	}
 }

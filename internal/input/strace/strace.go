@@ -59,9 +59,9 @@ func Record(ctx context.Context, options Options) (*trace.Trace, error) {
 	return t, err
 }
 
-// recordCalls is Record, and also returns the log and its model. The order of its calls is final.
-func recordCalls(ctx context.Context, options Options) (m *model, calls []*call, t *trace.Trace, err error) {
-	r := &recording{exclusions: options.Exclusions}
+// recordCalls is Record, and also returns the log. The order of its calls is final.
+func recordCalls(ctx context.Context, options Options) (r *recording, calls []*call, t *trace.Trace, err error) {
+	r = &recording{exclusions: options.Exclusions}
 	if t, r.roots, err = options.prepareTrace(); err != nil {
 		return nil, nil, nil, err
 	}
@@ -73,7 +73,8 @@ func recordCalls(ctx context.Context, options Options) (m *model, calls []*call,
 	if calls, err = r.traceCommand(ctx, options, scratchDirectory); err != nil {
 		return nil, nil, nil, err
 	}
-	if m, err = r.modelCalls(calls); err != nil {
+	m, err := r.modelCalls(calls)
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	t.Setup, t.Events, t.Sites = slices.Clone(r.setup), m.timeline.listEvents(), m.sites
@@ -81,7 +82,7 @@ func recordCalls(ctx context.Context, options Options) (m *model, calls []*call,
 	if err := trace.Validate(t); err != nil {
 		return nil, nil, nil, err
 	}
-	return m, calls, t, verifyTrace(t, r.roots, options.Exclusions, filepath.Join(scratchDirectory, "image"))
+	return r, calls, t, verifyTrace(t, r.roots, options.Exclusions, filepath.Join(scratchDirectory, "image"))
 }
 
 // traceCommand runs the command, and completes r.

@@ -74,10 +74,11 @@ func (c *call) getTransferLength() int64 {
 
 // sendBuffer models the start of a write to any descriptor.
 func (m *model) sendBuffer(t *thread, c *call) {
+	if m.outputs == nil && c.isStandardOutputWrite() {
+		m.forwarded.observeWrite(t.process, c)
+	}
 	if d := c.getDescriptor(0); d.target != m.outputTarget {
-		if m.history != nil {
-			m.addMark(t, c, m.history.outputs[c])
-		}
+		m.addForwardedMark(t, c)
 		m.sendBytes(t, c, d)
 	} else {
 		m.addOutput(t, c, c.getWrittenBytes())
@@ -126,9 +127,6 @@ func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool)
 			if other.sentStream == s && other.forwardedStream != nil {
 				other.forwardedStream.readBytes(other.sentClock, other.getResult(), true)
 			}
-		}
-		if !isPeek && t.process.isForwarder() {
-			m.forwarded.addSources(t.process, s, length)
 		}
 		if s.readBytes(t.process.clock, length, isPeek) {
 			return
