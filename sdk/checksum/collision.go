@@ -29,7 +29,8 @@ type collisionSearch struct {
 	*Mixtures
 	preimage Content
 	// differences[i][v] is the term of variant v of piece i, minus that of the preimage.
-	differences [][]uint32
+	differences  [][]uint32
+	variantCount int
 	// parents is a union-find forest over the pieces.
 	parents []int
 	// collisions lists the pieces of each cancelling set that was found.
@@ -45,7 +46,12 @@ func (m *Mixtures) findCollisions(preimage Content) *collisionSearch {
 	s := &collisionSearch{
 		Mixtures: m, preimage: preimage, differences: make([][]uint32, len(preimage)), parents: make([]int, len(preimage)),
 	}
+	for _, terms := range m.terms[:len(preimage)] {
+		s.variantCount += len(terms)
+	}
+	storage := make([]uint32, s.variantCount)
 	for index, piece := range preimage {
+		s.differences[index], storage = storage[:0], storage[len(m.terms[index]):]
 		s.parents[index] = index
 		var reference uint32
 		ownVariant := slices.Index(m.pieces[index], piece)
@@ -67,8 +73,9 @@ func (m *Mixtures) findCollisions(preimage Content) *collisionSearch {
 			s.comparedVersions = append(s.comparedVersions, slices.Clone(variants))
 		}
 	}
+	positions := make(map[uint32]int, len(preimage))
 	for _, variants := range s.comparedVersions {
-		s.findRuns(variants)
+		s.findRuns(variants, positions)
 	}
 	s.testRank()
 	return s
@@ -95,7 +102,7 @@ func (s *collisionSearch) addCollision(pieces ...int) {
 // findSmallSets finds two to four differences that cancel, wherever their pieces lie.
 func (s *collisionSearch) findSmallSets() {
 	var distinct []uint32
-	pieces := map[uint32]int{}
+	pieces := make(map[uint32]int, s.variantCount)
 	for index, differences := range s.differences {
 		for _, difference := range differences {
 			if earlier, isKnown := pieces[difference]; isKnown && index-earlier <= distanceLimit {
@@ -122,12 +129,13 @@ func (s *collisionSearch) findSmallSets() {
 	}
 }
 
-// findRuns finds consecutive pieces in which a version can replace the preimage.
-func (s *collisionSearch) findRuns(variants []int) {
+// findRuns finds consecutive pieces in which a version can replace the preimage. positions is storage.
+func (s *collisionSearch) findRuns(variants []int, positions map[uint32]int) {
 	var differing []int
 	var runs [][2]int
 	var parity uint32
-	positions := map[uint32]int{0: 0}
+	clear(positions)
+	positions[0] = 0
 	for index, variant := range variants[:min(len(variants), len(s.preimage))] {
 		if difference := s.differences[index][variant]; difference != 0 {
 			differing, parity = append(differing, index), parity^difference

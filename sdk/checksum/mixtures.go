@@ -41,7 +41,11 @@ type Mixtures struct {
 	// baseVersions are the principal versions that are no prefix of the next, and the mixture that has lost all data.
 	// Each of their prefixes is a version.
 	baseVersions [][]int
-	patterns     patternIndex
+	// SHA-256 is slow, so its versions are hashed on demand: indexedCount steps are done, one per base version and one for
+	// the history. unindexedPrincipals are the principal versions that principalSums lacks.
+	indexedCount        int
+	unindexedPrincipals [][]int
+	patterns            patternIndex
 	// versions maps a checksum to the versions that have it.
 	versions map[Sum][]versionReference
 
@@ -73,9 +77,8 @@ func NewMixtures(algorithm Algorithm, pieces [][]string, pieceCounts []int, hist
 	}
 	m.selectPrincipalVersions()
 	m.selectBaseVersions()
-	if algorithm == SHA256 {
-		m.hashVersions()
-	} else {
+	m.unindexedPrincipals = m.principalVersions
+	if algorithm != SHA256 {
 		m.computeTerms()
 		m.sumVersions()
 	}
@@ -190,29 +193,26 @@ func (m *Mixtures) selectBaseVersions() {
 
 func isZeros(data string) bool { return data[0] == 0 && data[1:] == data[:len(data)-1] }
 
-// addPrefixVersions indexes the prefixes of the base versions and the principal versions. listSums returns the checksums
-// of the prefixes of variants that have each of pieceCounts, which is ascending.
-func (m *Mixtures) addPrefixVersions(listSums func(variants, pieceCounts []int) []Sum) {
-	remaining := m.principalVersions
-	for _, variants := range m.baseVersions {
-		pieceCounts, principalCount := slices.Clone(m.listPieceCounts(len(variants))), 0
-		for _, principal := range remaining {
-			if len(principal) > len(variants) || !slices.Equal(principal, variants[:len(principal)]) {
-				break
-			}
-			pieceCounts, principalCount = append(pieceCounts, len(principal)), principalCount+1
+// addPrefixVersions indexes the prefixes of the next base version. listSums returns the checksums of those with each of
+// pieceCounts, which is ascending.
+func (m *Mixtures) addPrefixVersions(variants []int, listSums func(pieceCounts []int) []Sum) {
+	pieceCounts, principalCount := slices.Clone(m.listPieceCounts(len(variants))), 0
+	for _, principal := range m.unindexedPrincipals {
+		if len(principal) > len(variants) || !slices.Equal(principal, variants[:len(principal)]) {
+			break
 		}
-		slices.Sort(pieceCounts)
-		pieceCounts = slices.Compact(pieceCounts)
-		sums := listSums(variants, pieceCounts)
-		for index, sum := range sums {
-			m.versions[sum] = append(m.versions[sum], versionReference{variants: variants[:pieceCounts[index]]})
-		}
-		for _, principal := range remaining[:principalCount] {
-			m.principalSums = append(m.principalSums, sums[sort.SearchInts(pieceCounts, len(principal))])
-		}
-		remaining = remaining[principalCount:]
+		pieceCounts, principalCount = append(pieceCounts, len(principal)), principalCount+1
 	}
+	slices.Sort(pieceCounts)
+	pieceCounts = slices.Compact(pieceCounts)
+	sums := listSums(pieceCounts)
+	for index, sum := range sums {
+		m.versions[sum] = append(m.versions[sum], versionReference{variants: variants[:pieceCounts[index]]})
+	}
+	for _, principal := range m.unindexedPrincipals[:principalCount] {
+		m.principalSums = append(m.principalSums, sums[sort.SearchInts(pieceCounts, len(principal))])
+	}
+	m.unindexedPrincipals = m.unindexedPrincipals[principalCount:]
 }
 
 // listPieceCounts returns the possible numbers of pieces up to maximum.
@@ -220,17 +220,28 @@ func (m *Mixtures) listPieceCounts(maximum int) []int {
 	return m.pieceCounts[:sort.SearchInts(m.pieceCounts, maximum+1)]
 }
 
-func (m *Mixtures) hashVersions() {
-	m.addPrefixVersions(func(variants, pieceCounts []int) (sums []Sum) {
-		state, hashedCount := m.algorithm.newHash(), 0
-		for _, pieceCount := range pieceCounts {
-			for ; hashedCount < pieceCount; hashedCount++ {
-				state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
-			}
-			sums = append(sums, Sum(state.Sum(nil)))
+// hashVersions indexes versions until one has the SHA-256 sum, or none is left.
+func (m *Mixtures) hashVersions(sum Sum) {
+	for ; m.algorithm == SHA256 && m.indexedCount <= len(m.baseVersions) && m.versions[sum] == nil; m.indexedCount++ {
+		if m.indexedCount == len(m.baseVersions) {
+			m.hashHistory()
+			continue
 		}
-		return sums
-	})
+		variants := m.baseVersions[m.indexedCount]
+		m.addPrefixVersions(variants, func(pieceCounts []int) (sums []Sum) {
+			state, hashedCount := m.algorithm.newHash(), 0
+			for _, pieceCount := range pieceCounts {
+				for ; hashedCount < pieceCount; hashedCount++ {
+					state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
+				}
+				sums = append(sums, Sum(state.Sum(nil)))
+			}
+			return sums
+		})
+	}
+}
+
+func (m *Mixtures) hashHistory() {
 	state, hashedCount, remainingBytes, previousCount := m.algorithm.newHash(), 0, hashedByteLimit+m.ends[len(m.pieces)], 0
 	for changeCount, variants := range m.iterateHistory() {
 		isHashed := func(change Change) bool { return change.Piece != Length && change.Piece < hashedCount }
@@ -296,13 +307,15 @@ func (m *Mixtures) listParities(variants []int) []uint32 {
 }
 
 func (m *Mixtures) sumVersions() {
-	m.addPrefixVersions(func(variants, pieceCounts []int) (sums []Sum) {
-		parities := m.listParities(variants)
-		for _, pieceCount := range pieceCounts {
-			sums = append(sums, m.convertToSum(parities[pieceCount], pieceCount))
-		}
-		return sums
-	})
+	for _, variants := range m.baseVersions {
+		m.addPrefixVersions(variants, func(pieceCounts []int) (sums []Sum) {
+			parities := m.listParities(variants)
+			for _, pieceCount := range pieceCounts {
+				sums = append(sums, m.convertToSum(parities[pieceCount], pieceCount))
+			}
+			return sums
+		})
+	}
 	// parity is the exclusive or of summedTerms, which has one element per piece of the current version.
 	var parity uint32
 	var summedTerms []uint32
@@ -339,7 +352,10 @@ func (m *Mixtures) getContent(variants []int) Content {
 }
 
 // ListVersionSums returns the checksums of the versions, sorted.
-func (m *Mixtures) ListVersionSums() []Sum { return slices.Sorted(maps.Keys(m.versions)) }
+func (m *Mixtures) ListVersionSums() []Sum {
+	m.hashVersions("")
+	return slices.Sorted(maps.Keys(m.versions))
+}
 
 // FindVersions returns the versions that have the checksum sum.
 func (m *Mixtures) FindVersions(sum Sum) (contents []Content) {
@@ -351,6 +367,7 @@ func (m *Mixtures) FindVersions(sum Sum) (contents []Content) {
 
 // findVariants is FindVersions with the variant of each piece in place of its bytes.
 func (m *Mixtures) findVariants(sum Sum) (versions [][]int) {
+	m.hashVersions(sum)
 	references := m.versions[sum]
 	for ; len(references) > 0 && references[0].variants != nil; references = references[1:] {
 		versions = append(versions, references[0].variants)

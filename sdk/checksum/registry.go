@@ -60,6 +60,9 @@ func (r *Registry) ListPreimages(sum Sum) []Content { return r.preimages[sum] }
 // AddVersions records the first few versions of m that have the checksum sum.
 func (r *Registry) AddVersions(sum Sum, m *Mixtures) {
 	const versionLimit = 4
+	if r.algorithm == SHA256 && (len(r.preimages[sum]) > 0 || isFiller(string(sum))) {
+		return
+	}
 	versions := m.findVariants(sum)
 	for _, variants := range versions[:min(len(versions), versionLimit)] {
 		r.AddPreimages(sum, m.getContent(variants))

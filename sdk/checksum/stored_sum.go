@@ -38,9 +38,9 @@ func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry) (products []Produc
 	s := &anchorSearch{Mixtures: m, sum: sum, productsByCount: map[int][]Product{}, anchorsByCount: map[int][]Content{}, exactCount: -1}
 	if m.algorithm != SHA256 {
 		s.solveShortLengths()
-	}
-	for _, variants := range m.findVariants(sum) {
-		s.addAnchor(m.getContent(variants))
+		for _, variants := range m.findVariants(sum) {
+			s.addAnchor(m.getContent(variants))
+		}
 	}
 	for _, preimage := range registry.ListPreimages(sum) {
 		s.addPreimage(preimage)

@@ -65,7 +65,10 @@ type Symbolic interface {
 	ListKillTimes(condition Condition) []int32
 
 	// FilterPossible returns the indexes of the conditions that may hold on path, which they must partition.
-	FilterPossible(path, partition []Condition) []int32
+	// Calls with the same site are alike, and search less if that has ruled nothing out. Site 0 always searches in full.
+	FilterPossible(path, partition []Condition, site int) []int32
+	// HasSkippedSearch reports whether FilterPossible has searched less than it does for site 0.
+	HasSkippedSearch() bool
 	// ReduceCondition returns a condition that is equivalent to condition on path, and no larger.
 	ReduceCondition(path []Condition, condition Condition) Condition
 	// GetSolverWork returns the steps of all calls of FilterPossible and ReduceCondition so far.

@@ -120,9 +120,15 @@ func TestSolversKeepWideFormulasThatAPairSatisfies(t *testing.T) {
 		for index, condition := range append(conditions, guard.True) {
 			partition = append(partition, table.And(condition, table.Or(conditions[:index]...).Not()))
 		}
-		solver.Assume(g.drawFormula(literalCount/4, true))
+		assumed, pathSolver := g.drawFormula(literalCount/4, true), table.NewPathSolver()
+		solver.Assume(assumed)
+		pathSolver.AssumePath([]guard.Guard{assumed})
+		onShortPath := pathSolver.ListPossible(partition, guard.NoSite, 20)
+		// The repetitions make the older disjunctions large enough for a local search.
+		pathSolver.AssumePath(append(slices.Repeat([]guard.Guard{assumed}, 600), guard.True, guard.True))
 		for name, indexes := range map[string][]int32{
-			"AppendPossible": solver.AppendPossible(nil, partition, 20), "ListSatisfiable": solver.ListSatisfiable(partition, 20),
+			"AppendPossible": solver.AppendPossible(nil, partition, 20), "ListPossible": onShortPath,
+			"ListPossible on a long path": pathSolver.ListPossible(partition, 1, 20),
 		} {
 			if !slices.Contains(indexes, int32(expected)) {
 				t.Fatalf("%s returns %v, without the index %d that a pair satisfies", name, indexes, expected)

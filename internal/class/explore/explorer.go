@@ -58,7 +58,7 @@ type explorer struct {
 	queries      queryCache
 	latestEvents eventList
 	// symbolicSolver is nil until the first call of RunSymbolically.
-	symbolicSolver *guard.Solver
+	symbolicSolver *guard.PathSolver
 	// lazyInputs holds the conditions of the contents and sizes that task.Symbolic has listed.
 	lazyInputs []guard.Guard
 	// overlay is the argument of SetOverlay.

@@ -20,9 +20,8 @@ type symbolicRun struct {
 	x *explorer
 	// prefix is the path of the run that called RunSymbolically.
 	prefix guard.Guard
-	// assumed is the path that x.symbolicSolver holds, and marks[i] the solver's position before assumed[i].
+	// assumed is the condition of the task with prefix, followed by the latest path.
 	assumed   []guard.Guard
-	marks     []guard.Mark
 	killTimes map[guard.Guard][]int32
 	// pathCount is the number of paths that ReturnError and Spawn have received.
 	pathCount  int
@@ -35,14 +34,14 @@ func (x *explorer) RunSymbolically(function func(task.Symbolic)) {
 		return
 	}
 	if x.symbolicSolver == nil {
-		x.symbolicSolver = x.table.NewSolver()
+		x.symbolicSolver = x.table.NewPathSolver()
 	}
-	defer x.symbolicSolver.Undo(x.symbolicSolver.GetMark())
+	x.symbolicSolver.Reset()
 	prefix := x.engine.GetPathGuard()
-	if !x.symbolicSolver.Assume(x.table.And(x.condition, prefix)) {
+	run := &symbolicRun{x: x, prefix: prefix, assumed: []guard.Guard{x.table.And(x.condition, prefix)}, killTimes: map[guard.Guard][]int32{}}
+	if !run.assumePath(nil) {
 		return
 	}
-	run := &symbolicRun{x: x, prefix: prefix, killTimes: map[guard.Guard][]int32{}}
 	var err error
 	// The nested exploration has one path. It keeps the queries out of the calls that a replay must repeat.
 	x.engine.ExplorePaths(func() { err = callProtected(func() error { function(run); return nil }) }, func() {})
@@ -157,32 +156,17 @@ func (r *symbolicRun) ListSpawns(function func(task.Context) error) (keys []task
 
 // assumePath makes the solver hold path, and returns false if it finds a contradiction.
 func (r *symbolicRun) assumePath(path []guard.Guard) bool {
-	solver, sharedCount := r.x.symbolicSolver, 0
-	for sharedCount < min(len(path), len(r.assumed)) && path[sharedCount] == r.assumed[sharedCount] {
-		sharedCount++
-	}
-	if sharedCount < len(r.assumed) {
-		solver.Undo(r.marks[sharedCount])
-		r.assumed, r.marks = r.assumed[:sharedCount], r.marks[:sharedCount]
-	}
-	for _, condition := range path[sharedCount:] {
-		mark := solver.GetMark()
-		if !solver.Assume(condition) {
-			solver.Undo(mark)
-			return false
-		}
-		r.assumed, r.marks = append(r.assumed, condition), append(r.marks, mark)
-	}
-	return true
+	r.assumed = append(r.assumed[:1], path...)
+	return r.x.symbolicSolver.AssumePath(r.assumed)
 }
 
-func (r *symbolicRun) FilterPossible(path, partition []task.Condition) []int32 {
+func (r *symbolicRun) FilterPossible(path, partition []task.Condition, site int) []int32 {
 	x := r.x
 	if !r.assumePath(viewGuards(path)) {
 		return nil
 	}
 	earlierStepCount := x.table.GetSolverStepCount()
-	possible := x.symbolicSolver.ListSatisfiable(viewGuards(partition), pruningStepBudget)
+	possible := x.symbolicSolver.ListPossible(viewGuards(partition), site, pruningStepBudget)
 	r.solverWork += x.table.GetSolverStepCount() - earlierStepCount
 	x.cost++
 	// The audit replays a few of the branches, as it does the runs of other tasks.
@@ -203,6 +187,8 @@ func (r *symbolicRun) ReduceCondition(path []task.Condition, condition task.Cond
 	r.solverWork += r.x.table.GetSolverStepCount() - earlierStepCount
 	return task.Condition(reduced)
 }
+
+func (r *symbolicRun) HasSkippedSearch() bool { return r.x.symbolicSolver.HasSkippedSearch }
 
 func (r *symbolicRun) GetSolverWork() int64 { return r.solverWork }
 

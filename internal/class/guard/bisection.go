@@ -21,6 +21,8 @@ type bisector struct {
 	// copies maps terms to the gates of the first circuit.
 	copies []Guard
 	nodes  []persistence.Node
+	// model is nil, or receives the cube of the part that is satisfiable.
+	model *Cube
 }
 
 // gate is a term outside the Table. Its operands index the gates of its circuit, of which the first is True.
@@ -220,11 +222,11 @@ func (b *bisector) solveDirectly(c circuit, stepBudget int) Answer {
 		}
 		b.results = append(b.results, b.table.And(operands...))
 	}
-	return b.solver.Solve(b.results[c.root>>1].copySign(c.root), stepBudget, nil)
+	return b.solver.Solve(b.results[c.root>>1].copySign(c.root), stepBudget, b.model)
 }
 
 // tryBisection decides the literals of s and the clauses, or returns Unknown if they do not suit bisection.
-func (s *Solver) tryBisection(clauses []Guard, stepBudget int) Answer {
+func (s *Solver) tryBisection(clauses []Guard, stepBudget int, model *Cube) Answer {
 	t := s.table
 	if t.sumSizes(clauses) < minBisectedSize || t.bisector != nil && t.bisector.solver == s {
 		return Unknown
@@ -232,6 +234,7 @@ func (s *Solver) tryBisection(clauses []Guard, stepBudget int) Answer {
 	if t.bisector == nil {
 		t.bisector = &bisector{table: t, solver: t.NewSolver()}
 	}
+	t.bisector.model = model
 	return t.bisector.solveBisected(s.literals, clauses, min(stepBudget, partStepBudget))
 }
 

@@ -130,28 +130,6 @@ func (r reducer) reduceTerm(f Guard, depth int) Guard {
 	return r.table.And(append(literals, clauses...)...).copySign(f)
 }
 
-// ListSatisfiable is like AppendPossible, but searches for every guard, for a caller to whom a guard that is
-// wrongly kept costs more than a search.
-func (s *Solver) ListSatisfiable(guards []Guard, stepBudget int) (indexes []int32) {
-	s.table.values.startEpoch(len(s.table.terms))
-	var undecided []int32
-	for index, f := range guards {
-		switch s.table.evaluateTerm(f, s.getValue) {
-		case truthTrue:
-			return []int32{int32(index)}
-		case truthUnknown:
-			undecided = append(undecided, int32(index))
-		default:
-		}
-	}
-	for position, index := range undecided {
-		if len(indexes) == 0 && position == len(undecided)-1 || s.Solve(guards[index], stepBudget, nil) != Unsatisfiable {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
 // minimizeStepFactor is the ratio between the step budgets of Minimize and Simplify.
 const minimizeStepFactor = 16
 

@@ -38,6 +38,11 @@ type Solver struct {
 	// IsPreferred, if set, selects the operands that Solve tries first.
 	IsPreferred func(Guard) bool
 
+	// needsOnlyPair means that the caller uses only the largest pair of a model, so that any cube with that pair will do.
+	// It uses none that is found before Table.GetSolverStepCount reaches costlyStepCount.
+	needsOnlyPair   bool
+	costlyStepCount int64
+
 	promoted       map[Guard]bool
 	promotedBase   []Guard // Promoted clauses that were assumed before the search.
 	candidates     []Guard
@@ -194,7 +199,11 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 		assumptions = append(assumptions, waiting.clause)
 	}
 	// A model from bisection would hold the medians, which the formula does not need.
-	if answer := s.tryBisection(assumptions[len(s.literals):], stepBudget); answer == Unsatisfiable || answer == Satisfiable && model == nil {
+	var pair *Cube
+	if s.needsOnlyPair {
+		pair = model
+	}
+	if answer := s.tryBisection(assumptions[len(s.literals):], stepBudget, pair); answer == Unsatisfiable || answer == Satisfiable && model == pair {
 		return answer
 	}
 	cdclStepBudget := min(stepBudget, cdclStepLimit/cdclStepsPerStep) * cdclStepsPerStep
@@ -270,7 +279,9 @@ func (s *Solver) satisfyPendingClauses(depth int32) Answer {
 		}
 		return answer
 	}
-	s.table.storeCube(s.literals, s.model)
+	if !s.needsOnlyPair || s.table.GetSolverStepCount() >= s.costlyStepCount {
+		s.table.storeCube(s.literals, s.model)
+	}
 	return Satisfiable
 }
 

@@ -94,6 +94,9 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 		}
 		return e.forkOnEntries(first, func(entries []guarded) value {
 			pairs := e.newList(entries)
+			if state := getContainer(first); state != nil {
+				pairs.uncut = state.uncut
+			}
 			for index, position := range e.listPositions(entries, start) {
 				pairs.entries[index].value = starlark.Tuple{position, entries[index].value}
 			}
@@ -113,7 +116,7 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 		}
 	case "int":
 		if t, isText := first.(*text); isText {
-			e.failWhere(e.testSubstring(e.narrowText(t), "\x00"), "int: invalid literal")
+			e.failWhere(e.testSubstring(t, "\x00"), "int: invalid literal")
 		}
 		if _, isNumber := first.(*number); isNumber {
 			return first

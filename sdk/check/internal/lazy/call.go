@@ -174,7 +174,10 @@ func getStockAttribute(receiver value, name string) (value, error) {
 }
 
 func (e *evaluator) getAttribute(receiver value, name string) value {
-	return e.forkOnValue(receiver, func(receiver value) value {
+	return e.forkOnChoice(receiver, func(receiver value) value {
+		if delayed, isThunk := receiver.(*thunk); isThunk && delayed.encoded == nil {
+			return e.getAttribute(delayed.compute(), name)
+		}
 		attribute, err := getStockAttribute(e.getSample(receiver), name)
 		switch {
 		case err != nil:
@@ -188,6 +191,9 @@ func (e *evaluator) getAttribute(receiver value, name string) value {
 
 // callMethod calls a method that receiver has.
 func (e *evaluator) callMethod(receiver value, name string, positional []value, keywords []starlark.Tuple) (result value) {
+	if decoded, isThunk := receiver.(*thunk); isThunk {
+		return e.callDecodedMethod(decoded, name, positional, keywords)
+	}
 	if len(keywords) == 0 {
 		switch receiver := receiver.(type) {
 		case *list:

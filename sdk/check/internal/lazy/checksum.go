@@ -36,18 +36,18 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 	case *choice:
 		return e.forkOnChoice(data, func(selected value) value { return e.computeChecksum(algorithm, selected) })
 	case *thunk:
-		if data.lengthLimit == 0 && data.mayEqual == nil {
+		if t := data.encoded; t != nil && t.mayBeOverlong() {
+			return e.forkOnOverlong(t, func(t *text) value { return e.computeChecksum(algorithm, e.newTranscodedThunk(t)) }, func(t *text) value {
+				return &digest{subject: &subject{algorithm: algorithm, data: e.newTranscodedThunk(t)}, format: e.formats.GetPlainFormat(algorithm)}
+			})
+		}
+		if data.lengthLimit == 0 && data.mayEqual == nil || data.encoded != nil {
 			return e.computeChecksum(algorithm, data.compute())
 		}
 		return &digest{subject: &subject{algorithm: algorithm, data: data}, format: e.formats.GetPlainFormat(algorithm)}
 	case *text:
 		// The lengths that the flow excludes stay, because their versions may be the preimages of other flows.
-		// A field of a split would keep all that follows it.
-		narrowed := e.narrowText(data)
-		if data.terminator != "" {
-			data = narrowed
-		}
-		if len(data.spans) > 0 && !e.hasFewContents(narrowed) {
+		if data.mayBeOverlong() && !e.hasFewContents(data) || len(data.spans) > 0 && !e.hasFewContents(e.narrowText(data)) {
 			return &digest{subject: e.internSubject(algorithm, data), format: e.formats.GetPlainFormat(algorithm)}
 		}
 	}
@@ -134,7 +134,8 @@ func (e *evaluator) testEqualDigest(d *digest, other value) condition {
 			return starlark.False
 		},
 			func() value {
-				return e.forkOnStock(other, func(stored value) value { return newBoolean(e.testEqualDigest(d, stored)) })
+				short := other.getSubtext(0, other.length.clampRange(0, int64(d.format.MaximumLength)))
+				return e.forkOnStock(short, func(stored value) value { return newBoolean(e.testEqualDigest(d, stored)) })
 			}))
 	case *number:
 		return e.getTruth(e.forkOnStock(other, func(stored value) value { return newBoolean(e.testEqualDigest(d, stored)) }))
@@ -144,14 +145,16 @@ func (e *evaluator) testEqualDigest(d *digest, other value) condition {
 
 // expandSubject returns d for each case of its data, which is a thunk.
 func (e *evaluator) expandSubject(d *digest) value {
-	algorithm := d.subject.algorithm
-	return e.forkOnValue(e.enumerateCases(d.subject.data.(*thunk).compute), func(data value) value {
-		if plain, isDigest := e.computeChecksum(algorithm, data).(*digest); isDigest {
-			return &digest{subject: plain.subject, format: d.format}
-		}
-		enumerated := &digest{subject: &subject{algorithm: algorithm, data: data}, format: d.format}
-		return e.forkOnStock(enumerated, func(stock value) value { return stock })
-	})
+	return e.forkOnValue(e.enumerateCases(d.subject.data.(*thunk).compute), func(data value) value { return e.replaceSubject(d, data) })
+}
+
+// replaceSubject returns the result of the format of d for the checksum of data.
+func (e *evaluator) replaceSubject(d *digest, data value) value {
+	if plain, isDigest := e.computeChecksum(d.subject.algorithm, data).(*digest); isDigest {
+		return &digest{subject: plain.subject, format: d.format}
+	}
+	enumerated := &digest{subject: &subject{algorithm: d.subject.algorithm, data: data}, format: d.format}
+	return e.forkOnStock(enumerated, func(stock value) value { return stock })
 }
 
 func (e *evaluator) testEqualDigests(a, b *digest) condition {
@@ -217,13 +220,19 @@ func (e *evaluator) listFittingPreimages(c claim) []checksum.Content {
 	})
 }
 
-// testStoredValue returns the condition that d, whose format is injective, equals the stock value stored.
-func (e *evaluator) testStoredValue(d *digest, stored value) condition {
-	c, result := claim{digest: d, stored: stored}, never
+// newClaim returns the claim about d, whose format is injective, and the stock value stored. It lacks decoded.
+func newClaim(d *digest, stored value) claim {
+	c := claim{digest: d, stored: stored}
 	sums, mask := d.format.DecodeValue(stored)
 	for _, sum := range sums {
 		c.alternatives = append(c.alternatives, storedSum{d.subject.algorithm, sum, mask})
 	}
+	return c
+}
+
+// testStoredValue returns the condition that d, whose format is injective, equals the stock value stored.
+func (e *evaluator) testStoredValue(d *digest, stored value) condition {
+	c, result := newClaim(d, stored), never
 	for _, c.decoded = range c.alternatives {
 		if delayed, isThunk := d.subject.data.(*thunk); isThunk {
 			result = e.Or(result, e.testDelayedSum(c, delayed))
@@ -237,6 +246,14 @@ func (e *evaluator) testStoredValue(d *digest, stored value) condition {
 // testTextSum returns the condition that t, the subject of c, has a checksum in c.decoded.
 func (e *evaluator) testTextSum(c claim, t *text) condition {
 	s, registry, isExact := c.subject, e.registries[c.subject.algorithm], e.needsExactMatch[c.decoded]
+	if t.mayBeOverlong() {
+		if overlong := e.getOverlongClaim(c); overlong != nil {
+			overlong.fields = append(overlong.fields, overlongField{t, max(t.overlongLength, t.length.minimum), t.length.maximum})
+			return e.testWhere(t.length.testAtLeast(t.overlongLength).Not(), func() condition {
+				return e.testEqualValues(e.replaceSubject(c.digest, t.getRegularPrefix()), c.stored, 0)
+			})
+		}
+	}
 	if isExact {
 		// The lengths that the flow excludes may have too many solutions.
 		if t = e.narrowText(t); len(t.spans) == 0 || s.algorithm == checksum.SHA256 {
@@ -338,7 +355,7 @@ func (e *evaluator) confirmClaims() bool {
 			e.needsExactMatch[c.decoded], areConfirmed = true, false
 		}
 	}
-	return areConfirmed
+	return e.confirmOverlongClaims() && areConfirmed
 }
 
 // isArtifact reports whether the stored value of c is what a crash has made of a checksum field.

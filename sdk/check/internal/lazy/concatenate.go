@@ -2,7 +2,6 @@ package lazy
 
 import (
 	"slices"
-	"unicode/utf8"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -109,73 +108,5 @@ func (e *evaluator) concatenateEagerly(operands []value) value {
 	}
 	return e.forkOnNumber(first.length, func(length int64) value {
 		return e.simplifyText(appendText(first.getSubtext(0, newConstant(length)), second))
-	})
-}
-
-// transcodeText returns bytes(t) if isBytes is set, and otherwise str(t). Both replace each byte that is not valid UTF-8.
-func (e *evaluator) transcodeText(t *text, isBytes bool) value {
-	if t.isBytes == isBytes {
-		return t
-	}
-	converted := *t
-	converted.isBytes = isBytes
-	if start, end := e.findInvalidRange(t); start == end {
-		return &converted
-	}
-	delayed := &thunk{sample: newString("", isBytes), compute: func() value {
-		return e.enumerateCases(func() value { return e.replaceInvalidBytes(e.narrowText(&converted)) })
-	}}
-	if !isBytes {
-		delayed.encoded = t
-	}
-	return delayed
-}
-
-// findInvalidRange returns the range that holds the invalid bytes of the first piece with a variant that
-// is not valid UTF-8 by itself. It is empty if there is no such piece.
-func (e *evaluator) findInvalidRange(t *text) (start, end int64) {
-	for _, current := range e.listPieces(t) {
-		start = current.getLength()
-		e.chargeWork(int(start) * len(current.variants) / (4 * bytesPerWork))
-		for _, content := range current.variants {
-			if utf8.ValidString(content) {
-				continue
-			}
-			for offset, character := range content {
-				if character == utf8.RuneError {
-					start, end = min(start, int64(offset)), max(end, int64(offset)+1)
-				}
-			}
-		}
-		if start < end {
-			return current.position + start, current.position + end
-		}
-	}
-	return 0, 0
-}
-
-// replaceInvalidBytes forks only on the bytes that may be invalid, such as a character on a sector boundary.
-func (e *evaluator) replaceInvalidBytes(t *text) value {
-	start, end := e.findInvalidRange(t)
-	if start == end {
-		return e.simplifyText(t)
-	}
-	// A decoder starts anew at each byte that is not a continuation byte.
-	for start > 0 && e.testByte(t, start, utf8.RuneStart) != always {
-		start--
-	}
-	for end < t.length.maximum && e.testByte(t, end, utf8.RuneStart) != always {
-		end++
-	}
-	cutText := func(start, end int64) *text {
-		return t.getSubtext(start, t.length.clampRange(0, end).addConstant(-start))
-	}
-	return e.forkOnStock(cutText(start, end), func(middle value) value {
-		content, _, _ := asString(middle)
-		if content == "" {
-			return e.simplifyText(cutText(0, start))
-		}
-		head := appendText(t.getSubtext(0, newConstant(start)), newLiteral(string([]rune(content)), t.isBytes))
-		return e.applyBinary(syntax.PLUS, head, e.replaceInvalidBytes(e.narrowText(t.getSuffix(end))))
 	})
 }

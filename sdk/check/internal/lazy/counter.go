@@ -145,10 +145,17 @@ func (e *evaluator) encodeCounter(c *choice, step int64) *number {
 	return c.encoded
 }
 
+// choiceLimit is the number of merges after which a growing choice of integers becomes a counter. A loop that assigns one
+// more under a condition would otherwise rebuild all their conditions in each iteration.
+const choiceLimit = 32
+
 // mergeCounters merges cases into one number if they are integers and one is a counter. A choice of numbers
 // would double with each conditional increment. Otherwise it returns nil.
 func (e *evaluator) mergeCounters(cases []guarded) value {
 	if !slices.ContainsFunc(cases, func(current guarded) bool {
+		if selected, isChoice := current.value.(*choice); isChoice {
+			return min(selected.growthCount, len(selected.cases)) > choiceLimit && e.encodeCounter(selected, 1) != nil
+		}
 		n, isNumber := current.value.(*number)
 		return isNumber && n.source.isCounter
 	}) {

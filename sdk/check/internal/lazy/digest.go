@@ -61,6 +61,10 @@ func (s storedSum) listSums(listKnown func() []checksum.Sum) (sums []checksum.Su
 	return sums
 }
 
+func (s storedSum) hasResidue() bool {
+	return s.algorithm != checksum.SHA256 && slices.ContainsFunc(s.listSums(nil), s.algorithm.IsResidue)
+}
+
 // listFieldEncoders returns the ways in which a file may store a result of format.
 func listFieldEncoders(format *sumformat.Format) (encoders []checksum.Encoder) {
 	if _, isInteger := format.Sample.(starlark.Int); !isInteger {

@@ -62,8 +62,11 @@ func (e *evaluator) testEqualByFork(a, b value, depth int) (result condition, is
 		}
 		return e.getTruth(e.mergeCases(results)), true
 	case *thunk:
-		if _, isChoice := b.(*choice); isChoice {
+		if other, _ := b.(*thunk); needsFork(b) && (other == nil || a.suffix != nil && other.suffix == nil) {
 			return e.testEqualByFork(b, a, depth)
+		}
+		if d, isDigest := b.(*digest); isDigest && a.suffix != nil && d.format.IsInjective && a.sample.Type() == d.format.Sample.Type() {
+			return e.testEqualSuffix(d, a.suffix), true
 		}
 		if other, isText := asText(b); isText && a.lengthLimit > 0 && other.length.minimum >= a.lengthLimit {
 			return never, true

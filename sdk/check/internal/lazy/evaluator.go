@@ -83,6 +83,8 @@ type Program struct {
 	formats         sumformat.Cache
 	// isFieldFormat holds the signatures of the formats that have mapped a checksum with a known preimage to a stored value.
 	isFieldFormat map[string]bool
+	// matchesOverlongField holds the checksums for which an overlongClaim has not been confirmed.
+	matchesOverlongField map[storedSum]bool
 }
 
 // NewProgram prepares the evaluation of the functions of loaded. See DefaultEagerLimit for eagerLimit.
@@ -90,6 +92,7 @@ func NewProgram(loaded *script.Script, eagerLimit int) *Program {
 	p := &Program{
 		eagerLimit: eagerLimit, definitions: map[string]*resolve.Function{}, closures: map[*starlark.Function]*closure{},
 		globals: map[*starlark.Module]starlark.StringDict{}, frozenValues: map[value]value{}, isFieldFormat: map[string]bool{},
+		matchesOverlongField: map[storedSum]bool{},
 	}
 	for algorithm := range checksum.AlgorithmCount {
 		p.registries[algorithm] = checksum.NewRegistry(algorithm)
@@ -141,10 +144,14 @@ type evaluator struct {
 	enumerationBudget int64
 	overflowCounts    map[syntax.Position]int
 
-	files    map[string]*file
-	listings map[string]listing
-	subjects map[subjectKey]*subject
-	claims   []claim
+	files          map[string]*file
+	listings       map[string]listing
+	subjects       map[subjectKey]*subject
+	claims         []claim
+	scans          map[scanKey]scanResult
+	overlongClaims map[storedSum]*overlongClaim
+	// storedFields has the fields of each split by their offset in the file.
+	storedFields map[storedFieldKey]map[int64]*storedField
 	// needsExactMatch holds the checksums that an earlier pass has found to lack a preimage.
 	needsExactMatch map[storedSum]bool
 }
@@ -156,10 +163,13 @@ func (p *Program) EvaluateCall(symbolic task.Symbolic, call Call) Result {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	needsExactMatch := map[storedSum]bool{}
-	for {
+	for searchesInFull := false; ; {
 		e := p.newEvaluator(symbolic, call, needsExactMatch)
+		e.searchesInFull = searchesInFull
 		e.runFlow(e.callEntryFunction)
-		if e.confirmClaims() {
+		// A branch that a skipped search would have ruled out may be what has spent the budget.
+		searchesInFull = searchesInFull || len(e.result.Abandoned) > 0 && symbolic.HasSkippedSearch()
+		if e.confirmClaims() && searchesInFull == e.searchesInFull {
 			return e.result
 		}
 	}
@@ -173,8 +183,10 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 		workLimit:         symbolic.GetSolverWork() + min(budget, shareFactor*share)*workPerRun,
 		enumerationBudget: share * enumerationWorkPerRun, overflowCounts: map[syntax.Position]int{},
 		files: map[string]*file{}, listings: map[string]listing{}, subjects: map[subjectKey]*subject{},
+		scans:          map[scanKey]scanResult{},
+		overlongClaims: map[storedSum]*overlongClaim{}, storedFields: map[storedFieldKey]map[int64]*storedField{},
 	}
-	e.isKnown = map[condition]bool{always: true}
+	e.isKnown, e.undecided = map[condition]bool{always: true}, map[condition]int{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

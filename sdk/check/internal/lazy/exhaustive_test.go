@@ -1,6 +1,8 @@
 package lazy
 
 import (
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -72,7 +74,7 @@ func (f textFamily) newText(tables *truthTables) *text {
 // newTestEvaluator returns an evaluator for the function compute of source.
 func newTestEvaluator(t *testing.T, tables *truthTables, source string) *evaluator {
 	t.Helper()
-	predeclared := starlark.StringDict{"json": starlarkjson.Module}
+	predeclared := starlark.StringDict{"json": starlarkjson.Module, "io": ioModule}
 	parsed, compiled, err := starlark.SourceProgramOptions(&syntax.FileOptions{Set: true}, "test.star", source, predeclared.Has)
 	if err != nil {
 		t.Fatal(err)
@@ -82,7 +84,7 @@ func newTestEvaluator(t *testing.T, tables *truthTables, source string) *evaluat
 		t.Fatal(err)
 	}
 	program := NewProgram(&script.Script{Modules: []script.Module{{Syntax: parsed}}}, 0)
-	return program.newEvaluator(tables, Call{Function: globals["compute"].(*starlark.Function)}, nil)
+	return program.newEvaluator(tables, Call{Function: globals["compute"].(*starlark.Function)}, map[storedSum]bool{})
 }
 
 // requireSameResults evaluates expression lazily, and compares it with the stock interpreter for each text of the family.
@@ -92,7 +94,12 @@ func (f textFamily) requireSameResults(t *testing.T, expression string) {
 	tables := newTruthTables(f.getStride(f.cellCount))
 	e := newTestEvaluator(t, tables, "def compute(d):\n s = str(d)\n return "+expression)
 	function := e.call.Function
-	result, failed := e.runFlow(func() value { return e.callValue(function, []value{f.newText(tables)}, nil) }), never
+	evaluate := func() value { return e.callValue(function, []value{f.newText(tables)}, nil) }
+	result, failed := e.runFlow(evaluate), never
+	for !e.confirmClaims() {
+		e = e.newEvaluator(tables, e.call, e.needsExactMatch)
+		result = e.runFlow(evaluate)
+	}
 	for _, failure := range e.result.Failures {
 		failed = tables.Or(failed, tables.And(failure.Path...))
 	}
@@ -133,6 +140,7 @@ func TestSearchesMatchStockInterpreterOnAllShortTexts(t *testing.T) {
 		s.split(X) ¦ s.rsplit(X) ¦ s.split(X, 1) ¦ s.rsplit(X, 1) ¦ s.partition(X) ¦ s.rpartition(X) ¦ s.strip(X)
 		s.split(X)[1:-1] ¦ s.split(X)[-2] ¦ len(s.split(X)) ¦ X.join(s.split("b")) == "aab"
 		[(f.find("a"), f.rfind("b"), "ab" in f, f.rstrip("b"), f.lstrip("a"), f.split("a")) for f in s.split(X)]
+		[(f.rpartition(X), f.rsplit(X, 1), f[-2:], f[f.rfind(X) + 1:]) for f in s.split("bb")] ¦ [f.rpartition(X) for f in s.split("b")]
 		[(X in f, f.partition(X), f.endswith(X), X in f + "ab") for f in s[1:].split("b")]`
 	for _, separator := range []string{"a", "aa", "ab", "aab", "aba", "abb"} {
 		requireSameResults(t, strings.ReplaceAll(expressions, "X", `"`+separator+`"`),
@@ -151,9 +159,23 @@ func TestLinesAndSlicesMatchStockInterpreterOnAllShortTexts(t *testing.T) {
 }
 
 func TestDecodingMatchesStockInterpreterOnAllShortTexts(t *testing.T) {
-	requireSameResults(t, `s ¦ len(s) ¦ "é" in s ¦ "\ufffd" in s ¦ " " in s ¦ s.split(" ") ¦ s.split() ¦ s.strip() ¦ bytes(s[1:]) ¦ s == "é "`,
+	requireSameResults(t, `s ¦ len(s) ¦ "é" in s ¦ "\ufffd" in s ¦ " " in s ¦ s.split(" ") ¦ s.split() ¦ s.strip() ¦ bytes(s[1:]) ¦ s == "é "
+		s.count("é") ¦ s.startswith("é") ¦ s.endswith(("é", " ")) ¦ s.rpartition("é") ¦ s.strip("é") ¦ s.removesuffix("€") ¦ s.split("\ufffd")
+		[(bool(f), f == "é", len(f), f.rsplit("é", 1), "é" in f, f.strip()) for f in s.split(" ")]`,
 		textFamily{listStrings(" é\xa0\xc2", 1), 3}, textFamily{listStrings(" é", 2), 2}, textFamily{listStrings("€", 1), 4})
 	requireSameResults(t, `json.decode(s, None) ¦ len(json.decode(s)) ¦ json.encode(json.decode(s, 0)) == "[1]"`,
 		textFamily{listStrings(`[]1,"`, 1), 4}, textFamily{[]string{`{"`, `":`, `1}`, `1,`, `""`, `:1`, `} `}, 3},
 		textFamily{listStrings(`"\n`, 1), 5})
+}
+
+// A line is "a" or "aaaaaaa" with its CRC, so an overlong line can be valid.
+func TestChecksummedLinesMatchStockInterpreter(t *testing.T) {
+	family := textFamily{[]string{"aaaaaa", "\x00\x00\x00\x00\x00\x00"}, 4}
+	for _, body := range []string{"a", "aaaaaaa"} {
+		digits := fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(body)))
+		family.variants = append(family.variants, "a "+digits[:4], digits[4:]+"\n\n")
+	}
+	requireSameResults(t, `["%x" % io.crc32(p[0]) == p[2] for p in [line.rpartition(" ") for line in s.split("\n")]]
+		[io.crc32("a" * 7) and "%x" % io.crc32(line[:-9]) == line[-8:] for line in s.splitlines()]
+		[io.sha256(line[:-9]) == io.sha256("a" * 7) for line in s.splitlines()]`, family)
 }

@@ -17,6 +17,9 @@ type conjunction struct {
 	conditions []condition
 	// suffixes[i] holds the conjunctions of conditions[start:i+1] that were asked for.
 	suffixes [][]suffix
+	// serials[i] identifies the push of conditions[i], and so all up to it. pushCount is the latest serial.
+	serials   []int
+	pushCount int
 }
 
 type suffix struct {
@@ -26,10 +29,20 @@ type suffix struct {
 
 func (c *conjunction) pushCondition(added condition) {
 	c.conditions, c.suffixes = append(c.conditions, added), append(c.suffixes, nil)
+	c.pushCount++
+	c.serials = append(c.serials, c.pushCount)
 }
 
 func (c *conjunction) truncateStack(depth int) {
-	c.conditions, c.suffixes = c.conditions[:depth], c.suffixes[:depth]
+	c.conditions, c.suffixes, c.serials = c.conditions[:depth], c.suffixes[:depth], c.serials[:depth]
+}
+
+// getSerial identifies the content of the stack.
+func (c *conjunction) getSerial() int {
+	if len(c.serials) == 0 {
+		return -1
+	}
+	return c.serials[len(c.serials)-1]
 }
 
 // conjoinFrom returns the conjunction of conditions[start:].
@@ -71,9 +84,10 @@ type flowState struct {
 	stepCount int
 	// selectSample, if not nil, takes the place of the solver and returns one case of each partition.
 	selectSample func(partition []condition) int32
-	// undecided holds the conditions that are known to go both ways on undecidedPath.
-	undecided     map[condition]bool
-	undecidedPath []condition
+	// searchesInFull makes the solver search the whole path at every fork.
+	searchesInFull bool
+	// undecided has, for a condition, the serial of the latest path on which it was found to go both ways.
+	undecided map[condition]int
 }
 
 // flowMark is the state of the flow at the start of a fork or a junction.
@@ -191,6 +205,8 @@ func (e *evaluator) abandonWhere(isUnsupported condition) {
 	e.forkOnCondition(isUnsupported, e.abandonFlow, returnNone)
 }
 
+var bothIndexes = []int32{0, 1}
+
 // listPossible returns the indexes of the conditions that may hold in the flow, which they partition.
 func (e *evaluator) listPossible(partition []condition) []int32 {
 	if index := slices.IndexFunc(partition, func(part condition) bool { return e.isKnown[part] }); index >= 0 {
@@ -200,16 +216,40 @@ func (e *evaluator) listPossible(partition []condition) []int32 {
 	if e.selectSample != nil {
 		return []int32{e.selectSample(partition)}
 	}
-	return e.solvePartition(partition)
+	if len(partition) != 2 || partition[0] != partition[1].Not() {
+		return e.solvePartition(partition)
+	}
+	test, serial := min(partition[0], partition[1]), e.path.getSerial()
+	if e.undecided[test] == serial {
+		return bothIndexes
+	}
+	possible := e.solvePartition(partition)
+	if len(possible) == 2 {
+		e.undecided[test] = serial
+	}
+	return possible
 }
 
 func (e *evaluator) solvePartition(partition []condition) []int32 {
-	possible := e.FilterPossible(e.getSolverPath(), partition)
+	site, remaining := int(e.position.Line)<<12+int(e.position.Col), make([]condition, len(partition))
+	if e.searchesInFull {
+		site = 0
+	}
+	for index, part := range partition {
+		remaining[index] = e.applyFacts(part)
+	}
+	possible := e.FilterPossible(e.getSolverPath(), remaining, site)
 	switch {
 	case len(possible) == 0:
 		panic(endOfFlow{}) // An earlier search ran out of steps before it found that the path is empty.
 	case len(possible) == 1:
 		e.addFact(partition[possible[0]])
+	case len(possible) < len(partition):
+		for index, part := range remaining {
+			if _, isPossible := slices.BinarySearch(possible, int32(index)); !isPossible {
+				e.addFact(part.Not())
+			}
+		}
 	}
 	return possible
 }
@@ -232,16 +272,9 @@ func (e *evaluator) simplifyCondition(test condition) condition {
 	if test = e.applyFacts(test); test == always || test == never {
 		return test
 	}
-	if !slices.Equal(e.undecidedPath, e.path.conditions) || e.undecided == nil {
-		e.undecided, e.undecidedPath = map[condition]bool{}, append(e.undecidedPath[:0], e.path.conditions...)
-	}
-	if e.undecided[test] && e.selectSample == nil {
-		return test
-	}
 	if possible := e.listPossible([]condition{test, test.Not()}); len(possible) == 1 {
 		return []condition{always, never}[possible[0]]
 	}
-	e.undecided[test], e.undecided[test.Not()] = true, true
 	return test
 }
 

@@ -2,7 +2,6 @@ package lazy
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	starlarkjson "go.starlark.net/lib/json"
@@ -34,14 +33,16 @@ type parse struct {
 // to the stock decoder.
 type jsonParser struct {
 	*evaluator
-	text   *text
-	pieces []piece
-	parses map[cursor][]parse
+	text *text
+	// pieces covers the first loadedLength bytes of text.
+	pieces       []piece
+	loadedLength int64
+	parses       map[cursor][]parse
 }
 
 // decodeJSON implements json.decode. fallback is nil if the call has no default.
 func (e *evaluator) decodeJSON(t *text, fallback value) value {
-	p := &jsonParser{evaluator: e, text: t, pieces: slices.Collect(e.iteratePieces(t, 0, t.length.maximum)), parses: map[cursor][]parse{}}
+	p := &jsonParser{evaluator: e, text: t, parses: map[cursor][]parse{}}
 	var results []guarded
 	var numbers []condition
 	for _, start := range p.skipWhitespace(cursor{variant: undecidedVariant}) {
@@ -78,8 +79,18 @@ func (e *evaluator) decodeStockJSON(encoded, fallback value) value {
 	})
 }
 
+// isAtEnd reports whether no piece is left for at, and otherwise loads its piece. A line of a log needs few of its pieces.
+func (p *jsonParser) isAtEnd(at cursor) bool {
+	if at.piece == len(p.pieces) && p.loadedLength < p.text.length.maximum {
+		c, offset, length := p.text.locateByte(p.loadedLength)
+		p.pieces = append(p.pieces, piece{p.projectLine(c, offset, offset+length, p.text.terminator), p.loadedLength})
+		p.loadedLength += length
+	}
+	return at.piece >= len(p.pieces)
+}
+
 func (p *jsonParser) getPosition(at cursor) int64 {
-	if at.piece == len(p.pieces) {
+	if p.isAtEnd(at) {
 		return p.text.length.maximum
 	}
 	return p.pieces[at.piece].position + int64(at.offset)
@@ -87,7 +98,7 @@ func (p *jsonParser) getPosition(at cursor) int64 {
 
 // getRest returns the bytes from an entered cursor to the end of its piece, which are none only at the end of the text.
 func (p *jsonParser) getRest(at cursor) string {
-	if at.piece == len(p.pieces) {
+	if p.isAtEnd(at) {
 		return ""
 	}
 	return p.pieces[at.piece].variants[at.variant][at.offset:]
@@ -103,7 +114,7 @@ func (p *jsonParser) advanceCursor(at cursor, distance int) cursor {
 // enterPiece returns the entered cursors that at stands for.
 func (p *jsonParser) enterPiece(at cursor) (entered []parse) {
 	p.chargeWork(conditionWork)
-	if at.variant != undecidedVariant || at.piece == len(p.pieces) {
+	if at.variant != undecidedVariant || p.isAtEnd(at) {
 		return []parse{{guarded{condition: always}, at}}
 	}
 	for variant, isSelected := range p.pieces[at.piece].conditions {

@@ -65,11 +65,27 @@ func (p *jsonParser) parseScalar(isReached condition, prefix string, at cursor) 
 // isVerbatim reports whether the stock decoder takes content in a string as it is. It then accepts control characters.
 func isVerbatim(content string) bool { return isASCII(content) && !strings.Contains(content, `\`) }
 
+// continuesString reports whether every variant of c continues a verbatim string, on one line.
+func (c *cell) continuesString() bool {
+	if c.isInString == 0 {
+		c.isInString = 1
+		for _, content := range c.variants {
+			if !isVerbatim(content) || strings.Contains(content, `"`) || strings.Contains(content, "\n") {
+				c.isInString = -1
+			}
+		}
+	}
+	return c.isInString == 1
+}
+
 // parseString parses the string whose opening quote is at an entered cursor. A verbatim string is a part of the text.
 func (p *jsonParser) parseString(quote cursor) (results []parse) {
 	first := p.advanceCursor(quote, 1)
 	start, head, needsDecoding := p.getPosition(first), "", false
-	for isReached, at := always, first; isReached != never && at.piece < len(p.pieces); at = (cursor{at.piece + 1, 0, undecidedVariant}) {
+	for isReached, at := always, first; isReached != never && !p.isAtEnd(at); at = (cursor{at.piece + 1, 0, undecidedVariant}) {
+		if at.variant == undecidedVariant && (p.text.terminator == "" || p.text.terminator == "\n") && p.pieces[at.piece].continuesString() {
+			continue
+		}
 		var areOpen []condition
 		for _, entered := range p.enterPiece(at) {
 			content, _, isClosed := strings.Cut(p.getRest(entered.end), `"`)

@@ -19,6 +19,8 @@ type container struct {
 	denseCount int
 	// getLength, if not nil, returns the number of present entries with smaller conditions than counting them gives.
 	getLength func() number
+	// uncut, if not nil, has for each entry of a slice the condition that it is present or beyond the end, as all later ones then are.
+	uncut []condition
 }
 
 func (e *evaluator) newContainer() container { return container{creator: e.getSelector()} }
@@ -36,7 +38,7 @@ func getContainer(v value) *container {
 
 // beginWrite returns the condition that guards a write to c, or fails the flow if c cannot change.
 func (e *evaluator) beginWrite(c *container) condition {
-	c.getLength = nil
+	c.getLength, c.uncut = nil, nil
 	switch selector := e.getSelector(); {
 	case c.frozenOriginal != nil:
 		e.failFlow("cannot change a frozen " + c.frozenOriginal.Type())
@@ -201,8 +203,8 @@ func (e *evaluator) popListElement(l *list, position int64) value {
 	return popped
 }
 
-// sliceEntries returns the entries of sequence[start:end].
-func (e *evaluator) sliceEntries(entries []guarded, start, end int) (sliced []guarded) {
+// sliceEntries returns the list sequence[start:end].
+func (e *evaluator) sliceEntries(entries []guarded, start, end int) *list {
 	entries = e.simplifyEntries(entries)
 	var counters [2]*sequentialCounter
 	unions := e.newUnionTree(listConditions(entries))
@@ -234,9 +236,11 @@ func (e *evaluator) sliceEntries(entries []guarded, start, end int) (sliced []gu
 		}
 		return counters[direction].testAtLeast(index, bound)
 	}
+	sliced := e.newList()
 	for index, entry := range entries {
-		if entry.condition = e.And(entry.condition, testFrom(index, start), testFrom(index, end).Not()); entry.condition != never {
-			sliced = append(sliced, entry)
+		isFromStart := e.And(entry.condition, testFrom(index, start))
+		if entry.condition = e.And(isFromStart, testFrom(index, end).Not()); entry.condition != never {
+			sliced.entries, sliced.uncut = append(sliced.entries, entry), append(sliced.uncut, isFromStart)
 		}
 	}
 	return sliced

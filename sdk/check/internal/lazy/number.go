@@ -114,6 +114,18 @@ func (n number) clampRange(low, high int64) number {
 	return n
 }
 
+// keepValuesFrom returns n for a flow in which it is at least threshold, which does not exceed its maximum.
+func (n number) keepValuesFrom(threshold int64) number {
+	if threshold <= n.minimum {
+		return n
+	}
+	inner := n.getInnerValues()
+	if index, _ := slices.BinarySearch(inner, threshold-n.offset); index < len(inner) {
+		return n.clampRange(inner[index]+n.offset, n.maximum)
+	}
+	return newConstant(n.maximum)
+}
+
 // getInnerValues returns the values of the source that lie strictly between the bounds.
 func (n number) getInnerValues() []int64 {
 	start, _ := slices.BinarySearch(n.source.values, n.minimum-n.offset+1)

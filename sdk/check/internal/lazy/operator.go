@@ -50,7 +50,7 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 		return result
 	}
 	operation := func(operands []value) (value, error) { return applyStockBinary(operator, operands[0], operands[1]) }
-	_, isFormat := left.(starlark.String)
+	substring, isString := left.(starlark.String)
 	switch {
 	case operator == syntax.EQL:
 		return newBoolean(e.testEqualValues(left, right, 0))
@@ -58,7 +58,9 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 		return newBoolean(e.testEqualValues(left, right, 0).Not())
 	case operator == syntax.NOT_IN:
 		return newBoolean(e.getTruth(e.applyBinary(syntax.IN, left, right)).Not())
-	case operator == syntax.PERCENT && isFormat:
+	case operator == syntax.IN && isString && isSearchable(left) && getEncodedString(right) != nil:
+		return e.applyBinary(operator, substring, getEncodedString(right))
+	case operator == syntax.PERCENT && isString:
 		return e.applyFormat("%", []value{left, right}, operation)
 	case operator == syntax.PLUS:
 		if result := e.concatenateLazily(left, right); result != nil {
@@ -170,7 +172,7 @@ func (e *evaluator) testMembership(element, collection value) value {
 			substring, isBytes, isString = string([]byte{byte(code)}), true, true
 		}
 		if isString && isBytes == collection.isBytes && substring != "" {
-			return newBoolean(e.testSubstring(e.narrowText(collection), substring))
+			return newBoolean(e.testSubstring(collection, substring))
 		}
 	}
 	return nil
@@ -237,6 +239,10 @@ func (e *evaluator) setElement(container, index, assigned value) {
 func (e *evaluator) sliceValue(operands []value) value {
 	sequence, step := operands[0], operands[3]
 	t, isText := asText(sequence)
+	if n, isNumber := operands[1].(*number); isNumber && isText && t.mayBeOverlong() && n.minimum >= 0 && n.maximum <= math.MaxInt32 &&
+		operands[2] == starlark.None && step == starlark.None {
+		return e.getLazySuffix(t, *n)
+	}
 	for index := 1; index <= 2; index++ {
 		n, isNumber := operands[index].(*number)
 		// A text takes a number as its length, so an end that is not negative needs no fork.
@@ -259,7 +265,7 @@ func (e *evaluator) sliceValue(operands []value) value {
 		case isText:
 			return e.sliceText(t, start, newConstant(end))
 		case isList:
-			return e.newList(e.sliceEntries(l.entries, int(start), int(end)))
+			return e.sliceEntries(l.entries, int(start), int(end))
 		}
 	}
 	if l, isList := sequence.(*list); isList && operands[1] == starlark.None && operands[2] == starlark.None &&

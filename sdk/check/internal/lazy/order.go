@@ -48,6 +48,13 @@ func (e *evaluator) callOrderingBuiltin(builtin *starlark.Builtin, positional []
 		}
 	}
 	if len(positional) == 2 && getKey == nil {
+		isNumber := func(argument value) bool {
+			_, result := argument.(*number)
+			return result
+		}
+		if slices.ContainsFunc(positional, isNumber) && slices.ContainsFunc(positional, needsFork) {
+			return e.forkOnValues(positional, func(selected []value) value { return e.callOrderingBuiltin(builtin, selected, keywords) })
+		}
 		first, isFirstNumber := asNumber(positional[0])
 		second, isSecondNumber := asNumber(positional[1])
 		switch {

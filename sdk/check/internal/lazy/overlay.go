@@ -94,7 +94,7 @@ func (e *evaluator) isWithinFlow(version fileVersion, selector condition) bool {
 	}
 	e.chargeWork(forkWork)
 	isOutside := e.And(version.condition, selector.Not())
-	return !slices.Contains(e.FilterPossible(nil, []condition{isOutside, isOutside.Not()}), 0)
+	return !slices.Contains(e.FilterPossible(nil, []condition{isOutside, isOutside.Not()}, 0), 0)
 }
 
 // replaceContent gives file one content in the whole flow.

@@ -25,10 +25,47 @@ func (e *evaluator) visitVariants(t *text, visit func(position int64, content st
 	}
 }
 
-// findOccurrences returns the occurrences of substring in ascending order. With needsOnlyFirst, it may omit
-// those that cannot be the first.
-func (e *evaluator) findOccurrences(t *text, substring string, needsOnlyFirst bool) (occurrences []occurrence) {
-	var positions []int64
+// scanKey identifies a search in the fields of one file.
+type scanKey struct {
+	source                *source
+	substring, terminator string
+	needsOnlyFirst        bool
+}
+
+// scanResult is the result of scanVariants for the bytes of a source from start to end, as offsets in the source.
+type scanResult struct {
+	start, end int64
+	offsets    []int64
+}
+
+// listCandidates returns the ascending positions at which substring may occur. With needsOnlyFirst, it may omit those that
+// cannot be the first. The fields of a file share the scan of all cells after their first.
+func (e *evaluator) listCandidates(t *text, substring string, needsOnlyFirst bool) []int64 {
+	if len(t.spans) != 1 || !t.mayBeOverlong() {
+		return e.scanVariants(t, substring, needsOnlyFirst)
+	}
+	_, _, headLength := t.locateByte(0)
+	key, offset := scanKey{t.spans[0].source, substring, t.terminator, needsOnlyFirst}, t.spans[0].offset
+	scan := e.scans[key]
+	if headLength < t.length.maximum && (offset+headLength < scan.start || offset+t.length.maximum > scan.end) {
+		scan = scanResult{offset + headLength, offset + t.length.maximum, e.scanVariants(t.getSuffix(headLength), substring, needsOnlyFirst)}
+		for index := range scan.offsets {
+			scan.offsets[index] += scan.start
+		}
+		e.scans[key] = scan
+	}
+	positions := e.scanVariants(t.getSubtext(0, newConstant(headLength)), substring, needsOnlyFirst)
+	first, _ := slices.BinarySearch(scan.offsets, offset+headLength)
+	limit, _ := slices.BinarySearch(scan.offsets, offset+t.length.maximum)
+	e.chargeWork((limit - first) / 8)
+	for _, found := range scan.offsets[first:limit] {
+		positions = append(positions, found-offset)
+	}
+	return positions
+}
+
+// scanVariants is listCandidates without sharing.
+func (e *evaluator) scanVariants(t *text, substring string, needsOnlyFirst bool) (positions []int64) {
 	e.visitVariants(t, func(position int64, content string) {
 		for offset := 0; ; offset++ {
 			distance := strings.Index(content[offset:], substring)
@@ -48,8 +85,17 @@ func (e *evaluator) findOccurrences(t *text, substring string, needsOnlyFirst bo
 			}
 		}
 	})
+	return uniteValues(positions)
+}
+
+// findOccurrences returns the occurrences of substring in ascending order. See listCandidates for needsOnlyFirst.
+func (e *evaluator) findOccurrences(t *text, substring string, needsOnlyFirst bool) []occurrence {
+	return e.testCandidates(t, substring, e.listCandidates(t, substring, needsOnlyFirst))
+}
+
+func (e *evaluator) testCandidates(t *text, substring string, positions []int64) (occurrences []occurrence) {
 	literal := newLiteral(substring, t.isBytes)
-	for _, position := range uniteValues(positions) {
+	for _, position := range positions {
 		if isThere := e.testSubstringAt(t, position, literal); isThere != never {
 			occurrences = append(occurrences, occurrence{position, isThere})
 		}
@@ -175,13 +221,27 @@ func (l occurrenceList) findLast() number {
 	return newNumber(l.listBounds(newConstant(-1)), func(index int) condition { return l.uniteRange(index-1, len(l.positions)) })
 }
 
-// testSubstring returns the condition that t contains substring, which is not empty.
+// narrowSearch returns a prefix of t that has the first occurrence of substring in the flow, if there is one.
+func (e *evaluator) narrowSearch(t *text, substring string) *text {
+	if t.mayBeOverlong() {
+		prefix := t.getRegularPrefix()
+		if e.simplifyCondition(e.indexOccurrences(e.findOccurrences(prefix, substring, true)).testAny()) == always {
+			return prefix
+		}
+	}
+	return e.narrowText(t)
+}
+
+// testSubstring returns the condition, in the flow, that t contains substring, which is not empty.
 func (e *evaluator) testSubstring(t *text, substring string) condition {
-	return e.indexOccurrences(e.findOccurrences(t, substring, true)).testAny()
+	return e.indexOccurrences(e.findOccurrences(e.narrowSearch(t, substring), substring, true)).testAny()
 }
 
 // forkOnSubstring calls onFound with the position of the first or last occurrence of substring, and onAbsent where there is none.
 func (e *evaluator) forkOnSubstring(t *text, substring string, needsLast bool, onFound func(number) value, onAbsent func() value) value {
+	if !needsLast {
+		t = e.narrowSearch(t, substring)
+	}
 	occurrences := e.indexOccurrences(e.findOccurrences(t, substring, !needsLast))
 	return e.forkOnCondition(occurrences.testAny(), func() value {
 		first, last := occurrences.positions[0], newConstant(slices.Max(occurrences.positions))

@@ -19,6 +19,8 @@ type cell struct {
 	projections map[[2]int64]*cell
 	// prefixUnions[i] is the union of conditions[:i], as far as that has been needed.
 	prefixUnions []condition
+	// isInString is 1 if no variant has a byte that may end a verbatim JSON string or a line, -1 if one has, and 0 if that is unknown.
+	isInString int8
 }
 
 var alwaysList = []condition{always}
@@ -36,21 +38,40 @@ func (e *evaluator) projectCell(c *cell, start, end int64) *cell {
 	if known := c.projections[[2]int64{start, end}]; known != nil {
 		return known
 	}
+	projected := e.groupVariants(c, start, end, "")
+	if c.projections == nil {
+		c.projections = map[[2]int64]*cell{}
+	}
+	c.projections[[2]int64{start, end}] = projected
+	return projected
+}
+
+// projectLine is projectCell for a caller to whom the bytes after the first terminator, unless that is empty, do not matter.
+func (e *evaluator) projectLine(c *cell, start, end int64, terminator string) *cell {
+	if terminator == "" || len(c.variants) <= 2 {
+		return e.projectCell(c, start, end)
+	}
+	return e.groupVariants(c, start, end, terminator)
+}
+
+// groupVariants is projectLine without a cache.
+func (e *evaluator) groupVariants(c *cell, start, end int64, terminator string) *cell {
 	e.chargeWork(conditionWork * len(c.variants))
 	projected, indexes := new(cell), map[string]int{}
 	var groups [][]int
 	for variant, content := range c.variants {
-		index, isKnown := indexes[content[start:end]]
+		key := content[start:end]
+		if length := strings.Index(key, terminator); terminator != "" && length >= 0 {
+			key = key[:length+1]
+		}
+		index, isKnown := indexes[key]
 		if !isKnown {
-			index, indexes[content[start:end]] = len(groups), len(groups)
+			index, indexes[key] = len(groups), len(groups)
 			projected.variants, groups = append(projected.variants, content[start:end]), append(groups, nil)
 		}
 		groups[index] = append(groups[index], variant)
 	}
-	if c.projections == nil {
-		c.projections = map[[2]int64]*cell{}
-	}
-	projected.conditions, c.projections[[2]int64{start, end}] = e.uniteVariants(c, groups), projected
+	projected.conditions = e.uniteVariants(c, groups)
 	return projected
 }
 
@@ -106,6 +127,8 @@ type text struct {
 	length  number
 	// terminator, if not empty, is one byte that the text ends before.
 	terminator string
+	// overlongLength is 0, or for a part of a field of a split, the length from which it has passed a possible separator.
+	overlongLength int64
 }
 
 func newString(content string, isBytes bool) value {
@@ -185,6 +208,9 @@ func (e *evaluator) listPieces(t *text) (pieces []piece) {
 func (t *text) getSubtext(start int64, length number) *text {
 	length = length.clampRange(0, max(0, t.length.maximum-start))
 	result := &text{isBytes: t.isBytes, length: length, terminator: t.terminator}
+	if t.overlongLength > 0 {
+		result.overlongLength = max(1, t.overlongLength-start)
+	}
 	for index := t.findSpan(start); index < len(t.spans) && max(start, t.spans[index].start) < start+length.maximum; index++ {
 		current := t.spans[index]
 		first := max(start, current.start)
@@ -230,6 +256,9 @@ func (e *evaluator) hasFewContents(t *text) bool {
 
 // sliceText returns t[start:end]. An end that is not constant is not negative.
 func (e *evaluator) sliceText(t *text, start int64, end number) value {
+	if start < 0 && t.mayBeOverlong() && end.minimum >= t.length.maximum {
+		return e.getLazySuffix(t, t.length.addConstant(start).clampRange(0, magnitudeLimit))
+	}
 	if start < 0 {
 		return e.forkOnNumber(t.length, func(length int64) value {
 			return e.sliceText(t.getSubtext(0, newConstant(length)), max(0, length+start), end)

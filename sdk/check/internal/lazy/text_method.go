@@ -1,6 +1,7 @@
 package lazy
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -22,13 +23,23 @@ func isASCII(content string) bool {
 	return !strings.ContainsFunc(content, func(character rune) bool { return character >= utf8.RuneSelf })
 }
 
-func (e *evaluator) isASCIIText(t *text) bool {
-	result := true
-	e.visitVariants(t, func(_ int64, content string) { result = result && isASCII(content) })
-	return result
+// hasOnlyASCIISpaces reports whether no content of t has white space of several bytes.
+func (e *evaluator) hasOnlyASCIISpaces(t *text) bool {
+	isAllASCII := true
+	e.visitVariants(t, func(_ int64, content string) { isAllASCII = isAllASCII && isASCII(content) })
+	for _, spaces := range unicode.White_Space.R16 {
+		for space := spaces.Lo; space <= spaces.Hi && !isAllASCII; space += spaces.Stride {
+			if space >= utf8.RuneSelf && len(e.findOccurrences(t, string(rune(space)), true)) > 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
-func isSpace(character byte) bool { return unicode.IsSpace(rune(character)) }
+func isSpace(character byte) bool {
+	return character < utf8.RuneSelf && unicode.IsSpace(rune(character))
+}
 
 // callTextMethod returns nil if the method has no lazy form for the arguments.
 func (e *evaluator) callTextMethod(t *text, name string, arguments []value) value {
@@ -52,6 +63,11 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 	}
 	if len(arguments) == 1 && (name == "startswith" || name == "endswith") {
 		return e.testAffix(t, name == "endswith", arguments[0])
+	}
+	if t.mayBeOverlong() && !e.hasFewContents(t) {
+		if result := e.splitOffLastField(t, name, arguments); result != nil {
+			return result
+		}
 	}
 	if t = e.narrowText(t); e.hasFewContents(t) {
 		return nil
@@ -117,9 +133,9 @@ func (e *evaluator) callNullaryMethod(t *text, name string) value {
 		}
 	case name == "splitlines":
 		return e.splitText(t, "\n", true, 0)
-	case strings.HasSuffix(name, "strip") && e.isASCIIText(t):
+	case strings.HasSuffix(name, "strip") && e.hasOnlyASCIISpaces(t):
 		return e.stripText(t, name, isSpace)
-	case strings.HasSuffix(name, "split") && e.isASCIIText(t):
+	case strings.HasSuffix(name, "split") && e.hasOnlyASCIISpaces(t):
 		starts := e.findRunBounds(t, func(character byte) bool { return !isSpace(character) }, false)
 		for index, start := range starts {
 			if start.position > 0 {
@@ -242,6 +258,9 @@ func (e *evaluator) listFields(t *text, starts, ends []occurrence, terminator st
 		end := indexedEnds.findFirst(start.position+minimumLength, t.length, bounds)
 		field := t.getSubtext(start.position, end.addConstant(-start.position))
 		field.terminator = terminator
+		if next, _ := slices.BinarySearch(indexedEnds.positions, start.position+minimumLength); next < len(ends) {
+			field.overlongLength = min(cmp.Or(field.overlongLength, magnitudeLimit), ends[next].position-start.position+1)
+		}
 		fields.entries = append(fields.entries, guarded{start.condition, field})
 	}
 	return fields

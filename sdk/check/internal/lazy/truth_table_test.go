@@ -57,7 +57,7 @@ func (s *truthTables) Or(operands ...condition) condition {
 	return s.internSet(set)
 }
 
-func (s *truthTables) FilterPossible(path, partition []condition) (possible []int32) {
+func (s *truthTables) FilterPossible(path, partition []condition, _ int) (possible []int32) {
 	states, common := s.sets[s.And(path...)], new(big.Int)
 	for index, part := range partition {
 		if common.And(states, s.sets[part]).Sign() != 0 {
@@ -72,3 +72,5 @@ func (*truthTables) RelaxCondition(test condition) condition                 { r
 func (*truthTables) ReduceCondition(_ []condition, test condition) condition { return test }
 func (*truthTables) GetSolverWork() int64                                    { return 0 }
 func (*truthTables) GetRunBudget() (budget, share int64)                     { return 1 << 30, 1 << 30 }
+
+func (*truthTables) ListKillTimes(condition) []int32 { return nil }

@@ -53,6 +53,8 @@ type choice struct {
 	cases []guarded
 	// encoded is nil or the same integer as a number.
 	encoded *number
+	// growthCount is the number of successive merges that have added cases.
+	growthCount int
 }
 
 // pendingMerge is the value of a local variable after a join. Most are never read, and so never merged.
@@ -78,8 +80,10 @@ type thunk struct {
 	// mayEqual, if not nil, returns a condition that holds at least where the string equals content,
 	// and nowhere else if isExact.
 	mayEqual func(content string) (result condition, isExact bool)
-	// encoded, if not nil, is the bytes of which the value is the result of str.
+	// encoded, if not nil, is the string whose invalid bytes the value has replaced.
 	encoded *text
+	// suffix, if not nil, describes the value.
+	suffix *suffixText
 }
 
 func listCases(v value) []guarded {
@@ -171,7 +175,13 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if len(flat) == 1 {
 		return flat[0].value
 	}
-	return &choice{cases: flat}
+	merged := &choice{cases: flat}
+	for _, current := range outer {
+		if inner, isChoice := current.value.(*choice); isChoice {
+			merged.growthCount = max(merged.growthCount, inner.growthCount+max(0, min(1, len(flat)-len(inner.cases))))
+		}
+	}
+	return merged
 }
 
 // groupCases unites the conditions of identical values, and returns at least one case.

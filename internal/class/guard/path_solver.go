@@ -1,0 +1,163 @@
+package guard
+
+import "slices"
+
+const (
+	// costlyStepCount is the number of steps from which the model of a search is kept.
+	costlyStepCount = 256
+	// recentCount is the number of final conditions of a path whose disjunctions a local search satisfies.
+	recentCount = 3
+	// A search is local first if the other disjunctions have contextFactor times as many literals, and at least minContextSize.
+	contextFactor, minContextSize = 4, 2048
+	// toleratedSearchCount is the number of consecutive full searches at a site that may rule nothing out before some are skipped.
+	toleratedSearchCount = 4
+)
+
+// PathSolver decides which branches are possible on the paths of a symbolic execution. Consecutive paths share a prefix.
+//
+// A branch is possible if a cached model takes it. Otherwise a local search, which ignores the older disjunctions of the path,
+// may rule it out. Only then the whole path is searched, and ever more rarely at a site where that rules nothing out.
+type PathSolver struct {
+	// HasSkippedSearch means that a guard was kept without a search of the whole path since Reset.
+	HasSkippedSearch bool
+
+	table *Table
+	// whole holds path, and local only its literals. marks[i] has their positions before path[i].
+	whole, local *Solver
+	path         []Guard
+	marks        []pathMark
+	// clauseSize is the number of literals in the disjunctions of path.
+	clauseSize int
+	models     modelCache
+	cube       Cube
+	// futileCounts has, for each site, the number of calls since a full search ruled out more than the local one.
+	futileCounts map[int]int
+}
+
+type pathMark struct {
+	whole, local Mark
+	clauseSize   int
+}
+
+// NoSite is the site of a call that always searches the whole path.
+const NoSite = 0
+
+// NewPathSolver returns a solver with an empty path.
+func (t *Table) NewPathSolver() *PathSolver {
+	whole := t.NewSolver()
+	whole.needsOnlyPair = true
+	return &PathSolver{table: t, whole: whole, local: t.NewSolver(), models: modelCache{table: t}, futileCounts: map[int]int{}}
+}
+
+// Reset starts another execution, on which the earlier ones have no influence.
+func (p *PathSolver) Reset() {
+	p.AssumePath(nil)
+	p.models.clearModels()
+	clear(p.futileCounts)
+	p.HasSkippedSearch = false
+}
+
+// AssumePath replaces the path. It returns false if it finds a contradiction.
+func (p *PathSolver) AssumePath(path []Guard) bool {
+	sharedCount := 0
+	for sharedCount < min(len(path), len(p.path)) && path[sharedCount] == p.path[sharedCount] {
+		sharedCount++
+	}
+	p.truncatePath(sharedCount)
+	for _, condition := range path[sharedCount:] {
+		mark := p.whole.GetMark()
+		p.path, p.marks = append(p.path, condition), append(p.marks, pathMark{mark, p.local.GetMark(), p.clauseSize})
+		if !p.whole.Assume(condition) {
+			p.truncatePath(len(p.path) - 1)
+			return false
+		}
+		for _, literal := range p.whole.literals[mark.literalCount:] {
+			p.local.Assume(literal)
+		}
+		for _, added := range p.whole.cells[mark.cellCount:] {
+			p.clauseSize += p.getBoundedSize(added.clause)
+		}
+	}
+	return true
+}
+
+// getBoundedSize returns the literals of f, up to a limit: the size of a formula with shared terms is far more than they take.
+func (p *PathSolver) getBoundedSize(f Guard) int {
+	return int(min(p.table.terms[f>>1].size, restrictSizeLimit))
+}
+
+func (p *PathSolver) truncatePath(length int) {
+	if length < len(p.path) {
+		p.whole.Undo(p.marks[length].whole)
+		p.local.Undo(p.marks[length].local)
+		p.path, p.marks, p.clauseSize = p.path[:length], p.marks[:length], p.marks[length].clauseSize
+	}
+}
+
+// Reduce is Solver.Reduce on the path.
+func (p *PathSolver) Reduce(f Guard) Guard { return p.whole.Reduce(f) }
+
+// ListPossible returns the indexes of the guards that the path may permit, given that they partition it. An index is omitted
+// only on proof, within stepBudget steps each. site identifies the calls that are alike.
+func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes []int32) {
+	onPath := p.models.selectModels(^modelSet(0), p.path...)
+	hasModel := func(f Guard) bool { return onPath != 0 && p.models.selectModels(onPath, f) != 0 }
+	p.table.values.startEpoch(len(p.table.terms))
+	var undecided []int32
+	for index, f := range guards {
+		value := truthUnknown
+		if !hasModel(f) {
+			value = p.table.evaluateTerm(f, p.whole.getValue)
+		}
+		if value == truthTrue {
+			return []int32{int32(index)}
+		} else if value == truthUnknown {
+			undecided = append(undecided, int32(index))
+		}
+	}
+	for position, index := range undecided {
+		f, modelCount := guards[index], p.models.modelCount
+		if len(indexes) == 0 && position == len(undecided)-1 || hasModel(f) || p.solveGuard(f, site, stepBudget) != Unsatisfiable {
+			indexes = append(indexes, index)
+		}
+		if p.models.modelCount != modelCount {
+			onPath |= 1 << (modelCount % modelLimit)
+		}
+	}
+	return indexes
+}
+
+func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
+	oldCount := len(p.path) - recentCount
+	if oldCount <= 0 || site == NoSite {
+		return p.solveOnWholePath(f, stepBudget)
+	}
+	if oldSize := p.marks[oldCount].clauseSize; oldSize < max(minContextSize, contextFactor*(p.clauseSize-oldSize+p.getBoundedSize(f))) {
+		return p.solveOnWholePath(f, stepBudget)
+	}
+	mark := p.local.GetMark()
+	isRuledOut := slices.ContainsFunc(p.path[oldCount:], func(recent Guard) bool { return !p.local.Assume(recent) }) ||
+		p.local.Solve(f, stepBudget, nil) == Unsatisfiable
+	if p.local.Undo(mark); isRuledOut {
+		return Unsatisfiable
+	}
+	p.futileCounts[site]++
+	if count := p.futileCounts[site]; count > toleratedSearchCount && count&(count-1) != 0 {
+		p.HasSkippedSearch = true
+		return Unknown
+	}
+	answer := p.solveOnWholePath(f, stepBudget)
+	if answer == Unsatisfiable {
+		p.futileCounts[site] = -toleratedSearchCount
+	}
+	return answer
+}
+
+func (p *PathSolver) solveOnWholePath(f Guard, stepBudget int) Answer {
+	p.whole.costlyStepCount = p.table.GetSolverStepCount() + costlyStepCount
+	answer := p.whole.Solve(f, stepBudget, &p.cube)
+	if answer == Satisfiable && p.table.GetSolverStepCount() >= p.whole.costlyStepCount {
+		p.models.addModel(p.cube, p.path)
+	}
+	return answer
+}
