@@ -42,7 +42,7 @@ func newCheckCommand() *cobra.Command {
 			defer host.Close()
 			sources, failures := inputs.listSources(command, arguments)
 			output.rejectArguments(failures)
-			output.startProgress(len(sources), true)
+			output.startSources(sources, true)
 			host.exploreSources(output, newPreparer(command, inputs, options, host.GetScratchDirectory(), output), sources, inputs.parallelism)
 			// After an interrupt, the findings so far are still reported.
 			return output.writeReports(context.WithoutCancel(command.Context()), host.getOrigin(inputs.targetPath))
@@ -66,6 +66,6 @@ func newCheckCommand() *cobra.Command {
 func newPreparer(command *cobra.Command, inputs inputFlags, options optionFlags, directory string, output *reporter) input.Preparer {
 	return input.Preparer{
 		Targets: newTargetFinder(command, inputs.targetPath, directory, output),
-		Disks:   inputs.disks, Options: options.Options, Directory: directory, Messages: output,
+		Disks:   inputs.disks, Options: options.Options, Directory: directory,
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -65,7 +66,7 @@ func requireArguments(minimum, maximum int) cobra.PositionalArgs {
 type inputFlags struct {
 	suiteName   string
 	targetPath  string
-	disks       input.Disks
+	disks       recording.Disks
 	seed        uint64
 	seedCount   int
 	parallelism int

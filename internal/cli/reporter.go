@@ -66,6 +66,10 @@ type reporter struct {
 	// isSubmission is whether the command is submit, and printedJobIDs has the jobs that streamReport has printed.
 	isSubmission  bool
 	printedJobIDs map[string]bool
+	// sources has the input of each job, if this command has made the jobs.
+	sources []input.Source
+	// printedRecordings has the index of each job whose recording has been observed as a key.
+	printedRecordings sync.Map
 	// runContext ends when jobs must stop: on an interrupt, a timeout, or a finding under --fail-fast.
 	runContext context.Context
 	stop       context.CancelCauseFunc
@@ -145,6 +149,10 @@ func (r *reporter) Write(lines []byte) (int, error) {
 
 // observeJob records the latest state of the job with the given index.
 func (r *reporter) observeJob(index int, current api.Job) {
+	if current.Report.Recording != nil && !r.observeRecording(index, current) {
+		return
+	}
+	current.Report.Recording = nil
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.jobs[index] = current
@@ -179,6 +187,7 @@ func (r *reporter) rejectInput(index int, name string, err error) {
 	r.addRejection(name, err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.jobs[index] = api.Job{}
 	if r.progress != nil {
 		r.progress.Finish(index)
 	}

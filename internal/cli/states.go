@@ -109,7 +109,7 @@ func (c *statesCommand) listInput(path string) error {
 	if err != nil {
 		return err
 	}
-	output.startProgress(1, true)
+	output.startSources(sources, true)
 	c.host.exploreSources(output, newPreparer(c.Command, c.inputs, c.options, c.host.GetScratchDirectory(), output), sources, c.inputs.parallelism)
 	output.endRun()
 	if output.status != exitPassed {

@@ -32,7 +32,7 @@ func newSubmitCommand() *cobra.Command {
 		Use:   "submit INPUT...",
 		Short: "Judge every crash state on the cluster",
 		Long: "Submit one job per INPUT, follow their progress and report them. Interrupting only detaches.\n" +
-			"An INPUT is a .star workload, which is recorded first, a .trace file, or a directory of them.",
+			"An INPUT is a .star workload, which a worker records, a .trace file, or a directory of them.",
 		Example: "  crashcut submit traces/ --batch nightly-0106 --baseline-batch nightly-0105",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := cmp.Or(inputs.validateFlags(), options.validateFlags()); err != nil {
@@ -45,7 +45,7 @@ func newSubmitCommand() *cobra.Command {
 				}
 				sources, failures := inputs.listSources(command, arguments)
 				output.rejectArguments(failures)
-				output.startProgress(len(sources), !isDetached)
+				output.startSources(sources, !isDetached)
 				s := sourceSubmitter{
 					Submitter: cluster.NewSubmitter(command.Context(), batch),
 					output:    output, batch: batch, preparer: newPreparer(command, inputs, options, directory, output),
@@ -80,7 +80,7 @@ func addDetachFlag(command *cobra.Command, isDetached *bool) {
 	}
 }
 
-// sourceSubmitter submits each source as soon as its trace exists, and reports the outcome.
+// sourceSubmitter submits each source as soon as it is prepared, and reports the outcome.
 type sourceSubmitter struct {
 	*submit.Submitter
 	output   *reporter

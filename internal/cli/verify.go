@@ -85,7 +85,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	options.TallyBudget = cmp.Or(flags.budgets.TallyBudget, options.TallyBudget)
 	options.StateBudget = cmp.Or(flags.budgets.StateBudget, options.StateBudget)
 
-	output.startProgress(1, true)
+	output.startSources([]input.Source{source}, true)
 	preparer := newPreparer(command, inputFlags{targetPath: flags.targetPath, disks: disks}, options, host.GetScratchDirectory(), output)
 	// A corrected script is tested on the witness's own build, and so is the original one if there is no other.
 	if _, localErr := input.FindTarget(""); flags.targetPath == "" && (flags.workloadPath != "" || localErr != nil) {

@@ -3,9 +3,6 @@ package input
 import (
 	"cmp"
 	"context"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -22,15 +20,13 @@ type Preparer struct {
 	Targets *Finder
 	// Recorder, unless zero, records the workloads instead of the local target.
 	Recorder Target
-	Disks    Disks
+	Disks    recording.Disks
 	Options  job.Options
-	// Directory receives the recorded traces.
+	// Directory receives the blobs of scripts and suites.
 	Directory string
-	// Messages receives what scripts print.
-	Messages io.Writer
 }
 
-// Job is a source whose trace exists and matches the target.
+// Job is a source with its target.
 type Job struct {
 	// Spec lacks the hash of the trace, which the caller gets from storing the file at TracePath.
 	Spec      job.Spec
@@ -43,7 +39,7 @@ type Job struct {
 	Cost int64
 }
 
-// Prepare records source if it is a workload, and validates its trace. An error names source.Path.
+// Prepare validates source, and selects its target. An error names source.Path.
 func (p Preparer) Prepare(ctx context.Context, source Source) (Job, error) {
 	prepared, err := p.prepareJob(ctx, source)
 	if err != nil {
@@ -59,18 +55,15 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if source.Suite != "" {
 		return p.prepareSuite(ctx, source.Suite)
 	}
-	prepared := Job{Spec: job.Spec{Options: p.Options, EngineVersion: version.Engine}, TracePath: source.Path}
 	if source.IsWorkload() {
-		var err error
-		if prepared.TracePath, err = p.recordWorkload(ctx, source); err != nil {
-			return Job{}, err
-		}
+		return p.prepareScript(ctx, source)
 	}
+	prepared := Job{Spec: job.Spec{Options: p.Options, EngineVersion: version.Engine}, TracePath: source.Path}
 	header, err := trace.ReadHeader(prepared.TracePath)
 	if err != nil {
 		return Job{}, err
 	}
-	prepared.Cost = estimateCost(prepared.TracePath, header) * int64(header.ExecutionCount)
+	prepared.Cost = recording.EstimateCost(prepared.TracePath, header) * int64(header.ExecutionCount)
 	var target Target
 	if header.Target != "" {
 		hash, err := digest.ParseHash(header.Target)
@@ -90,22 +83,6 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	}
 	prepared.Spec.Options.Engine, err = analysis.SelectEngine(header, prepared.Spec)
 	return prepared, err
-}
-
-func (p Preparer) recordWorkload(ctx context.Context, source Source) (tracePath string, err error) {
-	target := p.Recorder
-	if target.Path == "" {
-		target, err = p.Targets.GetLocalTarget()
-	}
-	if err != nil {
-		return "", err
-	}
-	directory, err := os.MkdirTemp(p.Directory, "")
-	if err != nil {
-		return "", err
-	}
-	tracePath = filepath.Join(directory, "recorded"+TraceExtension)
-	return tracePath, target.Record(ctx, source, p.Disks, tracePath, p.Messages)
 }
 
 // ProcessSources calls process for each source, the largest file first, on parallelism goroutines.

@@ -17,6 +17,8 @@ import (
 // Spec determines a job's final states and findings.
 type Spec struct {
 	Trace digest.Hash `json:"trace"`
+	// IsScript means that Trace is the blob of a script, which the root unit records. All other units have the result of Resolve.
+	IsScript bool `json:"is_script,omitempty"`
 	// Target is zero for a trace that carries a checker.
 	Target  digest.Hash `json:"target"`
 	Options Options     `json:"options"`
@@ -34,6 +36,14 @@ type Spec struct {
 // IsHermetic reports whether the spec names all the code that produces its verdicts. A checker calls
 // programs of the machine, which can change, so its results are valid only within one job.
 func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker }
+
+// Resolve returns the spec of the same job with the trace that summary has recorded, or else s.
+func (s Spec) Resolve(summary *report.Summary) Spec {
+	if s.IsScript && summary.Recording != nil && !summary.HasInvalidScript() {
+		s.Trace, s.IsScript = summary.Recording.Trace, false
+	}
+	return s
+}
 
 // Options selects the engine, the contract and the logical budgets. A zero field means its default.
 type Options struct {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"sync"
 	"syscall"
+	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 )
@@ -37,6 +38,30 @@ func CheckScratchSpace(directory string) error {
 		return fmt.Errorf("%w: %s has %d free inodes, minimum is %d", ErrScratchFull, directory, status.Ffree, minimumScratchInodeCount)
 	}
 	return nil
+}
+
+// spacePollInterval is shorter than the time in which a process can fill minimumScratchBytes.
+const spacePollInterval = 5 * time.Millisecond
+
+// MonitorScratchSpace polls the free space of directory until stop is called, which returns the first error. A check
+// after the run alone would miss a program that removes its files when a write fails.
+func MonitorScratchSpace(directory string) (stop func() error) {
+	stopped, result := make(chan struct{}), make(chan error, 1)
+	err := CheckScratchSpace(directory)
+	go func() {
+		for isStopped := false; err == nil && !isStopped; err = CheckScratchSpace(directory) {
+			select {
+			case <-stopped:
+				isStopped = true
+			case <-time.After(spacePollInterval):
+			}
+		}
+		result <- err
+	}()
+	return func() error {
+		close(stopped)
+		return <-result
+	}
 }
 
 var getBuildHash = sync.OnceValues(func() (digest.Hash, error) { return digest.HashFile("/proc/self/exe") })

@@ -41,10 +41,23 @@ type Module struct {
 
 // Read reads and loads a script, with the files that it loads from its directory.
 func Read(ctx context.Context, scriptPath string) (*Script, error) {
-	directory := filepath.Dir(scriptPath)
-	return loadScript(ctx, filepath.Base(scriptPath), func(name string) ([]byte, error) {
-		return os.ReadFile(filepath.Join(directory, name))
-	})
+	return loadScript(ctx, filepath.Base(scriptPath), newFileReader(scriptPath))
+}
+
+func newFileReader(scriptPath string) func(name string) ([]byte, error) {
+	return func(name string) ([]byte, error) { return os.ReadFile(filepath.Join(filepath.Dir(scriptPath), name)) }
+}
+
+// ReadSource returns the Source of Read. It runs no code unless a file is missing or does not compile.
+func ReadSource(ctx context.Context, scriptPath string) (trace.Workload, error) {
+	script := &Script{Source: trace.Workload{Main: filepath.Base(scriptPath), Files: map[string][]byte{}}}
+	compiler := loader{script: script, readFile: newFileReader(scriptPath), onlyCompiles: true}
+	if _, err := compiler.loadFile(ctx, script.Source.Main); err != nil {
+		if script, err = Read(ctx, scriptPath); err != nil { // Its error also names the load statements.
+			return trace.Workload{}, err
+		}
+	}
+	return script.Source, nil
 }
 
 // Load loads the script that a trace stores.
@@ -61,7 +74,7 @@ func Load(ctx context.Context, source trace.Workload) (*Script, error) {
 func loadScript(ctx context.Context, mainName string, readFile func(string) ([]byte, error)) (*Script, error) {
 	script := &Script{Source: trace.Workload{Main: mainName, Files: map[string][]byte{}}}
 	var err error
-	if script.Globals, err = (&loader{script, readFile}).loadFile(ctx, mainName); err != nil {
+	if script.Globals, err = (&loader{script: script, readFile: readFile}).loadFile(ctx, mainName); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(script.ValidateSignature(CheckName, "io"), script.rejectMisnamedCheck()); err != nil {
@@ -100,6 +113,8 @@ func (s *Script) GetFunction(name string) *starlark.Function {
 type loader struct {
 	script   *Script
 	readFile func(name string) ([]byte, error)
+	// onlyCompiles follows the load statements without running anything.
+	onlyCompiles bool
 }
 
 func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict, error) {
@@ -141,7 +156,14 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 	if err != nil {
 		return nil, err
 	}
-	globals, err := program.Init(thread, predeclared)
+	var globals starlark.StringDict
+	if !l.onlyCompiles {
+		globals, err = program.Init(thread, predeclared)
+	}
+	for index := 0; l.onlyCompiles && err == nil && index < program.NumLoads(); index++ {
+		module, _ := program.Load(index)
+		_, err = thread.Load(thread, module)
+	}
 	if err != nil {
 		return nil, LocateError(err)
 	}

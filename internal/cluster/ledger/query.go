@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -51,6 +52,9 @@ func (l *Ledger) selectJobs(selection api.JobSelection, caller string) ([]*Job, 
 	return selected, nil
 }
 
+// GetSpec returns the spec that workers and clients see. Unlike Spec, it names the trace of a script once that is recorded.
+func (j *Job) GetSpec() job.Spec { return j.Spec.Resolve(&j.Summary) }
+
 func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 	list := api.JobList{Revision: l.Revision}
 	for _, record := range records {
@@ -60,7 +64,7 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 		view := api.Job{
 			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
 				ReusedFrom: record.ReusedFrom, Summary: record.Summary},
-			Spec: record.Spec, Developer: record.Developer, Batch: record.Batch,
+			Spec: record.GetSpec(), Developer: record.Developer, Batch: record.Batch,
 			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
 			FindingCount: len(record.Summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
 		}

@@ -41,7 +41,7 @@ func (w *worker) getAffinity(active *activeJob) int {
 	affinity := 3 * w.getTargetAffinity(active.record.Spec.Target)
 	if w.lastJob == active.record {
 		return affinity + 2
-	} else if w.blobs[active.record.Spec.Trace] {
+	} else if w.blobs[active.record.GetSpec().Trace] {
 		return affinity + 1
 	}
 	return affinity
@@ -54,7 +54,7 @@ func (s *Scheduler) findIdleHolder(active *activeJob) (best *worker) {
 		return nil
 	}
 	bestAffinity := 0
-	for _, hash := range [...]digest.Hash{active.record.Spec.Trace, active.record.Spec.Target} {
+	for _, hash := range [...]digest.Hash{active.record.GetSpec().Trace, active.record.Spec.Target} {
 		for _, w := range s.holders[hash] {
 			if w.idleElement == nil {
 				continue

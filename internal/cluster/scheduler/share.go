@@ -65,7 +65,7 @@ func (s *share) releaseJob() {
 }
 
 func (a *activeJob) getPriority() job.Priority {
-	return job.Priority{EarlierUnitCount: a.record.CommittedUnitCount, Cost: a.record.Cost}
+	return job.Priority{EarlierUnitCount: a.record.CommittedUnitCount, Cost: a.record.Summary.GetCost(a.record.Cost)}
 }
 
 // compareJobs extends job.Priority to a total order.

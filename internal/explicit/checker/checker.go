@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/explicit/observer"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -168,7 +169,7 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	if err := cmp.Or(err, r.directory.WriteFile(outputName, output, 0o600)); err != nil {
 		return result, err
 	}
-	stopMonitor := monitorSpace(r.imageParent.Name())
+	stopMonitor := job.MonitorScratchSpace(r.imageParent.Name())
 	result.Run, err = r.runProgram(request)
 	if err := cmp.Or(stopMonitor(), err); err != nil {
 		return result, err

@@ -6,14 +6,11 @@ import (
 	"os"
 	"slices"
 	"syscall"
-	"time"
 
 	"lakemoor.example/crashcut/internal/job"
 )
 
 const (
-	// spacePollInterval is shorter than the time in which a process can fill the margin of job.CheckScratchSpace.
-	spacePollInterval = 5 * time.Millisecond
 	// quotaProbeBytes is the size of the allocation that detects an exhausted quota, which statfs does not show.
 	quotaProbeBytes = 1 << 20
 	quotaProbeName  = "quota-probe"
@@ -34,27 +31,6 @@ func findMachineError(run runResult) error {
 		return fmt.Errorf("the checker was ended by the signal %q", signal)
 	}
 	return nil
-}
-
-// monitorSpace polls the free space of directory until stop is called, which returns the first error. A check
-// after the run alone would miss a checker that removes its files when a write fails.
-func monitorSpace(directory string) (stop func() error) {
-	stopped, result := make(chan struct{}), make(chan error, 1)
-	err := job.CheckScratchSpace(directory)
-	go func() {
-		for isStopped := false; err == nil && !isStopped; err = job.CheckScratchSpace(directory) {
-			select {
-			case <-stopped:
-				isStopped = true
-			case <-time.After(spacePollInterval):
-			}
-		}
-		result <- err
-	}()
-	return func() error {
-		close(stopped)
-		return <-result
-	}
 }
 
 // checkQuota returns job.ErrScratchFull if this user's quota does not allow quotaProbeBytes more in directory.

@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/explicit"
 	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -67,6 +68,9 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	if len(unit.Payload) > 0 {
 		return job.DispatchUnit(ctx, spec, unit, environment, listHandlers()...)
 	}
+	if spec.IsScript {
+		return executeScriptRoot(ctx, spec, environment)
+	}
 	if spec.Options.Suite != "" {
 		return executeSuiteRoot(spec), nil
 	}
@@ -87,6 +91,17 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	}
 	spec.Options.Engine = engine
 	return executeRootUnit(ctx, spec, tracePath, environment)
+}
+
+// executeScriptRoot records the script of spec. Its children are the first units of the trace.
+func executeScriptRoot(ctx context.Context, spec job.Spec, environment job.Environment) (job.Result, error) {
+	result, executionCount, err := recording.RecordScript(ctx, spec, environment)
+	if executionCount > 1 {
+		result.Children = splitExecutions(executionCount).Children
+	} else if executionCount == 1 {
+		result.Children = []job.Unit{{}}
+	}
+	return result, err
 }
 
 // executeRootUnit runs the first unit of spec.Options.Engine, and adds the job's configuration to its result.

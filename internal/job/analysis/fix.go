@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -192,7 +191,7 @@ func (u *fixUnit) recordScript(insertions repair.Change) (digest.Hash, error) {
 	if u.statistics.CPUSeconds += client.GetCPUSeconds(); err != nil {
 		return digest.Hash{}, err
 	}
-	content, err := os.ReadFile(request.OutputPath)
+	content, err := job.ReadOutputFile(request.OutputPath)
 	if err != nil {
 		return digest.Hash{}, err
 	}

@@ -132,8 +132,9 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 			return
 		}
 		pool.Add(prepared.Spec, prepared.Cost, func(jobReport report.Report) {
-			jobReport.Name, jobReport.JobID = source.Name, "local-"+prepared.Spec.Trace.String()[:jobIDLength]
-			observer.ObserveReport(index, prepared.Spec, jobReport)
+			spec := prepared.Spec.Resolve(&jobReport.Summary)
+			jobReport.Name, jobReport.JobID = source.Name, "local-"+spec.Trace.String()[:jobIDLength]
+			observer.ObserveReport(index, spec, jobReport)
 		})
 	})
 }

@@ -95,7 +95,8 @@ func (p *Pool) Wait() {
 // enqueueUnit requires p.mutex.
 func (p *Pool) enqueueUnit(state *jobState, path string) {
 	state.pendingCount++
-	heap.Push(&p.queue, queuedUnit{state, path, state.tree.Pending[path], job.Priority{EarlierUnitCount: state.unitCount, Cost: state.cost}})
+	priority := job.Priority{EarlierUnitCount: state.unitCount, Cost: state.report.GetCost(state.cost)}
+	heap.Push(&p.queue, queuedUnit{state, path, state.spec.Resolve(&state.report.Summary), state.tree.Pending[path], priority})
 	state.unitCount++
 	p.changed.Signal()
 }
@@ -147,7 +148,7 @@ func (p *Pool) executeUntilStopped(next queuedUnit) (job.Result, error) {
 func (p *Pool) executeWithRetries(next queuedUnit) (job.Result, error) {
 	ctx := next.job.ctx
 	for attempt := 1; ctx.Err() == nil; attempt++ {
-		result, err := p.execute(ctx, next.job.spec, next.unit)
+		result, err := p.execute(ctx, next.spec, next.unit)
 		if err == nil {
 			return result, nil
 		}

@@ -9,6 +9,7 @@ import (
 type queuedUnit struct {
 	job      *jobState
 	path     string
+	spec     job.Spec
 	unit     job.Unit
 	priority job.Priority
 }

@@ -21,6 +21,9 @@ func (f Finding) GetRestartCount() int {
 
 // ListBlobs returns the blobs that must be kept with the summary.
 func (s Summary) ListBlobs() (hashes []digest.Hash) {
+	if s.Recording != nil && !s.HasInvalidScript() {
+		hashes = append(hashes, s.Recording.Trace)
+	}
 	for _, text := range s.Artifacts {
 		if hash, err := digest.ParseHash(text); err == nil {
 			hashes = append(hashes, hash)

@@ -41,6 +41,8 @@ type Summary struct {
 	Coverage Coverage `json:"coverage"`
 	// DeferredError is the least error that did not stop the job. Without a finding, it is the job's error in the end.
 	DeferredError string `json:"deferred_error,omitempty"`
+	// Recording is nil unless the job was submitted as a script. Printed reports omit it.
+	Recording *Recording `json:"recording,omitempty"`
 	// Artifacts maps a name to the hexadecimal hash of a blob that is kept with the job.
 	Artifacts  map[string]string `json:"artifacts,omitempty"`
 	Statistics Statistics        `json:"statistics"`

@@ -1,4 +1,4 @@
-package input
+package recording
 
 import (
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -12,8 +12,8 @@ const (
 	decodedEventLimit = 8192
 )
 
-// estimateCost returns Job.Cost for the trace at path, whose header is given.
-func estimateCost(path string, header trace.Header) int64 {
+// EstimateCost returns the relative work of a job with the trace at path, whose header is given.
+func EstimateCost(path string, header trace.Header) int64 {
 	cost := int64(header.EventCount)
 	if cost >= decodedEventLimit {
 		return cost * (1 + pageCost)

@@ -1,4 +1,4 @@
-package input
+package recording
 
 import (
 	"path/filepath"
@@ -17,7 +17,7 @@ func estimateWriteCost(t *testing.T, length int) int64 {
 			{Op: trace.Write, Path: "/file", Data: make([]byte, length), Call: trace.None, Site: trace.None},
 		},
 	}
-	path := filepath.Join(t.TempDir(), "job"+TraceExtension)
+	path := filepath.Join(t.TempDir(), "job.trace")
 	if err := trace.WriteFile(path, recorded); err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +25,7 @@ func estimateWriteCost(t *testing.T, length int) int64 {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return estimateCost(path, header)
+	return EstimateCost(path, header)
 }
 
 func TestCostGrowsWithData(t *testing.T) {

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/sdk/terminal"
+)
+
+// startSources is startProgress for a command that makes one job of each source.
+func (r *reporter) startSources(sources []input.Source, isWaiting bool) {
+	r.sources = sources
+	r.startProgress(len(sources), isWaiting)
+}
+
+// observeRecording prints the output or the error of the script of current, once. It reports whether the input
+// with the given index remains a job; an invalid script among r.sources becomes a rejected input.
+func (r *reporter) observeRecording(index int, current api.Job) (isJob bool) {
+	isInvalid := current.Report.HasInvalidScript()
+	_, isPrinted := r.printedRecordings.LoadOrStore(index, true)
+	switch output := current.Report.Recording.Output; {
+	case isPrinted:
+	case isInvalid && r.sources == nil:
+		r.addErrors(input.NameFile(current.Report.Name, errors.New(current.Report.Error)))
+	case isInvalid:
+		r.rejectInput(index, current.Report.Name, input.NameScript(r.sources[index].Path, current.Report.Error))
+	case output != "" && r.sources != nil:
+		fmt.Fprintln(r, terminal.EscapeLines(output))
+	}
+	return !isInvalid || r.sources == nil
+}

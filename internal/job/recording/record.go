@@ -1,0 +1,99 @@
+package recording
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+const (
+	traceName = "recorded.trace"
+	// maximumOutputLength bounds the end of a recorder's output that a job keeps.
+	maximumOutputLength = 16 << 10
+)
+
+// runRecorder leaves the trace in the scratch directory, unless its result has an Error.
+func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment) (result job.Result, err error) {
+	data, err := job.ReadBlob(ctx, environment, spec.Trace)
+	if err != nil {
+		return result, err
+	}
+	directory := environment.GetScratchDirectory()
+	source, err := decodeScript(data)
+	if err := cmp.Or(err, WriteFiles(filepath.Join(directory, ScriptDirectory), source.Files)); err != nil {
+		return result, err
+	}
+	targetPath, err := environment.GetBlobPath(ctx, spec.Target)
+	if err != nil {
+		return result, err
+	}
+	var output suffixBuffer
+	arguments := source.Disks.ListArguments(source.Seed, filepath.Join(directory, traceName))
+	command := environment.NewCommand(ctx, targetPath, append(arguments, filepath.Join(ScriptDirectory, source.Main))...)
+	command.Stdout, command.Stderr = &output, &output
+	stopMonitor := job.MonitorScratchSpace(directory)
+	err = command.Run()
+	if spaceErr := stopMonitor(); spaceErr != nil || command.ProcessState == nil {
+		return result, cmp.Or(spaceErr, err)
+	}
+	recorded := &report.Recording{Output: output.String()}
+	result.Summary.Recording = recorded
+	result.Summary.Statistics.CPUSeconds = (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()
+	switch status := command.ProcessState.ExitCode(); {
+	case status < 0 || status >= sandbox.ExitAborted: // A signal or a limit of this machine has ended it.
+		return job.Result{}, fmt.Errorf("the target did not record the script: %w: %s", err, recorded.Output)
+	case status != 0:
+		result.Error, recorded.Output = cmp.Or(TrimProgramName(recorded.Output), "the target did not record it: "+err.Error()), ""
+	}
+	return result, nil
+}
+
+// RecordScript records the script of spec, and stores its trace. A mistake in the script is a result with an Error and no executions.
+func RecordScript(ctx context.Context, spec job.Spec, environment job.Environment) (result job.Result, executionCount int, err error) {
+	if result, err = runRecorder(ctx, spec, environment); err != nil || result.Error != "" {
+		return result, 0, err
+	}
+	path, recorded := filepath.Join(environment.GetScratchDirectory(), traceName), result.Summary.Recording
+	var header trace.Header
+	content, err := job.ReadOutputFile(path)
+	if err == nil {
+		header, err = trace.ReadHeader(path)
+	}
+	if err != nil || header.Target != spec.Target.String() {
+		result.Error = "the target wrote no trace with its own hash; it is not a target, or it was replaced"
+		return result, 0, nil //nolint:nilerr // No retry corrects the target.
+	}
+	recorded.Cost = EstimateCost(path, header) * int64(header.ExecutionCount)
+	recorded.Trace, err = environment.PutBlob(ctx, content)
+	return result, header.ExecutionCount, err
+}
+
+// TrimProgramName removes the prefix of an error message of stripefs.
+func TrimProgramName(message string) string { return strings.TrimPrefix(message, "stripefs: ") }
+
+// suffixBuffer keeps at least the last maximumOutputLength bytes written to it.
+type suffixBuffer struct {
+	data   []byte
+	length int
+}
+
+func (b *suffixBuffer) Write(data []byte) (int, error) {
+	b.data, b.length = append(b.data[max(len(b.data)-maximumOutputLength, 0):], data...), b.length+len(data)
+	return len(data), nil
+}
+
+func (b *suffixBuffer) String() string {
+	text := strings.ToValidUTF8(string(bytes.TrimSpace(b.data[max(len(b.data)-maximumOutputLength, 0):])), "\uFFFD")
+	if omittedLength := b.length - maximumOutputLength; omittedLength > 0 {
+		return fmt.Sprintf("(%d bytes of output omitted; 'crashcut record' prints all)\n%s", omittedLength, text)
+	}
+	return text
+}
