@@ -28,8 +28,9 @@ type CacheConfig struct {
 	// MaximumBytes bounds the files of the cache, except while the blobs in use alone exceed it.
 	MaximumBytes int64
 	Credential   *credentials.Credential
-	// GetCoordinators is Client.GetCoordinators.
+	// GetCoordinators and GetLeader are those of Client.
 	GetCoordinators func() []string
+	GetLeader       func() string
 	// PeerAddress is where other workers reach this cache's handler.
 	PeerAddress string
 	// Incarnation is the worker's api.WorkerState.Incarnation.
@@ -71,7 +72,7 @@ func NewCache(config CacheConfig) (*Cache, error) {
 		return nil, err
 	}
 	client := NewClient(config.Credential)
-	client.GetCoordinators = config.GetCoordinators
+	client.GetCoordinators, client.GetLeader = config.GetCoordinators, config.GetLeader
 	return &Cache{config: config, client: client, peerClient: config.Credential.NewHTTPClient(credentials.Worker),
 		metrics: newCacheMetrics(config.Registerer), entries: map[digest.Hash]*cacheEntry{}}, nil
 }

@@ -36,6 +36,8 @@ type Client struct {
 	// GetCoordinators, unless nil, returns the current coordinators, which may have replaced all that the
 	// credential names. It may be set before the first operation.
 	GetCoordinators func() []string
+	// GetLeader, unless nil, returns the busiest node, which a download does not try first.
+	GetLeader func() string
 
 	httpClient   *http.Client
 	coordinators []string

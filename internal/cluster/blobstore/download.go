@@ -47,6 +47,9 @@ func (c *Client) downloadOrRedirect(
 	if err != nil {
 		return err
 	}
+	if owners := getOwners(nodes); c.GetLeader != nil && owners[0] == c.GetLeader() && len(owners) > 1 {
+		owners[0], owners[1] = owners[1], owners[0]
+	}
 	var failures []error
 	for _, timeout := range []time.Duration{responseTimeout, slowTimeout} {
 		var slowNodes []string

@@ -28,6 +28,14 @@ func (s *Service) EnsureDurable(ctx context.Context, hashes ...digest.Hash) erro
 	return group.Wait()
 }
 
+// HasNewCopy reports whether this node has stored a copy within a small part of the grace period.
+func (s *Service) HasNewCopy(hash digest.Hash) bool {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	state := s.store.copies[hash]
+	return state != nil && time.Since(state.storedAt) < min(s.config.GracePeriod/10, responseTimeout)
+}
+
 func (s *Service) ensureBlobDurable(ctx context.Context, hash digest.Hash) error {
 	if isDurable, _, err := s.client.probeCopies(ctx, probe{Hash: hash}); isDurable || err != nil {
 		return err

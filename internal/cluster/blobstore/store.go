@@ -47,6 +47,7 @@ type store struct {
 // a grace period.
 type copyState struct {
 	size       int64
+	storedAt   time.Time
 	retainedAt time.Time
 	verifiedAt time.Time
 	// base is nil until getCopyBase has read the file.
@@ -137,7 +138,7 @@ func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.forgetLocked(hash)
-	s.copies[hash] = &copyState{size: written.byteCount, retainedAt: time.Now(), verifiedAt: time.Now(), base: &base}
+	s.copies[hash] = &copyState{size: written.byteCount, retainedAt: time.Now(), verifiedAt: time.Now(), storedAt: time.Now(), base: &base}
 	s.byteCount += written.byteCount
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/multiplex"
 )
 
 const (
@@ -76,6 +77,20 @@ func New(addresses []string, tlsConfig *tls.Config) *Client {
 	}
 	c.setRoute(addresses[0])
 	return c
+}
+
+// NewForWorker is New for a worker, whose heartbeats keep a multiplexed connection open.
+func NewForWorker(addresses []string, tlsConfig *tls.Config) *Client {
+	c := New(addresses, tlsConfig)
+	c.httpClient.Transport = multiplex.NewTransport(c.httpClient.Transport.(*http.Transport))
+	return c
+}
+
+// GetLeader returns the address of the presumed leader.
+func (c *Client) GetLeader() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.route.address
 }
 
 // Close releases the idle connections.

@@ -65,15 +65,19 @@ func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) 
 // ensureResultBlobs keeps the ledger from naming a blob that is gone. Until a result is committed, its
 // blobs are neither repaired nor kept past the grace period, and a worker can be cut off for longer.
 func (s *Server) ensureResultBlobs(ctx context.Context, request api.CompleteRequest) error {
-	if len(request.Result.Summary.ListBlobs()) == 0 &&
-		!slices.ContainsFunc(request.Result.ListBlobs(), func(hash digest.Hash) bool { return request.InlineBlobs[hash] == nil }) {
-		return nil // The common case needs no lock.
+	// The worker has made its outputs durable. If that was just now, no other node need be asked.
+	published := request.Result.Summary.ListBlobs()
+	hashes := slices.DeleteFunc(request.Result.ListBlobs(), func(hash digest.Hash) bool {
+		return request.InlineBlobs[hash] != nil && !slices.Contains(published, hash) || s.blobs.HasNewCopy(hash)
+	})
+	if len(hashes) == 0 {
+		return nil
 	}
 	// The ledger of a follower may not have the unit yet.
 	if err := s.requireLeadership(); err != nil {
 		return err
 	}
-	hashes := readLedger(s.machine, func(state *ledger.Ledger) []digest.Hash { return state.ListNewBlobs(request) })
+	hashes = readLedger(s.machine, func(state *ledger.Ledger) []digest.Hash { return state.SelectNewBlobs(request, hashes) })
 	err := s.blobs.EnsureDurable(ctx, hashes...)
 	if errors.Is(err, blobstore.ErrNotFound) {
 		return api.NewError(api.MissingBlob, "%v", err)

@@ -39,8 +39,8 @@ func (j *Job) SelectInlineBlobs(units ...job.Unit) (selected api.InlineBlobs) {
 	return selected
 }
 
-// ListNewBlobs returns the blobs that become live on the storage nodes if request is committed.
-func (l *Ledger) ListNewBlobs(request api.CompleteRequest) []digest.Hash {
+// SelectNewBlobs returns those of hashes, which it modifies, that become live on the storage nodes if request is committed.
+func (l *Ledger) SelectNewBlobs(request api.CompleteRequest, hashes []digest.Hash) []digest.Hash {
 	var inputs []digest.Hash
 	if record := l.jobsByID[request.ID.JobID]; record != nil {
 		unit, isPending := record.Pending[request.ID.Path]
@@ -50,8 +50,8 @@ func (l *Ledger) ListNewBlobs(request api.CompleteRequest) []digest.Hash {
 		inputs = unit.Blobs
 	}
 	published := request.Result.Summary.ListBlobs()
-	return slices.DeleteFunc(request.Result.ListBlobs(), func(hash digest.Hash) bool {
-		return (request.InlineBlobs[hash] != nil || slices.Contains(inputs, hash)) && !slices.Contains(published, hash)
+	return slices.DeleteFunc(hashes, func(hash digest.Hash) bool {
+		return slices.Contains(inputs, hash) && !slices.Contains(published, hash)
 	})
 }
 

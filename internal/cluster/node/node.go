@@ -20,6 +20,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/multiplex"
 )
 
 // NewRegistry returns a registry with the metrics of the process and the Go runtime.
@@ -40,7 +41,10 @@ func NewMux(registry *prometheus.Registry) *http.ServeMux {
 func Serve(
 	ctx context.Context, credential *credentials.Credential, listener net.Listener, handler http.Handler, logger *slog.Logger,
 ) error {
-	server := credential.NewHTTPServer(handler)
+	mux := http.NewServeMux()
+	mux.Handle("/", handler)
+	mux.Handle(multiplex.Path, credentials.RequireRole(multiplex.NewHandler(ctx, handler), credentials.Worker))
+	server := credential.NewHTTPServer(mux)
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {

@@ -113,12 +113,12 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	registry, incarnation := node.NewRegistry(), rand.Uint64()
-	coordinators := client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator))
+	coordinators := client.NewForWorker(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator))
 	defer coordinators.Close()
 	cacheDirectory := filepath.Join(config.DataDirectory, "blob-cache")
 	cache, err := blobstore.NewCache(blobstore.CacheConfig{Directory: cacheDirectory,
 		MaximumBytes: config.CacheBytes, Credential: config.Credential, PeerAddress: config.Address,
-		GetCoordinators: coordinators.GetCoordinators, Incarnation: incarnation, Registerer: registry})
+		GetCoordinators: coordinators.GetCoordinators, GetLeader: coordinators.GetLeader, Incarnation: incarnation, Registerer: registry})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,163 @@
+package multiplex
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// silenceTimeout closes a connection that has received nothing, so that no call waits on a peer that lost power.
+// The transport suits a client that sends heartbeats.
+const silenceTimeout = 8 * time.Second
+
+var errSilence = fmt.Errorf("the connection has received nothing for %s", silenceTimeout)
+
+// Transport is an http.RoundTripper with one connection per host. It is safe for concurrent use.
+type Transport struct {
+	// ordinary sends the large requests, and upgrading opens the connections.
+	ordinary, upgrading *http.Transport
+	lastCallID          atomic.Uint32
+
+	mutex       sync.Mutex
+	connections map[string]*clientConnection
+}
+
+type clientConnection struct {
+	// ctx ends when the connection fails.
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	requests chan frame
+	// responses maps the ID of a waiting call to its chan frame.
+	responses sync.Map
+}
+
+// NewTransport returns a transport that connects as ordinary does.
+func NewTransport(ordinary *http.Transport) *Transport {
+	tlsConfig := ordinary.TLSClientConfig.Clone()
+	tlsConfig.NextProtos = nil
+	return &Transport{
+		ordinary: ordinary, upgrading: &http.Transport{DialContext: ordinary.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: silenceTimeout},
+		connections: map[string]*clientConnection{},
+	}
+}
+
+// CloseIdleConnections also ends the calls in progress.
+func (t *Transport) CloseIdleConnections() {
+	t.ordinary.CloseIdleConnections()
+	t.upgrading.CloseIdleConnections()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range t.connections {
+		c.cancel(net.ErrClosed)
+	}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method != http.MethodPost || request.ContentLength <= 0 || request.ContentLength > maximumRequestBytes {
+		return t.ordinary.RoundTrip(request)
+	}
+	defer request.Body.Close()
+	sent := frame{callID: t.lastCallID.Add(1), path: request.URL.Path, contentType: request.Header.Get("Content-Type")}
+	sent.body = make([]byte, request.ContentLength)
+	if _, err := io.ReadFull(request.Body, sent.body); err != nil {
+		return nil, err
+	}
+	received, err := t.getConnection(request.URL.Host).exchangeFrames(request.Context(), sent)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Response{
+		Request: request, StatusCode: received.status, Status: http.StatusText(received.status), ContentLength: int64(len(received.body)),
+		Header: http.Header{"Content-Type": {received.contentType}}, Body: io.NopCloser(bytes.NewReader(received.body)),
+	}, nil
+}
+
+func (t *Transport) getConnection(host string) *clientConnection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c := t.connections[host]
+	if c == nil || c.ctx.Err() != nil {
+		c = &clientConnection{requests: make(chan frame)}
+		c.ctx, c.cancel = context.WithCancelCause(context.Background())
+		t.connections[host] = c
+		go func() { c.cancel(c.receiveResponses(t.upgrading, host)) }()
+	}
+	return c
+}
+
+func (c *clientConnection) exchangeFrames(ctx context.Context, request frame) (frame, error) {
+	responses := make(chan frame, 1)
+	c.responses.Store(request.callID, responses)
+	defer c.responses.Delete(request.callID)
+	for queue := c.requests; ; queue = nil {
+		select {
+		case queue <- request:
+		case response := <-responses:
+			return response, nil
+		case <-c.ctx.Done():
+			return frame{}, context.Cause(c.ctx)
+		case <-ctx.Done():
+			if queue == nil {
+				go c.cancelCall(request.callID)
+			}
+			return frame{}, ctx.Err()
+		}
+	}
+}
+
+func (c *clientConnection) cancelCall(callID uint32) {
+	select {
+	case c.requests <- frame{callID: callID}:
+	case <-c.ctx.Done():
+	}
+}
+
+// receiveResponses opens the connection, and returns when it fails.
+func (c *clientConnection) receiveResponses(upgrading http.RoundTripper, host string) error {
+	timer := time.AfterFunc(silenceTimeout, func() { c.cancel(errSilence) })
+	defer timer.Stop()
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "https://"+host+Path, nil)
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}}
+	response, err := upgrading.RoundTrip(request) //nolint:bodyclose // The body is the connection.
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(c.ctx, func() { _ = response.Body.Close() })
+	connection, isUpgraded := response.Body.(io.ReadWriter)
+	if !isUpgraded {
+		return fmt.Errorf("%s answered the upgrade to %s with %s", host, protocolName, response.Status)
+	}
+	go func() { c.cancel(writeFrames(c.ctx, connection, c.requests)) }()
+	for reader := bufio.NewReaderSize(timedReader{connection, timer}, bufferBytes); ; {
+		received, err := readFrame(reader, math.MaxUint32)
+		if err != nil {
+			return err
+		}
+		if responses, isAwaited := c.responses.LoadAndDelete(received.callID); isAwaited {
+			responses.(chan frame) <- received
+		}
+	}
+}
+
+// timedReader restarts timer with each read.
+type timedReader struct {
+	reader io.Reader
+	timer  *time.Timer
+}
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(silenceTimeout)
+	return r.reader.Read(buffer)
+}
