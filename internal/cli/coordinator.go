@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net/http"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +50,8 @@ To replace a dead machine at a new address, start a coordinator there with --rep
 			}
 			config.Address, config.DataDirectory, config.Logger = address, options.dataDirectory, options.newLogger(command)
 			config.NewPageHandler = func(server *coordinator.Server) http.Handler { return web.NewHandler(server) }
+			// Each garbage collection scans the stacks of thousands of connections. The ballast is never touched.
+			defer runtime.KeepAlive(make([]byte, 64<<20))
 			return wrapServiceError(coordinator.Run(command.Context(), listener, config))
 		},
 	}

@@ -108,7 +108,6 @@ func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOpti
 	config.CacheBytes, config.ScratchParent = options.cacheMebibytes<<20, options.scratchParent
 	if !options.isSandboxDisabled {
 		config.Sandbox = &sandbox.Limits{MemoryBytes: options.memoryMebibytes << 20, ScratchBytes: options.scratchMebibytes << 20}
-		config.Sandbox.Niceness = 10
 		config.Sandbox.ReadablePaths = slices.Concat(options.readablePaths, sandbox.ListActiveEnvironments())
 	}
 	// Workers that share a machine must not each collect garbage on all its cores. The extra thread

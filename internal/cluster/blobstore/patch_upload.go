@@ -20,8 +20,8 @@ func isPatchable(content *io.SectionReader) bool {
 
 // uploadProgram sends an executable as a patch against a program that both sides have installed, or else whole.
 func (c *Client) uploadProgram(ctx context.Context, hash digest.Hash, reader *io.SectionReader, responsive []string) error {
-	content := make([]byte, reader.Size())
-	if _, err := reader.ReadAt(content, 0); err != nil {
+	content, err := readProgram(reader)
+	if err != nil {
 		return err
 	}
 	if err := c.sendPatch(ctx, hash, content, responsive); !errors.Is(err, errNoBase) && !errors.Is(err, ErrCorrupt) {
@@ -40,7 +40,7 @@ func (c *Client) sendPatch(ctx context.Context, hash digest.Hash, content []byte
 			break
 		}
 		base, err := c.bases.readInstalledBase(baseHash)
-		if err != nil || len(base) > delta.MaximumPatchedBytes {
+		if err != nil {
 			continue
 		}
 		patch := encodePatch(baseHash, delta.NewBase(base), content)

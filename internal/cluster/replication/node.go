@@ -128,6 +128,7 @@ func (n *Node) Tick() {
 	n.tick++
 	if n.raft != nil {
 		n.raft.Tick()
+		n.campaignAfterRestart()
 	}
 	if !n.isCurrent && n.tick%peerQueryTicks == 0 {
 		n.isPeerQueryDue = true

@@ -24,6 +24,8 @@ type recovery struct {
 	recoveryPosition Position
 	isCurrent        bool
 	isPeerQueryDue   bool
+	// caughtUpTick is when isCurrent was set.
+	caughtUpTick int
 }
 
 func (n *Node) beginPeerQuery(incarnation uint64) {
@@ -153,7 +155,19 @@ func (n *Node) isUnsafeVoteRequest(message *raftpb.Message) bool {
 
 func (n *Node) checkCaughtUp() {
 	if !n.isCurrent && n.raft != nil && !n.log.getPosition().isBefore(n.recoveryPosition) {
-		n.isCurrent = true
+		n.isCurrent, n.caughtUpTick = true, n.tick
 		n.config.Logger.Info("caught up with the other coordinators", "position", n.log.getPosition())
+	}
+}
+
+// campaignAfterRestart spares a group that has restarted the election timeout. The members take turns. Where a
+// leader exists, its followers reject the pre-vote, and no term changes.
+func (n *Node) campaignAfterRestart() {
+	age := n.tick - n.caughtUpTick
+	if !n.isCurrent || age >= electionTicks || age%(len(n.members)*peerQueryTicks) != n.slot*peerQueryTicks+2 {
+		return
+	}
+	if status := n.raft.BasicStatus(); status.Lead == raft.None && status.RaftState != raft.StateCandidate {
+		_ = n.raft.Campaign() // It steps a local message, which has no error in these states.
 	}
 }

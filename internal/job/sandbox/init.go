@@ -51,9 +51,6 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if err := detachTerminal(); err != nil {
 		return 0, fmt.Errorf("detach the controlling terminal: %w", err)
 	}
-	if rules.Niceness != 0 {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, rules.Niceness) // It fails only if the priority is already lower.
-	}
 	if err := enableLoopback(); err != nil {
 		return 0, fmt.Errorf("enable the loopback interface: %w", err)
 	}

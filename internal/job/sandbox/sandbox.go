@@ -46,8 +46,6 @@ type Limits struct {
 	MemoryBytes int64
 	// ScratchBytes limits the files in the scratch directory.
 	ScratchBytes int64
-	// Niceness, unless zero, lowers their priority, so that they cannot starve the worker's heartbeats.
-	Niceness int
 	// ReadablePaths are visible in addition to the system directories, for programs that checkers need.
 	ReadablePaths []string
 	// Environment holds NAME=VALUE entries that replace or add to the sandbox's own.
