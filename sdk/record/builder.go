@@ -15,6 +15,7 @@ type traceBuilder struct {
 	messageCount int32
 	payloadBytes int64
 	failedCalls  map[int32]bool
+	payloads     payloadPool
 	// finders is indexed by server.
 	finders []trace.SliceFinder
 }
@@ -57,8 +58,8 @@ func (b *traceBuilder) addDiskEvents(server, call int32, events []diskEvent) {
 	}
 	for _, event := range events {
 		b.payloadBytes += int64(len(event.Data))
-		if event.Op == trace.Write {
-			event.Data = b.sliceCallData(server, call, &event)
+		if event.Op == trace.Write && !event.isRetained {
+			event.Data = b.retainPayload(server, call, event.Data)
 		}
 		*list = append(*list, trace.Event{
 			Op: event.Op, Process: server, Call: call, Site: b.getSiteIndex(event.Site),

@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // StartInProcess starts each server in this process on an empty in-memory disk. It records the same
@@ -45,7 +44,7 @@ func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F
 		if err != nil {
 			return nil, err
 		}
-		endpoints[index] = Endpoint{Server: server, Handler: traced.handleStep, Disk: disks[index], inProcess: traced}
+		endpoints[index] = Endpoint{Server: server, Handler: traced.handleBorrowedStep, Disk: disks[index], inProcess: traced}
 	}
 	return endpoints, nil
 }
@@ -90,10 +89,10 @@ func (c *Cluster) Stop() {
 }
 
 type serverProcess struct {
-	command    *exec.Cmd
-	stderr     bytes.Buffer
-	connection *wire.Connection
-	disk       *disk.OS
+	command *exec.Cmd
+	stderr  bytes.Buffer
+	socket  *stepSocket
+	disk    *disk.OS
 }
 
 func (p *serverProcess) startServer(ctx context.Context, directory string) (err error) {
@@ -110,31 +109,23 @@ func (p *serverProcess) startServer(ctx context.Context, directory string) (err 
 	if err != nil {
 		return err
 	}
-	p.connection = wire.NewConnection(socket)
+	p.socket = socket
+	// A server handles one request at a time, so more threads would only slow its start.
+	settings := strings.TrimPrefix(fmt.Sprint(os.Getenv("GODEBUG"), ",profstackdepth=", timerStackDepth+1), ",")
+	p.command.Env = append(p.command.Environ(), "GOMAXPROCS=1", "GODEBUG="+settings)
 	p.command.ExtraFiles, p.command.Stderr = []*os.File{childSocket}, &p.stderr
 	// The child is not in the terminal's process group, and dies with this process even inside a handler.
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return errors.Join(p.command.Start(), childSocket.Close())
 }
 
-// newSocketPair returns both ends of a new Unix stream connection.
-func newSocketPair() (net.Conn, *os.File, error) {
-	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	parentFile, childFile := os.NewFile(uintptr(descriptors[0]), "parent"), os.NewFile(uintptr(descriptors[1]), "child")
-	defer parentFile.Close()
-	connection, err := net.FileConn(parentFile)
-	if err != nil {
-		return nil, nil, errors.Join(err, childFile.Close())
-	}
-	return connection, childFile, nil
-}
-
 // callServer adds the server's own error message to a broken connection's.
 func (p *serverProcess) callServer(request []byte) ([]byte, error) {
-	response, err := p.connection.Call(request)
+	var response []byte
+	err := p.socket.sendFrame(request, pinner.selectProcessor())
+	if err == nil {
+		response, _, err = p.socket.receiveFrame()
+	}
 	if err != nil {
 		exitErr := cmp.Or(p.stopServer(), err)
 		return nil, fmt.Errorf("%s (%w)", strings.TrimSpace(p.stderr.String()), exitErr)
@@ -147,8 +138,8 @@ func (p *serverProcess) stopServer() (err error) {
 	if p.disk != nil {
 		err, p.disk = p.disk.Close(), nil
 	}
-	if p.connection != nil {
-		err, p.connection = errors.Join(err, p.connection.Close()), nil
+	if p.socket != nil {
+		_ = p.socket.file.Close() // It fails only when it is repeated.
 	}
 	if p.command.Process != nil && p.command.ProcessState == nil {
 		err = errors.Join(err, p.command.Wait())
@@ -164,17 +155,44 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		return err
 	}
 	defer local.Close()
+	var served disk.Disk = local
+	if os.Getenv(TemporaryDiskVariable) != "" {
+		served = temporaryDisk{local}
+	}
 	isTrackingTimers = true
-	handler, err := StartTracedServer(local, start)
-	if err != nil {
-		return err
+	server, err := startTracedServer(served, convertServerStarter(start))
+	for socket := newStepSocket(inheritedDescriptor); err == nil; {
+		message, processor, receiveErr := socket.receiveFrame()
+		if errors.Is(receiveErr, io.EOF) {
+			return nil
+		} else if receiveErr != nil {
+			return receiveErr
+		}
+		pinner.pinThread(processor)
+		if message, err = server.handleStep(message); err == nil {
+			err = socket.sendFrame(message, anyProcessor)
+		}
 	}
-	file := os.NewFile(inheritedDescriptor, "recorder")
-	defer file.Close()
-	connection, err := net.FileConn(file) // Unlike file, it sends a message and its length in one system call.
-	if err != nil {
-		return err
+	return err
+}
+
+// TemporaryDiskVariable, if set in the environment of ServeProcess, says that nothing reads the directory after the
+// recording. Syncs are then recorded and not executed.
+const TemporaryDiskVariable = "CRASHCUT_TEMPORARY_DISK"
+
+// temporaryDisk only checks the path of a sync.
+type temporaryDisk struct{ *disk.OS }
+
+func (d temporaryDisk) Fsync(path string) error { return d.skipSync(path, d.OS.Fsync) }
+
+func (d temporaryDisk) Fdatasync(path string) error { return d.skipSync(path, d.OS.Fdatasync) }
+
+func (d temporaryDisk) Syncfs() error { return nil }
+
+// skipSync calls sync only for its error.
+func (d temporaryDisk) skipSync(path string, sync func(string) error) error {
+	if kind, _ := d.GetKind(path); kind == disk.File || kind == disk.Directory {
+		return nil
 	}
-	defer connection.Close()
-	return wire.ServeConnection(connection, handler)
+	return sync(path)
 }

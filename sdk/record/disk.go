@@ -1,7 +1,10 @@
 package record
 
 import (
+	"bytes"
 	"go/token"
+	"runtime"
+	"slices"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
@@ -15,8 +18,8 @@ type diskEvent struct {
 	Offset, Length      int64
 	Data                []byte
 	Site                Site
-	// aliasesRequest is whether Data is part of a message that its sender may reuse.
-	aliasesRequest bool
+	// isRetained is whether Data is the result of tracedDisk.retainPayload in this process.
+	isRetained bool
 }
 
 // tracedDisk logs all calls but reads.
@@ -25,8 +28,8 @@ type tracedDisk struct {
 	// monitor is nil for a disk that no server owns.
 	monitor  *orderMonitor
 	logEvent func(diskEvent)
-	// payloads has those of earlier executions. It may be nil.
-	payloads payloadPool
+	// retainPayload, unless nil, replaces bytes.Clone for the data of a write.
+	retainPayload func(data []byte) []byte
 }
 
 // immutableWriter is an in-memory disk that can share the payloads of a trace.
@@ -34,9 +37,14 @@ type immutableWriter interface {
 	WriteImmutableAt(path string, data []byte, offset int64) error
 }
 
+// siteStackDepth is enough frames to reach callOrdered from most disk calls.
+const siteStackDepth = 12
+
 // logCall runs call and logs event. It must be called directly by the method whose caller is the event's site.
 func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
-	if d.monitor != nil {
+	var addresses [siteStackDepth]uintptr
+	callers := addresses[:runtime.Callers(3, addresses[:])]
+	if d.monitor != nil && (!d.monitor.isRunning.Load() || !slices.Contains(callers, orderedCallAddress)) {
 		if err := d.monitor.checkCall(2); err != nil {
 			return err
 		}
@@ -44,7 +52,7 @@ func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
 	if err := call(); err != nil {
 		return err
 	}
-	event.Site = GetCallerSite(2)
+	event.Site = getSite(callers[0])
 	for skip := 3; isDiskWrapper(event.Site.Function); skip++ {
 		event.Site = GetCallerSite(skip)
 	}
@@ -84,7 +92,12 @@ func (d *tracedDisk) Rename(path, newPath string) error {
 }
 
 func (d *tracedDisk) WriteAt(path string, data []byte, offset int64) error {
-	event := diskEvent{Op: trace.Write, Path: path, Offset: offset, Data: d.payloads.clonePayload(data)}
+	event := diskEvent{Op: trace.Write, Path: path, Offset: offset, isRetained: d.retainPayload != nil}
+	if event.isRetained {
+		event.Data = d.retainPayload(data)
+	} else {
+		event.Data = bytes.Clone(data)
+	}
 	if writer, canShare := d.Disk.(immutableWriter); canShare {
 		return d.logCall(event, func() error { return writer.WriteImmutableAt(path, event.Data, offset) })
 	}

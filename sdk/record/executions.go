@@ -110,7 +110,7 @@ func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded
 	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
 	if s.payloads == nil {
 		s.payloads, s.signatures = payloadPool{}, []xxh3.Uint128{computeSignature(first)}
-		s.payloads.sharePayloads(first)
+		s.payloads.addPayloads(first)
 	}
 	recorded, _, err := recordWithPool(ctx, endpoints, s.job, selected, s.payloads)
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {

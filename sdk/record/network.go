@@ -92,7 +92,7 @@ func (r *recorder) addTask(task activeTask) int {
 
 // runStep advances a server, and applies what its tasks have done.
 func (r *recorder) runStep(server int, input stepInput) error {
-	output, err := r.endpoints[server].runStep(input)
+	output, err := r.endpoints[server].runStep(input, &r.stepBuffer)
 	for index := 0; err == nil && index < len(output.Actions); index++ {
 		err = r.applyAction(server, &output.Actions[index])
 	}
@@ -103,12 +103,14 @@ func (r *recorder) runStep(server int, input stepInput) error {
 	return r.checkLimits()
 }
 
-func (e Endpoint) runStep(input stepInput) (output stepOutput, err error) {
+// runStep encodes input in *buffer, which it may grow.
+func (e Endpoint) runStep(input stepInput, buffer *[]byte) (output stepOutput, err error) {
 	if e.inProcess != nil {
 		return e.inProcess.runStep(input)
 	}
-	coder := stepCoder{data: make([]byte, 0, initialStepCapacity)}
+	coder := stepCoder{data: (*buffer)[:0]}
 	coder.codeInput(&input)
+	*buffer = coder.data
 	if coder.data, err = e.Handler(coder.data); err != nil {
 		return output, err
 	}
@@ -117,11 +119,16 @@ func (e Endpoint) runStep(input stepInput) (output stepOutput, err error) {
 	return output, coder.err
 }
 
-func (r *recorder) applyAction(server int, action *serverAction) error {
-	task, isActive := r.tasks[action.Task]
+func (r *recorder) getTask(id int) activeTask {
+	task, isActive := r.tasks[id]
 	if !isActive { // It is the server's start.
 		task.call = trace.None
 	}
+	return task
+}
+
+func (r *recorder) applyAction(server int, action *serverAction) error {
+	task := r.getTask(action.Task)
 	if task.segment != nil && len(action.Events) > 0 {
 		task.segment.usesDisk, r.ranks[task.segment.rank].idleExchangeCount = true, 0
 	}

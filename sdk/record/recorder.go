@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -70,22 +70,14 @@ func recordVerified(ctx context.Context, endpoints []Endpoint, job Job) (*Trace,
 
 // recordWithPool takes the payloads of the trace from payloads, unless that is nil.
 func recordWithPool(ctx context.Context, endpoints []Endpoint, job Job, selected plan, payloads payloadPool) (*Trace, *profile, error) {
-	for _, endpoint := range endpoints {
-		if endpoint.inProcess != nil {
-			endpoint.inProcess.disk.payloads = payloads
-		}
-	}
-	recorded, recordedProfile, err := recordUnverified(ctx, endpoints, job, selected)
+	recorded, recordedProfile, err := recordUnverified(ctx, endpoints, job, selected, payloads)
 	if err == nil {
 		err = checkHoleLimit(recorded)
-	}
-	if err == nil && payloads != nil {
-		payloads.sharePayloads(recorded)
 	}
 	return recorded, recordedProfile, err
 }
 
-func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, selected plan) (*Trace, *profile, error) {
+func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, selected plan, payloads payloadPool) (*Trace, *profile, error) {
 	if err := job.validateFields(); err != nil {
 		return nil, nil, err
 	}
@@ -95,10 +87,14 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 		tasks: map[int]activeTask{}, isWaiting: make([]bool, len(endpoints)),
 		directoryServers: selected.directoryServers, isFurtherExecution: selected.idleExchangeLimit > 0,
 	}
+	r.payloads, r.finders = payloads, make([]trace.SliceFinder, len(endpoints))
 	for server, endpoint := range endpoints {
 		r.trace.Servers, r.trace.Processes = append(r.trace.Servers, endpoint.Server), append(r.trace.Processes, endpoint.Name)
 		if endpoint.inProcess != nil {
 			defer endpoint.inProcess.stopTasks()
+			endpoint.inProcess.disk.retainPayload = func(data []byte) []byte {
+				return r.retainPayload(int32(server), r.getTask(endpoint.inProcess.current.id).call, data)
+			}
 		}
 		if err := r.runStep(server, stepInput{Kind: checkStep}); err != nil {
 			return nil, nil, err
@@ -134,8 +130,9 @@ type recorder struct {
 	gather *gather
 
 	// tasks holds the requests and timers in progress, by ID.
-	tasks     map[int]activeTask
-	taskCount int
+	tasks      map[int]activeTask
+	taskCount  int
+	stepBuffer []byte
 	// isWaiting has the last stepOutput.IsWaiting of each server.
 	isWaiting []bool
 	// A timer is parked, with its delay as its deadline, if it exceeds finalGenerationCount.
@@ -224,6 +221,11 @@ func (r *recorder) checkServers() error {
 	for server := range r.endpoints {
 		if r.isWaiting[server] {
 			return r.runStep(server, stepInput{Kind: checkStep})
+		}
+	}
+	for _, endpoint := range r.endpoints {
+		if endpoint.inProcess != nil && len(endpoint.inProcess.suspended) == 0 {
+			endpoint.inProcess.stopTasks() // Each server would otherwise take the idle tasks of the others for its own goroutines.
 		}
 	}
 	for server := range r.endpoints {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -63,7 +64,7 @@ type stepOutput struct {
 // The server may use its disk only while it starts, and in the tasks of its wire.Host.
 func StartTracedServer[F ServerStarter](local disk.Disk, start F) (wire.Handler, error) {
 	server, err := startTracedServer(local, convertServerStarter(start))
-	return server.handleStep, err
+	return server.handleBorrowedStep, err
 }
 
 // tracedServer runs the steps of one server, and is its wire.Host.
@@ -112,6 +113,16 @@ func (s *tracedServer) handleStep(message []byte) ([]byte, error) {
 			return nil, coder.err
 		}
 	}
+	// The output holds only the offset of a payload that is part of the request, so that needs no copy.
+	request := coder.request
+	s.disk.retainPayload = func(data []byte) []byte {
+		offset := findInRequest(request, data)
+		if offset < 0 {
+			return bytes.Clone(data)
+		}
+		data, request = request[offset:][:len(data)], request[offset+len(data):]
+		return data
+	}
 	output, err := s.runStep(input)
 	if err != nil {
 		return nil, err
@@ -119,6 +130,11 @@ func (s *tracedServer) handleStep(message []byte) ([]byte, error) {
 	coder.isDecoding, coder.data = false, make([]byte, 0, initialStepCapacity)
 	coder.codeOutput(&output)
 	return coder.data, nil
+}
+
+// handleBorrowedStep is handleStep for a message that the caller reuses.
+func (s *tracedServer) handleBorrowedStep(message []byte) ([]byte, error) {
+	return s.handleStep(bytes.Clone(message))
 }
 
 func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {

@@ -8,41 +8,55 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// payloadPool holds one copy of each distinct payload, by its hash. The executions of a job write
-// nearly the same data, so sharing it keeps their memory near that of one.
-type payloadPool map[xxh3.Uint128][]byte
+// sampleLength is the number of bytes at each end of a payload that its payloadKey depends on. Shorter payloads are not shared.
+const sampleLength = 128
 
-func (p payloadPool) sharePayloads(t *Trace) {
+type payloadKey struct {
+	length int
+	hash   uint64
+}
+
+// payloadPool holds one copy of each distinct payload. The executions of a job write nearly the same data, so
+// sharing it keeps their memory near that of one. A nil pool shares nothing.
+type payloadPool map[payloadKey][][]byte
+
+// maxCandidateCount bounds the payloads with one payloadKey.
+const maxCandidateCount = 64
+
+// addPayloads adds the payloads of the first execution.
+func (p payloadPool) addPayloads(t *Trace) {
 	for index := range t.Calls {
-		p.sharePayload(&t.Calls[index].Data)
+		p.sharePayload(t.Calls[index].Data, false)
 	}
-	for index := range t.Setup {
-		p.sharePayload(&t.Setup[index].Data)
-	}
-	for index := range t.Events {
-		p.sharePayload(&t.Events[index].Data)
-	}
-}
-
-func (p payloadPool) sharePayload(data *[]byte) {
-	if len(*data) == 0 {
-		return
-	}
-	hash := xxh3.Hash128(*data)
-	if p[hash] == nil {
-		p[hash] = *data
-	}
-	*data = p[hash]
-}
-
-// clonePayload returns an immutable slice that equals data.
-func (p payloadPool) clonePayload(data []byte) []byte {
-	if len(p) > 0 {
-		if pooled := p[xxh3.Hash128(data)]; pooled != nil {
-			return pooled
+	var finder trace.SliceFinder
+	for _, events := range [][]trace.Event{t.Setup, t.Events} {
+		for index := range events {
+			if _, isInCall := finder.FindInCall(t, events[index].Call, events[index].Data); !isInCall {
+				p.sharePayload(events[index].Data, false)
+			}
 		}
 	}
-	return bytes.Clone(data)
+}
+
+// sharePayload returns an immutable slice that equals data. It retains data itself unless isMutable.
+func (p payloadPool) sharePayload(data []byte, isMutable bool) []byte {
+	var key payloadKey
+	isShared := p != nil && len(data) >= sampleLength
+	if isShared {
+		key = payloadKey{len(data), xxh3.HashSeed(data[:sampleLength], xxh3.Hash(data[len(data)-sampleLength:]))}
+		for _, candidate := range p[key] {
+			if bytes.Equal(candidate, data) {
+				return candidate
+			}
+		}
+	}
+	if isMutable {
+		data = bytes.Clone(data)
+	}
+	if isShared && len(p[key]) < maxCandidateCount {
+		p[key] = append(p[key], data)
+	}
+	return data
 }
 
 // DeclareCallData passes the Data and Offset of the innermost call of rank ahead of EndCall. It is optional: it
@@ -50,22 +64,14 @@ func (p payloadPool) clonePayload(data []byte) []byte {
 func DeclareCallData(rank Rank, data []byte, offset int64) {
 	if traced, isTraced := rank.(*tracedRank); isTraced {
 		call := &traced.recorder.trace.Calls[traced.getCurrentCall()]
-		call.Data, call.Offset = data, offset
+		call.Data, call.Offset = traced.recorder.payloads.sharePayload(data, false), offset
 	}
 }
 
-// sliceCallData returns a slice of the call's data that equals event.Data, or else an immutable event.Data.
-func (b *traceBuilder) sliceCallData(server, call int32, event *diskEvent) []byte {
-	for int(server) >= len(b.finders) {
-		b.finders = append(b.finders, trace.SliceFinder{})
+// retainPayload returns an immutable slice that equals the data of a server's write, from its call if possible.
+func (b *traceBuilder) retainPayload(server, call int32, data []byte) []byte {
+	if offset, isFound := b.finders[server].FindInCall(&b.trace, call, data); isFound {
+		return b.trace.Calls[call].Data[offset:][:len(data):len(data)]
 	}
-	payload := event.Data
-	offset, isFound := b.finders[server].FindInCall(&b.trace, call, payload)
-	if !isFound {
-		if event.aliasesRequest {
-			return bytes.Clone(payload)
-		}
-		return payload
-	}
-	return b.trace.Calls[call].Data[offset:][:len(payload):len(payload)]
+	return b.payloads.sharePayload(data, true)
 }

@@ -105,6 +105,16 @@ func (c *stepCoder) codeOutput(output *stepOutput) {
 	})
 }
 
+// findInRequest returns the offset of payload near the start of request, or -1.
+func findInRequest(request, payload []byte) int {
+	for offset := range min(len(request)-len(payload), requestSearchLength) + 1 {
+		if len(payload) == 0 || request[offset] == payload[0] && bytes.HasPrefix(request[offset:], payload) {
+			return offset
+		}
+	}
+	return -1
+}
+
 func (c *stepCoder) codeEvent(event *diskEvent) {
 	codeInteger(c, &event.Op)
 	codeInteger(c, &event.Offset)
@@ -113,13 +123,13 @@ func (c *stepCoder) codeEvent(event *diskEvent) {
 	c.codeStrings(&event.Path, &event.NewPath, &event.Name, &event.Site.Function, &event.Site.File)
 	offset, length := -1, len(event.Data)
 	if !c.isDecoding && event.Op == trace.Write {
-		offset = bytes.Index(c.request[:min(len(c.request), length+requestSearchLength)], event.Data)
+		offset = findInRequest(c.request, event.Data)
 	}
 	if codeInteger(c, &offset); offset < 0 {
 		c.codeBytes(&event.Data)
 	} else if codeInteger(c, &length); length < 0 || length > len(c.request)-offset {
 		c.err = errMalformedStep
 	} else {
-		event.Data, event.aliasesRequest, c.request = c.request[offset:offset+length], true, c.request[offset+length:]
+		event.Data, c.request = c.request[offset:offset+length], c.request[offset+length:]
 	}
 }

@@ -16,7 +16,7 @@ func TestStepOutputRoundTripsWithoutThePayloadsOfItsRequest(t *testing.T) {
 	expected := stepOutput{IsWaiting: true, Actions: []serverAction{{
 		Kind: syncAction, Task: 1, Timer: 2, Delay: -3, Message: []byte("response"), Requests: []wire.Request{{Server: 4, Message: []byte("peer")}},
 		Events: []diskEvent{
-			{Op: trace.Write, Path: "/a", Offset: 1 << 40, Data: payload, aliasesRequest: true, Site: Site{Function: "f", File: "g.go", Line: 5}},
+			{Op: trace.Write, Path: "/a", Offset: 1 << 40, Data: payload, Site: Site{Function: "f", File: "g.go", Line: 5}},
 			{Op: trace.Write, NewPath: "/b", Name: "c", Data: []byte("computed")},
 		},
 	}}}

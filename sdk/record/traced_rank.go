@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -133,6 +134,9 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	t.segmentIndex++
 	begun := r.trace.Calls[index]
 	details.Name, details.Rank, details.Parent, details.Site, details.Begin = begun.Name, begun.Rank, begun.Parent, begun.Site, begun.Begin
+	if len(begun.Data) > 0 && bytes.Equal(begun.Data, details.Data) {
+		details.Data = begun.Data // DeclareCallData has shared it.
+	}
 	details.End = r.addEvent(trace.Event{Op: trace.CallEnd, Process: t.process, Call: index})
 	r.trace.Calls[index] = details
 	if isSuccessful {

@@ -21,6 +21,7 @@ func TuneProcess() {
 	runtime.GOMAXPROCS(1)
 	// It fails in a build with cgo, which only costs time.
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+	pinner.isEnabled = unix.SchedGetaffinity(0, &pinner.permitted) == nil
 	heap.Prepare(0)
 	heap.LimitGarbage()
 }

@@ -13,8 +13,7 @@ import (
 
 // liveReader implements script.Reader on a file system that other ranks may be changing.
 type liveReader struct {
-	client   *stripefs.Client
-	patterns *patternCache
+	client *stripefs.Client
 }
 
 func (r liveReader) HasPath(path string) (starlark.Value, error) {
@@ -60,5 +59,5 @@ func (r liveReader) ReadFile(path string, offset, length int64) (starlark.Value,
 }
 
 func (r liveReader) GetPattern(label string, length int) starlark.Bytes {
-	return starlark.Bytes(r.patterns.generatePattern(label, length))
+	return starlark.Bytes(generatePattern(label, length))
 }

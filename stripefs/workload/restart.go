@@ -26,7 +26,7 @@ const restartStepLimit, restartStepsPerCall = 20_000_000, 100
 // In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
 func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View) error {
 	state := new(jobState)
-	live := liveReader{session.GetClient(), &state.patterns}
+	live := liveReader{session.GetClient()}
 	var reader restartReader = live
 	if view != nil {
 		reader = viewReader{live, *view}

@@ -26,7 +26,6 @@ var maximumCallCount int64 = 250_000
 // jobState is shared by the ranks and the executions of a job.
 type jobState struct {
 	callCount atomic.Int64
-	patterns  patternCache
 }
 
 // NewJob returns the script's setup and run as a job. Cancelling ctx interrupts the interpreter.
@@ -77,7 +76,7 @@ func callFunction(
 
 // newSessionMethods returns the methods of io in setup and run.
 func newSessionMethods(session *stripefs.Session, state *jobState) starlark.StringDict {
-	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient(), &state.patterns} })
+	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient()} })
 	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
 		session.SetNextSite(getSiteWithCallers(thread))
 		return session
