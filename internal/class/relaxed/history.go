@@ -71,8 +71,10 @@ type entryKey struct {
 
 type directory struct {
 	// names are all that the directory has ever had.
-	names   []string
+	names []string
+	// journal holds the changes that the disk of server orders.
 	journal frontier
+	server  int32
 }
 
 // frontier holds the latest change of each rank, in the last two phases that have any.
@@ -207,7 +209,7 @@ func (c *call) addChange(syncedIDs ...uint64) *change {
 
 func (h *history) setEntry(added *change, key entryKey, fileID uint64) {
 	if h.directories[key.directoryID] == nil {
-		h.directories[key.directoryID] = new(directory)
+		h.directories[key.directoryID] = &directory{server: trace.None}
 	}
 	parent, entry := h.directories[key.directoryID], h.entries[key]
 	if entry == nil {
@@ -217,8 +219,15 @@ func (h *history) setEntry(added *change, key entryKey, fileID uint64) {
 		added.addPredecessor(entry.changes[len(entry.changes)-1])
 	}
 	entry.changes, entry.values, added.journalIDs = append(entry.changes, added), append(entry.values, fileID), added.syncedIDs
-	t, event := h.recorded, added.call.firstChange
-	if event != trace.None && persistence.OrdersNames(t.Servers[t.Events[event].Process].Model) {
+	if added.call.firstChange == trace.None {
+		return
+	}
+	// A build may keep names in a log, or spread one directory over several servers.
+	event, isMove := &h.recorded.Events[added.call.firstChange], len(added.syncedIDs) > 1
+	if parent.server == trace.None && !isMove {
+		parent.server = event.Process
+	}
+	if event.Op != trace.Write && (isMove || parent.server == event.Process) && persistence.OrdersNames(h.recorded.Servers[event.Process].Model) {
 		parent.journal.appendChange(added)
 	}
 }

@@ -34,8 +34,13 @@ func (c *change) getGuard(table *guard.Table) guard.Guard {
 func (r *register) getSuffixes(table *guard.Table) []guard.Guard {
 	if r.suffixes == nil {
 		r.suffixes = slices.Repeat([]guard.Guard{guard.False}, len(r.changes)+1)
+		var earliest []guard.Guard
 		for index, c := range slices.Backward(r.changes) {
-			r.suffixes[index] = table.Or(c.getGuard(table), r.suffixes[index+1])
+			earliest = append(slices.DeleteFunc(earliest, func(later guard.Guard) bool {
+				node, _, isLiteral := table.GetLiteral(later)
+				return c.call.isSetup() || isLiteral && table.GetGraph().Precedes(c.node, node)
+			}), c.getGuard(table))
+			r.suffixes[index] = table.Or(earliest...)
 		}
 	}
 	return r.suffixes

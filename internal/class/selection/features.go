@@ -46,8 +46,9 @@ const (
 	isInterrupted
 	// leavesUnsent: a call has made no disk call before the sync of another rank that covers it.
 	leavesUnsent
-	// returnsUnforced, closesUnforced and isOvertaken are what the stricter contracts forbid: the disk call at site can be
+	// returnsUnforced, closesUnforced and isOvertaken are what the stricter contracts forbid: some disk call can be
 	// lost after its call or a close of its file has returned, or while the next call on any file persists.
+	// They name no site: a build that breaks such a contract in a retained execution fails already.
 	returnsUnforced
 	closesUnforced
 	isOvertaken
@@ -154,7 +155,7 @@ func (f *featureFinder) addContractFeatures(index int32) {
 	addUnlessOrdered := func(kind featureKind, events []int32, later persistence.Node) {
 		for _, event := range events {
 			if !f.Precedes(f.getLastNode(event), later) {
-				f.features[feature{kind: kind, site: f.getSite(f.Trace.Events[event].Site)}] = true
+				f.features[feature{kind: kind}] = true
 			}
 		}
 	}
