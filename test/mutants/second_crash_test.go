@@ -40,7 +40,7 @@ func TestMissingSyncOfLargeRestartIsFound(t *testing.T) {
 func TestIncompleteRestartSearchIsUnknown(t *testing.T) {
 	t.Parallel()
 	path := writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_middle_step"), "IS_SYNCED = False", "IS_SYNCED = True", 1))
-	result := runCheck(t, exitUnknown, "--run-budget", "64", path)[0]
+	result := runCheck(t, exitUnknown, "--run-budget", "16", path)[0]
 	if !slices.ContainsFunc(result.Unexplorable, func(entry report.Unexplorable) bool { return entry.Source == "restart" }) {
 		t.Errorf("the unexplorable states are %+v, expected some for the search of restart", result.Unexplorable)
 	}
@@ -110,4 +110,23 @@ func TestBaselineDoesNotMarkHiddenFindingAsFixed(t *testing.T) {
 func TestTypeErrorOfRestartIsNoFinding(t *testing.T) {
 	t.Parallel()
 	runCheck(t, exitError, writeWorkload(t, "def run(io, rank): io.create('/a')\ndef restart(io): io.exists('/a') or b'' + ''\n"))
+}
+
+// Only the last step can fail, so the finding comes from a part of the search.
+func TestRestartSearchInSeveralUnits(t *testing.T) {
+	t.Parallel()
+	source := readRestartCase(t, "second_crash_last_step")
+	passed := runCheck(t, exitPassed, "--executions", "1", writeWorkload(t, strings.Replace(source, "# io.fsync", "io.fsync", 1)))[0]
+	if passed.Statistics.UnitCount < 5 {
+		t.Errorf("the job has %d units, expected several for its second crashes", passed.Statistics.UnitCount)
+	}
+	findings := runCheck(t, exitFailed, writeWorkload(t, source+`    if io.reached("done") and not io.exists("/done"): fail("lost")`))[0].Findings
+	if len(findings) != 2 || (findings[0].Crash.Restart == nil) == (findings[1].Crash.Restart == nil) {
+		t.Errorf("the findings are %+v, expected one of a first crash and one of a second", findings)
+	}
+}
+
+func TestRealisticRestartsAreFullyJudged(t *testing.T) {
+	t.Parallel()
+	runCheck(t, exitPassed, "--executions", "1", "testdata/restarts/correct")
 }

@@ -45,8 +45,17 @@ func (e *Explanation) AddLimits(limits []task.LimitError, classes guard.Exported
 		return fmt.Errorf("%d limits have %d classes", len(limits), len(added))
 	}
 	for index, class := range added {
-		e.Categories, roots = append(e.Categories, Category{Limit: &limits[index]}), append(roots, e.table.ProjectOntoStates(class))
+		known := slices.IndexFunc(e.Categories, func(other Category) bool { return other.Limit != nil && *other.Limit == limits[index] })
+		if known < 0 {
+			known, e.Categories, roots = len(roots), append(e.Categories, Category{Limit: &limits[index]}), append(roots, guard.False)
+		}
+		roots[known] = e.table.Or(roots[known], e.table.ProjectOntoStates(class))
 	}
 	e.Guards = e.table.Export(roots)
 	return nil
+}
+
+// RestoreExplanation returns the explanation with the given fields, to add to and to count. It predicts no verdict.
+func RestoreExplanation(table *guard.Table, guards guard.Exported, categories []Category) *Explanation {
+	return &Explanation{Guards: guards, Categories: categories, table: table, failed: guard.False, unexplored: guard.True}
 }

@@ -50,6 +50,8 @@ func listHandlers() []job.Handler {
 		newClassHandler(partKind, (*classUnit).executePart),
 		newClassHandler(totalKind, (*classUnit).executeTotal),
 		newClassHandler(joinKind, (*classUnit).executeJoin),
+		newClassHandler(restartKind, (*classUnit).executeRestart),
+		newClassHandler(restartJoinKind, (*classUnit).executeRestartJoin),
 		newClassHandler(checkerRunsKind, (*classUnit).executeCheckerRuns),
 		newClassHandler(checkerStepKind, (*classUnit).executeCheckerStep),
 		executionKind.NewHandler(executeExecutionUnit),

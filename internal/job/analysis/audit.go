@@ -135,7 +135,8 @@ type explanationAudit struct {
 func (u *classUnit) confirmFindings(explanation *explain.Explanation) error {
 	var disagreement error
 	for _, category := range explanation.Categories {
-		if category.Finding == nil {
+		isConfirmed := func(found report.Finding) bool { return found.ID == category.Finding.ID }
+		if category.Finding == nil || slices.ContainsFunc(u.summary.Findings, isConfirmed) {
 			continue
 		}
 		verdict, err := u.replayOnDisk(category.Witness, category.Finding.Crash.Restart)

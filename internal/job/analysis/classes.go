@@ -59,6 +59,8 @@ type classUnit struct {
 	replayWithChecker func(protocol.ReplayRequest) (protocol.ReplayResult, error)
 	// knownLifecycle, unless nil, replaces the search of the life cycle.
 	knownLifecycle *protocol.LifecycleResult
+	// lifecycleParts are what that search has left to other units.
+	lifecycleParts []protocol.LifecyclePart
 	// summary holds the confirmed findings and the statistics.
 	summary report.Summary
 }
@@ -255,7 +257,6 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	for _, explored := range shards {
 		explorations, samples = append(explorations, explored.Exploration), append(samples, explored.Samples...)
 	}
-	graphsWithoutData.removeGraph(u.spec.Trace) // No later unit of the job asks for it.
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, explorations...)
 	if err != nil {
@@ -269,6 +270,15 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	if err != nil {
 		return job.Result{}, err
 	}
+	if len(u.lifecycleParts) > 0 {
+		return u.suspendExplanation(explanation, precount)
+	}
+	return u.countExplanation(explanation, precount)
+}
+
+// countExplanation starts the tally of a complete, audited explanation.
+func (u *classUnit) countExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
+	graphsWithoutData.removeGraph(u.spec.Trace) // No later unit of the job asks for it.
 	u.closeAuditor()
 	if u.spec.Options.SkipCounting {
 		return summarizeLimits(explanation), nil

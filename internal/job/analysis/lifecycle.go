@@ -16,7 +16,7 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 	if u.spec.Target.IsZero() && u.graph.Trace.HasCheckerProgram() {
 		return false, nil
 	}
-	request := protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Rejected: explanation.ExportRejected()}
+	request := protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Rejected: explanation.ExportRejected(), MaySplit: true}
 	for _, category := range explanation.Categories {
 		if category.Finding == nil {
 			continue
@@ -34,35 +34,52 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 			request.FailedSamples = append(request.FailedSamples, s.Pair)
 		}
 	}
-	if err := u.startAuditor(); err != nil {
+	result, err := u.requestLifecycle(request)
+	if err != nil {
 		return false, err
 	}
-	var result protocol.LifecycleResult
+	isEntryPointFaulty = slices.ContainsFunc(result.Findings, func(found report.Finding) bool {
+		return found.Crash != nil && found.Crash.Restart == nil
+	})
+	return isEntryPointFaulty, u.addLifecycleResult(explanation, result)
+}
+
+// requestLifecycle returns the result of request. It keeps its coverage and its parts in u.
+func (u *classUnit) requestLifecycle(request protocol.LifecycleRequest) (result protocol.LifecycleResult, err error) {
+	if err := u.startAuditor(); err != nil {
+		return result, err
+	}
 	if u.knownLifecycle != nil {
 		result = *u.knownLifecycle
 	} else if result, err = u.auditor.SearchLifecycle(request); err != nil {
-		return false, err
+		return result, err
 	}
 	u.summary.AddCoverage(result.Coverage...)
 	u.summary.Statistics.RunCount += result.RunCount
+	u.lifecycleParts = result.Parts
+	return result, nil
+}
+
+// addLifecycleResult adds the limits of result to explanation, and the findings that it does not have yet.
+func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result protocol.LifecycleResult) error {
 	if err := explanation.AddLimits(result.Limits, result.LimitGuards); err != nil {
-		return false, &protocol.TargetError{Message: err.Error()}
+		return &protocol.TargetError{Message: err.Error()}
 	}
 	for _, found := range result.Findings {
-		if slices.ContainsFunc(request.Findings, func(known report.Finding) bool { return known.ID == found.ID }) {
+		isSame := func(known explain.Category) bool { return known.Finding != nil && known.Finding.ID == found.ID }
+		if slices.ContainsFunc(explanation.Categories, isSame) {
 			continue
 		}
 		if found.Crash == nil || len(found.Orderings) == 0 {
-			return false, &protocol.TargetError{Message: fmt.Sprintf("the target returned the finding %q without a witness or an ordering", found.ID)}
+			return &protocol.TargetError{Message: fmt.Sprintf("the target returned the finding %q without a witness or an ordering", found.ID)}
 		}
 		witness, err := u.graph.DecodeCrash(*found.Crash)
 		if err == nil {
 			err = explanation.AddWitnessFinding(&found, witness)
 		}
 		if err != nil {
-			return false, &protocol.TargetError{Message: err.Error()}
+			return &protocol.TargetError{Message: err.Error()}
 		}
-		isEntryPointFaulty = isEntryPointFaulty || found.Crash.Restart == nil
 	}
-	return isEntryPointFaulty, nil
+	return nil
 }

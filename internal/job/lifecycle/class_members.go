@@ -54,15 +54,8 @@ func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelecto
 // findMembers returns one member of class per lossMode with the cut of point, or none. Classes share members where they can.
 func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (members []classMember) {
 	cut := point.buildCube(m.graph)
-	defer m.solver.Undo(m.solver.GetMark())
-	for _, node := range cut.In {
-		m.solver.Assume(m.table.NewLiteral(node))
-	}
-	for _, node := range cut.Out {
-		m.solver.Assume(m.table.NewLiteral(node).Not())
-	}
-	var anyCube guard.Cube
-	if m.solver.Solve(class, pointSolverBudget, &anyCube) != guard.Satisfiable {
+	anyCube, isFound := m.findCube(class, cut, nil)
+	if !isFound {
 		return nil
 	}
 	if m.members[point] == nil {
@@ -75,7 +68,7 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 		known := &m.members[point][mode]
 		index := slices.IndexFunc(*known, func(crash persistence.Set) bool { return m.table.Evaluate(class, crash) })
 		if index < 0 {
-			cube, isFound := m.findNearbyCube(class, (*known)[0])
+			cube, isFound := m.findCube(class, cut, (*known)[0])
 			if !isFound {
 				cube = anyCube
 			}
@@ -87,10 +80,19 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 	return members
 }
 
-// findNearbyCube returns a cube of class that agrees with crash wherever the solver has a choice.
-func (m *memberSelector) findNearbyCube(class guard.Guard, crash persistence.Set) (cube guard.Cube, isFound bool) {
-	m.evaluator.SetPair(crash.Contains)
-	m.solver.IsPreferred = m.evaluator.EvaluateFormula
+// findCube returns a cube that implies class together with cut. Unless preferred is nil, it agrees with that where the solver has a choice.
+func (m *memberSelector) findCube(class guard.Guard, cut guard.Cube, preferred persistence.Set) (cube guard.Cube, isFound bool) {
+	defer m.solver.Undo(m.solver.GetMark())
+	for _, node := range cut.In {
+		m.solver.Assume(m.table.NewLiteral(node))
+	}
+	for _, node := range cut.Out {
+		m.solver.Assume(m.table.NewLiteral(node).Not())
+	}
+	if preferred != nil {
+		m.evaluator.SetPair(preferred.Contains)
+		m.solver.IsPreferred = m.evaluator.EvaluateFormula
+	}
 	isFound = m.solver.Solve(class, pointSolverBudget, &cube) == guard.Satisfiable
 	m.solver.IsPreferred = nil
 	return cube, isFound
@@ -99,9 +101,14 @@ func (m *memberSelector) findNearbyCube(class guard.Guard, crash persistence.Set
 // findFirstMembers returns the members of class after the first of ends that has any.
 func (m *memberSelector) findFirstMembers(class guard.Guard, ends []persistence.Node, isPrefix bool) []classMember {
 	for _, end := range ends {
+		// In a prefix, another rank could always supply the change, which says nothing new about this call.
+		if _, isFound := m.findCube(class, crashPoint{end: end + 1}.buildCube(m.graph), nil); !isFound {
+			continue
+		}
 		if members := m.findMembers(class, crashPoint{end + 1, isPrefix}); members != nil {
 			return members
 		}
+		return m.findMembers(class, crashPoint{end: end + 1})
 	}
 	return nil
 }

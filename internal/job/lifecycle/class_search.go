@@ -13,21 +13,19 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// The cost of a classSearch is counted in task runs and in the nodes of the images and graphs that it builds.
+// Costs are logical, in units of about 1 µs. See journal/second-crash-classes.md.
 const (
-	// The required members may cost baseCostPerRun times the run budget, and one more budget per nodesPerBudget nodes of the graph.
-	baseCostPerRun, nodesPerBudget = 64, 256
-	// furtherMemberCost is the cost up to which the search goes on to the members at all other cuts.
-	furtherMemberCost = 30_000
+	// For each run of the run budget, the required members may cost baseCostPerRun, and 1 more per nodesPerCost nodes of the graph.
+	baseCostPerRun, nodesPerCost = 1000, 8
+	// furtherMemberCost is the cost up to which the search of the first execution goes on to the members at all other cuts.
+	furtherMemberCost = 60_000
 	// pointCost is that of seeking the members of one class at one cut.
-	pointCost = 10
-	// exhaustiveCostFactor times furtherMemberCost is granted for all members of a small workload.
-	exhaustiveCostFactor = 8
+	pointCost = 30
 )
 
-// exhaustiveCrashLimit is the number of first crashes of the largest workload all of whose members are searched.
+// exhaustiveCrashLimit is the number of first crashes of the largest workload all of whose members are required.
 // It is a variable so that a test can lower it.
-var exhaustiveCrashLimit = 2000
+var exhaustiveCrashLimit = 1000
 
 // changePhase has one task per kind of change, which fails, so that the leaves are the classes.
 const changePhase = "scenario-change"
@@ -40,44 +38,46 @@ type classSearch struct {
 	*search
 	scenario     *task.Scenario
 	cost, budget int64
-	markNodes    []persistence.Node
-	isSearched   map[memberKey]bool
+	// interpretationCost estimates what the oracle of one member costs apart from its disk calls.
+	interpretationCost int64
+	markNodes          []persistence.Node
+	// isListed holds the crashed images, and isSearched the recovered ones.
+	isListed, isSearched map[memberKey]bool
 }
 
 // memberKey is equal for first crashes that have the same second crashes and verdicts.
 type memberKey struct {
-	image       digest.Hash
-	isRecovered bool
-	marks       string
+	image digest.Hash
+	marks string
 }
 
-// searchClasses runs scenario on members of each class of first crashes after which it changes a disk.
-func (s *search) searchClasses(scenario *task.Scenario) {
-	c := &classSearch{search: s, scenario: scenario, isSearched: map[memberKey]bool{}}
-	c.budget = min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<40) * int64(baseCostPerRun+s.graph.GetNodeCount()/nodesPerBudget)
+func (s *search) newClassSearch(scenario *task.Scenario, budget int64) *classSearch {
+	c := &classSearch{search: s, scenario: scenario, budget: budget, isListed: map[memberKey]bool{}, isSearched: map[memberKey]bool{}}
 	for index := range s.graph.Trace.Events {
 		if s.graph.Trace.Events[index].Op == trace.Mark {
 			c.markNodes = append(c.markNodes, s.graph.GetEventNode(int32(index)))
 		}
 	}
+	return c
+}
+
+// searchClasses runs scenario on members of each class of first crashes after which it changes a disk.
+func (s *search) searchClasses(scenario *task.Scenario) {
+	runBudget := min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<36)
+	c := s.newClassSearch(scenario, runBudget*int64(baseCostPerRun+s.graph.GetNodeCount()/nodesPerCost))
 	selector := newMemberSelector(s.table, c.findClasses())
-	var required []classMember
-	if !s.isFurtherExecution() {
-		required = selector.listBoundaryMembers()
-	}
-	for _, member := range append(required, selector.listExamples()...) {
-		c.searchMember(member)
-	}
-	allowance := min(furtherMemberCost, c.budget)
 	if s.isFurtherExecution() {
-		allowance /= 4
+		c.searchMembers(c.removeDuplicates(selector.listExamples()))
+		return
 	}
-	c.searchAllCuts(selector, allowance)
+	required := append(selector.listBoundaryMembers(), selector.listExamples()...)
 	for _, crash := range listAllCrashes(s.graph, c.markNodes, exhaustiveCrashLimit) {
-		index := slices.IndexFunc(selector.classes, func(class changeClass) bool { return s.table.Evaluate(class.guard, crash) })
-		if index >= 0 && c.cost <= min(exhaustiveCostFactor*allowance, c.budget) {
-			c.searchMember(classMember{crash, selector.classes[index].guard})
+		if index := slices.IndexFunc(selector.classes, func(class changeClass) bool { return s.table.Evaluate(class.guard, crash) }); index >= 0 {
+			required = append(required, classMember{crash, selector.classes[index].guard})
 		}
+	}
+	if c.searchMembers(c.removeDuplicates(required)); len(s.result.Parts) == 0 {
+		c.searchAllCuts(selector, min(furtherMemberCost, c.budget))
 	}
 }
 
@@ -88,7 +88,7 @@ func (c *classSearch) searchAllCuts(selector *memberSelector, allowance int64) {
 			if c.cost += pointCost; c.cost > allowance {
 				return
 			}
-			for _, member := range selector.findMembers(class.guard, point) {
+			for _, member := range c.removeDuplicates(selector.findMembers(class.guard, point)) {
 				if c.cost <= allowance {
 					c.searchMember(member)
 				}
@@ -125,32 +125,73 @@ func (c *classSearch) findClasses() (classes []changeClass) {
 	return classes
 }
 
-// searchMember evaluates the second crashes of member, unless an equivalent one has been searched.
-func (c *classSearch) searchMember(member classMember) {
+func (c *classSearch) getMemberKey(crash persistence.Set, image digest.Hash) memberKey {
 	marks := make([]byte, len(c.markNodes))
 	for index, node := range c.markNodes {
-		if member.crash.Contains(node) {
+		if crash.Contains(node) {
 			marks[index] = 1
 		}
 	}
-	key := memberKey{image: c.builder.Hash(member.crash), marks: string(marks)}
-	if c.isSearched[key] || c.err != nil || c.hasRecoveryLimit {
+	return memberKey{image, string(marks)}
+}
+
+// removeDuplicates deletes the members that have the image and the marks of an earlier one, of any call.
+func (c *classSearch) removeDuplicates(members []classMember) []classMember {
+	return slices.DeleteFunc(members, func(member classMember) bool {
+		count := len(c.isListed)
+		c.isListed[c.getMemberKey(member.crash, c.builder.Hash(member.crash))] = true
+		return len(c.isListed) == count
+	})
+}
+
+// searchMembers searches required members, or leaves them to parts once their estimated cost exceeds that of one.
+func (c *classSearch) searchMembers(members []classMember) {
+	var searchedSize, remainingSize int64
+	for _, member := range members {
+		remainingSize += c.getMemberSize(member)
+	}
+	for index, member := range members {
+		if c.cost > c.budget {
+			c.addLimit(task.LimitError{Reason: budgetReason, Source: c.scenario.Name}, member.class)
+			continue
+		}
+		if c.cost > partCost/8 && c.maySplit && c.err == nil && !c.hasRecoveryLimit {
+			if remainingCost := c.cost * remainingSize / searchedSize; c.cost+remainingCost > c.splitCost {
+				c.addParts(members[index:], remainingCost)
+				return
+			}
+		}
+		c.searchMember(member)
+		searchedSize, remainingSize = searchedSize+c.getMemberSize(member), remainingSize-c.getMemberSize(member)
+	}
+}
+
+// searchMember evaluates the second crashes of member, unless it recovers to the image of an earlier one.
+func (c *classSearch) searchMember(member classMember) {
+	if c.err != nil || c.hasRecoveryLimit {
 		return
 	}
-	if c.cost > c.budget {
-		c.addLimit(task.LimitError{Reason: budgetReason, Source: c.scenario.Name}, member.class)
-		return
-	}
-	c.isSearched[key] = true
-	c.cost += (c.initialSize + int64(member.crash.CountNodes())) / imageCostDivisor
+	c.cost += c.getMemberSize(member) / imageCostDivisor
 	recovered := c.builder.Build(member.crash)
-	if _, result := traceRecovery(recovered.GetDisks(), c.program.Recover); !hasPassed(result) {
+	recovery, result := traceRecovery(recovered.GetDisks(), c.program.Recover)
+	if !hasPassed(result) {
 		c.checkEntryPoint(member.crash)
 		return
 	}
-	key.image, key.isRecovered = c.builder.HashChangedImage(member.crash, recovered), true
-	if !c.isSearched[key] {
-		c.isSearched[key] = true
-		c.cost += c.runScenario(member.crash, member.class, c.scenario)
+	key := c.getMemberKey(member.crash, c.builder.HashChangedImage(member.crash, recovered))
+	if c.isSearched[key] {
+		return
 	}
+	c.isSearched[key] = true
+	second, result := c.recordScenario(member.crash, recovered.GetDisks(), recovery, c.scenario)
+	if c.cost += 2 * c.evaluateRestart(member, c.scenario, second, result); second == nil || second.graph == nil {
+		return
+	}
+	if len(c.isSearched) == 1 {
+		for _, verdict := range c.replayApplication([]persistence.Set{member.crash}) {
+			c.interpretationCost = 4 * verdict.Cost
+		}
+	}
+	graphCost := 2*second.graph.GetNodeCount() + 3*len(second.graph.Trace.Setup)
+	c.cost += fixedMemberSize + c.interpretationCost + int64(graphCost) + second.solverStepCount/2
 }

@@ -29,7 +29,7 @@ func (s *search) addFinding(found report.Finding) {
 }
 
 func (s *search) hasFinding(id string) bool {
-	return slices.ContainsFunc(s.result.Findings, func(found report.Finding) bool { return found.ID == id })
+	return slices.Contains(s.knownIDs, id) || slices.ContainsFunc(s.result.Findings, func(found report.Finding) bool { return found.ID == id })
 }
 
 // admitFailure reports whether a failure of scenario after crash can be a finding of its own. If a finding

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
@@ -50,6 +51,10 @@ type search struct {
 	hasRecoveryLimit bool
 	runBudget        int64
 	table            *guard.Table
+	// With maySplit, required members whose cost exceeds splitCost become parts. knownIDs is that of the request's part.
+	maySplit  bool
+	splitCost int64
+	knownIDs  []string
 	// passing is the first crashes that pass, and limits holds those that the search leaves without a verdict.
 	passing    guard.Guard
 	limits     map[task.LimitError][]guard.Guard
@@ -68,14 +73,19 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	s := &search{
 		Runner: r, features: features, layerLimit: task.LayerCount, runBudget: request.RunBudget, table: guard.NewTable(r.graph),
 		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
+		maySplit: request.MaySplit, splitCost: partCost, initialSize: measureInitialSize(r.graph.Trace),
 	}
 	rejected, err := s.table.Import(request.Rejected)
 	if err != nil {
 		return s.result, err
 	}
 	s.passing = s.table.Or(rejected...).Not()
-	s.searchScenarios(request)
-	s.searchMaskedFailures(request.Findings)
+	if request.Part != nil {
+		s.searchPart(request.Part)
+	} else {
+		s.searchScenarios(request)
+		s.searchMaskedFailures(request.Findings)
+	}
 	var roots []guard.Guard
 	s.result.Limits = slices.SortedFunc(maps.Keys(s.limits), task.CompareLimits)
 	for _, limit := range s.result.Limits {
@@ -83,6 +93,14 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	}
 	s.result.LimitGuards, s.result.Coverage = s.table.Export(roots), s.summary.Coverage
 	return s.result, s.err
+}
+
+func measureInitialSize(t *trace.Trace) int64 {
+	size := len(t.Calls) + len(t.Setup)
+	for index := range t.Setup {
+		size += 2 * len(t.Setup[index].Data) / t.Servers[t.Setup[index].Process].SectorSize
+	}
+	return int64(size)
 }
 
 func (s *search) searchScenarios(request protocol.LifecycleRequest) {
@@ -95,19 +113,14 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 	if request.FailedLayer != "" {
 		s.setFailedLayer(request.FailedLayer)
 	}
-	t := s.graph.Trace
-	for _, server := range t.Servers {
+	for _, server := range s.graph.Trace.Servers {
 		s.seed = xxh3.HashStringSeed(server.Model, s.seed+uint64(server.SectorSize))
-	}
-	s.initialSize = int64(len(t.Calls) + len(t.Setup))
-	for index := range t.Setup {
-		s.initialSize += int64(2 * len(t.Setup[index].Data) / t.Servers[t.Setup[index].Process].SectorSize)
 	}
 	for _, crash := range request.FailedSamples {
 		s.checkEntryPoint(crash)
 	}
 	if s.layerLimit > 0 {
-		s.firstSyncs = indexFirstSyncs(t)
+		s.firstSyncs = indexFirstSyncs(s.graph.Trace)
 		s.selectRepresentatives()
 		s.runScenarios()
 	}
@@ -153,7 +166,8 @@ func (s *search) runScenarios() {
 			if cost := list[round].size / imageCostDivisor; cost > budget {
 				s.addSkippedScenario("restarts that were left out, because they exceed the budget", 1, scenario)
 			} else {
-				budget -= cost + s.runScenario(list[round].crash, guard.False, scenario)
+				second, result := s.recordRestart(list[round].crash, s.builder.Build(list[round].crash).GetDisks(), scenario)
+				budget -= cost + s.evaluateRestart(classMember{list[round].crash, guard.False}, scenario, second, result)
 			}
 		}
 	}
@@ -265,10 +279,10 @@ func (s *search) addRepresentative(scenarioIndex int, added representative, allF
 	s.representatives[scenarioIndex] = append(kept, added)
 }
 
-// runScenario restarts after crash, evaluates all second crashes, and returns the cost. If these exceed a limit, class
-// becomes unexplorable. It is guard.False for a scenario that a job can pass without.
-func (s *search) runScenario(crash persistence.Set, class guard.Guard, scenario *task.Scenario) int64 {
-	second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
+// evaluateRestart takes the results of recordRestart, evaluates all second crashes, and returns the runs and events. If
+// these exceed a limit, the class of member becomes unexplorable. It is guard.False for a scenario that a job can pass without.
+func (s *search) evaluateRestart(member classMember, scenario *task.Scenario, second *secondTrace, result protocol.ReplayResult) int64 {
+	crash, class := member.crash, member.class
 	if len(result.Failures) > 0 {
 		s.addScenarioFinding(crash, scenario, result.Failures[0])
 		return 0

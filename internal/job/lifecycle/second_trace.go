@@ -43,6 +43,8 @@ type secondTrace struct {
 	beginEvent, startedEvent int32
 	// recoveryEnd is the first event after the recovery.
 	recoveryEnd int32
+	// solverStepCount is that of the latest exploration.
+	solverStepCount int64
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
 	hasExecuted func(event int32) bool
 }
@@ -88,13 +90,21 @@ func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenari
 	} else if disks, err = record.NewEmptyDisks(r.graph.Trace.Servers); err != nil {
 		panic(err) // r.graph has been built for the same servers.
 	}
-	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
-	if hasPassed(result) {
-		result = runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
-			second.recorded, err = scenario.Run(r.newRestart(crash, disks, recovery))
-			return err
-		})
+	if !hasPassed(result) {
+		return nil, result
 	}
+	return r.recordScenario(crash, disks, recovery, scenario)
+}
+
+// recordScenario is recordRestart for disks on which the calls of recovery have run.
+func (r *Runner) recordScenario(
+	crash persistence.Set, disks []disk.Disk, recovery []record.DiskCall, scenario *task.Scenario,
+) (*secondTrace, protocol.ReplayResult) {
+	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
+	result := runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
+		second.recorded, err = scenario.Run(r.newRestart(crash, disks, recovery))
+		return err
+	})
 	if !hasPassed(result) {
 		return nil, result
 	}
@@ -310,6 +320,7 @@ func (s *secondTrace) findFailures(runBudget int64) (categories []explain.Catego
 	}
 	domain := explore.Domain{Condition: table.NewLiteral(start), HasExecuted: s.hasExecuted}
 	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{RunBudget: runBudget}, domain)
+	s.solverStepCount = table.GetSolverStepCount()
 	// Whole images are expensive, so only the workload without calls, which every suite has, pays for them.
 	if err == nil && len(classes.Leaves) == 0 && len(s.runner.graph.Trace.Calls) == 0 && s.program.Recover != nil {
 		if found := s.findEntryPointFailure(start); found.Finding != nil {

@@ -102,11 +102,29 @@ type LifecycleRequest struct {
 	Rejected guard.Exported
 	// RunBudget is explore.Options.RunBudget. It also scales the budget of a scenario with a classifier.
 	RunBudget int64
+	// MaySplit lets the target return LifecycleResult.Parts.
+	MaySplit bool
+	// Part, if not nil, is the only work of the request.
+	Part *LifecyclePart
+}
+
+// LifecyclePart is some of the first crashes after which one scenario has to run.
+type LifecyclePart struct {
+	Scenario string
+	Crashes  []persistence.Set
+	// Classes has one root per crash, which becomes unexplorable if Budget ends the search before that crash.
+	Classes guard.Exported
+	Budget  int64
+	// LayerLimit is the index of the lowest layer with a finding, and KnownIDs are the findings of restarts so far.
+	LayerLimit int
+	KnownIDs   []string
 }
 
 // LifecycleResult holds findings whose only known state is that of their witness.
 type LifecycleResult struct {
 	Findings []report.Finding
+	// Parts are the rest of the search, which other requests must do.
+	Parts []LifecyclePart
 	// Limits leave first crashes without a verdict. LimitGuards has one root for each.
 	Limits      []task.LimitError
 	LimitGuards guard.Exported

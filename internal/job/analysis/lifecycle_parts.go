@@ -1,0 +1,117 @@
+package analysis
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/count/tally"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+const (
+	// restartKind searches the protocol.LifecyclePart in its blob. Its argument is the path of indexes to that part.
+	restartKind job.Kind[[]int] = "restart"
+	// restartJoinKind adds their results to the suspendedExplanation in the blob that is its argument, and starts the tally.
+	restartJoinKind job.Kind[digest.Hash] = "restart-join"
+)
+
+// suspendedExplanation is an audited explanation that waits for the parts of the life cycle.
+type suspendedExplanation struct {
+	Guards            guard.Exported
+	Categories        []explain.Category
+	Precount          tally.Precount
+	ConfirmedFindings report.Findings
+}
+
+// restartOutput is the output of a unit of restartKind.
+type restartOutput struct {
+	Path   []int
+	Result protocol.LifecycleResult
+}
+
+func (u *classUnit) decodeBlob(hash digest.Hash, decoded any) error {
+	encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
+	if err == nil {
+		err = codec.Unmarshal(encoded, decoded)
+	}
+	if err != nil {
+		return fmt.Errorf("read the %T in blob %s: %w", decoded, hash, err)
+	}
+	return nil
+}
+
+// listRestartUnits returns a unit for each of u.lifecycleParts.
+func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err error) {
+	for index, part := range u.lifecycleParts {
+		hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(part))
+		if err != nil {
+			return nil, err
+		}
+		units = append(units, restartKind.NewUnit(append(slices.Clip(parentPath), index), hash))
+	}
+	return units, nil
+}
+
+// suspendExplanation returns the result that searches u.lifecycleParts. Its join reports the findings, because
+// one unit must describe all those of an execution.
+func (u *classUnit) suspendExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
+	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(suspendedExplanation{
+		explanation.Guards, explanation.Categories, precount, u.summary.Findings,
+	}))
+	if u.summary.Findings = nil; err != nil {
+		return job.Result{}, err
+	}
+	children, err := u.listRestartUnits(nil)
+	return job.Result{Children: children, Join: new(restartJoinKind.NewUnit(hash, hash))}, err
+}
+
+func (u *classUnit) executeRestart(path []int) (result job.Result, err error) {
+	request := protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, MaySplit: true}
+	if err := u.decodeBlob(u.blobs[0], &request.Part); err != nil {
+		return result, err
+	}
+	searched, err := u.requestLifecycle(request)
+	if err != nil {
+		return result, err
+	}
+	if result.Children, err = u.listRestartUnits(path); err != nil || len(searched.Findings)+len(searched.Limits) == 0 {
+		return result, err
+	}
+	searched.Parts = nil
+	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(restartOutput{path, searched}))
+	result.Outputs = []digest.Hash{hash}
+	return result, err
+}
+
+func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, error) {
+	var suspended suspendedExplanation
+	var outputs []restartOutput
+	for _, hash := range u.blobs {
+		var decoded any = &suspended
+		if hash != suspendedHash {
+			outputs = append(outputs, restartOutput{})
+			decoded = &outputs[len(outputs)-1]
+		}
+		if err := u.decodeBlob(hash, decoded); err != nil {
+			return job.Result{}, err
+		}
+	}
+	slices.SortFunc(outputs, func(a, b restartOutput) int { return slices.Compare(a.Path, b.Path) })
+	u.summary.Findings = suspended.ConfirmedFindings
+	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
+	for _, output := range outputs {
+		if err := u.addLifecycleResult(explanation, output.Result); err != nil {
+			return job.Result{}, err
+		}
+	}
+	if err := u.confirmFindings(explanation); err != nil {
+		return job.Result{}, err
+	}
+	return u.countExplanation(explanation, suspended.Precount)
+}
