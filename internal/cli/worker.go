@@ -62,6 +62,7 @@ func newWorkerCommand() *cobra.Command {
 	var options workerOptions
 	var nodeFlags nodeOptions
 	var config worker.Config
+	var reserveMebibytes uint32
 	command := &cobra.Command{
 		Use:   "worker --credentials FILE --data-directory DIR",
 		Short: "Run one worker of a cluster",
@@ -73,12 +74,18 @@ and shared table entries with other workers at --address. On SIGTERM it stops le
 			if err := options.validateFlags(); err != nil {
 				return err
 			}
+			config.ReserveBytes = int(reserveMebibytes) << 20
+			if !command.Flags().Changed("memory-reserve") && !command.Flags().Changed("slots") {
+				config.ReserveBytes = worker.GetDefaultReserveBytes()
+			}
 			return runWorker(command, nodeFlags, options, config)
 		},
 	}
 	nodeFlags.addFlags(command, "127.0.0.1:0")
 	command.Flags().AddFlagSet(options.newFlagSet(runtime.GOMAXPROCS(0)))
 	command.Flags().StringVar(&config.Name, "name", "", "name that is unique in the cluster (default: from the host name and the data directory)")
+	command.Flags().Uint32Var(&reserveMebibytes, "memory-reserve", 0,
+		"`MiB` that stay resident for the next units (default: 1024, up to a quarter of the memory; 0 with --slots)")
 	command.Flags().DurationVar(&config.DrainTimeout, "drain-timeout", worker.DefaultDrainTimeout, "time that running units may take after SIGTERM")
 	return command
 }

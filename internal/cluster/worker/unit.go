@@ -88,7 +88,9 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 	startedAt := time.Now()
 	blobs := &unitBlobs{cache: w.cache, waitSeconds: w.metrics.blobWaitSeconds, inputs: grant.InlineBlobs, outputs: map[digest.Hash][]byte{}}
 	w.metrics.busySlots.Inc()
+	w.reserve.addUnits(1)
 	result, err := w.executeUnit(ctx, grant, blobs)
+	w.reserve.addUnits(-1)
 	w.metrics.busySlots.Dec()
 	w.slots.Release(1)
 	duration := time.Since(startedAt)

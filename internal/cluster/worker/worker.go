@@ -55,10 +55,12 @@ type Config struct {
 	SlotCount int
 	Executor  job.Executor
 	// Sandbox is nil if submitted code is trusted.
-	Sandbox     *sandbox.Limits
-	CacheBytes  int64
-	TableBytes  int64
-	UnitTimeout time.Duration
+	Sandbox    *sandbox.Limits
+	CacheBytes int64
+	TableBytes int64
+	// ReserveBytes is the memory that stays resident between units. It has no default.
+	ReserveBytes int
+	UnitTimeout  time.Duration
 	// DrainTimeout is how long running units may continue after the context of Run has ended.
 	DrainTimeout time.Duration
 	Logger       *slog.Logger
@@ -74,6 +76,7 @@ type worker struct {
 	revocations node.Revocations
 	scratchRoot string
 	processes   *process.Pool
+	reserve     *memoryReserve
 	metrics     metrics
 	// slotFreed wakes the lease loop. peersChanged wakes the peer list loop with the latest version.
 	slotFreed    chan struct{}
@@ -139,6 +142,9 @@ func Run(ctx context.Context, config Config) error {
 		running: map[api.UnitID]context.CancelCauseFunc{}, freeSlotCount: config.SlotCount,
 		slots: semaphore.NewWeighted(int64(config.SlotCount)),
 	}
+	if w.reserve, err = newMemoryReserve(config.ReserveBytes); err != nil {
+		return err
+	}
 	config.Logger.Info("worker started", "name", config.Name, "address", config.Address, "slot_count", config.SlotCount)
 	return w.serveUnits(ctx, w.newHandler(registry))
 }
@@ -162,6 +168,7 @@ func (w *worker) serveUnits(ctx context.Context, handler http.Handler) error {
 	})
 	background.Go(func() error { w.sendHeartbeats(lifetime); return nil })
 	background.Go(func() error { w.cache.KeepConnected(lifetime); return nil })
+	background.Go(func() error { w.reserve.followDemand(lifetime); return nil })
 	background.Go(func() error { w.followPeers(lifetime); return nil })
 
 	leasing, stopLeasing := context.WithCancel(ctx)
