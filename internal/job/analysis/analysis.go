@@ -57,6 +57,8 @@ func listHandlers() []job.Handler {
 		executionKind.NewHandler(executeExecutionUnit),
 		groupingKind.NewHandler(executeGroupingUnit),
 		newFixHandler(job.FixKind, (*fixUnit).startSearch),
+		roundJoinKind.NewHandler(joinRound),
+		newFixHandler(trialRecordKind, (*fixUnit).startTrial),
 		newFixHandler(trialJoinKind, (*fixUnit).joinTrial),
 		trialUnitKind.NewHandler(executeTrialUnit),
 		version3StepKind.NewRawHandler(skipUnit),

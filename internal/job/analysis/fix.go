@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
@@ -97,7 +98,7 @@ func (u *fixUnit) startSearch(findings report.Findings, _ job.Unit) (job.Result,
 		return job.Result{}, err
 	}
 	search.Trials = []repair.Trial{{Defects: defects}}
-	return u.startNextTrial(search)
+	return u.startRound(search)
 }
 
 func countWrittenBytes(recorded *trace.Trace) (byteCount int) {
@@ -122,40 +123,45 @@ func (u *fixUnit) diagnoseFindings(findings report.Findings, hash digest.Hash, i
 	return defects, nil
 }
 
-// startNextTrial records the script that the search needs next, or returns the final advice if it needs none.
-func (u *fixUnit) startNextTrial(search fixSearch) (job.Result, error) {
-	advice, insertions := repair.FindAdvice(slices.Sorted(maps.Keys(search.Untested)), search.Trials)
-	if insertions != nil {
-		return u.startTrial(search, insertions)
+// startRound starts the trials that the search needs next, or returns the final advice if it needs none.
+func (u *fixUnit) startRound(search fixSearch) (job.Result, error) {
+	advice, requests := repair.FindAdvice(slices.Sorted(maps.Keys(search.Untested)), search.Trials)
+	if requests == nil {
+		final := maps.Clone(search.Untested)
+		maps.Copy(final, advice)
+		return job.Result{Advice: final}, nil
 	}
-	final := maps.Clone(search.Untested)
-	maps.Copy(final, advice)
-	return job.Result{Advice: final}, nil
+	searchHash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(search))
+	result := job.Result{Join: new(roundJoinKind.NewUnit(searchHash, searchHash))}
+	for _, request := range requests {
+		result.Children = append(result.Children, trialRecordKind.NewUnit(request))
+	}
+	return result, err
 }
 
-func (u *fixUnit) startTrial(search fixSearch, insertions repair.Change) (job.Result, error) {
-	hash, err := u.recordScript(insertions)
-	if isTargetError(err) {
-		// A target of an earlier release, or one without an in-process recorder, rejects the unchanged script too.
-		if _, err = u.recordScript(nil); isTargetError(err) {
-			return job.Result{Advice: search.Untested}, nil
-		} else if err == nil {
-			search.Trials = append(search.Trials, repair.Trial{Insertions: insertions, IsRejected: true})
-			return u.startNextTrial(search)
+// joinRound adds the trials among the blobs of unit to the search in the blob searchHash. It needs no trace.
+func joinRound(ctx context.Context, _ job.Spec, unit job.Unit, environment job.Environment, searchHash digest.Hash) (job.Result, error) {
+	u := &fixUnit{ctx: ctx, environment: environment}
+	var search fixSearch
+	if err := u.readRecord(searchHash, &search); err != nil {
+		return job.Result{}, err
+	}
+	for _, hash := range unit.Unwrap(nil, searchHash).Blobs {
+		var trial *repair.Trial
+		if err := u.readRecord(hash, &trial); err != nil || trial == nil {
+			return job.Result{Advice: search.Untested}, err
 		}
+		search.Trials = append(search.Trials, *trial)
 	}
+	return u.startRound(search)
+}
+
+func (u *fixUnit) readRecord(hash digest.Hash, record any) error {
+	encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
 	if err != nil {
-		return job.Result{}, err
+		return err
 	}
-	changed, err := u.readExecution(hash, 0)
-	if err != nil {
-		return job.Result{}, err
-	}
-	if !repair.HaveSameEffects(u.original, changed) {
-		search.Trials = append(search.Trials, repair.Trial{Insertions: insertions, IsRejected: true})
-		return u.startNextTrial(search)
-	}
-	return u.scheduleTrial(trialState{Search: search, Insertions: insertions, Trace: hash})
+	return codec.Unmarshal(encoded, record)
 }
 
 func isTargetError(err error) bool {
@@ -172,8 +178,8 @@ func (l recordingLauncher) NewCommand(ctx context.Context, path string, argument
 	return command
 }
 
-// recordScript records the job's workload again with insertions, and stores the trace.
-func (u *fixUnit) recordScript(insertions repair.Change) (digest.Hash, error) {
+// recordScript records the job's workload again for trial, and stores the trace.
+func (u *fixUnit) recordScript(trial repair.Request) (digest.Hash, error) {
 	targetPath, err := u.environment.GetBlobPath(u.ctx, u.spec.Target)
 	if err != nil {
 		return digest.Hash{}, err
@@ -185,7 +191,10 @@ func (u *fixUnit) recordScript(insertions repair.Change) (digest.Hash, error) {
 	request := protocol.RecordRequest{
 		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(u.environment.GetScratchDirectory(), "fix.trace"),
 	}
-	request.Workload.Files = u.source.ApplyInsertions(insertions)
+	request.Workload.Files = u.source.ApplyInsertions(trial.Insertions)
+	if trial.HasOneExecution {
+		request.Workload.ExecutionLimit = 1
+	}
 	err = client.RecordWorkload(request)
 	client.Close()
 	if u.statistics.CPUSeconds += client.GetCPUSeconds(); err != nil {
@@ -196,22 +205,4 @@ func (u *fixUnit) recordScript(insertions repair.Change) (digest.Hash, error) {
 		return digest.Hash{}, err
 	}
 	return u.environment.PutBlob(u.ctx, content)
-}
-
-// finishTrial adds the trial of state, whose job is trial, to the search.
-func (u *fixUnit) finishTrial(state trialState, trial job.NestedJob) (job.Result, error) {
-	defects, err := u.diagnoseFindings(trial.Summary.Findings, state.Trace, state.Insertions)
-	if err != nil {
-		return job.Result{}, err
-	}
-	state.Search.Trials = append(state.Search.Trials, repair.Trial{
-		Insertions: state.Insertions,
-		IsRejected: trial.GetFinalError() != "",
-		IsPartial:  slices.ContainsFunc(trial.Summary.Unexplorable, report.Unexplorable.MayHideFindings),
-		Defects:    defects,
-		LacksMarks: trial.Summary.Coverage.HasKind(report.UnmarkedLabels) &&
-			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
-	})
-	u.statistics.FixTrialCount++
-	return u.startNextTrial(state.Search)
 }

@@ -2,17 +2,23 @@ package analysis
 
 import (
 	"context"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/repair"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// A trial is the job of a changed script, nested in the job of the original.
+// A trial is the job of a changed script, nested in the job of the original. The trials of one round run concurrently.
 const (
+	// roundJoinKind receives the output of each trial. The argument is the hash of a fixSearch.
+	roundJoinKind job.Kind[digest.Hash] = "fix-round"
+	// trialRecordKind records the changed script, and starts its job.
+	trialRecordKind job.Kind[repair.Request] = "fix-record"
 	// trialUnitKind wraps a unit of the nested job.
 	trialUnitKind job.Kind[trialUnit] = "fix-trial"
 	// trialJoinKind receives its result. The argument is the hash of a trialState.
@@ -21,11 +27,12 @@ const (
 	version3StepKind job.Kind[struct{}] = "fix-step"
 )
 
-// trialState is the search while it waits for the trial of Insertions.
+// trialState is a trial in progress.
 type trialState struct {
-	Search     fixSearch
-	Insertions repair.Change
-	Trace      digest.Hash
+	repair.Request
+	Trace digest.Hash
+	// Search is set only by a unit of version 3.
+	Search fixSearch
 }
 
 type trialUnit struct {
@@ -35,6 +42,30 @@ type trialUnit struct {
 
 func (t trialUnit) wrapUnit(unit job.Unit) job.Unit {
 	return trialUnitKind.WrapUnit(unit, trialUnit{t.Trace, unit.Payload}, t.Trace)
+}
+
+func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (job.Result, error) {
+	rejected := &repair.Trial{Request: request, IsRejected: true}
+	hash, err := u.recordScript(request)
+	if isTargetError(err) {
+		// A target of an earlier release, or one without an in-process recorder, rejects the unchanged script too.
+		if _, err = u.recordScript(repair.Request{HasOneExecution: true}); isTargetError(err) {
+			return u.storeTrial(nil)
+		} else if err == nil {
+			return u.storeTrial(rejected)
+		}
+	}
+	if err != nil {
+		return job.Result{}, err
+	}
+	changed, err := u.readExecution(hash, 0)
+	if err != nil {
+		return job.Result{}, err
+	}
+	if !repair.HaveSameEffects(u.original, changed) {
+		return u.storeTrial(rejected)
+	}
+	return u.scheduleTrial(trialState{Request: request, Trace: hash})
 }
 
 // scheduleTrial returns the result that starts the nested job of state.
@@ -61,17 +92,32 @@ func skipUnit(context.Context, job.Spec, job.Unit, job.Environment) (job.Result,
 
 func (u *fixUnit) joinTrial(stateHash digest.Hash, unit job.Unit) (job.Result, error) {
 	var state trialState
-	encoded, err := job.ReadBlob(u.ctx, u.environment, stateHash)
-	if err == nil {
-		err = codec.Unmarshal(encoded, &state)
-	}
-	switch {
+	switch err := u.readRecord(stateHash, &state); {
 	case err != nil:
 		return job.Result{}, err
 	case unit.Nested == nil:
-		return u.startNextTrial(state.Search)
+		return u.startRound(state.Search)
 	}
-	return u.finishTrial(state, *unit.Nested)
+	summary := unit.Nested.Summary
+	defects, err := u.diagnoseFindings(summary.Findings, state.Trace, state.Insertions)
+	if err != nil {
+		return job.Result{}, err
+	}
+	u.statistics.FixTrialCount++
+	return u.storeTrial(&repair.Trial{
+		Request:    state.Request,
+		IsRejected: unit.Nested.GetFinalError() != "",
+		IsPartial:  slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings),
+		Defects:    defects,
+		LacksMarks: summary.Coverage.HasKind(report.UnmarkedLabels) &&
+			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
+	})
+}
+
+// storeTrial passes trial to the join of its round. It is nil if the target cannot record any script.
+func (u *fixUnit) storeTrial(trial *repair.Trial) (job.Result, error) {
+	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(trial))
+	return job.Result{Outputs: []digest.Hash{hash}}, err
 }
 
 // summarizeLimits is the last result of a job with job.Options.SkipCounting.

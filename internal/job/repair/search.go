@@ -3,7 +3,7 @@
 // The search is counterexample-guided. DiagnoseFinding turns each ordering of a finding into alternative
 // insertions. The caller records and evaluates the script with a set of them, which is a Trial. The findings
 // that remain add insertions until the finding is gone, and then each insertion that is not needed is deleted.
-// The package does no I/O: FindAdvice is a function of the trials so far, and names the next one.
+// The package does no I/O: FindAdvice is a function of the trials so far, and names the next ones.
 package repair
 
 import (
@@ -31,9 +31,20 @@ const (
 const missingMarksNote = "The check asks for labels, but the script marks none, which is an error once no state fails: " +
 	"add the io.mark calls, or remove the io.reached calls."
 
+// Request describes a Trial.
+type Request struct {
+	Insertions Change
+	// HasOneExecution restricts the trial to the first execution, so that it proves only the presence of a defect.
+	HasOneExecution bool
+}
+
+func (r Request) isEqual(other Request) bool {
+	return r.HasOneExecution == other.HasOneExecution && slices.Equal(r.Insertions, other.Insertions)
+}
+
 // Trial is the evaluation of the script with some insertions.
 type Trial struct {
-	Insertions Change
+	Request
 	// IsRejected is whether the script could not be recorded or evaluated, as with a barrier that only some ranks reach,
 	// or whether the insertions change what it writes.
 	IsRejected bool
@@ -49,8 +60,8 @@ type search struct {
 	trials []Trial
 	// targets are the defects of the unchanged script that the current changes must remove.
 	targets []Defect
-	// next is the first set of insertions whose trial was asked for and is missing.
-	next Change
+	// next holds the trials that were asked for and are missing.
+	next []Request
 }
 
 // solution is a set of changes with the trial in which they work. If there is none, failure is the advice or is empty.
@@ -60,9 +71,11 @@ type solution struct {
 	failure string
 }
 
-// FindAdvice returns the advice for the findings with the given IDs, or else the insertions of the trial that must run
-// next. trials[0] is that of the unchanged script. A finding gets no advice if the job has no trial left for it.
-func FindAdvice(ids []string, trials []Trial) (advice map[string]report.Advice, next Change) {
+// FindAdvice returns the advice for the findings with the given IDs, or else the trials that must run next.
+// trials[0] is that of the unchanged script. A finding gets no advice if the job has no trial left for it.
+//
+// The search continues past a missing trial with its likeliest result, so that most jobs need one round of trials.
+func FindAdvice(ids []string, trials []Trial) (advice map[string]report.Advice, next []Request) {
 	s, advice := &search{trials: trials}, map[string]report.Advice{}
 	var repaired []Defect
 	var union Requirement
@@ -79,7 +92,7 @@ func FindAdvice(ids []string, trials []Trial) (advice map[string]report.Advice, 
 	}
 	// A further mistake may fail only states that fail for two findings already, and so appear only without both.
 	if s.targets = repaired; len(repaired) > 1 {
-		if trial, hasRun := s.findTrial(union); hasRun && len(s.listObstacles(trial)) > 0 {
+		if trial, hasRun := s.findTrial(union, false); hasRun && len(s.listObstacles(trial)) > 0 {
 			if found := s.minimizeChanges(s.growChanges(union, trial)); found.changes != nil {
 				for _, defect := range repaired {
 					advice[defect.ID] = found.formatAdvice()
@@ -101,13 +114,17 @@ func findDefect(trial Trial, id string) (Defect, bool) {
 }
 
 // findTrial returns the trial of changes. If it has not run, findTrial requests it and returns false.
-func (s *search) findTrial(changes []Change) (Trial, bool) {
-	insertions := script.SortInsertions(slices.Concat(changes...))
-	if index := slices.IndexFunc(s.trials, func(trial Trial) bool { return slices.Equal(trial.Insertions, insertions) }); index >= 0 {
-		return s.trials[index], true
+// A complete trial also answers a request with hasOneExecution.
+func (s *search) findTrial(changes []Change, hasOneExecution bool) (Trial, bool) {
+	complete := Request{Insertions: script.SortInsertions(slices.Concat(changes...))}
+	request := Request{complete.Insertions, hasOneExecution}
+	for _, sufficient := range []Request{complete, request} {
+		if index := slices.IndexFunc(s.trials, func(trial Trial) bool { return trial.isEqual(sufficient) }); index >= 0 {
+			return s.trials[index], true
+		}
 	}
-	if s.next == nil {
-		s.next = insertions
+	if !slices.ContainsFunc(s.next, complete.isEqual) {
+		s.next = append(slices.DeleteFunc(s.next, Request{complete.Insertions, true}.isEqual), request)
 	}
 	return Trial{}, false
 }
@@ -143,8 +160,10 @@ func (s *search) growChanges(changes []Change, current Trial) solution {
 		if isCautious {
 			added = added[:1]
 		}
-		trial, hasRun := s.findTrial(slices.Concat(changes, added))
+		trial, hasRun := s.findTrial(slices.Concat(changes, added), false)
 		switch {
+		case !hasRun && len(s.trials) <= maximumTrialCount:
+			return solution{changes: slices.Concat(changes, added)}
 		case !hasRun && len(changes) == 0:
 			return solution{}
 		case !hasRun:
@@ -190,8 +209,14 @@ func selectChanges(requirements []Requirement, excluded Requirement) (selected [
 func (s *search) minimizeChanges(best solution) solution {
 	for index := 0; index < len(best.changes); {
 		remaining := slices.Delete(slices.Clone(best.changes), index, index+1)
-		trial, hasRun := s.findTrial(remaining)
-		if hasRun && !trial.IsRejected && (!trial.IsPartial || best.trial.IsPartial) && len(s.listObstacles(trial)) == 0 {
+		isAsGood := func(trial Trial) bool {
+			return !trial.IsRejected && (!trial.IsPartial || best.trial.IsPartial) && len(s.listObstacles(trial)) == 0
+		}
+		trial, hasRun := s.findTrial(remaining, true)
+		if hasRun && isAsGood(trial) {
+			trial, hasRun = s.findTrial(remaining, false)
+		}
+		if hasRun && isAsGood(trial) {
 			best = solution{changes: remaining, trial: trial}
 		} else {
 			index++

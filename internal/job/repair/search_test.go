@@ -37,22 +37,23 @@ func (s *simulatedTrial) addDefectUnless(letters string, defect Defect) bool {
 	return !s.hasAny(letters)
 }
 
-func runSearch(evaluate func(*simulatedTrial)) (fixes map[string]string, trialCount int) {
+func runSearch(evaluate func(*simulatedTrial)) (fixes map[string]string, roundCount int) {
 	var trials []Trial
 	var ids []string
-	for next := (Change{}); ; {
-		simulated := simulatedTrial{Trial: Trial{Insertions: next}}
-		for _, insertion := range next {
-			simulated.applied += insertion.Description
-		}
-		evaluate(&simulated)
-		if trials = append(trials, simulated.Trial); len(trials) == 1 {
-			for _, defect := range simulated.Defects {
-				ids = append(ids, defect.ID)
+	for next := []Request{{}}; ; roundCount++ {
+		for _, request := range next {
+			simulated := simulatedTrial{Trial: Trial{Request: request}}
+			for _, insertion := range request.Insertions {
+				simulated.applied += insertion.Description
 			}
+			evaluate(&simulated)
+			trials = append(trials, simulated.Trial)
 		}
-		advice, insertions := FindAdvice(ids, trials)
-		if next = insertions; next != nil {
+		for _, defect := range trials[0].Defects[len(ids):] {
+			ids = append(ids, defect.ID)
+		}
+		advice, requests := FindAdvice(ids, trials)
+		if next = requests; next != nil {
 			continue
 		}
 		fixes = map[string]string{}
@@ -61,7 +62,7 @@ func runSearch(evaluate func(*simulatedTrial)) (fixes map[string]string, trialCo
 				fixes[id] = "untested " + fixes[id]
 			}
 		}
-		return fixes, len(trials) - 1
+		return fixes, roundCount
 	}
 }
 
@@ -69,7 +70,7 @@ func TestFindAdvice(t *testing.T) {
 	for name, test := range map[string]struct {
 		evaluate           func(*simulatedTrial)
 		expected           map[string]string
-		expectedTrialCount int
+		expectedRoundCount int
 	}{
 		"one change covers two requirements": {
 			func(s *simulatedTrial) { s.addDefectUnless("c", newDefect("x", "ac bc")) }, map[string]string{"x": "c"}, 1,
@@ -79,7 +80,10 @@ func TestFindAdvice(t *testing.T) {
 		},
 		"a new finding is repaired too": {func(s *simulatedTrial) {
 			_ = s.addDefectUnless("a", newDefect("x", "a")) || s.addDefectUnless("b", newDefect("y", "b"))
-		}, map[string]string{"x": "ab"}, 3},
+		}, map[string]string{"x": "ab"}, 2},
+		"a change is needed only in a further execution": {func(s *simulatedTrial) {
+			_ = s.addDefectUnless("a", newDefect("x", "a b")) || s.HasOneExecution || s.addDefectUnless("b", newDefect("x", "b"))
+		}, map[string]string{"x": "ab"}, 2},
 		"a rejected change is replaced": {func(s *simulatedTrial) {
 			s.IsRejected = s.hasAny("a")
 			s.addDefectUnless("ab", newDefect("x", "ab"))
@@ -96,16 +100,16 @@ func TestFindAdvice(t *testing.T) {
 		"independent findings get their own fixes": {func(s *simulatedTrial) {
 			s.addDefectUnless("a", newDefect("x", "a"))
 			s.addDefectUnless("b", newDefect("y", "b"))
-		}, map[string]string{"x": "a", "y": "b"}, 3},
+		}, map[string]string{"x": "a", "y": "b"}, 1},
 		"two findings hide a third": {func(s *simulatedTrial) {
 			s.addDefectUnless("a", newDefect("x", "a"))
 			if s.addDefectUnless("b", newDefect("y", "b")); len(s.Defects) == 0 {
 				s.addDefectUnless("c", newDefect("z", "c"))
 			}
-		}, map[string]string{"x": "abc", "y": "abc"}, 6},
+		}, map[string]string{"x": "abc", "y": "abc"}, 2},
 	} {
-		if actual, trialCount := runSearch(test.evaluate); !maps.Equal(actual, test.expected) || trialCount != test.expectedTrialCount {
-			t.Errorf("%s: fixes %q after %d trials, expected %q after %d", name, actual, trialCount, test.expected, test.expectedTrialCount)
+		if actual, roundCount := runSearch(test.evaluate); !maps.Equal(actual, test.expected) || roundCount != test.expectedRoundCount {
+			t.Errorf("%s: fixes %q after %d rounds, expected %q after %d", name, actual, roundCount, test.expected, test.expectedRoundCount)
 		}
 	}
 }
