@@ -75,6 +75,8 @@ type object struct {
 
 	// placements are the updates that give the object a name, its creation first.
 	placements []*update
+	// renameSeries groups the renames by their rank and their two directories. Each is durable whenever a later one of its series is.
+	renameSeries [][]*update
 	// removals are the Begin events of the calls that may remove or replace the object.
 	removals condition
 	// parents are the directories in which the object has had a name.

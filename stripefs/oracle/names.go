@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"slices"
+	"sort"
 	"strconv"
 
 	"lakemoor.example/crashcut/sdk/task"
@@ -17,7 +18,7 @@ const (
 	lastLocationTable = "oracle.last-location"
 )
 
-// indexNames computes target.parents and target.removals.
+// indexNames computes target.parents, target.removals and target.renameSeries.
 func (h *history) indexNames(target *object) {
 	var directories []*object
 	durabilities := map[*object][]condition{}
@@ -33,7 +34,7 @@ func (h *history) indexNames(target *object) {
 	for _, directory := range directories {
 		target.parents = append(target.parents, parent{directory, h.uniteConditions(durabilities[directory]...)})
 	}
-	target.removals = h.uniteConditions(removals...)
+	target.removals, target.renameSeries = h.uniteConditions(removals...), listRenameSeries(target.placements)
 }
 
 // findRemovals returns the condition that a call has started which, in some legal order of the
@@ -64,10 +65,6 @@ func (h *history) findRemovals(placement *update) condition {
 // durably changed since, or the object that the update placed there has durably moved.
 func (h *history) findNameSuperseders(entry *location, index int) condition {
 	earlier := entry.updates[index]
-	updates := entry.updates
-	if earlier.destination == entry {
-		updates = slices.Concat(updates, earlier.object.placements)
-	}
 	// A call follows the creation of its object, and so all that precedes that creation, even if it began earlier.
 	createdLater := map[*object]bool{}
 	for _, later := range entry.updates[1:] {
@@ -76,17 +73,48 @@ func (h *history) findNameSuperseders(entry *location, index int) condition {
 		}
 	}
 	var conditions []condition
-	for _, later := range updates {
+	for _, later := range entry.updates {
 		if h.precedesUpdate(earlier, later) || createdLater[later.object] {
 			conditions = append(conditions, later.durability)
+		}
+	}
+	if earlier.destination == entry {
+		for _, series := range earlier.object.renameSeries {
+			if first := sort.Search(len(series), func(i int) bool { return h.precedesUpdate(earlier, series[i]) }); first < len(series) {
+				conditions = append(conditions, series[first].durability)
+			}
 		}
 	}
 	return h.uniteConditions(conditions...)
 }
 
+// listRenameSeries returns object.renameSeries.
+func listRenameSeries(placements []*update) (series [][]*update) {
+	type seriesKey struct {
+		rank                int32
+		source, destination *object
+	}
+	indexes := map[seriesKey]int{}
+	for _, placement := range placements {
+		if placement.source == nil {
+			continue
+		}
+		key := seriesKey{placement.call.Rank, placement.source.directory, placement.destination.directory}
+		if _, exists := indexes[key]; !exists {
+			indexes[key], series = len(series), append(series, nil)
+		}
+		series[indexes[key]] = append(series[indexes[key]], placement)
+	}
+	return series
+}
+
 // canHold reports whether some call placed target at the location.
 func (l *location) canHold(target *object) bool {
-	return slices.ContainsFunc(target.placements, func(placement *update) bool { return placement.destination == l })
+	updates := target.placements
+	if len(l.updates) < len(updates) {
+		updates = l.updates
+	}
+	return slices.ContainsFunc(updates, func(u *update) bool { return u.destination == l && u.object == target })
 }
 
 // recordEntry notes in the scratch tables that entry holds target.
