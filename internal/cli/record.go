@@ -92,10 +92,12 @@ func recordWorkloads(command *cobra.Command, inputs inputFlags, arguments []stri
 	if err = cmp.Or(err, os.MkdirAll(outputDirectory, 0o755)); err != nil {
 		return err
 	}
+	recorders := &input.RecorderPool{Target: target, Disks: inputs.disks, Messages: output}
+	defer recorders.Close()
 	paths := make([]string, len(workloads))
 	input.ProcessSources(workloads, inputs.parallelism, func(index int, source input.Source) {
 		path := filepath.Join(outputDirectory, source.Name+input.TraceExtension)
-		if err := target.Record(command.Context(), source, inputs.disks, path, output); err == nil {
+		if err := recorders.Record(command.Context(), source, path); err == nil {
 			paths[index] = path
 		} else if command.Context().Err() == nil {
 			output.addErrors(err)

@@ -62,7 +62,7 @@ func StartProcesses(ctx context.Context, servers []Server, parentDirectory strin
 	var group errgroup.Group
 	for index, server := range servers {
 		directory := filepath.Join(parentDirectory, server.Name)
-		process := &serverProcess{command: newCommand(index, directory)}
+		process := &serverProcess{command: newCommand(index, directory), directory: directory}
 		cluster.processes[index] = process
 		group.Go(func() error {
 			if err := process.startServer(ctx, directory); err != nil {
@@ -79,6 +79,26 @@ func StartProcesses(ctx context.Context, servers []Server, parentDirectory strin
 	return cluster, nil
 }
 
+// resetMessage is no step. It makes ServeProcess start its server again.
+const resetMessage = "\xffreset"
+
+// ResetServers empties the disks after a successful recording, and starts a new server in each process.
+func (c *Cluster) ResetServers() error {
+	for _, process := range c.processes {
+		names, err := process.disk.List("/")
+		for index := 0; err == nil && index < len(names); index++ {
+			err = os.RemoveAll(filepath.Join(process.directory, names[index]))
+		}
+		if err == nil {
+			_, err = process.callServer([]byte(resetMessage))
+		}
+		if err != nil {
+			return fmt.Errorf("reset the server in %s: %w", process.directory, err)
+		}
+	}
+	return nil
+}
+
 // Stop ends all servers and waits for them. Their directories remain.
 func (c *Cluster) Stop() {
 	var group errgroup.Group
@@ -89,10 +109,11 @@ func (c *Cluster) Stop() {
 }
 
 type serverProcess struct {
-	command *exec.Cmd
-	stderr  bytes.Buffer
-	socket  *stepSocket
-	disk    *disk.OS
+	command   *exec.Cmd
+	directory string
+	stderr    bytes.Buffer
+	socket    *stepSocket
+	disk      *disk.OS
 }
 
 func (p *serverProcess) startServer(ctx context.Context, directory string) (err error) {
@@ -169,7 +190,12 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 			return receiveErr
 		}
 		pinner.pinThread(processor)
-		if message, err = server.handleStep(message); err == nil {
+		if string(message) == resetMessage {
+			server, err = startTracedServer(served, convertServerStarter(start))
+		} else {
+			message, err = server.handleStep(message)
+		}
+		if err == nil {
 			err = socket.sendFrame(message, anyProcessor)
 		}
 	}

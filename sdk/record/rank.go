@@ -7,8 +7,8 @@ package record
 
 import (
 	"path"
-	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -53,11 +53,23 @@ type Rank interface {
 
 const modulePrefix = "lakemoor.example/crashcut/"
 
-var (
-	// functionDecoration matches the parts of a Go symbol that unrelated edits would change.
-	functionDecoration = regexp.MustCompile(`[(*)]|\[\.\.\.]|(\.func\d+|\.\d+|-range\d+)+$`)
-	sitesByAddress     sync.Map
-)
+var sitesByAddress sync.Map
+
+// removeDecoration removes the parts of a Go symbol that unrelated edits would change.
+func removeDecoration(symbol string) string {
+	for {
+		prefix := strings.TrimRight(symbol, "0123456789")
+		index := strings.LastIndexAny(prefix, ".-")
+		if prefix == symbol || index < 0 || !slices.Contains([]string{".func", ".", "-range"}, prefix[index:]) {
+			break
+		}
+		symbol = prefix[:index]
+	}
+	for _, decoration := range []string{"[...]", "(", "*", ")"} {
+		symbol = strings.ReplaceAll(symbol, decoration, "")
+	}
+	return symbol
+}
 
 // GetCallerSite returns the line of a calling Go function; skip is as for runtime.Caller. The result
 // does not depend on the directory that the program was built in.
@@ -75,7 +87,7 @@ func getSite(address uintptr) Site {
 	frame, _ := runtime.CallersFrames([]uintptr{address}).Next()
 	parentPath, symbol := path.Split(strings.TrimPrefix(frame.Function, modulePrefix))
 	packageName, _, _ := strings.Cut(symbol, ".")
-	site := Site{Function: functionDecoration.ReplaceAllString(symbol, ""), File: path.Base(frame.File), Line: frame.Line}
+	site := Site{Function: removeDecoration(symbol), File: path.Base(frame.File), Line: frame.Line}
 	if packageName != "main" {
 		site.File = path.Join(parentPath, packageName, site.File)
 	}

@@ -58,6 +58,7 @@ type orderMonitor struct {
 	labels context.Context
 	// initialGoroutineCount is that of the process before the server started.
 	initialGoroutineCount int
+	checkCount            int
 	requestCounts         map[string]int
 	isRunning             atomic.Bool
 	violation             atomic.Pointer[error]
@@ -124,7 +125,7 @@ func (m *orderMonitor) checkIdle() error {
 		}
 		time.Sleep(delay)
 	}
-	if site, isFound := findTimer(); isFound {
+	if site, isFound := m.findTimer(); isFound {
 		return fmt.Errorf("%s:%d: the time.AfterFunc in %s runs outside any request. %s", site.File, site.Line, site.Function, unorderedAdvice)
 	}
 	return m.getViolation()
@@ -153,8 +154,9 @@ func (m *orderMonitor) findGoroutine() (site Site, isFound bool) {
 var isTrackingTimers bool
 
 // findTimer returns a call of time.AfterFunc inside runOrdered. That of a context's deadline runs no code of the server.
-func findTimer() (site Site, isFound bool) {
-	if !isTrackingTimers {
+func (m *orderMonitor) findTimer() (site Site, isFound bool) {
+	// The check after the recording covers the start too.
+	if m.checkCount++; !isTrackingTimers || m.checkCount == 1 {
 		return Site{}, false
 	}
 	var records []runtime.MemProfileRecord

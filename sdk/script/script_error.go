@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.starlark.net/starlark"
 )
@@ -16,9 +17,9 @@ import (
 const fixedType = `(?:bytes|tuple|set|range|module|function|builtin_function_or_method|\w+\.elems)`
 
 var (
-	sourcePattern      = regexp.MustCompile(`^.*?:\d+: `)
-	attributePattern   = regexp.MustCompile(`^(\S+) has no \.(\w+) (?:field or method|attribute)`)
-	scriptErrorPattern = regexp.MustCompile(`^(?:` + strings.Join([]string{
+	sourcePattern    = regexp.MustCompile(`^.*?:\d+: `)
+	attributePattern = regexp.MustCompile(`^(\S+) has no \.(\w+) (?:field or method|attribute)`)
+	scriptErrors     = []string{
 		fixedType + ` has no \.\w+ `,
 		`unknown binary op: (?:bytes \S+ string|string \S+ bytes|bytes % \S+)$`,
 		`(?:bytes \S+ string|string \S+ bytes) not implemented$`,
@@ -31,7 +32,9 @@ var (
 		`function \w+ (?:accepts |missing \d+ argument|got an unexpected keyword|got multiple values|is not top-level)`,
 		`invalid call of non-function \((?:string|int|bytes|list|dict|tuple|module)\)$`,
 		`unknown conversion %`,
-	}, "|") + `)`)
+	}
+	// Compiling it at the start would take a tenth of the life of a short server process.
+	getScriptErrorPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?:` + strings.Join(scriptErrors, "|") + `)`) })
 )
 
 // IsScriptError reports whether message, an error of the interpreter after its FILE:LINE, is a mistake in the script.
@@ -46,5 +49,5 @@ func IsScriptError(message string) bool {
 			return true
 		}
 	}
-	return scriptErrorPattern.MatchString(message)
+	return getScriptErrorPattern().MatchString(message)
 }

@@ -31,10 +31,10 @@ type Network interface {
 }
 
 // Encode returns the CBOR message for value.
-func Encode(value any) ([]byte, error) { return codec.Marshal(value) }
+func Encode(value any) ([]byte, error) { return codec.MarshalMessage(value) }
 
 // Decode is the inverse of Encode. value does not alias message.
-func Decode(message []byte, value any) error { return codec.Unmarshal(message, value) }
+func Decode(message []byte, value any) error { return codec.UnmarshalMessage(message, value) }
 
 func checkMessageSize(size int64) error {
 	if size > MaximumMessageSize {

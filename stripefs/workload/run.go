@@ -26,6 +26,7 @@ var maximumCallCount int64 = 250_000
 // jobState is shared by the ranks and the executions of a job.
 type jobState struct {
 	callCount atomic.Int64
+	memory    memoryMonitor
 }
 
 // NewJob returns the script's setup and run as a job. Cancelling ctx interrupts the interpreter.
@@ -66,6 +67,7 @@ func callFunction(
 ) error {
 	thread, release := script.NewThread(ctx, function.Name())
 	defer release()
+	defer state.memory.addThread(thread)()
 	if record.IsFurtherExecution(rank) {
 		thread.Print = func(*starlark.Thread, string) {}
 	}
@@ -87,6 +89,7 @@ func newSessionMethods(session *stripefs.Session, state *jobState) starlark.Stri
 			if state.callCount.Add(1) > maximumCallCount {
 				return nil, fmt.Errorf("io.%s exceeds the limit of %d io calls in one recording; check for a loop that does not terminate", name, maximumCallCount)
 			}
+			defer state.memory.resumeThread(thread)
 			return method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
 		})
 	}

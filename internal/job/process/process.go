@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/crashdump"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -125,7 +126,7 @@ func (p *Process) Stop() error {
 	var message string
 	p.usage, message = p.controller.stop()
 	_ = p.stderr.SetReadDeadline(time.Now().Add(exitTimeout)) // A descendant may still hold the pipe.
-	p.exitError = fmt.Errorf("(%s): %s", p.usage.Exit, strings.TrimSpace(string(<-p.stderrStart)+message))
+	p.exitError = fmt.Errorf("(%s): %s", p.usage.Exit, strings.TrimSpace(crashdump.Summarize(string(<-p.stderrStart))+message))
 	p.closePipes()
 	return p.exitError
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/crashdump"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -44,7 +45,7 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	if spaceErr := stopMonitor(); spaceErr != nil || command.ProcessState == nil {
 		return result, cmp.Or(spaceErr, err)
 	}
-	recorded := &report.Recording{Output: output.String()}
+	recorded := &report.Recording{Output: crashdump.Summarize(output.String())}
 	result.Summary.Recording = recorded
 	result.Summary.Statistics.CPUSeconds = (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()
 	switch status := command.ProcessState.ExitCode(); {

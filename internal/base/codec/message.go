@@ -1,0 +1,106 @@
+package codec
+
+import (
+	"bytes"
+	"encoding"
+	"reflect"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// The library's generality takes a fifth of a recording, which codes two messages per request. MarshalMessage and
+// UnmarshalMessage have its results, and call it for all but plain structs in their canonical encoding.
+
+// The major types of CBOR, and its simple values.
+const (
+	unsignedType, negativeType, bytesType, textType, arrayType, mapType, simpleType = 0, 1, 2, 3, 4, 5, 7
+	falseValue, trueValue, nullValue                                                = 20, 21, 22
+	// firstLongArgument is the smallest argument that needs a byte of its own.
+	firstLongArgument = 24
+)
+
+// layout describes a type that consists of booleans, integers, strings, slices and structs without options.
+type layout struct {
+	kind reflect.Kind
+	// element is nil for a slice of bytes.
+	element *layout
+	// head and fields are those of a struct.
+	head   []byte
+	fields []fieldLayout
+}
+
+type fieldLayout struct {
+	*layout
+	index int
+	// key is empty in an array.
+	key []byte
+}
+
+// layouts maps a reflect.Type to the result of newLayout.
+var layouts sync.Map
+
+// getLayout returns the layout of what pointer refers to, or nil.
+func getLayout(pointer reflect.Value) *layout {
+	if pointer.Kind() != reflect.Pointer || pointer.IsNil() {
+		return nil
+	}
+	known, isKnown := layouts.Load(pointer.Type())
+	if !isKnown {
+		const maxDepth = 8
+		known, _ = layouts.LoadOrStore(pointer.Type(), newLayout(pointer.Type().Elem(), maxDepth))
+	}
+	return known.(*layout)
+}
+
+func newLayout(described reflect.Type, remainingDepth int) *layout {
+	if remainingDepth == 0 || hasOwnEncoding(reflect.New(described).Interface()) {
+		return nil
+	}
+	switch kind := described.Kind(); {
+	case kind == reflect.Bool, kind == reflect.String, described == reflect.TypeFor[[]byte]():
+		return &layout{kind: kind}
+	case kind >= reflect.Int && kind <= reflect.Int64:
+		return &layout{kind: reflect.Int}
+	case kind >= reflect.Uint && kind <= reflect.Uint64:
+		return &layout{kind: reflect.Uint}
+	case kind == reflect.Struct:
+		return newStructLayout(described, remainingDepth-1)
+	case kind == reflect.Slice && described.Elem().Kind() != reflect.Uint8:
+		if element := newLayout(described.Elem(), remainingDepth-1); element != nil {
+			return &layout{kind: kind, element: element}
+		}
+	}
+	return nil
+}
+
+func hasOwnEncoding(pointer any) bool {
+	switch pointer.(type) {
+	case cbor.Marshaler, cbor.Unmarshaler, encoding.BinaryMarshaler, encoding.BinaryUnmarshaler:
+		return true
+	}
+	return false
+}
+
+func newStructLayout(described reflect.Type, remainingDepth int) *layout {
+	result, majorType := &layout{kind: reflect.Struct}, byte(mapType)
+	for index := range described.NumField() {
+		field := described.Field(index)
+		if index == 0 && field.Name == "_" && field.Tag == `cbor:",toarray"` {
+			majorType = arrayType
+			continue
+		}
+		added := fieldLayout{layout: newLayout(field.Type, remainingDepth), index: index}
+		if added.layout == nil || !field.IsExported() || field.Anonymous || field.Tag != "" {
+			return nil
+		}
+		if majorType == mapType {
+			added.key = MustMarshal(field.Name)
+		}
+		result.fields = append(result.fields, added)
+	}
+	slices.SortStableFunc(result.fields, func(a, b fieldLayout) int { return bytes.Compare(a.key, b.key) })
+	result.head = appendHead(nil, majorType, uint64(len(result.fields)))
+	return result
+}

@@ -1,0 +1,67 @@
+package codec
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+type plainEntry struct {
+	Identifier uint64
+	Kind       uint8
+	Count      int16
+}
+
+type plainFields struct {
+	Offset  int64
+	IsSet   bool
+	Name    string
+	Data    []byte
+	Units   [][]byte
+	Entries []plainEntry
+}
+
+type plainMessage struct {
+	_      struct{} `cbor:",toarray"`
+	Fields plainFields
+	Entry  plainEntry
+}
+
+func TestMessageCoderAgreesWithTheLibrary(t *testing.T) {
+	if getLayout(reflect.ValueOf(&plainMessage{})) == nil {
+		t.Fatal("a plain struct has no layout")
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		message := &plainMessage{Fields: rapid.Make[plainFields]().Draw(t, "fields"), Entry: rapid.Make[plainEntry]().Draw(t, "entry")}
+		data, expected := requireValue(MarshalMessage(message)), MustMarshal(message)
+		if !bytes.Equal(data, expected) {
+			t.Fatalf("the encoding is %x, expected %x", data, expected)
+		}
+		for range 20 {
+			var actual, expected plainMessage
+			actualErr, expectedErr := UnmarshalMessage(data, &actual), Unmarshal(data, &expected)
+			if (actualErr == nil) != (expectedErr == nil) || actualErr == nil && !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("%x gives %+v and %v, expected %+v and %v", data, actual, actualErr, expected, expectedErr)
+			}
+			data = MustMarshal(message)
+			data[rapid.IntRange(0, len(data)-1).Draw(t, "index")] = rapid.Byte().Draw(t, "byte")
+		}
+	})
+}
+
+func TestTypesWithOptionsHaveNoLayout(t *testing.T) {
+	type recursive struct{ Children []recursive }
+	for _, pointer := range []any{
+		&struct{ Time time.Time }{}, &struct{ plainEntry }{}, &recursive{}, &struct{ Values map[int]int }{},
+		&struct {
+			Name string `json:"name"`
+		}{},
+	} {
+		if getLayout(reflect.ValueOf(pointer)) != nil {
+			t.Errorf("%T has a layout", pointer)
+		}
+	}
+}

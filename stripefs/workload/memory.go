@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"fmt"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.starlark.net/starlark"
+)
+
+// A step of the interpreter can copy or allocate any number of bytes, so the step limit does not end a loop that grows
+// a value. The limits are variables so that a test can lower them.
+var (
+	// maximumHeapBytes is twice the data that a trace can hold.
+	maximumHeapBytes uint64 = 8 << 30
+	// maximumAllocatedBytes applies between two calls of io methods.
+	maximumAllocatedBytes uint64 = 32 << 30
+)
+
+const memoryPollInterval = 50 * time.Millisecond
+
+// memoryMonitor cancels the running thread of a job that exceeds a limit.
+type memoryMonitor struct {
+	runningThread atomic.Pointer[starlark.Thread]
+	// hasResumed is whether runningThread was set since the last poll.
+	hasResumed atomic.Bool
+
+	mutex       sync.Mutex
+	threadCount int
+	timer       *time.Timer
+	// allocatedBytes is the total of the process at the last poll that found hasResumed.
+	allocatedBytes uint64
+}
+
+// addThread starts polling, until each thread has called release.
+func (m *memoryMonitor) addThread(thread *starlark.Thread) (release func()) {
+	m.resumeThread(thread)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.threadCount == 0 {
+		m.timer = time.AfterFunc(memoryPollInterval, m.pollMemory)
+	}
+	m.threadCount++
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.threadCount--; m.threadCount == 0 {
+			m.timer.Stop()
+		}
+	}
+}
+
+// resumeThread must be called after each io method.
+func (m *memoryMonitor) resumeThread(thread *starlark.Thread) {
+	m.runningThread.Store(thread)
+	m.hasResumed.Store(true)
+}
+
+func (m *memoryMonitor) pollMemory() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hasResumed.Swap(false) {
+		m.allocatedBytes = samples[1].Value.Uint64()
+	}
+	const advice = "check for a loop that does not terminate"
+	switch {
+	case samples[0].Value.Uint64() > maximumHeapBytes:
+		m.runningThread.Load().Cancel(fmt.Sprintf("the recording exceeds the limit of %d MiB of memory; %s", maximumHeapBytes>>20, advice))
+	case samples[1].Value.Uint64() > m.allocatedBytes+maximumAllocatedBytes:
+		const format = "the script exceeds the limit of %d MiB allocated between two io calls; %s, and use join instead of += on long strings"
+		m.runningThread.Load().Cancel(fmt.Sprintf(format, maximumAllocatedBytes>>20, advice))
+	}
+	if m.threadCount > 0 {
+		m.timer.Reset(memoryPollInterval)
+	}
+}
