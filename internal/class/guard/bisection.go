@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // bisector decides formulas over a long history by divide and conquer. Where syncs order the history, the median node
@@ -187,11 +188,35 @@ func (b *bisector) solveCircuit(c circuit, stepBudget int, isWhole bool) Answer 
 	if gateCount < minBisectedGateCount {
 		return b.solveDirectly(c, stepBudget)
 	}
-	median := b.table.NewLiteral(b.findMedian(c))
+	median := b.findMedian(c)
+	answer, isHalved := b.solveHalves(c, median, stepBudget)
+	// The unordered neighbors of a sector stay in both halves, but its sync leaves them in one.
+	if graph := b.table.graph; !isHalved && graph.IsPersist(median) && graph.GetForcingEvent(median) != trace.None {
+		answer, isHalved = b.solveHalves(c, graph.GetEventNode(findCallEnd(graph.Trace, graph.GetForcingEvent(median))), stepBudget)
+		if first := b.nodes[0]; !isHalved && graph.IsPersist(first) && graph.GetForcingEvent(first) != trace.None {
+			answer, isHalved = b.solveHalves(c, graph.GetEventNode(findCallEnd(graph.Trace, graph.GetForcingEvent(first))), stepBudget)
+		}
+	}
+	if isHalved || isWhole {
+		return answer
+	}
+	return b.solveDirectly(c, stepBudget)
+}
+
+// findCallEnd returns the return of the client call that has caused event, or event if there is none.
+func findCallEnd(t *trace.Trace, event int32) int32 {
+	if call := t.Events[event].Call; call != trace.None {
+		return max(event, t.Calls[call].End)
+	}
+	return event
+}
+
+// solveHalves decides c, the top circuit, for both values of pivot, unless that does not halve it.
+func (b *bisector) solveHalves(c circuit, pivot persistence.Node, stepBudget int) (answer Answer, isHalved bool) {
+	gateCount, literal, answer := len(b.gates)-c.first, b.table.NewLiteral(pivot), Unknown
 	var inCount int
-	b.visitHalf(c, median, func(half circuit) { inCount = len(b.gates) - half.first })
-	answer, isHalved := Unknown, false
-	b.visitHalf(c, median.Not(), func(half circuit) {
+	b.visitHalf(c, literal, func(half circuit) { inCount = len(b.gates) - half.first })
+	b.visitHalf(c, literal.Not(), func(half circuit) {
 		// The two bounds keep the work polynomial.
 		outCount := len(b.gates) - half.first
 		if isHalved = inCount+outCount <= gateCount*4/3 && max(inCount, outCount) <= gateCount*15/16; isHalved {
@@ -199,12 +224,9 @@ func (b *bisector) solveCircuit(c circuit, stepBudget int, isWhole bool) Answer 
 		}
 	})
 	if answer == Unsatisfiable {
-		b.visitHalf(c, median, func(half circuit) { answer = b.solveCircuit(half, stepBudget, false) })
+		b.visitHalf(c, literal, func(half circuit) { answer = b.solveCircuit(half, stepBudget, false) })
 	}
-	if isHalved || isWhole {
-		return answer
-	}
-	return b.solveDirectly(c, stepBudget)
+	return answer, isHalved
 }
 
 // solveDirectly converts the top circuit to a guard, and decides that without bisection.

@@ -98,19 +98,14 @@ func (m *memberSelector) findCube(class guard.Guard, cut guard.Cube, preferred p
 	return cube, isFound
 }
 
-// findFirstMembers returns the members of class after the first of ends that has any.
-func (m *memberSelector) findFirstMembers(class guard.Guard, ends []persistence.Node, isPrefix bool) []classMember {
+// findFirstMembers returns the members of class after the first of ends that has any, with their cut.
+func (m *memberSelector) findFirstMembers(class guard.Guard, ends []persistence.Node) ([]classMember, crashPoint) {
 	for _, end := range ends {
-		// In a prefix, another rank could always supply the change, which says nothing new about this call.
-		if _, isFound := m.findCube(class, crashPoint{end: end + 1}.buildCube(m.graph), nil); !isFound {
-			continue
+		if members := m.findMembers(class, crashPoint{end: end + 1}); members != nil {
+			return members, crashPoint{end: end + 1}
 		}
-		if members := m.findMembers(class, crashPoint{end + 1, isPrefix}); members != nil {
-			return members
-		}
-		return m.findMembers(class, crashPoint{end: end + 1})
 	}
-	return nil
+	return nil, crashPoint{}
 }
 
 // listExamples returns one member of each class per lossMode.
@@ -127,28 +122,42 @@ func (m *memberSelector) listExamples() (members []classMember) {
 }
 
 // listBoundaryMembers returns members of each class after the first and the last call of each family at which it can occur.
+// In those, the other ranks have done as little as possible. Each class also gets one cut in which all ranks have kept pace.
 func (m *memberSelector) listBoundaryMembers() (members []classMember) {
-	for _, family := range m.families {
-		for _, class := range m.classes {
+	for _, class := range m.classes {
+		var lastEnds []persistence.Node
+		for _, family := range m.families {
 			if family.isMark && len(family.ends) <= completeMarkCount {
 				for _, end := range family.ends {
 					members = append(members, m.findMembers(class.guard, crashPoint{end: end + 1})...)
 				}
 			}
-			// A class that occurs in only one step of many is found beside its example.
-			anchor, _ := slices.BinarySearch(family.ends, slices.Max(append(slices.Clip(class.example.In), 0)))
-			var ends []persistence.Node
-			for index, end := range family.ends {
-				if index < scannedEndCount || index >= len(family.ends)-scannedEndCount || index == anchor || index == anchor-1 {
-					ends = append(ends, end)
-				}
-			}
-			members = append(members, m.findFirstMembers(class.guard, ends, false)...)
+			ends := family.listScannedEnds(slices.Max(append(slices.Clip(class.example.In), 0)))
+			first, _ := m.findFirstMembers(class.guard, ends)
 			slices.Reverse(ends)
-			members = append(members, m.findFirstMembers(class.guard, ends, true)...)
+			if last, point := m.findFirstMembers(class.guard, ends); last != nil {
+				members, lastEnds = slices.Concat(members, first, last), append(lastEnds, point.end)
+			}
+		}
+		if slices.Sort(lastEnds); len(lastEnds) > 0 {
+			members = append(members, m.findMembers(class.guard, crashPoint{lastEnds[len(lastEnds)/2], true})...)
 		}
 	}
 	return members
+}
+
+// listScannedEnds returns the first and the last elements of f.ends, and the two that are nearest to anchor. A class
+// that occurs in only one step of many is found beside its example.
+func (f *callFamily) listScannedEnds(anchor persistence.Node) (ends []persistence.Node) {
+	sorted := slices.Sorted(slices.Values(f.ends))
+	next, _ := slices.BinarySearch(sorted, anchor)
+	nearest := sorted[max(0, next-1):min(len(sorted), next+1)]
+	for index, end := range f.ends {
+		if index < scannedEndCount || index >= len(f.ends)-scannedEndCount || slices.Contains(nearest, end) {
+			ends = append(ends, end)
+		}
+	}
+	return ends
 }
 
 // iteratePoints yields the cuts after all calls. Every prefix of the sequence is spread over the families, and over each of them.

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -12,7 +13,7 @@ import (
 // callFamily is the client calls that differ only in their rank, step or data.
 type callFamily struct {
 	isMark bool
-	// ends holds the ascending nodes at which the calls return.
+	// ends holds the nodes at which the calls return, by rank and then in order.
 	ends []persistence.Node
 }
 
@@ -42,7 +43,9 @@ func listCallFamilies(graph *persistence.Graph) (families []*callFamily) {
 		byKey[key].ends = append(byKey[key].ends, graph.GetEventNode(call.End))
 	}
 	for _, family := range families {
-		slices.Sort(family.ends)
+		slices.SortFunc(family.ends, func(a, b persistence.Node) int {
+			return cmp.Or(cmp.Compare(graph.GetProcess(a), graph.GetProcess(b)), cmp.Compare(a, b))
+		})
 	}
 	return families
 }
