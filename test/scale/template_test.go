@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/test/testutil"
@@ -150,5 +151,30 @@ func TestTemplatesGiveEachSectorItsOwnGuardsAndPaths(t *testing.T) {
 	}
 	if derivedRunCount < 10*seedCount {
 		t.Errorf("%d runs followed a template, expected at least 10 for each seed", derivedRunCount)
+	}
+}
+
+func TestLongReadsHaveTheResultsOfTheirImages(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		recorded := drawLongWrites(random)
+		sync := int32(len(recorded.Events))
+		recorded.Events = append(recorded.Events, tracetest.NewSingleServer("", nil, []trace.Event{{Op: trace.Syncfs}, [...]trace.Event{
+			{Op: trace.Truncate, Path: "/a", Offset: random.Int64N(4) * trace.PageSize},
+			{Op: trace.Write, Path: "/a", Offset: random.Int64N(2 * fileSectorCount * sectorSize), Data: []byte("late")},
+		}[seed%2]}).Events...)
+		graph, offset := testutil.RequireValue(persistence.Build(recorded))(t), random.Int64N(fileSectorCount*sectorSize)
+		readRange := func(context task.Context, _ string) error {
+			if !context.HasExecutedAny(sync) {
+				return nil
+			}
+			buffer := make([]byte, 10*sectorSize)
+			length, _ := context.GetDisk(0).ReadAt("/a", buffer, offset)
+			return &task.Failure{Damage: string(buffer[:length])}
+		}
+		program := task.Program{Oracle: []task.Phase{{Name: "read", Keys: []string{""}, Run: readRange}}}
+		explored := exploreProgram(t, graph, program, 1, func(failure task.Failure) string { return fsview.HashString(failure.Damage) })
+		explored.compareWithImages(t, listPairs(graph, 1, 0))
 	}
 }

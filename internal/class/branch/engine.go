@@ -231,6 +231,10 @@ func (e *Engine) chooseAlternative(p *partition) int32 {
 }
 
 func (e *Engine) pushDecision(p *partition) {
+	if p.isImplication {
+		e.pushImplication(p)
+		return
+	}
 	if e.guide != nil {
 		e.pushGuidedDecision(p)
 		return

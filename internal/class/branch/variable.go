@@ -11,6 +11,8 @@ type partition struct {
 	guards   []guard.Guard
 	id       int32 // Assigned at the first read; 0 before.
 	isOpaque bool
+	// isImplication marks the guards of an Implication, which are no partition.
+	isImplication bool
 }
 
 // Variable is an immutable value that depends on the (cut, state) pair.

@@ -232,7 +232,7 @@ func (r *resolver) getBytes(c *content, x extent) *branch.Variable[string] {
 // readExtent returns the bytes of x before the current task. In a long history it decides the length first, so that
 // the guard of each version is a few literals, and a read beyond the end resolves no version.
 func (r *resolver) readExtent(c *content, x extent) string {
-	if !c.hasLongHistory() || slices.ContainsFunc(c.layers, func(layer *editLayer) bool { return !layer.isTrimOnly }) {
+	if !c.hasLongHistory() || !c.hasOnlyTrims() {
 		return r.getBytes(c, x).Read(r.engine)
 	}
 	if c.lengths == nil {
@@ -256,7 +256,12 @@ func (r *resolver) readExtent(c *content, x extent) string {
 func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
 	r.engine.RecordRead(&c.version)
 	position, end := offset, offset+int64(len(buffer))
-	for position < end {
+	for isFirstWholeSector := true; position < end; {
+		if isFirstWholeSector && position%c.sectorSize == 0 {
+			isFirstWholeSector = false
+			position += int64(r.readFinalSectors(c, buffer[position-offset:], position))
+			continue
+		}
 		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
 		r.latestRead.Data = editBytes(r.readExtent(c, x), c.local, x)
 		position += int64(copy(buffer[position-offset:], r.latestRead.Data))

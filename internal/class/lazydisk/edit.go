@@ -136,6 +136,7 @@ type editLog struct {
 	// lengths and storedBytes replace extents in a long history.
 	lengths     map[extent]*branch.Variable[int64]
 	storedBytes map[extent]*branch.Variable[string]
+	finalRanges map[extent]*finalRange
 	// latestBytes is nil or the element of extents for latestExtent, which the next run usually reads again.
 	latestExtent extent
 	latestBytes  *branch.Variable[string]
@@ -199,5 +200,5 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 		layer.unions = append(layer.unions, table.FoldAtoms(condition, union))
 	}
 	l.addLayer(table, layer)
-	l.size, l.extents, l.lengths, l.latestBytes = nil, nil, nil, nil
+	l.size, l.extents, l.lengths, l.finalRanges, l.latestBytes = nil, nil, nil, nil, nil
 }

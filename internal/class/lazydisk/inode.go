@@ -56,14 +56,14 @@ type fieldMap[T comparable] struct {
 
 func (m *fieldMap[T]) getField(name string) *field[T] { return getOrCreateValue(&m.fields, name) }
 
-func getOrCreateValue[V any](values *map[string]*V, name string) *V {
-	value := (*values)[name]
+func getOrCreateValue[K comparable, V any](values *map[K]*V, key K) *V {
+	value := (*values)[key]
 	if value == nil {
 		if *values == nil {
-			*values = map[string]*V{}
+			*values = map[K]*V{}
 		}
 		value = new(V)
-		(*values)[name] = value
+		(*values)[key] = value
 	}
 	return value
 }
