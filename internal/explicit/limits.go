@@ -90,7 +90,7 @@ func estimateImageTime(g *persistence.Graph) time.Duration {
 	sectorCount := len(writtenSectors)
 	for id := 1; id < g.GetInodeCount(); id++ {
 		inode := g.GetInitialInode(persistence.Inode(id))
-		sectorCount += len(inode.Data) / g.Trace.Servers[inode.Server].SectorSize
+		sectorCount += int(inode.Size) / g.Trace.Servers[inode.Server].SectorSize
 	}
 	return time.Duration(50+3*sectorCount+g.GetInodeCount()+g.GetNodeCount()/32) * time.Microsecond
 }

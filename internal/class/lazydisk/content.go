@@ -20,7 +20,7 @@ func (x extent) clipSize(size int64) int64 { return min(max(size, x.start), x.en
 // content is the size and the bytes of a file: those of the crashed image, then the tasks' edits.
 type content struct {
 	sectorSize int64
-	initial    string
+	initial    *persistence.InodeState
 	// sizes is a chain in the graph (every model orders the size changes of an inode). Each element
 	// of descents is the index of a size below its predecessor.
 	sizes    []assignment[int64]
@@ -80,6 +80,12 @@ func (c *content) sortSectors() {
 	})
 }
 
+// getInitialBytes returns length bytes of one sector of the initial file, with zeros beyond its end.
+func (c *content) getInitialBytes(offset, length int64) string {
+	start := offset % c.sectorSize
+	return slicePadded(viewString(c.initial.GetSector(offset-start, c.sectorSize)), start, length)
+}
+
 // findWrites returns the writes of the sector at offset.
 func (c *content) findWrites(offset int64) []sectorWrite {
 	first := sort.Search(len(c.sectors), func(index int) bool { return c.sectors[index].offset >= offset })
@@ -92,7 +98,7 @@ func (c *content) findWrites(offset int64) []sectorWrite {
 
 // appendLengthChanges appends the size changes that alter how many bytes of x the file has, with that number.
 func (c *content) appendLengthChanges(changes []assignment[int64], x extent) []assignment[int64] {
-	current, start := x.clipSize(int64(len(c.initial))), 0
+	current, start := x.clipSize(c.initial.Size), 0
 	// Between two descents the sizes are sorted, so a binary search skips equal lengths.
 	for index := 0; index <= len(c.descents); index++ {
 		end := len(c.sizes)
@@ -117,7 +123,7 @@ func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
 	r.lengthChanges = c.appendLengthChanges(r.lengthChanges[:0], x)
 	r.lengthCases.Clear()
 	r.lengthCases.AreSeparated = c.hasLongHistory()
-	addAssignments(r.table, &r.lengthCases, x.clipSize(int64(len(c.initial))), r.lengthChanges)
+	addAssignments(r.table, &r.lengthCases, x.clipSize(c.initial.Size), r.lengthChanges)
 	for layer := range iterateFamilies(r.table, layers, x) {
 		applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
 	}
@@ -132,7 +138,7 @@ func (r *resolver) resolveStoredBytes(c *content, x extent) {
 	addZeroings := func(end persistence.Node) {
 		for ; len(zeroings) > 0 && zeroings[0].node < end; zeroings = zeroings[1:] {
 			// Zeroing changes nothing before the sector's first data.
-			if zeroings[0].value <= sectorStart && (x.start < int64(len(c.initial)) || len(assignments) > 0) {
+			if zeroings[0].value <= sectorStart && (x.start < c.initial.Size || len(assignments) > 0) {
 				assignments = append(assignments, assignment[string]{zeroings[0].node, zeros[:length]})
 			}
 		}
@@ -148,7 +154,7 @@ func (r *resolver) resolveStoredBytes(c *content, x extent) {
 	r.byteAssignments = assignments
 	r.byteCases.Clear()
 	r.byteCases.AreSeparated = c.hasLongHistory() || len(assignments) > longHistoryLength
-	addAssignments(r.table, &r.byteCases, slicePadded(c.initial, x.start, length), assignments)
+	addAssignments(r.table, &r.byteCases, c.getInitialBytes(x.start, length), assignments)
 }
 
 // removeRepetitions removes each assignment that persists only after one of the same value directly before it.

@@ -118,7 +118,7 @@ func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data
 
 // indexInodes sorts the effects of all micro-operations by the location that they assign.
 func indexInodes(graph *persistence.Graph) []Inode {
-	inodes := make([]Inode, graph.GetInodeCount())
+	inodes, counts := make([]Inode, graph.GetInodeCount()), graph.CountEffects()
 	getInode := func(number persistence.Inode) *Inode {
 		if number == 0 {
 			return nil
@@ -128,7 +128,9 @@ func indexInodes(graph *persistence.Graph) []Inode {
 	for number := 1; number < len(inodes); number++ {
 		target, initial := &inodes[number], graph.GetInitialInode(persistence.Inode(number))
 		target.kind = initial.Kind
-		target.content.initial = viewString(initial.Data)
+		target.content.initial = initial
+		target.content.sectors = make([]sectorWrite, 0, counts[number].SetSector)
+		target.content.sizes = make([]assignment[int64], 0, counts[number].SetSize)
 		target.content.sectorSize = int64(graph.Trace.Servers[initial.Server].SectorSize)
 		for name, child := range initial.Entries {
 			target.entries.getField(name).initial = getInode(child)

@@ -49,7 +49,7 @@ func (r *resolver) resolveFinalRange(c *content, x extent, final *finalRange) {
 		}
 	}
 	for offset := x.start; offset < x.end && conjuncts[0] != guard.False; offset += c.sectorSize {
-		sector, rank := slicePadded(c.initial, offset, c.sectorSize), persistence.Node(0)
+		sector, rank := c.getInitialBytes(offset, c.sectorSize), persistence.Node(0)
 		if writes := c.findWrites(offset); len(writes) > 0 {
 			last := writes[len(writes)-1]
 			sector, rank, conjuncts = slicePadded(last.value, 0, c.sectorSize), last.rank, append(conjuncts, r.table.NewLiteral(last.node))

@@ -70,9 +70,9 @@ func (h *SectorHistory) HasShapeOf(other *SectorHistory) bool {
 func (i *Inode) DescribeSector(offset int64, history *SectorHistory) bool {
 	c := &i.content
 	x := extent{offset, offset + c.sectorSize}
-	initialLength := x.clipSize(int64(len(c.initial)))
+	initialLength := x.clipSize(c.initial.Size)
 	history.Nodes, history.Values, history.shape = history.Nodes[:0], append(history.Values[:0], "", zeros[:c.sectorSize]), history.shape[:0]
-	history.addValue(slicePadded(c.initial, offset, initialLength))
+	history.addValue(c.getInitialBytes(offset, initialLength))
 	for _, write := range c.findWrites(offset) {
 		if len(history.Nodes) == maximumHistoryLength {
 			return false

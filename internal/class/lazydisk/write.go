@@ -2,6 +2,7 @@ package lazydisk
 
 import (
 	"lakemoor.example/crashcut/internal/model/namerules"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 )
@@ -29,7 +30,7 @@ func (d *Disk) createInode(path string, kind disk.Kind) error {
 	key := creation{path: path, kind: kind}
 	key.taskIndex, key.callIndex = d.engine.AllocateIdentity()
 	if d.created[key] == nil {
-		d.created[key] = &Inode{kind: kind, content: content{sectorSize: d.sectorSize}}
+		d.created[key] = &Inode{kind: kind, content: content{sectorSize: d.sectorSize, initial: new(persistence.InodeState)}}
 	}
 	d.writeEntry(entry, d.created[key])
 	return nil

@@ -30,6 +30,9 @@ type assignment struct {
 // buildHistories returns the history of each inode. That of inode 0 is empty.
 func buildHistories(g *persistence.Graph) []history {
 	histories := make([]history, g.GetInodeCount())
+	for inode, count := range g.CountEffects() {
+		histories[inode].assignments = make([]assignment, 0, count.Total)
+	}
 	for node := range persistence.Node(g.GetNodeCount()) {
 		effects := g.GetEffects(node)
 		for index := range effects {
@@ -48,15 +51,16 @@ func buildHistories(g *persistence.Graph) []history {
 }
 
 func (h *history) setInitialState(state *persistence.InodeState) {
-	h.initial = inode{kind: state.Kind, size: int64(len(state.Data))}
+	h.initial = inode{kind: state.Kind, size: state.Size}
 	for _, name := range slices.Sorted(maps.Keys(state.Entries)) {
 		h.initial.entries.setValue(name, state.Entries[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(state.Attributes)) {
 		h.initial.attributes.setValue(name, new(state.Attributes[name]))
 	}
-	for offset := int64(0); offset < h.initial.size; offset += h.sectorSize {
-		h.initial.sectors.setValue(offset, newSector(state.Data[offset:min(offset+h.sectorSize, h.initial.size)]))
+	h.initial.sectors = make(sortedMap[int64, *sector], len(state.Sectors))
+	for index, initial := range state.Sectors {
+		h.initial.sectors[index] = keyValue[int64, *sector]{initial.Offset, newSector(initial.Data)}
 	}
 }
 

@@ -110,7 +110,11 @@ func (n *inode) setSize(size, sectorSize int64) {
 
 // readData fills buffer with the bytes at offset.
 func (n *inode) readData(buffer []byte, offset, sectorSize int64) {
-	first, _ := n.sectors.findKey(offset - offset%sectorSize)
+	// In a file without holes, the index of a sector follows from its offset.
+	first := int(offset / sectorSize)
+	if key := offset - offset%sectorSize; first >= len(n.sectors) || n.sectors[first].key != key {
+		first, _ = n.sectors.findKey(key)
+	}
 	filled := 0
 	for _, element := range n.sectors[first:] {
 		start, data := element.key-offset, element.value.data

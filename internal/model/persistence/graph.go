@@ -5,6 +5,7 @@ package persistence
 
 import (
 	"math"
+	"sort"
 
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -58,8 +59,27 @@ type InodeState struct {
 	Server     int32
 	Entries    map[string]Inode
 	Attributes map[string]string
-	// Data is the whole content of a file, or the target of a symbolic link.
-	Data []byte
+	// Size and Sectors are the content of a file, or the target of a symbolic link. Sectors is ascending, and omits holes.
+	Size    int64
+	Sectors []Sector
+}
+
+// Sector is the content at Offset. Data is padded with zeros, and shares the memory of the trace.
+type Sector struct {
+	Offset int64
+	Data   []byte
+}
+
+// GetSector returns the data of the sector at offset, given the sector size of the inode's server.
+func (s *InodeState) GetSector(offset, sectorSize int64) []byte {
+	index := int(min(offset/sectorSize, int64(len(s.Sectors))))
+	if index == len(s.Sectors) || s.Sectors[index].Offset != offset {
+		index = sort.Search(index, func(earlier int) bool { return s.Sectors[earlier].Offset >= offset })
+	}
+	if index < len(s.Sectors) && s.Sectors[index].Offset == offset {
+		return s.Sectors[index].Data
+	}
+	return nil
 }
 
 // Graph has a node per event and per micro-operation, and an edge a → b wherever b implies a:
@@ -125,6 +145,25 @@ func (g *Graph) GetForcingEvent(node Node) int32 {
 func (g *Graph) GetEffects(node Node) []Effect {
 	end := g.effectOffsets[node+1]
 	return g.effects[g.effectOffsets[node]:end:end]
+}
+
+// EffectCount is the number of effects on one inode.
+type EffectCount struct{ Total, SetSector, SetSize int32 }
+
+// CountEffects returns an element for each inode.
+func (g *Graph) CountEffects() []EffectCount {
+	counts := make([]EffectCount, len(g.inodes))
+	for index := range g.effects {
+		count := &counts[g.effects[index].Inode]
+		switch count.Total++; g.effects[index].Kind {
+		case SetSector:
+			count.SetSector++
+		case SetSize:
+			count.SetSize++
+		default:
+		}
+	}
+	return counts
 }
 
 // GetRoot returns the root directory of a server.

@@ -2,6 +2,7 @@ package persistence
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -77,11 +78,11 @@ func (f *cachedFile) getSector(offset int64) []byte {
 	return content[:len(content):len(content)]
 }
 
-// copyContent returns all bytes of the file.
-func (f *cachedFile) copyContent() []byte {
-	data := make([]byte, f.size)
-	for offset, content := range f.sectors {
-		copy(data[offset:], content)
+// listSectors returns InodeState.Sectors.
+func (f *cachedFile) listSectors() []Sector {
+	sectors := make([]Sector, 0, len(f.sectors))
+	for _, offset := range slices.Sorted(maps.Keys(f.sectors)) {
+		sectors = append(sectors, Sector{offset, f.getSector(offset)})
 	}
-	return data
+	return sectors
 }

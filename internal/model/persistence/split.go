@@ -3,6 +3,7 @@ package persistence
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -148,7 +149,7 @@ func (s *splitter) finishSetup() error {
 		initial.Entries = maps.Clone(s.namespace.GetEntries(Inode(index)))
 		initial.Attributes = maps.Clone(live.attributes)
 		if initial.Kind == disk.File {
-			initial.Data = live.copyContent()
+			initial.Size, initial.Sectors = live.size, live.listSectors()
 		}
 	}
 	return nil
@@ -204,7 +205,7 @@ func (s *splitter) splitEvent(event *trace.Event) error {
 	case trace.Create, trace.Mkdir, trace.Symlink:
 		s.addInode(event.Process, inode)
 		if event.Op == trace.Symlink {
-			s.graph.inodes[inode].Data = []byte(event.Name)
+			s.setLinkTarget(inode, event.Name)
 		}
 		s.addNode(entryNode, Effect{Kind: SetEntry, Inode: operands.Directory, Name: operands.Name, Child: inode})
 	case trace.Link:
@@ -228,6 +229,13 @@ func (s *splitter) splitEvent(event *trace.Event) error {
 	default:
 	}
 	return nil
+}
+
+func (s *splitter) setLinkTarget(inode Inode, target string) {
+	link := &s.graph.inodes[inode]
+	for data := range slices.Chunk([]byte(target), int(s.inodes[inode].sectorSize)) {
+		link.Sectors, link.Size = append(link.Sectors, Sector{link.Size, data}), link.Size+int64(len(data))
+	}
 }
 
 func (s *splitter) splitRename(model *model, operands trace.Operands) {
