@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -88,7 +89,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	first.Execution.UntriedRaceCount = classCount
 	for index := 0; index < len(plans) && len(s.executions)+s.omittedCount < limit; index++ {
 		assignments = slices.DeleteFunc(assignments, func(other map[string]int) bool { return maps.Equal(other, plans[index].directoryServers) })
-		isNeeded := func(recorded *Trace) bool { return !s.canOmit || !s.selector.IsRedundant(recorded) }
+		isNeeded := func(recorded *Trace, disks []disk.Disk) bool { return !s.canOmit || !s.selector.IsRedundant(recorded, disks) }
 		if err := s.addExecution(ctx, plans[index], isNeeded); err != nil {
 			return err
 		}
@@ -100,7 +101,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 
 // addExecution records one plan, and retains the execution if it is new and isNeeded. It notes an error that has kept
 // the execution from being recorded.
-func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) error {
+func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace, []disk.Disk) bool) error {
 	endpoints, err := s.startServers()
 	if err != nil {
 		return err
@@ -120,7 +121,11 @@ func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded
 		return nil
 	}
 	if err == nil && s.addSignature(recorded) {
-		if !isNeeded(recorded) {
+		disks := make([]disk.Disk, len(endpoints))
+		for index := range endpoints {
+			disks[index] = endpoints[index].Disk
+		}
+		if !isNeeded(recorded, disks) {
 			s.omittedCount++
 			return nil
 		}

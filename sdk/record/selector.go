@@ -3,6 +3,7 @@ package record
 import (
 	"context"
 
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -21,7 +22,7 @@ type Selector interface {
 	CoversApplication() bool
 	// IsRedundant reports whether CoversApplication holds, and the storage system does nothing in recorded that it
 	// does not do in a retained execution.
-	IsRedundant(recorded *Trace) bool
+	IsRedundant(recorded *Trace, finalDisks []disk.Disk) bool
 	// RetainExecution notes that the job has the further execution recorded.
 	RetainExecution(recorded *Trace)
 	// DictateSchedule returns a new schedule that may have a failure which no retained execution has.
@@ -48,7 +49,8 @@ func (s *executionSet) addDictatedExecutions(ctx context.Context) error {
 		if s.job.RankCount == 1 {
 			dictated.pauses = nil
 		}
-		if err := s.addExecution(ctx, dictated, s.selector.ConfirmFailures); err != nil {
+		isNeeded := func(recorded *Trace, _ []disk.Disk) bool { return s.selector.ConfirmFailures(recorded) }
+		if err := s.addExecution(ctx, dictated, isNeeded); err != nil {
 			return err
 		}
 	}

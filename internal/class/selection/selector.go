@@ -10,12 +10,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/class/relaxed"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -51,11 +53,19 @@ type Selector struct {
 	// features are those of the retained executions, apart from unprofiled.
 	features   featureSet
 	unprofiled []*trace.Trace
+	// listFirstDamages is listFinalDamages for the first execution.
+	listFirstDamages func() []string
 }
 
 // New explores the relaxed graph of the first execution.
 func New(oracle Oracle, first *trace.Trace) *Selector {
 	s := &Selector{oracle: oracle, first: first, features: featureSet{}}
+	s.listFirstDamages = sync.OnceValue(func() (damages []string) {
+		if g, err := persistence.Build(first); err == nil {
+			damages, _ = oracle.listFinalDamages(g, image.NewBuilder(g).Build(g.NewPersistSet()).GetDisks())
+		}
+		return damages
+	})
 	s.RetainExecution(first)
 	var err error
 	if s.graph, err = relaxed.Build(first); err != nil {
@@ -120,38 +130,40 @@ func (s *Selector) RetainExecution(recorded *trace.Trace) {
 }
 
 // IsRedundant implements record.Selector.
-func (s *Selector) IsRedundant(recorded *trace.Trace) bool {
+func (s *Selector) IsRedundant(recorded *trace.Trace, finalDisks []disk.Disk) bool {
 	if !s.isCovered || !hasSameCalls(s.first, recorded) {
 		return false
 	}
 	for ; len(s.unprofiled) > 0; s.unprofiled = s.unprofiled[1:] {
-		if s.addFeatures(s.features, s.unprofiled[0], true) != nil {
-			return false
+		// The oracle holds a sync to its contract only for the calls that happen before it.
+		if g, err := persistence.Build(s.unprofiled[0]); err == nil {
+			s.features.addFeatures(g, g.Order.HappensBefore)
 		}
 	}
-	features := featureSet{}
-	err := s.addFeatures(features, recorded, false)
-	maps.DeleteFunc(features, func(found feature, _ bool) bool { return s.features[found] })
-	return err == nil && len(features) == 0
-}
-
-// addFeatures adds those of recorded. With isRetained, it omits those of syncs that the oracle does not hold to their contract.
-func (s *Selector) addFeatures(features featureSet, recorded *trace.Trace, isRetained bool) error {
 	g, err := persistence.Build(recorded)
 	if err != nil {
-		return err
+		return false
 	}
-	features.addFeatures(g, func(a, b int32) bool { return a <= b && (!isRetained || g.Order.HappensBefore(a, b)) })
-	program, err := s.oracle.BuildProgram(trace.Indexed{Trace: recorded, Order: g.Order})
-	if err != nil {
-		return err
+	features := featureSet{}
+	features.addFeatures(g, func(a, b int32) bool { return a <= b })
+	if maps.DeleteFunc(features, func(found feature, _ bool) bool { return s.features[found] }); len(features) > 0 {
+		return false
 	}
-	program = task.Program{Oracle: slices.DeleteFunc(slices.Clone(program.Oracle), isClientPhase)}
-	failures, _ := task.RunProgram(program, image.NewBuilder(g).Build(g.NewPersistSet()).GetDisks(), func(int32) bool { return true })
+	damages, err := s.oracle.listFinalDamages(g, finalDisks)
+	return err == nil && !slices.ContainsFunc(damages, func(damage string) bool { return !slices.Contains(s.listFirstDamages(), damage) })
+}
+
+// listFinalDamages runs the read-only phases of the file system's oracle on the disks at the end of g. It sees wrong
+// values, which no feature holds. The disks have not been recovered, so those of a correct build may have damages too.
+func (o Oracle) listFinalDamages(g *persistence.Graph, disks []disk.Disk) (damages []string, err error) {
+	program, err := o.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
+	phases := slices.Clone(program.Oracle[:max(0, len(program.Oracle)-1)]) // The last phase may write.
+	phases = slices.DeleteFunc(phases, func(phase task.Phase) bool { return phase.AllowsWrites || isClientPhase(phase) })
+	failures, _ := task.RunProgram(task.Program{Oracle: phases}, disks, func(int32) bool { return true })
 	for _, failure := range failures {
-		features[feature{kind: endsWithDamage, name: failure.Damage}] = true
+		damages = append(damages, failure.Damage)
 	}
-	return nil
+	return slices.Compact(damages), err
 }
 
 func isClientPhase(phase task.Phase) bool { return phase.Layer.GetIndex() > task.Filesystem.GetIndex() }
