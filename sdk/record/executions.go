@@ -84,12 +84,18 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	if limit > 1 && len(plans) > 0 && s.job.NewSelector != nil {
 		s.selector = s.job.NewSelector(first)
-		s.canOmit = requestedCount == 0 && len(first.Events) > shortEventCount && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits
+		s.canOmit = requestedCount == 0 && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits &&
+			(len(first.Events) > shortEventCount || first.Workload.TestsOnlyApplication)
+		if first.Workload.TestsOnlyApplication && s.selector.CoversApplication() && !s.profile.hasRacingRead() {
+			plans = nil
+		}
 	}
 	first.Execution.UntriedRaceCount = classCount
 	for index := 0; index < len(plans) && len(s.executions)+s.omittedCount < limit; index++ {
 		assignments = slices.DeleteFunc(assignments, func(other map[string]int) bool { return maps.Equal(other, plans[index].directoryServers) })
-		isNeeded := func(recorded *Trace, disks []disk.Disk) bool { return !s.canOmit || !s.selector.IsRedundant(recorded, disks) }
+		isNeeded := func(recorded *Trace, disks []disk.Disk) bool {
+			return !s.canOmit || !s.selector.IsRedundant(recorded, disks)
+		}
 		if err := s.addExecution(ctx, plans[index], isNeeded); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package record
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -34,6 +35,7 @@ type profile struct {
 	segments []*segment
 	// calls includes the calls that failed.
 	calls         []Call
+	failedCalls   map[int32]bool
 	exchangeCount int
 	// idleExchangeCount is the longest run of a rank's exchanges without a disk call.
 	idleExchangeCount int
@@ -80,4 +82,22 @@ func (p *profile) hasSharedServer() bool {
 		}
 	}
 	return false
+}
+
+// hasRacingRead reports whether a rank reads, or has a call refused, in a phase in which another uses a disk.
+// Its later calls may then depend on the schedule.
+func (p *profile) hasRacingRead() bool {
+	const severalRanks = -1
+	writers := map[int]int{}
+	for _, current := range p.segments {
+		if rank, exists := writers[current.phase]; current.usesDisk && exists && rank != current.rank {
+			writers[current.phase] = severalRanks
+		} else if current.usesDisk {
+			writers[current.phase] = current.rank
+		}
+	}
+	return slices.ContainsFunc(p.segments, func(current *segment) bool {
+		rank, exists := writers[current.phase]
+		return exists && rank != current.rank && (current.call == trace.None || p.getCall(current).Name == "read" || p.failedCalls[current.call])
+	})
 }

@@ -112,7 +112,7 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	if err := r.runRanks(ctx, job.RankCount, job.Run); err != nil {
 		return nil, nil, err
 	}
-	r.profile.calls, r.trace.Workload = r.trace.Calls, job.Workload
+	r.profile.calls, r.profile.failedCalls, r.trace.Workload = r.trace.Calls, r.failedCalls, job.Workload
 	r.removeFailedCalls()
 	// Pointers into r would keep the servers' in-memory disks alive.
 	err := r.checkServers()

@@ -66,6 +66,9 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 	}
 	if s.selector != nil && s.selector.CoversApplication() {
 		addEntry("relaxed_graph", "for other schedules and placements, only the application was evaluated, on a graph of its calls", 0)
+		if s.profile.hasRacingRead() {
+			addEntry("untried_schedules", "reads that no barrier orders had only the results of the recorded schedules", 0)
+		}
 		return entries
 	}
 	if s.profile.hasSharedServer() {

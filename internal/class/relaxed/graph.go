@@ -26,7 +26,7 @@ type Graph struct {
 	// IsPartial means that a real execution may have a state that the graph lacks: calls race that do not commute,
 	// or a truncate can tear a sector.
 	IsPartial bool
-	history     *history
+	history   *history
 }
 
 // Build returns the relaxed graph of recorded.

@@ -31,6 +31,8 @@ type fixSearch struct {
 	Untested map[string]report.Advice
 	// Trials starts with that of the unchanged script.
 	Trials []repair.Trial
+	// NeedsFurtherExecutions is whether a finding occurs only in one. Its trials then record them all again.
+	NeedsFurtherExecutions bool
 }
 
 // fixUnit is one execution of a unit that advances a fixSearch.
@@ -82,6 +84,7 @@ func (u *fixUnit) startSearch(findings report.Findings, _ job.Unit) (job.Result,
 	for _, found := range findings {
 		if found.IsFixPending {
 			search.Untested[found.ID] = report.Advice{Fix: found.Fix}
+			search.NeedsFurtherExecutions = search.NeedsFurtherExecutions || found.Crash.Execution > 0
 		}
 	}
 	if u.source.FormatReachableCode("run") == "" {
@@ -134,6 +137,7 @@ func (u *fixUnit) startRound(search fixSearch) (job.Result, error) {
 	searchHash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(search))
 	result := job.Result{Join: new(roundJoinKind.NewUnit(searchHash, searchHash))}
 	for _, request := range requests {
+		request.TestsOnlyApplication = !search.NeedsFurtherExecutions
 		result.Children = append(result.Children, trialRecordKind.NewUnit(request))
 	}
 	return result, err
@@ -191,7 +195,7 @@ func (u *fixUnit) recordScript(trial repair.Request) (digest.Hash, error) {
 	request := protocol.RecordRequest{
 		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(u.environment.GetScratchDirectory(), "fix.trace"),
 	}
-	request.Workload.Files = u.source.ApplyInsertions(trial.Insertions)
+	request.Workload.Files, request.Workload.TestsOnlyApplication = u.source.ApplyInsertions(trial.Insertions), trial.TestsOnlyApplication
 	if trial.HasOneExecution {
 		request.Workload.ExecutionLimit = 1
 	}

@@ -36,6 +36,8 @@ type Request struct {
 	Insertions Change
 	// HasOneExecution restricts the trial to the first execution, so that it proves only the presence of a defect.
 	HasOneExecution bool
+	// TestsOnlyApplication is that of trace.Workload. It is the same for all trials of a job.
+	TestsOnlyApplication bool
 }
 
 func (r Request) isEqual(other Request) bool {
@@ -117,14 +119,14 @@ func findDefect(trial Trial, id string) (Defect, bool) {
 // A complete trial also answers a request with hasOneExecution.
 func (s *search) findTrial(changes []Change, hasOneExecution bool) (Trial, bool) {
 	complete := Request{Insertions: script.SortInsertions(slices.Concat(changes...))}
-	request := Request{complete.Insertions, hasOneExecution}
+	request := Request{Insertions: complete.Insertions, HasOneExecution: hasOneExecution}
 	for _, sufficient := range []Request{complete, request} {
 		if index := slices.IndexFunc(s.trials, func(trial Trial) bool { return trial.isEqual(sufficient) }); index >= 0 {
 			return s.trials[index], true
 		}
 	}
 	if !slices.ContainsFunc(s.next, complete.isEqual) {
-		s.next = append(slices.DeleteFunc(s.next, Request{complete.Insertions, true}.isEqual), request)
+		s.next = append(slices.DeleteFunc(s.next, Request{Insertions: complete.Insertions, HasOneExecution: true}.isEqual), request)
 	}
 	return Trial{}, false
 }
