@@ -39,6 +39,7 @@ func newSubmitCommand() *cobra.Command {
 				return err
 			}
 			return runWithCluster(command, reporting, func(cluster *connection, output *reporter) error {
+				cluster.StartConnecting(command.Context())
 				directory, err := cluster.GetScratchDirectory()
 				if err != nil {
 					return err
@@ -50,6 +51,7 @@ func newSubmitCommand() *cobra.Command {
 					Submitter: cluster.NewSubmitter(command.Context(), batch),
 					output:    output, batch: batch, preparer: newPreparer(command, inputs, options, directory, output),
 				}
+				s.preparer.ReadsOnlyHeaders = true
 				s.submitSources(sources, inputs.parallelism, isDetached)
 				if !isDetached {
 					return cluster.reportJobs(command.Context(), output, true)

@@ -24,6 +24,8 @@ type Preparer struct {
 	Options  job.Options
 	// Directory receives the blobs of scripts and suites.
 	Directory string
+	// ReadsOnlyHeaders estimates the cost of a trace without its data. It suits a submitter, which would decode nothing else.
+	ReadsOnlyHeaders bool
 }
 
 // Job is a source with its target.
@@ -63,7 +65,10 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if err != nil {
 		return Job{}, err
 	}
-	prepared.Cost = recording.EstimateCost(prepared.TracePath, header) * int64(header.ExecutionCount)
+	if prepared.Cost = int64(header.EventCount); !p.ReadsOnlyHeaders {
+		prepared.Cost = recording.EstimateCost(prepared.TracePath, header)
+	}
+	prepared.Cost *= int64(header.ExecutionCount)
 	var target Target
 	if header.Target != "" {
 		hash, err := digest.ParseHash(header.Target)

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/cluster/blobstore/delta"
 )
 
@@ -78,6 +77,8 @@ func (s *baseSet) getBase(hash digest.Hash, readContent func() ([]byte, error)) 
 		}
 		if err != nil {
 			return base, err
+		} else if len(content) > delta.MaximumPatchedBytes {
+			return base, errTooLargeForPatch
 		}
 		base = delta.NewBase(content)
 		s.mutex.Lock()
@@ -93,31 +94,11 @@ func (s *baseSet) getBase(hash digest.Hash, readContent func() ([]byte, error)) 
 
 func (s *baseSet) readInstalledBase(hash digest.Hash) ([]byte, error) {
 	for _, path := range s.installedPaths {
-		if content, err := readProgramFile(path); err == nil && digest.HashBytes(content) == hash {
+		if content, err := os.ReadFile(path); err == nil && digest.HashBytes(content) == hash {
 			return content, nil
 		}
 	}
 	return nil, ErrNotFound
-}
-
-func readProgramFile(path string) ([]byte, error) {
-	file, size, err := openWithSize(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return readProgram(io.NewSectionReader(file, 0, size))
-}
-
-// readProgram avoids the page faults that would be most of its time.
-func readProgram(reader *io.SectionReader) ([]byte, error) {
-	if reader.Size() > delta.MaximumPatchedBytes {
-		return nil, errTooLargeForPatch
-	}
-	content := heap.AllocateUninitialized(int(reader.Size()))
-	heap.AdviseHugePages(content)
-	_, err := reader.ReadAt(content, 0)
-	return content, err
 }
 
 var errTooLargeForPatch = fmt.Errorf("%w: it exceeds the limit of %d bytes for patches", ErrCorrupt, delta.MaximumPatchedBytes)
@@ -182,7 +163,7 @@ func (c *Cache) loadPreferredBase(ctx context.Context) {
 	if !slices.Contains(c.client.bases.hashInstalledBases(), hashes[0]) {
 		if path, release, err := c.Acquire(ctx, hashes[0]); err == nil {
 			defer release()
-			readContent = func() ([]byte, error) { return readProgramFile(path) }
+			readContent = func() ([]byte, error) { return os.ReadFile(path) }
 		}
 	}
 	_, _ = c.client.bases.getBase(hashes[0], readContent) // The first patch tries again.

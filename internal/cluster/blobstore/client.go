@@ -79,6 +79,9 @@ func NewClient(credential *credentials.Credential) *Client {
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
+// Connect opens the connections to the coordinators. The first operation reports a failure.
+func (c *Client) Connect(ctx context.Context) { _, _ = c.listNodes(ctx) }
+
 func (c *Client) listCoordinators() []string {
 	if c.GetCoordinators == nil {
 		return c.coordinators

@@ -10,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
+	"github.com/klauspost/compress"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/blake3"
 
@@ -63,6 +65,27 @@ func encodeBlob(encoded io.Writer, content io.Reader) error {
 	encoder.Reset(encoded)
 	_, err := io.Copy(encoder, content)
 	return errors.Join(err, encoder.Close())
+}
+
+// getSmallBlobEncoder returns the one encoder of encodeSmallBlob. Setting up another would cost more than waiting for it.
+var getSmallBlobEncoder = sync.OnceValue(func() *zstd.Encoder { return encoders.New().(*zstd.Encoder) })
+
+// encodeSmallBlob is encodeBlob for at most maximumInlineBytes. A trace is compressed already, and becomes raw blocks.
+func encodeSmallBlob(content []byte) []byte {
+	if len(content) == 0 || compress.ShannonEntropyBits(content[len(content)/2:][:min(len(content)/2, 4096)]) < 4096*31/4 {
+		return getSmallBlobEncoder().EncodeAll(content, nil)
+	}
+	const blockBytes = 128 << 10
+	header := zstd.Header{SingleSegment: true, FrameContentSize: uint64(len(content))}
+	encoded := mustCreate(header.AppendTo(make([]byte, 0, len(content)+32)))
+	for block := range slices.Chunk(content, blockBytes) {
+		blockHeader := len(block) << 3
+		if content = content[len(block):]; len(content) == 0 {
+			blockHeader |= 1 // The last block.
+		}
+		encoded = append(append(encoded, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), block...)
+	}
+	return encoded
 }
 
 // decodeBlob writes the content of encoded and verifies it. It returns the errors of encoded and content, and the

@@ -3,6 +3,7 @@ package blobstore
 import (
 	"debug/elf"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func generateProgram(seed byte) []byte {
@@ -45,7 +47,7 @@ func (c *testCluster) uploadBuild(content []byte, installedPaths []string) int {
 	client := c.newClient()
 	transport := &countingTransport{RoundTripper: client.httpClient.Transport}
 	client.httpClient.Transport, client.bases.installedPaths = transport, installedPaths
-	if hash, err := client.UploadBytes(c.t.Context(), content); err != nil || c.countCopies(hash) < durableCopyCount {
+	if hash, err := client.UploadFile(c.t.Context(), installPrograms(c.t, content)[0]); err != nil || c.countCopies(hash) < durableCopyCount {
 		c.t.Errorf("the upload made %d copies: %v", c.countCopies(hash), err)
 	}
 	return int(transport.byteCount.Load())
@@ -117,4 +119,14 @@ func TestBuildWhoseBaseIsLostCanBeUploadedAgain(t *testing.T) {
 	}
 	cluster.uploadBuild(build, paths)
 	requireContent(t, cluster.newClient(), build)
+}
+
+func TestFileThatShrinksGivesNoPatch(t *testing.T) {
+	released := generateProgram(1)
+	paths := installPrograms(t, released, []byte("short"))
+	file := testutil.RequireValue(os.Open(paths[1]))(t)
+	defer file.Close()
+	if createPatch(paths[0], []digest.Hash{digest.HashBytes(released)}, io.NewSectionReader(file, 0, 1<<20)) != nil {
+		t.Error("a patch describes bytes past the end of the file")
+	}
 }

@@ -6,6 +6,11 @@ import (
 	"debug/elf"
 	"errors"
 	"io"
+	"os"
+	"runtime/debug"
+	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/blobstore/delta"
@@ -19,35 +24,26 @@ func isPatchable(content *io.SectionReader) bool {
 }
 
 // uploadProgram sends an executable as a patch against a program that both sides have installed, or else whole.
-func (c *Client) uploadProgram(ctx context.Context, hash digest.Hash, reader *io.SectionReader, responsive []string) error {
-	content, err := readProgram(reader)
-	if err != nil {
-		return err
-	}
+func (c *Client) uploadProgram(ctx context.Context, hash digest.Hash, content *io.SectionReader, responsive []string) error {
 	if err := c.sendPatch(ctx, hash, content, responsive); !errors.Is(err, errNoBase) && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	var encoded bytes.Buffer
-	if err := encodeBlob(&encoded, bytes.NewReader(content)); err != nil {
-		return err
-	}
-	return c.sendEncodedBlob(ctx, hash, programSuffix, newSectionReader(encoded.Bytes()), responsive)
+	return c.uploadWhole(ctx, hash, programSuffix, content, responsive)
 }
 
-func (c *Client) sendPatch(ctx context.Context, hash digest.Hash, content []byte, responsive []string) error {
-	for index, baseHash := range c.listClusterBases() {
-		if baseHash == hash {
-			break
-		}
-		base, err := c.bases.readInstalledBase(baseHash)
-		if err != nil {
+func (c *Client) sendPatch(ctx context.Context, hash digest.Hash, content *io.SectionReader, responsive []string) error {
+	bases := c.listClusterBases()
+	if len(bases) == 0 || slices.Contains(bases, hash) {
+		return errNoBase
+	}
+	for _, path := range c.bases.installedPaths {
+		patch := createPatch(path, bases, content)
+		switch {
+		case patch == nil:
 			continue
-		}
-		patch := encodePatch(baseHash, delta.NewBase(base), content)
-		if index > 0 {
+		case parsePatchHeader(patch) != bases[0]:
 			return c.sendEncodedBlob(ctx, hash, programSuffix, newSectionReader(patch), responsive)
-		}
-		if len(patch) <= maximumInlineBytes {
+		case len(patch) <= maximumInlineBytes:
 			if isDurable, _, err := c.probeCopies(ctx, probe{Hash: hash, Encoded: patch}); isDurable || err != nil {
 				return err
 			}
@@ -55,6 +51,48 @@ func (c *Client) sendPatch(ctx context.Context, hash digest.Hash, content []byte
 		return c.sendEncodedBlob(ctx, hash, "", newSectionReader(patch), responsive)
 	}
 	return errNoBase
+}
+
+// createPatch returns the patch of content against the file at basePath, or nil if that is not one of bases or a read fails.
+func createPatch(basePath string, bases []digest.Hash, content *io.SectionReader) (patch []byte) {
+	file, size, err := openWithSize(basePath)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	viewContent(io.NewSectionReader(file, 0, min(size, delta.MaximumPatchedBytes)), func(base []byte) {
+		if baseHash := digest.HashBytes(base); slices.Contains(bases, baseHash) {
+			viewContent(content, func(data []byte) { patch = encodePatch(baseHash, delta.NewBase(base), data) })
+		}
+	})
+	return patch
+}
+
+// viewContent calls use with the bytes of content, unless they cannot be read. It maps a file, because a copy would take
+// longer than a patch. If the file shrinks meanwhile, use is aborted.
+func viewContent(content *io.SectionReader, use func([]byte)) {
+	source, offset, size := content.Outer()
+	file, isFile := source.(*os.File)
+	if !isFile {
+		if data, err := io.ReadAll(io.NewSectionReader(content, 0, size)); err == nil {
+			use(data)
+		}
+		return
+	}
+	data, err := unix.Mmap(int(file.Fd()), offset, int(size), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
+	if err != nil {
+		return
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		_ = unix.Munmap(data) // It cannot fail for the result of Mmap.
+		if cause := recover(); cause != nil {
+			if _, isFault := cause.(interface{ Addr() uintptr }); !isFault {
+				panic(cause)
+			}
+		}
+	}()
+	use(data)
 }
 
 func newSectionReader(data []byte) *io.SectionReader {

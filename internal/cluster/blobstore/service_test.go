@@ -44,7 +44,10 @@ func (c *testCluster) getFirstOwner(hash digest.Hash) *testNode {
 
 func TestFilesOfEverySizeRoundTrip(t *testing.T) {
 	client := startCluster(t, 1).newClient()
-	for _, content := range [][]byte{{}, {1}, generateContent(1, 1<<20), bytes.Repeat([]byte("abcd"), maximumBufferedBytes/4+1)} {
+	for _, content := range [][]byte{
+		{}, {1}, generateContent(1, 9000), generateContent(1, maximumInlineBytes), generateContent(1, 1<<20),
+		bytes.Repeat([]byte("abcd"), maximumBufferedBytes/4+1),
+	} {
 		path := filepath.Join(t.TempDir(), "input")
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			t.Fatal(err)

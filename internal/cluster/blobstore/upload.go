@@ -62,13 +62,15 @@ func (c *Client) uploadBlob(ctx context.Context, hash digest.Hash, content *io.S
 }
 
 func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content *io.SectionReader) error {
-	var inline bytes.Buffer
+	var inline []byte
 	if content.Size() <= maximumInlineBytes {
-		if err := encodeBlob(&inline, io.NewSectionReader(content, 0, content.Size())); err != nil {
+		data := make([]byte, content.Size())
+		if _, err := io.ReadFull(io.NewSectionReader(content, 0, content.Size()), data); err != nil {
 			return err
 		}
+		inline = encodeSmallBlob(data)
 	}
-	isDurable, responsive, err := c.probeCopies(ctx, probe{Hash: hash, Encoded: inline.Bytes()})
+	isDurable, responsive, err := c.probeCopies(ctx, probe{Hash: hash, Encoded: inline})
 	if isDurable || err != nil {
 		return err
 	}
@@ -76,7 +78,7 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content 
 		return errors.Join(ErrUnavailable, err)
 	}
 	defer c.uploadSlots.Release(1)
-	uploadWhole := func() error { return c.uploadWhole(ctx, hash, content, responsive) }
+	uploadWhole := func() error { return c.uploadWhole(ctx, hash, "", content, responsive) }
 	if c.UsesDeltas && content.Size() >= minimumDeltaBytes {
 		if isPatchable(content) {
 			return c.uploadProgram(ctx, hash, content, responsive)
@@ -86,13 +88,13 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content 
 	return uploadWhole()
 }
 
-func (c *Client) uploadWhole(ctx context.Context, hash digest.Hash, content *io.SectionReader, responsive []string) error {
+func (c *Client) uploadWhole(ctx context.Context, hash digest.Hash, suffix string, content *io.SectionReader, responsive []string) error {
 	encoded, release, err := encodeForUpload(io.NewSectionReader(content, 0, content.Size()), content.Size())
 	if err != nil {
 		return err
 	}
 	defer release()
-	return c.sendEncodedBlob(ctx, hash, "", encoded, responsive)
+	return c.sendEncodedBlob(ctx, hash, suffix, encoded, responsive)
 }
 
 // sendEncodedBlob tries one node after another until one has made the blob durable.

@@ -43,6 +43,20 @@ func (c *Client) probeWhileUnresponsive(attempt context.Context, current *route)
 	})
 }
 
+// FindLeader opens a connection to the leader, if the first coordinator knows it. The first call reports a failure.
+func (c *Client) FindLeader() {
+	var probed *route
+	for range 2 {
+		c.mutex.Lock()
+		current := c.route
+		c.mutex.Unlock()
+		if current != probed {
+			c.probeCoordinator(current.address, current)
+		}
+		probed = current
+	}
+}
+
 // startProbe requires c.mutex.
 func (c *Client) startProbe(address string, current *route) {
 	if !c.isProbing[address] {

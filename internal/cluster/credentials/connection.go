@@ -18,11 +18,12 @@ var transferTimeouts = Timeouts{Dial: 5 * time.Second, ReadIdle: 10 * time.Secon
 // NewServerTLS returns a configuration that accepts only clients with a certificate of this cluster.
 func (c *Credential) NewServerTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.keyPair},
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		ClientCAs:    c.roots,
-		NextProtos:   []string{"h2", "http/1.1"},
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{c.keyPair},
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		ClientCAs:                   c.roots,
+		DynamicRecordSizingDisabled: true, // Small records cost a packet each.
+		NextProtos:                  []string{"h2", "http/1.1"},
 	}
 }
 
@@ -30,10 +31,11 @@ func (c *Credential) NewServerTLS() *tls.Config {
 // at any address.
 func (c *Credential) NewClientTLS(serverRole Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.keyPair},
-		RootCAs:      c.roots,
-		ServerName:   serverRole.getServerName(),
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{c.keyPair},
+		RootCAs:                     c.roots,
+		DynamicRecordSizingDisabled: true,
+		ServerName:                  serverRole.getServerName(),
 	}
 }
 

@@ -50,6 +50,12 @@ func NewConnection(credential *credentials.Credential) *Connection {
 	return c
 }
 
+// StartConnecting overlaps the handshakes and the search for the leader with the caller's preparations.
+func (c *Connection) StartConnecting(ctx context.Context) {
+	go c.FindLeader()
+	go c.blobs.Connect(ctx)
+}
+
 // Close releases the connections and removes the scratch directory.
 func (c *Connection) Close() {
 	c.Client.Close()

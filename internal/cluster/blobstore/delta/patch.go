@@ -79,6 +79,9 @@ var (
 // AppendPatch appends the patch that turns the base into content, which has at most MaximumPatchedBytes.
 func (b *Base) AppendPatch(encoded, content []byte) []byte {
 	var p patch
+	for _, current := range p.listStreams() {
+		current.data = make([]byte, 0, len(content)/32) // Capacity that stays unused is never touched.
+	}
 	matches := findMatches(b.content, content)
 	moves := b.estimateMoves(content, matches)
 	var previousMove uint32
