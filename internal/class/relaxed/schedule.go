@@ -45,14 +45,10 @@ func (g *Graph) DictateSchedule(cube guard.Cube) (schedule trace.Schedule) {
 }
 
 func (g *Graph) newCrash(cube guard.Cube) *crash {
-	included, excluded, rankCount := g.NewSet(), g.NewSet(), len(g.Trace.Processes)-len(g.Trace.Servers)
-	for _, node := range cube.In {
-		included.Add(node)
-	}
+	included, excluded, rankCount := g.CloseCube(cube), g.NewSet(), len(g.Trace.Processes)-len(g.Trace.Servers)
 	for _, node := range cube.Out {
 		excluded.Add(node)
 	}
-	g.CloseDownward(included)
 	c := &crash{
 		history: g.history, persisted: map[*change]bool{}, lost: map[*change]bool{},
 		lossyDirectories: map[uint64]bool{}, next: make([]*call, rankCount),

@@ -2,9 +2,11 @@ package selection
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -23,13 +25,20 @@ type suspect struct {
 
 // ConfirmFailures implements record.Selector.
 func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
-	var failures []*suspect
-	var isExplored bool
+	g, err := persistence.Build(recorded)
+	if err != nil {
+		return true
+	}
+	search := failureSearch{graph: g}
+	for index := 0; recorded == s.first && index < len(s.suspects); index++ {
+		cube, _ := s.findCube(&suspect{guards: s.suspects[index].guards})
+		search.guesses = append(search.guesses, guess{s.suspects[index].key, s.graph.FindSimilarCrash(g, cube)})
+	}
 	done, timeout := make(chan struct{}), time.NewTimer(hangTimeout)
 	defer timeout.Stop()
 	go func() {
 		defer close(done)
-		failures, isExplored = s.oracle.findRecordedFailures(recorded)
+		search.runOracle(s.oracle)
 	}()
 	select {
 	case <-done:
@@ -38,26 +47,53 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 		return true
 	}
 	count := len(s.suspects)
-	s.suspects = slices.DeleteFunc(s.suspects, func(current *suspect) bool {
-		return slices.ContainsFunc(failures, func(failure *suspect) bool { return failure.key == current.key })
-	})
-	return len(s.suspects) < count || !isExplored
+	s.suspects = slices.DeleteFunc(s.suspects, func(current *suspect) bool { return slices.Contains(search.keys, current.key) })
+	return len(s.suspects) < count || !search.isDecided
 }
 
-// findRecordedFailures is findFailures for the recovery and the client phases of an execution.
-func (o Oracle) findRecordedFailures(recorded *trace.Trace) (failures []*suspect, isExplored bool) {
-	g, err := persistence.Build(recorded)
+// failureSearch looks for the suspects in a recorded execution.
+type failureSearch struct {
+	graph *persistence.Graph
+	// guesses is empty, or has an element for each suspect. If all are right, they save the exploration.
+	guesses []guess
+
+	keys      []failureKey
+	isDecided bool
+}
+
+// guess is a crash that probably breaks an assertion.
+type guess struct {
+	key  failureKey
+	pair persistence.Set
+}
+
+// runOracle runs the recovery and the client phases.
+func (f *failureSearch) runOracle(oracle Oracle) {
+	g := f.graph
+	program, err := oracle.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
 	if err != nil {
-		return nil, false
-	}
-	program, err := o.BuildProgram(trace.Indexed{Trace: recorded, Order: g.Order})
-	if err != nil {
-		return nil, false
+		return
 	}
 	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
 		return !isClientPhase(phase) && (!phase.AllowsWrites || !phase.IsPrerequisite) // Clients read what such a phase writes.
 	})
-	return findFailures(guard.NewTable(g), program)
+	getBuilder := sync.OnceValue(func() *image.Builder { return image.NewBuilder(g) })
+	isWrong := func(current guess) bool {
+		hasExecuted := func(event int32) bool { return current.pair.Contains(g.GetEventNode(event)) }
+		failures, _ := task.RunProgram(program, getBuilder().Build(current.pair).GetDisks(), hasExecuted)
+		for index := range failures {
+			f.keys = append(f.keys, getFailureKey(&failures[index]))
+		}
+		return !slices.Contains(f.keys, current.key)
+	}
+	if f.isDecided = len(f.guesses) > 0 && !slices.ContainsFunc(f.guesses, isWrong); f.isDecided {
+		return
+	}
+	var failures []*suspect
+	failures, f.isDecided = findFailures(guard.NewTable(g), program)
+	for _, failure := range failures {
+		f.keys = append(f.keys, failure.key)
+	}
 }
 
 // DictateSchedule implements record.Selector. It takes the suspects in turn.
@@ -84,14 +120,9 @@ func (s *Selector) findCube(current *suspect) (cube guard.Cube, isFound bool) {
 		if table.NewSolver().Solve(table.And(untried, domain), solverStepBudget, &model) != guard.Satisfiable {
 			continue
 		}
-		pair := s.graph.NewSet()
-		for _, node := range model.In {
-			pair.Add(node)
-		}
-		s.graph.CloseDownward(pair)
 		var literals []guard.Guard
 		evaluator := table.NewEvaluator()
-		evaluator.SetPair(pair.Contains)
+		evaluator.SetPair(s.graph.CloseCube(model).Contains)
 		evaluator.VisitImplicant(failing, func(node persistence.Node, isIn bool) {
 			if isIn {
 				cube.In, literals = append(cube.In, node), append(literals, table.NewLiteral(node))
