@@ -46,7 +46,9 @@ func Build(recorded *trace.Trace) (*Graph, error) {
 		slices.Sort(d.names)
 	}
 	h.assignGroups()
-	e := &encoder{history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}, markerEvents: map[*change]int32{}}
+	e := &encoder{
+		history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}, markerEvents: map[*change]int32{},
+	}
 	encoded := e.encodeTrace()
 	if int(e.messageCount)*len(encoded.Processes) > maximumClockEntries {
 		return nil, ErrUnsupported

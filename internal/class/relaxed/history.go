@@ -227,7 +227,8 @@ func (h *history) setEntry(added *change, key entryKey, fileID uint64) {
 	if parent.server == trace.None && !isMove {
 		parent.server = event.Process
 	}
-	if event.Op != trace.Write && (isMove || parent.server == event.Process) && persistence.OrdersNames(h.recorded.Servers[event.Process].Model) {
+	isJournaled := event.Op != trace.Write && persistence.OrdersNames(h.recorded.Servers[event.Process].Model)
+	if isJournaled && (isMove || parent.server == event.Process) {
 		parent.journal.appendChange(added)
 	}
 }

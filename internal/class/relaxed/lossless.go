@@ -27,7 +27,8 @@ func (g *Graph) ListSyncGuards(nodes []persistence.Node) (guards []guard.Guard) 
 		}
 		isSynced, first := map[callSite]bool{}, lost.changes[0]
 		for _, other := range g.history.calls {
-			isSameSync := len(other.changes) > 0 && other.changes[0].group == first.group && slices.Equal(other.changes[0].syncedIDs, first.syncedIDs)
+			isSameSync := len(other.changes) > 0 && other.changes[0].group == first.group &&
+				slices.Equal(other.changes[0].syncedIDs, first.syncedIDs)
 			if isSameSync && other.Rank == lost.Rank && other.phase == lost.phase {
 				isSynced[callSite{other.Name, other.Site}], isListed[other.Site] = true, true
 			}

@@ -20,9 +20,12 @@ func (g *Graph) FindSimilarCrash(recorded *persistence.Graph, cube guard.Cube) p
 		}
 		first, end := recorded.GetPersistNodes(index)
 		relaxedCall, changes := &g.Trace.Calls[event.Call], g.history.calls[event.Call].changes
-		isIncluded := func(c *change) bool { return included.Contains(c.node) && (c.journalIDs == nil) == (event.Op == trace.Write) }
+		isIncluded := func(c *change) bool {
+			return included.Contains(c.node) && (c.journalIDs == nil) == (event.Op == trace.Write)
+		}
 		switch {
-		case event.Op == trace.CallBegin && hasEvent(relaxedCall.Begin), event.Op == trace.CallEnd && hasEvent(relaxedCall.End),
+		case event.Op == trace.CallBegin && hasEvent(relaxedCall.Begin),
+			event.Op == trace.CallEnd && hasEvent(relaxedCall.End),
 			event.Op == trace.Mark && hasEvent(relaxedCall.Begin):
 			pair.Add(recorded.GetEventNode(index))
 		case first < end && slices.ContainsFunc(changes, isIncluded):

@@ -52,8 +52,6 @@ const (
 	returnsUnforced
 	closesUnforced
 	isOvertaken
-	// endsWithDamage: the oracle finds a damage of some name on the final disks, which have not been recovered.
-	endsWithDamage
 )
 
 // feature is a behavior of the storage system that a crash bug needs. It names no rank, server or file.

@@ -218,6 +218,9 @@ func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
 	if ordering.Kind == report.Durability && crash != nil && ordering.First.Event >= 0 && !slices.ContainsFunc(crash.Lost, isFirst) {
 		firstRole, requirement = "pending", "the pending operation must run and persist before the other returns"
 	}
+	if ordering.Kind == report.Order && ordering.First.Server == "" && ordering.Second.Server == "" && crash != nil && len(crash.Lost) == 0 {
+		firstRole, secondRole, requirement = "first", "second", "the first call must return before the second begins"
+	}
 	text := fmt.Sprintf("%s: %s\n%s\n%s", ordering.Kind, requirement,
 		describeOperation(firstRole, ordering.First), describeOperation(secondRole, ordering.Second))
 	if ordering.Crash != nil {
