@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/process"
@@ -36,11 +37,14 @@ func AcquireTrace(ctx context.Context, environment job.Environment, spec job.Spe
 	}
 	filePath, executionSuffix := trace.SplitPath(tracePath)
 	request := process.Request{InputPath: filePath, ReuseKey: fmt.Sprint(spec, role == Explorer), RequiresNewProcess: role == Witness}
+	if os.Getenv("XJOB") != "" {
+		request.ReuseKey = fmt.Sprint(spec.Target, role == Explorer)
+	}
 	client, err := acquireProcess(ctx, environment, spec, request)
 	if err != nil {
 		return nil, err
 	}
-	return client.openOrClose(client.process.InputPath+executionSuffix, spec, graph)
+	return client.openOrClose(filePath+executionSuffix, spec, graph)
 }
 
 func acquireProcess(ctx context.Context, environment job.Environment, spec job.Spec, request process.Request) (_ *Client, err error) {
