@@ -3,7 +3,6 @@ package protocol
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/process"
@@ -37,14 +36,11 @@ func AcquireTrace(ctx context.Context, environment job.Environment, spec job.Spe
 	}
 	filePath, executionSuffix := trace.SplitPath(tracePath)
 	request := process.Request{InputPath: filePath, ReuseKey: fmt.Sprint(spec, role == Explorer), RequiresNewProcess: role == Witness}
-	if os.Getenv("XJOB") != "" {
-		request.ReuseKey = fmt.Sprint(spec.Target, role == Explorer)
-	}
 	client, err := acquireProcess(ctx, environment, spec, request)
 	if err != nil {
 		return nil, err
 	}
-	return client.openOrClose(filePath+executionSuffix, spec, graph)
+	return client.openOrClose(client.process.InputPath+executionSuffix, spec, graph)
 }
 
 func acquireProcess(ctx context.Context, environment job.Environment, spec job.Spec, request process.Request) (_ *Client, err error) {
