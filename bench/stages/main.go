@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/heap"
+	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -107,7 +108,8 @@ func measureTrace(path string) (m measurement) {
 	table := guard.NewTable(graph)
 	result, err := explore.FindClasses(table, program, explore.Options{})
 	endStage(err)
-	samples := append(explain.Explain(table, result).ListBoundarySamples(), explain.SelectSamples(table, result, 0, 1)...)
+	samples := explain.SelectSamples(table, result, explain.SamplePlan{Budget: audit.GetBudget(0)})
+	samples = append(samples, explain.Explain(table, result).ListBoundarySamples()...)
 	endStage(nil)
 	builder := image.NewBuilder(graph)
 	for _, sample := range samples {

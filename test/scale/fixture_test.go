@@ -32,7 +32,7 @@ func exploreProgram(
 	var shards []explore.ExportedResult
 	for shard := range shardCount {
 		table := guard.NewTable(graph)
-		options := explore.Options{Shard: shard, ShardCount: shardCount, CrossCheckBudget: explore.DefaultCrossCheckBudget / 8}
+		options := explore.Options{Shard: shard, ShardCount: shardCount, CrossCheckBudget: audit.GetBudget(0).CrossCheck / 4}
 		shards = append(shards, testutil.RequireValue(explore.FindClasses(table, program, options))(t).Export(table))
 	}
 	e := &exploration{graph, program, guard.NewTable(graph), getName, map[string]guard.Guard{}, guard.False}

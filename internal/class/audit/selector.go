@@ -13,9 +13,6 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// Cost is logical work in units of about 1 µs. It does not depend on the machine.
-type Cost = int64
-
 // nodesPerCost is the number of nodes that the selection of a pair processes per unit of Cost.
 const nodesPerCost = 100
 
@@ -82,8 +79,8 @@ func (s *Selector) indexSites(callNodes [][]persistence.Node) {
 	}
 }
 
-// GetPairCost returns the cost of selecting one pair.
-func (s *Selector) GetPairCost() Cost { return 10 + Cost(s.graph.GetNodeCount())/nodesPerCost }
+// GetPairCost returns the cost of selecting one pair of graph.
+func GetPairCost(graph *persistence.Graph) Cost { return 10 + Cost(graph.GetNodeCount())/nodesPerCost }
 
 func (s *Selector) newRandom(stream uint64) *rand.Rand {
 	return rand.New(rand.NewPCG(uint64(s.graph.GetNodeCount())<<32+uint64(len(s.persistNodes)), stream))

@@ -86,7 +86,7 @@ func (s *Selector) FindCategory(guards guard.Exported, pair persistence.Set) int
 // CountCategories returns the number of states for each result of FindCategory, by enumeration. It returns nil if that
 // would exceed budget.
 func (s *Selector) CountCategories(guards guard.Exported, budget Cost) []int64 {
-	states, isComplete := s.listStates(int(budget / (3*s.GetPairCost() + Cost(len(guards.Terms))/nodesPerCost)))
+	states, isComplete := s.listStates(int(budget / (3*GetPairCost(s.graph) + Cost(len(guards.Terms))/nodesPerCost)))
 	if !isComplete {
 		return nil
 	}

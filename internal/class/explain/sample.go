@@ -11,27 +11,47 @@ import (
 )
 
 const (
-	// An execution gets as many whole images as have sampleNodeBudget nodes, within these bounds.
-	minimumSampleCount, maximumSampleCount = 4, 16
-	sampleNodeBudget                       = 32_000
+	// maximumSampleCount bounds the sampled whole images of one execution.
+	maximumSampleCount = 16
 	// projectionSampleCount is the number of states on which FindWrongProjection tests.
 	projectionSampleCount = 10
 )
 
-// SelectSamples returns one shard's part of the pairs that the audit replays as whole images. classes is the result of that
-// shard. A quarter of the pairs lie on the boundaries of classes that tasks ran in.
-func SelectSamples(table *guard.Table, classes explore.Result, shard, shardCount int) []persistence.Set {
-	graph, solver := table.GetGraph(), table.NewSolver()
-	sampleCount := min(max(sampleNodeBudget/(graph.GetNodeCount()+1), minimumSampleCount), maximumSampleCount)
+// SamplePlan selects a part of the whole images of one execution.
+type SamplePlan struct {
+	Budget audit.Budget
+	// Shard selects one of ShardCount parts, or all if that is 0.
+	Shard, ShardCount int
+	// OmitsInitial leaves out the result of SelectInitialSamples.
+	OmitsInitial bool
+}
+
+// countPathSamples returns how many of sampleCount samples lie on the boundaries of classes that tasks ran in.
+func countPathSamples(sampleCount int) int { return sampleCount / 4 }
+
+// SelectInitialSamples returns the samples that every result of an exploration of graph gets.
+func SelectInitialSamples(graph *persistence.Graph, budget audit.Budget) []persistence.Set {
+	return slices.Collect(audit.NewSelector(graph).SelectWholeImages(budget.MinimumImageCount - countPathSamples(budget.MinimumImageCount)))
+}
+
+// SelectSamples returns pairs that the audit replays as whole images. classes is the result of plan.Shard.
+func SelectSamples(table *guard.Table, classes explore.Result, plan SamplePlan) []persistence.Set {
+	graph, solver, shard, shardCount := table.GetGraph(), table.NewSolver(), plan.Shard, max(1, plan.ShardCount)
+	minimumCount := plan.Budget.MinimumImageCount
+	sampleCount := min(max(plan.Budget.ImageSize/(audit.MeasureImage(graph)+1), minimumCount), maximumSampleCount)
 	// Only whole images test a checker program, and only they evaluate unexplored pairs.
 	if graph.Trace.HasCheckerProgram() || slices.ContainsFunc(classes.Leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil }) {
 		sampleCount = maximumSampleCount
 	}
-	pathSampleCount := sampleCount / 4
+	pathSampleCount, first := countPathSamples(sampleCount), shard
+	if plan.OmitsInitial {
+		first += minimumCount - countPathSamples(minimumCount)
+	}
 	var samples []persistence.Set
-	for index, pair := range slices.Collect(audit.NewSelector(graph).SelectWholeImages(sampleCount - pathSampleCount)) {
-		if index%shardCount == shard {
-			samples = append(samples, pair)
+	if first < sampleCount-pathSampleCount {
+		pairs := slices.Collect(audit.NewSelector(graph).SelectWholeImages(sampleCount - pathSampleCount))
+		for index := first; index < len(pairs); index += shardCount {
+			samples = append(samples, pairs[index])
 		}
 	}
 	limit := len(samples) + (pathSampleCount+shard)/shardCount

@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// DefaultCrossCheckBudget is the Options.CrossCheckBudget of a job.
-	DefaultCrossCheckBudget audit.Cost = 8000
 	// A focus on the data that the lazy evaluator has read gets sampledFocusFactor budgets, or enumeratedFocusFactor if its
 	// states can be enumerated; see journal/audit.md.
-	sampledFocusFactor, enumeratedFocusFactor = 4, 24
+	sampledFocusFactor, enumeratedFocusFactor = 6, 32
 	// sampledPairLimit is the number of pairs that one selector yields if it cannot enumerate its states.
 	sampledPairLimit = 256
+	// The first pair runs every task, so a budget for fewer than minimumPairCount would be exceeded many times over.
+	minimumPairCount = 16
 	// failingLeafLimit is the number of failing leaves for which the solver finds a pair.
 	failingLeafLimit = 2
 )
@@ -30,6 +30,9 @@ type crossCheck struct {
 
 // runCrossCheck follows a phase whose leaves start at firstLeaf. It adds to Result.SuspectPairs, and changes no other result.
 func (x *explorer) runCrossCheck(firstLeaf int) {
+	if enumeratedFocusFactor*x.options.CrossCheckBudget < minimumPairCount*audit.GetPairCost(x.table.GetGraph()) {
+		return
+	}
 	result, cost, inputs := x.result, x.cost, x.lazyInputs
 	x.condition, x.queries.writeCount = guard.True, 0
 	c := &crossCheck{prober: prober{explorer: x, evaluator: x.table.NewEvaluator(), runs: map[queryKey][]*memoizedRun{}}}
@@ -92,9 +95,13 @@ func (c *crossCheck) indexLeaves(selector *audit.Selector, leaves []Leaf) {
 
 // findDisagreement returns a pair of selector on which the reference contradicts the leaves, or nil.
 func (c *crossCheck) findDisagreement(selector *audit.Selector, pairLimit int, budgetFactor audit.Cost) persistence.Set {
-	costLimit := c.getCost() + budgetFactor*c.options.CrossCheckBudget
+	budget := budgetFactor * c.options.CrossCheckBudget
+	if budget < minimumPairCount*audit.GetPairCost(c.table.GetGraph()) {
+		return nil
+	}
+	costLimit := c.getCost() + budget
 	for pair := range selector.SelectPairs(pairLimit, c.prediction) {
-		c.cost += selector.GetPairCost()
+		c.cost += audit.GetPairCost(c.table.GetGraph())
 		if isPredictedToFail := c.prediction.PredictFailure(pair); !c.evaluator.EvaluateFormula(c.unexplored) {
 			if hasFailure, hasLimit := c.probePair(); hasFailure != isPredictedToFail && (hasFailure || !hasLimit) {
 				return pair

@@ -48,6 +48,7 @@ func listHandlers() []job.Handler {
 	return []job.Handler{
 		newClassHandler(shardKind, (*classUnit).executeShard),
 		newClassHandler(partKind, (*classUnit).executePart),
+		newClassHandler(replaysKind, (*classUnit).executeReplays),
 		newClassHandler(totalKind, (*classUnit).executeTotal),
 		newClassHandler(joinKind, (*classUnit).executeJoin),
 		newClassHandler(restartKind, (*classUnit).executeRestart),

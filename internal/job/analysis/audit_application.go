@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// applicationBudget limits the application replays of one execution.
-	applicationBudget audit.Cost = 10_000
-	// enumerationBudgetFactor multiplies applicationBudget if the product covers all states.
+	// enumerationBudgetFactor multiplies audit.Budget.Application if the product covers all states.
 	enumerationBudgetFactor = 16
 	// probePairCount replays estimate the mean cost of a replay.
 	probePairCount = 2
+	// imageSizePerCost is the audit.MeasureImage that a replay usually processes per unit of audit.Cost.
+	imageSizePerCost = 12
 	// suspectPairLimit is the number of disagreements of one request that are replayed as whole images.
 	suspectPairLimit = 4
 )
@@ -22,7 +22,8 @@ const (
 // auditApplication compares the classes with replays of recovery and the oracles above the file system layer, which take a
 // fraction of the time of whole images.
 func (a *explanationAudit) auditApplication() error {
-	if a.replayWithChecker != nil {
+	budget := audit.GetBudget(a.spec.Execution).Application
+	if a.replayWithChecker != nil || budget < probePairCount*audit.Cost(audit.MeasureImage(a.graph))/imageSizePerCost {
 		return nil
 	}
 	prediction := a.explanation.GetPrediction()
@@ -31,7 +32,7 @@ func (a *explanationAudit) auditApplication() error {
 	if err != nil || cost == 0 {
 		return err
 	}
-	limit := int(applicationBudget * audit.Cost(len(probes)) / cost)
+	limit := int(budget * audit.Cost(len(probes)) / cost)
 	if a.selector.HasAtMostStates(enumerationBudgetFactor * limit) {
 		limit *= enumerationBudgetFactor
 	} else if limit <= len(probes) {
@@ -59,7 +60,7 @@ func (a *explanationAudit) compareApplicationPairs(pairs []persistence.Set) (tot
 	// A pair that fails only in the file system's oracle passes here, so the unexpected failures come first.
 	var unexpectedFailures, unexpectedPasses []persistence.Set
 	for index, verdict := range result.ApplicationVerdicts[:min(len(pairs), len(result.ApplicationVerdicts))] {
-		totalCost += a.selector.GetPairCost() + max(0, verdict.Cost)
+		totalCost += audit.GetPairCost(a.graph) + max(0, verdict.Cost)
 		switch fails, isExplored := a.explanation.PredictVerdict(pairs[index]); {
 		case !isExplored || fails == verdict.HasFailure:
 		case verdict.HasFailure:

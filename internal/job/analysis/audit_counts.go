@@ -11,16 +11,13 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// countAuditBudget limits the enumeration of the states of one execution.
-const countAuditBudget audit.Cost = 50_000
-
 // auditCounts compares the counts of a tally that has finished in its first unit with an enumeration, if there are few states.
 func (u *classUnit) auditCounts(explanation *explain.Explanation, counted job.Result) error {
 	states := counted.Summary.States
 	if len(counted.Children) > 0 || counted.Join != nil || states.Total.ToInt().Cmp(big.NewInt(audit.EnumerationLimit)) > 0 {
 		return nil
 	}
-	counts := audit.NewSelector(u.graph).CountCategories(explanation.Guards, countAuditBudget)
+	counts := audit.NewSelector(u.graph).CountCategories(explanation.Guards, audit.GetBudget(u.spec.Execution).Counts)
 	if counts == nil {
 		return nil
 	}

@@ -238,7 +238,7 @@ func (c *checkerUnit) storeState(partLength int) (job.Result, error) {
 func (c *checkerUnit) explainSearch() (job.Result, error) {
 	table := guard.NewTable(c.graph)
 	classes := c.Search.GetClasses(table, c.spec.Options)
-	pairs := explain.SelectSamples(table, classes, 0, 1)
+	pairs := explain.SelectSamples(table, classes, explain.SamplePlan{})
 	shards := slices.Clone(c.Shards)
 	for index := range shards {
 		for _, s := range shards[index].Samples {

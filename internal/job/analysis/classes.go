@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -34,16 +35,16 @@ const (
 const shardResultHeader = "crashcut-shard\n"
 
 const (
-	// nodesPerShard micro-operations take about a second to explore and audit. Each shard loads the whole trace and reads some sectors
-	// that others read too, so more than initialShardLimit gain little; see journal/night-speed.md.
-	nodesPerShard     = 70_000
+	// An execution whose audit.MeasureImage exceeds parallelImageSize takes about half a second in one unit.
+	parallelImageSize = 45_000
+	// initialShardLimit is the largest number of shards of which each may ask for more.
 	initialShardLimit = 8
 	// maximumShardCount limits the shards that a target may ask for because its check is expensive.
 	maximumShardCount = 64
 )
 
 // classUnit is one unit of the class engine before the tally. A small job explores, explains, audits
-// and starts to count in its root unit. A large one explores in shards, and does the rest in a join unit.
+// and starts to count in its root unit. A large one explores, replays and counts its total side by side, and then joins.
 type classUnit struct {
 	ctx         context.Context
 	spec        job.Spec
@@ -59,6 +60,10 @@ type classUnit struct {
 	replayWithChecker func(protocol.ReplayRequest) (protocol.ReplayResult, error)
 	// knownLifecycle, unless nil, replaces the search of the life cycle.
 	knownLifecycle *protocol.LifecycleResult
+	// passingLifecycle, unless nil, replaces it if all first crashes pass.
+	passingLifecycle *protocol.LifecycleResult
+	// hasReplaysUnit means that a unit of replaysKind runs beside this one.
+	hasReplaysUnit bool
 	// lifecycleParts are what that search has left to other units.
 	lifecycleParts []protocol.LifecyclePart
 	// summary holds the confirmed findings and the statistics.
@@ -81,6 +86,8 @@ type shardResult struct {
 	Shard       shard
 	Exploration explore.ExportedResult
 	Samples     []sample
+	// PassingLifecycle is set only by the unit of replaysKind, whose Shard has no Count.
+	PassingLifecycle *protocol.LifecycleResult
 	// Precount is the only field in the result of the unit that counts the total.
 	Precount *tally.Precount
 }
@@ -122,11 +129,6 @@ func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
 	return u.storeOutput(shardResult{Precount: &precount})
 }
 
-func (u *classUnit) countShards() int {
-	// Shards divide the sectors, and each repeats the work on names and messages.
-	return min((u.graph.GetNodeCount()-len(u.graph.Trace.Events))/nodesPerShard+1, initialShardLimit)
-}
-
 func (u *classUnit) executeRoot() (job.Result, error) {
 	if u.spec.Target.IsZero() && u.graph.Trace.HasCheckerProgram() {
 		return u.joinShards(nil, tally.Precount{})
@@ -136,9 +138,8 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 	} else if stored != nil {
 		return u.startContinuation(stored)
 	}
-	whole := shard{Index: 0, Count: 1}
-	partCount := u.countShards()
-	if partCount == 1 {
+	whole, partCount := shard{Index: 0, Count: 1}, 1
+	if audit.MeasureImage(u.graph) <= parallelImageSize {
 		explored, err := u.exploreShard(whole)
 		if err != nil {
 			return job.Result{}, err
@@ -147,11 +148,12 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 			return u.joinShards([]shardResult{explored}, tally.Precount{})
 		}
 	}
-	children := slices.Insert(whole.splitShard(partCount), 0, totalKind.NewUnit(struct{}{}))
+	children := slices.Insert(whole.splitShard(partCount), 0, totalKind.NewUnit(struct{}{}), replaysKind.NewUnit(struct{}{}))
 	return job.Result{Children: children, Join: new(joinKind.NewUnit(struct{}{}))}, nil
 }
 
 func (u *classUnit) executeShard(s shard) (job.Result, error) {
+	u.hasReplaysUnit = true
 	explored, err := u.exploreShard(s)
 	if partCount := explored.Exploration.Split; err != nil || partCount > 0 {
 		return job.Result{Children: s.splitShard(partCount)}, err
@@ -191,7 +193,9 @@ func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 			continue
 		}
 		results = append(results, output)
-		coverage.Add(coverage, big.NewRat(1, int64(output.Shard.Count)))
+		if output.Shard.Count > 0 {
+			coverage.Add(coverage, big.NewRat(1, int64(output.Shard.Count)))
+		}
 	}
 	if coverage.Cmp(big.NewRat(1, 1)) != 0 {
 		return job.Result{Error: fmt.Sprintf("the %d shards of the job cover %v of its exploration", len(results), coverage)}, nil
@@ -229,7 +233,8 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	if err != nil {
 		return shardResult{}, err
 	}
-	request.CrossCheckBudget = explore.DefaultCrossCheckBudget
+	budget := audit.GetBudget(u.spec.Execution)
+	request.CrossCheckBudget = budget.CrossCheck / audit.Cost(min(s.Count, initialShardLimit))
 	exploration, err := client.Explore(request)
 	if u.closeTarget(client); err != nil {
 		return shardResult{}, err
@@ -243,7 +248,8 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	if err != nil {
 		return shardResult{}, &protocol.TargetError{Message: err.Error()}
 	}
-	samples, err := u.replaySamples(explain.SelectSamples(table, classes, s.Index, s.Count))
+	plan := explain.SamplePlan{Budget: budget, Shard: s.Index, ShardCount: s.Count, OmitsInitial: u.hasReplaysUnit}
+	samples, err := u.replaySamples(explain.SelectSamples(table, classes, plan))
 	return shardResult{Shard: s, Exploration: exploration, Samples: samples}, err
 }
 
@@ -256,6 +262,7 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	var samples []sample
 	for _, explored := range shards {
 		explorations, samples = append(explorations, explored.Exploration), append(samples, explored.Samples...)
+		u.passingLifecycle = cmp.Or(u.passingLifecycle, explored.PassingLifecycle)
 	}
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, explorations...)

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,6 +35,9 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 			request.FailedSamples = append(request.FailedSamples, s.Pair)
 		}
 	}
+	if len(explanation.Categories)+len(request.FailedSamples) == 0 {
+		u.knownLifecycle = cmp.Or(u.knownLifecycle, u.passingLifecycle)
+	}
 	result, err := u.requestLifecycle(request)
 	if err != nil {
 		return false, err
@@ -46,11 +50,10 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 
 // requestLifecycle returns the result of request. It keeps its coverage and its parts in u.
 func (u *classUnit) requestLifecycle(request protocol.LifecycleRequest) (result protocol.LifecycleResult, err error) {
-	if err := u.startAuditor(); err != nil {
-		return result, err
-	}
 	if u.knownLifecycle != nil {
 		result = *u.knownLifecycle
+	} else if err = u.startAuditor(); err != nil {
+		return result, err
 	} else if result, err = u.auditor.SearchLifecycle(request); err != nil {
 		return result, err
 	}

@@ -1,0 +1,39 @@
+package analysis
+
+import (
+	"errors"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/audit"
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+)
+
+// replaysKind does, beside the shards, the work on whole images that does not depend on the classes.
+const replaysKind job.Kind[struct{}] = "replays"
+
+// executeReplays replays the initial samples, and searches the life cycle as if all first crashes passed. If they do, the join
+// needs no target.
+func (u *classUnit) executeReplays(struct{}) (job.Result, error) {
+	samples, err := u.replaySamples(explain.SelectInitialSamples(u.graph, audit.GetBudget(u.spec.Execution)))
+	if err != nil {
+		return job.Result{}, err
+	}
+	output := shardResult{Shard: shard{Index: -1}, Samples: samples}
+	if slices.ContainsFunc(samples, func(s sample) bool { return len(s.Verdict.Failures)+len(s.Verdict.Limits) > 0 }) {
+		return u.storeOutput(output)
+	}
+	if err := u.startAuditor(); err != nil {
+		return job.Result{}, err
+	}
+	searched, err := u.auditor.SearchLifecycle(protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, MaySplit: true})
+	// After an error of the target, the join repeats as much of the search as its findings leave.
+	if _, isTargetError := errors.AsType[*protocol.TargetError](err); err != nil && !isTargetError {
+		return job.Result{}, err
+	}
+	if err == nil {
+		output.PassingLifecycle = &searched
+	}
+	return u.storeOutput(output)
+}
