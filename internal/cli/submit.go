@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -38,6 +39,7 @@ func newSubmitCommand() *cobra.Command {
 			if err := cmp.Or(inputs.validateFlags(), options.validateFlags()); err != nil {
 				return err
 			}
+			defer runtime.KeepAlive(make([]byte, 24<<20)) // This untouched ballast spares a typical submission all garbage collections.
 			return runWithCluster(command, reporting, func(cluster *connection, output *reporter) error {
 				cluster.StartConnecting(command.Context())
 				directory, err := cluster.GetScratchDirectory()

@@ -100,6 +100,8 @@ type JobQuery struct {
 	ChangedAfter uint64 `json:"changed_after,omitempty"`
 	// Wait is how long the coordinator holds back an empty answer, at most MaximumWait.
 	Wait time.Duration `json:"wait,omitempty"`
+	// ProgressWait is how long it also holds back the changes of JobIDs while none of those has become final.
+	ProgressWait time.Duration `json:"progress_wait,omitempty"`
 	// OmitFindings leaves Report.Findings empty. Job.FindingCount is still set.
 	OmitFindings bool `json:"omit_findings,omitempty"`
 }

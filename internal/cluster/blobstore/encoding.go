@@ -10,10 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
-	"github.com/klauspost/compress"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/blake3"
 
@@ -70,22 +68,17 @@ func encodeBlob(encoded io.Writer, content io.Reader) error {
 // getSmallBlobEncoder returns the one encoder of encodeSmallBlob. Setting up another would cost more than waiting for it.
 var getSmallBlobEncoder = sync.OnceValue(func() *zstd.Encoder { return encoders.New().(*zstd.Encoder) })
 
-// encodeSmallBlob is encodeBlob for at most maximumInlineBytes. A trace is compressed already, and becomes raw blocks.
-func encodeSmallBlob(content []byte) []byte {
-	if len(content) == 0 || compress.ShannonEntropyBits(content[len(content)/2:][:min(len(content)/2, 4096)]) < 4096*31/4 {
-		return getSmallBlobEncoder().EncodeAll(content, nil)
+// encodeSmallBlob is encodeBlob for at most maximumInlineBytes.
+func encodeSmallBlob(content *io.SectionReader) ([]byte, error) {
+	isRaw := isIncompressible(content)
+	if isRaw {
+		content = newRawFrame(content)
 	}
-	const blockBytes = 128 << 10
-	header := zstd.Header{SingleSegment: true, FrameContentSize: uint64(len(content))}
-	encoded := mustCreate(header.AppendTo(make([]byte, 0, len(content)+32)))
-	for block := range slices.Chunk(content, blockBytes) {
-		blockHeader := len(block) << 3
-		if content = content[len(block):]; len(content) == 0 {
-			blockHeader |= 1 // The last block.
-		}
-		encoded = append(append(encoded, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), block...)
+	data := make([]byte, content.Size())
+	if _, err := io.ReadFull(io.NewSectionReader(content, 0, content.Size()), data); err != nil || isRaw {
+		return data, err
 	}
-	return encoded
+	return getSmallBlobEncoder().EncodeAll(data, nil), nil
 }
 
 // decodeBlob writes the content of encoded and verifies it. It returns the errors of encoded and content, and the

@@ -15,7 +15,7 @@ func EncodeInlineBlob(data []byte) []byte {
 	if len(data) > maximumInlineBytes {
 		return nil
 	}
-	if encoded := encodeSmallBlob(data); len(encoded) <= maximumLedgerBlobBytes {
+	if encoded, err := encodeSmallBlob(newSectionReader(data)); err == nil && len(encoded) <= maximumLedgerBlobBytes {
 		return encoded
 	}
 	return nil

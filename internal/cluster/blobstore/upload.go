@@ -64,11 +64,10 @@ func (c *Client) uploadBlob(ctx context.Context, hash digest.Hash, content *io.S
 func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content *io.SectionReader) error {
 	var inline []byte
 	if content.Size() <= maximumInlineBytes {
-		data := make([]byte, content.Size())
-		if _, err := io.ReadFull(io.NewSectionReader(content, 0, content.Size()), data); err != nil {
+		var err error
+		if inline, err = encodeSmallBlob(content); err != nil {
 			return err
 		}
-		inline = encodeSmallBlob(data)
 	}
 	isDurable, responsive, err := c.probeCopies(ctx, probe{Hash: hash, Encoded: inline})
 	if isDurable || err != nil {
@@ -89,6 +88,9 @@ func (c *Client) uploadIfMissing(ctx context.Context, hash digest.Hash, content 
 }
 
 func (c *Client) uploadWhole(ctx context.Context, hash digest.Hash, suffix string, content *io.SectionReader, responsive []string) error {
+	if isIncompressible(content) {
+		return c.sendEncodedBlob(ctx, hash, suffix, newRawFrame(content), responsive)
+	}
 	encoded, release, err := encodeForUpload(io.NewSectionReader(content, 0, content.Size()), content.Size())
 	if err != nil {
 		return err
@@ -121,8 +123,8 @@ func (c *Client) sendEncodedBlob(ctx context.Context, hash digest.Hash, suffix s
 // encodeForUpload compresses source, which has about size bytes. The result is valid until release is called.
 func encodeForUpload(source io.Reader, size int64) (encoded *io.SectionReader, release func(), err error) {
 	if size <= maximumBufferedBytes {
-		var buffer bytes.Buffer
-		err := encodeBlob(&buffer, source)
+		buffer := bytes.NewBuffer(make([]byte, 0, size+size/64))
+		err := encodeBlob(buffer, source)
 		return newSectionReader(buffer.Bytes()), func() {}, err
 	}
 	file, err := os.CreateTemp("", "crashcut-upload-")

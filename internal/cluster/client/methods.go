@@ -13,7 +13,7 @@ import (
 const (
 	// progressInterval is the least time between two polls of WaitForJobs. A poll costs the leader time for
 	// each job that it names, so a large one waits progressIntervalPerJob for each.
-	progressInterval        = 50 * time.Millisecond
+	progressInterval        = 20 * time.Millisecond
 	progressIntervalPerJob  = 500 * time.Microsecond
 	maximumProgressInterval = 500 * time.Millisecond
 )
@@ -44,7 +44,7 @@ func (c *Client) GetJobs(ctx context.Context, query api.JobQuery) (api.JobList, 
 // WaitForJobs returns when every job in jobIDs is final. It calls observe with the current state of
 // each job, and again whenever one has changed. A job's final state is the last that is observed.
 func (c *Client) WaitForJobs(ctx context.Context, jobIDs []string, observe func(api.Job)) error {
-	query := api.JobQuery{Wait: 10 * time.Second}
+	query := api.JobQuery{Wait: 10 * time.Second, ProgressWait: maximumProgressInterval}
 	query.JobIDs = slices.Clone(jobIDs)
 	for len(query.JobIDs) > 0 {
 		polledAt := time.Now()

@@ -19,6 +19,8 @@ type machine struct {
 	isLeading   atomic.Bool
 	revokedKeys atomic.Pointer[map[string]bool]
 
+	watchers jobWatchers
+
 	mutex sync.RWMutex
 	state *scheduler.Machine
 	// finishedJobs has the jobs that became final during RunExclusively, as they were then.
@@ -57,7 +59,11 @@ func (m *machine) RunExclusively(apply func() error) error {
 func (m *machine) Apply(index uint64, command []byte) (any, error) {
 	result, err := m.state.Apply(index, command)
 	m.copyRevokedKeys()
-	if effect, _ := result.(ledger.Effect); m.isLeading.Load() {
+	effect, _ := result.(ledger.Effect)
+	for _, record := range effect.Finished {
+		m.watchers.notifyWatchers(record.ID)
+	}
+	if m.isLeading.Load() {
 		if effect.Committed != nil {
 			m.metrics.committedUnits.Inc()
 		}

@@ -7,6 +7,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/cluster/multiplex"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
 )
@@ -40,8 +41,14 @@ func (s *Server) runMaintenance(ctx context.Context) {
 	repeat(schedulerInterval, s.advanceScheduler)
 	repeat(min(retentionInterval, s.config.Retention), s.expireJobs)
 	repeat(warningInterval, s.logUnreachablePeers)
+	repeat(multiplex.SilenceTimeout/2, s.keepPeersConnected)
 	repeat(healthInterval, s.checkLeaderHealth)
 	repeat(api.HeartbeatInterval, s.removeDeadSources)
+}
+
+// keepPeersConnected spares an election the handshakes between the followers, which otherwise exchange nothing.
+func (s *Server) keepPeersConnected(ctx context.Context, _ time.Duration) {
+	_, _ = s.collectMembers(ctx, s.getStatus().GetAddresses()) // Only the calls matter.
 }
 
 // removeDeadSources keeps the blob service from directing downloads to workers that the leader has lost.

@@ -23,6 +23,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/cluster/multiplex"
 	"lakemoor.example/crashcut/internal/cluster/node"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/internal/job"
@@ -163,6 +164,7 @@ func newServer(config Config) (s *Server, err error) {
 		}
 	}
 	s = &Server{config: config, httpClient: config.Credential.NewHTTPClient(credentials.Coordinator)}
+	s.httpClient.Transport = multiplex.NewTransport(s.httpClient.Transport.(*http.Transport))
 	if s.build, err = job.GetBuildHash(); err != nil {
 		return nil, err
 	}

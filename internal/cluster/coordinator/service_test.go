@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -237,4 +238,17 @@ func TestLateResultWithCollectedBlobIsRejected(t *testing.T) {
 	}
 	c.startWorkers(1, nil)
 	c.requireCompletion([]string{id.JobID})
+}
+
+func TestPollThatHoldsBackProgressEndsWithTheJob(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	query := api.JobQuery{Wait: api.MaximumWait, ProgressWait: api.MaximumWait}
+	query.JobIDs = c.submitJobs(c.operator, "", c.newSubmissions(1, 30))
+	c.startWorkers(1, nil)
+	ctx, cancel := context.WithTimeout(c.ctx, api.MaximumWait-time.Second)
+	defer cancel()
+	list, err := c.operator.GetJobs(ctx, query)
+	requireNoError(t, err)
+	requireExpectedReport(t, list.Jobs[0].Spec, list.Jobs[0].Report)
 }

@@ -14,11 +14,11 @@ import (
 	"time"
 )
 
-// silenceTimeout closes a connection that has received nothing, so that no call waits on a peer that lost power.
+// SilenceTimeout closes a connection that has received nothing, so that no call waits on a peer that lost power.
 // The transport suits a client that sends heartbeats.
-const silenceTimeout = 8 * time.Second
+const SilenceTimeout = 8 * time.Second
 
-var errSilence = fmt.Errorf("the connection has received nothing for %s", silenceTimeout)
+var errSilence = fmt.Errorf("the connection has received nothing for %s", SilenceTimeout)
 
 // Transport is an http.RoundTripper with one connection per host. It is safe for concurrent use.
 type Transport struct {
@@ -44,7 +44,7 @@ func NewTransport(ordinary *http.Transport) *Transport {
 	tlsConfig := ordinary.TLSClientConfig.Clone()
 	tlsConfig.NextProtos = nil
 	return &Transport{
-		ordinary: ordinary, upgrading: &http.Transport{DialContext: ordinary.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: silenceTimeout},
+		ordinary: ordinary, upgrading: &http.Transport{DialContext: ordinary.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: SilenceTimeout},
 		connections: map[string]*clientConnection{},
 	}
 }
@@ -123,7 +123,7 @@ func (c *clientConnection) cancelCall(callID uint32) {
 
 // receiveResponses opens the connection, and returns when it fails.
 func (c *clientConnection) receiveResponses(upgrading http.RoundTripper, host string) error {
-	timer := time.AfterFunc(silenceTimeout, func() { c.cancel(errSilence) })
+	timer := time.AfterFunc(SilenceTimeout, func() { c.cancel(errSilence) })
 	defer timer.Stop()
 	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "https://"+host+Path, nil)
 	if err != nil {
@@ -158,6 +158,6 @@ type timedReader struct {
 }
 
 func (r timedReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(silenceTimeout)
+	r.timer.Reset(SilenceTimeout)
 	return r.reader.Read(buffer)
 }

@@ -43,7 +43,7 @@ func Serve(
 ) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
-	mux.Handle(multiplex.Path, credentials.RequireRole(multiplex.NewHandler(ctx, handler), credentials.Worker))
+	mux.Handle(multiplex.Path, credentials.RequireRole(multiplex.NewHandler(ctx, handler), credentials.Worker, credentials.Coordinator))
 	server := credential.NewHTTPServer(mux)
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

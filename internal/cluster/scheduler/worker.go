@@ -110,7 +110,7 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 		s.removeWorker(known, "it restarted")
 	}
 	s.workersByName[w.name], s.workers = w, append(s.workers, w)
-	s.peerVersion += hashAddress(w.address)
+	s.peers, s.peerVersion = nil, s.peerVersion+hashAddress(w.address)
 	return w, nil
 }
 
@@ -125,7 +125,7 @@ func (s *Scheduler) removeWorker(w *worker, cause string) {
 	s.removeAllHolders(w)
 	delete(s.workersByName, w.name)
 	s.workers = removeElement(s.workers, w)
-	s.peerVersion -= hashAddress(w.address)
+	s.peers, s.peerVersion = nil, s.peerVersion-hashAddress(w.address)
 }
 
 func (s *Scheduler) expireWorkers() {
@@ -168,14 +168,15 @@ func (s *Scheduler) removeAllHolders(w *worker) {
 	}
 }
 
-// ListPeers returns the sorted addresses of the workers.
+// ListPeers returns the sorted addresses of the workers, which the caller must not modify.
 func (s *Scheduler) ListPeers() []string {
-	addresses := make([]string, len(s.workers))
-	for index, w := range s.workers {
-		addresses[index] = w.address
+	if s.peers == nil {
+		for _, w := range s.workers {
+			s.peers = append(s.peers, w.address)
+		}
+		slices.Sort(s.peers)
 	}
-	slices.Sort(addresses)
-	return addresses
+	return s.peers
 }
 
 // ListIncarnations returns the incarnation of each worker.

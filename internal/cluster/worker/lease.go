@@ -108,15 +108,19 @@ func subtractSet(minuend, subtrahend map[digest.Hash]bool) (difference []digest.
 	return difference
 }
 
-// followPeers downloads the peer list when a heartbeat reports a new version of it.
+// followPeers downloads the peer list when two heartbeats in turn report a new version of it. A new leader's
+// version is new only until all workers have announced themselves, and it is busiest then.
 func (w *worker) followPeers(ctx context.Context) {
 	var current *api.PeerList
-	for {
+	for changeCount := 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case version := <-w.peersChanged:
-			if current != nil && current.Version == version {
+			if changeCount++; current != nil && current.Version == version {
+				changeCount = 0
+			}
+			if current != nil && changeCount < 2 {
 				continue
 			}
 		}
@@ -125,7 +129,7 @@ func (w *worker) followPeers(ctx context.Context) {
 			w.handleCallError(ctx, "list peers", err)
 			continue
 		}
-		current = &peers
+		current, changeCount = &peers, 0
 		w.table.SetMembers(peers.Workers)
 		w.revocations.SetKeys(peers.Revoked)
 		waitForDuration(ctx, peerListInterval)
