@@ -4,6 +4,7 @@ package check
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -43,6 +44,8 @@ type Check struct {
 	blobs         *blobStore
 	program       *lazy.Program
 	hasRestart    bool
+	// loop is nil, or replaces the function check.
+	loop *loopTasks
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
@@ -50,7 +53,13 @@ type Check struct {
 
 // New returns the check of loaded. The marks of recorded answer io.reached.
 func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem) *Check {
+	loop := divideLoop(loaded)
+	if loop != nil {
+		loaded = new(*loaded)
+		loaded.Modules = slices.Insert(slices.Clone(loaded.Modules), 0, loop.module)
+	}
 	c := &Check{
+		loop:   loop,
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
 		marks: indexMarks(recorded.Trace), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
 	}
@@ -65,9 +74,20 @@ func (c *Check) GetPhases() []task.Phase {
 		return nil
 	}
 	key, _ := c.addInvocation(invocation{function: function}) // Only an item can be invalid.
+	keys := []string{key}
+	if c.loop != nil {
+		keys = nil
+		for _, items := range c.loop.items {
+			key, _ = c.addInvocation(invocation{function: c.loop.function, item: items}) // divideLoop has validated them.
+			keys = append(keys, key)
+		}
+	}
+	// Few tasks that spawn run in every shard, so that their children spread.
+	const fewKeyCount = 16
+	hasExclusiveKeys := len(keys) > fewKeyCount || !c.loaded.MayUseName(script.CheckName, "for_each", "for_each_name", "expect")
 	return []task.Phase{{
-		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: []string{key}, Run: c.runTask, Validate: c.usage.validateUsage,
-		RunReference: c.runReference,
+		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: keys, Run: c.runTask, Validate: c.usage.validateUsage,
+		RunReference: c.runReference, HasExclusiveKeys: hasExclusiveKeys,
 	}}
 }
 

@@ -98,7 +98,15 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	return task.StopError{Failure: failure, Source: script.GetErrorSource(err)}
 }
 
+// newStepLimit returns the error of a run that has exceeded stepLimit. In a while statement, that is an error of the script.
 func (r *run) newStepLimit() *task.LimitError {
+	for depth := range min(r.thread.CallStackDepth(), depthLimit) {
+		if loop := r.loaded.FindWhileLoop(r.thread.CallFrame(depth).Pos); loop.IsValid() {
+			reason, source := fmt.Sprintf("a while loop of check did not end within %d interpreter steps", stepLimit), script.FormatSource(loop)
+			r.usage.recordScriptError(fmt.Errorf("%s: %s in some crash state", source, reason))
+			return &task.LimitError{Reason: reason, Source: source, EndsPhase: true}
+		}
+	}
 	return &task.LimitError{Reason: fmt.Sprintf("check ran more than %d interpreter steps", stepLimit), Source: r.getSource()}
 }
 

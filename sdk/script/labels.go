@@ -34,25 +34,9 @@ func listStringLiterals(root syntax.Node) (contents []string) {
 // MayMarkInRace reports whether run or a function that it calls spells label, and observes what other ranks do.
 // Otherwise a label that one schedule does not mark is one that none marks, or that the script does not spell out.
 func (s *Script) MayMarkInRace(label string) bool {
-	definitions := map[string][]*syntax.DefStmt{}
-	for _, module := range s.Modules {
-		for _, statement := range module.Syntax.Stmts {
-			if definition, isDefinition := statement.(*syntax.DefStmt); isDefinition {
-				definitions[definition.Name.Name] = append(definitions[definition.Name.Name], definition)
-			}
-		}
-	}
-	observes, spellsLabel := false, false
-	for pending := []string{"run"}; len(pending) > 0; pending = pending[1:] {
-		for _, definition := range definitions[pending[0]] {
-			visitIdentifiers(definition, func(identifier *syntax.Ident) {
-				observes, pending = observes || slices.Contains(observerNames, identifier.Name), append(pending, identifier.Name)
-			})
-			spellsLabel = spellsLabel || slices.ContainsFunc(listStringLiterals(definition), func(literal string) bool {
-				return GetLabelFamily(literal) == GetLabelFamily(label) || GetLabelFamily(literal+"0") == GetLabelFamily(label)
-			})
-		}
-		delete(definitions, pending[0])
-	}
-	return observes && spellsLabel
+	return s.MayUseName("run", observerNames...) && slices.ContainsFunc(s.listReachableStatements("run"), func(statement syntax.Stmt) bool {
+		return slices.ContainsFunc(listStringLiterals(statement), func(literal string) bool {
+			return GetLabelFamily(literal) == GetLabelFamily(label) || GetLabelFamily(literal+"0") == GetLabelFamily(label)
+		})
+	})
 }

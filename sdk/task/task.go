@@ -49,6 +49,8 @@ type Phase struct {
 	AllowsWrites bool
 	// Keys are the tasks that run without being spawned.
 	Keys []string
+	// HasExclusiveKeys, in an independent phase, spreads Keys over the workers, each with all tasks that it spawns.
+	HasExclusiveKeys bool
 	// Run executes one task. A *LimitError makes the state unexplorable. Any other error, or a
 	// panic, fails the state; a *Failure describes the damage.
 	Run func(context Context, key string) error
@@ -173,6 +175,8 @@ func (e StopError) Unwrap() error { return e.Failure }
 type LimitError struct {
 	// Reason names the budget, and Source the line that exceeded it.
 	Reason, Source string
+	// EndsPhase makes the class engine give up the phase for all states, because each further run might take as long.
+	EndsPhase bool `cbor:"-"`
 }
 
 func (e *LimitError) Error() string { return e.Reason + " at " + e.Source }

@@ -63,6 +63,8 @@ type explorer struct {
 	lazyInputs []guard.Guard
 	// overlay is the argument of SetOverlay.
 	overlay any
+	// phaseLimit is nil, or the error with EndsPhase that a task of the current phase has returned.
+	phaseLimit *task.LimitError
 	// hasExecuted is Domain.HasExecuted.
 	hasExecuted func(event int32) bool
 
@@ -191,7 +193,7 @@ func (x *explorer) runPhases(first, end int) error {
 			return err
 		}
 		x.result.SampledPaths = x.sampler.appendSamples(x.result.SampledPaths)
-		if x.options.CrossCheckBudget > 0 && x.getPhase().RunReference != nil && x.result.Split == 0 {
+		if x.options.CrossCheckBudget > 0 && x.getPhase().RunReference != nil && x.result.Split == 0 && x.phaseLimit == nil {
 			if x.runCrossCheck(firstLeaf); x.engine.Err != nil {
 				return fmt.Errorf("cross-check of phase %q (%s): %w", x.getPhase().Name, x.getPhaseSource(), x.engine.Err)
 			}
@@ -202,13 +204,15 @@ func (x *explorer) runPhases(first, end int) error {
 
 func (x *explorer) runPhase() error {
 	phase := x.getPhase()
+	x.phaseLimit = nil
 	x.rules.IsIndependent, x.rules.AllowsWrites = phase.IsIndependent, phase.AllowsWrites
 	if x.mode == classMode {
 		x.parentHashes = map[uint64][]uint64{}
 	}
 	if !x.isPhaseFinished() {
-		for _, key := range phase.Keys {
-			x.addTask(x.rules.PhaseIndex, pendingTask{key: key, siblingCount: multiplySiblings(x.rootSiblingCount, len(phase.Keys))})
+		siblingCount := multiplySiblings(x.rootSiblingCount, len(phase.Keys))
+		for _, key := range x.listOwnedKeys() {
+			x.addTask(x.rules.PhaseIndex, pendingTask{key: key, isExclusive: phase.HasExclusiveKeys, siblingCount: siblingCount})
 		}
 	}
 	taskCount := 0
@@ -231,6 +235,11 @@ func (x *explorer) runPhase() error {
 			}
 			if x.engine.Err != nil {
 				return fmt.Errorf("task %.80q of phase %q (%s): %w", key, phase.Name, x.getPhaseSource(), x.engine.Err)
+			}
+			if x.phaseLimit != nil {
+				x.condition = x.getAssumedClass()
+				x.addLeaf(Leaf{Guard: guard.True, Limit: x.phaseLimit})
+				return nil
 			}
 			if x.result.Split = x.planSplit(startCost, index+1, len(tasks)); x.result.Split != 0 {
 				return nil

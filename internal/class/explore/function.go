@@ -56,6 +56,9 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 	keepRun := func() {
 		if err != nil {
 			onError(x.scope.runIndex, x.engine.GetPath(), err)
+			if limit, isLimit := err.(*task.LimitError); isLimit && limit.EndsPhase && x.mode == classMode { //nolint:errorlint // A task returns it.
+				x.phaseLimit, x.scope.isCancelled, x.scope.checksRepeat = limit, true, false
+			}
 		} else if initial.onSuccess != nil {
 			initial.onSuccess(x.scope.runIndex)
 		}

@@ -52,7 +52,7 @@ func (p *prober) getCost() audit.Cost { return p.cost + p.evaluator.StepCount/ev
 func (p *prober) probePair() (hasFailure, hasLimit bool) {
 	p.pairIndex++
 	phase, isVisited := p.getPhase(), map[string]bool{}
-	for keys := slices.Clone(phase.Keys); len(keys) > 0 && !hasFailure; keys = keys[1:] {
+	for keys := slices.Clone(p.listOwnedKeys()); len(keys) > 0 && !hasFailure; keys = keys[1:] {
 		key := keys[0]
 		if isVisited[key] {
 			continue
@@ -67,7 +67,7 @@ func (p *prober) probePair() (hasFailure, hasLimit bool) {
 			leaf := p.describeError(run.err)
 			hasFailure, hasLimit = leaf.Failure != nil, hasLimit || leaf.Limit != nil
 		}
-		isShared := p.options.ShardCount > 1 && slices.Contains(phase.Keys, key)
+		isShared := p.options.ShardCount > 1 && !phase.HasExclusiveKeys && slices.Contains(phase.Keys, key)
 		for _, spawned := range run.spawns {
 			if !isShared || p.ownsHash(xxh3.HashString(spawned)) {
 				keys = append(keys, spawned)

@@ -29,6 +29,18 @@ func (x *explorer) planSplit(startCost int64, doneCount, taskCount int) int {
 	return int(min(2*(cost+remainingCost)/shardCost, int64(x.options.MaximumSplit)))
 }
 
+// listOwnedKeys returns the keys of the current phase that the shard runs.
+func (x *explorer) listOwnedKeys() (keys []string) {
+	phase := x.getPhase()
+	if !phase.HasExclusiveKeys || x.options.ShardCount <= 1 {
+		return phase.Keys
+	}
+	for index := x.options.Shard; index < len(phase.Keys); index += x.options.ShardCount {
+		keys = append(keys, phase.Keys[index])
+	}
+	return keys
+}
+
 // ownsTask reports whether the shard keeps a task that the current one spawns, and whether it is
 // then the only shard to run it on the current task's behalf.
 func (x *explorer) ownsTask(s spawn) (isOwned, isExclusive bool) {

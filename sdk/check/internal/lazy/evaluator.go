@@ -137,6 +137,10 @@ type evaluator struct {
 	// lastPath is the path of the latest read.
 	lastPath string
 
+	// whileDepth is the number of enclosing while statements. hasExceededSteps means that a flow has exceeded stepLimit in one.
+	whileDepth       int
+	hasExceededSteps bool
+
 	work, workLimit int64
 	// enumerationLimit is the work at which the outermost enumeration stops, or 0 outside enumerations.
 	enumerationLimit int64
@@ -160,17 +164,22 @@ const evaluatorLocalName = "lazy.evaluator"
 
 // EvaluateCall evaluates call in all states of the task of symbolic.
 func (p *Program) EvaluateCall(symbolic task.Symbolic, call Call) Result {
+	return p.runPasses(symbolic, call, (*evaluator).callEntryFunction).result
+}
+
+// runPasses runs body in a new evaluator until its result stands, and returns that evaluator.
+func (p *Program) runPasses(symbolic task.Symbolic, call Call, body func(*evaluator) value) *evaluator {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	needsExactMatch := map[storedSum]bool{}
 	for searchesInFull := false; ; {
 		e := p.newEvaluator(symbolic, call, needsExactMatch)
 		e.searchesInFull = searchesInFull
-		e.runFlow(e.callEntryFunction)
+		e.runFlow(func() value { return body(e) })
 		// A branch that a skipped search would have ruled out may be what has spent the budget.
 		searchesInFull = searchesInFull || len(e.result.Abandoned) > 0 && symbolic.HasSkippedSearch()
 		if e.confirmClaims() && searchesInFull == e.searchesInFull {
-			return e.result
+			return e
 		}
 	}
 }
@@ -186,7 +195,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 		scans:          map[scanKey]scanResult{},
 		overlongClaims: map[storedSum]*overlongClaim{}, storedFields: map[storedFieldKey]map[int64]*storedField{},
 	}
-	e.isKnown, e.undecided = map[condition]bool{always: true}, map[condition]int{}
+	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]int{}, map[condition]suffix{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

@@ -14,7 +14,9 @@ const stepLimit = 10_000_000
 
 func (e *evaluator) chargeSteps(count int) {
 	e.stepCount += count
-	if e.stepCount > stepLimit {
+	// After one endless loop, the other flows are likely to reach it too.
+	if e.stepCount > stepLimit || e.hasExceededSteps && e.stepCount > stepLimit/1000 {
+		e.hasExceededSteps = e.hasExceededSteps || e.whileDepth > 0
 		e.abandonFlow()
 	}
 	e.chargeWork(2 * count)

@@ -86,8 +86,10 @@ type flowState struct {
 	selectSample func(partition []condition) int32
 	// searchesInFull makes the solver search the whole path at every fork.
 	searchesInFull bool
-	// undecided has, for a condition, the serial of the latest path on which it was found to go both ways.
-	undecided map[condition]int
+	// possibleOn has, for a condition, the serial of the latest path on which it was found to be possible.
+	possibleOn map[condition]int
+	// reduced has the latest result of reduceInFlow for a condition, with the serial of its path.
+	reduced map[condition]suffix
 }
 
 // flowMark is the state of the flow at the start of a fork or a junction.
@@ -205,8 +207,6 @@ func (e *evaluator) abandonWhere(isUnsupported condition) {
 	e.forkOnCondition(isUnsupported, e.abandonFlow, returnNone)
 }
 
-var bothIndexes = []int32{0, 1}
-
 // listPossible returns the indexes of the conditions that may hold in the flow, which they partition.
 func (e *evaluator) listPossible(partition []condition) []int32 {
 	if index := slices.IndexFunc(partition, func(part condition) bool { return e.isKnown[part] }); index >= 0 {
@@ -216,16 +216,21 @@ func (e *evaluator) listPossible(partition []condition) []int32 {
 	if e.selectSample != nil {
 		return []int32{e.selectSample(partition)}
 	}
-	if len(partition) != 2 || partition[0] != partition[1].Not() {
-		return e.solvePartition(partition)
+	var possible []int32
+	serial := e.path.getSerial()
+	for index, part := range partition {
+		if e.possibleOn[part] == serial {
+			possible = append(possible, int32(index))
+		} else if e.applyFacts(part) != never {
+			possible = nil
+			break
+		}
 	}
-	test, serial := min(partition[0], partition[1]), e.path.getSerial()
-	if e.undecided[test] == serial {
-		return bothIndexes
+	if len(possible) < 2 {
+		possible = e.solvePartition(partition)
 	}
-	possible := e.solvePartition(partition)
-	if len(possible) == 2 {
-		e.undecided[test] = serial
+	for _, index := range possible {
+		e.possibleOn[partition[index]] = serial
 	}
 	return possible
 }
@@ -312,6 +317,18 @@ func (e *evaluator) forkFlow(partition []condition, body func(index int) value) 
 	return e.runBranches(partition, possible, body)
 }
 
+// reduceInFlow is ReduceCondition, but idempotent. Values that derive from one choice then keep equal conditions, so
+// a fork on one of them decides the others without the solver.
+func (e *evaluator) reduceInFlow(test condition) condition {
+	if serial := e.path.getSerial(); e.reduced[test].start != serial {
+		result := e.ReduceCondition(e.getSolverPath(), test)
+		for _, known := range []condition{test, result} {
+			e.reduced[known], e.reduced[known.Not()] = suffix{serial, result}, suffix{serial, result.Not()}
+		}
+	}
+	return e.reduced[test].condition
+}
+
 func (e *evaluator) runBranches(partition []condition, possible []int32, body func(index int) value) value {
 	e.chargeWork(forkWork * len(possible))
 	frame, locals, position, lastPath, stepCount := e.frame, e.frame.locals, e.position, e.lastPath, e.stepCount
@@ -322,8 +339,9 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 		if ordinal == 1 && len(possible) == 2 {
 			part = part.Not()
 		} else {
-			part = e.ReduceCondition(e.getSolverPath(), partition[index])
+			part = e.reduceInFlow(partition[index])
 		}
+		e.possibleOn[part] = e.path.getSerial()
 		outer := e.getMark()
 		frame.locals, frame.ownsLocals, e.position, e.lastPath, e.stepCount = locals, false, position, lastPath, stepCount
 		e.forkDepth++

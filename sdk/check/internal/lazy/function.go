@@ -82,7 +82,7 @@ func (e *evaluator) getVariable(identifier *syntax.Ident) value {
 	case resolve.Global:
 		current = e.getGlobal(e.frame.function.module, identifier.Name)
 	case resolve.Predeclared:
-		return e.frame.function.module.Predeclared()[identifier.Name]
+		return e.getPredeclared(e.frame.function.module, identifier.Name)
 	default:
 		return starlark.Universe[identifier.Name]
 	}
@@ -113,6 +113,13 @@ func (e *evaluator) getGlobal(module *starlark.Module, name string) value {
 		e.globals[module] = globals
 	}
 	return globals[name]
+}
+
+func (e *evaluator) getPredeclared(module *starlark.Module, name string) value {
+	if e.getGlobal(module, name) == nil { // No global has the name of a predeclared identifier that is in use.
+		e.globals[module][name] = e.importFrozen(module.Predeclared()[name])
+	}
+	return e.globals[module][name]
 }
 
 func (e *evaluator) newClosure(definition *resolve.Function) *closure {

@@ -83,33 +83,24 @@ func initializeRestartModule() {
 func (p *Program) EvaluateRestart(
 	symbolic task.Symbolic, call Call, argumentLists []starlark.Tuple, options RestartOptions,
 ) (Result, *Overlay) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	needsExactMatch := map[storedSum]bool{}
-	for {
-		call.Overlay = &Overlay{
+	e := p.runPasses(symbolic, call, func(e *evaluator) value {
+		e.call.Overlay = &Overlay{
 			IsBypassed: never, entries: map[string]map[string]value{}, versions: map[string][]fileVersion{},
 			contents: map[string]*text{}, isNewDirectory: map[string]bool{},
 		}
-		e := p.newEvaluator(symbolic, call, needsExactMatch)
 		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}, previousCall: starlark.String("")}
-		e.runFlow(func() value {
-			calls := make(starlark.Tuple, len(argumentLists))
-			for index, arguments := range argumentLists {
-				calls[index] = append(starlark.Tuple{restartModule}, arguments...)
-			}
-			return e.iterateValue(calls, func(arguments value, _ *junction) value {
-				return e.callValue(call.Function, arguments.(starlark.Tuple), nil)
-			})
+		calls := make(starlark.Tuple, len(argumentLists))
+		for index, arguments := range argumentLists {
+			calls[index] = append(starlark.Tuple{restartModule}, arguments...)
+		}
+		return e.iterateValue(calls, func(arguments value, _ *junction) value {
+			return e.callValue(call.Function, arguments.(starlark.Tuple), nil)
 		})
-		if !e.confirmClaims() {
-			continue
-		}
-		for _, path := range e.result.Abandoned {
-			call.Overlay.IsBypassed = e.Or(call.Overlay.IsBypassed, e.And(path...))
-		}
-		return e.result, call.Overlay
+	})
+	for _, path := range e.result.Abandoned {
+		e.call.Overlay.IsBypassed = e.Or(e.call.Overlay.IsBypassed, e.And(path...))
 	}
+	return e.result, e.call.Overlay
 }
 
 // callRestartMethod calls a member of restartModule. The stock interpreter decides wherever an argument is invalid.

@@ -75,6 +75,8 @@ func (e *evaluator) exitUnless(test condition, exit *junction) value {
 }
 
 func (e *evaluator) executeWhile(loop *syntax.WhileStmt) value {
+	e.whileDepth++
+	defer func() { e.whileDepth-- }()
 	exit := new(junction)
 	return e.joinFlows(exit, func() value {
 		runBody := func() value {
