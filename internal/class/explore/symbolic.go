@@ -15,6 +15,9 @@ import (
 // pruningStepBudget bounds the search that rules out one condition. One that is not ruled out costs time, and no correctness.
 const pruningStepBudget = 2000
 
+// solverStepsPerCost is the number of solver steps that take one unit of explorer.cost, with the evaluation that goes with them.
+const solverStepsPerCost = 100
+
 // symbolicRun implements task.Symbolic. A task.Condition is a guard.Guard.
 type symbolicRun struct {
 	x *explorer
@@ -45,6 +48,7 @@ func (x *explorer) RunSymbolically(function func(task.Symbolic)) {
 	var err error
 	// The nested exploration has one path. It keeps the queries out of the calls that a replay must repeat.
 	x.engine.ExplorePaths(func() { err = callProtected(func() error { function(run); return nil }) }, func() {})
+	x.cost += run.solverWork / solverStepsPerCost
 	if err != nil {
 		panic(err)
 	}
@@ -100,8 +104,16 @@ func (r *symbolicRun) ListElementCases(element task.Element) ([]task.Case, task.
 	r.x.cost++
 	cases, failed := r.listCases(r.x.getElement(element))
 	// A sector that was appended to k times has k results from k^2 runs, whose unions are large unless minimized.
+	// Those of a sector that was truncated k times stay large, and each attempt takes k^2 steps.
+	const attemptLimit = 4
+	largeCount := 0
 	for index, current := range cases {
-		cases[index].Condition = task.Condition(r.x.table.Minimize(guard.Guard(current.Condition)))
+		if largeCount < attemptLimit {
+			cases[index].Condition = task.Condition(r.x.table.Minimize(guard.Guard(current.Condition)))
+		}
+		if r.x.table.IsLarge(guard.Guard(cases[index].Condition)) {
+			largeCount++
+		}
 		r.x.lazyInputs = append(r.x.lazyInputs, guard.Guard(cases[index].Condition))
 	}
 	return cases, failed

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // bisector decides formulas over a long history by divide and conquer. Where syncs order the history, the median node
@@ -43,6 +42,8 @@ const (
 	// is the size of the smallest part that is bisected further.
 	minBisectedSize      = 512
 	minBisectedGateCount = 48
+	// minSeparatedGateCount is the size from which the search for a separator costs less than a restriction.
+	minSeparatedGateCount = 256
 	// partStepBudget bounds the search of one part. A harder part ends the bisection.
 	partStepBudget = 2000
 )
@@ -107,6 +108,7 @@ func (b *bisector) copyGuard(f Guard, isCopied *valueCache) Guard {
 func (b *bisector) restrictCircuit(c circuit) circuit {
 	const undecided, relevant Guard = 2, 4
 	source := b.gates[c.first:]
+	b.table.values.stepCount += len(source)
 	b.results = b.results[:0]
 	for _, g := range source {
 		result := True
@@ -157,8 +159,8 @@ func (b *bisector) restrictCircuit(c circuit) circuit {
 	return circuit{first, b.results[c.root>>1].copySign(c.root)}
 }
 
-// findMedian returns the median of an even sample of the nodes of the top circuit, which has some.
-func (b *bisector) findMedian(c circuit) persistence.Node {
+// sampleNodes returns an even, ascending sample of the nodes of the top circuit, which has some.
+func (b *bisector) sampleNodes(c circuit) []persistence.Node {
 	const sampleCount = 32
 	b.nodes = b.nodes[:0]
 	for _, g := range b.gates[c.first:] {
@@ -171,7 +173,7 @@ func (b *bisector) findMedian(c circuit) persistence.Node {
 		sample[index] = b.nodes[index*len(b.nodes)/len(sample)]
 	}
 	slices.Sort(sample)
-	return sample[len(sample)/2]
+	return sample
 }
 
 // visitHalf calls visit with the restriction of c, the top circuit, to literal, which is assumed meanwhile.
@@ -188,27 +190,15 @@ func (b *bisector) solveCircuit(c circuit, stepBudget int, isWhole bool) Answer 
 	if gateCount < minBisectedGateCount {
 		return b.solveDirectly(c, stepBudget)
 	}
-	median := b.findMedian(c)
-	answer, isHalved := b.solveHalves(c, median, stepBudget)
-	// The unordered neighbors of a sector stay in both halves, but its sync leaves them in one.
-	if graph := b.table.graph; !isHalved && graph.IsPersist(median) && graph.GetForcingEvent(median) != trace.None {
-		answer, isHalved = b.solveHalves(c, graph.GetEventNode(findCallEnd(graph.Trace, graph.GetForcingEvent(median))), stepBudget)
-		if first := b.nodes[0]; !isHalved && graph.IsPersist(first) && graph.GetForcingEvent(first) != trace.None {
-			answer, isHalved = b.solveHalves(c, graph.GetEventNode(findCallEnd(graph.Trace, graph.GetForcingEvent(first))), stepBudget)
+	for _, pivot := range listPivots(b.table.graph, b.sampleNodes(c), gateCount >= minSeparatedGateCount) {
+		if answer, isHalved := b.solveHalves(c, pivot, stepBudget); isHalved {
+			return answer
 		}
 	}
-	if isHalved || isWhole {
-		return answer
+	if isWhole {
+		return Unknown
 	}
 	return b.solveDirectly(c, stepBudget)
-}
-
-// findCallEnd returns the return of the client call that has caused event, or event if there is none.
-func findCallEnd(t *trace.Trace, event int32) int32 {
-	if call := t.Events[event].Call; call != trace.None {
-		return max(event, t.Calls[call].End)
-	}
-	return event
 }
 
 // solveHalves decides c, the top circuit, for both values of pivot, unless that does not halve it.

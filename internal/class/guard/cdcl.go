@@ -65,14 +65,19 @@ func newCDCLSolver(table *Table) *cdclSolver {
 	return &cdclSolver{table: table, eagerChainCount: eagerChainLimit, chainIndexes: map[int32]int{}, proof: proof{class: table.graph.NewClass()}}
 }
 
-// prepareClauses encodes the terms below assumptions.
-func (p *cdclSolver) prepareClauses(assumptions []Guard) {
+// addVariables adds a variable for each new term of the table.
+func (p *cdclSolver) addVariables() {
 	if missing := len(p.table.terms) - len(p.variables); missing > 0 {
 		p.variables = append(p.variables, make([]variable, missing)...)
 		p.watches = append(p.watches, make([][]watch, 2*missing)...)
 		p.isTrue = append(p.isTrue, make([]bool, 2*missing)...)
 		p.isJustified = append(p.isJustified, make([]bool, 2*missing)...)
 	}
+}
+
+// prepareClauses encodes the terms below assumptions.
+func (p *cdclSolver) prepareClauses(assumptions []Guard) {
+	p.addVariables()
 	p.discardUnrelatedClauses(assumptions)
 	for _, assumption := range assumptions {
 		p.encodeTerm(assumption &^ 1)
@@ -82,7 +87,8 @@ func (p *cdclSolver) prepareClauses(assumptions []Guard) {
 // discardUnrelatedClauses starts afresh if most encoded terms are not below assumptions. They would
 // only slow down propagation.
 func (p *cdclSolver) discardUnrelatedClauses(assumptions []Guard) {
-	if p.stepsSinceReview < reviewInterval*len(p.clauses) && len(p.clauses) < clauseLimit {
+	isFarSmaller := len(p.encodedTerms) > minBisectedSize+reviewInterval*p.table.sumSizes(assumptions)
+	if !isFarSmaller && p.stepsSinceReview < reviewInterval*len(p.clauses) && len(p.clauses) < clauseLimit {
 		return
 	}
 	p.stepsSinceReview = 0
@@ -166,6 +172,21 @@ func (p *cdclSolver) encodeNode(node persistence.Node) {
 	}
 	position, _ := slices.BinarySearch(p.chains[own], node)
 	p.chains[own] = slices.Insert(p.chains[own], position, node)
+	// A sync call orders n sectors before m later ones. With its event, that takes n+m clauses instead of n×m.
+	if graph.IsPersist(node) {
+		p.addOrder(p.encodeEvent(graph.GetEvent(node)), node)
+		if event := graph.GetForcingEvent(node); event >= 0 {
+			p.addOrder(node, p.encodeEvent(event))
+		}
+	}
+}
+
+func (p *cdclSolver) encodeEvent(event int32) persistence.Node {
+	node := p.table.graph.GetEventNode(event)
+	literal := p.table.NewLiteral(node)
+	p.addVariables()
+	p.encodeTerm(literal)
+	return node
 }
 
 // findFirstSuccessor returns the index of the first element of a chain that node precedes.

@@ -231,13 +231,14 @@ func (p *cdclSolver) checkOrder() int32 {
 			}
 			continue
 		}
-		p.remainingSteps -= p.checkedCount
+		p.remainingSteps -= len(oppositeSignNodes)
 		for _, other := range oppositeSignNodes {
 			excluded, included := node, other.node
 			if isIn {
 				excluded, included = other.node, node
 			}
 			if p.table.graph.Precedes(excluded, included) {
+				excluded, included = p.generalizeConflict(excluded, included)
 				// The earliest successor on that chain gives the strongest clause, and is in too.
 				chain, _ := p.table.graph.GetChain(included)
 				nodes := p.chains[p.chainIndexes[chain]]
@@ -247,6 +248,19 @@ func (p *cdclSolver) checkOrder() int32 {
 		panic("guard: a class rejected a node that no assigned node conflicts with")
 	}
 	return noClause
+}
+
+// generalizeConflict returns the events through which excluded precedes included, if there are such. Propagation has assigned them.
+func (p *cdclSolver) generalizeConflict(excluded, included persistence.Node) (earlier, later persistence.Node) {
+	graph := p.table.graph
+	earlier, later = excluded, graph.GetEventNode(graph.GetEvent(included))
+	if graph.IsPersist(excluded) && graph.GetForcingEvent(excluded) >= 0 {
+		earlier = graph.GetEventNode(graph.GetForcingEvent(excluded))
+	}
+	if graph.Precedes(earlier, later) {
+		return earlier, later
+	}
+	return excluded, included
 }
 
 // learnClause resolves conflict up to the first unique implication point, undoes the decisions that

@@ -11,6 +11,8 @@ const (
 	contextFactor, minContextSize = 4, 2048
 	// toleratedSearchCount is the number of consecutive full searches at a site that may rule nothing out before some are skipped.
 	toleratedSearchCount = 4
+	// Ruling out a branch is worth stepsPerBranch. Beyond excessStepLimit, a site skips searches although they succeed.
+	stepsPerBranch, excessStepLimit = 1 << 14, 1 << 20
 )
 
 // PathSolver decides which branches are possible on the paths of a symbolic execution. Consecutive paths share a prefix.
@@ -30,8 +32,15 @@ type PathSolver struct {
 	clauseSize int
 	models     modelCache
 	cube       Cube
-	// futileCounts has, for each site, the number of calls since a full search ruled out more than the local one.
-	futileCounts map[int]int
+	histories  map[int]siteHistory
+}
+
+// siteHistory describes the full searches at one site that have followed a local search.
+type siteHistory struct {
+	// futileCount is the number of calls since a full search was worth its steps.
+	futileCount int
+	// excessStepCount is the steps of all, less stepsPerBranch for each that has ruled a branch out.
+	excessStepCount int64
 }
 
 type pathMark struct {
@@ -46,14 +55,14 @@ const NoSite = 0
 func (t *Table) NewPathSolver() *PathSolver {
 	whole := t.NewSolver()
 	whole.needsOnlyPair = true
-	return &PathSolver{table: t, whole: whole, local: t.NewSolver(), models: modelCache{table: t}, futileCounts: map[int]int{}}
+	return &PathSolver{table: t, whole: whole, local: t.NewSolver(), models: modelCache{table: t}, histories: map[int]siteHistory{}}
 }
 
 // Reset starts another execution, on which the earlier ones have no influence.
 func (p *PathSolver) Reset() {
 	p.AssumePath(nil)
 	p.models.clearModels()
-	clear(p.futileCounts)
+	clear(p.histories)
 	p.HasSkippedSearch = false
 }
 
@@ -141,14 +150,18 @@ func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
 	if p.local.Undo(mark); isRuledOut {
 		return Unsatisfiable
 	}
-	p.futileCounts[site]++
-	if count := p.futileCounts[site]; count > toleratedSearchCount && count&(count-1) != 0 {
+	history := p.histories[site]
+	defer func() { p.histories[site] = history }()
+	if history.futileCount++; history.futileCount > toleratedSearchCount && history.futileCount&(history.futileCount-1) != 0 {
 		p.HasSkippedSearch = true
 		return Unknown
 	}
+	earlierStepCount := p.table.GetSolverStepCount()
 	answer := p.solveOnWholePath(f, stepBudget)
-	if answer == Unsatisfiable {
-		p.futileCounts[site] = -toleratedSearchCount
+	if history.excessStepCount += p.table.GetSolverStepCount() - earlierStepCount; answer == Unsatisfiable {
+		if history.excessStepCount -= stepsPerBranch; history.excessStepCount < excessStepLimit {
+			history.futileCount = 0
+		}
 	}
 	return answer
 }

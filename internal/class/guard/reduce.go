@@ -16,7 +16,11 @@ func (s *Solver) reduceWithin(f Guard, stepBudget int) Guard {
 		return f
 	}
 	r := reducer{Solver: s, stepLimit: s.table.values.stepCount + stepBudget}
-	if reduced := r.reduceTerm(f, reduceDepthLimit); s.table.terms[reduced>>1].size < s.table.terms[f>>1].size {
+	sizeLimit := s.table.terms[f>>1].size
+	if s.table.IsLarge(f) {
+		sizeLimit -= sizeLimit / 3 // A copy that is only a little smaller shares no terms with similar formulas.
+	}
+	if reduced := r.reduceTerm(f, reduceDepthLimit); s.table.terms[reduced>>1].size < sizeLimit {
 		return reduced
 	}
 	return f

@@ -95,7 +95,7 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 		return e.forkOnEntries(first, func(entries []guarded) value {
 			pairs := e.newList(entries)
 			if state := getContainer(first); state != nil {
-				pairs.uncut = state.uncut
+				pairs.entryOrder = state.entryOrder
 			}
 			for index, position := range e.listPositions(entries, start) {
 				pairs.entries[index].value = starlark.Tuple{position, entries[index].value}

@@ -236,7 +236,9 @@ func (e *evaluator) listPossible(partition []condition) []int32 {
 }
 
 func (e *evaluator) solvePartition(partition []condition) []int32 {
-	site, remaining := int(e.position.Line)<<12+int(e.position.Col), make([]condition, len(partition))
+	// One operation forks for several reasons, which the depth tells apart.
+	site := int(e.position.Line)<<24 + int(e.position.Col)<<12 + e.forkDepth<<1 + min(1, len(partition)/3)
+	remaining := make([]condition, len(partition))
 	if e.searchesInFull {
 		site = 0
 	}

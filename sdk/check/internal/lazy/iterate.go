@@ -50,9 +50,9 @@ func (e *evaluator) iterateValue(iterable value, body loopBody) value {
 func (e *evaluator) runIterations(iterable value, body loopBody, exit *junction) value {
 	switch iterable := iterable.(type) {
 	case *list:
-		return e.iterateEntries(iterable.entries, iterable.uncut, body, exit)
+		return e.iterateEntries(iterable.entries, iterable.entryOrder, body, exit)
 	case *table:
-		return e.iterateEntries(iterable.keys, nil, body, exit)
+		return e.iterateEntries(iterable.keys, entryOrder{}, body, exit)
 	case *lazyRange:
 		for element := iterable.start; ; element += iterable.step {
 			if e.runOnEntry(guarded{e.testAtLeastInFlow(iterable.stop, element+1), starlark.MakeInt64(element)}, true, body, exit) == nil {
@@ -86,8 +86,7 @@ func (e *evaluator) runOnEntry(entry guarded, endsSequence bool, body loopBody, 
 // endTestLimit is the number of entries after which a loop no longer expects their absence to end the sequence.
 const endTestLimit = 4
 
-// iterateEntries runs a loop over entries. See container.uncut for uncut.
-func (e *evaluator) iterateEntries(entries []guarded, uncut []condition, body loopBody, exit *junction) value {
+func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loopBody, exit *junction) value {
 	var unions unionTree
 	missCount := 0
 	for index, entry := range entries {
@@ -97,7 +96,7 @@ func (e *evaluator) iterateEntries(entries []guarded, uncut []condition, body lo
 				unions = e.newUnionTree(listConditions(entries))
 			}
 			// If the states without this entry leave the loop, the others know all that it has done so far.
-			endsSequence = uncut != nil && e.simplifyCondition(uncut[index]) == always ||
+			endsSequence = order.isChain || order.uncut != nil && e.simplifyCondition(order.uncut[index]) == always ||
 				e.simplifyCondition(e.And(isPresent.Not(), unions.uniteRange(index+1, len(entries)))) == never
 			if !endsSequence {
 				missCount++

@@ -19,6 +19,13 @@ type container struct {
 	denseCount int
 	// getLength, if not nil, returns the number of present entries with smaller conditions than counting them gives.
 	getLength func() number
+	entryOrder
+}
+
+// entryOrder says where the absence of an entry implies that of all later ones.
+type entryOrder struct {
+	// isChain means everywhere.
+	isChain bool
 	// uncut, if not nil, has for each entry of a slice the condition that it is present or beyond the end, as all later ones then are.
 	uncut []condition
 }
@@ -38,7 +45,7 @@ func getContainer(v value) *container {
 
 // beginWrite returns the condition that guards a write to c, or fails the flow if c cannot change.
 func (e *evaluator) beginWrite(c *container) condition {
-	c.getLength, c.uncut = nil, nil
+	c.getLength, c.entryOrder = nil, entryOrder{}
 	switch selector := e.getSelector(); {
 	case c.frozenOriginal != nil:
 		e.failFlow("cannot change a frozen " + c.frozenOriginal.Type())
@@ -119,7 +126,9 @@ func (e *evaluator) simplifyEntries(entries []guarded) (simplified []guarded) {
 }
 
 func (e *evaluator) appendEntries(l *list, entries []guarded) value {
+	isChain := len(entries) == 1 && (len(l.entries) == 0 || l.isChain && e.applyFacts(l.entries[len(l.entries)-1].condition) == always)
 	isWritten := e.beginWrite(&l.container)
+	l.isChain = isChain
 	e.chargeEntries(len(entries), len(l.entries)+len(entries))
 	for _, entry := range entries {
 		l.entries = append(l.entries, guarded{e.And(isWritten, entry.condition), entry.value})

@@ -3,6 +3,7 @@ package lazy
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -75,6 +76,11 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 				left = encoded
 			}
 		}
+		if isChoice && len(counter.cases) > choiceLimit {
+			if result := e.mapIntegers(operator, counter, right); result != nil {
+				return result
+			}
+		}
 		return e.forkOnValue(left, func(left value) value {
 			if result := e.applyLazyBinary(operator, left, right); result != nil {
 				return result
@@ -82,6 +88,22 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 			return e.applyPure(operator.String(), []value{left, right}, operation)
 		})
 	})
+}
+
+// mapIntegers applies an operator to each case of left without a fork. It returns nil unless all are integers, and none fails.
+func (e *evaluator) mapIntegers(operator syntax.Token, left *choice, right value) value {
+	results := slices.Clone(left.cases)
+	for index, current := range results {
+		_, isLeftInteger := current.value.(starlark.Int)
+		if _, isRightInteger := right.(starlark.Int); !isLeftInteger || !isRightInteger {
+			return nil
+		}
+		var err error
+		if results[index].value, err = applyStockBinary(operator, current.value, right); err != nil {
+			return nil
+		}
+	}
+	return e.mergeCases(results)
 }
 
 // applyLazyBinary returns nil if the operator has no lazy form for the operands.

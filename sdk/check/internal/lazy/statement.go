@@ -85,11 +85,12 @@ func (e *evaluator) executeWhile(loop *syntax.WhileStmt) value {
 			}
 			return e.executeLoopBody(loop.Body, exit)
 		}
-		for {
-			if e.runIteration(exit, runBody) == nil {
-				return nil
+		for monitor := (progressMonitor{loop: loop}); e.runIteration(exit, runBody) != nil; {
+			if monitor.isStuck(e) {
+				return e.abandonFlow()
 			}
 		}
+		return nil
 	})
 }
 
