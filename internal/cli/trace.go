@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/input/strace"
@@ -154,6 +155,7 @@ func newTraceCommand() *cobra.Command {
 				}
 				options.Servers = append(options.Servers, server)
 			}
+			heap.LimitGarbage()
 			options.Command = arguments
 			options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 			if len(stripefsArguments) > 0 {

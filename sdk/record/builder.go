@@ -10,12 +10,15 @@ import (
 type traceBuilder struct {
 	trace Trace
 	// isSetup keeps only disk calls, and sends them to Trace.Setup.
-	isSetup      bool
-	siteIndexes  map[Site]int32
-	messageCount int32
-	payloadBytes int64
-	failedCalls  map[int32]bool
-	payloads     payloadPool
+	isSetup bool
+	// isDryRun only counts the events, in droppedEventCount.
+	isDryRun          bool
+	droppedEventCount int
+	siteIndexes       map[Site]int32
+	messageCount      int32
+	payloadBytes      int64
+	failedCalls       map[int32]bool
+	payloads          payloadPool
 	// finders is indexed by server.
 	finders []trace.SliceFinder
 }
@@ -36,8 +39,20 @@ func (b *traceBuilder) addEvent(event trace.Event) int32 {
 		return trace.None
 	}
 	event.Site = trace.None
-	b.trace.Events = append(b.trace.Events, event)
+	b.appendEvent(&b.trace.Events, &event)
 	return int32(len(b.trace.Events) - 1)
+}
+
+// appendEvent doubles a full list. The built-in append would copy a long one five times over.
+func (b *traceBuilder) appendEvent(list *[]trace.Event, event *trace.Event) {
+	if b.isDryRun && !b.isSetup {
+		b.droppedEventCount++
+		return
+	}
+	if len(*list) == cap(*list) {
+		*list = append(make([]trace.Event, 0, 2*len(*list)+64), *list...)
+	}
+	*list = append(*list, *event)
 }
 
 // addSend returns the new message.
@@ -61,7 +76,7 @@ func (b *traceBuilder) addDiskEvents(server, call int32, events []diskEvent) {
 		if event.Op == trace.Write && !event.isRetained {
 			event.Data = b.retainPayload(server, call, event.Data)
 		}
-		*list = append(*list, trace.Event{
+		b.appendEvent(list, &trace.Event{
 			Op: event.Op, Process: server, Call: call, Site: b.getSiteIndex(event.Site),
 			Path: event.Path, NewPath: event.NewPath, Name: event.Name, Offset: event.Offset, Length: event.Length, Data: event.Data,
 		})
@@ -85,7 +100,7 @@ func (b *traceBuilder) addConcurrentSyncs(server, call int32, events []diskEvent
 
 // checkLimits stops a program that never ends, or whose trace could not be read.
 func (b *traceBuilder) checkLimits() error {
-	if max(len(b.trace.Setup), len(b.trace.Events), len(b.trace.Calls), int(b.messageCount)) > trace.MaxEventCount {
+	if max(len(b.trace.Setup), len(b.trace.Events), len(b.trace.Calls), int(b.messageCount), b.droppedEventCount) > trace.MaxEventCount {
 		return rankError{fmt.Errorf("the recording exceeds the limit of %d events", trace.MaxEventCount)}
 	}
 	if b.payloadBytes > trace.MaxPayloadBytes {

@@ -33,7 +33,7 @@ func (e rankError) Unwrap() error { return e.error }
 // IsFurtherExecution reports whether rank repeats a program that has run before, and so should print nothing.
 func IsFurtherExecution(rank Rank) bool {
 	traced, isTraced := rank.(*tracedRank)
-	return isTraced && traced.recorder.isFurtherExecution
+	return isTraced && (traced.recorder.isFurtherExecution || traced.recorder.isDryRun)
 }
 
 // RecordExecutions is Record, followed by further executions of job that the first one shows to differ in the order
@@ -45,6 +45,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	if limit < 0 || limit > trace.MaxExecutionCount {
 		return nil, fmt.Errorf("the number of executions is %d, expected 1 to %d", limit, trace.MaxExecutionCount)
 	}
+	job.startServers = startServers
 	first, firstProfile, err := recordVerified(ctx, endpoints, job)
 	if err != nil {
 		return nil, err

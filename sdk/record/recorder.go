@@ -36,6 +36,8 @@ type Job struct {
 	Seed uint64
 	// Placement lets RecordExecutions place directories. The client must then call GetPlacement.
 	Placement Placement
+	// startServers, unless nil, returns the servers for runDry.
+	startServers func() ([]Endpoint, error)
 	// Workload becomes that of the traces.
 	Workload trace.Workload
 	// NewSelector, if not nil, lets RecordExecutions add executions that fail and omit redundant ones.
@@ -81,6 +83,20 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	if err := job.validateFields(); err != nil {
 		return nil, nil, err
 	}
+	r := newRecorder(endpoints, job, selected, payloads)
+	if job.startServers != nil && slices.ContainsFunc(endpoints, func(endpoint Endpoint) bool { return endpoint.inProcess == nil }) {
+		r.runDry = func() error { return runDry(ctx, job) }
+	}
+	if err := r.runJob(ctx, job, selected); err != nil {
+		return nil, nil, err
+	}
+	r.profile.calls, r.profile.failedCalls, r.trace.Workload = r.trace.Calls, r.failedCalls, job.Workload
+	r.removeFailedCalls()
+	// Pointers into r would keep the servers' in-memory disks alive.
+	return new(r.trace), new(r.profile), nil
+}
+
+func newRecorder(endpoints []Endpoint, job Job, selected plan, payloads payloadPool) *recorder {
 	r := &recorder{
 		traceBuilder: traceBuilder{isSetup: true, siteIndexes: map[Site]int32{}, failedCalls: map[int32]bool{}},
 		endpoints:    endpoints, clock: virtualClock{random: rand.NewPCG(job.Seed, selected.stallSeed)},
@@ -88,7 +104,11 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 		directoryServers: selected.directoryServers, isFurtherExecution: selected.idleExchangeLimit > 0,
 	}
 	r.payloads, r.finders = payloads, make([]trace.SliceFinder, len(endpoints))
-	for server, endpoint := range endpoints {
+	return r
+}
+
+func (r *recorder) runJob(ctx context.Context, job Job, selected plan) error {
+	for server, endpoint := range r.endpoints {
 		r.trace.Servers, r.trace.Processes = append(r.trace.Servers, endpoint.Server), append(r.trace.Processes, endpoint.Name)
 		if endpoint.inProcess != nil {
 			defer endpoint.inProcess.stopTasks()
@@ -97,7 +117,7 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 			}
 		}
 		if err := r.runStep(server, stepInput{Kind: checkStep}); err != nil {
-			return nil, nil, err
+			return err
 		}
 	}
 	for index := range job.RankCount {
@@ -105,18 +125,14 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	}
 	if job.Setup != nil {
 		if err := r.runRanks(ctx, 1, job.Setup); err != nil {
-			return nil, nil, err
+			return err
 		}
 	}
 	r.beginPlan(selected)
 	if err := r.runRanks(ctx, job.RankCount, job.Run); err != nil {
-		return nil, nil, err
+		return err
 	}
-	r.profile.calls, r.profile.failedCalls, r.trace.Workload = r.trace.Calls, r.failedCalls, job.Workload
-	r.removeFailedCalls()
-	// Pointers into r would keep the servers' in-memory disks alive.
-	err := r.checkServers()
-	return new(r.trace), new(r.profile), err
+	return r.checkServers()
 }
 
 // recorder is the state of one execution. Only one of its coroutines runs at a time.
@@ -145,6 +161,8 @@ type recorder struct {
 	races              map[segmentID]*activeRace
 	holds              []*hold
 	profile            profile
+	// runDry, unless nil, is called once if the execution isLong.
+	runDry func() error
 	// hasRankError is whether the trace has an event for which IsRankError holds.
 	hasRankError bool
 }
@@ -195,6 +213,8 @@ func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
 			timerCount, exchangeCount = 0, r.profile.exchangeCount
 		}
 		switch hasMessage := len(r.clock.pending) > 0; {
+		case r.runDry != nil && r.isLong(1):
+			err, r.runDry = r.runDry(), nil
 		case hasMessage && (!r.isSetup || exchangeCount > 0) && r.isTimerDue():
 			err = r.fireTimer(0)
 		case hasMessage:

@@ -23,7 +23,7 @@ const defaultKeep = 2
 // It is a variable so that a test can lower it.
 var maximumCallCount int64 = 250_000
 
-// jobState is shared by the ranks and the executions of a job.
+// jobState is shared by the setup and the ranks of one execution.
 type jobState struct {
 	callCount atomic.Int64
 	memory    memoryMonitor
@@ -33,7 +33,11 @@ type jobState struct {
 func (s *Script) NewJob(ctx context.Context) record.Job {
 	state := new(jobState)
 	return record.Job{
-		Setup:     func(rank record.Rank) error { return s.runSetup(ctx, rank, state) },
+		Setup: func(rank record.Rank) error {
+			newState := new(jobState)
+			defer func() { state = newState }() // Another execution can run while this one pauses.
+			return s.runSetup(ctx, rank, newState)
+		},
 		Run:       func(rank record.Rank) error { return s.runRank(ctx, rank, state) },
 		RankCount: s.RankCount,
 	}
@@ -41,7 +45,6 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 
 // runSetup calls the script's setup function, if there is one, and then syncs everything with the same client, which may cache writes.
 func (s *Script) runSetup(ctx context.Context, rank record.Rank, state *jobState) error {
-	state.callCount.Store(0) // The limit applies to each execution.
 	session := stripefs.NewSession(rank)
 	if setup := s.GetFunction("setup"); setup != nil {
 		if err := callFunction(ctx, rank, session, state, setup); err != nil {

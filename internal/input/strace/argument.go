@@ -1,7 +1,6 @@
 package strace
 
 import (
-	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -63,8 +62,16 @@ func (c *call) getResult() int64 { return c.parseInteger(c.result) }
 
 // appendBytes appends the bytes of a run of \xHH escapes.
 func (c *call) appendBytes(data []byte, escapes string) []byte {
-	data, err := hex.AppendDecode(data, []byte(strings.ReplaceAll(escapes, `\x`, "")))
-	if err != nil {
+	if indexText, isDecoded := strings.CutPrefix(escapes, bufferPrefix); isDecoded {
+		buffer := (*c.buffers)[c.parseInteger(indexText)]
+		if len(data) == 0 {
+			return buffer
+		}
+		return append(data, buffer...)
+	}
+	start := len(data)
+	data = append(data, make([]byte, len(escapes)/escapeLength)...)
+	if !decodeEscapes(data[start:], escapes) {
 		c.setError("%.40q is not a hexadecimal string", escapes)
 	}
 	return data
@@ -92,7 +99,7 @@ func (c *call) getWrittenBytes() []byte {
 		c.setError("strace printed %d of %d written bytes", len(data), length)
 		return nil
 	}
-	return data[:length]
+	return data[:length:length]
 }
 
 // hasFlag reports whether an argument contains the symbolic constant flag. A missing argument has no flags.

@@ -18,7 +18,7 @@ func buildLogHistory(log string) (*sdktrace.History, error) {
 		return `\x` + strings.ReplaceAll(fmt.Sprintf("% x", strings.Trim(text, "'")), " ", `\x`)
 	})
 	r := &recording{roots: []string{"/d"}, setup: []trace.Event{{Op: trace.Create, Path: "/f"}}, workingDirectory: "/", outputTarget: "/out"}
-	calls := requireValue(parseLog(strings.NewReader(log)))
+	calls := requireValue(parseLog([]byte(log), func(int) {}))
 	r.outputs = requireValue(r.applyCalls(calls)).forwarded.outputs
 	schedules, err := r.buildHistory(calls, "/disk")
 	if err != nil {

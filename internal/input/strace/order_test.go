@@ -87,7 +87,7 @@ func parseTestLog(log string) ([]*call, error) {
 	for index := 1; index < len(parts); index += 2 {
 		parts[index] = `\x` + strings.ReplaceAll(fmt.Sprintf("% x", parts[index]), " ", `\x`)
 	}
-	return parseLog(strings.NewReader(strings.Join(parts, "")))
+	return parseLog([]byte(strings.Join(parts, "")), func(int) {})
 }
 
 // modelLog returns the events of a log whose servers are /a and /b.

@@ -1,13 +1,10 @@
 package strace
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
-	"unique"
 )
 
 // exitCall is the name of the pseudo-call that stands for the end of a thread.
@@ -26,6 +23,8 @@ type call struct {
 	arguments []string
 	// result is the return value as strace prints it, with the path of a descriptor, and comment the text after it.
 	result, comment string
+	// buffers holds the decoded buffers of the whole log.
+	buffers *[][]byte
 	// stack holds strace's lines for the frames of the call, innermost first.
 	stack []string
 	// errno is the name of the error if the call has failed.
@@ -57,36 +56,6 @@ type call struct {
 type unfinishedCall struct {
 	text string
 	line int
-}
-
-// parseLog returns the calls that a handler needs from a log that strace wrote with -f -xx -yy, in the order of their return.
-func parseLog(log io.Reader) ([]*call, error) {
-	reader := bufio.NewReaderSize(log, 1<<20)
-	unfinished := map[int]unfinishedCall{}
-	var calls []*call
-	var last *call
-	for lineNumber := 1; ; lineNumber++ {
-		line, err := reader.ReadString('\n')
-		if errors.Is(err, io.EOF) && line == "" {
-			return calls, nil
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d of strace's log is incomplete: %w", lineNumber, err)
-		}
-		if text, isFrame := strings.CutPrefix(line, framePrefix); isFrame {
-			if last != nil {
-				last.stack = append(last.stack, unique.Make(text).Value())
-			}
-			continue
-		}
-		c, err := parseLine(strings.TrimSuffix(line, "\n"), lineNumber, unfinished)
-		if err != nil {
-			return nil, fmt.Errorf("line %d of strace's log, %.120q: %w", lineNumber, line, err)
-		}
-		if last = c; c != nil {
-			calls = append(calls, c)
-		}
-	}
 }
 
 // parseLine returns the call that ends on the line, or nil if there is none or no handler needs it.

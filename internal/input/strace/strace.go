@@ -101,12 +101,7 @@ func (r *recording) traceCommand(ctx context.Context, options Options, scratchDi
 	if r.outputTarget, err = options.runCommand(ctx, logPath); err != nil {
 		return nil, err
 	}
-	log, err := os.Open(logPath)
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
-	return parseLog(log)
+	return readLog(logPath)
 }
 
 func getRealPath(name string) (string, error) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"errors"
+	"os"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/fileview"
@@ -48,12 +49,20 @@ type RecoveredFiles struct {
 	Files   []image.File
 }
 
-// RecordHistory makes the target write a trace.
+// RecordHistory makes the target write a trace. It removes the data from the histories.
 func (c *Client) RecordHistory(request HistoryRequest) error {
-	if c.Version == version2 {
+	if c.Version < Version {
 		return errors.New("the target is from an earlier release, which cannot do that; rebuild it")
 	}
-	_, err := callMethod[bool](c, "RecordHistory", request)
+	file, err := os.CreateTemp("", "crashcut-history-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	message := historyMessage{Request: request}
+	if err = message.moveDataToFile(file); err == nil {
+		_, err = callMethod[bool](c, "RecordHistory", message)
+	}
 	return err
 }
 

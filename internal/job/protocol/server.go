@@ -59,7 +59,7 @@ func listHandlers(target Target) map[string]handler {
 		"JudgeImages":     newHandler(target.JudgeImages),
 		"Open":            newHandler(target.Open),
 		"ReadFiles":       newHandler(target.ReadFiles),
-		"RecordHistory":   newHandler(func(request HistoryRequest) (bool, error) { return true, target.RecordHistory(request) }),
+		"RecordHistory":   newHandler(func(message historyMessage) (bool, error) { return true, message.recordHistory(target) }),
 		"RecordWorkload":  newHandler(func(request RecordRequest) (bool, error) { return true, target.RecordWorkload(request) }),
 		"Replay":          newHandler(target.Replay),
 		"ScreenWorkload":  newHandler(target.ScreenWorkload),
