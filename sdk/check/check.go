@@ -84,7 +84,8 @@ func (c *Check) GetPhases() []task.Phase {
 	}
 	// Few tasks that spawn run in every shard, so that their children spread.
 	const fewKeyCount = 16
-	hasExclusiveKeys := len(keys) > fewKeyCount || !c.loaded.MayUseName(script.CheckName, "for_each", "for_each_name", "expect")
+	hasExclusiveKeys := len(keys) > fewKeyCount || c.loop != nil && c.loop.isForEach ||
+		!c.loaded.MayUseName(script.CheckName, "for_each", "for_each_name", "expect")
 	return []task.Phase{{
 		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: keys, Run: c.runTask, Validate: c.usage.validateUsage,
 		RunReference: c.runReference, HasExclusiveKeys: hasExclusiveKeys,

@@ -15,6 +15,7 @@ import (
 
 // A check that is one loop over ranks, without a variable that one iteration passes to the next, equals a call of io.for_each.
 // It runs as one, so that its iterations spread over workers and do not burden each other's conditions.
+// A check that is one call of io.for_each is divided too, because keys spread more evenly than spawned tasks.
 
 const (
 	// loopTaskLimit bounds the tasks into which a loop is divided.
@@ -26,9 +27,10 @@ const (
 // loopTasks is a check that has been divided.
 type loopTasks struct {
 	// module defines function, which takes io and some items, and runs the loop on those.
-	module   script.Module
-	function *starlark.Function
-	items    []starlark.Tuple
+	module    script.Module
+	function  *starlark.Function
+	items     []starlark.Tuple
+	isForEach bool
 }
 
 // divideLoop returns nil unless the check of loaded is a loop with independent iterations over constant, immutable items.
@@ -36,7 +38,8 @@ func divideLoop(loaded *script.Script) *loopTasks {
 	function, main := loaded.GetFunction(script.CheckName), loaded.Modules[len(loaded.Modules)-1]
 	index := slices.IndexFunc(main.Syntax.Stmts, func(statement syntax.Stmt) bool {
 		definition, isDefinition := statement.(*syntax.DefStmt)
-		return function != nil && isDefinition && definition.Def.String() == function.Position().String() && isIndependentLoop(definition)
+		return function != nil && isDefinition && definition.Def.String() == function.Position().String() &&
+			isIndependentLoop(definition)
 	})
 	if index < 0 {
 		return nil
@@ -47,10 +50,11 @@ func divideLoop(loaded *script.Script) *loopTasks {
 		return nil
 	}
 	definition := tree.Stmts[index].(*syntax.DefStmt)
-	loop := definition.Body[len(definition.Body)-1].(*syntax.ForStmt)
-	newItems := func() *syntax.Ident { return &syntax.Ident{NamePos: loop.For, Name: loopItemsName} }
-	tree.Stmts = []syntax.Stmt{&syntax.AssignStmt{OpPos: loop.For, Op: syntax.EQ, LHS: newItems(), RHS: loop.X}, definition}
-	definition.Name.Name, definition.Params, loop.X = loopFunctionName, append(definition.Params, newItems()), newItems()
+	iterable, loop := findIterable(definition)
+	position := syntax.Start(*iterable)
+	newItems := func() *syntax.Ident { return &syntax.Ident{NamePos: position, Name: loopItemsName} }
+	tree.Stmts = []syntax.Stmt{&syntax.AssignStmt{OpPos: position, Op: syntax.EQ, LHS: newItems(), RHS: *iterable}, definition}
+	definition.Name.Name, definition.Params, *iterable = loopFunctionName, append(definition.Params, newItems()), newItems()
 	definition.Def.Col++ // The position identifies a function.
 	predeclared := maps.Clone(function.Module().Predeclared())
 	maps.Copy(predeclared, main.Globals)
@@ -74,21 +78,41 @@ func divideLoop(loaded *script.Script) *loopTasks {
 	globals.Freeze()
 	return &loopTasks{
 		script.Module{Syntax: tree, Globals: globals}, globals[loopFunctionName].(*starlark.Function),
-		slices.Collect(slices.Chunk(items, (len(items)-1)/loopTaskLimit+1)),
+		slices.Collect(slices.Chunk(items, (len(items)-1)/loopTaskLimit+1)), loop == nil,
 	}
+}
+
+// findIterable returns the items of the last statement of definition, if that is loop or a call of for_each with a named function.
+func findIterable(definition *syntax.DefStmt) (iterable *syntax.Expr, loop *syntax.ForStmt) {
+	switch last := definition.Body[len(definition.Body)-1].(type) {
+	case *syntax.ForStmt:
+		return &last.X, last
+	case *syntax.ExprStmt:
+		call, isCall := last.X.(*syntax.CallExpr)
+		if !isCall || len(call.Args) != 2 {
+			return nil, nil
+		}
+		method, isMethod := call.Fn.(*syntax.DotExpr)
+		if _, isNamed := call.Args[1].(*syntax.Ident); isNamed && isMethod && method.Name.Name == "for_each" {
+			if _, isVariable := method.X.(*syntax.Ident); isVariable {
+				return &call.Args[0], nil
+			}
+		}
+	}
+	return nil, nil
 }
 
 // isIndependentLoop reports whether definition, which is resolved, has one parameter, and a body of one loop that runs to its
 // end and in which each iteration reads only the local variables that it has assigned itself.
 func isIndependentLoop(definition *syntax.DefStmt) bool {
-	body := definition.Body
-	if comment, isExpression := body[0].(*syntax.ExprStmt); isExpression && len(body) == 2 {
+	statementCount := len(definition.Body)
+	if comment, isExpression := definition.Body[0].(*syntax.ExprStmt); isExpression {
 		if _, isLiteral := comment.X.(*syntax.Literal); isLiteral {
-			body = body[1:]
+			statementCount--
 		}
 	}
-	loop, isLoop := body[0].(*syntax.ForStmt)
-	if !isLoop || len(body) > 1 || len(definition.Params) != 1 {
+	iterable, loop := findIterable(definition)
+	if iterable == nil || statementCount != 1 || len(definition.Params) != 1 {
 		return false
 	}
 	parameter, isPlain := definition.Params[0].(*syntax.Ident)
@@ -96,10 +120,11 @@ func isIndependentLoop(definition *syntax.DefStmt) bool {
 		return false
 	}
 	a := &assignmentAnalysis{parameter: parameter.Name, isIndependent: true}
-	a.visitExpression(loop.X, map[string]bool{})
-	assigned := map[string]bool{parameter.Name: true}
-	a.visitTarget(loop.Vars, assigned)
-	a.visitBlock(loop.Body, assigned, false)
+	a.visitExpression(*iterable, map[string]bool{})
+	if assigned := (map[string]bool{parameter.Name: true}); loop != nil {
+		a.visitTarget(loop.Vars, assigned)
+		a.visitBlock(loop.Body, assigned, false)
+	}
 	return a.isIndependent
 }
 

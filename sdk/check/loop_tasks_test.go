@@ -19,6 +19,8 @@ func TestOnlyLoopsWithIndependentIterationsAreDivided(t *testing.T) {
 		"for i in range(3):| if i == 0: x = {}| x[i] = 1":                               0,
 		"for i in range(3):| for j in range(1 - i): x = j| (lambda: x)()":               0,
 		"for i in range(3):| if i: break":                                               0,
+		"io.for_each(range(COUNT), check)":                                              3,
+		"io.for_each(io.list_dir('/'), check)":                                          0,
 		"for i in range(3): return":                                                     0,
 		"for i in range(3): io = None":                                                  0,
 		"for i in [[]] * 3: i.append(1)":                                                0,

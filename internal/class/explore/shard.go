@@ -11,23 +11,27 @@ import (
 const (
 	// blockCount is the number of ranges into which the indexes of one ForEach are divided.
 	blockCount = 128
-	// shardCost is the explorer.cost that takes about two seconds.
-	shardCost = 500_000
+	// shardCost is the explorer.cost that takes about 0.4 s. inputCost is what each element of explorer.lazyInputs adds to it.
+	shardCost, inputCost = 100_000, 2
 )
 
 // planSplit returns the number of shards that the current round calls for, or 0 to continue, after
-// doneCount of its taskCount tasks. startCost is explorer.cost before the first.
+// doneCount of its taskCount tasks. startCost is getTotalCost before the first.
 func (x *explorer) planSplit(startCost int64, doneCount, taskCount int) int {
-	cost := x.cost - startCost
-	if x.options.MaximumSplit <= 1 || cost < shardCost || !x.getPhase().IsIndependent {
+	cost := x.getTotalCost() - startCost
+	if x.options.MaximumSplit <= 1 || cost < shardCost/4 || !x.getPhase().IsIndependent {
 		return 0
 	}
 	remainingCost := cost * int64(taskCount-doneCount) / int64(doneCount)
-	if remainingCost < 2*max(shardCost, startCost) { // Every shard may repeat the earlier cost.
+	// Every part loads the trace again, which takes about as long as the earlier phases, and the finished tasks run again.
+	partCount := min((cost+remainingCost)/max(shardCost, startCost), int64(min(taskCount, x.options.MaximumSplit)))
+	if partCount < 2 || remainingCost < shardCost/2+startCost+(cost+remainingCost)/partCount {
 		return 0
 	}
-	return int(min(2*(cost+remainingCost)/shardCost, int64(x.options.MaximumSplit)))
+	return int(partCount)
 }
+
+func (x *explorer) getTotalCost() int64 { return x.cost + inputCost*int64(len(x.lazyInputs)) }
 
 // listOwnedKeys returns the keys of the current phase that the shard runs.
 func (x *explorer) listOwnedKeys() (keys []string) {

@@ -92,7 +92,7 @@ func (p *PathSolver) AssumePath(path []Guard) bool {
 
 // getBoundedSize returns the literals of f, up to a limit: the size of a formula with shared terms is far more than they take.
 func (p *PathSolver) getBoundedSize(f Guard) int {
-	return int(min(p.table.terms[f>>1].size, restrictSizeLimit))
+	return int(min(p.table.terms[f>>1].size, 1<<20))
 }
 
 func (p *PathSolver) truncatePath(length int) {
