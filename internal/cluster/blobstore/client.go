@@ -51,6 +51,7 @@ type Client struct {
 
 	mutex         sync.Mutex
 	nodes         []string
+	leader        string
 	clusterBases  []digest.Hash
 	nodesListedAt time.Time
 	// listedCoordinators is the result of listCoordinators at nodesListedAt.
@@ -201,6 +202,21 @@ func (c *Client) demoteUnresponsiveNode(address string, since time.Time) {
 	if !c.answeredAt[address].After(since) {
 		c.failedAt[address] = time.Now()
 	}
+}
+
+// followLeader returns the result of GetLeader or "". It demotes a former leader, which has probably failed.
+func (c *Client) followLeader() string {
+	if c.GetLeader == nil {
+		return ""
+	}
+	leader := c.GetLeader()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leader != leader && c.leader != "" {
+		c.failedAt[c.leader] = time.Now()
+	}
+	c.leader = leader
+	return leader
 }
 
 // rankNodes returns all storage nodes in the rendezvous order of hash, with the demoted ones last.

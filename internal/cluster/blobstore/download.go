@@ -43,11 +43,12 @@ func (c *Client) downloadBlob(ctx context.Context, hash digest.Hash, receive fun
 func (c *Client) downloadOrRedirect(
 	ctx context.Context, hash digest.Hash, source string, receive func(http.Header, io.Reader) error,
 ) error {
+	leader := c.followLeader()
 	nodes, err := c.rankNodes(ctx, hash)
 	if err != nil {
 		return err
 	}
-	if owners := getOwners(nodes); c.GetLeader != nil && owners[0] == c.GetLeader() && len(owners) > 1 {
+	if owners := getOwners(nodes); owners[0] == leader && len(owners) > 1 {
 		owners[0], owners[1] = owners[1], owners[0]
 	}
 	var failures []error

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -73,16 +74,16 @@ func (s *Scheduler) selectSession(parent *share, w *worker) *share {
 	if due == nil {
 		return parent
 	}
-	best, target := due, due.getNextTarget()
+	best, target := due, due.nextTarget
 	bestAffinity, hasManyHolders := w.getTargetAffinity(target), len(s.holders[target]) >= minimumHolderCount
 	mayWait := due.leaseCount > 0 && (bestAffinity == 0 || hasManyHolders) || hasManyHolders && s.now-due.satisfiedAt <= holderTimeout
 	// A share for which a unit on w was preempted is never passed over.
 	if mayWait && bestAffinity < 2 && w.awaitsCommitsUntil <= s.now {
 		for _, child := range parent.children {
-			if child.readyJobCount == 0 || child.leaseCount > getLeaseLimit(due) {
+			if child.readyJobCount == 0 || child.leaseCount > getLeaseLimit(due) || bestAffinity == 2 && child.nextTarget != w.lastTarget {
 				continue
 			}
-			affinity := w.getTargetAffinity(child.getNextTarget())
+			affinity := w.getTargetAffinity(child.nextTarget)
 			if affinity > bestAffinity || affinity == bestAffinity && child.compareClaims(best, s.now) < 0 {
 				best, bestAffinity = child, affinity
 			}
@@ -95,14 +96,13 @@ func (s *Scheduler) selectSession(parent *share, w *worker) *share {
 // about the number of finished units that are being committed.
 func getLeaseLimit(due *share) int { return due.leaseCount + 1 + due.leaseCount/4 }
 
-// getNextTarget returns the target of one of the share's first ready jobs.
-func (s *share) getNextTarget() digest.Hash {
-	for _, child := range s.children {
-		if child.readyJobCount > 0 {
-			return child.getNextTarget()
-		}
+// updateNextTarget follows a change of the ready jobs of the share, whose children are up to date.
+func (s *share) updateNextTarget() {
+	if len(s.readyJobs) > 0 {
+		s.nextTarget = s.readyJobs[0].record.Spec.Target
+	} else if index := slices.IndexFunc(s.children, func(child *share) bool { return child.readyJobCount > 0 }); index >= 0 {
+		s.nextTarget = s.children[index].nextTarget
 	}
-	return s.readyJobs[0].record.Spec.Target
 }
 
 // PrefetchBuild tells some idle workers to fetch a build whose jobs are about to be submitted.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 )
 
@@ -22,6 +23,8 @@ type share struct {
 	childrenByKey map[string]*share
 	// readyJobs has a session's jobs with a ready unit, in the order of compareJobs.
 	readyJobs []*activeJob
+	// nextTarget is the target of one of the subtree's first ready jobs, if it has any.
+	nextTarget digest.Hash
 
 	// These count the jobs and leases of the whole subtree.
 	jobCount, readyJobCount, leaseCount, preemptedCount int
@@ -98,6 +101,7 @@ func (s *share) addReadyJob(active *activeJob) {
 	s.readyJobs = slices.Insert(s.readyJobs, index, active)
 	for node := s; node != nil; node = node.parent {
 		node.readyJobCount++
+		node.updateNextTarget()
 	}
 }
 
@@ -105,6 +109,7 @@ func (s *share) removeReadyJob(active *activeJob) {
 	s.readyJobs = removeElement(s.readyJobs, active)
 	for node := s; node != nil; node = node.parent {
 		node.readyJobCount--
+		node.updateNextTarget()
 	}
 }
 

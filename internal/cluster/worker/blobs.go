@@ -111,24 +111,28 @@ func retryTransfer(ctx context.Context, transfer func() error) error {
 // prefetchInputs starts the downloads that a unit would make one after another.
 func (w *worker) prefetchInputs(ctx context.Context, grant api.Grant) {
 	if !grant.Unit.OnlyCounts {
-		w.prefetchBlobs(ctx, grant.Spec.Trace, grant.Spec.Target)
+		go w.prefetchBlob(ctx, grant.Spec.Trace)
+		go w.prefetchBlob(ctx, grant.Spec.Target)
 	}
 	for _, hash := range grant.Unit.Blobs {
 		if grant.InlineBlobs[hash] == nil {
-			w.prefetchBlobs(ctx, hash)
+			go w.prefetchBlob(ctx, hash)
 		}
 	}
 }
 
-func (w *worker) prefetchBlobs(ctx context.Context, hashes ...digest.Hash) {
-	for _, hash := range hashes {
-		if hash.IsZero() {
-			continue
-		}
-		go func() {
-			if _, release, err := w.cache.Acquire(ctx, hash); err == nil { // A unit's own request reports a failure.
-				release()
-			}
-		}()
+// prefetchBuild lets the page cache take memory from the reserve, as it does during a unit.
+func (w *worker) prefetchBuild(ctx context.Context, hash digest.Hash) {
+	w.reserve.addUnits(1)
+	defer w.reserve.addUnits(-1)
+	w.prefetchBlob(ctx, hash)
+}
+
+func (w *worker) prefetchBlob(ctx context.Context, hash digest.Hash) {
+	if hash.IsZero() {
+		return
+	}
+	if _, release, err := w.cache.Acquire(ctx, hash); err == nil { // A unit's own request reports a failure.
+		release()
 	}
 }

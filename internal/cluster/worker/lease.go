@@ -56,7 +56,9 @@ func (w *worker) leaseUnits(ctx, lifetime context.Context) {
 			w.handleCallError(ctx, "lease", err)
 		}
 		usesQueue = len(response.Grants) > request.UnitCount
-		w.prefetchBlobs(lifetime, response.Prefetches...)
+		for _, hash := range response.Prefetches {
+			go w.prefetchBuild(lifetime, hash)
+		}
 		for _, grant := range response.Grants {
 			w.config.Logger.Debug("unit granted", "unit", grant.ID.String(), "requested_at", requestedAt)
 			w.startUnit(lifetime, grant)
