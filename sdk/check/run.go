@@ -31,9 +31,9 @@ type run struct {
 	view   fsview.View
 	thread *starlark.Thread
 	depth  int
-	// cachesReads makes each read_file one query. stepCount is the number of interpreter steps after the run.
-	cachesReads bool
-	stepCount   int64
+	// isReference marks a run of task.Phase.RunReference, and cost is its result.
+	isReference bool
+	cost        int64
 	// lastPath is the path of the latest read, which is the file that a failure names.
 	lastPath string
 }
@@ -71,8 +71,12 @@ var ioModule = script.NewCheckModule(func(thread *starlark.Thread) script.Checke
 func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple) error {
 	i := interpreterPool.Get().(*interpreter)
 	i.run, i.thread.Steps, r.thread = r, 0, &i.thread
-	result, err := starlark.Call(r.thread, function, append(starlark.Tuple{ioModule}, arguments...), nil)
-	r.stepCount = int64(i.thread.Steps)
+	module := ioModule
+	if r.isReference {
+		module = referenceModule
+	}
+	result, err := starlark.Call(r.thread, function, append(starlark.Tuple{module}, arguments...), nil)
+	r.cost += int64(i.thread.Steps / stepsPerCost)
 	if i.limit != nil {
 		return i.limit
 	}
@@ -144,8 +148,8 @@ func (r *run) ListDirectory(path string) (starlark.Value, error) {
 
 func (r *run) ReadFile(path string, offset, length int64) (starlark.Value, error) {
 	readFile := fsview.View.ReadFile
-	if r.cachesReads {
-		readFile = readCachedFile
+	if r.isReference {
+		readFile = r.readCachedFile
 	}
 	data, err := readFile(r.beginRead(path), path, offset, length)
 	return starlark.Bytes(data), err

@@ -241,7 +241,7 @@ func (x *explorer) runPhase() error {
 				x.addLeaf(Leaf{Guard: guard.True, Limit: x.phaseLimit})
 				return nil
 			}
-			if x.result.Split = x.planSplit(startCost, index+1, len(tasks)); x.result.Split != 0 {
+			if x.result.Split = cmp.Or(x.result.Split, x.planSplit(startCost, index+1, len(tasks))); x.result.Split != 0 {
 				return nil
 			}
 		}

@@ -19,28 +19,6 @@ import (
 
 var errDeviation = errors.New("the run deviates from its template")
 
-// elementResult is all results of one element.
-type elementResult struct {
-	// variable is nil until a caller needs the guards of an element that follows a template.
-	variable *textVariable
-	// template is nil unless the element is one or follows one. nodes and values are then the element's versions of those of
-	// the template, once that is indexed.
-	template *sectorTemplate
-	nodes    []persistence.Node
-	values   []string
-}
-
-func (r *elementResult) getVariable(table *guard.Table) *textVariable {
-	if r.variable == nil {
-		results, guards := make([]queryResult[string], len(r.values)), make([]guard.Guard, len(r.values))
-		for index, value := range r.values {
-			results[index].value, guards[index] = value, table.Instantiate(r.template.guards[index], r.nodes)
-		}
-		r.variable = branch.NewVariable(results, guards).MakeOpaque()
-	}
-	return r.variable
-}
-
 // sectorTemplate is the exploration of an element whose runs each read the same whole sector, and nothing else.
 type sectorTemplate struct {
 	read   lazydisk.Read
@@ -56,6 +34,8 @@ type sectorTemplate struct {
 	// fixedNodes are the other nodes of the sector's server on which the result depends.
 	fixedNodes []persistence.Node
 
+	// minimalGuards is nil or equivalent to guards.
+	minimalGuards []*guard.Template
 	// passedIndex is the latest index of a ForEach that has read such a sector, and has passed.
 	passedIndex *indexTemplate
 }
@@ -73,10 +53,13 @@ type sectorTemplates struct {
 	byKey map[string][]*sectorTemplate
 	// context is reused by every call of deriveElement.
 	context sectorContext
+	// exploredCount of the elementCount computed elements have followed no template.
+	elementCount, exploredCount int
 }
 
 // exploreElement explores element, and records its runs if they may serve as a template.
 func (x *explorer) exploreElement(element task.Element) *elementResult {
+	x.planSectorSplit(false)
 	template, isTemplate := new(sectorTemplate), !x.options.DisablesTemplates
 	variable := x.exploreText(element.Index%repeatInterval == 0, func(context task.Context) (string, error) {
 		_, earlierReadCount := x.lazyDisks[0].GetLatestRead()
@@ -250,6 +233,7 @@ func (c *sectorContext) runElement(element task.Element) *elementResult {
 		}
 	}
 	c.explorer.result.RunCount += int64(len(c.template.runs))
+	c.explorer.planSectorSplit(true)
 	storage := new(struct {
 		elementResult
 		nodeArray  [2]persistence.Node

@@ -102,19 +102,9 @@ func (r *symbolicRun) ListCases(key string, function func(task.Context) (string,
 
 func (r *symbolicRun) ListElementCases(element task.Element) ([]task.Case, task.Condition) {
 	r.x.cost++
-	cases, failed := r.listCases(r.x.getElement(element))
-	// A sector that was appended to k times has k results from k^2 runs, whose unions are large unless minimized.
-	// Those of a sector that was truncated k times stay large, and each attempt takes k^2 steps.
-	const attemptLimit = 4
-	largeCount := 0
-	for index, current := range cases {
-		if largeCount < attemptLimit {
-			cases[index].Condition = task.Condition(r.x.table.Minimize(guard.Guard(current.Condition)))
-		}
-		if r.x.table.IsLarge(guard.Guard(cases[index].Condition)) {
-			largeCount++
-		}
-		r.x.lazyInputs = append(r.x.lazyInputs, guard.Guard(cases[index].Condition))
+	cases, failed := r.listCases(r.x.getElementResult(element).buildMinimalVariable(r.x.table))
+	for _, current := range cases {
+		r.x.lazyInputs = append(r.x.lazyInputs, guard.Guard(current.Condition))
 	}
 	return cases, failed
 }
