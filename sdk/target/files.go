@@ -31,6 +31,7 @@ type openFiles struct {
 	program    task.Program
 	fileSystem fsview.FileSystem
 	builder    *image.Builder
+	sectors    *fileview.SectorTable
 }
 
 func (s *service) RecordHistory(request protocol.HistoryRequest) error {
@@ -62,7 +63,7 @@ func (s *service) openFileSystem() (err error) {
 	}
 	if s.files.fileSystem == nil {
 		s.files.program, s.files.fileSystem, err = s.definition.FileAccess.OpenFileSystem(trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order})
-		s.files.builder = image.NewBuilder(s.graph)
+		s.files.sectors = fileview.NewSectorTable(s.graph.Trace)
 	}
 	return err
 }
@@ -71,16 +72,22 @@ func (s *service) DescribeFiles(options explore.Options) (fileview.Description, 
 	if err := s.openFileSystem(); err != nil {
 		return fileview.Description{}, err
 	}
-	return fileview.DescribeFiles(guard.NewTable(s.graph), s.files.program, s.files.fileSystem, options)
+	description, err := fileview.DescribeFiles(guard.NewTable(s.graph), s.files.program, s.files.fileSystem, options)
+	s.files.sectors.CompressDescription(description)
+	return description, err
 }
 
 func (s *service) ReadFiles(pair persistence.Set) (result protocol.RecoveredFiles, err error) {
 	if err := s.openFileSystem(); err != nil {
 		return result, err
 	}
+	if s.files.builder == nil {
+		s.files.builder = image.NewBuilder(s.graph)
+	}
 	program := s.files.program
 	program.Oracle = append(slices.Clip(program.Oracle), fileview.NewReadPhase(s.files.fileSystem, &result.Files))
 	hasExecuted := func(event int32) bool { return pair.Contains(s.graph.GetEventNode(event)) }
 	result.Verdict.Failures, result.Verdict.Limits = task.RunProgram(program.UseEntryPoint(), s.files.builder.Build(pair).GetDisks(), hasExecuted)
+	result.SectorNumbers = s.files.sectors.CompressFiles(result.Files)
 	return result, nil
 }

@@ -101,8 +101,11 @@ func (c *testCase) compareFileView(random *rand.Rand, covered *coverage, pairs [
 		return err
 	}
 	description, describeErr := fileview.DescribeFiles(guard.NewTable(c.graph), program, nestedFileSystem{inner}, explore.Options{})
+	sectors := fileview.NewSectorTable(c.trace)
+	sectors.CompressDescription(description)
+	expansionErr := sectors.ExpandDescription(description)
 	view, err := fileview.NewView(c.graph, description)
-	if err := errors.Join(describeErr, err); err != nil {
+	if err := errors.Join(describeErr, expansionErr, err); err != nil {
 		return err
 	}
 	paths, disks := []string{"/"}, make([]disk.Disk, len(pairs))

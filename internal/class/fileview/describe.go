@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -100,7 +101,7 @@ func (d *describer) runTask(context task.Context, key string) error {
 		file := d.fileSystem.OpenFile(source)
 		for sector := first; sector < min(first+sectorsPerTask, len(node.Sectors)); sector++ {
 			d.setCases(&node.Sectors[sector], context, file.GetSector(int64(sector)*file.SectorSize), func(value string) Case {
-				return Case{Data: []byte(strings.TrimRight(value, "\x00"))}
+				return Case{Data: unsafe.Slice(unsafe.StringData(value), len(strings.TrimRight(value, "\x00")))}
 			})
 		}
 	}
@@ -180,7 +181,7 @@ func readDirectory(context task.Context, fileSystem fsview.FileSystem, directory
 		} else {
 			file, data := fileSystem.OpenFile(child), ""
 			data, err = file.ReadRange(context, 0, -1)
-			sectors := slices.Collect(slices.Chunk([]byte(data), int(file.SectorSize)))
+			sectors := slices.Collect(slices.Chunk(unsafe.Slice(unsafe.StringData(data), len(data)), int(file.SectorSize)))
 			*files = append(*files, image.File{Path: childPath, Size: int64(len(data)), Sectors: sectors})
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"lakemoor.example/crashcut/internal/class/fileview"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -11,7 +12,7 @@ const FilesName = "files"
 
 // ReplayOnTarget returns the target's verdict for request. If it passes, the checker decides, and files is what it sees.
 func ReplayOnTarget(
-	client *protocol.Client, g *persistence.Graph, request protocol.ReplayRequest,
+	client *protocol.Client, g *persistence.Graph, sectors *fileview.SectorTable, request protocol.ReplayRequest,
 ) (verdict protocol.ReplayResult, files *image.Image, err error) {
 	hasPassed := func(verdict protocol.ReplayResult) bool { return len(verdict.Failures)+len(verdict.Limits) == 0 }
 	if verdict, err = client.Replay(request); err != nil || !hasPassed(verdict) || request.Restart != nil || !g.Trace.HasCheckerProgram() {
@@ -21,7 +22,10 @@ func ReplayOnTarget(
 	if err != nil || !hasPassed(recovered.Verdict) {
 		return recovered.Verdict, nil, err
 	}
-	if files, err = image.NewFromFiles(recovered.Files, int64(g.Trace.Servers[0].SectorSize)); err != nil {
+	if err = sectors.ExpandFiles(recovered.Files, recovered.SectorNumbers); err == nil {
+		files, err = image.NewFromFiles(recovered.Files, int64(g.Trace.Servers[0].SectorSize))
+	}
+	if err != nil {
 		return verdict, nil, &protocol.TargetError{Message: err.Error()}
 	}
 	return verdict, files, nil

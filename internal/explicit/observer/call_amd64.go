@@ -3,7 +3,6 @@ package observer
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path"
 	"strconv"
@@ -173,10 +172,17 @@ func (c *call) findDescriptorInput(index int) *input {
 }
 
 // getPosition returns the file position of the descriptor in the first argument.
-func (c *call) getPosition() (position uint64) {
+func (c *call) getPosition() uint64 {
 	c.usesPosition = true
-	information, err := os.ReadFile(c.getTaskDirectory() + "/fdinfo/" + strconv.Itoa(int(int32(c.getArgument(0)))))
-	if _, scanErr := fmt.Sscanf(string(information), "pos: %d", &position); err != nil || scanErr != nil {
+	var information [len("pos:\t9223372036854775807\n")]byte
+	descriptor, err := unix.Open(c.getTaskDirectory()+"/fdinfo/"+strconv.Itoa(int(int32(c.getArgument(0)))), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		_, err = unix.Read(descriptor, information[:])
+		err = errors.Join(err, unix.Close(descriptor))
+	}
+	text, _, _ := strings.Cut(strings.TrimPrefix(string(information[:]), "pos:\t"), "\n")
+	position, parseErr := strconv.ParseUint(text, 10, 64)
+	if err != nil || parseErr != nil {
 		c.markOpaque()
 	}
 	return position

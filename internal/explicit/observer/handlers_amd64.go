@@ -283,7 +283,11 @@ func handleRead(isVectored bool, offsetIndex int) func(*call) {
 }
 
 func (c *call) seekFile() {
-	target, whence := c.findDescriptorInput(0), uint32(c.getArgument(2))
+	whence := uint32(c.getArgument(2))
+	if len(c.tasks) == 1 && (whence == unix.SEEK_SET || whence == unix.SEEK_CUR && !c.isModified) && c.isTouched {
+		return
+	}
+	target := c.findDescriptorInput(0)
 	switch c.usesPosition = target != nil; {
 	case target == nil || whence == unix.SEEK_SET:
 	case whence == unix.SEEK_DATA || whence == unix.SEEK_HOLE:

@@ -290,7 +290,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 		e.root, e.createdPaths = &process{}, pathSet{}
 		return e.forkRoot()
 	}
-	if c.usesPosition {
+	if c.usesPosition && len(e.tasks) > 1 {
 		// No other task that shares the file position starts a read before this one has returned.
 		return e.completeCall(id, c.finishCall)
 	}

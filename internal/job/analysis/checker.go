@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/fileview"
@@ -20,6 +21,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 const (
@@ -70,7 +72,9 @@ type checkerOutput struct {
 type checkerUnit struct {
 	*classUnit
 	checkerState
-	source   readset.Source
+	source readset.Source
+	// sectors is nil if the trace has no target.
+	sectors  *fileview.SectorTable
 	runner   *readset.Runner
 	deadline time.Time
 	// hasProgressed is whether the unit has added a run or a replay to the state.
@@ -117,6 +121,14 @@ func (c *checkerUnit) openSource() (readset.Source, error) {
 	var description fileview.Description
 	if err := c.loadValue(c.Files, &description); err != nil {
 		return nil, err
+	}
+	recorded, err := trace.ReadFile(c.tracePath)
+	if err != nil {
+		return nil, err
+	}
+	c.sectors = fileview.NewSectorTable(recorded)
+	if err := c.sectors.ExpandDescription(description); err != nil {
+		return nil, &protocol.TargetError{Message: err.Error()}
 	}
 	view, err := fileview.NewView(c.graph, description)
 	if err != nil {
@@ -238,7 +250,7 @@ func (c *checkerUnit) storeState(partLength int) (job.Result, error) {
 func (c *checkerUnit) explainSearch() (job.Result, error) {
 	table := guard.NewTable(c.graph)
 	classes := c.Search.GetClasses(table, c.spec.Options)
-	pairs := explain.SelectSamples(table, classes, explain.SamplePlan{})
+	pairs := explain.SelectSamples(table, classes, explain.SamplePlan{Budget: audit.GetBudget(c.spec.Execution)})
 	shards := slices.Clone(c.Shards)
 	for index := range shards {
 		for _, s := range shards[index].Samples {
@@ -249,9 +261,10 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 		shards[index].Samples = nil // They lack the checker's verdict.
 	}
 	c.replayWithChecker = c.replayOnce
-	samples, err := c.replaySamples(pairs)
+	samples, err := c.replaySamples(pairs[1:])
 	if err == nil { // One sample runs the checker as a user does, without the observer.
-		samples[0].Verdict, err = c.replayOnDisk(samples[0].Pair, nil)
+		samples = slices.Insert(samples, 0, sample{Pair: pairs[0]})
+		samples[0].Verdict, err = c.replayOnDisk(pairs[0], nil)
 	}
 	var result job.Result
 	if err == nil {
@@ -289,7 +302,7 @@ func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result prot
 	if c.Files.IsZero() {
 		files = c.source.Build(request.Set)
 	} else if err = c.prepareAuditor(request); err == nil {
-		result, files, err = checker.ReplayOnTarget(c.auditor, c.graph, request)
+		result, files, err = checker.ReplayOnTarget(c.auditor, c.graph, c.sectors, request)
 	}
 	if files == nil {
 		return result, err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lakemoor.example/crashcut/internal/class/fileview"
 	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -62,7 +63,8 @@ func Replay(
 		}
 		defer client.Close()
 		var files *image.Image
-		verdict, files, err = checker.ReplayOnTarget(client, graph, protocol.ReplayRequest{Set: set, Directory: recovered, Restart: crash.Restart})
+		request := protocol.ReplayRequest{Set: set, Directory: recovered, Restart: crash.Restart}
+		verdict, files, err = checker.ReplayOnTarget(client, graph, fileview.NewSectorTable(graph.Trace), request)
 		if files != nil {
 			verdict, err = checker.ReplayImage(ctx, launcher, graph, set, files, filepath.Join(recovered, checker.FilesName))
 		}

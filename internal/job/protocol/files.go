@@ -47,6 +47,8 @@ type HistoryRequest struct {
 type RecoveredFiles struct {
 	Verdict ReplayResult
 	Files   []image.File
+	// SectorNumbers is the result of fileview.SectorTable.CompressFiles.
+	SectorNumbers []int64
 }
 
 // RecordHistory makes the target write a trace. It removes the data from the histories.
