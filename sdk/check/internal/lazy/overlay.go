@@ -89,12 +89,16 @@ func (e *evaluator) getFileSize(version fsview.Node) number {
 
 // isWithinFlow reports whether version is known to have no state outside the flow with the given selector.
 func (e *evaluator) isWithinFlow(version fileVersion, selector condition) bool {
-	if selector == always || selector == version.selector {
-		return true
+	return selector == version.selector || e.isImpossible(e.And(version.condition, selector.Not()))
+}
+
+// isImpossible reports whether test is known to hold in no state, whatever the flow.
+func (e *evaluator) isImpossible(test condition) bool {
+	if test == always || test == never {
+		return test == never
 	}
 	e.chargeWork(forkWork)
-	isOutside := e.And(version.condition, selector.Not())
-	return !slices.Contains(e.FilterPossible(nil, []condition{isOutside, isOutside.Not()}, 0), 0)
+	return !slices.Contains(e.FilterPossible(nil, []condition{test, test.Not()}, 0), 0)
 }
 
 // replaceContent gives file one content in the whole flow.

@@ -1,8 +1,8 @@
 package lazy
 
 import (
-	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -93,23 +93,32 @@ func (e *evaluator) callTruncate(arguments []value) value {
 }
 
 // mergeOffsets is requireOffset for a choice, such as that of the positions at which a scan can stop.
+//
+// A scan passes a position if it has not stopped at an earlier one. Given the positions before it, that reduces to
+// the validity of one record, whereas the union of the later cases would have the whole scan in each condition.
 func (e *evaluator) mergeOffsets(argument value) number {
-	cases := listCases(e.forkOnValue(argument, func(selected value) value { return e.requireOffset(selected).toValue() }))
-	var bounds []occurrence
+	cases := listCases(argument)
+	if slices.ContainsFunc(cases, func(current guarded) bool {
+		offset, isInteger := asNumber(current.value)
+		return !isInteger || offset.minimum < 0 || offset.maximum > fsview.MaximumReadLength
+	}) {
+		cases = listCases(e.forkOnValue(argument, func(selected value) value { return e.requireOffset(selected).toValue() }))
+	}
+	if offset, _ := asNumber(cases[0].value); len(cases) == 1 {
+		return offset
+	}
+	stops := map[int64][]condition{}
 	for _, current := range cases {
 		offset, _ := asNumber(current.value)
 		for _, bound := range offset.listValues() {
-			bounds = append(bounds, occurrence{bound, e.And(current.condition, offset.testAtLeast(bound))})
+			stops[bound] = append(stops[bound], e.And(current.condition, offset.testAtLeast(bound+1).Not()))
 		}
 	}
-	e.chargeWork(forkWork * len(bounds))
-	slices.SortStableFunc(bounds, func(a, b occurrence) int { return cmp.Compare(a.position, b.position) })
-	var values []int64
-	conditions, isAtLeast := map[int64]condition{}, never
-	for _, bound := range slices.Backward(bounds) {
-		isAtLeast = e.Unite(bound.condition, isAtLeast)
-		values, conditions[bound.position] = append(values, bound.position), isAtLeast
+	values, conditions, passed := slices.Sorted(maps.Keys(stops)), []condition{always}, []condition(nil)
+	for index, bound := range values[:len(values)-1] {
+		e.chargeWork(forkWork)
+		passed = append(passed, e.ReduceCondition(passed, e.Or(stops[bound]...).Not()))
+		conditions = append(conditions, e.And(conditions[index], passed[index]))
 	}
-	values = uniteValues(values)
-	return newNumber(values, func(index int) condition { return conditions[values[index]] })
+	return newNumber(values, func(index int) condition { return conditions[index] })
 }

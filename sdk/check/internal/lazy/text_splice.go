@@ -145,7 +145,15 @@ func (e *evaluator) truncateText(content *text, isTruncated condition, size numb
 	if e.simplifyCondition(e.Or(extensions...)) != never {
 		content = e.clearTail(content)
 	}
-	length := e.selectNumber(isTruncated, size, content.length)
+	selected := e.selectNumber(isTruncated, size, content.length)
+	// A restart usually truncates only if that changes the size. The condition then drops out.
+	length := e.combineNumbers(size, content.length, func(threshold int64, isReached, wasReached condition) condition {
+		differs := e.Or(e.And(isReached, wasReached.Not()), e.And(isReached.Not(), wasReached))
+		if e.isImpossible(e.And(isTruncated.Not(), differs)) {
+			return isReached
+		}
+		return selected.testAtLeast(threshold)
+	})
 	truncated := cutRange(content, 0, length.maximum)
 	truncated.length = length
 	return truncated
