@@ -30,6 +30,7 @@ def report_description(io, description):
     fail(description)
 def check(io):
     io.for_each([describe_path(io, "")], report_description)
+    io.expect("/a", 1, "bc")
 def store_result(io, value):
     io.write(io.create("/result"), 0, repr(value))
 `
@@ -68,13 +69,25 @@ func describeFailure(failure task.Failure) string {
 	if failure.Damage == check.DamageRestartFailed {
 		return failure.Damage
 	}
+	if !strings.Contains(failure.Message, "fail: ") {
+		return "expect"
+	}
 	return failure.Message
 }
 
-// runOnImage returns the only failure of the stock interpreter and the real client.
+// runOnImage returns the failures of the stock interpreter and the real client.
 func (f *restartFixture) runOnImage(program task.Program, crash persistence.Set) string {
 	failures, _ := task.RunProgram(program, f.builder.Build(crash).GetDisks(), nil)
-	return describeFailure(failures[0])
+	return describeFailures(failures)
+}
+
+func describeFailures(failures []task.Failure) string {
+	var descriptions []string
+	for _, failure := range failures {
+		descriptions = append(descriptions, describeFailure(failure))
+	}
+	slices.Sort(descriptions)
+	return strings.Join(slices.Compact(descriptions), "\n")
 }
 
 // requireAgreement compares the classes with each state. check runs in the stock interpreter if isCheckInterpreted.
@@ -95,13 +108,13 @@ func (f *restartFixture) requireAgreement(t *testing.T, restart string, isCheckI
 	table := guard.NewTable(f.graph)
 	leaves := testutil.RequireValue(explore.FindClasses(table, explored, explore.Options{}))(t).Leaves
 	for _, crash := range f.states {
-		var actual []string
+		var failures []task.Failure
 		for _, leaf := range leaves {
 			if table.Evaluate(leaf.Guard, crash) && leaf.Failure != nil {
-				actual = append(actual, describeFailure(*leaf.Failure))
+				failures = append(failures, *leaf.Failure)
 			}
 		}
-		if expected := f.runOnImage(program, crash); !slices.Equal(slices.Compact(actual), []string{expected}) {
+		if actual, expected := describeFailures(failures), f.runOnImage(program, crash); actual != expected {
 			t.Fatalf("the classes give %q, expected %q after:\n%s", actual, expected, restart)
 		}
 	}

@@ -50,8 +50,10 @@ type File struct {
 	FileReader
 	SectorSize int64
 	// Key identifies the file in the keys of queries.
-	Key        string
-	readSector func(task.Context, int64) (string, error)
+	Key string
+	// IsInOverlay is that of its elements.
+	IsInOverlay bool
+	readSector  func(task.Context, int64) (string, error)
 }
 
 // NewFile returns the file that reader reads. sectorSize is the unit in which a crash can tear a write.
@@ -72,7 +74,7 @@ func (f *File) IsSizeAtLeast(context task.Context, threshold int64) (bool, error
 
 // GetSector returns the element that reads the sector at offset.
 func (f *File) GetSector(offset int64) task.Element {
-	return task.Element{Key: f.Key, Index: offset / f.SectorSize, Read: f.readSector}
+	return task.Element{Key: f.Key, Index: offset / f.SectorSize, Read: f.readSector, IsInOverlay: f.IsInOverlay}
 }
 
 // getPiece returns the element that reads the part of the range from start to end that lies in its
@@ -89,7 +91,7 @@ func (f *File) getPiece(start, end int64, index int) (element task.Element, offs
 func (f *File) getPartialSector(offset, length int64) task.Element {
 	return task.Element{Key: formatRangeKey(offset, length, f.Key), Read: func(context task.Context, _ int64) (string, error) {
 		return f.ReadPiece(context, offset, length)
-	}}
+	}, IsInOverlay: f.IsInOverlay}
 }
 
 func formatRangeKey(offset, length int64, suffix string) string {

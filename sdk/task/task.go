@@ -137,6 +137,8 @@ type Element struct {
 	Index int64
 	// Read receives Index. It must not call HasExecutedAny.
 	Read func(context Context, index int64) (string, error)
+	// IsInOverlay means that Read only branches on the conditions of an OverlayContext. On one crash it needs no exploration.
+	IsInOverlay bool
 }
 
 // Failure is a broken contract.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,8 +13,16 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
+func listAllFaults() []Fault {
+	faults := slices.Clone(Faults)
+	for _, fault := range restartFaults {
+		faults = append(faults, Fault{Name: fault.name, Edit: fault.edit})
+	}
+	return faults
+}
+
 func TestEditsApply(t *testing.T) {
-	for _, fault := range Faults {
+	for _, fault := range listAllFaults() {
 		if _, err := overlay.ApplyEdits("../..", []overlay.Edit{fault.Edit}); err != nil {
 			t.Errorf("fault %s: %v", fault.Name, err)
 		}
@@ -26,7 +35,7 @@ func combineFaults(t *testing.T, mainPackage string) func(*testing.T, Fault) (pa
 		t.Skip("it compiles the engine again")
 	}
 	variants := map[string][]overlay.Edit{}
-	for _, fault := range Faults {
+	for _, fault := range listAllFaults() {
 		variants[fault.Name] = []overlay.Edit{fault.Edit}
 	}
 	combination := testutil.RequireValue(overlay.Combine(t.Context(), mainPackage, variants))(t)

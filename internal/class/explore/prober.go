@@ -163,6 +163,9 @@ func (p *prober) AreAllEqual(key string, count int, getPair func(int) (task.Elem
 }
 
 func (p *prober) EvaluateElement(element task.Element) (string, error) {
+	if element.IsInOverlay {
+		return element.Read(p, element.Index)
+	}
 	return p.getElement(element).Read(p.engine).unpackResult()
 }
 

@@ -281,15 +281,18 @@ func (c checker) GetPattern(label string, length int) starlark.Bytes {
 
 func (c checker) HoldsData(path string, offset int64, expected string) (value, error) {
 	c.lastPath = path
-	if c.restart != nil {
-		c.abandonWhere(newCondition(offset < 0 || offset >= magnitudeLimit))
-		return c.compareLazyData(false, []value{starlark.String(path), starlark.MakeInt64(offset), newLiteral(expected, true)}), nil
+	if c.restart != nil || c.isWrittenByRestart(path) {
+		return c.compareWrittenData(path, offset, expected), nil
 	}
 	return c.evaluatePredicate(c.call.View.QueryMatch(path, offset, c.call.Host.GetBlob(expected))), nil
 }
 
 func (c checker) ExpectData(path string, offset int64, expected string) {
 	c.lastPath = path
+	if c.isWrittenByRestart(path) {
+		c.expectWrittenData(path, offset, expected)
+		return
+	}
 	c.spawnTask(c.call.Host.GetExpectationKey(c.getSource(), path, offset, expected), always)
 }
 

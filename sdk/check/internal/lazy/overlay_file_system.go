@@ -92,7 +92,9 @@ func (f overlayFileSystem) SpawnForEachName(context task.Context, phase, keyPref
 
 func (f overlayFileSystem) OpenFile(file fsview.Node) *fsview.File {
 	if content := f.getContent(file); content != nil {
-		return fsview.NewFile(file.Handle, trace.PageSize, contentReader{content})
+		opened := fsview.NewFile(file.Handle, trace.PageSize, contentReader{content})
+		opened.IsInOverlay = true
+		return opened
 	}
 	return f.FileSystem.OpenFile(file)
 }

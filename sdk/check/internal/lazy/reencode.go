@@ -34,6 +34,9 @@ func (e *evaluator) joinStrings(separator, iterable value) value {
 			if isStock(separator) && areStock(parts) {
 				return e.callMethod(separator, "join", []value{starlark.Tuple(parts)}, nil)
 			}
+			if joined := e.joinFixedTexts(separator, parts); joined != nil {
+				return joined
+			}
 			var result value = starlark.String("")
 			for index, part := range parts {
 				if index > 0 {
@@ -53,6 +56,30 @@ func (e *evaluator) joinStrings(separator, iterable value) value {
 		}
 		return delayed
 	})
+}
+
+// joinFixedTexts joins parts in linear time if each is a text with one length in the flow, and otherwise returns nil.
+func (e *evaluator) joinFixedTexts(separator value, parts []value) value {
+	joined := new(text)
+	for index, part := range parts {
+		for _, operand := range []value{separator, part}[max(0, 1-index):] {
+			t, isText := asText(operand)
+			if isText && !t.length.isConstant() {
+				t = e.narrowText(t)
+			}
+			if !isText || !t.length.isConstant() {
+				return nil
+			}
+			shift := joined.length.maximum
+			for _, added := range t.spans {
+				if added.start < added.end {
+					joined.spans = append(joined.spans, span{added.source, added.offset, added.start + shift, added.end + shift})
+				}
+			}
+			joined.length = newConstant(shift + t.length.maximum)
+		}
+	}
+	return e.simplifyText(joined)
 }
 
 // testJoin is thunk.mayEqual for separator.join(entries).

@@ -140,7 +140,13 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 		if index == method.stockCount {
 			return method.call(e, arguments)
 		}
-		return e.forkOnStock(arguments[index], func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) })
+		callWith := func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) }
+		return e.forkOnValue(arguments[index], func(selected value) value {
+			if n, isNumber := selected.(*number); isNumber {
+				return e.forkOnNumber(*n, func(constant int64) value { return callWith(starlark.MakeInt64(constant)) })
+			}
+			return e.forkOnStock(selected, callWith)
+		})
 	}
 	return forkFrom(0, arguments)
 }

@@ -8,6 +8,7 @@ import (
 	"go.starlark.net/starlark"
 
 	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // fileHandle is the result of io.open and io.create. Stock operations see in it what they see in the stock one.
@@ -121,4 +122,29 @@ func (e *evaluator) mergeOffsets(argument value) number {
 		conditions = append(conditions, e.And(conditions[index], passed[index]))
 	}
 	return newNumber(values, func(index int) condition { return conditions[index] })
+}
+
+// isWrittenByRestart reports whether path has, in some state, a content from the overlay. That is compared directly:
+// a query would explore the conditions of each of its sectors again.
+func (e *evaluator) isWrittenByRestart(path string) bool {
+	if e.call.Overlay == nil || len(e.call.Overlay.contents) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(e.listQueryCases(e.call.View.QueryNode(path)), func(current task.Case) bool {
+		return e.call.Overlay.getContent(fsview.DecodeNode(current.Value)) != nil
+	})
+}
+
+func (e *evaluator) compareWrittenData(path string, offset int64, expected string) value {
+	e.abandonWhere(newCondition(offset < 0 || offset >= magnitudeLimit))
+	return e.compareLazyData(false, []value{starlark.String(path), starlark.MakeInt64(offset), newLiteral(expected, true)})
+}
+
+// expectWrittenData is io.expect, which does not end the flow.
+func (e *evaluator) expectWrittenData(path string, offset int64, expected string) {
+	holds := e.applyFacts(e.getTruth(e.compareWrittenData(path, offset, expected)))
+	if holds != always && e.selectSample == nil {
+		message := fmt.Sprintf("%s: expected %s at offset %d", path, fsview.DescribeData(expected), offset)
+		e.result.Failures = append(e.result.Failures, Failure{append(e.getWidePath(), holds.Not()), e.position, path, message})
+	}
 }
