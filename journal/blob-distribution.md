@@ -131,3 +131,16 @@ that download. Storage nodes also drop the sources that the leader no longer lis
 | --- | --- |
 | 0a65bac | 0.4 to 0.9 s six times, and 8.3 to 8.5 s three times |
 | with both changes | 0.3 to 0.6 s |
+
+## The outputs of units
+
+A unit waited in its slot for each output: three uploads, and two syncs on each node. The leader then asked all three for it again, and
+the child downloaded it. 40 jobs had 435 units and 320 outputs, with a median of 1 kB.
+
+- Outputs stay in memory until the slot is free. Those of up to 16 KiB are part of the result and of the ledger, and return in the grant.
+  They cost no request and no sync of their own. Larger ones would all pass the leader once for each child, so they remain blobs.
+- The leader asks no other node about a blob that it has stored in the last 1.5 s. A copy that is lost in that time is repaired like any other.
+- A worker retries a transfer for 10 s. A restart of the coordinators had failed its unit and suspended it.
+
+These were measured together with the changes in `scheduling.md`. A pack file is still not built: 8% of a night's units have a larger output.
+Storing copies is a fifth of a follower's time in `bench/leader`, where one unit in six has one.

@@ -89,8 +89,10 @@ The youngest such unit is stopped, so a developer's oldest ones finish or time o
 
 - A job is a chain of about ten units, and a worker asks for the next unit before its result is committed. The slot would return to
   a hanging unit after each link. For 40 s after a preemption, that worker's slot is therefore free only after the commit.
-- With fewer slots than developers, a developer can lose their only slot. They then lose ties, and take nobody's only slot, for 5 s, which
-  doubles up to 40 s. Otherwise developers with long units would stop each other for ever.
+- With fewer slots than developers, a developer can lose their only slot. They then lose ties for 5 s, which doubles up to 40 s
+  until they commit a unit. The first version stopped there. In the fault test on two cores, where correct units took 3 s, developers
+  stopped each other 88 times in 393 executions, and one job took over four minutes. Now the claimant must have waited 2 s, and the
+  victim must have run three times as long as the claimant's own recent units.
 
 On a loaded machine with two workers of two slots, six jobs of about 1.9 s took 1.9 to 3.0 s beside twelve spinning jobs. Beside twelve
 jobs that write a log without end to a shared scratch directory of 512 MiB, they took 1.9 to 4.7 s.
@@ -109,3 +111,36 @@ removes its image before any poll. So workers report their free space, and every
 A new leader held the older units for 2 s and granted newer ones at once, and it restarted the round robin in order of submission. With
 an election every 10 s, the fourth developer on two slots got nothing in 300 s. The leader now holds all units, for 0.5 s, which exceeds the
 workers' retry delay; a late announcement costs one repeated unit. It orders the shares by the log index of their last progress.
+
+## A thousand workers with short units
+
+`bench/leader` runs 3,000 jobs of 400 developers on 1,000 real workers in one process. Their 51,000 units sleep for 100 ms, so the slots
+allow 10,000 units a second. Three coordinators with 8 threads each share one disk, on a machine with 32 cores that runs nothing else.
+Three alternating runs of `bench/leader/run.sh bin none`:
+
+| commit | units a second | the leader's core-seconds | slowest single job meanwhile |
+| --- | --- | --- | --- |
+| 36b1068 | 883, 1,373, 1,688 | 134 to 227 | 20 to 53 s |
+| 8727525 | 2,250, 3,798, 5,486 | 41 to 82 | 4 to 18 s |
+
+The spread is not explained. These changes were measured only together, with those to the outputs of units:
+
+- **One frame per call.** HTTP/2 and its system calls were over half of the leader's profile, and the scheduler 6%. Workers and
+  coordinators now upgrade one connection each. HTTP/1.1 was not tried: a worker would need three connections, each with a handshake after a failover.
+- **Affinity.** A unit goes to the idle worker that last ran its job, or else its build. A developer may wait one tick for a worker
+  with their build, if at least eight have it. No worker stays idle for that.
+- **Prefetching.** When a build arrives, 1% of the workers fetch it, and a few more with each job. Under a backlog a worker also queues one
+  unit, and returns it after 0.4 s. Submissions with few jobs are never queued there, since that would lengthen their critical paths.
+
+Not built: sending Raft entries before the leader's own sync, which would save about 2 ms a unit.
+
+| fault after 3 s; 100 workers, 400 jobs, a loaded machine, one run each | all jobs | slowest single job |
+| --- | --- | --- |
+| none | 7.7 s, with 91% of the slots' time in use | 1.0 s |
+| the leader is killed | 9.2 s | 2.3 s |
+| the leader is paused | 10.2 s | 3.8 s |
+| all coordinators are killed and started | 9.0 s | 2.1 s |
+
+A group that has restarted campaigns at once, in turns, instead of waiting for the election timeout. After the pause, workers still asked
+the former leader for blobs; they now ask it last. The units of a worker that has been silent for 1.75 s are offered to others, but
+count as lost only after 4 s, so a slow heartbeat costs at most a repeated unit.

@@ -100,7 +100,9 @@ func (c *Client) uploadWhole(ctx context.Context, hash digest.Hash, suffix strin
 }
 
 // sendEncodedBlob tries one node after another until one has made the blob durable.
-func (c *Client) sendEncodedBlob(ctx context.Context, hash digest.Hash, suffix string, encoded *io.SectionReader, responsive []string) error {
+func (c *Client) sendEncodedBlob(
+	ctx context.Context, hash digest.Hash, suffix string, encoded *io.SectionReader, responsive []string,
+) error {
 	nodes, err := c.rankNodes(ctx, hash)
 	if err != nil {
 		return err

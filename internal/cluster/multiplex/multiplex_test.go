@@ -30,7 +30,8 @@ func startServer(t *testing.T, handler http.HandlerFunc) (post func(context.Cont
 	t.Cleanup(server.Close)
 	client := &http.Client{Transport: NewTransport(server.Client().Transport.(*http.Transport))}
 	return func(ctx context.Context, body string) (string, error) {
-		response, err := client.Do(testutil.RequireValue(http.NewRequestWithContext(ctx, http.MethodPost, server.URL+"/x", strings.NewReader(body)))(t))
+		request := testutil.RequireValue(http.NewRequestWithContext(ctx, http.MethodPost, server.URL+"/x", strings.NewReader(body)))(t)
+		response, err := client.Do(request)
 		if err != nil {
 			return "", err
 		}

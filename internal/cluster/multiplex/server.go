@@ -58,7 +58,8 @@ func (s *serverConnection) handleFrame(ctx context.Context, received frame) {
 	callContext, cancel := context.WithCancel(ctx)
 	s.cancellations.Store(received.callID, cancel)
 	request := s.upgrade.WithContext(callContext) // It has the client's certificate.
-	request.Method, request.URL, request.Header = http.MethodPost, &url.URL{Path: received.path}, http.Header{"Content-Type": {received.contentType}}
+	request.Method, request.URL = http.MethodPost, &url.URL{Path: received.path}
+	request.Header = http.Header{"Content-Type": {received.contentType}}
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(received.body)), int64(len(received.body))
 	s.calls.Go(func() error {
 		response := &responseBuffer{header: http.Header{}, frame: frame{callID: received.callID, status: http.StatusOK}}

@@ -44,7 +44,8 @@ func NewTransport(ordinary *http.Transport) *Transport {
 	tlsConfig := ordinary.TLSClientConfig.Clone()
 	tlsConfig.NextProtos = nil
 	return &Transport{
-		ordinary: ordinary, upgrading: &http.Transport{DialContext: ordinary.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: SilenceTimeout},
+		ordinary:    ordinary,
+		upgrading:   &http.Transport{DialContext: ordinary.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: SilenceTimeout},
 		connections: map[string]*clientConnection{},
 	}
 }
@@ -130,7 +131,7 @@ func (c *clientConnection) receiveResponses(upgrading http.RoundTripper, host st
 		return err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}}
-	response, err := upgrading.RoundTrip(request) //nolint:bodyclose // The body is the connection.
+	response, err := upgrading.RoundTrip(request)
 	if err != nil {
 		return err
 	}

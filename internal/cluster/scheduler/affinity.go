@@ -136,7 +136,7 @@ func (s *Scheduler) grantQueuedUnits(w *worker) {
 		len(w.leases) > 0 && s.now-w.leases[0].grantedAt >= api.QueueTimeout*3/4 {
 		return
 	}
-	for request := w.request; len(request.response.Grants) < request.unitCount+request.queueCount && s.readyUnitCount > len(s.workers)*w.slotCount; {
+	for len(w.request.response.Grants) < w.request.unitCount+w.request.queueCount && s.readyUnitCount > len(s.workers)*w.slotCount {
 		session := s.selectSession(&s.root, w)
 		active := w.selectJob(session.readyJobs)
 		// A session with few jobs waits for their critical paths, and for fair shares its first slots must be free ones.

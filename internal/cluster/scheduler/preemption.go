@@ -110,7 +110,8 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 	victim := findLease(entitlement, 0)
 	// With more developers than slots they take turns. That needs a preemption only if no unit is about to finish,
 	// and it would only waste work among developers whose units are similarly long.
-	if victim == nil && parent == &s.root && entitlement == 1 && len(overdue) == parent.leaseCount && s.now-claimant.satisfiedAt >= turnTimeout {
+	if victim == nil && parent == &s.root && entitlement == 1 && len(overdue) == parent.leaseCount &&
+		s.now-claimant.satisfiedAt >= turnTimeout {
 		return findLease(0, 3*claimant.unitDuration)
 	}
 	return victim

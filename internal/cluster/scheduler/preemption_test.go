@@ -29,7 +29,9 @@ type slotSimulation struct {
 }
 
 func newSlotSimulation(t *testing.T, workerCount int) *slotSimulation {
-	return &slotSimulation{testLeader: newTestLeader(t), unitDurations: map[string]time.Duration{}, endTimes: make([]time.Duration, workerCount)}
+	return &slotSimulation{
+		testLeader: newTestLeader(t), unitDurations: map[string]time.Duration{}, endTimes: make([]time.Duration, workerCount),
+	}
 }
 
 func (s *slotSimulation) submitJobs(developer, batch string, jobCount int, unitDuration time.Duration) (lastJobID string) {
