@@ -35,6 +35,9 @@ func (s *Selector) ListFocuses(inputs persistence.Set) (focuses []*Selector) {
 	return focuses
 }
 
+// CountNodes returns the number of nodes that s selects losses from.
+func (s *Selector) CountNodes() int { return len(s.persistNodes) }
+
 // enumerableNodeCount is the number of nodes that have at most EnumerationLimit states in any order.
 const enumerableNodeCount = 12
 

@@ -11,7 +11,11 @@ import (
 const (
 	// A focus on the data that the lazy evaluator has read gets sampledFocusFactor budgets, or enumeratedFocusFactor if its
 	// states can be enumerated; see journal/audit.md.
-	sampledFocusFactor, enumeratedFocusFactor = 6, 32
+	sampledFocusFactor, enumeratedFocusFactor = 8, 48
+	// One with more than bulkNodeCount nodes gets bulkFocusFactor. Its samples are alike, and each copies megabytes.
+	bulkNodeCount, bulkFocusFactor = 1000, 2
+	// The selection over all sites gets one budget, and another for every nodesPerBudget nodes.
+	nodesPerBudget = 20_000
 	// sampledPairLimit is the number of pairs that one selector yields if it cannot enumerate its states.
 	sampledPairLimit = 256
 	// The first pair runs every task, so a budget for fewer than minimumPairCount would be exceeded many times over.
@@ -39,14 +43,16 @@ func (x *explorer) runCrossCheck(firstLeaf int) {
 	selector := audit.NewSelector(x.table.GetGraph())
 	c.indexLeaves(selector, x.result.Leaves[firstLeaf:])
 
-	pair := c.findDisagreement(selector, sampledPairLimit, 1)
+	pair := c.findDisagreement(selector, sampledPairLimit, audit.Cost(1+x.table.GetGraph().GetNodeCount()/nodesPerBudget))
 	for _, focus := range selector.ListFocuses(x.listContentNodes(inputs)) {
 		switch {
 		case pair != nil:
 		case focus.HasAtMostStates(audit.EnumerationLimit):
 			pair = c.findDisagreement(focus, 2*audit.EnumerationLimit, enumeratedFocusFactor)
-		default:
+		case focus.CountNodes() <= bulkNodeCount:
 			pair = c.findDisagreement(focus, sampledPairLimit, sampledFocusFactor)
+		default:
+			pair = c.findDisagreement(focus, sampledPairLimit, bulkFocusFactor)
 		}
 	}
 	if pair != nil {
