@@ -332,6 +332,7 @@ func (e *evaluator) reduceInFlow(test condition) condition {
 }
 
 func (e *evaluator) runBranches(partition []condition, possible []int32, body func(index int) value) value {
+	e.dropExcludedCases()
 	e.chargeWork(forkWork * len(possible))
 	frame, locals, position, lastPath, stepCount := e.frame, e.frame.locals, e.position, e.lastPath, e.stepCount
 	var survivors []arrival
