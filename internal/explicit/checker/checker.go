@@ -57,6 +57,8 @@ var checkerEnvironment = []string{"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1",
 type Runner struct {
 	// Timeout limits each run.
 	Timeout time.Duration
+	// HasWidenedReads is observer.Run.HasWidenedReads for the last image. NeedsExactReads prevents it.
+	HasWidenedReads, NeedsExactReads bool
 
 	// The directories are open before the checker first runs, so that it cannot redirect them.
 	directory      *os.Root
@@ -147,6 +149,7 @@ func startServer(
 // returns nil if the checker passes. A checker that times out, is killed, lacks a program or may
 // have lacked space gives an error, never a verdict. After an error, only Close is valid.
 func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
+	r.firstRequest.MayWidenReads, r.HasWidenedReads = !r.NeedsExactReads, false
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses
@@ -175,6 +178,7 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 		return result, err
 	}
 	r.updater.IsDirectoryUnchanged = !result.HasModifiedImage
+	r.HasWidenedReads = r.HasWidenedReads || result.HasWidenedReads
 	if result.MustRepeat {
 		return r.runOnce(img, output, request)
 	}

@@ -220,7 +220,7 @@ func (c *call) useFile(file resolution, use pathUse) {
 	if use&readsAttributes != 0 {
 		c.addAccess(file.target, image.Access{Kind: image.AttributeAccess})
 	}
-	if use&readsContent != 0 {
+	if use&readsContent != 0 || use&opens != 0 && c.widensReads {
 		c.addRead(file.target, 0, image.WholeLength)
 	}
 	if use&removes != 0 {
@@ -268,6 +268,7 @@ func handleRead(isVectored bool, offsetIndex int) func(*call) {
 		if target == nil {
 			return
 		}
+		c.countRead()
 		if isVectored {
 			vectors := c.readMemory(c.getArgument(1), int(min(length, maxVectorCount))*unix.SizeofIovec)
 			for length = 0; len(vectors) >= unix.SizeofIovec; vectors = vectors[unix.SizeofIovec:] {

@@ -55,6 +55,8 @@ type Request struct {
 	ReversesTimes bool
 	// NewestPath, unless empty, names a file that is newer than all others.
 	NewestPath string
+	// MayWidenReads permits a run with HasWidenedReads.
+	MayWidenReads bool
 }
 
 // MissingPath is a path outside the image and the checker's own directories whose lookup has failed.
@@ -83,6 +85,9 @@ type Run struct {
 	OpenedPaths []string
 	// HasInexactBlocks is whether the checker has received a block count that Accesses do not determine.
 	HasInexactBlocks bool
+	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.
+	HasWidenedReads bool
+	isAbandoned     bool
 
 	MissingPaths []MissingPath
 	// MissingSoftware, unless empty, names a program, library, module or file that the checker needed and did not find.

@@ -151,14 +151,14 @@ func hasOnlyPrivateState(pid int, log *os.File) bool {
 }
 
 // startLauncher returns a template that is about to execute command under the seccomp filter.
-func (t *tracer) startLauncher(command []string, log *os.File) (*template, error) {
+func (t *tracer) startLauncher(argument string, command []string, log *os.File) (*template, error) {
 	null, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
 	}
 	defer null.Close()
 	launcher := &template{}
-	launcher.pid, err = syscall.ForkExec(ProgramPath, append([]string{ProgramPath, launcherArgument}, command...), &syscall.ProcAttr{
+	launcher.pid, err = syscall.ForkExec(ProgramPath, append([]string{ProgramPath, argument}, command...), &syscall.ProcAttr{
 		Env: os.Environ(), Files: []uintptr{null.Fd(), log.Fd(), log.Fd()},
 		Sys: &syscall.SysProcAttr{Ptrace: true},
 	})
@@ -214,11 +214,11 @@ func getCloneError(id int) error {
 }
 
 // launchChecker is the body of the launcher.
-func launchChecker(command []string) error {
+func launchChecker(command []string, widensReads bool) error {
 	arguments, argumentsErr := syscall.SlicePtrFromStrings(command)
 	environment, environmentErr := syscall.SlicePtrFromStrings(os.Environ())
 	message := []byte("the checker or its interpreter cannot be executed\n")
-	if err := errors.Join(argumentsErr, environmentErr, installFilter()); err != nil {
+	if err := errors.Join(argumentsErr, environmentErr, installFilter(widensReads)); err != nil {
 		return err
 	}
 	executeOrExit(&arguments[0], &environment[0], message)
@@ -239,9 +239,17 @@ func executeOrExit(arguments, environment **byte, message []byte) {
 
 // installFilter makes this thread and its descendants stop at each call that has a handler, is newer
 // than lastKnownCall or uses another ABI.
-func installFilter() error {
+func installFilter(widensReads bool) error {
+	if widensReads {
+		if err := installSeekFilter(); err != nil {
+			return err
+		}
+	}
 	var numbers []uint32
 	for number := range uint64(lastKnownCall + 1) {
+		if widensReads && slices.Contains(readCalls, number) {
+			continue
+		}
 		if handlers[number] != nil || idArguments[number] != nil || idResults[number] {
 			numbers = append(numbers, uint32(number))
 		}

@@ -29,9 +29,9 @@ func init() {
 	case len(os.Args) == 7 && os.Args[1] == observerArgument:
 		runtime.LockOSThread() // A tracer is a thread.
 		err = serveRuns(os.Args[2:5], os.Args[5], os.Args[6])
-	case len(os.Args) > 2 && os.Args[1] == launcherArgument:
+	case len(os.Args) > 2 && (os.Args[1] == launcherArgument || os.Args[1] == widenedLauncherArgument):
 		runtime.LockOSThread()
-		err = launchChecker(os.Args[2:])
+		err = launchChecker(os.Args[2:], os.Args[1] == widenedLauncherArgument)
 	default:
 		return
 	}
@@ -52,11 +52,15 @@ type server struct {
 	launcher, warmed *template
 	// isForkUnsafe is whether a fork has behaved unlike a new process.
 	isForkUnsafe bool
-	scanBuffer   [1 << 16]byte
+	// widenedLauncher is nil until the first runWidened, during which widensReads is set.
+	widenedLauncher               *template
+	widensReads, isWideningUnsafe bool
+	command                       []string
+	scanBuffer                    [1 << 16]byte
 }
 
 func serveRuns(command []string, logPath, workDirectory string) (err error) {
-	s := &server{outputPath: command[2]}
+	s := &server{command: command, outputPath: command[2]}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
 	if err != nil {
 		return err
@@ -78,11 +82,12 @@ func serveRuns(command []string, logPath, workDirectory string) (err error) {
 	if s.log, err = os.OpenFile(logPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 		return err
 	}
-	if s.launcher, err = s.startLauncher(command, s.log); err != nil {
+	if s.launcher, err = s.startLauncher(launcherArgument, command, s.log); err != nil {
 		return fmt.Errorf("start the checker under ptrace: %w", err)
 	}
 	defer func() {
 		s.killTemplate(s.launcher)
+		s.killTemplate(s.widenedLauncher)
 		s.killTemplate(s.warmed)
 	}()
 	requests, replies := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
@@ -94,6 +99,11 @@ func serveRuns(command []string, logPath, workDirectory string) (err error) {
 			return err
 		}
 		result, err := s.runChecker(request)
+		if result.isAbandoned && result.HasModifiedImage { // A descendant has changed it before its end.
+			result.MustRepeat, s.isWideningUnsafe = true, true
+		} else if err == nil && result.isAbandoned {
+			result, err = s.runWidened(request)
+		}
 		if err == nil {
 			err = replies.Encode(result)
 		}
@@ -123,6 +133,9 @@ type execution struct {
 	unfinishedCalls map[int]*call
 	// createdPaths are removed after the run.
 	createdPaths pathSet
+	// readCount and isAbandoned belong to countRead.
+	readCount   int
+	isAbandoned bool
 }
 
 func (s *server) runChecker(request Request) (Run, error) {
@@ -182,6 +195,7 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
 		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), HasInexactBlocks: e.hasInexactBlocks(),
+		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned,
 	}
 	e.describeMachine(&result, e.createdPaths)
 	if rootStatus.Signaled() {

@@ -98,20 +98,42 @@ func (r *Runner) CheckImage(ctx context.Context, pair persistence.Set, files *im
 func (r *Runner) getOutcome(ctx context.Context, pair persistence.Set) (result outcome, err error) {
 	output := checker.AppendOutput(nil, r.graph, r.marks, pair)
 	if r.spec.Options.DisableSharedTable {
-		return r.runChecker(ctx, r.source.Build(pair), output)
+		return r.observeChecker(ctx, pair, output)
 	}
 	imageHash := r.source.Hash(pair)
 	keys := []digest.Hash{digest.HashBytes(slices.Concat([]byte("crashcut-read-set 1"), r.spec.Trace[:], r.spec.Target[:], imageHash[:], output))}
 	if value := r.environment.Exchange(ctx, job.TableRequest{Keys: keys})[0]; value != nil && codec.Unmarshal(value, &result) == nil {
 		return result, nil
 	}
-	if result, err = r.runChecker(ctx, r.source.Build(pair), output); err != nil {
+	if result, err = r.observeChecker(ctx, pair, output); err != nil {
 		return result, err
 	}
 	if value := codec.MustMarshal(result); len(value) <= maxSharedOutcomeLength {
 		r.environment.Exchange(ctx, job.TableRequest{StoredKeys: keys, StoredValues: [][]byte{value}})
 	}
 	return result, nil
+}
+
+// observeChecker runs the checker again with exact reads if widened ones narrow its class more than the sizes of their files do.
+func (r *Runner) observeChecker(ctx context.Context, pair persistence.Set, output []byte) (outcome, error) {
+	result, err := r.runChecker(ctx, r.source.Build(pair), output)
+	if err != nil || result.HasNoFiles || !r.checker.HasWidenedReads {
+		return result, err
+	}
+	withoutContent := slices.Clone(result.Accesses)
+	for index, access := range withoutContent {
+		if access.Kind == image.ContentAccess {
+			withoutContent[index] = image.Access{Kind: image.StatusAccess, Path: access.Path}
+		}
+	}
+	in, out := r.reduceDependencies(r.findDependencies(pair, withoutContent))
+	widenedIn, widenedOut := r.reduceDependencies(r.findDependencies(pair, slices.Concat(withoutContent, result.Accesses)))
+	if slices.Equal(in, widenedIn) && slices.Equal(out, widenedOut) {
+		return result, nil
+	}
+	r.checker.NeedsExactReads = true
+	defer func() { r.checker.NeedsExactReads = false }()
+	return r.runChecker(ctx, r.source.Build(pair), output)
 }
 
 func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []byte) (result outcome, err error) {

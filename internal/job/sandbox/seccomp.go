@@ -43,7 +43,11 @@ func FilterSystemCalls(numbers []uint32, lastNumber, action, foreignAction uint3
 	for _, number := range numbers {
 		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: number, Jf: 1}, matched)
 	}
-	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW})
+	return InstallFilter(append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}))
+}
+
+// InstallFilter adds a seccomp filter to the calling thread and its descendants.
+func InstallFilter(filter []unix.SockFilter) error {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return err
 	}

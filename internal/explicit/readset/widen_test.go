@@ -1,0 +1,35 @@
+//go:build amd64
+
+package readset
+
+import (
+	"bytes"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+func TestWidenedReadsKeepTheClassesOfExactOnes(t *testing.T) {
+	data := bytes.Repeat([]byte("o"), 3*trace.PageSize)
+	setup := []trace.Event{
+		{Op: trace.Create, Path: "/synced"}, {Op: trace.Write, Path: "/synced", Data: data},
+		{Op: trace.Create, Path: "/f"}, {Op: trace.Write, Path: "/f", Data: data},
+	}
+	events := []trace.Event{{Op: trace.Write, Path: "/f", Offset: 2 * trace.PageSize, Data: []byte("n")}}
+	for command, expectedCount := range map[string]int{
+		"dd if=synced ibs=2": 1, "dd if=f ibs=2": 2, "dd if=f ibs=1 count=5000": 1, "dd if=synced ibs=2; cat f": 2,
+	} {
+		g := buildGraph(t, trace.DefaultModel, formatDigestChecker(command+" >$TMPDIR/copy; cat $TMPDIR/copy"), setup, events)
+		runner := NewRunner(g, nil, job.Spec{}, newEnvironment(t))
+		_, err := runner.CheckImage(t.Context(), g.NewSet(), image.NewBuilder(g).Build(g.NewSet()))
+		if runner.Close(); err != nil || !runner.checker.HasWidenedReads {
+			t.Fatalf("%s: the reads were not widened (%v)", command, err)
+		}
+		search := runSearch(t, g, 0)
+		if verdictCount := compareWithEveryImage(t, g, search); verdictCount != expectedCount || len(search.Runs) != 2*expectedCount-1 {
+			t.Errorf("%s: %d verdicts after %d runs, expected %d verdicts", command, verdictCount, len(search.Runs), expectedCount)
+		}
+	}
+}
