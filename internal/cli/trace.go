@@ -155,7 +155,7 @@ func newTraceCommand() *cobra.Command {
 				}
 				options.Servers = append(options.Servers, server)
 			}
-			heap.LimitGarbage()
+			heap.LimitGarbage(heap.RecorderGarbageSize)
 			options.Command = arguments
 			options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 			if len(stripefsArguments) > 0 {

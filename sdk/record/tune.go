@@ -23,5 +23,5 @@ func TuneProcess() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 	pinner.isEnabled = unix.SchedGetaffinity(0, &pinner.permitted) == nil
 	heap.Prepare(0)
-	heap.LimitGarbage()
+	heap.LimitGarbage(heap.RecorderGarbageSize)
 }

@@ -41,6 +41,8 @@ func Serve(buildProgram ProgramBuilder) error {
 func (d Definition) Serve() error {
 	runtime.GOMAXPROCS(1)
 	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
+	heap.LimitGarbage(heap.TargetBallastSize)
+	runtime.MemProfileRate = 0 // The recorder links the heap profiler, which would unwind a stack for every 512 KiB.
 	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("duplicate standard output: %w", err)

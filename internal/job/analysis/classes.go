@@ -236,6 +236,9 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	budget := audit.GetBudget(u.spec.Execution)
 	request.CrossCheckBudget = budget.CrossCheck / audit.Cost(min(s.Count, initialShardLimit))
 	exploration, err := client.Explore(request)
+	if s.Count == 1 && exploration.Split == 0 {
+		client.PreventReuse()
+	}
 	if u.closeTarget(client); err != nil {
 		return shardResult{}, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -173,35 +172,24 @@ func isTargetError(err error) bool {
 	return isTarget
 }
 
-// recordingLauncher makes a target collect garbage before it exceeds a worker's default memory limit of 2 GiB.
-type recordingLauncher struct{ protocol.Launcher }
-
-func (l recordingLauncher) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
-	command := l.Launcher.NewCommand(ctx, path, arguments...)
-	command.Env = append(command.Environ(), "GOMEMLIMIT=1536MiB")
-	return command
-}
-
 // recordScript records the job's workload again for trial, and stores the trace.
 func (u *fixUnit) recordScript(trial repair.Request) (digest.Hash, error) {
-	targetPath, err := u.environment.GetBlobPath(u.ctx, u.spec.Target)
+	client, err := protocol.AcquireTarget(u.ctx, u.environment, u.spec)
 	if err != nil {
 		return digest.Hash{}, err
 	}
-	client, err := protocol.StartTarget(u.ctx, recordingLauncher{u.environment}, targetPath)
-	if err != nil {
-		return digest.Hash{}, err
-	}
+	defer func() {
+		client.Close()
+		u.statistics.CPUSeconds += client.GetCPUSeconds()
+	}()
 	request := protocol.RecordRequest{
-		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(u.environment.GetScratchDirectory(), "fix.trace"),
+		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(client.GetDirectory(), "fix.trace"),
 	}
 	request.Workload.Files, request.Workload.TestsOnlyApplication = u.source.ApplyInsertions(trial.Insertions), trial.TestsOnlyApplication
 	if trial.HasOneExecution {
 		request.Workload.ExecutionLimit = 1
 	}
-	err = client.RecordWorkload(request)
-	client.Close()
-	if u.statistics.CPUSeconds += client.GetCPUSeconds(); err != nil {
+	if err := client.RecordWorkload(request); err != nil {
 		return digest.Hash{}, err
 	}
 	content, err := job.ReadOutputFile(request.OutputPath)

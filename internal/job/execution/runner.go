@@ -159,6 +159,7 @@ func (e *Environment) GetScratchDirectory() string { return e.scratchDirectory }
 
 // NewCommand implements job.Environment. The process can read the blobs that were requested before.
 func (e *Environment) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	e.runner.Processes.StopSurplusProcesses("")
 	return e.getLauncher(path).NewCommand(ctx, path, arguments...)
 }
 

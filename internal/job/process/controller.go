@@ -48,10 +48,9 @@ func (c commandController) stop() (sandbox.Usage, string) {
 
 // sandboxController controls the program of a sandbox, and then returns the sandbox to its pool.
 type sandboxController struct {
-	pool      *Pool
-	sandbox   *sandbox.Reusable
-	directory string
-	isKilled  atomic.Bool
+	pool     *Pool
+	sandbox  *sandbox.Reusable
+	isKilled atomic.Bool
 }
 
 func (c *sandboxController) measure() sandbox.Usage {
@@ -74,7 +73,7 @@ func (c *sandboxController) stop() (usage sandbox.Usage, message string) {
 	switch isInTime := timer.Stop(); {
 	case err != nil:
 		usage.Exit, message = c.sandbox.Close()
-	case isInTime && !c.isKilled.Load() && sandbox.RemoveTree(c.directory) == nil && c.sandbox.IsClean():
+	case isInTime && !c.isKilled.Load() && c.sandbox.ResetDirectory():
 		c.pool.keepSandbox(c.sandbox)
 	default:
 		c.sandbox.Close()

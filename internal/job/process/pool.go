@@ -29,8 +29,9 @@ type Request struct {
 	// Path is the program, and InputPath the only other file that it needs. InputPath may be empty.
 	Path, InputPath string
 	Argument        string
-	// ReuseKey is equal for the requests that one process may serve. It is empty if the process serves only this one.
+	// ReuseKey and Role are equal for the requests that one process may serve. Without a key it serves only this one.
 	ReuseKey string
+	Role     int
 	// RequiresNewProcess excludes the processes that have served a request.
 	RequiresNewProcess bool
 }
@@ -39,6 +40,7 @@ type Request struct {
 type lease struct {
 	pool     *Pool
 	reuseKey string
+	role     int
 	useCount int
 	// stopKill detaches the process from the context of its current use.
 	stopKill func() bool
@@ -80,6 +82,7 @@ func (p *Pool) PrepareSandboxes(blobDirectory string) error {
 // Acquire returns a process, in a sandbox if isConfined. The end of ctx kills it. The caller must call Release or Stop.
 func (p *Pool) Acquire(ctx context.Context, request Request, isConfined bool) (acquired *Process, err error) {
 	if acquired = p.takeIdleProcess(request); acquired == nil {
+		p.StopSurplusProcesses(request.ReuseKey)
 		start := p.startUnconfined
 		if isConfined {
 			start = p.startConfined
@@ -87,31 +90,46 @@ func (p *Pool) Acquire(ctx context.Context, request Request, isConfined bool) (a
 		if acquired, err = start(request); err != nil {
 			return nil, err
 		}
-		acquired.lease = lease{pool: p, reuseKey: request.ReuseKey}
+		acquired.lease = lease{pool: p, reuseKey: request.ReuseKey, role: request.Role}
 	}
 	acquired.useCount++
 	acquired.stopKill = context.AfterFunc(ctx, acquired.controller.kill)
 	return acquired, nil
 }
 
-// takeIdleProcess returns nil if no idle process may serve request. If the pool is full, it then ends the oldest one, whose
-// memory and sandbox the new process can use.
+// takeIdleProcess returns nil if no idle process may serve request.
 func (p *Pool) takeIdleProcess(request Request) *Process {
 	p.mutex.Lock()
-	index := slices.IndexFunc(p.idle, func(idle *Process) bool { return idle.reuseKey == request.ReuseKey && !request.RequiresNewProcess })
-	var taken *Process
-	if index >= 0 || len(p.idle) >= max(processesPerSlot*p.slotCount, 1) {
-		taken = p.removeIdleProcess(max(index, 0))
+	defer p.mutex.Unlock()
+	index := slices.IndexFunc(p.idle, func(idle *Process) bool { return idle.reuseKey == request.ReuseKey && idle.role == request.Role })
+	switch {
+	case index < 0:
+		return nil
+	case request.RequiresNewProcess:
+		p.retireProcess(index)
+		return nil
+	}
+	taken := p.removeIdleProcess(index)
+	taken.IsReused, taken.earlierCPUTime = true, taken.usage.CPUTime
+	return taken
+}
+
+// StopSurplusProcesses precedes the start of a process. It ends the oldest idle processes without keptKey, until only the other slots'
+// share remains. The new process then gets their pages, which on a virtual machine cost a fiftieth of untouched ones.
+func (p *Pool) StopSurplusProcesses(keptKey string) {
+	var surplus []*Process
+	p.mutex.Lock()
+	for index := 0; index < len(p.idle) && len(p.idle) > processesPerSlot*(p.slotCount-1); {
+		if p.idle[index].reuseKey == keptKey {
+			index++
+		} else {
+			surplus = append(surplus, p.removeIdleProcess(index))
+		}
 	}
 	p.mutex.Unlock()
-	if index >= 0 {
-		taken.IsReused, taken.earlierCPUTime = true, taken.usage.CPUTime
-		return taken
+	for _, stopped := range surplus {
+		_ = stopped.Stop() // The error only describes the exit.
 	}
-	if taken != nil {
-		_ = taken.Stop() // The error only describes the exit.
-	}
-	return nil
 }
 
 // removeIdleProcess requires p.mutex.
@@ -166,15 +184,11 @@ func (p *Pool) startConfined(request Request) (*Process, error) {
 		if err != nil {
 			return nil, err
 		}
-		program.Directory = filepath.Join(selected.Directory, "work")
 		started, err := startProcess(func(stdin, stdout, stderr *os.File) (controller, error) {
-			if err := os.Mkdir(program.Directory, 0o700); err != nil {
-				return nil, err
-			}
-			return &sandboxController{pool: p, sandbox: selected, directory: program.Directory}, selected.StartProgram(program, stdin, stdout, stderr)
+			return &sandboxController{pool: p, sandbox: selected}, selected.StartProgram(program, stdin, stdout, stderr)
 		})
 		if err == nil {
-			started.Directory, started.InputPath = program.Directory, sandbox.InputPath
+			started.Directory, started.InputPath = selected.Directory, sandbox.InputPath
 			return started, nil
 		}
 		if selected.Close(); isNew { // An idle sandbox may have been killed.
@@ -226,6 +240,9 @@ func (p *Process) detachContext() bool {
 	}
 	return isAlive
 }
+
+// PreventReuse makes Release end the process.
+func (p *Process) PreventReuse() { p.reuseKey = "" }
 
 // Release ends the current use, and returns its processor time. The process stays alive if its pool may reuse it.
 // The caller must not use it afterwards.

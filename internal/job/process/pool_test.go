@@ -92,12 +92,12 @@ func TestOnlyEqualKeysShareAProcessAndThePoolIsBounded(t *testing.T) {
 		pool := newTestPool(t, isConfined)
 		var counts string
 		for _, request := range []Request{
-			{}, {}, {ReuseKey: "a"}, {ReuseKey: "b"}, {ReuseKey: "a"}, {ReuseKey: "c"}, {ReuseKey: "a"}, {ReuseKey: "b"},
-			{ReuseKey: "b", RequiresNewProcess: true},
+			{}, {}, {ReuseKey: "a"}, {ReuseKey: "a", Role: 1}, {ReuseKey: "a"}, {ReuseKey: "a", Role: 1}, {ReuseKey: "b"}, {ReuseKey: "a"},
+			{ReuseKey: "a", RequiresNewProcess: true},
 		} {
 			counts += pool.runOnce(request, "count", "")
 		}
-		if expected := "111121311"; counts != expected {
+		if expected := "111122111"; counts != expected {
 			t.Errorf("with isConfined %t, the request counts are %s, expected %s", isConfined, counts, expected)
 		}
 	}
@@ -152,10 +152,10 @@ func TestMemoryLimitAppliesToAReusedProcess(t *testing.T) {
 }
 
 func TestReusedSandboxPassesNothingToTheNextProgram(t *testing.T) {
-	const describe = `ls -A . ..; stat -c %a . ..; ulimit -f; cat /proc/[0-9]*/comm | grep -c sleep`
+	const describe = `ls -A; stat -c %a .; ulimit -f; cat /proc/[0-9]*/comm | grep -c sleep`
 	for change, keepsSandbox := range map[string]bool{
-		"mkdir d; touch d/f; chmod 0 d .; setsid sleep 600 >/dev/null 2>&1 &": true,
-		"touch ../file": false, "chmod 755 ..": false, "prlimit --pid 1 --fsize=512 || touch ../file": false,
+		"mkdir d; touch d/f; chmod 0 d; setsid sleep 600 >/dev/null 2>&1 &": true,
+		"chmod 755 .": false, "prlimit --pid 1 --fsize=512 || chmod 0 .": false,
 	} {
 		pool := newTestPool(t, true)
 		expected := pool.runOnce(Request{}, "shell", describe)

@@ -35,7 +35,10 @@ func AcquireTrace(ctx context.Context, environment job.Environment, spec job.Spe
 		return nil, err
 	}
 	filePath, executionSuffix := trace.SplitPath(tracePath)
-	request := process.Request{InputPath: filePath, ReuseKey: fmt.Sprint(spec, role == Explorer), RequiresNewProcess: role == Witness}
+	request := process.Request{InputPath: filePath, ReuseKey: fmt.Sprint(spec), Role: int(role)}
+	if role == Witness {
+		request.Role, request.RequiresNewProcess = int(Auditor), true
+	}
 	client, err := acquireProcess(ctx, environment, spec, request)
 	if err != nil {
 		return nil, err
@@ -53,6 +56,9 @@ func acquireProcess(ctx context.Context, environment job.Environment, spec job.S
 
 // IsReused reports whether the process has served an earlier Client.
 func (c *Client) IsReused() bool { return c.process.IsReused }
+
+// PreventReuse states that no later unit needs the process, so that Close frees its memory.
+func (c *Client) PreventReuse() { c.process.PreventReuse() }
 
 // GetDirectory returns the directory in which a target from AcquireTarget or AcquireTrace can write, until Close.
 func (c *Client) GetDirectory() string { return c.process.Directory }

@@ -25,10 +25,10 @@ const (
 )
 
 // Reusable is a sandbox that runs one program after another, which saves its set-up. Nothing passes from one to
-// the next: each has new IPC objects and a new directory, sees only its own two files, and ends with all its descendants.
+// the next: each has new IPC objects and an empty directory, sees only its own two files, and ends with all its descendants.
 // It is not safe for concurrent use, except for Kill.
 type Reusable struct {
-	// Directory is the parent of the programs' directories.
+	// Directory is the programs' working directory. It is a mount point, so they cannot replace it with a link.
 	Directory string
 
 	sourceDirectories []string
@@ -44,8 +44,6 @@ type Program struct {
 	// Path and InputPath, which may be empty, are files below the source directories, without symbolic links.
 	Path, InputPath string
 	Arguments       []string
-	// Directory is the working directory, which the caller has created in that of the sandbox.
-	Directory string
 }
 
 // Usage describes a program so far, or after its end.
@@ -141,8 +139,14 @@ func (r *Reusable) requestUsage(request initRequest) (usage Usage, err error) {
 	return usage, err
 }
 
-// IsClean reports whether r.Directory is as it was before the first program.
-func (r *Reusable) IsClean() bool { return describeDirectory(r.Directory) == r.initialMetadata }
+// ResetDirectory empties r.Directory after a program, and reports whether it is as it was before the first.
+func (r *Reusable) ResetDirectory() bool {
+	entries, _ := os.ReadDir(r.Directory) // The comparison shows each failure.
+	for _, entry := range entries {
+		_ = RemoveTree(filepath.Join(r.Directory, entry.Name()))
+	}
+	return describeDirectory(r.Directory) == r.initialMetadata
+}
 
 // describeDirectory returns all that a program could change of a directory, except its times.
 func describeDirectory(path string) string {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -145,17 +144,13 @@ func (s *programServer) startProgram(program Program, rights []byte) error {
 	// The sources are closed before execve, which could otherwise reach them through the path of an interpreter.
 	files := slices.Repeat([]uintptr{^uintptr(0)}, max(slices.Max(s.sources)+1, 5))
 	copy(files, []uintptr{uintptr(streams[0]), uintptr(streams[1]), uintptr(streams[2]), executable.Fd(), input.Fd()})
-	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool {
-		return strings.HasPrefix(entry, "HOME=") || strings.HasPrefix(entry, "TMPDIR=")
-	})
 	path := programLink
 	if program.Path == OwnProgramPath {
 		path = OwnProgramPath
 	}
 	s.usage = Usage{}
 	s.programID, err = syscall.ForkExec(path, append([]string{program.Path}, program.Arguments...), &syscall.ProcAttr{
-		Dir: program.Directory, Env: append(environment, "HOME="+program.Directory, "TMPDIR="+program.Directory), Files: files,
-		Sys: &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWIPC, Setpgid: true},
+		Env: os.Environ(), Files: files, Sys: &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWIPC, Setpgid: true},
 	})
 	return errors.Join(err, executable.Close(), input.Close(), unix.Close(streams[0]), unix.Close(streams[1]), unix.Close(streams[2]))
 }
