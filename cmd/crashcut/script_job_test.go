@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -62,4 +63,43 @@ func TestWorkersRecordSubmittedScripts(t *testing.T) {
 	w.runCommand(2, "submit", "--detach", "my scripts/syntax.star")
 	jobID := strings.TrimSpace(w.runCommand(0, "submit", "--detach", "my scripts/call.star").stdout)
 	w.requireText(w.runCommand(2, "wait", jobID).stderr, "call.star:3")
+}
+
+const scriptWithChecksum = `DATA = "x" * 100000
+
+def run(io, rank):
+    io.write(io.create("/data"), 0, DATA)
+
+def check(io):
+    if io.exists("/data") and io.crc32(io.read_file("/data")) == io.crc32(DATA):
+        io.expect("/data", 0, DATA)
+`
+
+func TestEqualInputsShareAJobAndKeepTheirReports(t *testing.T) {
+	w := newWorkspace(t)
+	w.requireSuccess(os.Mkdir(w.getPath("scripts"), 0o755))
+	broken := strings.Replace(scriptWithChecksum, "==", "!=", 1)
+	for name, script := range map[string]string{"a": scriptWithChecksum, "b copy": scriptWithChecksum, "c": broken, "d": broken} {
+		w.writeFile("scripts/"+name+".star", script)
+	}
+	w.runCommand(0, "record", "scripts", "--output-directory", "traces")
+	var expected []report.Report
+	for index, name := range []string{"a", "b copy", "c", "d"} {
+		expected = append(expected, w.parseReports(w.runCommand(index/2, "check", "traces/"+name+".trace", "--json").stdout, 1)...)
+	}
+	w.requireText(fmt.Sprint(expected[1].Coverage), "b copy.star:7")
+	for _, directory := range []string{"scripts", "traces"} {
+		sharedCount := 0
+		for index, actual := range w.parseReports(w.runCommand(1, "check", directory, "--json", "--witness-directory", "out").stdout, 4) {
+			if actual.Statistics.UnitCount == 0 {
+				sharedCount++
+			}
+			if actual.Statistics = expected[index].Statistics; !reflect.DeepEqual(actual.Summary, expected[index].Summary) {
+				t.Errorf("in %s the report is %+v, expected %+v", directory, actual, expected[index])
+			}
+		}
+		if sharedCount != 1 {
+			t.Errorf("%d jobs of %s ran no unit, expected 1", sharedCount, directory)
+		}
+	}
 }

@@ -108,7 +108,7 @@ func (m *Machine) GetBlobPath(ctx context.Context, hash digest.Hash) (string, er
 func (m *Machine) NewEnvironment() (*execution.Environment, error) { return m.runner.NewEnvironment() }
 
 // ExploreSources runs one job per source on parallelism cores, and returns when observer has the outcome of
-// each. Jobs start while later workloads are still being recorded.
+// each.
 func (m *Machine) ExploreSources(ctx context.Context, observer Observer, preparer input.Preparer, sources []input.Source, parallelism int) {
 	runner := m.runner
 	runner.Processes = process.NewPool(runner.ScratchRoot, runner.Sandbox, parallelism)
@@ -122,6 +122,8 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	}
 	pool := StartPool(ctx, parallelism, execute)
 	defer pool.Wait()
+	jobs := deduplicator{pool: pool, candidates: map[candidateKey][]candidate{}}
+	defer jobs.waiters.Wait()
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
 		prepared, err := preparer.Prepare(ctx, source)
 		if err == nil {
@@ -131,9 +133,9 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 			observer.RejectSource(index, source, err)
 			return
 		}
-		pool.Add(prepared.Spec, prepared.Cost, func(jobReport report.Report) {
+		jobs.addJob(prepared, func(jobReport report.Report) {
 			spec := prepared.Spec.Resolve(&jobReport.Summary)
-			jobReport.Name, jobReport.JobID = source.Name, "local-"+spec.Trace.String()[:jobIDLength]
+			jobReport.Name, jobReport.JobID = source.Name, "local-"+prepared.Spec.Trace.String()[:jobIDLength]
 			observer.ObserveReport(index, spec, jobReport)
 		})
 	})

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
 )
 
 const (
@@ -64,6 +65,22 @@ func decodeScript(data []byte) (decoded Script, err error) {
 		return decoded, fmt.Errorf("the stored script starts with %.24q, expected %q", data, scriptHeader)
 	}
 	return decoded, codec.Unmarshal(encoded, &decoded)
+}
+
+// HashWithoutName is trace.HashWithoutName for a file with the encoding of a Script.
+func HashWithoutName(path string) (name string, hash digest.Hash, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", hash, err
+	}
+	source, err := decodeScript(data)
+	if err != nil {
+		return "", hash, err
+	}
+	name = source.Main
+	source.Main, source.Files[""] = "", source.Files[name]
+	delete(source.Files, name)
+	return name, digest.HashBytes(source.Encode()), nil
 }
 
 // WriteFiles creates the files of a script below directory.
