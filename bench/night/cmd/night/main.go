@@ -23,6 +23,7 @@ func main() {
 
 func newGenerateCommand() *cobra.Command {
 	var options night.Options
+	var usesRealData bool
 	command := &cobra.Command{
 		Use:   "generate DIRECTORY",
 		Short: "Write a night's workloads and " + night.ManifestName,
@@ -32,12 +33,16 @@ func newGenerateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if usesRealData {
+				night.UseRealData(workloads)
+			}
 			return writeWorkloads(command, arguments[0], workloads)
 		},
 	}
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the night")
 	command.Flags().IntVar(&options.Count, "count", 300, "number of workloads")
 	command.Flags().IntVar(&options.Scale, "scale", 1, "factor on calls, bytes and ranks; 10 gives up to 20,000 calls, 1 GiB and 256 ranks")
+	command.Flags().BoolVar(&usesRealData, "real-data", false, "write data that a trace must store in full")
 	command.Flags().BoolVar(&options.WithoutRestarts, "without-restarts", false, "leave out the restart functions, as 36b1068 did")
 	return command
 }
