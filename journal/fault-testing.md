@@ -108,9 +108,23 @@ On real machines at 5c9426d, with two power losses of all coordinators, one of 1
 was not verified. The faults were not the cause. The load gives each explicit job another `--run-budget`, which that engine ignores,
 but the tests of fixes use the class engine and had inherited it. They now use the default.
 
-## Open: the test on two cores
+## The test on two cores
 At 8474575, `taskset -c 0,1 go test ./test/fault` failed after 15 minutes, while other work at a load average of 70 to 130 shared those
 cores. Four scenarios missed the 5-minute recovery bound, and over half of their reads failed. `flood` also broke `fairness`: two
-developers got 8 and 6 units before the waiting job's first. The cause is not diagnosed. The same commit passes on 30 cores. Several
+developers got 8 and 6 units before the waiting job's first. The same commit passes on 30 cores. Several
 executions and the tests of fixes have raised the cost of the test's `auto_fox` workload from 24 to 150 core-seconds; the workload
 and the limits were left unchanged.
+
+Each sandbox started a session of its own, and Linux schedules each session as one group (`sched_autogroup_enabled`). So each target
+weighed as much as all coordinators, workers and clients of the test together. In a repetition, the coordinators' threads ran for 8.5 s and
+waited for 124 s. Elections followed each other, and each restarted the fair shares (`scheduling.md`), which would explain `flood`.
+
+| two cores of a machine with other load, one run each | failed reads in the first `depose-leader` | hand-over | result |
+| --- | --- | --- | --- |
+| 36b1068 | 304 of 903 | 12.0 s | stopped after 9 minutes |
+| sandboxes in the worker's session, at niceness 10 | 22 of 482 | 2.0 s | 22 minutes; one recovery bound missed, through the first rule of preemption |
+| f4d8ca1: the same at niceness 0, with the corrected rule, patches and a cheaper engine | | 2.4 s | passes in 9 minutes |
+
+The niceness was removed because any other load on the machine then slows the units tenfold. The checker now rejects a hand-over of
+more than 5 s. `isolate-leader-from-workers`, `replace-all-disks`, `fill-worker-scratch` and `restart-workers` had a cluster of their own with one small
+job at a time; they now run among the other faults, under the whole load.
