@@ -75,6 +75,7 @@ type object struct {
 
 	// placements are the updates that give the object a name, its creation first.
 	placements []*update
+	creation   *update
 	// renameSeries groups the renames by their rank and their two directories. Each is durable whenever a later one of its series is.
 	renameSeries [][]*update
 	// removals are the Begin events of the calls that may remove or replace the object.
@@ -275,6 +276,8 @@ func (h *history) addNameUpdate(callIndex int, source, destination *location) {
 	added.object, added.source, added.destination = target, source, destination
 	if source != nil {
 		source.updates = append(source.updates, added)
+	} else {
+		target.creation = added
 	}
 	if destination != nil {
 		destination.updates = append(destination.updates, added)

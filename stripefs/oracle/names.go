@@ -65,17 +65,18 @@ func (h *history) findRemovals(placement *update) condition {
 // durably changed since, or the object that the update placed there has durably moved.
 func (h *history) findNameSuperseders(entry *location, index int) condition {
 	earlier := entry.updates[index]
-	// A call follows the creation of its object, and so all that precedes that creation, even if it began earlier.
-	createdLater := map[*object]bool{}
-	for _, later := range entry.updates[1:] {
-		if later.source == nil && h.precedesUpdate(earlier, later) {
-			createdLater[later.object] = true
-		}
-	}
 	var conditions []condition
-	for _, later := range entry.updates {
-		if h.precedesUpdate(earlier, later) || createdLater[later.object] {
+	var firstEvents []int32
+	for _, later := range entry.updates[1:] {
+		// A call that begins after one of firstEvents becomes durable only after it.
+		if !later.durability.isPossible() || !later.isInitial() && h.followsAny(later.call.Begin, firstEvents) {
+			continue
+		}
+		// A call follows the creation of its object, and so all that precedes that creation, even if it began earlier.
+		creation := later.object.creation
+		if h.precedesUpdate(earlier, later) || creation.destination == entry && h.precedesUpdate(earlier, creation) {
 			conditions = append(conditions, later.durability)
+			firstEvents = conditions[0].events
 		}
 	}
 	if earlier.destination == entry {

@@ -182,21 +182,26 @@ func TestLongReadsHaveTheResultsOfTheirImages(t *testing.T) {
 func TestOnlySectorsWithoutATemplateAskForShards(t *testing.T) {
 	t.Parallel()
 	const count = 60_000
+	loopLength := count
 	write := trace.Event{Op: trace.Write, Path: "/a", Data: slices.Repeat([]byte("n"), count*sectorSize)}
 	recorded := tracetest.NewSingleServer("ext4-ordered", []trace.Event{{Op: trace.Create, Path: "/a"}}, []trace.Event{write})
 	recorded.Servers[0].SectorSize = sectorSize
 	graph := testutil.RequireValue(persistence.Build(recorded))(t)
 	program := task.Program{Oracle: []task.Phase{{Name: "read", Keys: []string{""}, Run: func(context task.Context, _ string) error {
-		context.ForEach(count, func(context task.Context, index int) error {
-			_, err := context.EvaluateElement(getWholeSector(index - index%11/10))
-			return err
-		})
+		for first := 0; first < count; first += loopLength {
+			context.ForEach(loopLength, func(context task.Context, index int) error {
+				_, err := context.EvaluateElement(getWholeSector(first + index - (first+index)%11/10))
+				return err
+			})
+		}
 		return nil
 	}}}}
-	for disablesTemplates, expected := range map[bool]int{false: 0, true: 2} {
+	for index, disablesTemplates := range []bool{false, true, false, true} {
+		loopLength = []int{count, 100}[index/2]
 		options := explore.Options{MaximumSplit: 8, DisablesTemplates: disablesTemplates}
-		if result := testutil.RequireValue(explore.FindClasses(guard.NewTable(graph), program, options))(t); result.Split != expected {
-			t.Errorf("DisablesTemplates %v: the split is %d, expected %d", disablesTemplates, result.Split, expected)
+		result := testutil.RequireValue(explore.FindClasses(guard.NewTable(graph), program, options))(t)
+		if (result.Split > 1) != disablesTemplates {
+			t.Errorf("DisablesTemplates %v: the split is %d, expected several shards only without templates", disablesTemplates, result.Split)
 		}
 	}
 }

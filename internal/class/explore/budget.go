@@ -26,6 +26,8 @@ const (
 	overrunFactor = 1.5
 	// The number of random paths of an estimate.
 	minimumProbeCount, maximumProbeCount = 8, 256
+	// An estimate ends after conclusiveProbeCount paths if each predicts at most a quarter of the limit.
+	conclusiveProbeCount = 24
 	// maximumBudgetShift limits how far the share of a source line shrinks.
 	maximumBudgetShift = 8
 	// maximumExhaustions is how often a function may exhaust its budget before all its remaining paths are given up.
@@ -162,6 +164,9 @@ func (x *explorer) isEstimatedWithin(runLimit float64, run func()) bool {
 		runCost := max(1, float64(x.scope.work)/workPerRun)
 		sum, largest = sum+min(largest, pathCount*runCost), max(largest, pathCount*runCost)
 		if probeCount, usedCount = probeCount+1, usedCount+runCost; sum > runLimit*maximumProbeCount {
+			break
+		}
+		if probeCount == conclusiveProbeCount && largest <= runLimit/4 {
 			break
 		}
 	}

@@ -45,6 +45,7 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	}
 	initial := scope{source: x.scope.source, kind: taskrules.Query, siblingCount: multiplySiblings(max(1, x.scope.siblingCount), count)}
 	initial.template, initial.onSuccess = &loop.recorded, func(int) { loop.recorded.endRun() }
+	startCost := x.getCostWithSolver()
 	for index = 0; index < count && x.result.Split == 0; index++ {
 		if !x.ownsIndex(index, count) || !hasFailed && loop.passesIndex(check, index) {
 			continue
@@ -63,6 +64,9 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 			}
 		}
 		loop.finishIndex(hasPassed)
+		if !wasExclusive {
+			x.planLoopSplit(startCost, index+1, count)
+		}
 		for _, leaf := range overBudget.takeLeaves(x.table) {
 			x.addLeaf(leaf)
 		}

@@ -26,3 +26,22 @@ func (x *explorer) planSectorSplit(isDerived bool) {
 		x.result.Split = shardCount
 	}
 }
+
+func (x *explorer) getCostWithSolver() int64 {
+	return x.cost + x.table.GetSolverStepCount()/solverStepsPerCost
+}
+
+// planLoopSplit follows doneCount of the count indexes of a ForEach. It sets Result.Split if they predict the cost of several
+// shards, as the sectors of a file with a long history do. startCost is getCostWithSolver before the first.
+func (x *explorer) planLoopSplit(startCost int64, doneCount, count int) {
+	cost := x.getCostWithSolver() - startCost
+	if cost < shardCost/4 || x.options.ShardCount > 1 || x.result.Split != 0 {
+		return
+	}
+	// Every shard loads the trace, and repeats the earlier tasks.
+	repeatedCost := startCost + int64(x.table.GetGraph().GetNodeCount())/4
+	remainingCost := cost * int64(count-doneCount) / int64(doneCount)
+	if shardCount := min(int(remainingCost/(2*max(shardCost, repeatedCost))), sectorShardLimit, x.options.MaximumSplit); shardCount > 2 {
+		x.result.Split = shardCount
+	}
+}
