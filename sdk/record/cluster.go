@@ -202,7 +202,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 	return err
 }
 
-// TemporaryDiskVariable, if set in the environment of ServeProcess, says that nothing reads the directory after the
+// TemporaryDiskVariable says, if set in the environment of ServeProcess, that nothing reads the directory after the
 // recording. Syncs are then recorded and not executed.
 const TemporaryDiskVariable = "CRASHCUT_TEMPORARY_DISK"
 

@@ -26,8 +26,10 @@ type diskEvent struct {
 type tracedDisk struct {
 	disk.Disk
 	// monitor is nil for a disk that no server owns.
-	monitor  *orderMonitor
-	logEvent func(diskEvent)
+	monitor *orderMonitor
+	// checksStack detects a call from a goroutine that a task waits for.
+	checksStack bool
+	logEvent    func(diskEvent)
 	// retainPayload, unless nil, replaces bytes.Clone for the data of a write.
 	retainPayload func(data []byte) []byte
 }
@@ -43,8 +45,12 @@ const siteStackDepth = 12
 // logCall runs call and logs event. It must be called directly by the method whose caller is the event's site.
 func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
 	var addresses [siteStackDepth]uintptr
-	callers := addresses[:runtime.Callers(3, addresses[:])]
-	if d.monitor != nil && (!d.monitor.isRunning.Load() || !slices.Contains(callers, orderedCallAddress)) {
+	callers := addresses[:1]
+	if d.checksStack {
+		callers = addresses[:]
+	}
+	callers = callers[:runtime.Callers(3, callers)]
+	if d.monitor != nil && (!d.monitor.isRunning.Load() || d.checksStack && !slices.Contains(callers, orderedCallAddress)) {
 		if err := d.monitor.checkCall(2); err != nil {
 			return err
 		}

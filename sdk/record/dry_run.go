@@ -27,7 +27,8 @@ func runDry(ctx context.Context, job Job) error {
 	}
 	r := newRecorder(endpoints, job, plan{}, payloadPool{})
 	r.isDryRun = true
-	if err, isRankError := errors.AsType[rankError](r.runJob(ctx, job, plan{})); isRankError && r.isLong(dryRunFactor) {
+	err = r.runJob(ctx, job, plan{})
+	if _, isRankError := errors.AsType[rankError](err); isRankError && r.isLong(dryRunFactor) {
 		return err
 	}
 	return nil

@@ -112,6 +112,7 @@ func (r *recorder) runJob(ctx context.Context, job Job, selected plan) error {
 		r.trace.Servers, r.trace.Processes = append(r.trace.Servers, endpoint.Server), append(r.trace.Processes, endpoint.Name)
 		if endpoint.inProcess != nil {
 			defer endpoint.inProcess.stopTasks()
+			endpoint.inProcess.disk.checksStack = !r.isDryRun
 			endpoint.inProcess.disk.retainPayload = func(data []byte) []byte {
 				return r.retainPayload(int32(server), r.getTask(endpoint.inProcess.current.id).call, data)
 			}

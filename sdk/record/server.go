@@ -85,7 +85,7 @@ type tracedServer struct {
 
 func startTracedServer(local disk.Disk, start hostedStartFunction) (s *tracedServer, err error) {
 	s = &tracedServer{monitor: newOrderMonitor(), current: &serverTask{}}
-	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, logEvent: s.logEvent}
+	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, checksStack: true, logEvent: s.logEvent}
 	s.monitor.runOrdered(nil, func() { s.handler, err = start(s.disk, s) })
 	return s, err
 }
@@ -137,9 +137,13 @@ func (s *tracedServer) handleBorrowedStep(message []byte) ([]byte, error) {
 	return s.handleStep(bytes.Clone(message))
 }
 
+// usualActionCount is that of a request with disk calls.
+const usualActionCount = 2
+
 func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
 	switch {
 	case input.Kind == requestStep:
+		s.actions = slices.Grow(s.actions, usualActionCount) // Inside runOrdered, the heap profile would record each growth.
 		s.monitor.runOrdered(input.Messages[0], func() { err = s.runTasks(input) })
 	case input.Kind != checkStep:
 		s.monitor.runOrdered(nil, func() { err = s.runTasks(input) })

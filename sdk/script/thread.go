@@ -27,7 +27,11 @@ func NewThread(ctx context.Context, name string) (thread *starlark.Thread, relea
 	return thread, context.AfterFunc(ctx, func() { thread.Cancel(context.Cause(ctx).Error()) })
 }
 
-func printMessage(_ *starlark.Thread, message string) {
+// stepsPerPrint makes a loop that prints reach maximumStepCount about as soon as one that computes.
+const stepsPerPrint = 100
+
+func printMessage(thread *starlark.Thread, message string) {
+	thread.Steps += stepsPerPrint
 	fmt.Fprintln(os.Stderr, terminal.EscapeLines(message))
 }
 

@@ -16,7 +16,8 @@ func TestExhaustedMemoryGivesOneLine(t *testing.T) {
 	command := exec.CommandContext(t.Context(), os.Args[0])
 	command.Env = []string{variable + "=1"}
 	output, _ := command.CombinedOutput()
-	if actual := Summarize("printed\n" + string(output)); !strings.HasPrefix(actual, "printed\nout of memory;") || strings.Count(actual, "\n") != 1 {
+	actual := Summarize("printed\n" + string(output))
+	if !strings.HasPrefix(actual, "printed\nout of memory;") || strings.Count(actual, "\n") != 1 {
 		t.Errorf("the summary is %q, expected the printed line and one more", actual)
 	}
 	const otherCrash = "panic: index out of range\n\ngoroutine 1 [running]:\nmain.main()"
