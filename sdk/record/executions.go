@@ -36,6 +36,12 @@ func IsFurtherExecution(rank Rank) bool {
 	return isTraced && (traced.recorder.isFurtherExecution || traced.recorder.isDryRun)
 }
 
+// MayRepeat reports whether rank belongs to a first execution that others may follow. Such ranks never run in parallel.
+func MayRepeat(rank Rank) bool {
+	traced, isTraced := rank.(*tracedRank)
+	return isTraced && !traced.recorder.isFurtherExecution
+}
+
 // RecordExecutions is Record, followed by further executions of job that the first one shows to differ in the order
 // of conflicting calls, in the placement of directories or in the timing of background work. startServers
 // returns new servers for each of them. limit bounds the number of executions; 0 selects the default.

@@ -27,14 +27,16 @@ var maximumCallCount int64 = 250_000
 type jobState struct {
 	callCount atomic.Int64
 	memory    memoryMonitor
+	// logs is shared by the executions of a job.
+	logs map[logKey]callLog
 }
 
 // NewJob returns the script's setup and run as a job. Cancelling ctx interrupts the interpreter.
 func (s *Script) NewJob(ctx context.Context) record.Job {
-	state := new(jobState)
+	state := &jobState{logs: map[logKey]callLog{}}
 	return record.Job{
 		Setup: func(rank record.Rank) error {
-			newState := new(jobState)
+			newState := &jobState{logs: state.logs}
 			defer func() { state = newState }() // Another execution can run while this one pauses.
 			return s.runSetup(ctx, rank, newState)
 		},
@@ -75,7 +77,18 @@ func callFunction(
 		thread.Print = func(*starlark.Thread, string) {}
 	}
 	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(session, state)}
+	key := logKey{function, rank.GetIndex()}
+	log, isLogged := state.logs[key]
+	switch {
+	case isLogged && log.repeatCalls(thread, io.Members):
+		return nil
+	case !isLogged && record.MayRepeat(rank):
+		log.startLogging(thread, io.Members)
+	}
 	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
+	if err == nil && log != nil {
+		state.logs[key] = log
+	}
 	return script.LocateError(err)
 }
 
@@ -83,7 +96,7 @@ func callFunction(
 func newSessionMethods(session *stripefs.Session, state *jobState) starlark.StringDict {
 	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient()} })
 	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
-		session.SetNextSite(getSiteWithCallers(thread))
+		session.SetNextSite(getCallSite(thread))
 		return session
 	}))
 	methods["attempt"] = starlark.NewBuiltin("attempt", callAttempt)

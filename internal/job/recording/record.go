@@ -84,10 +84,21 @@ func TrimProgramName(message string) string { return strings.TrimPrefix(message,
 type suffixBuffer struct {
 	data   []byte
 	length int
+	// hasDump is whether data ends with the summary of a crash dump, whose rest is discarded.
+	hasDump bool
 }
 
 func (b *suffixBuffer) Write(data []byte) (int, error) {
+	if b.hasDump {
+		return len(data), nil
+	}
 	b.data, b.length = append(b.data[max(len(b.data)-maximumOutputLength, 0):], data...), b.length+len(data)
+	// The start of a dump would otherwise leave the buffer.
+	if b.length/maximumOutputLength > (b.length-len(data))/maximumOutputLength {
+		if summary := crashdump.Summarize(string(b.data)); summary != string(b.data) {
+			b.data, b.length, b.hasDump = []byte(summary), b.length-len(b.data)+len(summary), true
+		}
+	}
 	return len(data), nil
 }
 
