@@ -94,9 +94,8 @@ func getFailureKey(failure *task.Failure) failureKey {
 
 // findFailures returns the assertions of program that some crash breaks, and whether all other crashes are known to pass.
 func findFailures(table *guard.Table, program task.Program) (failures []*suspect, isExplored bool) {
-	// An exploration that asks to be split is too long for one core.
-	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, MaximumSplit: 2})
-	isExplored = err == nil && result.Split == 0
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget})
+	isExplored = err == nil
 	solver := table.NewSolver()
 	for _, leaf := range result.Leaves {
 		index := -1
