@@ -5,7 +5,7 @@ import "slices"
 const (
 	// costlyStepCount is the number of steps from which the model of a search is kept.
 	costlyStepCount = 256
-	// recentCount is the number of final conditions of a path whose disjunctions a local search satisfies.
+	// recentCount bounds the final conditions of a path whose disjunctions a local search satisfies.
 	recentCount = 3
 	// A search is local first if the other disjunctions have contextFactor times as many literals, and at least minContextSize.
 	contextFactor, minContextSize = 4, 2048
@@ -137,11 +137,12 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 }
 
 func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
-	oldCount := len(p.path) - recentCount
-	if oldCount <= 0 || site == NoSite {
-		return p.solveOnWholePath(f, stepBudget)
+	oldCount, oldSize, sizeLimit := len(p.path), p.clauseSize, max(minContextSize, contextFactor*p.getBoundedSize(f))
+	for oldCount > max(0, len(p.path)-recentCount) && p.clauseSize-p.marks[oldCount-1].clauseSize <= sizeLimit/2 {
+		oldCount--
+		oldSize = p.marks[oldCount].clauseSize
 	}
-	if oldSize := p.marks[oldCount].clauseSize; oldSize < max(minContextSize, contextFactor*(p.clauseSize-oldSize+p.getBoundedSize(f))) {
+	if site == NoSite || oldSize < sizeLimit {
 		return p.solveOnWholePath(f, stepBudget)
 	}
 	mark := p.local.GetMark()
