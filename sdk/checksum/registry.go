@@ -2,7 +2,6 @@ package checksum
 
 import (
 	"slices"
-	"strings"
 )
 
 // Content is a concatenation of strings.
@@ -17,7 +16,23 @@ func (c Content) GetLength() (length int) {
 }
 
 func (c Content) isEqual(other Content) bool {
-	return slices.Equal(c, other) || c.GetLength() == other.GetLength() && strings.Join(c, "") == strings.Join(other, "")
+	if c.GetLength() != other.GetLength() {
+		return false
+	}
+	rest := ""
+	for _, piece := range c {
+		for piece != "" {
+			if rest == "" {
+				rest, other = other[0], other[1:]
+			}
+			length := min(len(piece), len(rest))
+			if piece[:length] != rest[:length] {
+				return false
+			}
+			piece, rest = piece[length:], rest[length:]
+		}
+	}
+	return true
 }
 
 // Registry holds the known preimages of one algorithm. It is not safe for concurrent use.

@@ -2,8 +2,11 @@ package script
 
 import (
 	"slices"
+	"strings"
 
 	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // listReachableStatements returns the top-level definitions and assignments of name, and of all names that those use.
@@ -38,6 +41,14 @@ func (s *Script) MayUseName(functionName string, names ...string) (isUsed bool) 
 		visitIdentifiers(statement, func(identifier *syntax.Ident) { isUsed = isUsed || slices.Contains(names, identifier.Name) })
 	}
 	return isUsed
+}
+
+// MayParseFiles reports whether the main file of source has a check that reads files, and parses or hashes what it reads.
+// It runs nothing of the script.
+func MayParseFiles(source trace.Workload) bool {
+	tree, err := new(syntax.FileOptions).Parse(source.Main, strings.TrimPrefix(string(source.Files[source.Main]), "\uFEFF"), 0)
+	parsed := &Script{Modules: []Module{{Syntax: tree}}}
+	return err == nil && parsed.MayUseName(CheckName, "read_file") && parsed.MayUseName(CheckName, "decode", "split", "splitlines", "sha256")
 }
 
 // FindWhileLoop returns the position of the innermost while statement around position, which is invalid if there is none.

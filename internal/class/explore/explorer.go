@@ -220,7 +220,7 @@ func (x *explorer) runPhase() error {
 		tasks := x.mergeTasks(x.spawned[x.rules.PhaseIndex])
 		x.spawned[x.rules.PhaseIndex], taskCount = x.idleTasks, taskCount+len(tasks)
 		x.idleTasks = tasks[:0]
-		startCost := x.cost
+		startCost := x.getTotalCost()
 		for index, pending := range tasks {
 			key := pending.key
 			x.task, x.taskHash, x.isExclusive = pending, xxh3.HashString(key), pending.isExclusive

@@ -124,13 +124,27 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 			undecided = append(undecided, int32(index))
 		}
 	}
-	for position, index := range undecided {
-		f, modelCount := guards[index], p.models.modelCount
-		if len(indexes) == 0 && position == len(undecided)-1 || hasModel(f) || p.solveGuard(f, site, stepBudget) != Unsatisfiable {
-			indexes = append(indexes, index)
-		}
+	isRuledOut := func(f Guard) bool {
+		modelCount := p.models.modelCount
+		result := !hasModel(f) && p.solveGuard(f, site, stepBudget) == Unsatisfiable
 		if p.models.modelCount != modelCount {
 			onPath |= 1 << (modelCount % modelLimit)
+		}
+		return result
+	}
+	// After n guards in a row have been ruled out, one search tries the next 3(n-1) together.
+	for ruledOutCount := 0; len(undecided) > 0; {
+		var group []Guard
+		for _, index := range undecided[:max(1, min(3*(ruledOutCount-1), len(undecided)-1))] {
+			group = append(group, guards[index])
+		}
+		switch {
+		case (len(indexes) > 0 || len(undecided) > 1) && isRuledOut(p.table.Or(group...)):
+			undecided, ruledOutCount = undecided[len(group):], ruledOutCount+len(group)
+		case len(group) > 1:
+			ruledOutCount = 0
+		default:
+			indexes, undecided, ruledOutCount = append(indexes, undecided[0]), undecided[1:], 0
 		}
 	}
 	return indexes

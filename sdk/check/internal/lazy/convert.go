@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // exporter converts values to stock values in the current flow.
@@ -75,20 +77,24 @@ func (x *exporter) exportNumber(n number) int64 {
 	return values[x.selectCase(partition)]
 }
 
-func (x *exporter) exportText(t *text) string {
-	length := x.exportNumber(t.length)
-	var parts []string
-	for current := range x.iteratePieces(t, 0, length) {
+// exportPieces returns the content of t without copying it.
+func (x *exporter) exportPieces(t *text) (pieces checksum.Content) {
+	for current := range x.iteratePieces(t, 0, x.exportNumber(t.length)) {
 		if x.undecided != nil {
 			break
 		}
-		parts = append(parts, current.variants[x.selectCase(current.conditions)])
+		pieces = append(pieces, current.variants[x.selectCase(current.conditions)])
 	}
+	return pieces
+}
+
+func (x *exporter) exportText(t *text) string {
+	pieces := x.exportPieces(t)
 	if x.undecided != nil {
 		return ""
 	}
-	x.chargeWork(int(length / bytesPerWork))
-	return strings.Join(parts, "")
+	x.chargeWork(pieces.GetLength() / bytesPerWork)
+	return strings.Join(pieces, "")
 }
 
 func (x *exporter) exportDigest(d *digest) value {

@@ -51,13 +51,9 @@ func (e *evaluator) getLazySuffix(t *text, start number) value {
 
 // cutAtLast returns the parts of t before and after the last occurrence of separator. If there is none, they are "" and t.
 func (e *evaluator) cutAtLast(t *text, separator string) (head, tail value) {
-	positions := append([]int64{-int64(len(separator))}, e.listCandidates(t, separator, false)...)
-	var occurrences *occurrenceList
-	position := newNumber(positions, func(index int) condition {
-		if occurrences == nil {
-			occurrences = new(e.indexOccurrences(e.testCandidates(t, separator, positions[1:])))
-		}
-		return occurrences.testRange(positions[index], magnitudeLimit)
+	literal := newLiteral(separator, t.isBytes)
+	position := e.selectLast(-int64(len(separator)), e.listCandidates(t, separator, false), func(position int64) condition {
+		return e.testSubstringAt(t, position, literal)
 	})
 	return t.getSubtext(0, position), e.getLazySuffix(t, position.addConstant(int64(len(separator))))
 }

@@ -218,21 +218,26 @@ func (e *evaluator) addKillPreimages(c claim, delayed *thunk) {
 		}
 		selectCase := func(partition []condition) int32 { return int32(max(0, slices.IndexFunc(partition, holdsAtKill))) }
 		e.runOnSample(selectCase, e.enumerationBudget, func() value {
-			return e.forkOnStock(delayed, func(stock value) value {
-				e.addMatchingPreimage(c, stock)
-				return e.computeChecksum(c.subject.algorithm, stock)
-			})
+			return e.forkOnValue(delayed, func(data value) value { return e.addSampledPreimage(c, data) })
 		})
 	}
 }
 
-// addMatchingPreimage registers data if it is a preimage of the stored value of c, even beyond registeredByteLimit.
-func (e *evaluator) addMatchingPreimage(c claim, data value) {
-	content, _, _ := asString(data)
-	sum := c.subject.algorithm.ComputeSum(content)
-	if c.format.EncodeSum(sum).String() == c.stored.String() {
-		e.registries[c.subject.algorithm].AddPreimages(sum, []string{content})
+// addSampledPreimage registers the content that data has in the sampled state. Beyond registeredByteLimit, it does so only for a
+// preimage of the stored value of c.
+func (e *evaluator) addSampledPreimage(c claim, data value) value {
+	t, isText := asText(data)
+	if !isText {
+		return e.forkOnStock(data, func(stock value) value { return e.addSampledPreimage(c, stock) })
 	}
+	content := (&exporter{evaluator: e}).exportPieces(t)
+	e.chargeWork(content.GetLength() / bytesPerWork)
+	sum := c.subject.algorithm.ComputeSum(content...)
+	if e.registeredBytes < registeredByteLimit || c.format.EncodeSum(sum).String() == c.stored.String() {
+		e.registeredBytes += content.GetLength()
+		e.registries[c.subject.algorithm].AddPreimages(sum, content)
+	}
+	return starlark.None
 }
 
 // testReencodedValue is testTextSum for a thunk with mayEqual and without lengthLimit.

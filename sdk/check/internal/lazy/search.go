@@ -89,13 +89,9 @@ func (e *evaluator) scanVariants(t *text, substring string, needsOnlyFirst bool)
 }
 
 // findOccurrences returns the occurrences of substring in ascending order. See listCandidates for needsOnlyFirst.
-func (e *evaluator) findOccurrences(t *text, substring string, needsOnlyFirst bool) []occurrence {
-	return e.testCandidates(t, substring, e.listCandidates(t, substring, needsOnlyFirst))
-}
-
-func (e *evaluator) testCandidates(t *text, substring string, positions []int64) (occurrences []occurrence) {
+func (e *evaluator) findOccurrences(t *text, substring string, needsOnlyFirst bool) (occurrences []occurrence) {
 	literal := newLiteral(substring, t.isBytes)
-	for _, position := range positions {
+	for _, position := range e.listCandidates(t, substring, needsOnlyFirst) {
 		if isThere := e.testSubstringAt(t, position, literal); isThere != never {
 			occurrences = append(occurrences, occurrence{position, isThere})
 		}
@@ -143,6 +139,46 @@ func (e *evaluator) findRunBounds(t *text, isMember func(byte) bool, needsLast b
 		}
 	}
 	return occurrences
+}
+
+// findLastMember returns the position of the last byte of t that is a member of a class, or -1 where there is none.
+func (e *evaluator) findLastMember(t *text, isMember func(byte) bool) number {
+	// Usually a byte that is a member in every variant lies just before each length, and no earlier one matters.
+	const distanceLimit = 8
+	var positions []int64
+	var previous int64
+	for _, length := range t.length.listValues() {
+		e.chargeWork(4)
+		for position := length - 1; position >= previous; position-- {
+			if position < length-distanceLimit {
+				return e.indexOccurrences(e.findRunBounds(t, isMember, true)).findLast()
+			}
+			positions = append(positions, position)
+			if c, offset, _ := t.locateByte(position); !slices.ContainsFunc(c.variants, func(v string) bool { return !isMember(v[offset]) }) {
+				break
+			}
+		}
+		previous = length
+	}
+	slices.Sort(positions)
+	return e.selectLast(-1, positions, func(position int64) condition {
+		return e.And(t.length.testAtLeast(position+1), e.testByte(t, position, isMember))
+	})
+}
+
+// selectLast returns the last of the ascending positions that passes test, or else fallback. It tests none until that is observed.
+func (e *evaluator) selectLast(fallback int64, positions []int64, test func(position int64) condition) number {
+	var unions unionTree
+	return newNumber(append([]int64{fallback}, positions...), func(index int) condition {
+		if unions.nodes == nil {
+			conditions := make([]condition, len(positions))
+			for ordinal, position := range positions {
+				conditions[ordinal] = test(position)
+			}
+			unions = e.newUnionTree(conditions)
+		}
+		return unions.uniteRange(index-1, len(positions))
+	})
 }
 
 // unionTree is a segment tree over conditions, whose nodes the unions of all ranges share.

@@ -25,6 +25,11 @@ func isASCII(content string) bool {
 
 // hasOnlyASCIISpaces reports whether no content of t has white space of several bytes.
 func (e *evaluator) hasOnlyASCIISpaces(t *text) bool {
+	if t.mayBeOverlong() && !slices.ContainsFunc([]string{"\xc2", "\xe1", "\xe2", "\xe3"}, func(firstByte string) bool {
+		return len(e.listCandidates(t, firstByte, true)) > 0
+	}) {
+		return true
+	}
 	isAllASCII := true
 	e.visitVariants(t, func(_ int64, content string) { isAllASCII = isAllASCII && isASCII(content) })
 	for _, spaces := range unicode.White_Space.R16 {
@@ -67,6 +72,10 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 	if t.mayBeOverlong() && !e.hasFewContents(t) {
 		if result := e.splitOffLastField(t, name, arguments); result != nil {
 			return result
+		}
+		if t.length.minimum < t.overlongLength && strings.HasSuffix(name, "strip") {
+			callAgain := func(t *text) value { return e.callMethod(e.simplifyText(t), name, arguments, nil) }
+			return e.forkOnOverlong(t, callAgain, callAgain)
 		}
 	}
 	if t = e.narrowText(t); e.hasFewContents(t) {
@@ -271,9 +280,9 @@ func (e *evaluator) stripText(t *text, name string, isStripped func(byte) bool) 
 	isKept := func(character byte) bool { return !isStripped(character) }
 	stripped := t
 	if name != "lstrip" {
-		stripped = t.getSubtext(0, e.indexOccurrences(e.findRunBounds(t, isKept, true)).findLast().addConstant(1))
+		stripped = t.getSubtext(0, e.findLastMember(t, isKept).addConstant(1))
 	}
-	if name == "rstrip" {
+	if name == "rstrip" || t.length.maximum == 0 || e.simplifyCondition(e.And(t.length.testAtLeast(1), e.testByte(t, 0, isStripped))) == never {
 		return e.simplifyText(stripped)
 	}
 	starts, end := e.indexOccurrences(e.findRunBounds(t, isKept, false)), newConstant(t.length.maximum)
