@@ -138,8 +138,8 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 	} else if stored != nil {
 		return u.startContinuation(stored)
 	}
-	whole, partCount := shard{Index: 0, Count: 1}, 1
-	if audit.MeasureImage(u.graph) <= parallelImageSize {
+	whole, partCount := shard{Index: 0, Count: 1}, countInitialShards(u.graph)
+	if partCount == 1 && audit.MeasureImage(u.graph) <= parallelImageSize {
 		explored, err := u.exploreShard(whole)
 		if err != nil {
 			return job.Result{}, err

@@ -1,0 +1,85 @@
+package check_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/stripefs/workload"
+)
+
+// appendingWorkload appends count lines without a sync. It takes count, the expression of a line, and the body of check.
+const appendingWorkload = `
+COUNT = %d
+def setup(io):
+    io.create("/log")
+def run(io, rank):
+    file, offset = io.open("/log"), 0
+    for step in range(COUNT):
+        line = %s + "\n"
+        io.write(file, offset, line)
+        offset += len(line)
+    io.fsync(file)
+    io.mark("synced")
+def check(io):%s
+`
+
+func TestTornCharactersNeedNoEnumeration(t *testing.T) {
+	requireLazyVerdict(t, fmt.Sprintf(appendingWorkload, 100, `"█" * 500 + " %d" % step`, `
+    text = str(io.read_file("/log"))
+    is_complete = "█ 99" in text and any([line.endswith("█ 98") for line in text.splitlines()])
+    if io.reached("synced") and not is_complete:
+        fail("incomplete")`), false)
+}
+
+func TestMaximumOfManyLinesMatchesStockInterpreter(t *testing.T) {
+	f := newFixture(t, fmt.Sprintf(appendingWorkload, 60, `json.encode([step, "abcde"])`, `
+    last_step = -1
+    for line in str(io.read_file("/log")).splitlines():
+        record = json.decode(line, None)
+        if type(record) == "list":
+            last_step = max(last_step, record[0])
+    if last_step in [20, 45, 58]:
+        fail("selected")`), workload.Options{SectorSize: sectorSize})
+	lazyResult, stockResult := f.findClasses(false, 0), f.findClasses(true, 0)
+	f.requireSameFailures(lazyResult, stockResult)
+	if lazyResult.usesInterpreter || !f.isPossible(stockResult.failed) || f.isPossible(stockResult.unexplored) {
+		t.Error("expected both interpreters to decide all crashes, and some to fail")
+	}
+}
+
+func TestEndlessLoopIsRefusedWithItsLine(t *testing.T) {
+	f := newFixture(t, fmt.Sprintf(appendingWorkload, 30, `"d" * 99`, `
+    data, offset, count = io.read_file("/log"), 0, 0
+    while offset < len(data):
+        offset += ord(data[offset])
+        count += 1`), workload.Options{})
+	f.findClasses(false, 0)
+	if err := f.program.Oracle[0].Validate(); !strings.HasPrefix(fmt.Sprint(err), "test.star:15: a while loop") {
+		t.Errorf("Validate returned %v, expected an error for the loop at line 15", err)
+	}
+}
+
+func TestShardsOfDividedLoopHaveTheFailuresOfTheWhole(t *testing.T) {
+	const loop = `
+    for step in range(COUNT):
+        if io.read_file("/log", 4096 * step, 1) == b"\x00":
+            fail("lost")`
+	const shardCount = 3
+	f := newFixture(t, fmt.Sprintf(appendingWorkload, 7, `"d" * 4095`, loop), workload.Options{})
+	whole := newFixture(t, fmt.Sprintf(appendingWorkload, 7, `"d" * 4095`, loop+"\n    pass"), workload.Options{})
+	whole.table = f.table
+	united := classes{failed: guard.False, unexplored: guard.False}
+	for shard := range shardCount {
+		result, err := explore.FindClasses(f.table, f.program, explore.Options{Shard: shard, ShardCount: shardCount})
+		if count := len(result.Leaves); err != nil || count < 2 || count > 3 {
+			t.Fatalf("shard %d has %d leaves and the error %v, expected 2 or 3 of the 7", shard, count, err)
+		}
+		for _, leaf := range result.Leaves {
+			united.Leaves, united.failed = append(united.Leaves, leaf), f.table.Or(united.failed, leaf.Guard)
+		}
+	}
+	f.requireSameFailures(united, whole.findClasses(true, 0))
+}
