@@ -48,8 +48,9 @@ func TestRelaxedGraphDictatesTheFailingExecution(t *testing.T) {
 	w := newWorkspace(t)
 	w.copyScheduleCase("middle_rank_first.star")
 	w.copyScheduleCase("placement.star")
-	reports := w.parseReports(w.runCommand(1, "check", ".", "--json", "--witness-directory", "w").stdout, 2)
-	for index, expected := range []string{"some ranks run ahead", "directories are placed on other servers"} {
+	w.copyScheduleCase("restart_branch.star")
+	reports := w.parseReports(w.runCommand(1, "check", ".", "--json", "--witness-directory", "w").stdout, 3)
+	for index, expected := range []string{"some ranks run ahead", "directories are placed on other servers", "some ranks run ahead"} {
 		if len(reports[index].Findings) != 1 {
 			t.Fatalf("%s has %d findings, expected 1", reports[index].Name, len(reports[index].Findings))
 		}

@@ -14,9 +14,9 @@ import (
 	"lakemoor.example/crashcut/stripefs/workload"
 )
 
-// BuildClientPhases is the argument of target.Definition.NewSelector. It omits the second crashes of a script's
-// restart, and the data of checkpoints that are not stored verbatim.
-func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem) (phases []task.Phase, isComplete bool) {
+// BuildClientPhases is the argument of target.Definition.NewSelector. It omits the data of checkpoints
+// that are not stored verbatim.
+func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool) {
 	h := &history{trace: t.Trace, order: t.Order, patterns: t.Patterns, replacement: replacement}
 	directories := h.indexCheckpoints()
 	phases = h.buildCheckpointPhases(directories)
@@ -27,17 +27,17 @@ func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem) (phases [
 	if err != nil {
 		return phases, false
 	}
-	application := check.New(loaded, t, replacement)
-	if loaded.GetFunction(workload.RestartName) != nil {
-		restart := h.describeRestart(&workload.Script{Script: loaded}, "")
-		restart.Interpret = func(fsview.View) error { return &task.LimitError{Reason: "restart needs the servers"} }
-		return append(phases, application.GetPhasesWithRestart(restart)...), false
-	}
 	isComplete = true
 	for _, directory := range directories {
 		for _, step := range directory.steps {
 			isComplete = isComplete && !slices.ContainsFunc(step.ranks, func(saved savedData) bool { return !saved.isVerbatim })
 		}
+	}
+	application := check.New(loaded, t, replacement)
+	if loaded.GetFunction(workload.RestartName) != nil {
+		restart := h.describeRestart(&workload.Script{Script: loaded}, changePhase)
+		restart.Interpret = func(fsview.View) error { return &task.LimitError{Reason: "restart needs the servers"} }
+		return append(phases, application.GetPhasesWithRestart(restart)...), isComplete
 	}
 	return append(phases, application.GetPhases()...), isComplete
 }

@@ -30,9 +30,13 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 		return true
 	}
 	search := failureSearch{graph: g}
-	for index := 0; recorded == s.first && index < len(s.suspects); index++ {
-		cube, _ := s.findCube(&suspect{guards: s.suspects[index].guards})
-		search.guesses = append(search.guesses, guess{s.suspects[index].key, s.graph.FindSimilarCrash(g, cube)})
+	for _, current := range s.suspects {
+		if current.key.isChange() {
+			search.needsChanges = true
+		} else if search.needsFailures = true; recorded == s.first {
+			cube, _ := s.findCube(&suspect{guards: current.guards})
+			search.guesses = append(search.guesses, guess{current.key, s.graph.FindSimilarCrash(g, cube)})
+		}
 	}
 	done, timeout := make(chan struct{}), time.NewTimer(hangTimeout)
 	defer timeout.Stop()
@@ -53,8 +57,9 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 
 // failureSearch looks for the suspects in a recorded execution.
 type failureSearch struct {
-	graph *persistence.Graph
-	// guesses is empty, or has an element for each suspect. If all are right, they save the exploration.
+	graph                       *persistence.Graph
+	needsFailures, needsChanges bool
+	// guesses is empty, or has an element for each failure. If all are right, they save the exploration.
 	guesses []guess
 
 	keys      []failureKey
@@ -86,11 +91,19 @@ func (f *failureSearch) runOracle(oracle Oracle) {
 		}
 		return !slices.Contains(f.keys, current.key)
 	}
-	if f.isDecided = len(f.guesses) > 0 && !slices.ContainsFunc(f.guesses, isWrong); f.isDecided {
-		return
+	if f.isDecided = true; f.needsFailures && (len(f.guesses) == 0 || slices.ContainsFunc(f.guesses, isWrong)) {
+		f.exploreProgram(program)
 	}
-	var failures []*suspect
-	failures, f.isDecided = findFailures(guard.NewTable(g), program)
+	for _, scenario := range program.Scenarios {
+		if f.needsChanges && scenario.BuildClassifier != nil {
+			f.exploreProgram(task.Program{Recovery: program.Recovery, Oracle: append(scenario.BuildClassifier(changePhase.Name), changePhase)})
+		}
+	}
+}
+
+func (f *failureSearch) exploreProgram(program task.Program) {
+	failures, isExplored := findFailures(guard.NewTable(f.graph), program)
+	f.isDecided = f.isDecided && isExplored
 	for _, failure := range failures {
 		f.keys = append(f.keys, failure.key)
 	}
@@ -136,12 +149,16 @@ func (s *Selector) findCube(current *suspect) (cube guard.Cube, isFound bool) {
 	return cube, false
 }
 
-// confirmSingleCause reports whether one more sync call removes every failure of the relaxed graph, and the first
-// execution has them all.
-func (s *Selector) confirmSingleCause() bool {
+// hasAtMostOneCause reports whether one more sync call removes every failure of the relaxed graph.
+func (s *Selector) hasAtMostOneCause() bool {
 	var all suspect
 	for _, current := range s.suspects {
-		all.guards = append(all.guards, current.guards...)
+		if !current.key.isChange() {
+			all.guards = append(all.guards, current.guards...)
+		}
+	}
+	if len(all.guards) == 0 {
+		return true
 	}
 	table := s.graph.Table
 	failing := table.Or(all.guards...)
@@ -149,11 +166,7 @@ func (s *Selector) confirmSingleCause() bool {
 	removesFailures := func(synced guard.Guard) bool {
 		return table.NewSolver().Solve(table.And(failing, synced), solverStepBudget, nil) == guard.Unsatisfiable
 	}
-	if !slices.ContainsFunc(s.graph.ListSyncGuards(cube.Out), removesFailures) {
-		return false
-	}
-	s.searchRetainedExecutions()
-	return len(s.suspects) == 0
+	return slices.ContainsFunc(s.graph.ListSyncGuards(cube.Out), removesFailures)
 }
 
 func (s *Selector) searchRetainedExecutions() {

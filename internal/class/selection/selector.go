@@ -34,8 +34,9 @@ const (
 type Oracle struct {
 	BuildProgram func(trace.Indexed) (task.Program, error)
 	// BuildClientPhases returns the phases of BuildProgram above the file system's layer, for another file system.
-	// isComplete is false if it omits one that needs the real servers.
-	BuildClientPhases func(trace.Indexed, fsview.FileSystem) (phases []task.Phase, isComplete bool)
+	// They also spawn into changePhase as those of task.Scenario.BuildClassifier do. isComplete is false if it
+	// omits one that needs the real servers.
+	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool)
 }
 
 // Selector implements record.Selector. Whatever it cannot decide retains an execution, so it has no errors: the job
@@ -71,10 +72,15 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 	if s.graph, err = relaxed.Build(first); err != nil {
 		return s
 	}
-	phases, isComplete := oracle.BuildClientPhases(trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order}, s.graph.OpenFileSystem())
+	indexed := trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order}
+	phases, isComplete := oracle.BuildClientPhases(indexed, s.graph.OpenFileSystem(), changePhase.Name)
 	var isExplored bool
-	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: phases})
-	s.isCovered = isComplete && isExplored && !s.graph.IsPartial && (len(s.suspects) == 0 || s.confirmSingleCause())
+	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: append(phases, changePhase)})
+	s.isCovered = isComplete && isExplored && !s.graph.IsPartial && s.hasAtMostOneCause()
+	if s.isCovered {
+		s.searchRetainedExecutions()
+		s.isCovered = len(s.suspects) == 0
+	}
 	return s
 }
 
@@ -84,10 +90,22 @@ type failureKey struct {
 	damage, source string
 }
 
+// changePhase fails once per kind of change that a restart makes. A job searches second crashes for the kinds that its
+// executions have, so a kind that they lack needs another execution, as a failure does.
+var changePhase = task.Phase{Name: changeDamage, Run: func(_ task.Context, key string) error {
+	return &task.Failure{Damage: changeDamage, File: key}
+}}
+
+const changeDamage = "restart-change"
+
+func (k failureKey) isChange() bool { return k.damage == changeDamage }
+
 func getFailureKey(failure *task.Failure) failureKey {
 	key := failureKey{layer: failure.Layer, damage: failure.Damage}
 	if failure.Layer == task.Application {
 		key.source, _, _ = strings.Cut(failure.Message, ": ")
+	} else if key.isChange() {
+		key.source = failure.File
 	}
 	return key
 }
