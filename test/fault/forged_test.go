@@ -101,8 +101,7 @@ var forgeries = []struct {
 	},
 	{"other finding ID of a job before an upgrade", history.Determinism, func(f *forger) {
 		f.addUpgrade(time.Now())
-		found := &f.getFailedJob().Report.Findings[0]
-		found.ID, found.FormerID = "other", "other"
+		f.getFailedJob().Report.Findings[0].ID = "other"
 	}},
 	{"other finding ID of a job after an upgrade", history.Determinism, func(f *forger) {
 		f.addUpgrade(time.Unix(1, 0))

@@ -49,12 +49,15 @@ func (c *checker) checkUpgrade() {
 // decodeStableFindings returns the part of a list of findings that an upgrade keeps. Another release may choose
 // another witness for a finding, which checkReplays then requires to reproduce. The previous release also
 // grouped and named application findings differently, so mergesApplication makes those one, with the empty ID.
-func decodeStableFindings(encoded json.RawMessage, mergesApplication bool) (report.Findings, error) {
+func decodeStableFindings(encoded json.RawMessage, mergesApplication, usesFormerIDs bool) (report.Findings, error) {
 	var findings []report.Finding
 	var stable report.Summary
 	err := json.Unmarshal(encoded, &findings)
 	for _, found := range findings {
-		if found.ID = found.GetFormerID(); mergesApplication && found.Layer == string(task.Application) {
+		if usesFormerIDs {
+			found.ID = found.GetFormerID()
+		}
+		if mergesApplication && found.Layer == string(task.Application) {
 			found.ID = ""
 		}
 		stable.Merge(report.Summary{
@@ -64,10 +67,16 @@ func decodeStableFindings(encoded json.RawMessage, mergesApplication bool) (repo
 	return stable.Findings, err
 }
 
+// hasFormerIDs reports whether a release without cause IDs has named one of the findings.
+func hasFormerIDs(encoded json.RawMessage) bool {
+	var findings []report.Finding
+	return json.Unmarshal(encoded, &findings) == nil && slices.ContainsFunc(findings, func(found report.Finding) bool { return found.CauseID == "" })
+}
+
 // selectStableFields returns the part of a list of findings that must equal the reference.
-func (c *checker) selectStableFields(jobID string, findings json.RawMessage) json.RawMessage {
+func (c *checker) selectStableFields(jobID string, findings json.RawMessage, usesFormerIDs bool) json.RawMessage {
 	if c.HasUpgrade {
-		if stable, err := decodeStableFindings(findings, !c.isCompleteBeforeUpgrade[jobID]); err == nil {
+		if stable, err := decodeStableFindings(findings, !c.isCompleteBeforeUpgrade[jobID], usesFormerIDs); err == nil {
 			return encodeJSON(stable)
 		}
 	}
@@ -78,8 +87,8 @@ func (c *checker) selectStableFields(jobID string, findings json.RawMessage) jso
 // verdicts can explain. Two releases may leave different states of a hard job unexplorable.
 func differsOnlyInBudget(a, b Result) bool {
 	var x, y report.States
-	first, firstError := decodeStableFindings(a.Findings, true)
-	second, secondError := decodeStableFindings(b.Findings, true)
+	first, firstError := decodeStableFindings(a.Findings, true, hasFormerIDs(a.Findings))
+	second, secondError := decodeStableFindings(b.Findings, true, hasFormerIDs(a.Findings))
 	if errors.Join(firstError, secondError, json.Unmarshal(a.States, &x), json.Unmarshal(b.States, &y)) != nil {
 		return false
 	}
