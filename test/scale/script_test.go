@@ -89,7 +89,7 @@ const countWorkLimit = 30_000_000
 func (e *exploration) compareCounts(t *testing.T) {
 	t.Helper()
 	countOthers := func(class guard.Guard) *big.Int {
-		space := statespace.NewSpaceWithin(e.graph, e.table, []guard.Guard{class}, countWorkLimit)
+		space := statespace.NewSpaceWithin(e.graph, e.table, []guard.Guard{class}, statespace.Rewriting{RewriteWork: countWorkLimit})
 		return space.Count(statespace.Selection{TermCount: space.GetTermCount(1)}, &statespace.WorkBudget{Limit: countWorkLimit})
 	}
 	total := statespace.CountStates(e.graph)

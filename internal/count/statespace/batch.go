@@ -63,8 +63,7 @@ func (s *Space) NewBatch(variables []string, selections []Selection) *Batch {
 	for index, selection := range selections {
 		solver.deferred = append(solver.deferred, &deferredCount{variable: variables[index], sparse: s.getProblem(selection), assignments: selection.Region.getAssignments()})
 	}
-	// Where followSeparators finishes at all, it needs little work. So it gets a third of the first slice, and a ninth of later ones.
-	solver.namePrefix, solver.separatorShift = variables[0], 1
+	solver.namePrefix = variables[0]
 	return &Batch{solver}
 }
 
@@ -136,7 +135,8 @@ func (s *solver) branchDeferred(index int, variables map[hashKey]string) {
 	s.deferred = s.deferred[:index]
 	var monomials []Monomial
 	if d.sparse == nil {
-		dense, pivot := s.prepareBranches(d.dense, d.dense.countElements())
+		dense := s.prepareBranches(d.dense, d.dense.countElements())
+		pivot := s.selectPivot(dense)
 		for _, value := range [2]bool{true, false} {
 			monomials = append(monomials, s.deferBranch(dense, &pivot, value, variables))
 		}

@@ -111,7 +111,7 @@ func DecodeBatch(data []byte, first, end int) (*Batch, error) {
 		return nil, fmt.Errorf("a batch of %d counts has no range from %d to %d", len(record.Counts), first, end)
 	}
 	s := newSolver(limits{int(record.Limits[0]), int(record.Limits[1]), int(record.Limits[2]), record.Limits[3], record.Limits[4]}, nil)
-	s.namePrefix = record.Counts[first].Variable
+	s.namePrefix, s.isFirstSlice = record.Counts[first].Variable, false
 	s.cache.clearCounts()
 	for _, entry := range record.Cache {
 		s.cache.putCount(newKey(entry.Key), entry.Count, entry.Cost)

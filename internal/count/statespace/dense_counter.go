@@ -13,8 +13,10 @@ type counter struct {
 	limits
 	budget   *WorkBudget
 	strategy strategy
-	// The turns of followSeparators are shorter by separatorShift bits.
-	separatorShift int
+	// preferredStrategy, unless nil, has finished the latest count that took several turns. Those of one batch are similar.
+	preferredStrategy *strategy
+	// isFirstSlice is whether the counts are whole, and not parts of one that has outlasted its first slice.
+	isFirstSlice bool
 	// unfinishedWork holds the work on each subproblem at which a turn has ended.
 	unfinishedWork map[hashKey]int64
 	// deferComponent, if not nil, receives each outermost component that takes more than probeWork, which then counts as 1.
@@ -40,11 +42,8 @@ type frame struct {
 // turns of growing length. The cache keeps what each has finished, so a turn continues the last one.
 func (c *counter) countSubproblem(s subproblem) *big.Int {
 	defer func(first strategy) { c.strategy = first }(c.strategy)
-	// The turns of a strategy are shorter by its shift, in bits.
-	strategies, shifts := []strategy{maximizeGain, followSeparators}, [strategyCount]int{followSeparators: c.separatorShift}
-	if slices.ContainsFunc(s.terms, func(t *term) bool { return t.depth >= minScanDepth }) {
-		strategies, shifts = append(strategies, followExecution, followFormula), [strategyCount]int{maximizeGain: 1, followSeparators: 3}
-	}
+	strategies, shifts := c.listStrategies(s)
+	start := c.budget.Work
 	for turnWork := c.firstTurnWork; ; turnWork += turnWork/4 + 1 {
 		for _, c.strategy = range strategies {
 			c.turnEnd = math.MaxInt64
@@ -52,6 +51,9 @@ func (c *counter) countSubproblem(s subproblem) *big.Int {
 				c.turnEnd = c.budget.Work + turnWork>>shifts[c.strategy]
 			}
 			if count := c.countBranch(s, nil, false, 0); count != nil {
+				if c.budget.Work-start > c.firstTurnWork {
+					c.preferredStrategy = new(c.strategy)
+				}
 				return new(big.Int).Set(count)
 			}
 			if c.budget.isExhausted() {
@@ -59,6 +61,33 @@ func (c *counter) countSubproblem(s subproblem) *big.Int {
 			}
 		}
 	}
+}
+
+// listStrategies returns the strategies that take turns on s. The turns of each are shorter by its shift, in bits.
+func (c *counter) listStrategies(s subproblem) (strategies []strategy, shifts [strategyCount]int) {
+	if c.strategy != maximizeGain || len(s.terms) == 0 {
+		return []strategy{c.strategy}, shifts
+	}
+	strategies, shifts = []strategy{splitCubes, followSeparators, bisectSupport, finishTerm}, [strategyCount]int{followSeparators: 3, finishTerm: 2}
+	if c.isFirstSlice { // Where followSeparators finishes at all, it needs little work.
+		strategies[0], shifts[followSeparators], shifts[bisectSupport] = maximizeGain, 1, 1
+	}
+	if slices.ContainsFunc(s.terms, func(t *term) bool { return t.depth >= minScanDepth }) {
+		strategies = append(strategies, followExecution, followFormula)
+		if shifts[followSeparators], shifts[bisectSupport] = 3, 2; c.isFirstSlice {
+			shifts[maximizeGain] = 1
+		} else {
+			shifts[finishTerm], shifts[followExecution], shifts[followFormula] = 0, 1, 1
+		}
+	}
+	if c.preferredStrategy != nil && slices.Contains(strategies, *c.preferredStrategy) {
+		index := slices.Index(strategies, *c.preferredStrategy)
+		strategies[0], strategies[index], shifts[strategies[index]] = strategies[index], strategies[0], 0
+		for _, other := range strategies[1:] {
+			shifts[other] += 2
+		}
+	}
+	return strategies, shifts
 }
 
 // minScanDepth is the depth of a term from which followExecution and followFormula get turns.
@@ -262,7 +291,11 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 	if c.budget.isExhausted() || c.budget.Work > c.turnEnd {
 		return nil
 	}
-	s, pivot := c.prepareBranches(s, size)
+	s = c.prepareBranches(s, size)
+	if cube := c.selectCube(s); cube != nil {
+		return c.countByCube(s, cube, depth)
+	}
+	pivot := c.selectPivot(s)
 	sum := c.getFrame(depth).sum.SetUint64(0)
 	for _, value := range [2]bool{true, false} {
 		count := c.countBranch(s, &pivot, value, depth)
@@ -274,19 +307,21 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 	return sum
 }
 
-// prepareBranches returns the pivot of a connected subproblem of size elements, and the form of s that it refers to.
-func (c *counter) prepareBranches(s subproblem, size int) (subproblem, literal) {
+// prepareBranches returns the form in which a connected subproblem of size elements is branched on.
+func (c *counter) prepareBranches(s subproblem, size int) subproblem {
 	c.budget.SubproblemCount++
 	c.budget.addWork(subproblemCost, 1, 0)
 	if len(s.poset.elements) > c.maxFinalSize && 100*size <= compactionPercentages[c.strategy]*len(s.poset.elements) {
 		s = compactSubproblem(s, c.budget)
 	}
-	return s, c.selectPivot(s)
+	return s
 }
 
 // compactionPercentages holds the share of its poset at which a subproblem gets one of its own. Merging early gives
 // better gains, but each new poset needs new separators.
-var compactionPercentages = [strategyCount]int{maximizeGain: 83, followSeparators: 33, followExecution: 33, followFormula: 33}
+var compactionPercentages = [strategyCount]int{
+	maximizeGain: 83, followSeparators: 33, followExecution: 33, followFormula: 33, finishTerm: 83, bisectSupport: 83, splitCubes: 83,
+}
 
 const (
 	// maxStackBytes bounds the rewritten terms of one recursion. A count that has a limit reaches it there.

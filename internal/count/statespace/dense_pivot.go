@@ -20,6 +20,13 @@ const (
 	// followFormula takes the outermost literal of the deepest term. The branches of a count of pages are then its own
 	// subterms, which are cheap to rewrite and recur in the cache.
 	followFormula
+	// finishTerm is maximizeGain within the smallest root. Few roots are then partly decided, so the cache meets each set
+	// of undecided ranks again.
+	finishTerm
+	// bisectSupport counts only the elements of terms as gains. It decides the chains that the roots of several ranks share.
+	bisectSupport
+	// splitCubes is maximizeGain until no order crosses servers, and then branches on whole cubes that span several.
+	splitCubes
 	strategyCount
 )
 
@@ -70,13 +77,24 @@ func (c *counter) selectPivot(s subproblem) literal {
 	copy(present, s.lower)
 	present.AddAll(s.upper)
 	bonuses := termBonuses{counter: c, poset: p, present: present}
-	if len(s.terms) > 0 {
+	eligible := present
+	if c.strategy == finishTerm && len(s.terms) > 0 {
+		c.budget.addWork(scanTermCost, 2*len(s.terms), p.wordCount)
+		eligible = slices.MinFunc(s.terms, compareSupportSizes).support
+	}
+	countsSupport := c.strategy == bisectSupport && len(s.terms) > 0
+	if countsSupport {
+		c.budget.addWork(scanTermCost, len(s.terms), p.wordCount)
+		for _, t := range s.terms {
+			remote.AddAll(t.support)
+		}
+	} else if len(s.terms) > 0 {
 		bonuses.addTerms(s.terms)
 	}
 	best, bestScore := literal{index: present.FindFirst()}, 0
 	scoreElements := func(candidates, counted indexSet, threshold, factor int) {
 		for i, word := range candidates {
-			word &= present[i]
+			word &= eligible[i]
 			c.budget.addWork(scorePivotCost, bits.OnesCount64(word), p.wordCount)
 			for ; word != 0; word &= word - 1 {
 				index := i<<6 + bits.TrailingZeros64(word)
@@ -91,15 +109,17 @@ func (c *counter) selectPivot(s subproblem) literal {
 		}
 	}
 	for _, server := range p.servers {
-		if server.HasIntersection(present) {
+		if !server.HasIntersection(eligible) {
+			continue
+		}
+		if !countsSupport {
 			copy(remote, present)
-			if remote.Subtract(server); bonuses.up != nil || remote.FindFirst() >= 0 {
-				factor := 1
-				if bonuses.up != nil {
-					factor += serverBiasScale / (serverBiasOffset + int(p.elements[server.FindFirst()].server))
-				}
-				scoreElements(server, remote, balanceThreshold, factor)
-			}
+			remote.Subtract(server)
+		}
+		if len(s.terms) > 0 {
+			scoreElements(server, remote, balanceThreshold, 1+serverBiasScale/(serverBiasOffset+int(p.elements[server.FindFirst()].server)))
+		} else if remote.FindFirst() >= 0 {
+			scoreElements(server, remote, balanceThreshold, 1)
 		}
 	}
 	if bestScore == 0 && present.CountNodes() >= minSeparatedSize {

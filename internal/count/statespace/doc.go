@@ -61,7 +61,7 @@ The prefix of a file names its stage.
     one chain with the same count.
   - pivot: the literal that the search branches on, the decision variable of DPLL.
   - separator: a chain whose values split a subproblem into components, taken from a greedy elimination order.
-  - turn: the amount of work for which one heuristic selects pivots. Up to three alternate, as in a portfolio solver with restarts.
+  - turn: the amount of work for which one heuristic selects pivots. Up to six alternate, as in a portfolio solver with restarts.
   - region: the states in which some vertices have given values.
   - deferred count: a subproblem that has a variable in place of its count.
 */

@@ -56,7 +56,9 @@ type formulaTable struct {
 	byKey      map[hashKey]formula
 	translated map[guard.Guard]formula
 	expansions map[hashKey]formula
-	budget     *WorkBudget
+	// failureCounts, unless nil, holds the number of expansions that have not paid since the last one that has.
+	failureCounts map[groupShape]int
+	budget        *WorkBudget
 }
 
 func newFormulaTable(graph Graph, source Formulas, budget *WorkBudget) *formulaTable {

@@ -3,6 +3,8 @@ package statespace
 import (
 	"cmp"
 	"maps"
+	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -59,12 +61,21 @@ const noFormula formula = -1
 func (t *formulaTable) expandGroup(group []formula) formula {
 	key := hashOperands(group)
 	if _, exists := t.expansions[key]; !exists {
-		e := &expansion{formulaTable: t}
+		e := &expansion{formulaTable: t, caseLimit: math.MaxInt}
 		for _, operand := range group {
 			e.remainingSteps += expansionStepRatio * int(t.getEntry(operand).size)
 		}
 		t.expansions[key] = noFormula
+		shape := groupShape{bits.Len(uint(len(group))), bits.Len(uint(e.remainingSteps))}
+		if t.failureCounts != nil {
+			// The interval between attempts doubles, because ranks repeat one shape.
+			if t.failureCounts[shape]++; bits.OnesCount(uint(t.failureCounts[shape])) > 1 {
+				return noFormula
+			}
+			e.caseLimit = t.countConjunctions(group) / 2
+		}
 		if e.addCases(group, nil); e.remainingSteps >= 0 && 2*t.countConjunctions(e.cases) <= t.countConjunctions(group) {
+			delete(t.failureCounts, shape)
 			t.expansions[key] = t.internConjunction(t.flattenOperands(e.cases, maxFlattenedOperands)).negateFormula()
 		}
 	}
@@ -120,12 +131,15 @@ func (t *formulaTable) countConjunctions(formulas []formula) int {
 // expansion splits a conjunction into disjoint cases. It is void once remainingSteps is negative.
 type expansion struct {
 	*formulaTable
-	cases          []formula // Negated.
-	remainingSteps int
+	cases                     []formula // Negated.
+	remainingSteps, caseLimit int
 }
 
 // addCases adds the cases of the conjunction of operands under the literals of path.
 func (e *expansion) addCases(operands, path []formula) {
+	if len(e.cases) > e.caseLimit {
+		e.remainingSteps = -1
+	}
 	if e.remainingSteps < 0 || slices.Contains(operands, falseFormula) {
 		return
 	}
@@ -173,3 +187,6 @@ func (e *expansion) getCofactor(f, assumed formula, known map[formula]formula) f
 	}
 	return result ^ f&1
 }
+
+// groupShape holds the bit lengths of the operand count and of the size of a group.
+type groupShape struct{ lengthBits, sizeBits int }

@@ -25,26 +25,39 @@ type Space struct {
 	guardEnds []int
 	// LoadWork is the logical work that NewSpace took.
 	LoadWork int64
+	// IsFullyRewritten is whether a larger RewriteWork would give the same terms.
+	IsFullyRewritten bool
 }
 
 // NewSpace returns the space of graph and guards. The guards are over states: in their negation normal
 // form, "event is in" means that every persist node below the event is in, and "event is out" that every
 // persist node above it is out.
 func NewSpace(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
-	return NewSpaceWithin(graph, formulas, guards, 0)
+	return NewSpaceWithin(graph, formulas, guards, Rewriting{})
 }
 
-// NewSpaceWithin is NewSpace that rewrites formulas for at most rewriteWork, unless that is 0. It translates the remaining
-// guards in linear time. The terms depend on rewriteWork, and the counts of whole guards do not.
-func NewSpaceWithin(graph Graph, formulas Formulas, guards []guard.Guard, rewriteWork int64) *Space {
-	budget := &WorkBudget{Limit: rewriteWork}
+// Rewriting limits the simplification of formulas. The terms depend on it, and the counts of whole guards do not.
+type Rewriting struct {
+	// RewriteWork, unless 0, is the work after which the remaining guards are translated in linear time.
+	RewriteWork int64 `json:"rewrite_work,omitempty"`
+	// SkipsFailedShapes omits most Shannon expansions of groups whose size is that of earlier ones that have not paid.
+	SkipsFailedShapes bool `json:"skips_failed_shapes,omitempty"`
+}
+
+// NewSpaceWithin is NewSpace with limits on rewriting.
+func NewSpaceWithin(graph Graph, formulas Formulas, guards []guard.Guard, rewriting Rewriting) *Space {
+	budget := &WorkBudget{Limit: rewriting.RewriteWork}
 	table := newFormulaTable(graph, formulas, budget)
+	if rewriting.SkipsFailedShapes {
+		table.failureCounts = map[groupShape]int{}
+	}
 	space := &Space{limits: defaultLimits, nodeCount: table.graph.GetNodeCount()}
 	var terms []formula
 	for _, g := range guards {
 		terms = append(terms, table.listTerms(table.translateGuard(g))...)
 		space.guardEnds = append(space.guardEnds, len(terms))
 	}
+	space.IsFullyRewritten = !budget.isExhausted()
 	budget.addWork(loadNodeCost, space.nodeCount, 0)
 	space.base = loadProblem(table, terms).compressProblem(budget)
 	space.LoadWork = budget.Work
@@ -112,7 +125,21 @@ func (s *Space) newSolver(budget *WorkBudget) *solver { return newSolver(s.limit
 
 // Count returns the number of states of selection, or nil if that takes budget past its limit.
 func (s *Space) Count(selection Selection, budget *WorkBudget) *big.Int {
-	if count := s.newSolver(budget).countAssigned(s.getProblem(selection), selection.Region.getAssignments()).getConstant(); count != nil {
+	return s.countWithStrategy(selection, maximizeGain, budget)
+}
+
+// AlternativeCount is the number of pivot heuristics that are far faster than Count on a few traces, if they choose every pivot.
+const AlternativeCount = int(strategyCount - bisectSupport)
+
+// CountAlternatively is Count with the heuristic whose index is alternative.
+func (s *Space) CountAlternatively(selection Selection, alternative int, budget *WorkBudget) *big.Int {
+	return s.countWithStrategy(selection, bisectSupport+strategy(alternative), budget)
+}
+
+func (s *Space) countWithStrategy(selection Selection, first strategy, budget *WorkBudget) *big.Int {
+	solver := s.newSolver(budget)
+	solver.strategy = first
+	if count := solver.countAssigned(s.getProblem(selection), selection.Region.getAssignments()).getConstant(); count != nil {
 		return new(big.Int).Set(count)
 	}
 	return nil

@@ -33,7 +33,7 @@ type solver struct {
 }
 
 func newSolver(l limits, budget *WorkBudget) *solver {
-	return &solver{counter: &counter{limits: l, separatorShift: 3, budget: budget, unfinishedWork: map[hashKey]int64{}}}
+	return &solver{counter: &counter{limits: l, isFirstSlice: true, budget: budget, unfinishedWork: map[hashKey]int64{}}}
 }
 
 // factorization is a set of states that is the product of independent factors.

@@ -11,6 +11,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
@@ -25,8 +26,8 @@ type Classes struct {
 	Categories []Category     `json:"categories"`
 	// Precount is stored with the classes, so that a listing need not count the total again.
 	Precount Precount `json:"precount,omitzero"`
-	// RewriteWork is the argument of statespace.NewSpaceWithin. It is stored, because units refer to the terms by index.
-	RewriteWork int64 `json:"rewrite_work,omitempty"`
+	// Rewriting is the argument of statespace.NewSpaceWithin. It is stored, because units refer to the terms by index.
+	statespace.Rewriting
 }
 
 // Category is the failed states of one finding, or the states that are unexplorable for one reason.

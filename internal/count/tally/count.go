@@ -3,6 +3,7 @@ package tally
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/count/statespace"
@@ -15,15 +16,19 @@ type countTask struct {
 	End   int         `json:"end"`
 	// Budget is the work of the unit and its descendants. It is noLimit for a part of the total.
 	Budget int64 `json:"budget,omitempty"`
-	// ChildCount, if not 0, is the number of tasks into which the unit splits even if Budget does not cover them.
+	// ChildCount, if not 0, is the number of tasks that the unit leaves to the join unit, after it has sampled one.
 	ChildCount int `json:"child_count,omitempty"`
 	// WasTried is whether a unit has spent a slice on the task and dropped it, so that the next one splits it early.
 	WasTried bool `json:"was_tried,omitempty"`
+	// EstimatedWork is set in a task that waits for the join unit.
+	EstimatedWork int64 `json:"estimated_work,omitempty"`
 }
 
 // progress is what units pass to the join unit.
 type progress struct {
 	Equations []statespace.Equation
+	// Solutions define variables by constants, and replace their Equations.
+	Solutions []statespace.Equation
 	// Waiting holds the tasks that need more of the job's budget.
 	Waiting []countTask
 	// Spent is the work that counts against the budget. A job whose total is hard may spend as much again as
@@ -37,7 +42,7 @@ type progress struct {
 func (p *progress) addProgress(other progress) {
 	p.Equations, p.Waiting = append(p.Equations, other.Equations...), append(p.Waiting, other.Waiting...)
 	p.Spent, p.Parts = p.Spent+other.Spent, append(p.Parts, other.Parts...)
-	p.HardRegions = append(p.HardRegions, other.HardRegions...)
+	p.HardRegions, p.Solutions = append(p.HardRegions, other.HardRegions...), append(p.Solutions, other.Solutions...)
 }
 
 // split is an encoded batch, and the ends of the ranges into which it is divided.
@@ -99,21 +104,23 @@ func (u *unitRun) runCountTask(task countTask) error {
 	}
 	if !batch.IsFinished() && childCount < 2 {
 		// Most jobs that get here are far over their budget, so what the task has done is not worth a blob.
-		output = progress{Waiting: []countTask{{Batch: task.Batch, First: task.First, End: task.End, WasTried: true}}}
-	} else if err := u.passOnBatch(batch, childCount, task.Budget, &output); err != nil {
+		task.WasTried, task.EstimatedWork = true, (1+unfinishedFactor)*u.workBudget.Work
+		return u.storeProgress(progress{Waiting: []countTask{task}, Spent: u.workBudget.Work})
+	}
+	rest := splitBatch(batch, childCount, u.policy, &u.workBudget, &output.Equations)
+	children, err := u.storeSplit(rest)
+	for index := range children {
+		children[index].EstimatedWork = unfinishedFactor * u.workBudget.Work / int64(len(children))
+	}
+	if err == nil && task.ChildCount > 0 && len(children) > 1 {
+		children, err = u.sampleTasks(rest, children, min(task.Budget, u.policy.sliceWork), &output)
+	}
+	if err != nil {
 		return err
 	}
-	if output.Spent = u.workBudget.Work; task.Budget == noLimit {
-		output.Spent = -u.workBudget.Work
-	}
-	return u.storeProgress(output)
-}
-
-func (u *unitRun) passOnBatch(batch *statespace.Batch, childCount int, budget int64, output *progress) error {
-	children, err := u.storeSplit(splitBatch(batch, childCount, u.policy, &u.workBudget, &output.Equations))
 	for _, child := range children {
-		switch share := (budget - u.workBudget.Work) / int64(len(children)); {
-		case budget == noLimit:
+		switch share := (task.Budget - u.workBudget.Work) / int64(len(children)); {
+		case task.Budget == noLimit:
 			u.addCountUnit(child, noLimit)
 		case share >= u.policy.sliceWork/2:
 			u.addCountUnit(child, share)
@@ -121,5 +128,46 @@ func (u *unitRun) passOnBatch(batch *statespace.Batch, childCount int, budget in
 			output.Waiting = append(output.Waiting, child)
 		}
 	}
-	return err
+	if output.Spent = u.workBudget.Work; task.Budget == noLimit {
+		output.Spent = -u.workBudget.Work
+	}
+	return u.storeProgress(output)
+}
+
+// unfinishedFactor estimates the work that remains of a task, as a multiple of the work that did not finish it.
+const unfinishedFactor = 2
+
+// sampleTasks runs the median of tasks, which are those of s, for at most workLimit. It returns the tasks that remain, with
+// that work as their estimate.
+func (u *unitRun) sampleTasks(s split, tasks []countTask, workLimit int64, output *progress) ([]countTask, error) {
+	median, start := len(tasks)/2, u.workBudget.Work
+	sample, err := statespace.DecodeBatch(s.Batch, tasks[median].First, tasks[median].End)
+	if err != nil {
+		return nil, err
+	}
+	u.workBudget.Limit = start + workLimit
+	equations, estimatedWork := sample.Count(&u.workBudget), (1+unfinishedFactor)*workLimit
+	if sample.IsFinished() {
+		tasks, estimatedWork = slices.Delete(tasks, median, median+1), u.workBudget.Work-start
+		output.Equations = append(output.Equations, equations...)
+	}
+	for index := range tasks {
+		tasks[index].EstimatedWork = estimatedWork
+	}
+	return tasks, nil
+}
+
+// runAlternative tries to finish the complete counts with one of the alternative heuristics.
+func (u *unitRun) runAlternative(t *tallier, alternative int) error {
+	var output progress
+	u.workBudget.Limit = u.policy.alternativeWork
+	for _, termCount := range slices.Compact(t.listTermCounts(t.getTermCount()))[1:] {
+		count := t.space.CountAlternatively(statespace.Selection{TermCount: termCount}, alternative, &u.workBudget)
+		if count == nil {
+			break
+		}
+		output.Solutions = append(output.Solutions, newSolution(termCount, count))
+	}
+	output.Spent = u.workBudget.Work
+	return u.storeProgress(output)
 }

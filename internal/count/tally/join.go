@@ -22,12 +22,16 @@ type jobState struct {
 	// Budget is for the complete counts, and Reserve for the regions.
 	Budget, Reserve int64
 	IsTotalReported bool
-	// HasRegions is whether the units of the regions have started.
-	HasRegions bool
+	// HasRegions and HasAlternatives are whether those units have started.
+	HasRegions, HasAlternatives bool
 }
 
 // getVariable returns the name of the number of states that satisfy none of the first termCount terms.
 func getVariable(termCount int) string { return strconv.Itoa(termCount) }
+
+func newSolution(termCount int, count *big.Int) statespace.Equation {
+	return statespace.Equation{Variable: getVariable(termCount), Monomials: []statespace.Monomial{{Coefficient: count}}}
+}
 
 // startJob counts for a slice, and leaves the rest to units.
 func (u *unitRun) startJob(t *tallier, precount Precount, classesHash digest.Hash, budget int64) error {
@@ -49,12 +53,7 @@ func (u *unitRun) startJob(t *tallier, precount Precount, classesHash digest.Has
 // startCounts starts the count of the states outside each prefix of the categories. The first round gets a small
 // share of the budget, so that a job which needs little more than the root unit's slice costs little more.
 func (u *unitRun) startCounts(t *tallier, state *jobState) error {
-	var variables []string
-	var selections []statespace.Selection
-	for _, termCount := range slices.Compact(t.listTermCounts(t.getTermCount()))[1:] {
-		variables, selections = append(variables, getVariable(termCount)), append(selections, statespace.Selection{TermCount: termCount})
-	}
-	batch := t.space.NewBatch(variables, selections)
+	batch := t.newBatch()
 	u.workBudget.Limit = max(1, min(state.Budget, u.policy.sliceWork))
 	state.Equations = append(state.Equations, batch.Count(&u.workBudget)...)
 	if state.Spent = u.workBudget.Work; state.Spent >= state.Budget {
@@ -126,19 +125,25 @@ func (u *unitRun) advanceJob(state jobState) error {
 	return nil
 }
 
-// startRound continues the complete counts, and prepares beside them for the case that they do not finish: the
-// first round finds the hard regions, and one that is likely to be the last counts a prefix of the terms in each.
+// startRound continues the complete counts. Once they may exceed the budget, it also counts a prefix of the terms in each region.
 func (u *unitRun) startRound(state *jobState, total *big.Int) {
-	share := u.shareBudget(state)
-	if !state.HasRegions {
-		state.HasRegions = true
-		u.addRegionUnit(regionTask{Size: total, Budget: state.Reserve, IsWhole: true}, state.Classes)
-	} else if share < 4*u.policy.sliceWork {
-		for _, task := range state.HardRegions {
-			u.addRegionUnit(task, state.Classes)
+	estimatedWork := u.shareBudget(state)
+	if !state.HasAlternatives && min(estimatedWork, state.Budget) > 2*maxChildCount*u.policy.sliceWork {
+		state.HasAlternatives = true
+		for alternative := range statespace.AlternativeCount {
+			u.addClassesUnit(payload{Alternative: &alternative, Classes: state.Classes})
 		}
-		state.HardRegions = nil
 	}
+	if len(u.result.Children) > 0 && 3*estimatedWork < state.Budget-state.Spent {
+		return
+	}
+	if !state.HasRegions {
+		state.HasRegions, state.HardRegions = true, []regionTask{{Size: total, Budget: state.Reserve, IsWhole: true}}
+	}
+	for _, task := range state.HardRegions {
+		u.addClassesUnit(payload{Region: &task, Classes: state.Classes})
+	}
+	state.HardRegions = nil
 }
 
 // solveWhole returns the part that holds all states, with as many categories as have their counts. It has no
@@ -150,7 +155,7 @@ func (s *jobState) solveWhole() part {
 		variables = append(variables, getVariable(termCount))
 	}
 	counts, counted := map[int]*big.Int{}, 0
-	for index, count := range statespace.SolveEquations(s.Equations, variables...) {
+	for index, count := range statespace.SolveEquations(slices.Concat(s.Equations, s.Solutions), variables...) {
 		if count == nil {
 			break
 		}
@@ -160,21 +165,20 @@ func (s *jobState) solveWhole() part {
 	return s.Layout.newPart(nil, counted, counts, func(int) bool { return true })
 }
 
-// shareBudget divides what remains of the budget among the waiting tasks, and returns the share of each. It
-// returns 0 and drops them if the share is too small for progress.
-func (u *unitRun) shareBudget(state *jobState) int64 {
+// shareBudget divides what remains of the budget among the waiting tasks, or drops them if estimatedWork exceeds it.
+func (u *unitRun) shareBudget(state *jobState) (estimatedWork int64) {
 	tasks := state.Waiting
 	state.Waiting = nil
 	slices.SortFunc(tasks, func(a, b countTask) int { return cmp.Or(bytes.Compare(a.Batch[:], b.Batch[:]), a.First-b.First) })
-	share, minimum := (state.Budget-state.Spent)/int64(max(1, len(tasks))), u.policy.sliceWork/4
-	if slices.ContainsFunc(tasks, func(task countTask) bool { return task.WasTried }) {
-		minimum = u.policy.sliceWork + 2*u.policy.splitWork
+	remaining := state.Budget - state.Spent
+	for _, task := range tasks {
+		estimatedWork += max(task.EstimatedWork, u.policy.sliceWork/8)
 	}
-	if len(tasks) == 0 || share < minimum {
-		return 0
+	if estimatedWork > remaining {
+		return estimatedWork
 	}
 	for _, task := range tasks {
-		u.addCountUnit(task, share)
+		u.addCountUnit(task, remaining/int64(len(tasks)))
 	}
-	return share
+	return estimatedWork
 }

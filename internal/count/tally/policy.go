@@ -9,7 +9,7 @@ import (
 
 // DefaultBudget is the default of job.Options.TallyBudget. One unit of budget is workPerBudgetUnit of
 // logical work, which takes about a millisecond of one core.
-const DefaultBudget = 45_000
+const DefaultBudget = 32_000
 
 const (
 	workPerBudgetUnit = 1_000_000
@@ -18,34 +18,37 @@ const (
 	// maxRewriteWork is the part of loading that may go into simplifying the guards.
 	maxRewriteWork = 2000 * workPerBudgetUnit
 	// noFindingFactor multiplies the default budget of a job without a finding, whose counts are its only result.
-	noFindingFactor = 20
+	noFindingFactor = 30
 )
 
 // policy holds the amounts of logical work that shape the tree of units. Tests use small ones.
 type policy struct {
+	// inlineWork is the work that StartCounting spends on each of its steps before it leaves all to a unit.
+	inlineWork int64
 	// sliceWork is the work after which a unit splits its counts, and splitWork is the work of that.
 	sliceWork, splitWork int64
 	// probeWork is the work within which a region counts as easy, and prefixWork is the most that a hard one gets.
 	probeWork, prefixWork int64
+	// alternativeWork is the work of a unit that repeats the whole count with another heuristic.
+	alternativeWork int64
 }
 
 var defaultPolicy = policy{
-	sliceWork: 500 * workPerBudgetUnit, splitWork: 100 * workPerBudgetUnit,
-	probeWork: 30 * workPerBudgetUnit, prefixWork: 1700 * workPerBudgetUnit,
+	inlineWork: 40 * workPerBudgetUnit, sliceWork: 400 * workPerBudgetUnit, splitWork: 60 * workPerBudgetUnit,
+	probeWork: 30 * workPerBudgetUnit, prefixWork: 1000 * workPerBudgetUnit, alternativeWork: 1200 * workPerBudgetUnit,
 }
 
 const (
 	// maxChildCount is the number of units among which one splits its counts.
-	maxChildCount = 10
-	// secondChildCount is the number of tasks that each child of the root unit leaves to the join unit. The
-	// default budget has about a slice for each of those.
-	secondChildCount = 5
+	maxChildCount = 8
+	// secondChildCount is the number of tasks that each child of the root unit splits into.
+	secondChildCount = 6
 	// maxRegionCount is the number of hard regions at which the split of a job that is over its budget stops.
 	maxRegionCount = 6
 )
 
 // largeSliceCount is the budget, in slices, from which a task is part of a count that has no bound on its rounds.
-const largeSliceCount = 100
+const largeSliceCount = 125
 
 // scaleToBudget returns the policy of a task with the budget. Each split loses a cache, so a task whose budget is
 // large takes longer slices, and splits more evenly.

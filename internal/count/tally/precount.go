@@ -47,5 +47,5 @@ func (p Precount) listEquations() []statespace.Equation {
 	if p.Total == nil {
 		return p.Equations
 	}
-	return []statespace.Equation{{Variable: getVariable(0), Monomials: []statespace.Monomial{{Coefficient: p.Total}}}}
+	return []statespace.Equation{newSolution(0, p.Total)}
 }

@@ -24,11 +24,7 @@ type regionTask struct {
 	IsWhole bool `json:"whole,omitempty"`
 }
 
-func (u *unitRun) addRegionUnit(task regionTask, classesHash digest.Hash) {
-	u.result.Children = append(u.result.Children, unitKind.NewUnit(payload{Region: &task, Classes: classesHash}, classesHash))
-}
-
-func (u *unitRun) runRegionTask(t *tallier, task regionTask) error {
+func (u *unitRun) runRegionTask(t *tallier, task regionTask, classesHash digest.Hash) error {
 	if err := t.space.ValidateRegion(task.Region); err != nil {
 		return inputError{err}
 	}
@@ -38,14 +34,15 @@ func (u *unitRun) runRegionTask(t *tallier, task regionTask) error {
 	easy, hard := u.splitRegion(t, task)
 	for index := range hard {
 		hard[index].Budget, hard[index].IsWhole = min(u.policy.prefixWork, (task.Budget-u.workBudget.Work)/int64(len(hard))), false
+		u.addClassesUnit(payload{Region: &hard[index], Classes: classesHash})
 	}
-	return u.storeProgress(progress{Parts: easy, HardRegions: hard})
+	return u.storeProgress(progress{Parts: easy})
 }
 
-// splitRegion splits the region of task for a slice, breadth first, and tallies the parts that are easy.
+// splitRegion splits the region of task for half a slice, breadth first, and tallies the parts that are easy.
 func (u *unitRun) splitRegion(t *tallier, task regionTask) (easy []part, hard []regionTask) {
 	hard = []regionTask{task}
-	for len(hard) > 0 && len(hard) < maxRegionCount && u.workBudget.Work < min(u.policy.sliceWork, task.Budget/2) {
+	for len(hard) > 0 && len(hard) < maxRegionCount && u.workBudget.Work < min(u.policy.sliceWork/2, task.Budget/2) {
 		regions := t.space.Split(statespace.Selection{Region: hard[0].Region, TermCount: t.getTermCount()}, &u.workBudget)
 		if regions == nil {
 			break

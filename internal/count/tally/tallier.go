@@ -13,9 +13,10 @@ import (
 // tallier holds the states and the categories of one job. It is immutable.
 type tallier struct {
 	layout
-	table  *guard.Table
-	guards []guard.Guard
-	space  *statespace.Space
+	table    *guard.Table
+	guards   []guard.Guard
+	space    *statespace.Space
+	precount Precount
 	// witnesses holds the persist nodes of each distinct state of a witness.
 	witnesses []persistence.Set
 }
@@ -29,7 +30,8 @@ func newTallier(graph *persistence.Graph, classes Classes) (*tallier, error) {
 	if err != nil {
 		return nil, inputError{err}
 	}
-	t := &tallier{table: table, guards: guards, space: statespace.NewSpaceWithin(graph, table, guards, classes.RewriteWork)}
+	t := &tallier{table: table, guards: guards, space: statespace.NewSpaceWithin(graph, table, guards, classes.Rewriting)}
+	t.precount = classes.Precount
 	for index, category := range classes.Categories {
 		t.Categories = append(t.Categories, Category{FindingID: category.FindingID, Reason: category.Reason, Source: category.Source})
 		t.TermEnds = append(t.TermEnds, t.space.GetTermCount(index+1))
@@ -73,4 +75,14 @@ func (t *tallier) addCounts(region statespace.Region, termCount int, counts map[
 		}
 	}
 	return true
+}
+
+// newBatch returns the count of the states outside each prefix of the categories. There must be a term.
+func (t *tallier) newBatch() *statespace.Batch {
+	var variables []string
+	var selections []statespace.Selection
+	for _, termCount := range slices.Compact(t.listTermCounts(t.getTermCount()))[1:] {
+		variables, selections = append(variables, getVariable(termCount)), append(selections, statespace.Selection{TermCount: termCount})
+	}
+	return t.space.NewBatch(variables, selections)
 }

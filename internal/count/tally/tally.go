@@ -6,27 +6,28 @@ import (
 	"context"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
-// StartCounting counts as many states as about a second permits, and returns units for the rest. The job must have no other
-// unit. If there are categories, it stores classes as the artifact ClassesArtifact.
+// StartCounting counts the states if that is quick, and otherwise returns a unit that does. If there are categories, it
+// stores classes as the artifact ClassesArtifact.
 func StartCounting(ctx context.Context, graph *persistence.Graph, classes Classes, spec job.Spec, environment job.Environment) (job.Result, error) {
 	u := &unitRun{blobs: environmentBlobs{ctx, environment}, policy: defaultPolicy}
 	return u.finishRun(u.runRoot(graph, classes, getBudget(spec.Options, classes)))
 }
 
 func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int64) error {
-	if len(classes.Categories)+len(classes.Guards.Roots) == 0 {
-		return u.startJob(new(tallier), u.completePrecount(graph, classes.Precount), digest.Hash{}, budget)
+	if classes.Precount.Total == nil && classes.Precount.Equations == nil {
+		u.workBudget.Limit = u.policy.inlineWork
+		classes.Precount.Total = statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &u.workBudget)
 	}
-	classes.RewriteWork = maxRewriteWork
-	t, err := newTallier(graph, classes)
-	if err != nil {
-		return err
+	hasCategories := len(classes.Categories)+len(classes.Guards.Roots) > 0
+	if !hasCategories && classes.Precount.listEquations() != nil {
+		return u.startJob(new(tallier), classes.Precount, digest.Hash{}, budget)
 	}
-	classes.Precount = u.completePrecount(graph, classes.Precount)
+	classes.Rewriting = statespace.Rewriting{RewriteWork: maxRewriteWork, SkipsFailedShapes: true}
 	data, err := encodeClasses(classes)
 	if err != nil {
 		return err
@@ -35,8 +36,39 @@ func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int6
 	if err != nil {
 		return err
 	}
-	u.result.Summary.Artifacts = map[string]string{ClassesArtifact: classesHash.String()}
-	return u.startJob(t, classes.Precount, classesHash, budget)
+	if hasCategories {
+		u.result.Summary.Artifacts = map[string]string{ClassesArtifact: classesHash.String()}
+	}
+	isFinished, err := u.countInline(graph, classes, budget)
+	if !isFinished {
+		u.addClassesUnit(payload{StartBudget: &budget, Classes: classesHash})
+	}
+	return err
+}
+
+// loadWorkPerWord estimates the work of newTallier, per element of guard.Exported.Terms.
+const loadWorkPerWord = 2000
+
+// countInline reports the verdicts if the start of the first slice finishes the counts. The job's findings and fixes wait
+// for this unit, and for no later one of the tally.
+func (u *unitRun) countInline(graph *persistence.Graph, classes Classes, budget int64) (isFinished bool, err error) {
+	if classes.Precount.Total == nil || int64(len(classes.Guards.Terms))*loadWorkPerWord > u.policy.inlineWork {
+		return false, nil
+	}
+	classes.RewriteWork = u.policy.inlineWork
+	t, err := newTallier(graph, classes)
+	if err != nil || !t.space.IsFullyRewritten {
+		return false, err
+	}
+	state := jobState{Layout: t.layout, progress: progress{Equations: classes.Precount.listEquations()}}
+	if t.getTermCount() > 0 {
+		batch := t.newBatch()
+		u.workBudget.Work, u.workBudget.Limit = 0, max(1, min(budget-u.policy.getReserve(budget), u.policy.inlineWork))
+		if state.Equations = append(state.Equations, batch.Count(&u.workBudget)...); !batch.IsFinished() {
+			return false, nil
+		}
+	}
+	return true, u.advanceJob(state)
 }
 
 // NewHandler returns the handler of the units that StartCounting returns, and of their descendants.

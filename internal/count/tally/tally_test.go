@@ -133,7 +133,7 @@ func (f *fixture) runUnits(t *testing.T, seed uint64, p policy, budget int64) (r
 		}
 		result, err := u.finishRun(u.decodeAndRun(unit))
 		for _, hash := range result.ListBlobs() {
-			if len(result.Outputs) == 0 && !slices.Contains(unit.Blobs, hash) && (result.Join == nil || !slices.Contains(result.Join.Blobs, hash)) {
+			if p, _ := unitKind.DecodeArguments(unit); !p.State.IsZero() && !slices.Contains(unit.Blobs, hash) && (result.Join == nil || !slices.Contains(result.Join.Blobs, hash)) {
 				t.Errorf("a join unit passes on blob %s, which nothing has retained", hash)
 			}
 		}
@@ -210,14 +210,14 @@ func encodeSummary(t *testing.T, summary report.Summary) string {
 	return string(encoded)
 }
 
-var smallPolicy = policy{sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000}
+var smallPolicy = policy{inlineWork: 4_000, sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000, alternativeWork: 40_000}
 
 func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
-	var splitCount, retryCount, regionCount, partialCount atomic.Int64
+	var splitCount, alternativeCount, regionCount, partialCount atomic.Int64
 	t.Cleanup(func() {
-		if min(splitCount.Load(), retryCount.Load(), regionCount.Load(), partialCount.Load()) < 10 {
-			t.Errorf("only %d tallies were split, %d retried a task, %d listed several regions and %d were partial",
-				splitCount.Load(), retryCount.Load(), regionCount.Load(), partialCount.Load())
+		if min(splitCount.Load(), alternativeCount.Load(), regionCount.Load(), partialCount.Load()) < 10 {
+			t.Errorf("only %d tallies were split, %d tried an alternative, %d listed several regions and %d were partial",
+				splitCount.Load(), alternativeCount.Load(), regionCount.Load(), partialCount.Load())
 		}
 	})
 	budgets := []int64{1, noLimit / 4}
@@ -244,9 +244,9 @@ func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
 				}
 			}
 			for counter, hasOccurred := range map[*atomic.Int64]bool{
-				&splitCount:  len(payloads) > 3,
-				&retryCount:  slices.ContainsFunc(payloads, func(p payload) bool { return p.Count != nil && p.Count.WasTried }),
-				&regionCount: len(catalog.parts) > 1,
+				&splitCount:       len(payloads) > 3,
+				&alternativeCount: slices.ContainsFunc(payloads, func(p payload) bool { return p.Alternative != nil }),
+				&regionCount:      len(catalog.parts) > 1,
 			} {
 				if hasOccurred {
 					counter.Add(1)

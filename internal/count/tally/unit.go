@@ -21,12 +21,15 @@ const (
 	stateHeader    = "crashcut-tally-state\n"
 )
 
-// payload is a count task, a region task with its classes, or the state of a join unit.
+// payload is a count task, the state of a join unit, or one of the other fields with Classes.
 type payload struct {
-	Count   *countTask  `json:"count,omitempty"`
-	Region  *regionTask `json:"region,omitempty"`
-	Classes digest.Hash `json:"classes,omitzero"`
-	State   digest.Hash `json:"state,omitzero"`
+	Count  *countTask  `json:"count,omitempty"`
+	Region *regionTask `json:"region,omitempty"`
+	// StartBudget is the budget of a job that has not started.
+	StartBudget *int64      `json:"start_budget,omitempty"`
+	Alternative *int        `json:"alternative,omitempty"`
+	Classes     digest.Hash `json:"classes,omitzero"`
+	State       digest.Hash `json:"state,omitzero"`
 }
 
 // unitBlobs is the part of a job.Environment that the units of the tally use.
@@ -74,14 +77,24 @@ func (u *unitRun) runUnit(p payload, blobs []digest.Hash) error {
 	switch {
 	case p.Count != nil:
 		return u.runCountTask(*p.Count)
-	case p.Region == nil:
+	case p.Region == nil && p.StartBudget == nil && p.Alternative == nil:
 		return u.runJoin(p.State, blobs)
 	}
 	t, err := u.loadTallier(p.Classes)
 	if err != nil {
 		return err
 	}
-	return u.runRegionTask(t, *p.Region)
+	switch {
+	case p.StartBudget != nil:
+		return u.startJob(t, u.completePrecount(t.table.GetGraph(), t.precount), p.Classes, *p.StartBudget)
+	case p.Alternative != nil:
+		return u.runAlternative(t, *p.Alternative)
+	}
+	return u.runRegionTask(t, *p.Region, p.Classes)
+}
+
+func (u *unitRun) addClassesUnit(p payload) {
+	u.result.Children = append(u.result.Children, unitKind.NewUnit(p, p.Classes))
 }
 
 // finishRun returns the result of a unit whose work ended with err.

@@ -1,0 +1,20 @@
+package statespace
+
+import "testing"
+
+func TestEveryStrategyAgreesWithEnumeration(t *testing.T) {
+	t.Parallel()
+	forEachCase(t, 600, 3000, func(t *testing.T, c testCase) {
+		selection, expected := Selection{TermCount: c.space.GetTermCount(len(c.guards))}, int64(0)
+		for _, state := range c.states {
+			if c.findTerm(t, state) == selection.TermCount {
+				expected++
+			}
+		}
+		for first := range strategyCount {
+			if actual := c.space.countWithStrategy(selection, first, new(WorkBudget)); actual.Int64() != expected {
+				t.Errorf("strategy %d counts %v states, expected %d", first, actual, expected)
+			}
+		}
+	})
+}
