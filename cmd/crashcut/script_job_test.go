@@ -36,7 +36,8 @@ func TestWorkersRecordSubmittedScripts(t *testing.T) {
 		output := w.runCommand(1, arguments...)
 		actual := w.parseReports(output.stdout, 1)[0]
 		actual.Statistics, expected.Statistics = report.Statistics{}, report.Statistics{}
-		if w.requireText(output.stderr, "saving\n"); !reflect.DeepEqual(actual.Summary, expected.Summary) || isReused != (actual.ReusedFrom != "") {
+		w.requireText(output.stderr, "saving\n")
+		if !reflect.DeepEqual(actual.Summary, expected.Summary) || isReused != (actual.ReusedFrom != "") {
 			t.Errorf("the report is %+v, expected %+v", actual, expected)
 		}
 		w.runCommand(1, "replay", filepath.Join("out", "main."+actual.Findings[0].ID+".witness"))

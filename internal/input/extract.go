@@ -17,7 +17,8 @@ const metadataServerPrefix = "metadata"
 func ExtractWorkload(recorded *trace.Trace, directory string) (Source, recording.Disks, error) {
 	workload := recorded.Workload
 	if _, exists := workload.Files[workload.Main]; !exists {
-		return Source{}, recording.Disks{}, errors.New("the trace was not recorded from a workload script; record the program again and run 'crashcut check'")
+		return Source{}, recording.Disks{},
+			errors.New("the trace was not recorded from a workload script; record the program again and run 'crashcut check'")
 	}
 	if err := recording.WriteFiles(directory, workload.Files); err != nil {
 		return Source{}, recording.Disks{}, err

@@ -178,7 +178,8 @@ func TestConfinedProcessReadsOnlyItsInput(t *testing.T) {
 	if err := errors.Join(os.WriteFile(inputPath, []byte("input"), 0o600), os.WriteFile(otherPath, []byte("other"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	script := "input=/proc/$PPID/fd/4; chmod 777 $input; (echo changed >$input); cat $input /dev/source*/other " + otherPath + "; stat -Lc %a $input"
+	script := "input=/proc/$PPID/fd/4; chmod 777 $input; (echo changed >$input); cat $input /dev/source*/other " +
+		otherPath + "; stat -Lc %a $input"
 	if reply := newTestPool(t, true).runOnce(Request{InputPath: inputPath}, "shell", script); reply != "input600" {
 		t.Errorf("the reply is %q, expected the unchanged input alone", reply)
 	}

@@ -123,7 +123,9 @@ func (r *Reusable) sendRequest(request initRequest, rights []byte) error {
 		return err
 	}
 	// At most two messages are unanswered, so the socket has space.
-	controlErr := connection.Control(func(descriptor uintptr) { err = unix.Sendmsg(int(descriptor), message, rights, nil, unix.MSG_NOSIGNAL) })
+	controlErr := connection.Control(func(descriptor uintptr) {
+		err = unix.Sendmsg(int(descriptor), message, rights, nil, unix.MSG_NOSIGNAL)
+	})
 	return errors.Join(controlErr, err)
 }
 
