@@ -121,6 +121,8 @@ func TestMultiprocessingWorks(t *testing.T) {
 func TestMissingSoftwareIsSeenWithoutAnyMessage(t *testing.T) {
 	const silentShell, needsProgram = shell + "exec 2>/dev/null; ls \"$1\" >/dev/null; ", "missing: it needs absent-tool"
 	requireResults(t, map[string]string{
+		"#!/absent/interpreter -x\n":                                                          "missing: it needs /absent/interpreter",
+		shell + "test -e /usr/a/Module.pm || test -e /usr/b/Module.pm":                        "missing: it needs Module.pm",
 		silentShell + "absent-tool; true":                                                     needsProgram,
 		silentShell + "if absent-tool 2>/dev/null; then exit 1; fi":                           needsProgram,
 		silentShell + "bash -c 'absent-tool; true'":                                           needsProgram,

@@ -24,6 +24,8 @@ type machineEvidence struct {
 	// lastSearch is what the checker has searched in vain, unless it has found a file or used an input since. Libraries
 	// search for optional programs, so it counts only if the checker then fails.
 	lastSearch string
+	// previousMissingName is the last name of the latest missing path.
+	previousMissingName string
 	// executesInput is whether the checker has tried to execute a path of the image, which explains an exit status of 127.
 	executesInput bool
 	resourceError unix.Errno
@@ -61,6 +63,15 @@ func (m *machineEvidence) recordExit(owner *process, status unix.WaitStatus) {
 	}
 }
 
+// recordMissingInterpreter tests the program in the #! line of the checker, which the kernel looks up without a further call.
+func (e *execution) recordMissingInterpreter() {
+	firstLine, _, _ := bytes.Cut(bytes.TrimPrefix(e.script, []byte("#!")), []byte("\n"))
+	if fields := strings.Fields(string(firstLine)); len(fields) > 0 && unix.Access(fields[0], unix.F_OK) != nil {
+		e.missingPaths[fields[0]] = MissingPath{Path: fields[0], IsNamed: true}
+		e.addMissingSoftware(fields[0])
+	}
+}
+
 // recordLookup handles the resolution of a path.
 func (c *call) recordLookup(file resolution, use pathUse) {
 	filePath := cmp.Or(file.missingPath, file.absolutePath)
@@ -91,11 +102,15 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 		return
 	}
 	directory, name := path.Dir(missingPath), path.Base(missingPath)
-	if use&opens == 0 && (strings.HasSuffix(directory, "bin") || slices.Contains(c.searchPath, directory)) {
+	switch {
+	case use&opens == 0 && (strings.HasSuffix(directory, "bin") || slices.Contains(c.searchPath, directory)):
 		c.owner.searchedProgram, c.owner.lastMissingName, c.lastSearch = name, name, name
-	} else if strings.Contains(name, ".so") && topName != "etc" {
+	case strings.Contains(name, ".so") && topName != "etc":
 		c.owner.lastMissingName = name
+	case name == c.previousMissingName && !c.isTouched && !strings.Contains(directory, "/locale"):
+		c.lastSearch = name // An interpreter tries each directory of its modules.
 	}
+	c.previousMissingName = name
 	commandLine, _ := os.ReadFile(c.getTaskDirectory() + "/cmdline") // The task may have been killed.
 	isArgument := bytes.Contains(commandLine, []byte("\x00"+file.requestedPath+"\x00"))
 	isNamed := isArgument || path.IsAbs(file.requestedPath) && bytes.Contains(c.script, []byte(file.requestedPath))

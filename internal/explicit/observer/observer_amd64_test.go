@@ -43,7 +43,8 @@ func startObserver(t *testing.T, directory, script string) func(Request) (run Ru
 }
 
 func TestAccessesAreExact(t *testing.T) {
-	run, output := startObserver(t, t.TempDir(), "test -r absent; dd if=a bs=2 skip=3 count=1 status=none; exit 5")(Request{Blocks: AllBlocks})
+	const script = "test -r absent; dd if=a bs=2 skip=3 count=1 status=none; exit 5"
+	run, output := startObserver(t, t.TempDir(), script)(Request{Blocks: AllBlocks})
 	actual := slices.DeleteFunc(run.Accesses, func(access image.Access) bool { return access.Kind == image.StatusAccess })
 	expected := []image.Access{
 		{Kind: image.LookupAccess, Path: "/d"}, {Kind: image.LookupAccess, Path: "/d/absent"}, {Kind: image.LookupAccess, Path: "/d/a"},

@@ -197,6 +197,7 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), HasInexactBlocks: e.hasInexactBlocks(),
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned,
 	}
+	e.recordMissingInterpreter()
 	e.describeMachine(&result, e.createdPaths)
 	if rootStatus.Signaled() {
 		result.Status = exitSignalBase + int(rootStatus.Signal())
