@@ -8,7 +8,7 @@ const (
 	// recentCount bounds the final conditions of a path whose disjunctions a local search satisfies.
 	recentCount = 3
 	// A search is local first if the other disjunctions have contextFactor times as many literals, and at least minContextSize.
-	contextFactor, minContextSize = 4, 2048
+	contextFactor, minContextSize = 4, 256
 	// toleratedSearchCount is the number of consecutive full searches at a site that may rule nothing out before some are skipped.
 	toleratedSearchCount = 4
 	// Ruling out a branch is worth stepsPerBranch. Beyond excessStepLimit, a site skips searches although they succeed.
