@@ -6,6 +6,8 @@ Times are core-seconds of single runs on a loaded machine.
 
 A check that parses or checksums what it reads needed one run for each mixture of sectors, so only checks written with `io.holds` finished.
 
+checksum-rules.md and check-cost.md describe later changes.
+
 ## Design
 
 `sdk/check/internal/lazy` executes a check symbolically and merges the branches after each statement. A prototype that re-executed

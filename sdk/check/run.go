@@ -106,7 +106,8 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 func (r *run) newStepLimit() *task.LimitError {
 	for depth := range min(r.thread.CallStackDepth(), depthLimit) {
 		if loop := r.loaded.FindWhileLoop(r.thread.CallFrame(depth).Pos); loop.IsValid() {
-			reason, source := fmt.Sprintf("a while loop of check did not end within %d interpreter steps", stepLimit), script.FormatSource(loop)
+			reason := fmt.Sprintf("a while loop of check did not end within %d interpreter steps", stepLimit)
+			source := script.FormatSource(loop)
 			r.usage.recordScriptError(fmt.Errorf("%s: %s in some crash state", source, reason))
 			return &task.LimitError{Reason: reason, Source: source, EndsPhase: true}
 		}

@@ -124,7 +124,9 @@ func (s *anchorSearch) addAnchor(aligned Content) {
 func (m *Mixtures) isInProduct(aligned Content, product Product) bool {
 	return !slices.ContainsFunc(product.Factors, func(factor Factor) bool {
 		return !slices.ContainsFunc(factor.Assignments, func(assignment []int) bool {
-			return slices.EqualFunc(factor.Pieces, assignment, func(piece, variant int) bool { return m.pieces[piece][variant] == aligned[piece] })
+			return slices.EqualFunc(factor.Pieces, assignment, func(piece, variant int) bool {
+				return m.pieces[piece][variant] == aligned[piece]
+			})
 		})
 	})
 }

@@ -55,7 +55,8 @@ func MayParseFiles(source trace.Workload) bool {
 func (s *Script) FindWhileLoop(position syntax.Position) (found syntax.Position) {
 	for _, module := range s.Modules {
 		syntax.Walk(module.Syntax, func(node syntax.Node) bool {
-			if loop, isLoop := node.(*syntax.WhileStmt); isLoop && loop.While.Line <= position.Line && position.Line <= syntax.End(loop).Line {
+			loop, isLoop := node.(*syntax.WhileStmt)
+			if isLoop && loop.While.Line <= position.Line && position.Line <= syntax.End(loop).Line {
 				found = loop.While
 			}
 			return module.Syntax.Path == position.Filename()

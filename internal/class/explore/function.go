@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"errors"
 	"path"
 	"strings"
 
@@ -56,7 +57,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 	keepRun := func() {
 		if err != nil {
 			onError(x.scope.runIndex, x.engine.GetPath(), err)
-			if limit, isLimit := err.(*task.LimitError); isLimit && limit.EndsPhase && x.mode == classMode { //nolint:errorlint // A task returns it.
+			if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit && limit.EndsPhase && x.mode == classMode {
 				x.phaseLimit, x.scope.isCancelled, x.scope.checksRepeat = limit, true, false
 			}
 		} else if initial.onSuccess != nil {

@@ -42,12 +42,14 @@
 //
 //   - Backtracking search (DPLL without learning, solver.go) runs first in [Solver.Solve]. It propagates literals
 //     along the edges, and tries the operands of each pending disjunction. It decides nearly all formulas.
-//   - Bisection (bisection.go) follows after 2,000 steps, if the median node halves a large formula, as in a synced history.
+//   - Bisection (bisection.go) follows after 2,000 steps, if a sync, a barrier or the median node halves a large formula.
 //   - Conflict-driven clause learning (CDCL, cdcl.go) takes the rest. It encodes terms as Tseitin
 //     clauses, and adds most clauses of the order lazily, as an SMT solver adds theory lemmas.
 //   - Binary decision diagrams (bdd.go) run in [Table.Simplify], [Table.Union] and [Table.Intersect]. They are
 //     canonical on pairs, and turn a union of 900 intervals of one chain into one literal. A formula over many
 //     chains has no small diagram, and stays as it is.
+//
+// [PathSolver] spares a symbolic execution most of these searches, with cached models and local searches.
 //
 // [Table.ProjectOntoStates] quantifies the cut existentially, because reports count states and not pairs.
 package guard

@@ -120,7 +120,8 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 		}
 		if value == truthTrue {
 			return []int32{int32(index)}
-		} else if value == truthUnknown {
+		}
+		if value == truthUnknown {
 			undecided = append(undecided, int32(index))
 		}
 	}

@@ -203,7 +203,8 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	if s.needsOnlyPair {
 		pair = model
 	}
-	if answer := s.tryBisection(assumptions[len(s.literals):], stepBudget, pair); answer == Unsatisfiable || answer == Satisfiable && model == pair {
+	answer := s.tryBisection(assumptions[len(s.literals):], stepBudget, pair)
+	if answer == Unsatisfiable || answer == Satisfiable && model == pair {
 		return answer
 	}
 	cdclStepBudget := min(stepBudget, cdclStepLimit/cdclStepsPerStep) * cdclStepsPerStep

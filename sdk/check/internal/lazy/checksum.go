@@ -37,8 +37,10 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 		return e.forkOnChoice(data, func(selected value) value { return e.computeChecksum(algorithm, selected) })
 	case *thunk:
 		if t := data.encoded; t != nil && t.mayBeOverlong() {
-			return e.forkOnOverlong(t, func(t *text) value { return e.computeChecksum(algorithm, e.newTranscodedThunk(t)) }, func(t *text) value {
-				return &digest{subject: &subject{algorithm: algorithm, data: e.newTranscodedThunk(t)}, format: e.formats.GetPlainFormat(algorithm)}
+			onRegular := func(t *text) value { return e.computeChecksum(algorithm, e.newTranscodedThunk(t)) }
+			return e.forkOnOverlong(t, onRegular, func(t *text) value {
+				decoded := &subject{algorithm: algorithm, data: e.newTranscodedThunk(t)}
+				return &digest{subject: decoded, format: e.formats.GetPlainFormat(algorithm)}
 			})
 		}
 		if data.lengthLimit == 0 && data.mayEqual == nil || data.encoded != nil {

@@ -119,7 +119,8 @@ func (f textFamily) requireSameResults(t *testing.T, expression string) {
 			e.runOnSample(selectCase, e.enumerationBudget, func() value { return e.applyStock([]value{result}, storeResult) })
 		}
 		if actual != expected {
-			t.Errorf("%s is %s for %q in cells of %d bytes, expected %s", expression, actual, f.getContent(state), len(f.variants[0]), expected)
+			t.Errorf("%s is %s for %q in cells of %d bytes, expected %s",
+				expression, actual, f.getContent(state), len(f.variants[0]), expected)
 			return
 		}
 	}
@@ -154,13 +155,15 @@ func TestLinesAndSlicesMatchStockInterpreterOnAllShortTexts(t *testing.T) {
 		[field.splitlines(True) for field in s.split(" ")] ¦ s.isdigit() ¦ s.isspace() ¦ int(s) ¦ len(d) ¦ any(d.elems())
 		d[1:3] ¦ d[-2:] ¦ d[:-1] ¦ d[-3:-1] ¦ d[2] ¦ d[-2] ¦ d[:len(d) // 2] ¦ d + d[1:] ¦ d + b"1" == b"11" ¦ d[:2] == d[2:]
 		s.startswith(s[2:]) ¦ sorted(s.split(" ")) ¦ {field: 1 for field in s.split(" ")}
-		max([set(field.elems()) for field in s.split(" ")]) ¦ sorted(s.split("1"), key = lambda field: [set(field.elems())], reverse = True)`
+		max([set(field.elems()) for field in s.split(" ")])
+		sorted(s.split("1"), key = lambda field: [set(field.elems())], reverse = True)`
 	requireSameResults(t, expressions, textFamily{listStrings("1 \n\x00", 1), 4}, textFamily{listStrings("1 \n\r", 2), 2})
 }
 
 func TestDecodingMatchesStockInterpreterOnAllShortTexts(t *testing.T) {
-	requireSameResults(t, `s ¦ len(s) ¦ "é" in s ¦ "\ufffd" in s ¦ " " in s ¦ s.split(" ") ¦ s.split() ¦ s.strip() ¦ bytes(s[1:]) ¦ s == "é "
-		s.count("é") ¦ s.startswith("é") ¦ s.endswith(("é", " ")) ¦ s.rpartition("é") ¦ s.strip("é") ¦ s.removesuffix("€") ¦ s.split("\ufffd")
+	requireSameResults(t, `s ¦ len(s) ¦ "é" in s ¦ "\ufffd" in s ¦ " " in s ¦ s.split(" ") ¦ s.split() ¦ s.strip()
+		bytes(s[1:]) ¦ s == "é " ¦ s.count("é") ¦ s.startswith("é") ¦ s.endswith(("é", " ")) ¦ s.rpartition("é")
+		s.strip("é") ¦ s.removesuffix("€") ¦ s.split("\ufffd")
 		[(bool(f), f == "é", len(f), f.rsplit("é", 1), "é" in f, f.strip()) for f in s.split(" ")]`,
 		textFamily{listStrings(" é\xa0\xc2", 1), 3}, textFamily{listStrings(" é", 2), 2}, textFamily{listStrings("€", 1), 4})
 	requireSameResults(t, `json.decode(s, None) ¦ len(json.decode(s)) ¦ json.encode(json.decode(s, 0)) == "[1]"`,

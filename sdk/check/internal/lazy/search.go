@@ -154,7 +154,8 @@ func (e *evaluator) findLastMember(t *text, isMember func(byte) bool) number {
 				return e.indexOccurrences(e.findRunBounds(t, isMember, true)).findLast()
 			}
 			positions = append(positions, position)
-			if c, offset, _ := t.locateByte(position); !slices.ContainsFunc(c.variants, func(v string) bool { return !isMember(v[offset]) }) {
+			c, offset, _ := t.locateByte(position)
+			if !slices.ContainsFunc(c.variants, func(content string) bool { return !isMember(content[offset]) }) {
 				break
 			}
 		}

@@ -282,7 +282,8 @@ func (e *evaluator) stripText(t *text, name string, isStripped func(byte) bool) 
 	if name != "lstrip" {
 		stripped = t.getSubtext(0, e.findLastMember(t, isKept).addConstant(1))
 	}
-	if name == "rstrip" || t.length.maximum == 0 || e.simplifyCondition(e.And(t.length.testAtLeast(1), e.testByte(t, 0, isStripped))) == never {
+	if name == "rstrip" || t.length.maximum == 0 ||
+		e.simplifyCondition(e.And(t.length.testAtLeast(1), e.testByte(t, 0, isStripped))) == never {
 		return e.simplifyText(stripped)
 	}
 	starts, end := e.indexOccurrences(e.findRunBounds(t, isKept, false)), newConstant(t.length.maximum)
