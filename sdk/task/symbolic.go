@@ -50,6 +50,8 @@ type Symbolic interface {
 	Or(operands ...Condition) Condition
 	// Unite is an Or that takes longer, and returns a smaller formula where neighboring operands merge.
 	Unite(operands ...Condition) Condition
+	// Intersect is an And that takes longer, and omits the parts of earlier that the literals of later decide.
+	Intersect(earlier, later Condition) Condition
 	// RelaxCondition returns condition without the conjuncts that need a search.
 	RelaxCondition(condition Condition) Condition
 

@@ -71,6 +71,10 @@ func (r *symbolicRun) Unite(operands ...task.Condition) task.Condition {
 	return task.Condition(r.x.table.UnionAll(viewGuards(operands)))
 }
 
+func (r *symbolicRun) Intersect(earlier, later task.Condition) task.Condition {
+	return task.Condition(r.x.table.IntersectInTime(guard.Guard(earlier), guard.Guard(later)))
+}
+
 func (r *symbolicRun) RelaxCondition(condition task.Condition) task.Condition {
 	if _, _, isLiteral := r.x.table.GetLiteral(guard.Guard(condition)); isLiteral {
 		return condition

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -40,7 +41,9 @@ type classSearch struct {
 	cost, budget int64
 	// interpretationCost estimates what the oracle of one member costs apart from its disk calls.
 	interpretationCost int64
-	markNodes          []persistence.Node
+	// checksumCost is the cost of the classifier if that has compared checksums, and otherwise 0.
+	checksumCost int64
+	markNodes    []persistence.Node
 	// isListed holds the crashed images, and isSearched the recovered ones.
 	isListed, isSearched map[memberKey]bool
 }
@@ -97,15 +100,22 @@ func (c *classSearch) searchAllCuts(selector *memberSelector, allowance int64) {
 	}
 }
 
-// findClasses explores the classifier of the scenario, and returns its classes without the first crashes that do not pass.
-func (c *classSearch) findClasses() (classes []changeClass) {
+func (c *classSearch) exploreClassifier() explore.Result {
 	reportChange := func(_ task.Context, key string) error { return &task.Failure{Damage: changePhase, File: key} }
 	phases := append(c.scenario.BuildClassifier(changePhase), task.Phase{Name: changePhase, Run: reportChange})
 	program := task.Program{Recovery: c.program.Recovery, Oracle: phases}
 	explored, err := explore.FindClasses(c.table, program, explore.Options{RunBudget: c.runBudget})
 	c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
+	if slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool { return entry.Kind == string(report.ChecksumAssumption) }) {
+		c.checksumCost = 2*explored.RunCount + c.table.GetSolverStepCount()/16
+	}
+	return explored
+}
+
+// findClasses explores the classifier of the scenario, and returns its classes without the first crashes that do not pass.
+func (c *classSearch) findClasses() (classes []changeClass) {
 	solver := c.table.NewSolver()
-	for _, leaf := range explored.Leaves {
+	for _, leaf := range c.exploreClassifier().Leaves {
 		class := changeClass{guard: c.table.And(leaf.Guard, c.passing)}
 		switch {
 		case leaf.Limit != nil:
@@ -150,6 +160,10 @@ func (c *classSearch) searchMembers(members []classMember) {
 	for _, member := range members {
 		remainingSize += c.getMemberSize(member)
 	}
+	if c.maySplit && c.splitCost == partCost && c.err == nil && remainingSize > partCost/2 {
+		c.addParts(members, costPerSize*remainingSize)
+		return
+	}
 	for index, member := range members {
 		if c.cost > c.budget {
 			c.addLimit(task.LimitError{Reason: budgetReason, Source: c.scenario.Name}, member.class)
@@ -193,5 +207,5 @@ func (c *classSearch) searchMember(member classMember) {
 		}
 	}
 	graphCost := 2*second.graph.GetNodeCount() + 3*len(second.graph.Trace.Setup)
-	c.cost += fixedMemberSize + c.interpretationCost + int64(graphCost) + second.solverStepCount/2
+	c.cost += fixedMemberSize + c.interpretationCost + int64(graphCost) + second.solverStepCount/16
 }

@@ -15,6 +15,8 @@ const (
 	partCost, partSplitCost = 300_000, 600_000
 	// fixedMemberSize is the part of the size of a member that stands for the start of the servers.
 	fixedMemberSize = 2000
+	// costPerSize estimates the cost of members before any has been searched.
+	costPerSize = 4
 )
 
 // getMemberSize returns a number to which the cost of member is about proportional within one workload.
@@ -30,6 +32,7 @@ func (c *classSearch) addParts(members []classMember, estimatedCost int64) {
 		for _, found := range c.result.Findings {
 			part.KnownIDs = append(part.KnownIDs, found.ID)
 		}
+		part.RunsClassifier = c.checksumCost > 0 && c.checksumCost < partCost
 		var classes []guard.Guard
 		for index := first; index < len(members); index += count {
 			part.Crashes, classes = append(part.Crashes, members[index].crash), append(classes, members[index].class)
@@ -53,5 +56,9 @@ func (s *search) searchPart(part *protocol.LifecyclePart) {
 		members[position] = classMember{part.Crashes[position], class}
 	}
 	s.layerLimit, s.knownIDs, s.splitCost = part.LayerLimit, part.KnownIDs, partSplitCost
-	s.newClassSearch(&s.program.Scenarios[index], part.Budget).searchMembers(members)
+	c := s.newClassSearch(&s.program.Scenarios[index], part.Budget)
+	if part.RunsClassifier {
+		c.exploreClassifier()
+	}
+	c.searchMembers(members)
 }

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -312,7 +313,30 @@ func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err
 
 // findFailures evaluates all second crashes. It returns the findings, the one with the earliest witness
 // first, and then the reasons for unexplorable states.
-func (s *secondTrace) findFailures(runBudget int64) (categories []explain.Category, runCount int64, err error) {
+//
+// A torn file can hold the checksum of data that only the first trace has. An oracle learns those preimages from the
+// first crashes, which takes as long as their exploration, so it first tries without them on a small budget.
+func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, error) {
+	r := s.runner
+	if s.scenario.BuildClassifier == nil || r.isOracleWarm {
+		return s.exploreCrashes(runBudget)
+	}
+	categories, runCount, err := s.exploreCrashes(max(1, cmp.Or(runBudget, explore.DefaultRunBudget)/coldBudgetDivisor))
+	if err != nil || !slices.ContainsFunc(categories, func(category explain.Category) bool { return category.Limit != nil }) {
+		return categories, runCount, err
+	}
+	r.isOracleWarm = true
+	program := task.Program{Recovery: r.program.Recovery, Oracle: listApplicationPhases(r.program.Oracle)}
+	if _, err := explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget}); err != nil {
+		return nil, 0, err
+	}
+	return s.exploreCrashes(runBudget)
+}
+
+// coldBudgetDivisor reduces the run budget of an oracle that has not run on the first crashes.
+const coldBudgetDivisor = 128
+
+func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Category, runCount int64, err error) {
 	table := guard.NewTable(s.graph)
 	start := s.graph.GetEventNode(s.beginEvent)
 	if s.hasExecuted == nil {

@@ -118,6 +118,8 @@ type LifecyclePart struct {
 	// LayerLimit is the index of the lowest layer with a finding, and KnownIDs are the findings of restarts so far.
 	LayerLimit int
 	KnownIDs   []string
+	// RunsClassifier makes the part explore the classifier first, from which the oracle learns the preimages of checksums.
+	RunsClassifier bool
 }
 
 // LifecycleResult holds findings whose only known state is that of their witness.

@@ -55,7 +55,7 @@ func (c *conjunction) conjoinFrom(symbolic task.Symbolic, start int) condition {
 		}
 	}
 	for ; end < len(c.conditions); end++ {
-		result = symbolic.And(result, c.conditions[end])
+		result = symbolic.Intersect(result, c.conditions[end])
 		c.suffixes[end] = append(c.suffixes[end], suffix{start, result})
 	}
 	return result

@@ -115,10 +115,13 @@ func (e *evaluator) replaceContent(file fsview.Node, content *text) {
 }
 
 // changeContent applies change to the versions of file in the flow. change receives the condition under which it applies.
-// With splitsVersion, the first conditional change of a file makes a second version. Each further one would double them.
-func (e *evaluator) changeContent(file fsview.Node, splitsVersion bool, change func(content *text, isChanged condition) *text) {
+// writtenLength is that of the data of a write, and otherwise 0.
+//
+// A conditional write splits off a version if it is the first, or if it replaces most of the only version in the flow. Other
+// changes are guarded piece by piece: each would double the versions, or make readers repeat the bytes that they share.
+func (e *evaluator) changeContent(file fsview.Node, writtenLength int64, change func(content *text, isChanged condition) *text) {
 	overlay, selector := e.call.Overlay, e.getSelector()
-	earlier := overlay.listVersions(file)
+	earlier, forkDepth := overlay.listVersions(file), e.forkDepth
 	versions := slices.Clone(earlier)
 	e.forkOnVersion(file, func(node fsview.Node) value {
 		index := slices.IndexFunc(earlier, func(version fileVersion) bool { return version.node == node })
@@ -126,7 +129,8 @@ func (e *evaluator) changeContent(file fsview.Node, splitsVersion bool, change f
 		switch {
 		case e.isWithinFlow(old, selector):
 			versions[index] = overlay.newVersion(old.condition, selector, change(content, always))
-		case splitsVersion && (len(earlier) == 1 || content.length.maximum == 0):
+		case writtenLength > 0 && (len(earlier) == 1 || content.length.maximum == 0),
+			e.forkDepth == forkDepth && 2*writtenLength > content.length.maximum:
 			versions = append(versions, overlay.newVersion(e.And(old.condition, selector), selector, change(content, always)))
 			versions[index].condition = e.And(old.condition, selector.Not())
 		default:

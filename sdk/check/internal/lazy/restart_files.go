@@ -72,7 +72,7 @@ func (e *evaluator) callWrite(arguments []value) value {
 		}
 		return e.forkOnCondition(data.length.testAtLeast(1), func() value {
 			narrowed := e.narrowText(data)
-			e.changeContent(handle.file, true, func(content *text, isWritten condition) *text {
+			e.changeContent(handle.file, narrowed.length.maximum, func(content *text, isWritten condition) *text {
 				return e.writeText(content, isWritten, offset, narrowed)
 			})
 			return starlark.None
@@ -89,7 +89,7 @@ func (e *evaluator) callWrite(arguments []value) value {
 
 func (e *evaluator) callTruncate(arguments []value) value {
 	handle, size := e.requireHandle(arguments[0], true), e.mergeOffsets(arguments[1])
-	e.changeContent(handle.file, false, func(content *text, isTruncated condition) *text { return e.truncateText(content, isTruncated, size) })
+	e.changeContent(handle.file, 0, func(content *text, isTruncated condition) *text { return e.truncateText(content, isTruncated, size) })
 	return e.recordCall("truncate", handle.path, true)
 }
 
@@ -119,7 +119,7 @@ func (e *evaluator) mergeOffsets(argument value) number {
 	for index, bound := range values[:len(values)-1] {
 		e.chargeWork(forkWork)
 		passed = append(passed, e.ReduceCondition(passed, e.Or(stops[bound]...).Not()))
-		conditions = append(conditions, e.And(conditions[index], passed[index]))
+		conditions = append(conditions, e.Intersect(conditions[index], passed[index]))
 	}
 	return newNumber(values, func(index int) condition { return conditions[index] })
 }

@@ -145,16 +145,21 @@ func (e *evaluator) truncateText(content *text, isTruncated condition, size numb
 	if e.simplifyCondition(e.Or(extensions...)) != never {
 		content = e.clearTail(content)
 	}
-	selected := e.selectNumber(isTruncated, size, content.length)
 	// A restart usually truncates only if that changes the size. The condition then drops out.
-	length := e.combineNumbers(size, content.length, func(threshold int64, isReached, wasReached condition) condition {
-		differs := e.Or(e.And(isReached, wasReached.Not()), e.And(isReached.Not(), wasReached))
-		if e.isImpossible(e.And(isTruncated.Not(), differs)) {
-			return isReached
-		}
-		return selected.testAtLeast(threshold)
-	})
+	if isTruncated != always && e.isImpossible(e.And(isTruncated.Not(), e.testUnequalNumbers(size, content.length))) {
+		isTruncated = always
+	}
+	length := e.selectNumber(isTruncated, size, content.length)
 	truncated := cutRange(content, 0, length.maximum)
 	truncated.length = length
 	return truncated
+}
+
+func (e *evaluator) testUnequalNumbers(a, b number) condition {
+	var differences []condition
+	for _, threshold := range uniteValues(a.listValues(), b.listValues()) {
+		isA, isB := a.testAtLeast(threshold), b.testAtLeast(threshold)
+		differences = append(differences, e.And(isA, isB.Not()), e.And(isA.Not(), isB))
+	}
+	return e.Or(differences...)
 }

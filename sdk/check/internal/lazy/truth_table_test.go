@@ -74,3 +74,5 @@ func (*truthTables) GetSolverWork() int64                                    { r
 func (*truthTables) GetRunBudget() (budget, share int64)                     { return 1 << 30, 1 << 30 }
 
 func (*truthTables) ListKillTimes(condition) []int32 { return nil }
+
+func (s *truthTables) Intersect(earlier, later condition) condition { return s.And(earlier, later) }
