@@ -1,6 +1,6 @@
 # Warm targets and sandboxes
 
-All figures are from a 32-core virtual machine under a load average of 35 to 100. Variants ran at the same time.
+Unless stated otherwise, figures are from a 32-core virtual machine under a load average of 35 to 100. Variants ran at the same time.
 
 ## Problem
 Each unit started one or two targets, and on a worker a sandbox for each. A prototype that shared processes between all jobs took a night
@@ -40,6 +40,9 @@ descriptors, so a sandbox that was built before the build arrived can run it. A 
 | new sandbox | reused sandbox | no sandbox | reused process |
 | --- | --- | --- | --- |
 | 16.3 ms | 5.7 ms | 4.1 ms | 0.27 ms |
+
+On an idle AMD EPYC, with a coordinator and a worker on one core, 100 traces of three calls took 8.64 to 9.18 s before commit 3a01eee, and
+6.86 to 6.92 s with it (three alternating runs): 20 ms less per job.
 
 On four workers with the 75 scripts, the pool is now 0.3% of all samples, and building sandboxes 0.6%; only recordings still build one.
 
