@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
@@ -38,12 +39,36 @@ func TestContinuedJobEndsAsOneWithAHighBudget(t *testing.T) {
 	if fmt.Sprint(last.States) != fmt.Sprint(expected.States) || len(last.Findings) != 1 || last.Findings[0].ID != expected.Findings[0].ID {
 		t.Fatalf("the continued job has %v and %+v, expected %v and %+v", last.States, last.Findings, expected.States, expected.Findings)
 	}
-	if last.Statistics.UnitCount < 32 || last.Coverage.HasKind(report.SearchLevel) {
-		t.Errorf("%d units and the coverage %+v, expected many units and no search level", last.Statistics.UnitCount, last.Coverage)
+	if last.Statistics.UnitCount > 8 || last.Coverage.HasKind(report.SearchLevel) {
+		t.Errorf("%d units and the coverage %+v, expected few units and no search level", last.Statistics.UnitCount, last.Coverage)
 	}
 	w.runCommand(1, "replay", "w/opaque."+last.Findings[0].ID+".witness")
 	if unchanged := runJob(1, "continue", last.JobID); unchanged.JobID != last.JobID {
 		t.Errorf("a fully evaluated job was continued as %s", unchanged.JobID)
 	}
 	w.requireText(w.runCommand(2, "continue", first.JobID, "--run-budget", "8").stderr, "expected at least the job's 64")
+}
+
+func TestUnitsOfAContinuationFollowItsWork(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	for name, test := range map[string]struct {
+		replacements               []string
+		minimumUnits, maximumUnits int64
+	}{
+		"many_origins": {[]string{"def check(io):", "def check(io):\n    io.for_each(range(40), check_item)\ndef check_item(io, item):",
+			`== b"ononononon"`, `== b"ononononon" and item == 29`}, 8, 24},
+		"large_origin": {[]string{"40960", "65536", "ononononon", "onononononononon"}, 8, 24},
+	} {
+		w.writeFile(name+".star", strings.NewReplacer(test.replacements...).Replace(opaqueCheck))
+		runJob := func(expectedStatus int, arguments ...string) report.Report {
+			return w.parseReports(w.runCommand(expectedStatus, append(arguments, "--json")...).stdout, 1)[0]
+		}
+		first := runJob(3, "submit", name+".star", "--skip-fix-tests", "--run-budget", "64")
+		last := runJob(1, "continue", first.JobID, "--run-budget", "100000000")
+		if unitCount := last.Statistics.UnitCount; last.States.Failed.String() != "1" || !last.States.Unexplorable.IsZero() ||
+			unitCount < test.minimumUnits || unitCount > test.maximumUnits {
+			t.Errorf("%s: states %v from %d units, expected one failed state and no unexplorable one", name, last.States, unitCount)
+		}
+	}
 }

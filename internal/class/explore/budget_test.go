@@ -37,7 +37,7 @@ func exploreAndImport(t *testing.T, table *guard.Table, program task.Program, op
 func continueExploration(t *testing.T, table *guard.Table, program task.Program, earlier explore.Result, runBudget int64) explore.Result {
 	plan, continued := explore.PlanContinuation(table, earlier, 4)
 	for partIndex := range plan.Origins {
-		result := exploreAndImport(t, table, program, plan.GetOptions(partIndex, runBudget))
+		result := exploreAndImport(t, table, program, plan.GetOptions(partIndex, partIndex+1, runBudget))
 		continued.Leaves, continued.RunCount = append(continued.Leaves, result.Leaves...), continued.RunCount+result.RunCount
 	}
 	return continued

@@ -1,7 +1,6 @@
 package explore
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -41,37 +40,36 @@ type Plan struct {
 	Classes guard.Exported
 }
 
-// Continuation restricts an exploration to one part of a plan. Only the phases whose writes its work may
-// read are repeated, and only for the pairs of the part.
+// Continuation restricts an exploration to some parts of a plan. Only the phases whose writes its work may
+// read are repeated, and only for the pairs of those parts.
 type Continuation struct {
 	Origin Origin
-	// Class has the part's guard as its only root.
+	// OtherOrigins are further origins of the same phase.
+	OtherOrigins []Origin
+	// Class has one root per origin.
 	Class guard.Exported
 	// SiblingCount is the number of parts of the plan.
 	SiblingCount int
 }
 
-// imbalanceFactor is how much larger than the mean of its origin a part may be.
-const imbalanceFactor = 8
-
-// GetOptions returns the options that explore one part. runBudget is that of all parts of its origin together.
-func (p Plan) GetOptions(partIndex int, runBudget int64) Options {
-	origin, partCount := p.Origins[partIndex], int64(0)
-	for _, other := range p.Origins {
-		if other.getKey() == origin.getKey() {
-			partCount++
-		}
-	}
-	class := guard.Exported{Terms: p.Classes.Terms, Roots: p.Classes.Roots[partIndex : partIndex+1]}
+// GetOptions returns the options that explore the parts from first to before end, which must be of one phase.
+func (p Plan) GetOptions(first, end int, runBudget int64) Options {
+	class := guard.Exported{Terms: p.Classes.Terms, Roots: p.Classes.Roots[first:end]}
 	return Options{
-		RunBudget:     max(1, cmp.Or(runBudget, DefaultRunBudget)/max(1, partCount/imbalanceFactor)),
-		Continuation:  &Continuation{Origin: origin, Class: class, SiblingCount: len(p.Origins)},
-		IsOracleValid: true,
+		RunBudget: runBudget, IsOracleValid: true,
+		Continuation: &Continuation{p.Origins[first], p.Origins[first+1 : end], class, len(p.Origins)},
 	}
 }
 
-// maximumPartCount limits the parts into which PlanContinuation divides the classes, unless there are more origins.
-const maximumPartCount = 1024
+// CountSiblings returns the number of parts that have the origin of the part at partIndex.
+func (p Plan) CountSiblings(partIndex int) (count int) {
+	for _, other := range p.Origins {
+		if other.getKey() == p.Origins[partIndex].getKey() {
+			count++
+		}
+	}
+	return count
+}
 
 // PlanContinuation divides the leaves that are over the run budget, those of each origin into about partCount parts.
 // It also returns the rest of earlier, which is final.
@@ -96,7 +94,7 @@ func PlanContinuation(table *guard.Table, earlier Result, partCount int) (plan P
 	}
 	var roots []guard.Guard
 	for index, origin := range origins {
-		for _, class := range divideClass(table, classes[index], min(partCount, maximumPartCount/len(origins))) {
+		for _, class := range divideClass(table, classes[index], partCount) {
 			plan.Origins, roots = append(plan.Origins, origin), append(roots, class)
 		}
 	}
@@ -156,28 +154,27 @@ func (x *explorer) isPhaseFinished() bool {
 	return x.rules.PhaseIndex < c.Origin.PhaseIndex || !x.isBlockingPhase(c.Origin.PhaseIndex)
 }
 
-// getContinuedOrigin returns the origin of the continuation, if it selects among the work of the current task.
-func (x *explorer) getContinuedOrigin() *Origin {
-	if c := x.options.Continuation; c != nil && x.rules.IsIndependent && x.rules.PhaseIndex <= c.Origin.PhaseIndex && !x.task.isContinued {
-		return &c.Origin
-	}
-	return nil
+// excludesAllOrigins reports whether the continuation selects among the work of the current task, and isSelected is
+// false for each of its origins.
+func (x *explorer) excludesAllOrigins(isSelected func(Origin) bool) bool {
+	c := x.options.Continuation
+	return c != nil && x.rules.IsIndependent && x.rules.PhaseIndex <= c.Origin.PhaseIndex && !x.task.isContinued &&
+		!isSelected(c.Origin) && !slices.ContainsFunc(c.OtherOrigins, isSelected)
 }
 
-// isTaskFinished reports whether the current task is neither the continued one, nor its ancestor or descendant.
+// isTaskFinished reports whether the current task is neither a continued one, nor its ancestor or descendant.
 func (x *explorer) isTaskFinished() bool {
-	origin := x.getContinuedOrigin()
-	if origin == nil {
-		return false
-	}
-	_, isAncestor := slices.BinarySearch(origin.AncestorHashes, x.taskHash)
-	return x.rules.PhaseIndex < origin.PhaseIndex || x.taskHash != origin.TaskHash && !isAncestor
+	return x.excludesAllOrigins(func(origin Origin) bool {
+		_, isAncestor := slices.BinarySearch(origin.AncestorHashes, x.taskHash)
+		return x.rules.PhaseIndex == origin.PhaseIndex && (x.taskHash == origin.TaskHash || isAncestor)
+	})
 }
 
 // isIndexFinished is isTaskFinished for an index of a ForEach, or for the task's spawns if index is noIndex.
 func (x *explorer) isIndexFinished(index int) bool {
-	origin := x.getContinuedOrigin()
-	return origin != nil && x.outermostIndex == noIndex && (x.taskHash != origin.TaskHash || origin.Index != noIndex && origin.Index != index)
+	return x.outermostIndex == noIndex && x.excludesAllOrigins(func(origin Origin) bool {
+		return x.taskHash == origin.TaskHash && (origin.Index == noIndex || origin.Index == index)
+	})
 }
 
 // prepareContinuation restricts x to the class of its continuation, and returns the end of the phases to run.
@@ -187,10 +184,10 @@ func (x *explorer) prepareContinuation() (phaseCount int, err error) {
 		return len(x.phases), nil
 	}
 	roots, err := x.table.Import(c.Class)
-	if err != nil || len(roots) != 1 || c.Origin.PhaseIndex >= len(x.phases) {
+	if err != nil || len(roots) != 1+len(c.OtherOrigins) || c.Origin.PhaseIndex >= len(x.phases) {
 		return 0, errors.New("the continuation belongs to another trace or another target")
 	}
-	x.recovered, x.queryCondition, x.rootSiblingCount = roots[0], roots[0], c.SiblingCount
+	x.recovered, x.queryCondition, x.rootSiblingCount = x.table.Or(roots...), x.table.Or(roots...), c.SiblingCount
 	if x.phases[c.Origin.PhaseIndex].IsIndependent {
 		return c.Origin.PhaseIndex + 1, nil
 	}

@@ -47,7 +47,8 @@ func getThreadTime() time.Duration {
 func listHandlers() []job.Handler {
 	return []job.Handler{
 		newClassHandler(shardKind, (*classUnit).executeShard),
-		newClassHandler(partKind, (*classUnit).executePart),
+		newClassHandler(partsKind, (*classUnit).executeParts),
+		newClassHandler(version3PartKind, (*classUnit).executeVersion3Part),
 		newClassHandler(replaysKind, (*classUnit).executeReplays),
 		newClassHandler(totalKind, (*classUnit).executeTotal),
 		newClassHandler(joinKind, (*classUnit).executeJoin),

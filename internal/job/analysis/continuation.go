@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -19,15 +18,16 @@ import (
 )
 
 // A job with classes over the run budget keeps its exploration as an artifact. A later job names those
-// artifacts in Spec.Continuation, explores only these classes, in many units, and then explains and counts all.
+// artifacts in Spec.Continuation, explores only these classes, and then explains and counts all.
 
 const (
 	explorationArtifact = "exploration"
 	// continuationHeader precedes the encoding of a list of storedExploration, in an artifact and in Spec.Continuation.
 	continuationHeader = "crashcut-continuation 1\n"
 
-	// partKind explores one part of the explore.Plan in its blob.
-	partKind job.Kind[int] = "part"
+	// partsKind explores some parts of the explore.Plan in its blob, and version3PartKind the one with the given index.
+	partsKind        job.Kind[partRange] = "parts"
+	version3PartKind job.Kind[int]       = "part"
 )
 
 // storedExploration is the classes of one execution.
@@ -120,43 +120,4 @@ func (u *classUnit) loadExploration() (stored *storedExploration, initialBudget 
 		}
 	}
 	return stored, initialBudget, nil
-}
-
-// startContinuation returns one unit per part. Each has about half the work that exhausted the earlier budget.
-func (u *classUnit) startContinuation(stored *storedExploration) (job.Result, error) {
-	table := guard.NewTable(u.graph)
-	earlier, err := explore.ImportShards(table, stored.Classes.Exploration)
-	if err != nil {
-		return job.Result{}, &protocol.TargetError{Message: err.Error()}
-	}
-	unitBudget := min(max(1, stored.InitialBudget), explore.DefaultRunBudget)
-	ratio := cmp.Or(u.spec.Options.RunBudget, explore.DefaultRunBudget) / unitBudget
-	plan, final := explore.PlanContinuation(table, earlier, 2*int(min(ratio, math.MaxInt16)))
-	planHash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(plan))
-	if err != nil {
-		return job.Result{}, err
-	}
-	partCount := len(plan.Origins)
-	result, err := u.storeOutput(shardResult{Shard: shard{0, partCount + 1}, Exploration: final.Export(table), Samples: stored.Classes.Samples})
-	for partIndex := range partCount {
-		result.Children = append(result.Children, partKind.NewUnit(partIndex, planHash))
-	}
-	result.Children, result.Join = append(result.Children, totalKind.NewUnit(struct{}{})), new(joinKind.NewUnit(struct{}{}))
-	return result, err
-}
-
-func (u *classUnit) executePart(partIndex int) (job.Result, error) {
-	data, err := job.ReadBlob(u.ctx, u.environment, u.blobs[0])
-	if err != nil {
-		return job.Result{}, err
-	}
-	var plan explore.Plan
-	if err := codec.Unmarshal(data, &plan); err != nil {
-		return job.Result{}, fmt.Errorf("decode the plan in blob %s: %w", u.blobs[0], err)
-	}
-	explored, err := u.exploreWithOptions(shard{partIndex + 1, len(plan.Origins) + 1}, plan.GetOptions(partIndex, u.spec.Options.RunBudget))
-	if err != nil {
-		return job.Result{}, err
-	}
-	return u.storeOutput(explored)
 }
