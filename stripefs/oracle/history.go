@@ -72,6 +72,8 @@ type object struct {
 	// path is the last path that a call gave to the object, and source the line that created it.
 	path, source  string
 	syncs, closes callsByRank
+	// truncatingCreates are the calls of create that have found the file.
+	truncatingCreates []*trace.Call
 
 	// placements are the updates that give the object a name, its creation first.
 	placements []*update
@@ -198,6 +200,10 @@ func (h *history) indexSync(_ int, call *trace.Call) error {
 		target.syncs.addCall(call)
 	case "close":
 		target.closes.addCall(call)
+	case "create":
+		if !call.Created {
+			target.truncatingCreates = append(target.truncatingCreates, call)
+		}
 	}
 	return nil
 }
@@ -232,9 +238,8 @@ func (h *history) racesWithTruncatingCreate(creation *trace.Call) bool {
 	if creation.Begin == trace.None {
 		return false
 	}
-	for index := range h.trace.Calls {
-		other := &h.trace.Calls[index]
-		if other.FileID == creation.FileID && other.Name == "create" && !other.Created && !h.order.HappensBefore(creation.End, other.Begin) {
+	for _, other := range h.objects[creation.FileID].truncatingCreates {
+		if !h.order.HappensBefore(creation.End, other.Begin) {
 			return true
 		}
 	}

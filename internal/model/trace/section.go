@@ -26,7 +26,7 @@ func codeSection(c coder, s *section) {
 // Both constructors fail only on invalid options.
 var (
 	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
 		return compressor
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
