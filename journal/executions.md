@@ -1,5 +1,7 @@
 # Several executions in one job
 
+[relaxed-graph.md](relaxed-graph.md) describes which of them a job now evaluates.
+
 ## Problem
 
 A missing barrier passed 500 of 500 seeds, because latencies of 50 to 250 µs never stall a rank. An unrelated `mkdir` hid another
@@ -45,3 +47,15 @@ a job's earlier crashes with the final witness's trace; a witness now embeds the
 Two seeded file system bugs got two and three IDs, because the ID names whichever consequence an execution shows first. Merging in the
 report would retract a finding, and evaluating the executions in turn would delay every job. Only a result with such a finding now waits
 for a grouping unit. The explicit engine does not group across executions.
+
+## A rank that ends with an error
+
+Such a schedule was discarded, so a missing barrier before a directory rename passed.
+
+| option | result |
+| --- | --- |
+| make the job unknown | names no race, and hides the crash bug in the same schedule. Kept for executions too long to record |
+| end the trace at the error | loses the call that the rank should have waited for, which comes later |
+| let the other ranks run on, and fail the states after the error's event | chosen. Witnesses, counts and tested barriers needed no special case |
+
+The first ID named the failed call, so one missing barrier gave one finding per call that can fail. It now names the racing call.

@@ -44,13 +44,14 @@ func TestCoverageNamesOmittedSchedulesAndPlacements(t *testing.T) {
 	}
 }
 
-func TestRelaxedGraphDictatesTheFailingExecution(t *testing.T) {
+func TestRareSchedulesAndPlacementsAreFound(t *testing.T) {
 	w := newWorkspace(t)
 	w.copyScheduleCase("middle_rank_first.star")
 	w.copyScheduleCase("placement.star")
 	w.copyScheduleCase("restart_branch.star")
-	reports := w.parseReports(w.runCommand(1, "check", ".", "--json", "--witness-directory", "w").stdout, 3)
-	for index, expected := range []string{"some ranks run ahead", "directories are placed on other servers", "some ranks run ahead"} {
+	w.copyScheduleCase("unguarded_read.star")
+	reports := w.parseReports(w.runCommand(1, "check", ".", "--json", "--witness-directory", "w").stdout, 4)
+	for index, expected := range []string{"some ranks run ahead", "placed on other servers", "some ranks run ahead", "rank 1 runs ahead"} {
 		if len(reports[index].Findings) != 1 {
 			t.Fatalf("%s has %d findings, expected 1", reports[index].Name, len(reports[index].Findings))
 		}

@@ -100,13 +100,15 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	first.Execution.UntriedRaceCount = classCount
 	for index := 0; index < len(plans) && len(s.executions)+s.omittedCount < limit; index++ {
 		assignments = slices.DeleteFunc(assignments, func(other map[string]int) bool { return maps.Equal(other, plans[index].directoryServers) })
-		isNeeded := func(recorded *Trace, disks []disk.Disk) bool {
-			return !s.canOmit || !s.selector.IsRedundant(recorded, disks)
-		}
-		if err := s.addExecution(ctx, plans[index], isNeeded); err != nil {
+		if err := s.addExecution(ctx, plans[index], s.isNotRedundant); err != nil {
 			return err
 		}
 		first.Execution.UntriedRaceCount -= len(plans[index].races)
+	}
+	if requestedCount == 0 {
+		if err := s.addRoleExecutions(ctx); err != nil {
+			return err
+		}
 	}
 	first.Execution.Coverage = s.describeCoverage(len(assignments))
 	return s.addDictatedExecutions(ctx)

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -13,6 +14,8 @@ type plan struct {
 	// down, and -1 from rank 0 up. The two orders put each call of a rank before and after each unordered call
 	// of every other rank.
 	rankOrder int
+	// pivotRank rotates that order: it counts as the lowest rank.
+	pivotRank int
 	races     []race
 	pauses    []trace.Pause
 	// directoryServers maps the path of a new directory to its server.
@@ -88,8 +91,10 @@ func (p plan) describeDifferences() string {
 		applies bool
 		text    string
 	}{
-		{p.rankOrder > 0, "higher ranks run ahead of lower ones"},
-		{p.rankOrder < 0, "lower ranks run ahead of higher ones"},
+		{p.pivotRank > 0 && p.rankOrder > 0, fmt.Sprintf("rank %d runs behind the others", p.pivotRank)},
+		{p.pivotRank > 0 && p.rankOrder < 0, fmt.Sprintf("rank %d runs ahead of the others", p.pivotRank)},
+		{p.pivotRank == 0 && p.rankOrder > 0, "higher ranks run ahead of lower ones"},
+		{p.pivotRank == 0 && p.rankOrder < 0, "lower ranks run ahead of higher ones"},
 		{len(p.races) > 0, "conflicting calls are reordered"},
 		{len(p.pauses) > 0, "some ranks run ahead of others"},
 		{p.stallSeed != 0, "random messages are delayed"},

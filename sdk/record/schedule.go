@@ -98,7 +98,8 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 		r.holds = append(r.holds, &hold{priority: -pauseIndex, deliver: deliver})
 	case r.plan.rankOrder != 0 && !rank.hasBegunPhase:
 		rank.hasBegunPhase = true
-		r.holds = append(r.holds, &hold{priority: r.plan.rankOrder * rank.index, deliver: deliver})
+		rotatedIndex := (rank.index + len(r.ranks) - r.plan.pivotRank) % len(r.ranks)
+		r.holds = append(r.holds, &hold{priority: r.plan.rankOrder * rotatedIndex, deliver: deliver})
 	case current != nil && position == current.inner.segmentID && exchangeIndex == 0:
 		outerRank := r.ranks[current.outer.rank]
 		current.innerExchange = e

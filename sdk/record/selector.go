@@ -20,6 +20,8 @@ type Selector interface {
 	// CoversApplication reports whether the application has no bug in any schedule or placement that the first
 	// execution lacks, provided that the storage system keeps its contract.
 	CoversApplication() bool
+	// HasAllSchedules reports whether the application was evaluated for every order of the first execution's calls.
+	HasAllSchedules() bool
 	// IsRedundant reports whether CoversApplication holds, and the storage system does nothing in recorded that it
 	// does not do in a retained execution.
 	IsRedundant(recorded *Trace, finalDisks []disk.Disk) bool
@@ -29,6 +31,10 @@ type Selector interface {
 	DictateSchedule() (schedule trace.Schedule, isFound bool)
 	// ConfirmFailures reports whether recorded has such a failure, or is too costly to tell.
 	ConfirmFailures(recorded *Trace) bool
+}
+
+func (s *executionSet) isNotRedundant(recorded *Trace, finalDisks []disk.Disk) bool {
+	return !s.canOmit || !s.selector.IsRedundant(recorded, finalDisks)
 }
 
 func (s *executionSet) addDictatedExecutions(ctx context.Context) error {

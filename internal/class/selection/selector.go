@@ -47,6 +47,8 @@ type Selector struct {
 	graph  *relaxed.Graph
 	// isCovered is whether the relaxed graph has every schedule of the application, and no cause of failure that the first execution lacks.
 	isCovered bool
+	// hasAllSchedules is the first half of that.
+	hasAllSchedules bool
 	// suspects are the failures of the relaxed graph that no execution is known to have, and unexplored the
 	// retained executions that have not been searched for them.
 	suspects   []*suspect
@@ -76,7 +78,8 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 	phases, isComplete := oracle.BuildClientPhases(indexed, s.graph.OpenFileSystem(), changePhase.Name)
 	var isExplored bool
 	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: append(phases, changePhase)})
-	s.isCovered = isComplete && isExplored && !s.graph.IsPartial && s.hasAtMostOneCause()
+	s.hasAllSchedules = isComplete && isExplored && !s.graph.IsPartial
+	s.isCovered = s.hasAllSchedules && s.hasAtMostOneCause()
 	if s.isCovered {
 		s.searchRetainedExecutions()
 		s.isCovered = len(s.suspects) == 0
@@ -139,6 +142,9 @@ func findFailures(table *guard.Table, program task.Program) (failures []*suspect
 
 // CoversApplication implements record.Selector.
 func (s *Selector) CoversApplication() bool { return s.isCovered }
+
+// HasAllSchedules implements record.Selector.
+func (s *Selector) HasAllSchedules() bool { return s.hasAllSchedules }
 
 // RetainExecution implements record.Selector.
 func (s *Selector) RetainExecution(recorded *trace.Trace) {

@@ -1,0 +1,44 @@
+package record
+
+import (
+	"context"
+	"maps"
+	"slices"
+)
+
+// maximumRoleCount limits the ranks that get two rank orders of their own.
+const maximumRoleCount = 3
+
+// addRoleExecutions lets a rank of each role run first and last, where no relaxed graph stands for that. The two rank
+// orders do so only for the lowest and the highest rank.
+func (s *executionSet) addRoleExecutions(ctx context.Context) error {
+	if s.selector == nil || s.selector.HasAllSchedules() && !s.profile.hasRacingRead() {
+		return nil
+	}
+	for _, rank := range s.profile.listMiddleRoles(s.job.RankCount) {
+		for _, order := range []int{-1, 1} {
+			if err := s.addExecution(ctx, plan{rankOrder: order, pivotRank: rank}, s.isNotRedundant); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listMiddleRoles returns the first ranks whose set of call sites differs from those of all lower ranks and of the highest.
+func (p *profile) listMiddleRoles(rankCount int) (ranks []int) {
+	sites := make([]map[int32]bool, rankCount)
+	for rank := range sites {
+		sites[rank] = map[int32]bool{}
+	}
+	for _, current := range p.segments {
+		sites[current.rank][p.getCall(current).Site] = true
+	}
+	ranks = []int{0, rankCount - 1}
+	for rank := 1; rank < rankCount && len(ranks) < 2+maximumRoleCount; rank++ {
+		if !slices.ContainsFunc(ranks, func(other int) bool { return maps.Equal(sites[rank], sites[other]) }) {
+			ranks = append(ranks, rank)
+		}
+	}
+	return ranks[2:]
+}
