@@ -32,6 +32,8 @@ type nightOptions struct {
 	coreCount int
 	// releaseDirectory, unless empty, has the programs to use instead of those of this module.
 	releaseDirectory string
+	// releaseCommit is the commit of those programs.
+	releaseCommit string
 }
 
 func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
@@ -39,6 +41,7 @@ func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the night, and of the order and the victims of the faults")
 	flags.IntVar(&o.Count, "count", 300, "number of workloads for the class engine")
 	flags.IntVar(&o.coreCount, "cores", min(runtime.GOMAXPROCS(0), 8), "number of cores to use, and of workers")
+	flags.StringVar(&o.releaseCommit, "release", release.Commits[len(release.Commits)-1], "`COMMIT` of the earlier release")
 	flags.StringVar(&o.releaseDirectory, "programs", "",
 		"use the crashcut and stripefs in `DIR`, such as an earlier release's, instead of building them")
 }
@@ -51,7 +54,9 @@ func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*loa
 		return nil, err
 	}
 	if o.releaseDirectory != "" {
-		isNewer := func(workload night.Workload) bool { return !slices.Contains(release.PatternNames, workload.Pattern) }
+		isNewer := func(workload night.Workload) bool {
+			return workload.HasRestart || !release.HasPattern(ctx, o.releaseCommit, workload.Pattern)
+		}
 		classWorkloads, forms = slices.DeleteFunc(classWorkloads, isNewer), slices.DeleteFunc(forms, isNewer)
 	}
 	var explicitWorkloads []night.Workload
@@ -107,7 +112,7 @@ func newLocalCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), "The logs and the history are written to", scenario.Directory)
 			if upgrades && nightDirectory == "" && options.releaseDirectory == "" {
 				options.releaseDirectory = filepath.Join(scenario.Directory, "release")
-				if err := release.BuildPrograms(command.Context(), release.Commits[0], options.releaseDirectory); err != nil {
+				if err := release.BuildPrograms(command.Context(), options.releaseCommit, options.releaseDirectory); err != nil {
 					return err
 				}
 			}
@@ -141,7 +146,7 @@ func newLocalCommand() *cobra.Command {
 	flags.IntVar(&scenario.CoordinatorCount, "coordinators", 3, "number of coordinators: 3 or 5")
 	flags.IntVar(&scenario.StorageNodeCount, "storage-nodes", 0, "number of storage nodes besides the coordinators")
 	flags.DurationVar(&scenario.Retention, "retention", 0, "let finished jobs expire after `DURATION`")
-	flags.BoolVar(&upgrades, "upgrade", false, "upgrade the nodes from the night's programs to this module's; the developers keep the night's")
+	flags.BoolVar(&upgrades, "upgrade", false, "upgrade the nodes and the developers from --release to this module's programs")
 	flags.IntVar(&scenario.DeveloperCount, "developers", 40, "number of developers")
 	flags.DurationVar(&scenario.FullDiskPeriod, "full-disk-period", time.Minute, "how long the disks of all coordinators stay full")
 	return command

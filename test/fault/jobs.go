@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -95,7 +96,16 @@ func (i *injector) upgradeNodes(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("suspend jobs before the upgrade: %w", err)
 	}
-	err = i.cluster.WaitForNodes(ctx, func(nodes api.NodeList) error {
+	if err := i.load.UpgradePrograms(filepath.Dir(i.scenario.NextProgram), func() error { return i.replacePrograms(ctx) }); err != nil {
+		return err
+	}
+	resumeJobs()
+	load.Sleep(ctx, observationPeriod)
+	return nil
+}
+
+func (i *injector) replacePrograms(ctx context.Context) error {
+	err := i.cluster.WaitForNodes(ctx, func(nodes api.NodeList) error {
 		if !slices.ContainsFunc(nodes.Workers, func(w api.Worker) bool { return len(w.Running) > 0 && w.Running[0].Path != "" }) {
 			return fmt.Errorf("none of %d workers runs a unit of a split job", len(nodes.Workers))
 		}
@@ -103,10 +113,5 @@ func (i *injector) upgradeNodes(ctx context.Context) error {
 	})
 	i.killNodes(i.cluster.ListMembers()...)
 	i.cluster.SetProgram(i.scenario.NextProgram, i.cluster.ListMembers()...)
-	if err := cmp.Or(err, i.cluster.Heal()); err != nil {
-		return err
-	}
-	resumeJobs()
-	load.Sleep(ctx, observationPeriod)
-	return nil
+	return cmp.Or(err, i.cluster.Heal())
 }

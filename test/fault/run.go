@@ -40,8 +40,8 @@ type Scenario struct {
 	Night *load.Night
 	// Program replaces the night's crashcut on the nodes, unless it is empty.
 	Program string
-	// NextProgram is the crashcut that the fault "upgrade" installs on the nodes. If it is set, the
-	// developers use only the night's crashcut to submit.
+	// NextProgram is the crashcut that the fault "upgrade" installs on the nodes. The developers
+	// then change from the night's programs to it and the stripefs beside it.
 	NextProgram string
 	// CoordinatorCount is 3 or 5.
 	CoordinatorCount, StorageNodeCount int

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"strings"
 )
 
 // Commits identifies the releases, oldest first. Tags are not copied with every clone.
@@ -35,8 +34,7 @@ func BuildPrograms(ctx context.Context, commit, outputDirectory string) error {
 	return nil
 }
 
-// PatternNames lists the patterns of the night generator that the release can record.
-var PatternNames = strings.Fields(`
-	append_log archive_copy archive_move auto_fox cesm checksummed_log directory_rotation juicefs
-	library_file_per_rank library_shared_file lightning minio mpas netcdf orbax preallocation pytorch scr strided
-	veloc write_ahead_log zarr_append zarr_overwrite`)
+// HasPattern reports whether the night generator of commit has the pattern, so that its programs can record it.
+func HasPattern(ctx context.Context, commit, pattern string) bool {
+	return exec.CommandContext(ctx, "git", "cat-file", "-e", commit+":bench/night/patterns/"+pattern+".star").Run() == nil
+}

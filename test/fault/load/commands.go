@@ -28,7 +28,7 @@ const (
 var refusalPattern = regexp.MustCompile(`(?m)^crashcut: (\S+): .+; retry in (\w+)$`)
 
 func (l *Load) runClusterCommand(ctx context.Context, d *developer, arguments ...string) commandOutput {
-	return l.config.Night.runCommand(ctx, append(arguments, "--config", d.credentialPath, "--retry-timeout", retryTimeout.String())...)
+	return l.runClient(ctx, append(arguments, "--config", d.credentialPath, "--retry-timeout", retryTimeout.String())...)
 }
 
 // runSubmitCommand runs one "crashcut submit" of all jobs in plans, with the build and the options of the
@@ -88,9 +88,11 @@ func (l *Load) runSubmitCommand(
 // submitByCommand runs one "crashcut submit" after another.
 func (l *Load) submitByCommand(d *developer) {
 	for isFirst := true; isFirst || Sleep(l.ctx, retryDelay) && !l.isFinishing.Load(); isFirst = false {
+		l.releaseMutex.RLock()
 		if p, isValid := l.planCurrentJobs(l.smallest, 1); isValid {
 			l.recordSubmissions(l.runSubmitCommand(l.ctx, d, "", false, p))
 		}
+		l.releaseMutex.RUnlock()
 	}
 }
 

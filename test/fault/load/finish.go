@@ -167,7 +167,7 @@ func (l *Load) replayWitness(path string, replay history.Replay) error {
 			return err
 		}
 	}
-	output := l.config.Night.runCommand(l.ctx, "replay", path, "--target", filepath.Join(l.config.Directory, stored.Spec.Target.String()))
+	output := l.runClient(l.ctx, "replay", path, "--target", filepath.Join(l.config.Directory, stored.Spec.Target.String()))
 	if output.exitStatus != exitFailed {
 		return fmt.Errorf("crashcut replay: %s", output)
 	}

@@ -43,7 +43,7 @@ type Config struct {
 	// Retention is the coordinators' --retention, or 0 if it outlasts the run.
 	Retention time.Duration
 	// HasUpgrade means that the night's crashcut is an earlier release than this program. All developers then
-	// submit with it, instead of this program's client library.
+	// submit with it until UpgradePrograms, and with the next one after that, instead of this program's client library.
 	HasUpgrade bool
 	Seed       uint64
 	// Directory receives builds, credentials and witnesses.
@@ -64,7 +64,6 @@ type Load struct {
 	// developers submit the cycle. The others each submit for one purpose.
 	developers                       []*developer
 	prober, commandUser, interrupter *developer
-	target                           []byte
 
 	ctx                   context.Context
 	cancel                context.CancelFunc
@@ -74,7 +73,11 @@ type Load struct {
 	lastCycleStart atomic.Int64
 	isFinishing    atomic.Bool
 
-	mutex sync.Mutex
+	// releaseMutex is held for reading from the planning of a job until its last submission.
+	releaseMutex sync.RWMutex
+	mutex        sync.Mutex
+	clientPath   string
+	target       []byte
 	// builds has the newest build last.
 	builds  []build
 	clients []*developer
@@ -105,7 +108,7 @@ func Start(ctx context.Context, config Config) (l *Load, err error) {
 	)
 	l.classWorkloads = slices.DeleteFunc(slices.Clone(l.workloads), func(w workload) bool { return w.options.Engine != analysis.ClassEngine })
 	slices.SortFunc(l.classWorkloads, func(a, b workload) int { return cmp.Compare(a.statistics.CPUSeconds, b.statistics.CPUSeconds) })
-	l.smallest = l.classWorkloads[0]
+	l.smallest, l.clientPath = l.classWorkloads[0], config.Night.GetProgramPath("crashcut")
 	if l.target, err = os.ReadFile(config.Night.GetProgramPath("stripefs")); err != nil {
 		return nil, err
 	}

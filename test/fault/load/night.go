@@ -125,7 +125,7 @@ func (n *Night) CheckWorkloads(ctx context.Context, engine string, parallelism i
 	return os.WriteFile(filepath.Join(n.Directory, engine+referenceExtension), output, 0o644)
 }
 
-// ComputeNextReferences checks all traces with the crashcut at programPath and the night's target.
+// ComputeNextReferences checks all traces with the crashcut at programPath and the stripefs beside it.
 func (n *Night) ComputeNextReferences(ctx context.Context, programPath string, parallelism int) error {
 	n.NextReferences = map[string]history.Result{}
 	for engine := range optionsByEngine {
@@ -145,7 +145,8 @@ func (n *Night) ComputeNextReferences(ctx context.Context, programPath string, p
 func (n *Night) runCheck(ctx context.Context, programPath, engine string, parallelism int) ([]byte, error) {
 	traceDirectory := filepath.Join(n.Directory, engine)
 	arguments := []string{
-		"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism), "--target", n.GetProgramPath("stripefs"),
+		"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism),
+		"--target", filepath.Join(filepath.Dir(programPath), "stripefs"),
 	}
 	output := runProgram(ctx, programPath, append(arguments, formatOptions(optionsByEngine[engine])...)...)
 	if !slices.Contains([]int{0, 1, 3}, output.exitStatus) {

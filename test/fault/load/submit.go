@@ -105,16 +105,23 @@ func (l *Load) recordSubmissions(records []history.Submission) (acknowledged []i
 	return acknowledged
 }
 
+// submitWorkload is submitPlan for one new job of the current build.
+func (l *Load) submitWorkload(ctx context.Context, d *developer, w workload) (acknowledged []int32) {
+	l.releaseMutex.RLock()
+	defer l.releaseMutex.RUnlock()
+	if p, isValid := l.planCurrentJobs(w, 1); isValid {
+		if acknowledged = l.submitPlan(ctx, d, p); len(acknowledged) > 0 && d.batch != "" {
+			l.submitPlan(ctx, d, p) // A repetition must find the same job.
+		}
+	}
+	return acknowledged
+}
+
 // admitJob submits the workload until it is admitted, and returns the index of that submission.
 func (l *Load) admitJob(ctx context.Context, d *developer, w workload) (submission int32, isAdmitted bool) {
 	for {
-		if p, isValid := l.planCurrentJobs(w, 1); isValid {
-			if acknowledged := l.submitPlan(ctx, d, p); len(acknowledged) > 0 {
-				if d.batch != "" {
-					l.submitPlan(ctx, d, p) // A repetition must find the same job.
-				}
-				return acknowledged[0], true
-			}
+		if acknowledged := l.submitWorkload(ctx, d, w); len(acknowledged) > 0 {
+			return acknowledged[0], true
 		}
 		if !Sleep(ctx, retryDelay) {
 			return 0, false
