@@ -142,5 +142,17 @@ the child downloaded it. 40 jobs had 435 units and 320 outputs, with a median of
 - The leader asks no other node about a blob that it has stored in the last 1.5 s. A copy that is lost in that time is repaired like any other.
 - A worker retries a transfer for 10 s. A restart of the coordinators had failed its unit and suspended it.
 
-These were measured together with the changes in `scheduling.md`. A pack file is still not built: 8% of a night's units have a larger output.
-Storing copies is a fifth of a follower's time in `bench/leader`, where one unit in six has one.
+These were measured together with the changes in `scheduling.md`. About 8% of a night's units have a larger output.
+
+## One sync for many small copies
+
+`bench/leader` passed 5,200 units a second with the coordinators on a tmpfs, and 2,800 on one busy disk. Each copy was one `fsync`.
+
+| option | result |
+| --- | --- |
+| one `syncfs` for a batch | not built: it waits for all other data on that file system, such as a large upload |
+| pack files | not built: reading, repair and collection would all change, and they need compaction |
+| a write-ahead journal, with the files synced 40 s later | chosen. The copies keep their format, and each byte is written twice |
+
+`BenchmarkSmallCopies` stores 40 kB copies from 32 goroutines. Three alternating runs on a loaded machine took 1.06, 1.12 and 1.34 ms a
+copy with a sync each, and 0.22, 0.32 and 0.57 ms with the journal, without the later checkpoint.

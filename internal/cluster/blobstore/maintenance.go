@@ -42,6 +42,9 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) maintainCopies(ctx context.Context) error {
 	s.tracker.removeExpiredSources()
+	if err := s.store.checkpointJournal(time.Now().Add(-checkpointDelay)); err != nil {
+		s.config.Logger.Error("the checkpoint of the blob journal failed", "error", err)
+	}
 	// A blob enters the ledger within the grace period of being retained. So if it was retained
 	// before retainedBefore and the listing that follows omits it, nothing names it.
 	scannedAt := time.Now()

@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -168,5 +167,6 @@ func (s *Service) storeInlineCopy(ctx context.Context, sender credentials.Role, 
 		}
 		defer s.inlineStoreSlots.Release(1)
 	}
-	return s.storeCopy(sender, request.Hash, bytes.NewReader(request.Encoded), int64(len(request.Encoded)))
+	return s.admitCopy(sender, request.Hash, int64(len(request.Encoded)),
+		func() error { return s.store.putSmallCopy(request.Hash, request.Encoded) })
 }

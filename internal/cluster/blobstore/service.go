@@ -192,6 +192,10 @@ func (s *Service) handleCopy(_ http.ResponseWriter, request *http.Request, hash 
 
 // storeCopy stores an encoded blob of size bytes, if a sender with that role may use the space.
 func (s *Service) storeCopy(sender credentials.Role, hash digest.Hash, encoded io.Reader, size int64) error {
+	return s.admitCopy(sender, hash, size, func() error { return s.store.putCopy(hash, encoded) })
+}
+
+func (s *Service) admitCopy(sender credentials.Role, hash digest.Hash, size int64, put func() error) error {
 	reservedBytes := s.config.MinimumFreeBytes
 	if sender.IsNode() {
 		reservedBytes /= 2
@@ -199,7 +203,7 @@ func (s *Service) storeCopy(sender credentials.Role, hash digest.Hash, encoded i
 	if err := s.store.checkFreeSpace(reservedBytes + min(size, MaximumBlobBytes)); err != nil {
 		return err
 	}
-	if err := s.store.putCopy(hash, encoded); err != nil {
+	if err := put(); err != nil {
 		return err
 	}
 	s.metrics.receivedBytes.Add(float64(size))

@@ -25,6 +25,7 @@ const (
 	// The name of the directory of copies is the version of its layout.
 	copyDirectoryName      = "v1"
 	temporaryDirectoryName = "incoming"
+	journalDirectoryName   = "journal"
 	// verificationLifetime is how long retainCopy trusts a copy without reading it again.
 	verificationLifetime = time.Minute
 )
@@ -36,9 +37,10 @@ type store struct {
 	getBase baseGetter
 	// directorySyncs makes the names of concurrently stored copies durable with one sync.
 	directorySyncs *coalesce.Queue[struct{}, struct{}]
+	journal        *journal
 
 	mutex sync.Mutex
-	// copies has an entry only for files whose content and name are synced.
+	// copies has an entry only for files whose content and name are synced, or in the journal.
 	copies    map[digest.Hash]*copyState
 	byteCount int64
 }
@@ -63,6 +65,10 @@ func openStore(directory string, getBase baseGetter) (*store, error) {
 	// The previous process may have ended between a rename and the sync of the directory.
 	if err := errors.Join(os.RemoveAll(temporaryDirectory), durable.MakeDirectory(temporaryDirectory),
 		durable.MakeDirectory(copyDirectory), durable.SyncDirectory(copyDirectory)); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.journal, err = openJournal(filepath.Join(directory, journalDirectoryName), s.restoreCopy); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(copyDirectory)
@@ -135,12 +141,17 @@ func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
 	if _, err := s.directorySyncs.ProcessItem(context.Background(), struct{}{}); err != nil {
 		return err
 	}
+	s.registerCopy(hash, written.byteCount, base)
+	return nil
+}
+
+// registerCopy records a copy that has become durable.
+func (s *store) registerCopy(hash digest.Hash, size int64, base digest.Hash) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.forgetLocked(hash)
-	s.copies[hash] = &copyState{size: written.byteCount, retainedAt: time.Now(), verifiedAt: time.Now(), storedAt: time.Now(), base: &base}
-	s.byteCount += written.byteCount
-	return nil
+	s.copies[hash] = &copyState{size: size, retainedAt: time.Now(), verifiedAt: time.Now(), storedAt: time.Now(), base: &base}
+	s.byteCount += size
 }
 
 // installCopy renames a verified file into the store. It replaces the state of an earlier copy, so that a
