@@ -31,5 +31,6 @@ schedule orders its lines as a terminal does, because a checker needs one run pe
   `sitecustomize` module turns on line buffering for a rank's pipe only.
 - `MPIR_CVAR_NOLOCAL` with UCX over TCP, which would need no detection of the build, aborts in `MPI_Init`.
 - Forwarders were first recognized by name. On a loaded machine, Python's `pty.spawn` read an early and a late line at once, and the
-  broken program passed. Any write that directly follows a read of as many bytes now forwards.
+  broken program passed. Requiring the write to follow the read directly failed too, because `select` comes between them.
+  A write of as many bytes now forwards unless the process has waited for something else since the read.
 - A terminal inserts carriage returns, so offsets differ at its two ends. Both now count the other bytes.

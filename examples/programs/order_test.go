@@ -41,6 +41,7 @@ func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
 		{"print early | tee", completeCheck, 1},
 		{"print early | (sleep 1; cat)", completeCheck, 1},
 		{"terminal early", completeCheck, 1},
+		{"slow_terminal early", completeCheck, 1},
 		{"terminal late", completeCheck, 0},
 		{"synchronous_write server", overwriteCheck, 1},
 		{"synchronous_write stripe", overwriteCheck, 1},

@@ -102,6 +102,14 @@ def run_terminal(position: str) -> None:
     pty.spawn([sys.executable, __file__, "print", position])
 
 
+def run_slow_terminal(position: str) -> None:
+    def read_late(descriptor: int) -> bytes:
+        time.sleep(3 * DELAY_SECONDS)
+        return os.read(descriptor, 1024)
+
+    pty.spawn([sys.executable, __file__, "print", position], read_late)
+
+
 def run_synchronous_write(mode: str) -> None:
     os.pwrite(os.open("source", os.O_WRONLY), b"N", 0)
     os.pwrite(os.open("source", os.O_WRONLY | os.O_DSYNC), b"N", {"page": 1, "stripe": 8192}.get(mode, 65536))

@@ -12,7 +12,7 @@ import (
 
 // relayState decides whether a write of a process forwards its last read.
 type relayState struct {
-	// lastRead is nil unless the last call of the process has read writes from stream.
+	// lastRead has read writes from stream. It is nil once the process has printed, or waited for anything else.
 	lastRead *call
 	stream   *stream
 	writes   []streamWrite
@@ -63,13 +63,12 @@ func (o *outputTracker) observeRead(p *process, c *call, s *stream, length int64
 
 // observeReturn updates r after c, which has moved the clock of its process from previous to current.
 func (r *relayState) observeReturn(c *call, previous, current clock) {
-	if r.lastRead != c {
-		r.lastRead = nil
+	if slices.Equal(previous, current) || strings.Contains(c.name, "poll") || strings.Contains(c.name, "select") {
+		return
 	}
-	if !slices.Equal(previous, current) && !strings.Contains(c.name, "poll") && !strings.Contains(c.name, "select") {
-		if r.readClock = slices.Clone(current); r.lastRead == nil && !c.thread.process.isLauncher {
-			r.waitClock = r.readClock
-		}
+	r.readClock = slices.Clone(current)
+	if r.lastRead != c && !c.isForwarding && !c.thread.process.isLauncher {
+		r.lastRead, r.waitClock = nil, r.readClock
 	}
 }
 
@@ -81,6 +80,7 @@ func (o *outputTracker) observeWrite(p *process, c *call) {
 		c.isForwarding = true
 		o.addSources(r)
 	}
+	r.lastRead = nil
 }
 
 // addSources registers the writes to a standard output among those of the last read.

@@ -86,6 +86,10 @@ func TestLateCopyOfTwoLinesKeepsTheirTimes(t *testing.T) {
 1 write(1<'/out'>, "'a'\x0a'b'\x0a", 4) = 4
 `
 	requireHistoryCalls(t, log+copyLog, "0:mark(a\n)[] 0:mkdir()[] 0:mark(b\n)[]")
+	const eventLoopLog = `1 read(0<'/dev/null'<char 1:3>>, "", 9) = 0
+1 pselect6(2, [], [1<'/out'>], [], NULL, NULL) = 1 (out [1])
+1 write(`
+	requireHistoryCalls(t, log+strings.Replace(copyLog, "1 write(", eventLoopLog, 1), "0:mark(a\n)[] 0:mkdir()[] 0:mark(b\n)[]")
 	requireHistoryCalls(t, log+"1 wait4(2, NULL, 0, NULL) = 2\n"+copyLog, "0:mkdir()[] 1:mark(a\nb\n)[0]")
 }
 
