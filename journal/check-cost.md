@@ -45,8 +45,11 @@ nearly all reading and parsing, and the longest remaining task of the measured n
 ## Result
 
 Whole jobs with default flags, recording included: `json_lines` 1.4, `utf8_log_lines` 1.2, `loop_check_zero_length` 1.5,
-`rewrites_status_file` 4.0, `two_slots_synced` 11.8, 4242-224 0.7, 4242-235 3.0, and 918-083 54.
-The last has 265 MB, and explores four executions and then the four of its fix, in about 5 s each.
+`rewrites_status_file` 4.0, `two_slots_synced` 6.1, 4242-224 0.7, 4242-235 3.0, and 918-083, which writes 265 MB, 28.
+These include the gains of other changes of the same time.
+
+The 1,877 jobs of the nights 5001 to 5020 that parse or verify checksums ran with one execution, without tests of fixes, and with a
+tally budget of 100. All had the verdict of the manifest, and none exceeded the run budget. Six of the costliest took 13 to 19 with default flags.
 
 ## Open
 
