@@ -25,7 +25,7 @@ func (b *benchmark) checkJobs(jobs []finishedJob, usesManifest bool) error {
 	var reports []report.Report
 	var violations []string
 	unexplorableCount, reusedCount, comparedCount := 0, 0, 0
-	for _, finished := range jobs {
+	for index, finished := range jobs {
 		jobReport := finished.report
 		actual, name := hashResult(jobReport), finished.source.Name
 		if expected, isKnown := b.resultDigests[name]; !isKnown {
@@ -37,6 +37,7 @@ func (b *benchmark) checkJobs(jobs []finishedJob, usesManifest bool) error {
 			violations = append(violations, fmt.Sprintf("%s: status is %s: %s", jobReport.Name, jobReport.Status, jobReport.Error))
 		} else if usesManifest && finished.source.workload != nil {
 			workload := *finished.source.workload
+			jobReport.Name = fmt.Sprintf("%s (job %d)", jobReport.Name, index) // Several developers may submit one input.
 			workload.Name = jobReport.Name
 			manifest.Workloads, reports = append(manifest.Workloads, workload), append(reports, jobReport)
 		}
