@@ -32,8 +32,25 @@ the inline case with the bulk data written first, so that no early cut avoids it
 The findings and counts of 59 jobs of generator seed 4242 did not change. On a loaded machine, in one run each, they took 73.7
 core-seconds with the 16 images and 82.9 with this audit, of which the cross-check took 13.7.
 
+## Cost
+
+The 59 jobs' core-seconds by profile, one run each on a loaded machine, after further executions had become fewer:
+
+| change | cross-check | whole images | application replays |
+| --- | --- | --- | --- |
+| as above | 5.1 | 3.6 | 1.2 |
+| about two thirds of each budget for the first execution, and a small fraction for the others | 2.9 | 2.1 | 0.4 |
+| charge for parsed text and SHA-256; the original budget for a small focus, and a quarter for bulk data | 1.4 | 2.4 | 0.5 |
+
+Two thirds of the budget of a small focus was a wrong guess: it missed 3 of the 14 inline cases. With the original one all 30 are found again.
+The cost model does not see a check's own concatenations, and such a cross-check took 0.45 s.
+
 ## Tests
 
 Six of 20 seeded faults had survived all tests, because no test had more than four sectors in a comparison, or more than eight elements
-in a list. `test/scale` now detects all 24 faults of `test/enginefaults`, which include those six. Comparing verdicts was too coarse for
+in a list. `test/scale` now detects all faults of `test/enginefaults`, which include those six. Comparing verdicts was too coarse for
 large inputs, where nearly every state fails for some reason, so it compares the result of each task.
+
+To estimate what the tests miss, 70 random loops of the engine were each made to skip their seventh iteration. `test/scale` detected 37.
+Of the other 33, 28 changed none of 30 reports, 4 failed the tests of their package, and one, in the folding of seven overwrites of a sector,
+survived the tests and the audit. It now has a test, as do four of the 28. Counts of large executions remain unaudited.

@@ -75,7 +75,7 @@ func TestAuditEndsAJobWithAFault(t *testing.T) {
 		t.Run(fault.Name, func(t *testing.T) {
 			t.Parallel()
 			output, err := exec.CommandContext(t.Context(), writeService(t, fault), "check", "testdata/"+fault.AuditedWorkload+".star",
-				"--target", writeTarget(t, fault), "--executions", "1", "--skip-fix-tests", "--quiet", "--parallelism", "1").CombinedOutput()
+				"--target", writeTarget(t, fault), "--executions", "1", "--skip-fix-tests", "--quiet", "-j", "1").CombinedOutput()
 			if err == nil || !strings.Contains(string(output), "audit failed") {
 				t.Errorf("expected a failed audit, got %v:\n%s", err, output)
 			}

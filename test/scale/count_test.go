@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -29,7 +30,8 @@ func buildBand(t *testing.T, random *rand.Rand, serverCount int32) *persistence.
 	for step := range int32(900) {
 		server := step % serverCount
 		for name := range 1 + random.IntN(5)/4 {
-			addEvent(trace.Event{Op: trace.Setxattr, Process: server, Path: "/", Name: fmt.Sprint("user.", name), Data: fmt.Append(nil, step)})
+			value := fmt.Append(nil, step)
+			addEvent(trace.Event{Op: trace.Setxattr, Process: server, Path: "/", Name: fmt.Sprint("user.", name), Data: value})
 		}
 		addEvent(trace.Event{Op: trace.Fsync, Process: server, Path: "/"})
 		addEvent(trace.Event{Op: trace.Send, Process: server, Message: step})
@@ -107,8 +109,56 @@ func TestCountsOfALongBandMatchEnumeration(t *testing.T) {
 			equations := countInParts(t, space.NewBatch([]string{"count"}, []statespace.Selection{selection}), 2)
 			whole, inParts := space.Count(selection, new(statespace.WorkBudget)), statespace.SolveEquations(equations, "count")[0]
 			if whole.Cmp(big.NewInt(expected)) != 0 || inParts.Cmp(whole) != 0 {
-				t.Errorf("seed %d, %d terms: %v states in one count and %v in parts, expected %d", seed, termCount, whole, inParts, expected)
+				t.Errorf("seed %d, %d terms: %v states in one count and %v in parts, expected %d",
+					seed, termCount, whole, inParts, expected)
 			}
+		}
+	}
+}
+
+// drawOverwrites returns repeated writes of the same sectors, and a formula that treats all those sectors alike.
+func drawOverwrites(t *testing.T, random *rand.Rand, layerCount, sectorCount int) (*guard.Table, guard.Guard) {
+	write := trace.Event{Op: trace.Write, Path: "/a", Data: make([]byte, sectorCount*trace.PageSize)}
+	setup := []trace.Event{{Op: trace.Create, Path: "/a"}, write}
+	recorded := tracetest.NewSingleServer("ext4-ordered", setup, slices.Repeat([]trace.Event{write}, layerCount))
+	table := guard.NewTable(testutil.RequireValue(persistence.Build(recorded))(t))
+	newCube := func(layer int, isEmpty bool) guard.Guard {
+		var literals []guard.Guard
+		for node, end := table.GetGraph().GetPersistNodes(int32(layer)); node < end; node++ {
+			literals = append(literals, negateIf(table.NewLiteral(node), isEmpty))
+		}
+		return table.And(literals...)
+	}
+	var versions []guard.Guard
+	for layer := range layerCount {
+		// A term that ignores the next layer, or asks for another, keeps the sectors from being counted as one.
+		switch kind := random.IntN(4 * layerCount); {
+		case kind == 0 || layer == layerCount-1:
+			versions = append(versions, newCube(layer, false))
+		case kind == 1:
+			versions = append(versions, table.And(newCube(layer, false), newCube(layerCount-1, true)))
+		case kind > layerCount:
+			versions = append(versions, table.And(newCube(layer, false), newCube(layer+1, true)))
+		}
+	}
+	return table, negateIf(table.Or(versions...), random.IntN(2) == 0)
+}
+
+func TestCountsOfManyOverwritesMatchEnumeration(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		shape := [][2]int{{12, 3}, {36, 2}, {9, 3}, {2, 8}}[seed%4]
+		table, failed := drawOverwrites(t, rand.New(rand.NewPCG(seed, 0)), shape[0], shape[1])
+		var expected int64
+		for state := range table.GetGraph().EnumerateStates() {
+			if !table.Evaluate(failed, state) {
+				expected++
+			}
+		}
+		space := statespace.NewSpace(table.GetGraph(), table, []guard.Guard{failed})
+		count := space.Count(statespace.Selection{TermCount: space.GetTermCount(1)}, new(statespace.WorkBudget))
+		if count.Cmp(big.NewInt(expected)) != 0 {
+			t.Fatalf("seed %d: %v states pass, expected %d", seed, count, expected)
 		}
 	}
 }

@@ -112,3 +112,29 @@ func TestWideQueriesHaveTheResultsOfTheirImages(t *testing.T) {
 		explored.compareWithImages(t, listPairs(graph, 1, 50))
 	}
 }
+
+func TestEachOfManyEventsAnswersACutQuery(t *testing.T) {
+	recorded := tracetest.NewSingleServer("ext4-ordered", nil, nil)
+	var events []int32
+	for event := range int32(70) {
+		recorded.Processes, events = append(recorded.Processes, fmt.Sprint("client", event)), append(events, event)
+		recorded.Events = append(recorded.Events, trace.Event{Op: trace.Mark, Process: event + 1, Call: trace.None, Site: trace.None})
+	}
+	graph := testutil.RequireValue(persistence.Build(recorded))(t)
+	queryCut := func(context task.Context, key string) error {
+		if key == "any" {
+			return &task.Failure{Damage: fmt.Sprint(key, context.HasExecutedAny(events...), context.HasExecutedAny(events[1:]...))}
+		}
+		hasNone, _ := context.HoldsForAll("", 9, func(context task.Context, index int) (bool, error) {
+			return !context.HasExecutedAny(events[index]), nil
+		})
+		return &task.Failure{Damage: fmt.Sprint(key, hasNone)}
+	}
+	program := task.Program{Oracle: []task.Phase{{Name: "query", Keys: []string{"any", "none"}, Run: queryCut}}}
+	pairs := []persistence.Set{graph.NewSet()}
+	for _, event := range events {
+		pairs = append(pairs, graph.NewSet())
+		pairs[event+1].Add(graph.GetEventNode(event))
+	}
+	exploreProgram(t, graph, program, 1, func(failure task.Failure) string { return failure.Damage }).compareWithImages(t, pairs)
+}

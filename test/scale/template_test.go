@@ -43,7 +43,8 @@ func drawLongWrites(random *rand.Rand) *trace.Trace {
 		case 2, 4:
 			sender := random.Int32N(2)
 			events = append(events,
-				trace.Event{Op: trace.Send, Process: sender, Message: message}, trace.Event{Op: trace.Receive, Process: 1 - sender, Message: message})
+				trace.Event{Op: trace.Send, Process: sender, Message: message},
+				trace.Event{Op: trace.Receive, Process: 1 - sender, Message: message})
 		case 3:
 			events = append(events, trace.Event{Op: trace.Setxattr, Path: "/a", Name: "user.size", Data: fmt.Append(nil, drawOffset())})
 		default:
@@ -52,7 +53,8 @@ func drawLongWrites(random *rand.Rand) *trace.Trace {
 		}
 	}
 	models := persistence.GetModelNames()
-	recorded := tracetest.NewSingleServer(models[random.IntN(len(models))], []trace.Event{{Op: trace.Create, Path: "/a"}, drawWrite(0)}, events)
+	model := models[random.IntN(len(models))]
+	recorded := tracetest.NewSingleServer(model, []trace.Event{{Op: trace.Create, Path: "/a"}, drawWrite(0)}, events)
 	recorded.Servers[0].SectorSize, recorded.Processes = sectorSize, append(recorded.Processes, "client")
 	return recorded
 }
@@ -201,7 +203,7 @@ func TestOnlySectorsWithoutATemplateAskForShards(t *testing.T) {
 		options := explore.Options{MaximumSplit: 8, DisablesTemplates: disablesTemplates}
 		result := testutil.RequireValue(explore.FindClasses(guard.NewTable(graph), program, options))(t)
 		if (result.Split > 1) != disablesTemplates {
-			t.Errorf("DisablesTemplates %v: the split is %d, expected several shards only without templates", disablesTemplates, result.Split)
+			t.Errorf("DisablesTemplates %v: the split is %d, expected shards only without templates", disablesTemplates, result.Split)
 		}
 	}
 }

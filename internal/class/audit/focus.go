@@ -18,9 +18,8 @@ const (
 // of size. The last has all those sites. Each other has the sites below a gap in size, so that megabytes of bulk data do not
 // hide the few states of a log or a manifest beside them.
 func (s *Selector) ListFocuses(inputs persistence.Set) (focuses []*Selector) {
-	isInput := func(current site) bool {
-		return slices.ContainsFunc(current.calls, func(nodes []persistence.Node) bool { return slices.ContainsFunc(nodes, inputs.Contains) })
-	}
+	hasInputNode := func(nodes []persistence.Node) bool { return slices.ContainsFunc(nodes, inputs.Contains) }
+	isInput := func(current site) bool { return slices.ContainsFunc(current.calls, hasInputNode) }
 	sites := slices.DeleteFunc(slices.Clone(s.sites), func(current site) bool {
 		return !isInput(current) && (current.nodeCount > flagNodeCount || len(s.listSectors(current.calls[0])) == 0)
 	})

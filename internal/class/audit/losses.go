@@ -27,7 +27,8 @@ func (s *Selector) SelectPairs(limit int, prediction Prediction) Pairs {
 
 // SelectWholeImages yields up to limit distinct pairs, of which already the first few lose operations in different ways.
 func (s *Selector) SelectWholeImages(limit int) Pairs {
-	return s.takeDistinct(interleavePairs(s.selectRandomLosses(), s.selectSingleLosses(), s.selectSyncLosses(), s.selectCallLosses()), limit)
+	losses := interleavePairs(s.selectRandomLosses(), s.selectSingleLosses(), s.selectSyncLosses(), s.selectCallLosses())
+	return s.takeDistinct(losses, limit)
 }
 
 func (s *Selector) drawCall(random *rand.Rand) []persistence.Node {
@@ -125,7 +126,9 @@ func (s *Selector) drawLosses(random *rand.Rand, class *persistence.Class, pair 
 func (s *Selector) selectVerdictBoundaries(prediction Prediction) Pairs {
 	return func(yield func(persistence.Set) bool) {
 		predictFailure := prediction.PredictFailure
-		failing := slices.DeleteFunc(slices.Clone(prediction.FailingPairs), func(pair persistence.Set) bool { return !predictFailure(pair) })
+		failing := slices.DeleteFunc(slices.Clone(prediction.FailingPairs), func(pair persistence.Set) bool {
+			return !predictFailure(pair)
+		})
 		if len(failing) == 0 || predictFailure(s.graph.NewSet()) {
 			return
 		}

@@ -40,7 +40,8 @@ func (t *Table) NewTemplate(f Guard, nodes []persistence.Node) *Template {
 		for _, operand := range t.getTermOperands(int32(f >> 1)) {
 			template.operands = append(template.operands, convertTerm(operand))
 		}
-		if !slices.ContainsFunc(template.operands, func(operand *Template) bool { return operand.parameter >= 0 || operand.operands != nil }) {
+		hasParameter := func(operand *Template) bool { return operand.parameter >= 0 || operand.operands != nil }
+		if !slices.ContainsFunc(template.operands, hasParameter) {
 			template.operands = nil
 		}
 		return template

@@ -71,7 +71,8 @@ func (i *Inode) DescribeSector(offset int64, history *SectorHistory) bool {
 	c := &i.content
 	x := extent{offset, offset + c.sectorSize}
 	initialLength := x.clipSize(c.initial.Size)
-	history.Nodes, history.Values, history.shape = history.Nodes[:0], append(history.Values[:0], "", zeros[:c.sectorSize]), history.shape[:0]
+	history.Nodes, history.shape = history.Nodes[:0], history.shape[:0]
+	history.Values = append(history.Values[:0], "", zeros[:c.sectorSize])
 	history.addValue(c.getInitialBytes(offset, initialLength))
 	for _, write := range c.findWrites(offset) {
 		if len(history.Nodes) == maximumHistoryLength {
@@ -79,7 +80,8 @@ func (i *Inode) DescribeSector(offset int64, history *SectorHistory) bool {
 		}
 		history.addValue(slicePadded(write.value, 0, c.sectorSize))
 		history.Nodes = append(history.Nodes, write.node)
-		history.shape = append(history.shape, sort.Search(len(c.zeroings), func(index int) bool { return c.zeroings[index].node >= write.rank }))
+		earlierCount := sort.Search(len(c.zeroings), func(index int) bool { return c.zeroings[index].node >= write.rank })
+		history.shape = append(history.shape, earlierCount)
 	}
 	zeroingCount := 0
 	for _, zeroing := range c.zeroings {

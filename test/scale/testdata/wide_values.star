@@ -34,7 +34,15 @@ def find_depth(cells):
         return 1 + find_depth(cells[1:])
     return 0
 
+def select_value(io):
+    for cell, value in zip(read_cells(io), [None, 3, "", "s", b"", b"b", [1], (), 2.5]):
+        if cell.isdigit():
+            return value
+    return {}
+
 OBSERVATIONS = [
+    lambda io: not select_value(io),
+    lambda io: select_value(io) in (3, b"b", [1], 2.5),
     lambda io: sorted(read_cells(io))[0] in "a8",
     lambda io: list(reversed(list_new(io)))[:7] == list("ihgfedc".elems()),
     lambda io: min(list_new(io) + ["z"]) + max(list_new(io) + ["0"]) == "ai",
