@@ -33,7 +33,7 @@ about 290,000 words of 14.7 MB change, mostly by a few recurring amounts. Two bu
 | `zstd -19 --patch-from` | 673,000 | | |
 | matches that tolerate differences, with a byte for each recurring difference | 284,000 | 31 ms | |
 | with relative addresses predicted (about 100 kB less), and tables matched by the steps between their entries (99 kB less) | 89,000 | 67 to 95 ms | 9 to 12 ms |
-| with longer steps through new code, which halves the time against a distant base (chosen) | 96,000 | the same | the same |
+| with longer steps through new code, which halves the time against a distant base | 96,000 | the same | the same |
 
 A worker's roofline is to write and hash 14.7 MB, about 15 ms. At 100 kB, the storage nodes can serve 1,000 workers themselves, over
 connections that are already open. So the trees of workers now begin at 768 KiB instead of 128. Only amd64 instructions are predicted.
@@ -53,3 +53,7 @@ that stores a patch also keeps a whole copy of its base, repairs that like a liv
 set up a zstd encoder for each trace although traces are compressed, and decoded each trace for its cost. Without those three, a process
 has 5,800 page faults instead of 10,400. 40 at once on 8 cores of a loaded machine then took 1.0 s, and 0.8 s without garbage collections.
 Fewer threads changed nothing.
+
+The real machine still needed 9.5 core-seconds, and the patch was 43% of a process's profile. An index with a third of the entries, a scan
+for addresses eight bytes at a time and zstd's fastest level together cut one patch from about 48 to 30 ms, on a loaded machine. It grew
+from 58 to 68 kB, and against `crashcut` from 1.9 to 2.3 MB.

@@ -8,12 +8,12 @@ import (
 // A rebuilt executable has nearly the content of its base, but the linker has moved it, which changes an address
 // every few dozen bytes. So a match tolerates differences, and above all those that recur.
 const (
-	// The index has the hash of windowBytes at every 2*windowBytes of the base.
+	// The index has the hash of windowBytes at every tableWindowBytes of the base.
 	windowBytes = 16
 	wordBytes   = 4
 	// A table of offsets can change in every entry, while the steps between its entries stay. So the index also has the hash
-	// of those steps within every tableWindowBytes.
-	tableWindowBytes = 64
+	// of those steps within tableWindowBytes, at every tableStride.
+	tableWindowBytes, tableStride = 64, 256
 	// A match scores 1 for each byte, and loses unknownDifferenceCost for a word whose difference is new. It ends
 	// when its score has fallen by maximumScoreDrop, and is used if it has reached minimumScore.
 	unknownDifferenceCost = 12
@@ -67,10 +67,11 @@ func countEqualBytes(a, b []byte) (count int) {
 
 func newMatcher(base, content []byte) *matcher {
 	m := &matcher{base: base, content: content}
-	m.offsets, m.tableOffsets = make([]uint32, len(base)/(2*windowBytes)), make([]uint32, len(base)/tableWindowBytes)
+	m.offsets, m.tableOffsets = make([]uint32, len(base)/tableWindowBytes), make([]uint32, len(base)/tableStride+1)
 	for offset := 0; offset+tableWindowBytes <= len(base); offset += tableWindowBytes {
-		*m.getIndexEntry(base, offset), *m.getIndexEntry(base, offset+2*windowBytes) = uint32(offset), uint32(offset+2*windowBytes)
-		*m.getTableIndexEntry(base, offset) = uint32(offset)
+		if *m.getIndexEntry(base, offset) = uint32(offset); offset%tableStride == 0 {
+			*m.getTableIndexEntry(base, offset) = uint32(offset)
+		}
 	}
 	return m
 }

@@ -70,7 +70,7 @@ func (s *stream) readBytes(count int) (data []byte) {
 // The options are constant and valid.
 var (
 	streamEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18), zstd.WithEncoderCRC(false),
-		zstd.WithAllLitEntropyCompression(true))
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true))
 	getStreamDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaximumPatchedBytes))
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"debug/elf"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -11,7 +12,7 @@ import (
 // the linker has moved their destinations. A wrong prediction costs only a correction.
 const (
 	// regionBits is the logarithm of the size of a region, whose addresses are predicted to move together.
-	regionBits = 8
+	regionBits = 9
 	// An address follows the opcode of a call, or a ModR/M byte that selects addressing relative to the instruction pointer.
 	callOpcode, relativeModeMask, relativeMode = 0xe8, 0xc7, 0x05
 )
@@ -35,17 +36,29 @@ func NewBase(content []byte) *Base {
 		return b
 	}
 	b.sites = make([]int32, 0, text.Size/24)
-	for offset, end := int(text.Offset)+1, min(int(text.Offset+text.Size), len(content))-wordBytes; offset < end; offset++ {
-		if code := content[offset-1]; code != callOpcode && code&relativeModeMask != relativeMode {
+	for offset, end := int(text.Offset)+1, min(int(text.Offset+text.Size), len(content))-3*wordBytes; offset < end; offset++ {
+		codes := readLong(content, offset-1)
+		found := findByte(codes, callOpcode) | findByte(codes&(relativeModeMask*everyByte), relativeMode)
+		if found == 0 {
+			offset += 7
 			continue
 		}
+		offset += bits.TrailingZeros64(found) / 8
 		distance := int(int32(readWord(content, offset)))
-		if max(distance, -distance) >= 1<<regionBits && offset+distance >= 0 && offset+distance < b.countRegions()<<regionBits {
+		if max(distance, -distance) >= 256 && offset+distance >= 0 && offset+distance < b.countRegions()<<regionBits {
 			b.sites = append(b.sites, int32(offset))
 			offset += wordBytes
 		}
 	}
 	return b
+}
+
+const everyByte = 0x0101010101010101
+
+// findByte returns a mask whose lowest set bit lies in the first byte of long that equals value, or 0 if none does.
+func findByte(long, value uint64) uint64 {
+	long ^= value * everyByte
+	return (long - everyByte) &^ long & (0x80 * everyByte)
 }
 
 // GetContent returns the argument of NewBase.
