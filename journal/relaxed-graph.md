@@ -21,7 +21,21 @@ one exploration of the check into the recording, so the figures below give both.
 
 The graph is encoded as a trace with artificial servers, whose messages are its edges. The persistence graph and the solver are unchanged.
 
+## Result
+
+The night of seed 6629 without restarts, which no tuning used, at d6fc67f with the selector disabled and enabled. Medians and ranges of
+three alternating runs on 32 idle AMD EPYC cores. Both give the same 63 finding IDs and 46 tested fixes, and no unexplorable state.
+
+| | all executions | selected |
+| --- | --- | --- |
+| executions | 1,305 | 484 |
+| `check`, core-seconds | 332 (332 to 381) | 152 (144 to 153) |
+| `check`, seconds | 12.0 (12.0 to 13.6) | 6.6 (6.4 to 7.1) |
+| `record`, core-seconds | 101 (100 to 135) | 114 (113 to 120) |
+
 ## What each part gains
+
+Other speed changes landed between the two sides of the last two rows.
 
 | change | before | after |
 | --- | --- | --- |

@@ -36,7 +36,8 @@ def run(io, rank):
 	}
 	interpreted := script.NewJob(t.Context())
 	interpreted.Run = func(rank record.Rank) error { return script.NewJob(t.Context()).Run(rank) } // A new job has no log.
-	if actual, expected := recordJob(script.NewJob(t.Context())), recordJob(interpreted); len(actual) != 24 || !reflect.DeepEqual(actual, expected) {
+	actual, expected := recordJob(script.NewJob(t.Context())), recordJob(interpreted)
+	if len(actual) != 24 || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the %d executions differ from the %d of the interpreter", len(actual), len(expected))
 	}
 }
