@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -22,6 +23,9 @@ const (
 	furtherMemberCost = 60_000
 	// pointCost is that of seeking the members of one class at one cut.
 	pointCost = 30
+	// smallMemberSize is the largest size of a member whose image is hashed, and interpreted once more for its cost.
+	// In a larger one each would take as long as its second crashes.
+	smallMemberSize = 8000
 )
 
 // exhaustiveCrashLimit is the number of first crashes of the largest workload all of whose members are required.
@@ -41,9 +45,10 @@ type classSearch struct {
 	cost, budget int64
 	// interpretationCost estimates what the oracle of one member costs apart from its disk calls.
 	interpretationCost int64
-	// checksumCost is the cost of the classifier if that has compared checksums, and otherwise 0.
-	checksumCost int64
-	markNodes    []persistence.Node
+	// needsPreimages means that the classifier has compared SHA-256 sums. Unlike a CRC, one cannot be decided without its preimage.
+	needsPreimages bool
+	persistNodes   persistence.Set
+	markNodes      []persistence.Node
 	// isListed holds the crashed images, and isSearched the recovered ones.
 	isListed, isSearched map[memberKey]bool
 }
@@ -56,6 +61,7 @@ type memberKey struct {
 
 func (s *search) newClassSearch(scenario *task.Scenario, budget int64) *classSearch {
 	c := &classSearch{search: s, scenario: scenario, budget: budget, isListed: map[memberKey]bool{}, isSearched: map[memberKey]bool{}}
+	c.persistNodes = s.graph.NewPersistSet()
 	for index := range s.graph.Trace.Events {
 		if s.graph.Trace.Events[index].Op == trace.Mark {
 			c.markNodes = append(c.markNodes, s.graph.GetEventNode(int32(index)))
@@ -106,9 +112,9 @@ func (c *classSearch) exploreClassifier() explore.Result {
 	program := task.Program{Recovery: c.program.Recovery, Oracle: phases}
 	explored, err := explore.FindClasses(c.table, program, explore.Options{RunBudget: c.runBudget})
 	c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
-	if slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool { return entry.Kind == string(report.ChecksumAssumption) }) {
-		c.checksumCost = 2*explored.RunCount + c.table.GetSolverStepCount()/16
-	}
+	c.needsPreimages = slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool {
+		return entry == checksum.SHA256.GetCoverage(entry.Item)
+	})
 	return explored
 }
 
@@ -135,21 +141,30 @@ func (c *classSearch) findClasses() (classes []changeClass) {
 	return classes
 }
 
-func (c *classSearch) getMemberKey(crash persistence.Set, image digest.Hash) memberKey {
+// getMemberKey uses the state of a large member in place of hashImage.
+func (c *classSearch) getMemberKey(member classMember, hashImage func(persistence.Set) digest.Hash) memberKey {
+	crash := member.crash
 	marks := make([]byte, len(c.markNodes))
 	for index, node := range c.markNodes {
 		if crash.Contains(node) {
 			marks[index] = 1
 		}
 	}
-	return memberKey{image, string(marks)}
+	if c.getMemberSize(member) <= smallMemberSize {
+		return memberKey{hashImage(crash), string(marks)}
+	}
+	var state []byte
+	for index, word := range crash {
+		state = binary.LittleEndian.AppendUint64(state, word&c.persistNodes[index])
+	}
+	return memberKey{digest.HashBytes(state), string(marks)}
 }
 
 // removeDuplicates deletes the members that have the image and the marks of an earlier one, of any call.
 func (c *classSearch) removeDuplicates(members []classMember) []classMember {
 	return slices.DeleteFunc(members, func(member classMember) bool {
 		count := len(c.isListed)
-		c.isListed[c.getMemberKey(member.crash, c.builder.Hash(member.crash))] = true
+		c.isListed[c.getMemberKey(member, c.builder.Hash)] = true
 		return len(c.isListed) == count
 	})
 }
@@ -192,7 +207,7 @@ func (c *classSearch) searchMember(member classMember) {
 		c.checkEntryPoint(member.crash)
 		return
 	}
-	key := c.getMemberKey(member.crash, c.builder.HashChangedImage(member.crash, recovered))
+	key := c.getMemberKey(member, func(crash persistence.Set) digest.Hash { return c.builder.HashChangedImage(crash, recovered) })
 	if c.isSearched[key] {
 		return
 	}
@@ -201,7 +216,7 @@ func (c *classSearch) searchMember(member classMember) {
 	if c.cost += 2 * c.evaluateRestart(member, c.scenario, second, result); second == nil || second.graph == nil {
 		return
 	}
-	if len(c.isSearched) == 1 {
+	if len(c.isSearched) == 1 && c.getMemberSize(member) <= smallMemberSize {
 		for _, verdict := range c.replayApplication([]persistence.Set{member.crash}) {
 			c.interpretationCost = 4 * verdict.Cost
 		}

@@ -32,7 +32,7 @@ func (c *classSearch) addParts(members []classMember, estimatedCost int64) {
 		for _, found := range c.result.Findings {
 			part.KnownIDs = append(part.KnownIDs, found.ID)
 		}
-		part.RunsClassifier = c.checksumCost > 0 && c.checksumCost < partCost
+		part.RunsClassifier = c.needsPreimages
 		var classes []guard.Guard
 		for index := first; index < len(members); index += count {
 			part.Crashes, classes = append(part.Crashes, members[index].crash), append(classes, members[index].class)
