@@ -184,3 +184,60 @@ is a path of hundreds of uneven branches with the hard part at its end, and a sp
   because it lowers the budget by a guess.
 - The total at 256 ranks takes 19 to 23 s on 32 idle cores for 327 to 368 core-seconds. That is 1.8 to 2 times its work divided by
   the cores, against a goal of 1.25. Its longest chain is 8 s, and the first rounds are narrow.
+
+# Third round: ranks that share chains
+
+**Problem.** About one job in 300 exceeded the budget, at 30 to 45 core-seconds per execution and a chain of 3 to 6 s. Every
+other job spent up to 1.2 s on counting before its findings were reported or its fix was tested.
+
+The corpus is the hard executions among the broken jobs of 15 nights, and variants of them with other rank counts. Figures are single
+runs on a machine with a load of 30 to 70. Most are per-rank terms over name chains that all ranks share.
+
+## Pivots
+
+Seconds of work with one heuristic alone; "-" is over 3.
+
+| | rollback/12 | scrub/24 | trailer/12 | redo/6 | rollback/10, 4 pages | record log/8 | text log/48 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| greatest gain, as before | 1.41 | - | - | | | | 1.32 |
+| within the smallest root | - | 0.53 | - | - | - | - | 0.01 |
+| gains count only the elements of terms | 0.36 | - | 1.27 | 2.03 | - | 1.05 | |
+| inclusion and exclusion on cubes, once no order crosses servers | 0.41 | 0.12 | - | 0.43 | 1.90 | - | |
+
+No heuristic wins everywhere, and equal turns doubled the cost of the jobs that the old one suits. The parts of a split are
+similar, so the heuristic that finished the last part gets turns four times as long. Record log/8 takes 1.05 s whole and over 25 s in
+parts that another heuristic has split. Two units therefore repeat the whole count beside the second round. In the first round they
+added 1 s to the chain of every job that did not need them.
+
+These lost: the latest element first, a sweep in time, the server that most roots share, and cubes before the order between servers.
+
+## Loading
+
+- Shannon expansions that did not pay took most of the loading time, once per rank. Backing off by shape: 0.62 to 0.10 s, 0.39 to 0.09.
+- Simplifying each root under its literals turned 5,227 shared terms into 53,137. The shared form is now kept if that happens.
+- The projection of a causal oracle's guard grew from 30,046 words to 209,557, for literals that only keep paths disjoint. One
+  solver call proves them redundant: 31,965.
+
+## Units
+
+| execution | before: core-seconds, chain | after |
+| --- | --- | --- |
+| rollback/12 | 3.4, 1.6 s | 1.5, 1.0 s |
+| scrub/24 | 19.2, 2.9 s, over the budget | 1.3, 0.9 s |
+| rollback/15 | 40.4, 3.7 s, over | 4.2, 2.1 s |
+| record log/8 | 26.6, 3.9 s, over | 22.7, 3.4 s |
+| auto_fox/17 | 10.1, 2.4 s | 12.8, 2.5 s |
+| seven that are still over | 30 to 44, 3.5 to 6.4 s | 17 to 32, 3.4 to 6.3 s |
+
+Each task of the first round runs one of its own parts as a sample, and the join gives up if the estimates exceed the budget. A sample
+misses often, because the hard parts cluster: with the old budget it ended four of nine hopeless counts. No count that finished took over
+23 core-seconds, so the budget fell from 45 s to 32. The lower bounds of two jobs that stay over it are weaker: 0.19 and 0.49 of their
+states are uncounted, against 0.13 and 0.26. Keeping the progress of every unfinished task wrote 136 MB and finished no further count.
+
+Still over the budget: a check that compares the line counts of twelve logs, whose formula does not fold to one term per rank, and the
+causal contract in executions that order all ranks.
+
+# Continuations
+
+The number of parts followed the ratio of the two budgets, up to 1,024 whatever the work. A unit now explores for one default budget
+and divides only the remainder, and the origins of a small budget share 16 units. 40 origins take 17 units and 1.1 core-seconds.

@@ -50,3 +50,10 @@ The floor for this design is one more evaluation of 35 of 300 workloads, or 12% 
   It is now searched among the classes of the damaged file. A check that fails on a quorum of files still names two ranks.
 - A fix repeated the expression of a handle, `open_temporary()`, which truncated the file again, and the empty file passed the check.
   An expression is now repeated only if it provably has no side effect, and a trial counts only if each rank makes the same changes.
+
+## Concurrent trials
+
+Trials ran one after another: three rounds for two findings, and one more for each statement of a fix. The search now assumes that a
+missing trial of a growing set succeeds, and that of a deletion fails, and requests all that it meets. In the search's tests, two
+findings take one round instead of three, and a third that they hide two instead of six. A deletion is first tried on one execution,
+since one failure shows that the statement is needed; only a pass is repeated in full.

@@ -81,8 +81,8 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 			fails = e.table.And(e.selectFailure(*leaf.Failure, related), lower.Not())
 			// A witness outside the causes found so far does not shrink to one of them by coincidence.
 			var isFound bool
-			if x.Witness, x.Cause, isFound = e.findOrdering(e.table.And(class, explained.Not()), fails); !isFound {
-				x.Witness, x.Cause, _ = e.findOrdering(class, fails)
+			if x.Witness, x.Cause, isFound = e.findOrdering(e.table.And(class, explained.Not()), fails, solverStepBudget); !isFound {
+				x.Witness, x.Cause, _ = e.findOrdering(class, fails, solverStepBudget)
 			}
 			return x, fails
 		}
@@ -134,7 +134,7 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 	var groups []*leafGroup
 	bySignature := map[signature]*leafGroup{}
 	for _, leaf := range leaves {
-		cube, isKill, answer := e.findCube(e.table.And(leaf.Guard, lower.Not()))
+		cube, isKill, answer := e.findCube(e.table.And(leaf.Guard, lower.Not()), solverStepBudget)
 		if answer == guard.Unknown {
 			limit := task.LimitError{Reason: undecidedReason, Source: leaf.Failure.Damage}
 			e.limits[limit] = append(e.limits[limit], leaf.Guard)
@@ -164,11 +164,11 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 }
 
 // findOrdering shrinks a member of class, within fails, to a witness and its cause.
-func (e *explainer) findOrdering(class, fails guard.Guard) (witness persistence.Set, ordering finding.Cause, found bool) {
+func (e *explainer) findOrdering(class, fails guard.Guard, stepBudget int) (witness persistence.Set, ordering finding.Cause, found bool) {
 	e.solver.IsPreferred = e.isSectorLoss
-	cube, _, answer := e.findCube(class)
+	cube, _, answer := e.findCube(class, stepBudget)
 	if e.solver.IsPreferred = nil; answer == guard.Unknown {
-		cube, _, answer = e.findCube(class)
+		cube, _, answer = e.findCube(class, stepBudget)
 	}
 	if answer != guard.Satisfiable {
 		return nil, ordering, false

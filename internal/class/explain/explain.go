@@ -91,7 +91,7 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 		c := e.causes[id]
 		explanation.Categories = append(explanation.Categories, Category{Finding: e.buildFinding(c), Witness: c.examples[0].Witness})
 		union := e.solver.ReduceUnion(c.guards)
-		roots, unions = append(roots, table.ProjectOntoStates(union)), append(unions, union)
+		roots, unions = append(roots, table.ProjectOntoStates(e.omitStartedCalls(union))), append(unions, union)
 	}
 	unexplored := guard.False
 	for _, limit := range slices.SortedFunc(maps.Keys(e.limits), task.CompareLimits) {
@@ -117,11 +117,11 @@ func getLevel(leaf explore.Leaf) int {
 }
 
 // findCube returns literals that imply f, for a process kill if one satisfies f.
-func (e *explainer) findCube(f guard.Guard) (cube guard.Cube, isKill bool, answer guard.Answer) {
-	if e.solver.Solve(e.assumeNoLoss(f), solverStepBudget, &cube) == guard.Satisfiable {
+func (e *explainer) findCube(f guard.Guard, stepBudget int) (cube guard.Cube, isKill bool, answer guard.Answer) {
+	if e.solver.Solve(e.assumeNoLoss(f), stepBudget, &cube) == guard.Satisfiable {
 		return cube, true, guard.Satisfiable
 	}
-	answer = e.solver.Solve(f, solverStepBudget, &cube)
+	answer = e.solver.Solve(f, stepBudget, &cube)
 	return cube, false, answer
 }
 

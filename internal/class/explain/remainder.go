@@ -12,6 +12,10 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
+// remainderStepBudget bounds the search for a further ordering, on which no verdict depends. The proof that a quorum has
+// none takes exponential time.
+const remainderStepBudget = 10_000
+
 // explainRemainder checks that the edges of ordering remove class, which is that of leaf. While a part
 // remains, it adds that part's ordering to c. One failure of a check can come from unrelated mistakes, so
 // an application's ordering with another ID becomes a cause of its own. It returns the guards of those.
@@ -34,7 +38,7 @@ func (e *explainer) explainRemainder(
 		}
 		edges := e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
 		class, remaining = e.table.And(class, edges), e.table.And(remaining, edges)
-		crash, next, isFound := e.findOrdering(class, remaining)
+		crash, next, isFound := e.findOrdering(class, remaining, remainderStepBudget)
 		if !isFound {
 			break
 		}

@@ -68,14 +68,15 @@ func (c *counter) listStrategies(s subproblem) (strategies []strategy, shifts [s
 	if c.strategy != maximizeGain || len(s.terms) == 0 {
 		return []strategy{c.strategy}, shifts
 	}
-	strategies, shifts = []strategy{splitCubes, followSeparators, bisectSupport, finishTerm}, [strategyCount]int{followSeparators: 3, finishTerm: 2}
+	strategies = []strategy{splitCubes, followSeparators, bisectSupport, finishTerm, followExecution}
+	shifts = [strategyCount]int{followSeparators: 3, finishTerm: 2, followExecution: 3}
 	if c.isFirstSlice { // Where followSeparators finishes at all, it needs little work.
-		strategies[0], shifts[followSeparators], shifts[bisectSupport] = maximizeGain, 1, 1
+		strategies[0], shifts[followSeparators], shifts[bisectSupport], shifts[followExecution] = maximizeGain, 1, 1, 1
 	}
 	if slices.ContainsFunc(s.terms, func(t *term) bool { return t.depth >= minScanDepth }) {
-		strategies = append(strategies, followExecution, followFormula)
+		strategies = append(strategies, followFormula)
 		if shifts[followSeparators], shifts[bisectSupport] = 3, 2; c.isFirstSlice {
-			shifts[maximizeGain] = 1
+			shifts[maximizeGain], shifts[followExecution] = 1, 0
 		} else {
 			shifts[finishTerm], shifts[followExecution], shifts[followFormula] = 0, 1, 1
 		}
@@ -90,8 +91,8 @@ func (c *counter) listStrategies(s subproblem) (strategies []strategy, shifts [s
 	return strategies, shifts
 }
 
-// minScanDepth is the depth of a term from which followExecution and followFormula get turns.
-const minScanDepth = 24
+// minScanDepth is the depth of a term from which followFormula gets turns, and followExecution long ones.
+const minScanDepth = 16
 
 func (c *counter) getFrame(depth int) *frame {
 	if depth == len(c.frames) {

@@ -12,20 +12,25 @@ func (p *poset) learnOrder(terms []*term, budget *WorkBudget) []*term {
 	// "x and not y implies R" becomes "x implies R" once y implies R, and y is usually later than x.
 	terms = slices.Clone(terms)
 	slices.SortStableFunc(terms, func(a, b *term) int { return cmp.Compare(b.full.FindLast(), a.full.FindLast()) })
+	originals := terms
 	for hasLearned := true; hasLearned; {
 		hasLearned = false
-		var remaining []*term
-		for _, t := range terms {
+		var remaining, remainingOriginals []*term
+		for index, t := range terms {
 			if t = p.reviseTerm(t, budget); t == falseTerm {
 				continue
 			}
 			if t != trueTerm && p.convertTerm(t, budget) {
 				hasLearned = true
 			} else {
-				remaining = append(remaining, t)
+				remaining, remainingOriginals = append(remaining, t), append(remainingOriginals, originals[index])
 			}
 		}
-		terms = remaining
+		terms, originals = remaining, remainingOriginals
+	}
+	// Each revised root has its own copy of the descendants that it shared, and every branch would rewrite them all.
+	if !slices.Contains(terms, trueTerm) && len(listTerms(terms)) > len(listTerms(originals))*5/4 {
+		return originals
 	}
 	return terms
 }

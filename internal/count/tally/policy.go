@@ -31,11 +31,14 @@ type policy struct {
 	probeWork, prefixWork int64
 	// alternativeWork is the work of a unit that repeats the whole count with another heuristic.
 	alternativeWork int64
+	// serialWork is the further work of a unit whose counts do not split.
+	serialWork int64
 }
 
 var defaultPolicy = policy{
 	inlineWork: 40 * workPerBudgetUnit, sliceWork: 400 * workPerBudgetUnit, splitWork: 60 * workPerBudgetUnit,
 	probeWork: 30 * workPerBudgetUnit, prefixWork: 1000 * workPerBudgetUnit, alternativeWork: 1200 * workPerBudgetUnit,
+	serialWork: 800 * workPerBudgetUnit,
 }
 
 const (

@@ -226,9 +226,11 @@ func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
 	}
 	graphtest.RunOnVectors(t, 1500, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
 		f := newFixture(index, graph, 2+index%3, pairs)
+		p := smallPolicy
+		p.serialWork = int64(index%4/3) * p.sliceWork
 		for _, budget := range budgets {
-			summary, payloads := f.runUnits(t, uint64(index), smallPolicy, budget)
-			catalog, err := buildCatalog(t.Context(), graph, f.classes, budget, smallPolicy)
+			summary, payloads := f.runUnits(t, uint64(index), p, budget)
+			catalog, err := buildCatalog(t.Context(), graph, f.classes, budget, p)
 			requireNoError(t, err)
 			if actual, expected := encodeSummary(t, summary), encodeSummary(t, f.listAll(t, catalog)); actual != expected {
 				t.Fatalf("budget %d: the units report\n%s\nbut the lists add up to\n%s", budget, actual, expected)
