@@ -128,3 +128,10 @@ waited for 124 s. Elections followed each other, and each restarted the fair sha
 The niceness was removed because any other load on the machine then slows the units tenfold. The checker now rejects a hand-over of
 more than 5 s. `isolate-leader-from-workers`, `replace-all-disks`, `fill-worker-scratch` and `restart-workers` had a cluster of their own with one small
 job at a time; they now run among the other faults, under the whole load.
+
+## An upgrade that refuses old clients
+
+New jobs now refuse earlier clients and targets. So the load changes to the new programs when the nodes do, at a moment when no submission is in
+progress. The checks of the history are unchanged. With `--count 30 --cores 5 --developers 8` on a loaded machine, the upgrade from 0a65bac had
+948 jobs, 34 of them resumed, and no violation. The run from 36b1068 exceeded the 5-minute bound before any node was upgraded: the old
+release was still advancing the jobs that are to be suspended. That preparation now precedes the timed fault.

@@ -92,14 +92,10 @@ func (i *injector) endRetention(ctx context.Context) error {
 // upgradeNodes kills all nodes in the middle of the night, and starts them as Scenario.NextProgram. Cancelled
 // jobs add pending units of every stage to those of the running jobs.
 func (i *injector) upgradeNodes(ctx context.Context) error {
-	resumeJobs, err := i.load.SuspendJobs(ctx)
-	if err != nil {
-		return fmt.Errorf("suspend jobs before the upgrade: %w", err)
-	}
 	if err := i.load.UpgradePrograms(filepath.Dir(i.scenario.NextProgram), func() error { return i.replacePrograms(ctx) }); err != nil {
 		return err
 	}
-	resumeJobs()
+	i.resumeJobs(ctx)
 	load.Sleep(ctx, observationPeriod)
 	return nil
 }

@@ -69,6 +69,8 @@ type injector struct {
 	load     *load.Load
 	random   *rand.Rand
 	scenario Scenario
+	// resumeJobs continues the jobs that were suspended for the upgrade.
+	resumeJobs func(context.Context)
 
 	// The other fields belong to the current fault. The coordinators have these roles at its start, and
 	// follower is the first of followers.
@@ -151,6 +153,13 @@ func (i *injector) runSchedule(ctx context.Context, schedule []fault) error {
 	defer cancel()
 	if err := i.recoverCluster(startContext); err != nil {
 		return fmt.Errorf("start of the cluster: %w", err)
+	}
+	if i.scenario.NextProgram != "" {
+		// This takes as long as the earlier release needs for the jobs, and no fault is in force yet.
+		var err error
+		if i.resumeJobs, err = i.load.SuspendJobs(ctx); err != nil {
+			return fmt.Errorf("suspend jobs before the upgrade: %w", err)
+		}
 	}
 	for _, next := range schedule {
 		i.scenario.Logger.Info("injecting a fault", "name", next.name, "leader", i.leader.Name, "follower", i.follower.Name)

@@ -78,7 +78,7 @@ func (l *Load) interruptJobs() {
 
 // SuspendJobs cancels jobs of the workloads with the most units at each stage: after 1, 3, 9, ... commits,
 // and before the last few. It returns a function that resumes them.
-func (l *Load) SuspendJobs(ctx context.Context) (resumeJobs func(), err error) {
+func (l *Load) SuspendJobs(ctx context.Context) (resumeJobs func(context.Context), err error) {
 	var suspensions errgroup.Group
 	var mutex sync.Mutex
 	owners, workloadCounts := map[string]*developer{}, map[string]int{}
@@ -109,7 +109,7 @@ func (l *Load) SuspendJobs(ctx context.Context) (resumeJobs func(), err error) {
 			return context.Cause(ctx)
 		})
 	}
-	return func() {
+	return func(ctx context.Context) {
 		for jobID, d := range owners {
 			l.controlJob(ctx, d, jobID, true)
 		}
