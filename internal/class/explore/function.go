@@ -76,7 +76,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 	})
 	if len(x.scope.abandoned) > 0 && !x.scope.isCancelled {
 		searched := guard.False
-		if x.mode == classMode {
+		if x.mode == classMode && !x.options.SkipsLossSearch {
 			searched = (&lossSearch{explorer: x, run: run, keepRun: keepRun, getError: func() error { return err }}).searchAbandonedPaths()
 		}
 		for _, part := range x.scope.abandoned {

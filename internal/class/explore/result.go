@@ -20,6 +20,8 @@ type Options struct {
 	MaximumSplit int
 	// IsOracleValid is set if the oracle has failed on another trace, so that task.Phase.Validate need not run.
 	IsOracleValid bool
+	// SkipsLossSearch leaves all paths past the run budget unexplored, also those on which few operations are lost.
+	SkipsLossSearch bool
 	// Continuation is nil in the first exploration of a trace.
 	Continuation *Continuation
 	// CrossCheckBudget scales the comparison of each phase with its task.Phase.RunReference. 0 omits it.

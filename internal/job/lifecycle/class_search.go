@@ -110,7 +110,7 @@ func (c *classSearch) exploreClassifier() explore.Result {
 	reportChange := func(_ task.Context, key string) error { return &task.Failure{Damage: changePhase, File: key} }
 	phases := append(c.scenario.BuildClassifier(changePhase), task.Phase{Name: changePhase, Run: reportChange})
 	program := task.Program{Recovery: c.program.Recovery, Oracle: phases}
-	explored, err := explore.FindClasses(c.table, program, explore.Options{RunBudget: c.runBudget})
+	explored, err := explore.FindClasses(c.table, program, explore.Options{RunBudget: c.runBudget, SkipsLossSearch: true})
 	c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
 	c.needsPreimages = slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool {
 		return entry == checksum.SHA256.GetCoverage(entry.Item)
@@ -175,16 +175,18 @@ func (c *classSearch) searchMembers(members []classMember) {
 	for _, member := range members {
 		remainingSize += c.getMemberSize(member)
 	}
-	if c.maySplit && c.splitCost == partCost && c.err == nil && remainingSize > partCost/2 {
+	// With an unexplorable state the job cannot pass, and most members would spend a whole run budget on the same limit.
+	hasLimit := func() bool { return c.hasUnexploredCrash || len(c.limits) > 0 }
+	if c.maySplit && !hasLimit() && c.splitCost == partCost && c.err == nil && remainingSize > partCost/2 {
 		c.addParts(members, costPerSize*remainingSize)
 		return
 	}
 	for index, member := range members {
-		if c.cost > c.budget {
+		if c.cost > c.budget || hasLimit() && c.cost > partCost {
 			c.addLimit(task.LimitError{Reason: budgetReason, Source: c.scenario.Name}, member.class)
 			continue
 		}
-		if c.cost > partCost/8 && c.maySplit && c.err == nil && !c.hasRecoveryLimit {
+		if c.cost > partCost/8 && c.maySplit && !hasLimit() && c.err == nil && !c.hasRecoveryLimit {
 			if remainingCost := c.cost * remainingSize / searchedSize; c.cost+remainingCost > c.splitCost {
 				c.addParts(members[index:], remainingCost)
 				return

@@ -134,7 +134,7 @@ func (m *maskedSearch) skipFailures(found report.Finding) (readsMore bool) {
 // exploreContinuedCheck adds and returns the findings of m.program that share no file and no faulty call with a known one.
 // The others are taken to be further consequences of the skipped failures.
 func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isComplete bool) {
-	options := explore.Options{RunBudget: max(1, cmp.Or(m.runBudget, explore.DefaultRunBudget)/maskedBudgetDivisor)}
+	options := explore.Options{RunBudget: max(1, cmp.Or(m.runBudget, explore.DefaultRunBudget)/maskedBudgetDivisor), SkipsLossSearch: true}
 	classes, err := explore.FindClasses(m.table, m.program, options)
 	if m.err, m.result.RunCount = err, m.result.RunCount+classes.RunCount; err != nil {
 		return nil, false

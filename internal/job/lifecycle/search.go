@@ -55,6 +55,8 @@ type search struct {
 	maySplit  bool
 	splitCost int64
 	knownIDs  []string
+	// hasUnexploredCrash means that some first crash is known to be unexplorable.
+	hasUnexploredCrash bool
 	// passing is the first crashes that pass, and limits holds those that the search leaves without a verdict.
 	passing    guard.Guard
 	limits     map[task.LimitError][]guard.Guard
@@ -80,6 +82,8 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 		return s.result, err
 	}
 	s.passing = s.table.Or(rejected...).Not()
+	s.hasUnexploredCrash = len(rejected) == 2 &&
+		s.table.NewSolver().Solve(s.table.And(rejected[1], rejected[0].Not()), pointSolverBudget, nil) == guard.Satisfiable
 	if request.Part != nil {
 		s.searchPart(request.Part)
 	} else {

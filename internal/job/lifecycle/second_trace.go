@@ -327,7 +327,7 @@ func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, 
 	}
 	r.isOracleWarm = true
 	program := task.Program{Recovery: r.program.Recovery, Oracle: listApplicationPhases(r.program.Oracle)}
-	if _, err := explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget}); err != nil {
+	if _, err := explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true}); err != nil {
 		return nil, 0, err
 	}
 	return s.exploreCrashes(runBudget)
@@ -343,7 +343,8 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 		start = s.graph.GetEventNode(s.startedEvent)
 	}
 	domain := explore.Domain{Condition: table.NewLiteral(start), HasExecuted: s.hasExecuted}
-	classes, err := explore.FindClassesWithin(table, s.program, explore.Options{RunBudget: runBudget}, domain)
+	options := explore.Options{RunBudget: runBudget, SkipsLossSearch: s.scenario.BuildClassifier != nil}
+	classes, err := explore.FindClassesWithin(table, s.program, options, domain)
 	s.solverStepCount = table.GetSolverStepCount()
 	// Whole images are expensive, so only the workload without calls, which every suite has, pays for them.
 	if err == nil && len(classes.Leaves) == 0 && len(s.runner.graph.Trace.Calls) == 0 && s.program.Recover != nil {
