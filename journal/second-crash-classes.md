@@ -20,6 +20,17 @@ crashes give, and with it when the check forbids one such outcome.
 
 Torn data is the third kind of loss because a restart that removes a marker before an incomplete file passes on a whole file and on an empty one.
 
+## Cost and parts
+
+A job has 20 to 150 required representatives, of 3 ms to 2 s each, about in proportion to its data (loaded machine, single runs). Together
+they took up to 20 s in the unit that explains an execution. They now go to child units with an estimated cost of 0.3 s, which split again
+if that was too low. One representative cannot be split, so a job of over 200 MiB still has units of several seconds.
+
+- A part starts with an oracle that has not seen the first trace. A torn file can hold a SHA-256 whose preimage only that trace has, so the
+  first version left such jobs unexplorable after minutes. A part now explores the classifier first where SHA-256 occurs.
+- Hashing each image to merge equal ones, and one replay to estimate the cost, each took 40% of a large part. Only small images get them.
+- Dropping the first or the last call of each line would halve the cost. It was rejected, because it gives up coverage.
+
 ## Masked findings
 
 | option | result |
