@@ -43,7 +43,8 @@ The 59 jobs' core-seconds by profile, one run each on a loaded machine, after fu
 | charge for parsed text and SHA-256; the original budget for a small focus, and a quarter for bulk data | 1.4 | 2.4 | 0.5 |
 
 Two thirds of the budget of a small focus was a wrong guess: it missed 3 of the 14 inline cases. With the original one all 30 are found again.
-The cost model does not see a check's own concatenations, and such a cross-check took 0.45 s.
+The cost model first ignored a check's own concatenations. One that appended 64 files of 500 KB took 5.5 s to cross-check. A read in a function
+that appends to a variable is now charged for all earlier ones, and an overrun reduces the next budget: 0.47 s. The 30 cases were not repeated after that.
 
 ## Tests
 

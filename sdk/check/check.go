@@ -46,6 +46,8 @@ type Check struct {
 	hasRestart    bool
 	// loop is nil, or replaces the function check.
 	loop *loopTasks
+	// accumulatingFunctions is the result of findAccumulatingFunctions.
+	accumulatingFunctions map[string]bool
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
@@ -61,7 +63,8 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 	c := &Check{
 		loop:   loop,
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
-		marks: indexMarks(recorded.Trace), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
+		accumulatingFunctions: findAccumulatingFunctions(loaded),
+		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
 	}
 	c.usage.isExcused, c.usage.isMisspelled = map[string]bool{}, c.newSpellingTest(recorded.Trace)
 	return c

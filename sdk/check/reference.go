@@ -33,6 +33,7 @@ func (r *run) readCachedFile(view fsview.View, path string, offset, length int64
 	if prefix := data[:min(len(data), 32)]; utf8.ValidString(prefix) && strings.Trim(prefix, prefix[:min(len(prefix), 1)]) != "" {
 		r.cost += int64(len(data) / textBytesPerCost)
 	}
+	r.chargeAccumulation(len(data))
 	return data, err
 }
 

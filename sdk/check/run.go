@@ -34,6 +34,8 @@ type run struct {
 	// isReference marks a run of task.Phase.RunReference, and cost is its result.
 	isReference bool
 	cost        int64
+	// accumulatedLength sums the arguments of chargeAccumulation that it has charged.
+	accumulatedLength int64
 	// lastPath is the path of the latest read, which is the file that a failure names.
 	lastPath string
 }

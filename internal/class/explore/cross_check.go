@@ -30,6 +30,8 @@ type crossCheck struct {
 	// failed and unexplored are the unions of the leaves with a failure and with a limit.
 	failed, unexplored guard.Guard
 	prediction         audit.Prediction
+	// overrun is the cost by which the earlier selectors have exceeded their budgets.
+	overrun audit.Cost
 }
 
 // runCrossCheck follows a phase whose leaves start at firstLeaf. It adds to Result.SuspectPairs, and changes no other result.
@@ -101,11 +103,13 @@ func (c *crossCheck) indexLeaves(selector *audit.Selector, leaves []Leaf) {
 
 // findDisagreement returns a pair of selector on which the reference contradicts the leaves, or nil.
 func (c *crossCheck) findDisagreement(selector *audit.Selector, pairLimit int, budgetFactor audit.Cost) persistence.Set {
-	budget := budgetFactor * c.options.CrossCheckBudget
+	budget := budgetFactor*c.options.CrossCheckBudget - c.overrun
+	c.overrun = max(0, -budget)
 	if budget < minimumPairCount*audit.GetPairCost(c.table.GetGraph()) {
 		return nil
 	}
 	costLimit := c.getCost() + budget
+	defer func() { c.overrun = max(0, c.getCost()-costLimit) }()
 	for pair := range selector.SelectPairs(pairLimit, c.prediction) {
 		c.cost += audit.GetPairCost(c.table.GetGraph())
 		if isPredictedToFail := c.prediction.PredictFailure(pair); !c.evaluator.EvaluateFormula(c.unexplored) {
