@@ -64,10 +64,13 @@ func TestMediumTraceIsExploredOnceEvenIfItExhaustsTheRunBudget(t *testing.T) {
 	w.writeFile("checksum.star", medium+`    elif io.exists("/tmp.%d" % rank):
         io.read_file("/tmp.%d" % rank, 0, 512 * 20)[::2]
 `)
-	output := w.runCommand(3, "check", "compare.star", "checksum.star", "--sector-size", "512", "--run-budget", "10000", "--json", "--executions", "1").stdout
+	w.runCommand(0, "record", "compare.star", "checksum.star", "--sector-size", "512", "--executions", "1", "--output-directory", "traces")
+	output := w.runCommand(3, "check", "traces", "--run-budget", "10000", "--json").stdout
+	// The root explores, and one more unit counts the unexplorable states. An exploration in shards has at least five.
+	expectedUnitCounts := map[string]int64{"compare": 1, "checksum": 2}
 	for _, actual := range w.parseReports(output, 2) {
 		isChecksum := actual.Name == "checksum"
-		if actual.Statistics.UnitCount != 1 || actual.States.Unexplorable.IsZero() == isChecksum ||
+		if actual.Statistics.UnitCount != expectedUnitCounts[actual.Name] || actual.States.Unexplorable.IsZero() == isChecksum ||
 			actual.Coverage.HasKind(report.SearchLevel) != isChecksum {
 			t.Errorf("%s: %d units, %.20s unexplorable states and the coverage %+v",
 				actual.Name, actual.Statistics.UnitCount, actual.States.Unexplorable, actual.Coverage)
