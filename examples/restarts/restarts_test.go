@@ -16,7 +16,7 @@ import (
 var includeSlowWorkloads = flag.Bool("all", false, "also check slowWorkloads")
 
 // slowWorkloads together take more CPU time than all others.
-var slowWorkloads = []string{"containerd-10655.fail.star", "samod-19.pass.star"}
+var slowWorkloads = []string{"containerd-10655.fail.star", "samod-19.fail.star", "samod-19.pass.star"}
 
 var programDirectory string
 
