@@ -217,8 +217,13 @@ These lost: the latest element first, a sweep in time, the server that most root
 - Simplifying each root under its literals turned 5,227 shared terms into 53,137. The shared form is now kept if that happens.
 - The projection of a causal oracle's guard grew from 30,046 words to 209,557, for literals that only keep paths disjoint. One
   solver call proves them redundant: 31,965.
+- Unit propagation took a pass per term on a log of 736 lines, whose terms each extend the one before. They are now sorted by length,
+  and a turn ends within open branches too: 19 to 7 core-seconds, nearly all in one unit. Rewriting all terms before any assignment did not help.
 
 ## Units
+
+A count whose subproblems are large gets 1.1 s more in its first unit: a text log that takes 1.3 s whole was over the budget in parts.
+The table precedes that rule.
 
 | execution | before: core-seconds, chain | after |
 | --- | --- | --- |

@@ -96,7 +96,11 @@ func (b *branch) assignLiterals(t *term) bool {
 // propagateBranch simplifies the terms of b and applies the assignments that they force, to a fixed point.
 // It returns false if some term is true.
 func (c *counter) propagateBranch(b *branch) bool {
-	for hasAssigned := true; hasAssigned; {
+	for pass, hasAssigned := 0, true; hasAssigned; pass++ {
+		if pass >= 2 {
+			// In the opposite order, terms that each extend the one before would need a pass each.
+			slices.SortStableFunc(b.terms, func(x, y *term) int { return x.literalCount - y.literalCount })
+		}
 		hasAssigned = false
 		c.stamp++
 		c.budget.addWork(scanTermCost, len(b.terms), b.poset.wordCount)

@@ -300,13 +300,17 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 	sum := c.getFrame(depth).sum.SetUint64(0)
 	for _, value := range [2]bool{true, false} {
 		count := c.countBranch(s, &pivot, value, depth)
-		if count == nil {
+		// Propagation alone can decide the second branches of a whole stack, which would then never reach a limit.
+		if count == nil || value && c.budget.Work-maxOverrunWork > c.turnEnd {
 			return nil
 		}
 		sum.Add(sum, count)
 	}
 	return sum
 }
+
+// maxOverrunWork is the work past the end of a turn within which its open branches may still finish.
+const maxOverrunWork = 10_000_000
 
 // prepareBranches returns the form in which a connected subproblem of size elements is branched on.
 func (c *counter) prepareBranches(s subproblem, size int) subproblem {

@@ -50,12 +50,20 @@ func (u *unitRun) startJob(t *tallier, precount Precount, classesHash digest.Has
 	return u.advanceJob(state)
 }
 
+// heavySubproblemWork is the mean work of a subproblem from which a count is slow for its size, and not for its search.
+// Each part of a split would repeat that work.
+const heavySubproblemWork = 50_000
+
 // startCounts starts the count of the states outside each prefix of the categories. The first round gets a small
 // share of the budget, so that a job which needs little more than the root unit's slice costs little more.
 func (u *unitRun) startCounts(t *tallier, state *jobState) error {
-	batch := t.newBatch()
+	batch, earlierCount := t.newBatch(), u.workBudget.SubproblemCount
 	u.workBudget.Limit = max(1, min(state.Budget, u.policy.sliceWork))
 	state.Equations = append(state.Equations, batch.Count(&u.workBudget)...)
+	if !batch.IsFinished() && u.workBudget.Work > heavySubproblemWork*(u.workBudget.SubproblemCount-earlierCount) && u.policy.serialWork > 0 {
+		u.workBudget.Limit = max(1, min(state.Budget, u.policy.sliceWork+u.policy.serialWork))
+		state.Equations = append(state.Equations, batch.Count(&u.workBudget)...)
+	}
 	if state.Spent = u.workBudget.Work; state.Spent >= state.Budget {
 		return nil
 	}

@@ -38,7 +38,7 @@ type policy struct {
 var defaultPolicy = policy{
 	inlineWork: 40 * workPerBudgetUnit, sliceWork: 400 * workPerBudgetUnit, splitWork: 60 * workPerBudgetUnit,
 	probeWork: 30 * workPerBudgetUnit, prefixWork: 1000 * workPerBudgetUnit, alternativeWork: 1200 * workPerBudgetUnit,
-	serialWork: 800 * workPerBudgetUnit,
+	serialWork: 1100 * workPerBudgetUnit,
 }
 
 const (
