@@ -108,7 +108,13 @@ func TestSuggestedSyncsRepairTheNightPatterns(t *testing.T) {
 			t.Run(pattern.Name+"/"+bug.Name, func(t *testing.T) {
 				t.Parallel()
 				source := pattern.Render(night.Parameters{Bug: bug.Name, Ranks: 2, Steps: 2, Writes: 1, TransferSize: 6000, StripeCount: 10, StripeSize: 4096})
-				requireWorkingFixes(t, source, runCheck(t, exitFailed, writeWorkload(t, source))[0].Findings)
+				findings := runCheck(t, exitFailed, writeWorkload(t, source))[0].Findings
+				// A fix inside restart is advice only.
+				if found := findings[0]; bug.Name != "unsynced_replay" {
+					requireWorkingFixes(t, source, findings)
+				} else if found.Crash.Restart == nil || found.IsFixVerified || !strings.Contains(found.Fix, "fsync") {
+					t.Errorf("the finding is %+v, expected a second crash with the untested advice to call fsync", found)
+				}
 			})
 		}
 	}

@@ -69,7 +69,10 @@ func (o *Overlay) newVersion(isSelected, selector condition, content *text) file
 
 // forkOnVersion calls body for each version of node, or with node if it has not been written.
 func (e *evaluator) forkOnVersion(node fsview.Node, body func(fsview.Node) value) value {
-	versions := e.call.Overlay.listVersions(node)
+	return e.forkOnVersions(e.call.Overlay.listVersions(node), body)
+}
+
+func (e *evaluator) forkOnVersions(versions []fileVersion, body func(fsview.Node) value) value {
 	if len(versions) == 1 {
 		return body(versions[0].node)
 	}
@@ -114,24 +117,31 @@ func (e *evaluator) replaceContent(file fsview.Node, content *text) {
 	overlay.versions[file.Handle] = append(versions, overlay.newVersion(selector, selector, content))
 }
 
+// remainderTestLimit is the number of versions that one write splits off before it stops testing whether anything remains.
+const remainderTestLimit = 16
+
 // changeContent applies change to the versions of file in the flow. change receives the condition under which it applies.
 // writtenLength is that of the data of a write, and otherwise 0.
 //
 // A conditional write splits off a version if it is the first, or if it replaces most of the only version in the flow. Other
 // changes are guarded piece by piece: each would double the versions, or make readers repeat the bytes that they share.
-func (e *evaluator) changeContent(file fsview.Node, writtenLength int64, change func(content *text, isChanged condition) *text) {
-	overlay, selector := e.call.Overlay, e.getSelector()
-	earlier, forkDepth := overlay.listVersions(file), e.forkDepth
-	versions := slices.Clone(earlier)
-	e.forkOnVersion(file, func(node fsview.Node) value {
+//
+// earlier holds the versions from before the call of io. Those that the other cases of its data have added are outside the flow.
+func (e *evaluator) changeContent(
+	file fsview.Node, earlier []fileVersion, writtenLength int64, change func(content *text, isChanged condition) *text,
+) {
+	overlay, selector, forkDepth := e.call.Overlay, e.getSelector(), e.forkDepth
+	versions := slices.Clone(overlay.listVersions(file))
+	e.forkOnVersions(earlier, func(node fsview.Node) value {
 		index := slices.IndexFunc(earlier, func(version fileVersion) bool { return version.node == node })
-		old, content := earlier[index], e.readText(node, 0, fsview.MaximumOffset)
+		old := versions[index]
+		content := e.readText(old.node, 0, fsview.MaximumOffset)
 		switch {
-		case e.isWithinFlow(old, selector):
+		case len(versions)-len(earlier) < remainderTestLimit && e.isWithinFlow(old, selector):
 			versions[index] = overlay.newVersion(old.condition, selector, change(content, always))
-		case writtenLength > 0 && (len(earlier) == 1 || content.length.maximum == 0),
+		case writtenLength > 0 && (len(versions) == 1 || content.length.maximum == 0),
 			e.forkDepth == forkDepth && 2*writtenLength > content.length.maximum:
-			versions = append(versions, overlay.newVersion(e.And(old.condition, selector), selector, change(content, always)))
+			versions = append(versions, overlay.newVersion(e.And(earlier[index].condition, selector), selector, change(content, always)))
 			versions[index].condition = e.And(old.condition, selector.Not())
 		default:
 			versions[index] = overlay.newVersion(old.condition, old.selector, change(content, selector))

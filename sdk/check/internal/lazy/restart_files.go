@@ -65,6 +65,7 @@ func (e *evaluator) callRead(arguments []value) value {
 
 func (e *evaluator) callWrite(arguments []value) value {
 	handle, offset := e.requireHandle(arguments[0], true), e.requireOffset(arguments[1]).minimum
+	versions := e.call.Overlay.listVersions(handle.file)
 	writeData := func(argument value) value {
 		data, isText := asText(argument)
 		if !isText {
@@ -72,7 +73,7 @@ func (e *evaluator) callWrite(arguments []value) value {
 		}
 		return e.forkOnCondition(data.length.testAtLeast(1), func() value {
 			narrowed := e.narrowText(data)
-			e.changeContent(handle.file, narrowed.length.maximum, func(content *text, isWritten condition) *text {
+			e.changeContent(handle.file, versions, narrowed.length.maximum, func(content *text, isWritten condition) *text {
 				return e.writeText(content, isWritten, offset, narrowed)
 			})
 			return starlark.None
@@ -89,7 +90,9 @@ func (e *evaluator) callWrite(arguments []value) value {
 
 func (e *evaluator) callTruncate(arguments []value) value {
 	handle, size := e.requireHandle(arguments[0], true), e.mergeOffsets(arguments[1])
-	e.changeContent(handle.file, 0, func(content *text, isTruncated condition) *text { return e.truncateText(content, isTruncated, size) })
+	e.changeContent(handle.file, e.call.Overlay.listVersions(handle.file), 0, func(content *text, isTruncated condition) *text {
+		return e.truncateText(content, isTruncated, size)
+	})
 	return e.recordCall("truncate", handle.path, true)
 }
 
