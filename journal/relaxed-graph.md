@@ -72,11 +72,16 @@ In those 4, a recovery bug had two or three IDs, and keeps one of them. Builds w
 - Stopping the exploration where a job would shard it lost the graph for the costliest jobs, once shards became smaller.
 - The differential test found a state that the graph lacks: on btrfs, a truncate and a write can leave a prefix of the old sector.
   Workloads with such a truncate retain all executions.
+- One change for all middle sectors of a write gave a false pass: an overwrite that changes only two inner sectors could not tear, so the
+  executions in which another rank's `fsync` comes too early were omitted. Each sector is now a change. On 60 jobs of seed 918, `check`
+  takes 66 core-seconds instead of 65, with the same 88 executions. Detecting reads of a merged range that can be torn, in order to
+  split only those, took up to 13 s per job instead of 0.6: an error in a read leaves the check to the stock interpreter.
 
 ## Limits
 
 - The comparison of servers is a heuristic. A bug that needs another schedule, but no new disk call, missing order or final damage, is lost
   in a long workload. Second crashes of the file system and the checkpoint library are searched only in retained executions.
-- The middle sectors of a write persist together in the graph.
+- Beyond 524,288 sectors, or 256 per rank with several unsynced changes, the middle sectors of a write persist together in the graph.
+  It then only dictates schedules, and all executions are retained.
 - The graph has one order of calls that do not commute, and one result of each read.
 - A workload whose failure no single sync removes retains all its executions: about 5% of a night's jobs.

@@ -1,7 +1,7 @@
 // Package relaxed builds a graph that has the crashes of many schedules and placements of a workload at once.
 //
 // The graph is derived from the client calls of one execution, and has no servers. A call makes changes: to directory
-// entries, to a file's size, and to its first, middle and last sectors. The only edges are:
+// entries, to a file's size, and to each of its sectors. The only edges are:
 //
 //   - each rank's program order, and the barriers;
 //   - from the beginning of a call to its changes;

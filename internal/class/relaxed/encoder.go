@@ -117,12 +117,15 @@ func (e *encoder) encodeForcing(sync *call) {
 	}
 }
 
+// encodeTrace returns nil if separate sectors exceed maximumServersPerRank.
 func (e *encoder) encodeTrace() *trace.Trace {
 	pending, recorded := e.sortCalls(), e.recorded
 	pending = slices.DeleteFunc(pending, func(c *call) bool { return c.isSetup() || len(c.changes) == 0 })
 	for _, current := range pending {
 		for _, c := range current.changes {
-			e.assignServer(c)
+			if e.assignServer(c); len(e.rankServers[current.Rank]) > maximumServersPerRank && !e.mergesSectors {
+				return nil
+			}
 		}
 	}
 	t := &trace.Trace{Calls: slices.Clone(recorded.Calls), Sites: recorded.Sites, System: recorded.System, Workload: recorded.Workload}

@@ -18,6 +18,8 @@ type file struct {
 	firstExtension int
 	extensions     frontier
 	extents        []*extent
+	// mergesSectors makes the sectors between the first and the last of a call one extent.
+	mergesSectors bool
 	// runs is sorted, and covers the sectors from the first to the last one that has an extent.
 	runs []sectorRun
 }
@@ -87,12 +89,16 @@ func (f *file) applyTruncate(c *call, sectorSize int64) {
 	f.addExtents(c, oldSize, sectorSize)
 }
 
-// addExtents adds the first sector, the last sector and the rest of the range from c.Offset to end.
+// addExtents adds an extent for each sector of the range from c.Offset to end, unless f.mergesSectors.
 func (f *file) addExtents(c *call, end, sectorSize int64) {
-	start := c.Offset
-	for _, bound := range []int64{(start/sectorSize + 1) * sectorSize, (end - 1) / sectorSize * sectorSize, end} {
-		if bound = min(bound, end); bound <= start || c.isSetup() && bound < end {
-			continue
+	for start := c.Offset; start < end; {
+		bound := min((start/sectorSize+1)*sectorSize, end)
+		if c.isSetup() {
+			bound = end
+		} else if f.mergesSectors && start > c.Offset {
+			bound = max(bound, (end-1)/sectorSize*sectorSize)
+		} else if !f.mergesSectors && len(f.extents) > maximumExtentCount {
+			return // newHistory rejects the file.
 		}
 		added := &extent{change: c.addChange(f.id), start: start, end: bound}
 		if c.Name == "write" {

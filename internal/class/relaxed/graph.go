@@ -13,6 +13,8 @@ import (
 const (
 	maximumIndexSteps   = 1 << 22
 	maximumClockEntries = 1 << 25
+	// Beyond these limits, sectors are merged. Each sector with several unsynced changes needs its own server.
+	maximumExtentCount, maximumServersPerRank = 1 << 19, 256
 )
 
 // ErrUnsupported is the error of Build for a trace that is too large, or whose calls are not those of a file system.
@@ -24,20 +26,30 @@ type Graph struct {
 	*persistence.Graph
 	Table *guard.Table
 	// IsPartial means that a real execution may have a state that the graph lacks: calls race that do not commute,
-	// or a truncate can tear a sector.
+	// a truncate can tear a sector, or there are too many sectors for one change each.
 	IsPartial bool
 	history   *history
 }
 
 // Build returns the relaxed graph of recorded.
 func Build(recorded *trace.Trace) (*Graph, error) {
-	h := newHistory(recorded)
+	g, err := buildGraph(recorded, false)
+	if errors.Is(err, ErrUnsupported) {
+		return buildGraph(recorded, true)
+	}
+	return g, err
+}
+
+// buildGraph returns a partial graph if it has merged sectors. That can still dictate schedules.
+func buildGraph(recorded *trace.Trace, mergesSectors bool) (*Graph, error) {
+	h := newHistory(recorded, mergesSectors)
 	if h == nil || h.rootID == 0 {
 		return nil, ErrUnsupported
 	}
 	g, budget := &Graph{IsPartial: h.conflicts.hasConflict || h.canTearSector, history: h}, maximumIndexSteps
+	isMerged := func(e *extent) bool { return !e.call.isSetup() && e.end-e.start > h.sectorSize }
 	for _, f := range h.files {
-		g.IsPartial = f.indexSectors(h.sectorSize, &budget) || g.IsPartial
+		g.IsPartial = f.indexSectors(h.sectorSize, &budget) || g.IsPartial || slices.ContainsFunc(f.extents, isMerged)
 	}
 	if budget <= 0 {
 		return nil, ErrUnsupported
@@ -50,7 +62,7 @@ func Build(recorded *trace.Trace) (*Graph, error) {
 		history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}, markerEvents: map[*change]int32{},
 	}
 	encoded := e.encodeTrace()
-	if int(e.messageCount)*len(encoded.Processes) > maximumClockEntries {
+	if encoded == nil || int(e.messageCount)*len(encoded.Processes) > maximumClockEntries {
 		return nil, ErrUnsupported
 	}
 	var err error

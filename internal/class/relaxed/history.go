@@ -100,6 +100,8 @@ func (f *frontier) appendChange(added *change) {
 type history struct {
 	recorded   *trace.Trace
 	sectorSize int64
+	// mergesSectors is that of each file.
+	mergesSectors bool
 	// calls is parallel to recorded.Calls.
 	calls       []call
 	rootID      uint64
@@ -112,17 +114,21 @@ type history struct {
 	canTearSector bool
 }
 
-// newHistory returns nil if recorded has a call that acts on an unknown file.
-func newHistory(recorded *trace.Trace) *history {
+// newHistory returns nil if recorded has a call that acts on an unknown file, or too many sectors to omit mergesSectors.
+func newHistory(recorded *trace.Trace, mergesSectors bool) *history {
 	h := &history{
-		recorded: recorded, sectorSize: trace.PageSize, calls: locateCalls(recorded),
+		recorded: recorded, sectorSize: trace.PageSize, mergesSectors: mergesSectors, calls: locateCalls(recorded),
 		directories: map[uint64]*directory{}, files: map[uint64]*file{}, entries: map[entryKey]*register{},
 	}
 	for _, server := range recorded.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}
+	changeCount := 0
 	for _, c := range h.sortCalls() {
 		if h.conflicts.addCall(c); !h.applyCall(c) {
+			return nil
+		}
+		if changeCount += len(c.changes); changeCount > maximumExtentCount && !mergesSectors {
 			return nil
 		}
 	}
@@ -176,7 +182,7 @@ func (h *history) applyCall(c *call) bool {
 	switch target := h.files[c.FileID]; {
 	case c.Name == "mkdir" || c.Name == "create" && c.Created:
 		if c.Name == "create" {
-			h.files[c.FileID] = &file{id: c.FileID, directoryID: c.DirectoryID}
+			h.files[c.FileID] = &file{id: c.FileID, directoryID: c.DirectoryID, mergesSectors: h.mergesSectors}
 		}
 		h.setEntry(c.addChange(c.DirectoryID), source, c.FileID)
 	case c.Name == "unlink" || c.Name == "rmdir":

@@ -1,0 +1,92 @@
+package schedules
+
+import (
+	"fmt"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// unorderedSyncScript overwrites a file in which only two inner sectors change. No barrier orders the fsync after the write, but it
+// is later in the first execution. The writes to the logs give that execution all features of the others.
+const unorderedSyncScript = `
+ranks = 2
+def get_content(io, version):
+    padding = io.pattern("padding", %d * 4096)
+    return padding + io.pattern(version, 8192) + padding
+def setup(io):
+    io.write(io.create("/data", stripe_count=1), 0, get_content(io, "old"))
+    io.create("/log0", stripe_count=1)
+    io.create("/log1", stripe_count=1)
+def run(io, rank):
+    log, data = io.open("/log" + str(rank)), io.open("/data")
+    for offset in range(12):
+        io.write(log, offset, "x")
+        io.fsync(log)
+    io.write(log, 0, io.pattern("first", 16384))
+    io.write(log, 0, io.pattern("second", 16384))
+    io.barrier()
+    if rank == 0:
+        for _ in range(%d):
+            io.write(data, 0, get_content(io, "new"))
+    else:
+        for offset in range(8):
+            io.write(log, offset, "y")
+        io.fsync(data)
+        io.mark("synced")
+def check(io):
+    if io.reached("synced") and io.read_file("/data") not in (get_content(io, "old"), get_content(io, "new")):
+        fail("torn")
+`
+
+func TestExecutionThatTearsInnerSectorsIsRetained(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		paddingSectorCount, writeCount int
+		isPartial                      bool
+	}{{1, 1, false}, {130, 1, false}, {130, 2, true}} {
+		source := fmt.Sprintf(unorderedSyncScript, c.paddingSectorCount, c.writeCount)
+		executions := recordScript(t, source, workload.Options{NewSelector: newSelector})
+		if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); g.IsPartial != c.isPartial {
+			t.Errorf("%+v: IsPartial is %v", c, g.IsPartial)
+		}
+		if hasFailure(t, executions[:1]) || !hasFailure(t, executions[1:]) {
+			t.Errorf("%+v: expected a failure only after the first of the %d executions", c, len(executions))
+		}
+	}
+}
+
+func TestGraphIsPartialIfUnorderedCallsDoNotCommute(t *testing.T) {
+	t.Parallel()
+	const script = `
+ranks = 2
+def setup(io):
+    io.mkdir("/d")
+    for path in ["/a", "/b", "/d/c"]:
+        io.write(io.create(path), 0, "old")
+def run(io, rank):
+    a = io.open("/a")
+    io.barrier()
+    if rank == 0: %s
+    %s
+    if rank == 1: %s
+`
+	for _, calls := range [][2]string{
+		{`io.rename("/a", "/x")`, `io.rename("/b", "/x")`},
+		{`io.rename("/a", "/b")`, `io.open("/b")`},
+		{`io.create("/x")`, `io.create("/x")`},
+		{`io.write(a, 0, "new")`, `io.write(a, 2, "new")`},
+		{`io.write(a, 0, "new")`, `io.truncate(a, 8192)`},
+		{`io.open("/d/c")`, `[io.open("/b") for _ in range(9)]; io.rename("/d", "/e")`},
+		{`io.write(a, 0, "new")`, `[io.open("/b") for _ in range(9)]; io.unlink("/a")`},
+	} {
+		for separator, expected := range map[string]bool{"pass": true, "io.barrier()": false} {
+			executions := recordScript(t, fmt.Sprintf(script, calls[0], separator, calls[1]), workload.Options{ExecutionLimit: 1})
+			if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); g.IsPartial != expected {
+				t.Errorf("%q around %s: IsPartial is %v, expected %v", calls, separator, g.IsPartial, expected)
+			}
+		}
+	}
+}
