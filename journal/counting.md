@@ -190,7 +190,7 @@ is a path of hundreds of uneven branches with the hard part at its end, and a sp
 **Problem.** About one job in 300 exceeded the budget, at 30 to 45 core-seconds per execution and a chain of 3 to 6 s. Every
 other job spent up to 1.2 s on counting before its findings were reported or its fix was tested.
 
-The corpus is the hard executions among the broken jobs of 15 nights, and variants of them with other rank counts. Figures are single
+The corpus is the hard executions among the broken jobs of 13 nights, and variants of them with other rank counts. Figures are single
 runs on a machine with a load of 30 to 70. Most are per-rank terms over name chains that all ranks share.
 
 ## Pivots
@@ -218,7 +218,7 @@ These lost: the latest element first, a sweep in time, the server that most root
 - The projection of a causal oracle's guard grew from 30,046 words to 209,557, for literals that only keep paths disjoint. One
   solver call proves them redundant: 31,965.
 - Unit propagation took a pass per term on a log of 736 lines, whose terms each extend the one before. They are now sorted by length,
-  and a turn ends within open branches too: 19 to 7 core-seconds, nearly all in one unit. Rewriting all terms before any assignment did not help.
+  and a turn ends within open branches too: 19 to 5 core-seconds, nearly all in one unit. Rewriting all terms before any assignment did not help.
 
 ## Units
 

@@ -59,7 +59,7 @@ func splitBatch(batch *statespace.Batch, rangeCount int, p policy, workBudget *s
 	added, ends := batch.Split(rangeCount, p.splitWork, workBudget)
 	if len(ends) == 1 && p.serialWork > 0 {
 		// Each branch rewrites a large formula. Another unit would start with no cache, and run beside no other.
-		workBudget.Limit = workBudget.Work + p.serialWork
+		workBudget.Limit = max(workBudget.Work+p.splitWork, p.sliceWork+p.serialWork)
 		if added = append(added, batch.Count(workBudget)...); !batch.IsFinished() {
 			*equations = append(*equations, added...)
 			added, ends = batch.Split(rangeCount, p.serialWork/2, workBudget)
