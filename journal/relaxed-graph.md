@@ -76,6 +76,9 @@ In those 4, a recovery bug had two or three IDs, and keeps one of them. Builds w
   executions in which another rank's `fsync` comes too early were omitted. Each sector is now a change. On 60 jobs of seed 918, `check`
   takes 66 core-seconds instead of 65, with the same 88 executions. Detecting reads of a merged range that can be torn, in order to
   split only those, took up to 13 s per job instead of 0.6: an error in a read leaves the check to the stock interpreter.
+- Random overlapping writes showed a second missing state, in about a tenth of the complete graphs: a server loses the extension of its
+  file within a sector, and keeps the lower bytes of the same or a later write. Workloads that allow this retain all executions. Pure
+  appends do not allow it, and none of those 60 jobs gained an execution.
 
 ## Limits
 

@@ -2,6 +2,7 @@ package schedules
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/relaxed"
@@ -25,8 +26,8 @@ def run(io, rank):
     for offset in range(12):
         io.write(log, offset, "x")
         io.fsync(log)
-    io.write(log, 0, io.pattern("first", 16384))
-    io.write(log, 0, io.pattern("second", 16384))
+    io.write(log, 4096, io.pattern("first", 16384))
+    io.write(log, 4096, io.pattern("second", 16384))
     io.barrier()
     if rank == 0:
         for _ in range(%d):
@@ -58,6 +59,18 @@ func TestExecutionThatTearsInnerSectorsIsRetained(t *testing.T) {
 	}
 }
 
+func TestExecutionThatHidesTheTailOfASectorIsRetained(t *testing.T) {
+	t.Parallel()
+	source := strings.NewReplacer(
+		"io.pattern(version, 8192)", `io.pattern(version, 100 if version == "old" else 200)`,
+		`if io.reached("synced")`, `if io.reached("synced") and io.size("/data") == 200 and io.holds("/data", 0, io.pattern("new", 8))`,
+	).Replace(fmt.Sprintf(unorderedSyncScript, 0, 1))
+	executions := recordScript(t, source, workload.Options{NewSelector: newSelector})
+	if hasFailure(t, executions[:1]) || !hasFailure(t, executions[1:]) {
+		t.Errorf("expected a failure only after the first of the %d executions", len(executions))
+	}
+}
+
 func TestGraphIsPartialIfUnorderedCallsDoNotCommute(t *testing.T) {
 	t.Parallel()
 	const script = `
@@ -77,7 +90,7 @@ def run(io, rank):
 		{`io.rename("/a", "/x")`, `io.rename("/b", "/x")`},
 		{`io.rename("/a", "/b")`, `io.open("/b")`},
 		{`io.create("/x")`, `io.create("/x")`},
-		{`io.write(a, 0, "new")`, `io.write(a, 2, "new")`},
+		{`io.write(a, 0, "new")`, `io.write(a, 2, "n")`},
 		{`io.write(a, 0, "new")`, `io.truncate(a, 8192)`},
 		{`io.open("/d/c")`, `[io.open("/b") for _ in range(9)]; io.rename("/d", "/e")`},
 		{`io.write(a, 0, "new")`, `[io.open("/b") for _ in range(9)]; io.unlink("/a")`},

@@ -60,6 +60,27 @@ func newSnapshotPhase(fileSystem fsview.FileSystem, paths []string) task.Phase {
 	}}
 }
 
+// requireRelaxedStates requires that g has each content of the files at paths that one of executions recovers to.
+func requireRelaxedStates(t *testing.T, g *relaxed.Graph, executions []*trace.Trace, paths []string) (comparedCount int) {
+	t.Helper()
+	isRelaxedState := listFailures(t, g.Table, task.Program{Oracle: []task.Phase{newSnapshotPhase(g.OpenFileSystem(), paths)}})
+	for _, recorded := range executions {
+		graph := testutil.RequireValue(persistence.Build(recorded))(t)
+		program, fileSystem, err := oracle.OpenFileSystem(trace.Indexed{Trace: recorded, Order: graph.Order})
+		if err != nil {
+			t.Fatal(err)
+		}
+		program.Oracle = append(program.Oracle, newSnapshotPhase(fileSystem, paths))
+		for state := range listFailures(t, guard.NewTable(graph), program) {
+			if comparedCount++; !isRelaxedState[state] {
+				t.Fatalf("on %s, only execution %d has the state %s in\n%s", recorded.Servers[0].Model, recorded.Execution.Index,
+					strings.ReplaceAll(state, `\x00`, ""), recorded.Workload.Files["a.star"])
+			}
+		}
+	}
+	return comparedCount
+}
+
 func TestRelaxedGraphHasTheRecoveredStatesOfEveryExecution(t *testing.T) {
 	t.Parallel()
 	models, comparedCount := persistence.GetModelNames(), 0
@@ -75,21 +96,7 @@ func TestRelaxedGraphHasTheRecoveredStatesOfEveryExecution(t *testing.T) {
 		} else if g.IsPartial {
 			continue
 		}
-		isRelaxedState := listFailures(t, g.Table, task.Program{Oracle: []task.Phase{newSnapshotPhase(g.OpenFileSystem(), paths)}})
-		for _, recorded := range executions {
-			graph := testutil.RequireValue(persistence.Build(recorded))(t)
-			program, fileSystem, err := oracle.OpenFileSystem(trace.Indexed{Trace: recorded, Order: graph.Order})
-			if err != nil {
-				t.Fatal(err)
-			}
-			program.Oracle = append(program.Oracle, newSnapshotPhase(fileSystem, paths))
-			for state := range listFailures(t, guard.NewTable(graph), program) {
-				if comparedCount++; !isRelaxedState[state] {
-					t.Fatalf("seed %d on %s: only execution %d has the state %s in\n%s", seed, model, recorded.Execution.Index,
-						strings.ReplaceAll(state, `\x00`, ""), generated.script)
-				}
-			}
-		}
+		comparedCount += requireRelaxedStates(t, g, executions, paths)
 	}
 	if comparedCount < 50*int(*caseCount) {
 		t.Errorf("only %d states were compared", comparedCount)

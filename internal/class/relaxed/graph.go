@@ -26,7 +26,7 @@ type Graph struct {
 	*persistence.Graph
 	Table *guard.Table
 	// IsPartial means that a real execution may have a state that the graph lacks: calls race that do not commute,
-	// a truncate can tear a sector, or there are too many sectors for one change each.
+	// a truncate or an extension can tear a sector, or there are too many sectors for one change each.
 	IsPartial bool
 	history   *history
 }
@@ -58,6 +58,11 @@ func buildGraph(recorded *trace.Trace, mergesSectors bool) (*Graph, error) {
 		slices.Sort(d.names)
 	}
 	h.assignGroups()
+	for _, f := range h.files {
+		for index := range f.runs {
+			g.IsPartial = g.IsPartial || f.runs[index].canHideTail(&budget)
+		}
+	}
 	e := &encoder{
 		history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}, markerEvents: map[*change]int32{},
 	}
