@@ -46,10 +46,11 @@ Each row is the exploration and explanation of one execution, directly before an
 
 - A version for every possible offset of an append took `log_truncation` from 4.8 to 25. Each step of a scan forks once per version.
 - A second version for a conditional truncate was slower than a guarded size: 5.0 against 3.9.
+- A version for each offset at which a large copy resumes halved one workload (0.6 to 0.3), and took another from 13 to over 20.
 
 ## Open
 
-- A written value that depends on many independent files, such as a list of the valid ones, is enumerated. With 8 ranks that takes 3;
-  with 12 it had not finished after 70.
+- A written value that depends on many independent files, such as a list of the valid ones, is enumerated. With 8 ranks that takes 1.7;
+  with 12 it had not finished after 50 s.
 - A copy that resumes at any of k offsets takes k² writes. Three files of 46 chunks had not finished after 60.
 - `restart` is one task, so every shard repeats it.

@@ -29,6 +29,7 @@ if that was too low. One representative cannot be split, so a job of over 200 Mi
 - A part starts with an oracle that has not seen the first trace. A torn file can hold a SHA-256 whose preimage only that trace has, so the
   first version left such jobs unexplorable after minutes. A part now explores the classifier first where SHA-256 occurs.
 - Hashing each image to merge equal ones, and one replay to estimate the cost, each took 40% of a large part. Only small images get them.
+- Every part that had a finding shrank its first crash. Doing that once, in the join, took two broken jobs from 168 and 200 core-seconds to 96 and 75.
 - Dropping the first or the last call of each line would halve the cost. It was rejected, because it gives up coverage.
 
 ## Masked findings

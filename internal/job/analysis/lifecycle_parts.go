@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 const (
@@ -106,6 +107,11 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 	u.summary.Findings = suspended.ConfirmedFindings
 	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
 	for _, output := range outputs {
+		for index := range output.Result.Findings {
+			if err := u.shrinkFirstCrash(explanation, &output.Result.Findings[index]); err != nil {
+				return job.Result{}, err
+			}
+		}
 		if err := u.addLifecycleResult(explanation, output.Result); err != nil {
 			return job.Result{}, err
 		}
@@ -114,4 +120,32 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 		return job.Result{}, err
 	}
 	return u.countExplanation(explanation, suspended.Precount)
+}
+
+// shrinkFirstCrash replaces a part's finding of a second crash, unless explanation has it already, by one whose
+// first crash needs fewer servers to lose power.
+func (u *classUnit) shrinkFirstCrash(explanation *explain.Explanation, found *report.Finding) error {
+	part := protocol.LifecyclePart{Classes: guard.NewTable(u.graph).Export([]guard.Guard{guard.False}), LayerLimit: task.LayerCount}
+	for _, category := range explanation.Categories {
+		if category.Finding != nil {
+			part.KnownIDs = append(part.KnownIDs, category.Finding.ID)
+		}
+	}
+	if slices.Contains(part.KnownIDs, found.ID) || found.Crash == nil || len(found.Crash.Lost) == 0 ||
+		found.Crash.Restart == nil || found.Crash.Restart.Crash == nil {
+		return nil
+	}
+	witness, err := u.graph.DecodeCrash(*found.Crash)
+	if err != nil {
+		return &protocol.TargetError{Message: err.Error()}
+	}
+	if err := u.startAuditor(); err != nil {
+		return err
+	}
+	part.Scenario, part.Crashes = found.Crash.Restart.Scenario, append(part.Crashes, witness)
+	result, err := u.auditor.SearchLifecycle(protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Part: &part})
+	if index := slices.IndexFunc(result.Findings, func(other report.Finding) bool { return other.ID == found.ID }); index >= 0 {
+		*found = result.Findings[index]
+	}
+	return err
 }

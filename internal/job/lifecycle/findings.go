@@ -116,12 +116,15 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 		return other.Finding != nil && other.Finding.Layer == found.Layer &&
 			(second.scenario.BuildClassifier == nil || other.Finding.ID == found.ID)
 	}
-	for server := range int32(len(s.graph.Trace.Servers)) {
+	// Each attempt explores a second trace, so the first tries all servers at once.
+	for server := int32(trace.None); int(server) < len(s.graph.Trace.Servers); server++ {
 		crash := s.graph.EncodeCrash(second.firstCrash)
 		lostCount := len(crash.Lost)
 		crash.Lost = slices.DeleteFunc(
 			crash.Lost,
-			func(lost report.LostRange) bool { return s.graph.Trace.Events[lost.Event].Process == server },
+			func(lost report.LostRange) bool {
+				return server == trace.None || s.graph.Trace.Events[lost.Event].Process == server
+			},
 		)
 		set, err := s.graph.DecodeCrash(crash)
 		if len(crash.Lost) == lostCount || err != nil {
@@ -168,7 +171,10 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	if !s.admitFailure(second.firstCrash, second.scenario) || s.hasFinding(found.ID) {
 		return
 	}
-	second, found = s.shrinkFirstCrash(second, found)
+	// Many parts may have the same finding. A last request, which may not split, shrinks the one that is reported.
+	if isParallelPart := s.maySplit && s.splitCost == partSplitCost; !isParallelPart {
+		second, found = s.shrinkFirstCrash(second, found)
+	}
 	s.attributeToRecovery(second, &found)
 	crash := s.graph.EncodeCrash(second.firstCrash)
 	crash.Restart = &report.Restart{Scenario: second.scenario.Name, Crash: found.Crash, TraceDigest: second.getDigest()}
