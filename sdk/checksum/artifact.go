@@ -52,16 +52,10 @@ func reverseBytes(sum Sum) string {
 
 // IsArtifact reports whether one of encoders maps sum to an artifact. m is nil, or the data that sum is compared with.
 func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
-	var nearby patternIndex
-	if slices.ContainsFunc(encoders, func(encode Encoder) bool { return isFiller(encode(sum)) }) {
+	if IsFillerOrPattern(sum, m, encoders) {
 		return true
 	}
-	if m != nil && r.algorithm != SHA256 {
-		nearby = m.indexPatterns()
-	}
-	if slices.ContainsFunc(encoders, func(encode Encoder) bool { return nearby.fields[strings.Trim(encode(sum), "\x00")] }) {
-		return true
-	}
+	nearby := m.indexPatterns()
 	var spliced []Sum
 	if len(r.sums) <= spliceLimit || r.algorithm == SHA256 {
 		spliced = r.sums
@@ -71,13 +65,22 @@ func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
 	}
 	return slices.ContainsFunc(encoders, func(encode Encoder) bool {
 		field := encode(sum)
-		return isSplice(field, spliced, encode, nearby.margins) || isFragment(field, spliced, encode) || isFragment(field, r.sums, encode)
+		return isFiller(field) || isSplice(field, spliced, encode, nearby.margins) ||
+			isFragment(field, spliced, encode) || isFragment(field, r.sums, encode)
 	})
 }
 
+// IsFillerOrPattern is IsArtifact for the artifacts that need no tear inside the field: one repeated byte, and output of io.pattern.
+func IsFillerOrPattern(sum Sum, m *Mixtures, encoders []Encoder) bool {
+	return slices.ContainsFunc(encoders, func(encode Encoder) bool { return isRepetition(encode(sum)) }) ||
+		slices.ContainsFunc(encoders, func(encode Encoder) bool { return m.indexPatterns().fields[strings.Trim(encode(sum), "\x00")] })
+}
+
+func isRepetition(field string) bool { return field == "" || field[1:] == field[:len(field)-1] }
+
 // isFiller reports whether field repeats one byte, or is zeros around at most two others.
 func isFiller(field string) bool {
-	return len(strings.Trim(field, "\x00")) <= 2 || strings.Count(field, field[:1]) == len(field)
+	return len(strings.Trim(field, "\x00")) <= 2 || isRepetition(field)
 }
 
 // isFragment reports whether field is the start or the end of the field of one of sums, with zeros or nothing for the rest.
@@ -116,11 +119,14 @@ func isSplice(field string, sums []Sum, encode Encoder, margins []string) bool {
 type patternIndex struct {
 	// fields has each three and four consecutive bytes.
 	fields map[string]bool
-	// margins has those around the start, and around the ends of the principal versions.
+	// margins has those around the start, and around the ends of the principal versions. It also has the last bytes of each complete payload.
 	margins []string
 }
 
 func (m *Mixtures) indexPatterns() patternIndex {
+	if m == nil || m.algorithm == SHA256 {
+		return patternIndex{}
+	}
 	if m.patterns.fields != nil {
 		return m.patterns
 	}
@@ -138,6 +144,11 @@ func (m *Mixtures) indexPatterns() patternIndex {
 			for _, variant := range variants {
 				m.patterns.addMargins(viewBytes(variant), bound-m.ends[index], isPrincipal[bound])
 			}
+		}
+	}
+	for _, pieceCount := range m.indexPayload().completeCounts {
+		if m.ends[pieceCount] >= crcLength {
+			m.patterns.margins = append(m.patterns.margins, m.listSuffixes(pieceCount, crcLength-1)...)
 		}
 	}
 	return m.patterns

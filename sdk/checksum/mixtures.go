@@ -46,6 +46,7 @@ type Mixtures struct {
 	indexedCount        int
 	unindexedPrincipals [][]int
 	patterns            patternIndex
+	payload             *payloadIndex
 	// versions maps a checksum to the versions that have it.
 	versions map[Sum][]versionReference
 

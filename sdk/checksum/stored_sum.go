@@ -159,7 +159,7 @@ func (s *anchorSearch) addTrailers(registry *Registry) {
 				s.addPreimage(append(slices.Clip(body), trailer))
 			}
 			s.isIncomplete = s.isIncomplete || len(bodies) == 0 && !s.hasMatchWithTrailer(pieceCount, trailer) &&
-				!registry.IsArtifact(Sum(trailer), s.Mixtures, standardEncoders[:1])
+				!s.indexPayload().isInterrupted[pieceCount] && !registry.IsArtifact(Sum(trailer), s.Mixtures, standardEncoders[:1])
 		}
 	}
 }
@@ -179,10 +179,15 @@ func (m *Mixtures) listSuffixes(pieceCount, length int) (suffixes []string) {
 	return slices.Compact(suffixes)
 }
 
+// hasMatchWithTrailer reports whether trailer ends an anchor, or if it spans pieces, whether its parts are those of two such trailers.
 func (s *anchorSearch) hasMatchWithTrailer(pieceCount int, trailer string) bool {
-	return slices.ContainsFunc(s.anchorsByCount[pieceCount], func(anchor Content) bool {
-		return strings.HasSuffix(strings.Join(anchor[max(0, pieceCount-crcLength):], ""), trailer)
-	})
+	boundary, hasHead, hasTail := max(0, crcLength-len(s.pieces[pieceCount-1][0])), false, false
+	for _, anchor := range s.anchorsByCount[pieceCount] {
+		ending := strings.Join(anchor[max(0, pieceCount-crcLength):], "")
+		hasHead = hasHead || strings.HasPrefix(ending[len(ending)-crcLength:], trailer[:boundary])
+		hasTail = hasTail || strings.HasSuffix(ending, trailer[boundary:])
+	}
+	return hasHead && hasTail
 }
 
 // extendAnchors finds the longer anchors that continue a match with the pieces of a base version, such as a tail of zeros.

@@ -35,7 +35,7 @@ func (t *Table) findDeadline(f Guard) persistence.Node {
 		return t.graph.GetEventNode(event)
 	}
 	operands, isDisjunction := t.GetOperands(f)
-	var deadline persistence.Node = noNode
+	deadline := noNode
 	for _, operand := range operands {
 		switch other := t.findDeadline(operand.copySign(f)); {
 		case other == noNode && isDisjunction:

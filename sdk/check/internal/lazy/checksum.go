@@ -367,5 +367,10 @@ func (e *evaluator) isArtifact(c claim) bool {
 	if e.isFieldFormat[c.format.Signature] && c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
 		encoders = append(encoders, listFieldEncoders(c.format)...)
 	}
-	return e.registries[c.subject.algorithm].IsArtifact(c.decoded.sum, c.subject.mixtures, encoders)
+	sum, mixtures := c.decoded.sum, c.subject.mixtures
+	if checksum.IsFillerOrPattern(sum, mixtures, encoders) || mixtures != nil && mixtures.IsPayload(sum, encoders) {
+		return true
+	}
+	return e.registries[c.subject.algorithm].IsArtifact(sum, mixtures, encoders) &&
+		(c.subject.algorithm == checksum.SHA256 || e.occursAtTear(sum, encoders))
 }

@@ -111,6 +111,10 @@ type file struct {
 	size number
 	// failed is the condition that reading the size returns an error.
 	failed condition
+	// cells holds the loaded cells by index. tearBytes is the result of getTearBytes when there were tearCellCount.
+	cells         map[int64]*cell
+	tearBytes     []byte
+	tearCellCount int
 }
 
 func (e *evaluator) openFile(node fsview.Node) *file {
@@ -118,7 +122,7 @@ func (e *evaluator) openFile(node fsview.Node) *file {
 	if opened == nil {
 		sectors, cells := e.call.View.FileSystem.OpenFile(node), map[int64]*cell{}
 		thresholds, failed := e.ListThresholds(sectors.Key, sectors.GetSize)
-		opened = &file{failed: failed, source: source{sectors.SectorSize, func(index int64) *cell {
+		opened = &file{failed: failed, cells: cells, source: source{sectors.SectorSize, func(index int64) *cell {
 			if cells[index] == nil {
 				cells[index] = e.loadCell(sectors, index)
 			}

@@ -82,7 +82,7 @@ func (e *evaluator) splitOffLastField(t *text, name string, arguments []value) v
 	})
 }
 
-// overlongClaim is the claim that none of fields has a checksum in decoded. An overlong field matches only a preimage that it equals.
+// overlongClaim is the claim that none of fields has a checksum in decoded.
 type overlongClaim struct {
 	claim
 	fields []overlongField
@@ -108,20 +108,53 @@ func (e *evaluator) getOverlongClaim(c claim) *overlongClaim {
 
 // confirmOverlongClaims is confirmClaims for the overlong fields. Its effects do not depend on the order of the claims.
 func (e *evaluator) confirmOverlongClaims() bool {
-	areConfirmed := true
+	areConfirmed, prefixes := true, map[prefixKey]*checksum.ShortPrefixes{}
 	for decoded, c := range e.overlongClaims {
-		mayEqualField := func(preimage checksum.Content) bool {
+		mayMatchField := func(preimage checksum.Content) bool {
 			length := int64(preimage.GetLength())
 			return slices.ContainsFunc(c.fields, func(field overlongField) bool {
 				return field.minimum <= length && length <= field.maximum && field.text.length.keepValuesFrom(length).minimum == length &&
-					field.text.mayStartWith(preimage)
+					(decoded.algorithm != checksum.SHA256 || field.text.mayStartWith(preimage))
 			})
 		}
-		if slices.ContainsFunc(e.listPreimages(decoded), mayEqualField) || !e.hasPreimage(c.claim) && !e.isArtifact(c.claim) {
+		mayCollide := func(field overlongField) bool {
+			key := prefixKey{decoded.algorithm, field.text}
+			if prefixes[key] == nil {
+				prefixes[key] = field.text.sumShortPrefixes(decoded.algorithm)
+			}
+			return slices.ContainsFunc(decoded.listSums(nil), func(sum checksum.Sum) bool {
+				return prefixes[key].MayHaveSum(sum, field.minimum, field.maximum)
+			})
+		}
+		if slices.ContainsFunc(e.listPreimages(decoded), mayMatchField) ||
+			decoded.algorithm != checksum.SHA256 && slices.ContainsFunc(c.fields, mayCollide) || !e.hasPreimage(c.claim) && !e.isArtifact(c.claim) {
 			e.matchesOverlongField[decoded], areConfirmed = true, false
 		}
 	}
 	return areConfirmed
+}
+
+type prefixKey struct {
+	algorithm checksum.Algorithm
+	text      *text
+}
+
+// sumShortPrefixes returns the CRCs of t at its first lengths.
+func (t *text) sumShortPrefixes(algorithm checksum.Algorithm) *checksum.ShortPrefixes {
+	prefixes := checksum.NewShortPrefixes(algorithm)
+	for position := int64(0); position < t.length.maximum; {
+		c, offset, length := t.locateByte(position)
+		length = min(length, t.length.keepValuesFrom(position+1).minimum-position)
+		variants := make([]string, len(c.variants))
+		for index, variant := range c.variants {
+			variants[index] = variant[offset : offset+length]
+		}
+		if !prefixes.AppendPiece(variants) {
+			break
+		}
+		position += length
+	}
+	return prefixes
 }
 
 // mayStartWith reports whether each part of content is in a variant of t, which may be that long.

@@ -52,6 +52,7 @@ func (e *evaluator) joinStrings(separator, iterable value) value {
 		}
 		delayed := &thunk{sample: starlark.String(""), compute: func() value { return e.enumerateCases(compute) }}
 		if constant, isConstant := separator.(starlark.String); isConstant {
+			delayed.encoding = &encoding{operand: elements, separator: string(constant)}
 			delayed.mayEqual = func(content string) (condition, bool) { return e.testJoin(string(constant), elements.entries, content) }
 		}
 		return delayed
@@ -184,6 +185,7 @@ func (e *evaluator) encodeJSON(v value) value {
 	}
 	encode := func(operands []value) (value, error) { return e.callStock(encodeBuiltin, operands, 1) }
 	delayed := &thunk{sample: starlark.String(""), compute: func() value { return e.applyStock([]value{copied}, encode) }}
+	delayed.encoding = &encoding{operand: copied, isJSON: true}
 	delayed.mayEqual = func(content string) (condition, bool) {
 		decoded, err := e.callStock(decodeBuiltin, []value{starlark.String(content)}, 1)
 		if err != nil {
@@ -249,9 +251,20 @@ func (e *evaluator) testReencodedValue(c claim, delayed *thunk) condition {
 		c.preimageCount, mayMatch = len(preimages), never
 		e.addClaim(c)
 		areExact := true
-		for _, preimage := range preimages {
-			mayEqual, isExact := delayed.mayEqual(strings.Join(preimage, ""))
+		addMatch := func(content string) (isPossible bool) {
+			mayEqual, isExact := delayed.mayEqual(content)
 			mayMatch, areExact = e.Or(mayMatch, mayEqual), areExact && isExact
+			return mayEqual != never
+		}
+		for _, preimage := range preimages {
+			content := strings.Join(preimage, "")
+			collisions, isComplete := e.listEncodedCollisions(c.subject.algorithm, delayed.encoding, content, addMatch(content))
+			if !isComplete {
+				mayMatch, areExact = always, false
+			}
+			for _, collision := range collisions {
+				addMatch(strings.Join(collision, ""))
+			}
 		}
 		if areExact {
 			return mayMatch

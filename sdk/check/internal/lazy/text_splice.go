@@ -98,10 +98,10 @@ func (e *evaluator) combineNumbers(a, b number, combine func(threshold int64, is
 // selectNumber returns the number that is then where test holds, and otherwise elsewhere.
 func (e *evaluator) selectNumber(test condition, then, otherwise number) number {
 	return e.combineNumbers(then, otherwise, func(_ int64, isThen, isOtherwise condition) condition {
-		switch {
-		case isThen == isOtherwise:
+		switch isThen {
+		case isOtherwise:
 			return isThen
-		case isThen == always:
+		case always:
 			return e.Or(test, isOtherwise)
 		}
 		return e.Unite(e.And(test, isThen), e.And(test.Not(), isOtherwise))

@@ -84,6 +84,8 @@ type thunk struct {
 	encoded *text
 	// suffix, if not nil, describes the value.
 	suffix *suffixText
+	// encoding is set for a result of join or json.encode that has mayEqual.
+	encoding *encoding
 }
 
 func listCases(v value) []guarded {
