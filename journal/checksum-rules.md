@@ -37,7 +37,24 @@ paper: a correct job with a thousand records of 64 KiB would report a real chanc
 All cases have the explicit engine's counts. Of the 256 jobs with checksums in the nights 918, 2701 and 4242, first execution only, none
 exceeded the run budget; one text log did not finish in 60 s, as before.
 
-## Cost
+## Later corrections
 
-A binary CRC trailer after more than about 38 unsynced sectors of data that is not `io.pattern` is now unexplorable where the file is
-cut short: its last four bytes could be the CRC of a mixture.
+The first design passed three kinds of broken script, and left one kind of correct script unexplorable. `stored_checksum_test.go` has each.
+
+| fault | correction |
+| --- | --- |
+| an intact CRC that resembles a torn one counted as unequal | its bytes must also occur within 24 bytes of a sector boundary, an end of a write or an end of a file that the call has read |
+| no collision was found in a result of `join` or `json.encode` | the leaves of the value are located in the preimage, and their other variants there form the mixtures; more than 64 collisions are enumerated |
+| a line without its separator matched only by equality | its lengths of rank 14 or less are tested exactly, and a preimage of its length gives it the full comparison |
+| a trailer after more than 38 unsynced sectors of data other than `io.pattern` was unexplorable | the bytes after an interrupted length are an artifact, if the data has a rank above 22 and is never overwritten in place |
+
+Rejected on paper: refusing an artifact that occurs whole anywhere in the files, which holds by chance for 6% of all values in 256 MiB; and
+accepting payload in data that is overwritten, where a former trailer may be the CRC of a mixture. The first alignment took variants only
+from the leaves that match the preimage. It missed the entries that the JSON parser makes for another variant of a sector.
+
+## Open
+
+- An unknown CRC can still equal pattern or payload bytes by chance, by estimate 4e-8 per possible length of the data.
+- `sdk/verified` and comparisons with a residue do not require a tear.
+- A CRC of data with holes that no kill leaves, stored at an interrupted length of that same data, counts as payload.
+- A file that grows while it is overwritten in place stays unexplorable beyond 38 sectors of data other than `io.pattern`.

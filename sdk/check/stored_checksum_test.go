@@ -21,7 +21,7 @@ func forgeSuffix(prefix []byte, expected uint32) []byte {
 }
 
 func formatBytes(data []byte) string {
-	return "bytes(" + strings.ReplaceAll(fmt.Sprint(data), " ", ",") + ")"
+	return "bytes(" + strings.ReplaceAll(fmt.Sprintf("%d", data), " ", ",") + ")"
 }
 
 func requireNoPass(t *testing.T, source string) {

@@ -25,6 +25,8 @@ type Overlay struct {
 	// isNewDirectory holds the handles of the directories that the restart has made.
 	isNewDirectory map[string]bool
 	handleCount    int
+	// sourceFiles holds the files that the restart has read.
+	sourceFiles map[string]*file
 }
 
 // fileVersion is one content of a file. Readers take it for a file of its own, so its condition is not part of each sector's.

@@ -18,6 +18,9 @@ const tearMargin = 24
 // occursAtTear reports whether one of encoders maps sum to bytes within tearMargin of a possible tear.
 func (e *evaluator) occursAtTear(sum checksum.Sum, encoders []checksum.Encoder) bool {
 	files := slices.Collect(maps.Values(e.files))
+	if e.call.Overlay != nil {
+		files = slices.AppendSeq(files, maps.Values(e.call.Overlay.sourceFiles))
+	}
 	return slices.ContainsFunc(encoders, func(encode checksum.Encoder) bool {
 		field := []byte(strings.Trim(encode(sum), "\x00"))
 		return slices.ContainsFunc(files, func(f *file) bool {
