@@ -401,6 +401,10 @@ func (c *testCase) compareContractOracle(covered *coverage) error {
 					strings.Contains(failure.Message, "the disk was formatted for one that does not") {
 					return true
 				}
+				// A snapshot has no unnamed data, which a skipped recovery phase leaves on the servers.
+				if failure.Damage == "space not reclaimed" && c.fault.name == "recovery phase skipped" && violation == "" {
+					return true
+				}
 				// A snapshot shows neither new files nor what a mutant's longer reads return.
 				return failure.Layer != task.Filesystem || failure.Damage == "new file damaged" || failure.Damage == "wrong read result" && *linkedMutant != ""
 			})

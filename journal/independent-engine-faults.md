@@ -1,0 +1,35 @@
+# Twenty further engine faults
+
+## Problem
+
+The faults in `test/enginefaults` were known when the tests were written, so they do not measure what those miss. Twenty more were
+written from the engine's code alone (model-labelled), and run at 859aebd. The goal was 19 detections.
+
+## Result
+
+The existing tests detected 14. Each fault ran against the test packages nearest to it, and not against the whole suite.
+
+| area | faults | detected |
+| --- | --- | --- |
+| exploration | a loop ignores its path; a shard drops the last key; an index over its budget becomes a template | the first two |
+| templates | results numbered differently; another forcing event; other tested events | the first |
+| lazy disk | a long read ignores truncates; a size inside a sector | both |
+| guards | a template loses a sign; projection misses an earlier event | both |
+| lazy values | overlapping separators; weights of a counter; a variable assigned in one branch of a loop | all |
+| restarts | an extension shows old bytes; a rename replaces a full directory; members ignore marks | all |
+| relaxed graph | a rename's destination is no conflict; an unordered sync forces a write | neither |
+| counting | a cube ignores its negative literals; a sample's equations are dropped | the first |
+
+The audit detected none of the three survivors in exploration and templates, on 60 jobs of a night and 12 readers. Whether they
+change a verdict of those jobs was not measured. The audit cannot see an omitted execution. Each of the six survivors now has a test that fails with it.
+
+## What it showed
+
+The tests of the relaxed graph wrote at most three bytes at a time. Longer and overlapping writes showed two real false passes; see
+`relaxed-graph.md`.
+
+## Open
+
+- Seed 77120146 of `TestCausalOracleMatchesSurvivorSearch` fails, as at 36b1068. Under `--contract causal`, with three ranks that race on
+  one name, the oracle reports a lost name in a state that the naive reading accepts.
+- Ranks are not reordered in a phase in which none uses a disk, so a check can miss an order of their marks. `coverage` does not say so.
