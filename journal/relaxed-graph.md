@@ -79,6 +79,9 @@ In those 4, a recovery bug had two or three IDs, and keeps one of them. Builds w
 - Random overlapping writes showed a second missing state, in about a tenth of the complete graphs: a server loses the extension of its
   file within a sector, and keeps the lower bytes of the same or a later write. Workloads that allow this retain all executions. Pure
   appends do not allow it, and none of those 60 jobs gained an execution.
+- Omitting executions once the first leads `restart` to every kind of change passed a restart that destroys a backup, where only another
+  schedule loses the original. A `restart` that writes now retains all executions. On 15 such jobs of seed 3005 that gives 47 instead
+  of 25, and 39 core-seconds instead of 34. The figures in the tables above are from before these three corrections.
 
 ## Limits
 

@@ -71,6 +71,18 @@ func TestExecutionThatHidesTheTailOfASectorIsRetained(t *testing.T) {
 	}
 }
 
+func TestExecutionsAreOmittedOnlyIfRestartChangesNothing(t *testing.T) {
+	t.Parallel()
+	source, _, _ := strings.Cut(fmt.Sprintf(unorderedSyncScript, 1, 1), "def check")
+	allCount := len(recordScript(t, source, workload.Options{}))
+	for call, expected := range map[string]int{`io.size("/data")`: 1, `io.create("/backup")`: allCount} {
+		executions := recordScript(t, source+"def restart(io):\n    "+call+"\n", workload.Options{NewSelector: newSelector})
+		if len(executions) != expected || allCount == 1 {
+			t.Errorf("a restart with %s retains %d of %d executions, expected %d", call, len(executions), allCount, expected)
+		}
+	}
+}
+
 func TestGraphIsPartialIfUnorderedCallsDoNotCommute(t *testing.T) {
 	t.Parallel()
 	const script = `

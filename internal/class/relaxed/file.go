@@ -93,11 +93,12 @@ func (f *file) applyTruncate(c *call, sectorSize int64) {
 func (f *file) addExtents(c *call, end, sectorSize int64) {
 	for start := c.Offset; start < end; {
 		bound := min((start/sectorSize+1)*sectorSize, end)
-		if c.isSetup() {
+		switch {
+		case c.isSetup():
 			bound = end
-		} else if f.mergesSectors && start > c.Offset {
+		case f.mergesSectors && start > c.Offset:
 			bound = max(bound, (end-1)/sectorSize*sectorSize)
-		} else if !f.mergesSectors && len(f.extents) > maximumExtentCount {
+		case !f.mergesSectors && len(f.extents) > maximumExtentCount:
 			return // newHistory rejects the file.
 		}
 		added := &extent{change: c.addChange(f.id), start: start, end: bound}

@@ -79,7 +79,9 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 	var isExplored bool
 	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: append(phases, changePhase)})
 	s.hasAllSchedules = isComplete && isExplored && !s.graph.IsPartial
-	s.isCovered = s.hasAllSchedules && s.hasAtMostOneCause()
+	// The graph has no second crashes, and one may fail only after a first crash that the first execution lacks.
+	hasSecondCrashes := slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.isChange() })
+	s.isCovered = s.hasAllSchedules && !hasSecondCrashes && s.hasAtMostOneCause()
 	if s.isCovered {
 		s.searchRetainedExecutions()
 		s.isCovered = len(s.suspects) == 0
