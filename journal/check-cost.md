@@ -38,6 +38,9 @@ A skipped search can keep an impossible branch. If a pass then abandons states, 
 - Treating every choice of more than 32 integers as a counter: the count after a loop that breaks became one too, and 5018-269 went from 0.9 to 16.
 - Resetting the back-off after every successful search: once the solver could prove each rank of `two_slots_synced` valid, it did, for 8 s.
 - Resolving long learned clauses with their binary reasons: the explanation of 5012-023 went from 2.0 to 1.9.
+- On the first unit of 5009-014, which takes 4.0 with one execution, in single runs: assuming the deadline of each path condition gave 4.8,
+  and 6.6 with that of the tested guard; 300 steps per full search 4.8; no reduction of large guards 4.8; no restriction of large contexts 4.0;
+  a local search first for large guards 3.6, which is within the noise. The solver is 28% of the target's samples.
 
 Handing the open branches of one task to other units was not built. Branches merge after each statement, so the parts would each repeat
 nearly all reading and parsing, and the longest remaining task of the measured night jobs takes 1.6 s.

@@ -39,11 +39,12 @@ exceeded the run budget; one text log did not finish in 60 s, as before.
 
 ## Later corrections
 
-The first design passed three kinds of broken script, and left one kind of correct script unexplorable. `stored_checksum_test.go` has each.
+The first design passed four kinds of broken script, and left one kind of correct script unexplorable. `stored_checksum_test.go` has each.
 
 | fault | correction |
 | --- | --- |
 | an intact CRC that resembles a torn one counted as unequal | its bytes must also occur within 24 bytes of a sector boundary, an end of a write or an end of a file that the call has read |
+| an unknown CRC equalled the bytes at one of many possible ends | beyond 32 lengths, the flow must imply that the data ends there |
 | no collision was found in a result of `join` or `json.encode` | the leaves of the value are located in the preimage, and their other variants there form the mixtures; more than 64 collisions are enumerated |
 | a line without its separator matched only by equality | its lengths of rank 14 or less are tested exactly, and a preimage of its length gives it the full comparison |
 | a trailer after more than 38 unsynced sectors of data other than `io.pattern` was unexplorable | the bytes after an interrupted length are an artifact, if the data has a rank above 22 and is never overwritten in place |
@@ -54,7 +55,7 @@ from the leaves that match the preimage. It missed the entries that the JSON par
 
 ## Open
 
-- An unknown CRC can still equal pattern or payload bytes by chance, by estimate 4e-8 per possible length of the data.
-- `sdk/verified` and comparisons with a residue do not require a tear.
+- An unknown CRC can still equal pattern or payload bytes by chance, by estimate 4e-8 per length and at most about 1e-6.
+- `sdk/verified` and comparisons with a residue require neither a tear nor the length.
 - A CRC of data with holes that no kill leaves, stored at an interrupted length of that same data, counts as payload.
 - A file that grows while it is overwritten in place stays unexplorable beyond 38 sectors of data other than `io.pattern`.

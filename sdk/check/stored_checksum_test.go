@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,7 +28,8 @@ func formatBytes(data []byte) string {
 func requireNoPass(t *testing.T, source string) {
 	t.Helper()
 	f := newFixture(t, source, workload.Options{})
-	if result := f.findClasses(false, 64); !f.isPossible(f.table.Or(result.failed, result.unexplored)) {
+	result := f.findClasses(false, 512)
+	if isAbandoned := result.usesInterpreter && f.isPossible(result.unexplored); !isAbandoned && !f.isPossible(result.failed) {
 		t.Error("all crashes pass, expected a failure or unexplored crashes")
 	}
 }
@@ -151,5 +153,31 @@ func TestTrailerOfUnknownMixtureIsNoPayload(t *testing.T) {
     io.write(file, len(new) + 4, b"\x00" * 100)`
 	for _, isValid := range trailerTests {
 		requireNoPass(t, fmt.Sprintf(trailerWorkload, `get_data(io, "old")`, run, "len(data) == 60 * 4096 + 2 and "+isValid))
+	}
+}
+
+func TestCRCThatEqualsDataAtAnotherLengthNeverPasses(t *testing.T) {
+	const pageCount = 100
+	for _, step := range []int{1, -1} {
+		mixture := pattern.Generate("data", pageCount*4096)
+		if step < 0 {
+			slices.Reverse(mixture)
+		}
+		stored := binary.LittleEndian.Uint32(mixture[50*4096:])
+		for _, page := range []int{3, 20, 21, 70} {
+			clear(mixture[page*4096:][:4096])
+		}
+		requireNoPass(t, fmt.Sprintf(`
+def setup(io):
+    io.create("/data")
+def run(io, rank):
+    file, data = io.open("/data"), io.pattern("data", %[1]d)[::%d] + %s
+    for offset in range(0, len(data), 4096):
+        io.write(file, offset, data[offset:offset + 4096])
+def check(io):
+    data = io.read_file("/data")
+    if len(data) > %[1]d and io.crc32(data) == %[4]d:
+        fail("a file with holes is accepted")
+`, len(mixture), step, formatBytes(forgeSuffix(mixture, stored)), stored))
 	}
 }

@@ -73,7 +73,7 @@ func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
 // IsFillerOrPattern is IsArtifact for the artifacts that need no tear inside the field: one repeated byte, and output of io.pattern.
 func IsFillerOrPattern(sum Sum, m *Mixtures, encoders []Encoder) bool {
 	return slices.ContainsFunc(encoders, func(encode Encoder) bool { return isRepetition(encode(sum)) }) ||
-		slices.ContainsFunc(encoders, func(encode Encoder) bool { return m.indexPatterns().fields[strings.Trim(encode(sum), "\x00")] })
+		len(m.indexPatterns().fields.listBounds(sum, encoders)) > 0
 }
 
 func isRepetition(field string) bool { return field == "" || field[1:] == field[:len(field)-1] }
@@ -118,7 +118,7 @@ func isSplice(field string, sums []Sum, encode Encoder, margins []string) bool {
 // patternIndex holds the bytes of the pattern stream that continue the data around its start and around each of its ends.
 type patternIndex struct {
 	// fields has each three and four consecutive bytes.
-	fields map[string]bool
+	fields fieldIndex
 	// margins has those around the start, and around the ends of the principal versions. It also has the last bytes of each complete payload.
 	margins []string
 }
@@ -130,7 +130,7 @@ func (m *Mixtures) indexPatterns() patternIndex {
 	if m.patterns.fields != nil {
 		return m.patterns
 	}
-	m.patterns.fields = map[string]bool{}
+	m.patterns.fields = fieldIndex{}
 	bounds, isPrincipal := []int{-fieldMargin}, map[int]bool{-fieldMargin: true}
 	for _, pieceCount := range m.pieceCounts {
 		bounds = append(bounds, m.ends[pieceCount])
@@ -142,7 +142,7 @@ func (m *Mixtures) indexPatterns() patternIndex {
 		near := bounds[sort.SearchInts(bounds, m.ends[index]-runMargin):sort.SearchInts(bounds, m.ends[index+1]+runMargin)]
 		for _, bound := range near {
 			for _, variant := range variants {
-				m.patterns.addMargins(viewBytes(variant), bound-m.ends[index], isPrincipal[bound])
+				m.patterns.addMargins(viewBytes(variant), bound, bound-m.ends[index], isPrincipal[bound])
 			}
 		}
 	}
@@ -154,8 +154,8 @@ func (m *Mixtures) indexPatterns() patternIndex {
 	return m.patterns
 }
 
-// addMargins adds the stream around offset for each run of data near it. offset may lie outside data.
-func (x *patternIndex) addMargins(data []byte, offset int, isPrincipal bool) {
+// addMargins adds the stream around offset for each run of data near it. offset, the position of bound, may lie outside data.
+func (x *patternIndex) addMargins(data []byte, bound, offset int, isPrincipal bool) {
 	end := min(len(data), offset+2*runMargin)
 	for start := max(0, offset-2*runMargin); start < end; {
 		run, isFound := pattern.FindRun(data[start:end])
@@ -168,7 +168,8 @@ func (x *patternIndex) addMargins(data []byte, offset int, isPrincipal bool) {
 		pattern.Fill(stream, run.Counter+uint64((distance-skip)/pattern.WordSize))
 		margin := string(stream[skip:])
 		for position := range len(margin) - crcLength + 1 {
-			x.fields[margin[position:][:crcLength]], x.fields[margin[position:][:crcLength-1]] = true, true
+			x.fields.addBound(margin[position:][:crcLength], bound)
+			x.fields.addBound(margin[position:][:crcLength-1], bound)
 		}
 		if isPrincipal && len(x.margins) < spliceLimit && !slices.Contains(x.margins, margin) {
 			x.margins = append(x.margins, margin)

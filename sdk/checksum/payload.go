@@ -20,19 +20,19 @@ type payloadIndex struct {
 	// isInterrupted holds the other numbers of pieces.
 	isInterrupted map[int]bool
 	// fields has each four consecutive bytes within fieldMargin after an interrupted length, without outer zeros.
-	fields map[string]bool
+	fields fieldIndex
 }
 
 // IsPayload reports whether one of encoders maps sum to bytes of the data that directly follow an interrupted length.
 func (m *Mixtures) IsPayload(sum Sum, encoders []Encoder) bool {
-	return slices.ContainsFunc(encoders, func(encode Encoder) bool { return m.indexPayload().fields[strings.Trim(encode(sum), "\x00")] })
+	return len(m.indexPayload().fields.listBounds(sum, encoders)) > 0
 }
 
 func (m *Mixtures) indexPayload() *payloadIndex {
 	if m.payload != nil {
 		return m.payload
 	}
-	m.payload = &payloadIndex{isInterrupted: map[int]bool{}, fields: map[string]bool{}}
+	m.payload = &payloadIndex{isInterrupted: map[int]bool{}, fields: fieldIndex{}}
 	if m.algorithm == SHA256 || len(m.pieceCounts) == 1 || !m.exceedsRank(exactBits) {
 		return m.payload
 	}
@@ -46,7 +46,7 @@ func (m *Mixtures) indexPayload() *payloadIndex {
 		m.payload.isInterrupted[pieceCount] = true
 		for _, window := range m.listWindows(pieceCount, min(fieldMargin, m.ends[completeCounts[next]]-start)) {
 			for position := range len(window) - crcLength + 1 {
-				m.payload.fields[strings.Trim(window[position:][:crcLength], "\x00")] = true
+				m.payload.fields.addBound(strings.Trim(window[position:][:crcLength], "\x00"), start)
 			}
 		}
 	}

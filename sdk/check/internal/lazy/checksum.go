@@ -28,6 +28,8 @@ type claim struct {
 	decoded       storedSum
 	alternatives  []storedSum
 	preimageCount int
+	// hasOtherLength means that stored equals bytes next to an end of the subject, which may end elsewhere in the flow.
+	hasOtherLength bool
 }
 
 // computeChecksum implements the checksum methods of io.
@@ -282,7 +284,7 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 		products = append(products, matches...)
 	}
 	if !isExact {
-		c.preimageCount = len(e.listFittingPreimages(c))
+		c.preimageCount, c.hasOtherLength = len(e.listFittingPreimages(c)), e.mayHaveOtherLength(c, t)
 		e.addClaim(c)
 	}
 	return e.testProducts(s, products)
@@ -360,14 +362,36 @@ func (e *evaluator) confirmClaims() bool {
 	return e.confirmOverlongClaims() && areConfirmed
 }
 
-// isArtifact reports whether the stored value of c is what a crash has made of a checksum field.
-func (e *evaluator) isArtifact(c claim) bool {
+// mayHaveOtherLength returns claim.hasOtherLength. t is the subject of c.
+func (e *evaluator) mayHaveOtherLength(c claim, t *text) bool {
+	if e.selectSample != nil || e.hasPreimage(c) {
+		return false
+	}
+	var areNear []condition
+	for _, lengths := range c.subject.mixtures.ListArtifactLengths(c.decoded.sum, e.listEncoders(c)) {
+		areNear = append(areNear, e.And(t.length.testAtLeast(int64(lengths.Minimum)), t.length.testAtLeast(int64(lengths.Maximum)+1).Not()))
+	}
+	defer func(searchesInFull bool) { e.searchesInFull = searchesInFull }(e.searchesInFull)
+	e.searchesInFull = true // A skipped search would require an exact match in all later passes.
+	return len(areNear) > 0 && e.simplifyCondition(e.Or(areNear...).Not()) != never
+}
+
+// listEncoders returns the ways in which a file may hold the stored value of c.
+func (e *evaluator) listEncoders(c claim) []checksum.Encoder {
 	encoders := c.subject.algorithm.ListEncoders()
 	// In "crc ^ stored == 0" the field is a part of the format, and the 0 says nothing about it.
 	if e.isFieldFormat[c.format.Signature] && c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
 		encoders = append(encoders, listFieldEncoders(c.format)...)
 	}
-	sum, mixtures := c.decoded.sum, c.subject.mixtures
+	return encoders
+}
+
+// isArtifact reports whether the stored value of c is what a crash has made of a checksum field.
+func (e *evaluator) isArtifact(c claim) bool {
+	sum, mixtures, encoders := c.decoded.sum, c.subject.mixtures, e.listEncoders(c)
+	if c.hasOtherLength {
+		mixtures = nil
+	}
 	if checksum.IsFillerOrPattern(sum, mixtures, encoders) || mixtures != nil && mixtures.IsPayload(sum, encoders) {
 		return true
 	}
