@@ -7,7 +7,8 @@ import (
 )
 
 var getMemoryErrorPattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?ms)^(runtime: [^\n]*\n)*fatal error: [^\n]*(out of memory|cannot allocate memory|failed to reserve).*`)
+	return regexp.MustCompile(`(?ms)^(runtime: [^\n]*\n)*fatal error: [^\n]*` +
+		`(out of memory|cannot allocate memory|failed to reserve|too many address space collisions).*`)
 })
 
 // Summarize replaces the runtime's report of exhausted memory in output by one line. Its stacks say nothing about the cause.

@@ -27,8 +27,13 @@ func MapFile(file *os.File, offset int64, length int) ([]byte, error) {
 	start := int(-uintptr(unsafe.Pointer(&object[0])) % MappingAlignment)
 	replacePages := func(firstByte *byte, descriptor int, offset int64, flags int) error {
 		address := unsafe.Add(unsafe.Pointer(firstByte), start)
-		_, err := unix.MmapPtr(descriptor, offset, address, uintptr(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_FIXED|flags)
-		return os.NewSyscallError("mmap", err)
+		// unix.MmapPtr would convert the result to a pointer into the heap, which the race detector's pointer checks reject.
+		_, _, errno := unix.Syscall6(unix.SYS_MMAP, uintptr(address), uintptr(length), unix.PROT_READ|unix.PROT_WRITE,
+			uintptr(unix.MAP_FIXED|flags), uintptr(descriptor), uintptr(offset))
+		if errno != 0 {
+			return os.NewSyscallError("mmap", errno)
+		}
+		return nil
 	}
 	// Unlike a cleanup, a finalizer runs before the runtime can reuse the addresses.
 	runtime.SetFinalizer(&object[0], func(firstByte *byte) {
