@@ -15,8 +15,10 @@ const (
 	spacePollInterval = 50 * time.Millisecond
 	// A unit without files may run for maximumFullPeriod on a full file system, and one with halfPeriodBytes
 	// for half of that. So the largest consumer stops first, even among the units of several processes.
-	maximumFullPeriod = time.Second
-	halfPeriodBytes   = 16 << 20
+	maximumFullPeriod = 4 * time.Second
+	halfPeriodBytes   = 4 << 20
+	// maximumBystanderBytes is the size from which a unit counts as a cause of a full file system.
+	maximumBystanderBytes = 8 << 20
 )
 
 // monitorSpace cancels a unit whose scratch directory stays full, since it would keep all other units from running.
@@ -33,7 +35,7 @@ func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, environme
 		err := job.CheckScratchSpace(environment.scratchDirectory)
 		if !errors.Is(err, job.ErrScratchFull) {
 			if !fullSince.IsZero() {
-				isBystander.Store(usedBytes < halfPeriodBytes/2)
+				isBystander.Store(usedBytes < maximumBystanderBytes)
 			}
 			fullSince = time.Time{}
 			continue
