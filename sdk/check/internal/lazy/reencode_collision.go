@@ -37,6 +37,8 @@ type aligner struct {
 	ignoresContent bool
 	// toleratesMismatch means that the value never equals the preimage. Entries that are always present may then differ from it.
 	toleratesMismatch bool
+	// hasEscapes means that the preimage is JSON with a backslash. If not, a string that needs one matches nothing, escaped or not.
+	hasEscapes bool
 }
 
 // preimageRange is the first length bytes of the last restLength.
@@ -71,6 +73,9 @@ func (a *aligner) addAlternatives(rest string, alignPart func() bool) {
 }
 
 func (a *aligner) encodeLeaf(stock value) string {
+	if content, isString := stock.(starlark.String); isString && a.isJSON && !a.hasEscapes {
+		return `"` + string(content) + `"`
+	}
 	if a.isJSON {
 		stock, _ = a.callStock(encodeBuiltin, []value{stock}, 1) // encodeJSON has excluded errors.
 	}
@@ -138,7 +143,7 @@ lengths:
 	for _, end := range t.length.listValues() {
 		for current := range a.iteratePieces(t, start, end) {
 			variants := current.variants
-			if a.isJSON {
+			if a.hasEscapes {
 				variants = nil
 				for _, variant := range current.variants {
 					quoted := a.encodeLeaf(starlark.String(variant))
@@ -234,6 +239,7 @@ func (e *evaluator) listEncodedCollisions(
 	a := &aligner{
 		evaluator: e, encoding: encoded, alignment: alignment{rest: preimage},
 		alternatives: map[preimageRange][]string{}, toleratesMismatch: !isPossible,
+		hasEscapes: encoded.isJSON && strings.Contains(preimage, `\`),
 	}
 	if !a.alignValue(encoded.operand) || a.rest != "" {
 		return nil, !isPossible
