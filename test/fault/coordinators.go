@@ -189,6 +189,24 @@ func (i *injector) replaceLeader(ctx context.Context) error {
 	}))
 }
 
+// replaceAllAddresses replaces each coordinator at a new address, as soon as "crashcut nodes wait" permits it. The workers and
+// the developers' clients keep running with the original addresses. Then all nodes restart.
+func (i *injector) replaceAllAddresses(ctx context.Context) error {
+	for _, node := range slices.Clone(i.cluster.Coordinators) {
+		if err := cmp.Or(i.cluster.WaitUntilRedundant(ctx), i.cluster.UpdateCredentials()); err != nil {
+			return err
+		}
+		cluster.Kill(node)
+		if err := cmp.Or(i.cluster.ReplaceCoordinator(node), i.load.StartBuild(), i.holdFault(ctx)); err != nil {
+			return err
+		}
+		if _, err := i.cluster.WaitUntilHealthy(ctx); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(i.cluster.WaitUntilRedundant(ctx), i.cluster.UpdateCredentials(), i.restartAll(ctx))
+}
+
 // overloadCluster submits ten times the admission limit twice, and kills the leader during the second burst.
 func (i *injector) overloadCluster(ctx context.Context) error {
 	i.load.SubmitBurst(ctx)

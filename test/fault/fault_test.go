@@ -104,13 +104,16 @@ func requireNoViolations(t *testing.T, h history.History) {
 	}
 }
 
-// quickFaults run on quickWorkloads, and all other faults on the whole night.
-var quickFaults = []string{"faulty-targets", "corrupt-blobs", "fill-worker-disk"}
+// quickFaults and buildFaults run on quickWorkloads, and all other faults on the whole night.
+var (
+	quickFaults = []string{"faulty-targets", "corrupt-blobs", "fill-worker-disk"}
+	buildFaults = []string{"hang-builds", "kill-targets", "lose-bases", "replace-all-addresses"}
+)
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	faultNames := slices.DeleteFunc(fault.Scenario{}.ListFaults(), func(name string) bool {
-		return slices.Contains(quickFaults, name)
+		return slices.Contains(quickFaults, name) || slices.Contains(buildFaults, name)
 	})
 	if testing.Short() {
 		faultNames = []string{"pause-leader", "wipe-disk", "overload", "kill-workers", "flood"}
@@ -152,7 +155,7 @@ func TestQuickJobs(t *testing.T) {
 	defer scenarios.Wait()
 	for name, test := range map[string]func(*testing.T){
 		"faulty targets": testFaultyTargets, "broken coordinators": testBrokenBuilds, "five coordinators": testFiveCoordinators,
-		"retention": testRetention,
+		"retention": testRetention, "builds and replacements": testBuildFaults,
 	} {
 		scenarios.Go(func() { t.Run(name, test) })
 	}
@@ -166,6 +169,19 @@ func testFiveCoordinators(t *testing.T) {
 	}
 	scenario.Night, scenario.CoordinatorCount, scenario.StorageNodeCount = scenario.Night.Select(quickWorkloads), 5, 2
 	requireNoViolations(t, runScenario(t, scenario))
+}
+
+func testBuildFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each replacement waits for a scan of the blobs")
+	}
+	scenario := newScenario(t, buildFaults...)
+	scenario.Night, scenario.DeveloperCount, scenario.ConcurrentJobCount = scenario.Night.Select(quickWorkloads), 1, 1
+	h := runScenario(t, scenario)
+	requireNoViolations(t, h)
+	if !slices.ContainsFunc(h.States, func(state api.Job) bool { return state.Report.Recording != nil }) {
+		t.Error("no worker has recorded a script")
+	}
 }
 
 func testRetention(t *testing.T) {

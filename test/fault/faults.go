@@ -60,6 +60,9 @@ func (s Scenario) listFaultGroups() [][]fault {
 	faults = append(faults,
 		fault{"isolate-leader-from-workers", (*injector).isolateLeaderFromWorkers}, fault{"replace-all-disks", (*injector).replaceAllDisks},
 		fault{"fill-worker-scratch", (*injector).fillWorkerScratch}, fault{"restart-workers", (*injector).restartAllWorkers})
+	faults = append(faults,
+		fault{"hang-builds", (*injector).hangBuilds}, fault{"kill-targets", (*injector).killTargets},
+		fault{"lose-bases", (*injector).loseBases}, fault{"replace-all-addresses", (*injector).replaceAllAddresses})
 	if s.StorageNodeCount > 0 {
 		faults = append(faults, fault{"wipe-storage-node", (*injector).wipeStorageNode},
 			fault{"pause-storage-node", (*injector).pauseStorageNode}, fault{"fill-storage-node", (*injector).fillStorageNode})

@@ -29,6 +29,8 @@ const (
 	snapshotThreshold = 16 << 10
 	// blobGracePeriod makes garbage collection run during the faults.
 	blobGracePeriod = 30 * time.Second
+	// extraJobLimit admits the load's other jobs besides the night's.
+	extraJobLimit = 8
 	// longRetention outlasts any run.
 	longRetention = 24 * time.Hour
 )
@@ -93,8 +95,7 @@ func Run(ctx context.Context, scenario Scenario) (h history.History, err error) 
 	if err != nil {
 		return h, err
 	}
-	// The limit admits the load's other jobs besides the night's.
-	activeJobLimit := scenario.ConcurrentJobCount + 8
+	activeJobLimit := scenario.ConcurrentJobCount + extraJobLimit
 	nodes, err := cluster.Start(cluster.Config{
 		Program:          cmp.Or(scenario.Program, scenario.Night.GetProgramPath("crashcut")),
 		Directory:        directory,

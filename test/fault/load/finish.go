@@ -88,11 +88,24 @@ func (l *Load) ListBlobs() []digest.Hash {
 
 // DownloadBlobs records whether the service returns the right content for each blob.
 func (l *Load) DownloadBlobs(ctx context.Context, hashes []digest.Hash) {
+	l.downloadBlobs(ctx, l.operator, hashes)
+}
+
+// DownloadWithNewClient is DownloadBlobs for all blobs, by a client that has no base of a patch in memory.
+func (l *Load) DownloadWithNewClient(ctx context.Context) error {
+	d, err := l.createDeveloper(fmt.Sprintf("reader-%d", l.serial.Add(1)))
+	if err == nil {
+		l.downloadBlobs(ctx, d, l.ListBlobs())
+	}
+	return err
+}
+
+func (l *Load) downloadBlobs(ctx context.Context, d *developer, hashes []digest.Hash) {
 	var downloads errgroup.Group
 	downloads.SetLimit(parallelism)
 	for _, hash := range hashes {
 		downloads.Go(func() error {
-			content, err := l.operator.DownloadBytes(ctx, hash)
+			content, err := d.DownloadBytes(ctx, hash)
 			download := history.Download{Blob: hash.String()}
 			switch {
 			case ctx.Err() != nil:

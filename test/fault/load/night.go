@@ -12,6 +12,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"lakemoor.example/crashcut/internal/input"
@@ -44,6 +46,10 @@ type workload struct {
 	cost            int64
 	// statistics is from the undisturbed check.
 	statistics report.Statistics
+	// isScript means that the result of getScript is submitted instead of the trace.
+	isScript        bool
+	getScript       func() ([]byte, error)
+	submissionCount *atomic.Int64
 }
 
 var optionsByEngine = map[string]job.Options{
@@ -193,6 +199,7 @@ func (n *Night) readWorkloads(engine string) error {
 			tracePath: filepath.Join(n.Directory, engine, result.Name+input.TraceExtension),
 			options:   optionsByEngine[engine],
 		}
+		w.getScript, w.submissionCount = sync.OnceValues(func() ([]byte, error) { return encodeScript(w.tracePath) }), new(atomic.Int64)
 		header, err := trace.ReadHeader(w.tracePath)
 		if err != nil {
 			return err

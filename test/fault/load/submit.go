@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"math"
 	"os"
@@ -37,16 +36,18 @@ type plan struct {
 	submissions                      []api.Submission
 }
 
-func (l *Load) planJobs(w workload, b build, jobCount int) (plan, error) {
-	p := plan{workload: w, build: b}
-	content, err := os.ReadFile(w.tracePath)
-	if err == nil {
+func (l *Load) planJobs(w workload, b build, jobCount int) (p plan, err error) {
+	p = plan{workload: w, build: b}
+	var content []byte
+	if w.isScript {
+		p.trace, err = w.getScript()
+	} else if content, err = os.ReadFile(w.tracePath); err == nil {
 		p.trace, err = trace.ReplaceTarget(content, b.hash.String())
 	}
 	for range jobCount {
 		serial := l.serial.Add(1)
 		p.submissions = append(p.submissions, api.Submission{Name: fmt.Sprintf("%s%d-%s", l.prefix, serial, w.name), Cost: w.cost,
-			Spec: job.Spec{Trace: digest.HashBytes(p.trace), Target: b.hash, Options: w.getOptions(serial)}})
+			Spec: job.Spec{Trace: digest.HashBytes(p.trace), IsScript: w.isScript, Target: b.hash, Options: w.getOptions(serial)}})
 	}
 	return p, err
 }
@@ -105,10 +106,11 @@ func (l *Load) recordSubmissions(records []history.Submission) (acknowledged []i
 	return acknowledged
 }
 
-// submitWorkload is submitPlan for one new job of the current build.
+// submitWorkload is submitPlan for one new job of the current build. A worker records every second job of a workload.
 func (l *Load) submitWorkload(ctx context.Context, d *developer, w workload) (acknowledged []int32) {
 	l.releaseMutex.RLock()
 	defer l.releaseMutex.RUnlock()
+	w.isScript = !l.config.HasUpgrade && w.submissionCount.Add(1)%2 == 0
 	if p, isValid := l.planCurrentJobs(w, 1); isValid {
 		if acknowledged = l.submitPlan(ctx, d, p); len(acknowledged) > 0 && d.batch != "" {
 			l.submitPlan(ctx, d, p) // A repetition must find the same job.
@@ -200,23 +202,12 @@ func (l *Load) SubmitFlood(ctx context.Context) (waitForProbe func()) {
 
 // SubmitFaultyTargets returns when a job with each of faultyTargets has been admitted.
 func (l *Load) SubmitFaultyTargets(ctx context.Context) error {
-	for name, command := range faultyTargets {
-		b, err := l.writeBuild(fmt.Appendf(nil, "#!/bin/sh\n%s\n# %s\n", command, rand.Text()))
-		if err != nil {
+	for name := range faultyTargets {
+		if _, err := l.admitFaultyJob(ctx, l.developers[0], name); err != nil {
 			return err
 		}
-		for w := l.smallest; ; {
-			w.name = name
-			p, err := l.planJobs(w, b, 1)
-			if err != nil {
-				return err
-			}
-			if p.hasFaultyTarget = true; len(l.submitPlan(ctx, l.developers[0], p)) > 0 || !Sleep(ctx, retryDelay) {
-				break
-			}
-		}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // StopFaultyJobs stops those jobs of SubmitFaultyTargets that have not ended.
@@ -224,7 +215,7 @@ func (l *Load) StopFaultyJobs(ctx context.Context) error {
 	h, _ := l.GetHistory()
 	for _, submission := range h.Submissions {
 		if submission.HasFaultyTarget && submission.JobID != "" {
-			if _, err := l.developers[0].Stop(ctx, api.JobSelection{JobIDs: []string{submission.JobID}}, "the run has ended"); err != nil {
+			if _, err := l.operator.Stop(ctx, api.JobSelection{JobIDs: []string{submission.JobID}}, "the run has ended"); err != nil {
 				return err
 			}
 		}
