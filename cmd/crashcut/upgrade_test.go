@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -64,10 +65,15 @@ func verifyStoredFiles(t *testing.T, w *workspace) {
 	if actual.Total.String() != expected.Total.String() || actual.Failed.String() != expected.Failed.String() {
 		t.Errorf("the states are %v, expected %v", actual, expected)
 	}
+	w.requireText(w.runCommand(1, "verify", w.findWitness("w"), "--workload", "in/broken.star").stdout, "still failing")
 	for _, target := range []string{"release/stripefs", currentTarget} {
 		w.runCommand(1, "replay", w.findWitness("w"), "--target", target)
 	}
 	w.startCluster()
+	submitted := w.parseReports(w.runCommand(1, "submit", "broken.trace", "--target", currentTarget, "--json").stdout, 1)[0].States
+	if fmt.Sprint(submitted) != fmt.Sprint(expected) {
+		t.Errorf("the cluster reports the states %v, expected %v", submitted, expected)
+	}
 	for _, command := range []string{"check", "submit"} {
 		for _, source := range []string{"broken.trace", "in/fixed.star", "--suite=quick"} {
 			w.requireText(w.runCommand(2, command, source, "--target", "release/stripefs").stderr, "rebuild")
@@ -89,6 +95,7 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 	w.writePattern("long.star", "append_log",
 		night.Parameters{Bug: "no_sync", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 40000, StripeCount: 10, StripeSize: 4096})
 	var before []report.Report
+	var queuedStates report.States
 	t.Run("previous release", func(t *testing.T) {
 		old := &workspace{T: t, directory: w.directory, programDirectory: w.getPath("release")}
 		old.startCluster("--snapshot-threshold", "4096")
@@ -107,6 +114,7 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 		for _, stored := range old.parseReports(old.runCommand(0, "status", "--json").stdout, 7) {
 			old.runCommand(0, "resume", "--detach", stored.JobID)
 		}
+		queuedStates = old.parseReports(old.runCommand(1, "check", "in/broken.star", "--seed", "1", "--json").stdout, 1)[0].States
 		before = old.parseReports(old.runCommand(0, "status", "--json").stdout, 7)
 	})
 	if t.Failed() {
@@ -127,12 +135,14 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 		w.runCommand(1, "replay", "w/"+stored.Name+"."+finished.Findings[0].ID+".witness", "--target", "release/stripefs")
 	}
 	w.requireText(w.runCommand(1, "replay", w.findWitness("w")).stderr, "target: from the cluster")
+	w.runCommand(0, "verify", w.findWitness("w"), "--workload", "in/fixed.star")
 	w.requireText(w.runCommand(2, "submit", "fixed.trace").stderr, "rebuild")
 	currentTarget := filepath.Join(binaryDirectory, "stripefs")
 	if again := w.parseReports(w.runCommand(0, "submit", "fixed.trace", "--target", currentTarget, "--json").stdout, 1)[0]; again.ReusedFrom != "" {
 		t.Errorf("the result of job %s of the previous release was reused", again.ReusedFrom)
 	}
-	if queued := w.parseReports(w.runCommand(1, "report", before[6].JobID, "--json").stdout, 1)[0]; !queued.Coverage.HasKind("older_engine") {
-		t.Errorf("the coverage of a job with an older target is %v", queued.Coverage)
+	queued := w.parseReports(w.runCommand(1, "report", before[6].JobID, "--json").stdout, 1)[0]
+	if fmt.Sprint(queued.States) != fmt.Sprint(queuedStates) || !queued.Coverage.HasKind("older_engine") {
+		t.Errorf("a job with an older target has the states %v and the coverage %v, expected %v", queued.States, queued.Coverage, queuedStates)
 	}
 }

@@ -113,6 +113,11 @@ var forgeries = []struct {
 		}).Report.States
 		f.HasUpgrade, counts.Passed, counts.Failed = true, counts.Failed, counts.Passed
 	}},
+	{"current release is rejected after an upgrade", history.ExplicitRefusal, func(f *forger) {
+		f.addUpgrade(time.Unix(1, 0))
+		f.Submissions = append(f.Submissions,
+			history.Submission{Interval: history.Interval{End: time.Now()}, Name: "other", Error: api.NewError(api.Invalid, "rebuild")})
+	}},
 	{"other status", history.Determinism, func(f *forger) { f.getFailedJob().Report.Status = report.Incomplete }},
 	{"finding without a witness", history.Witnesses, func(f *forger) { f.getFailedJob().Report.Findings[0].Crash = nil }},
 	{"witness passes", history.Witnesses, func(f *forger) { f.Replays[0].Error = "exit status 0" }},

@@ -92,7 +92,7 @@ func (i *injector) endRetention(ctx context.Context) error {
 // upgradeNodes kills all nodes in the middle of the night, and starts them as Scenario.NextProgram. Cancelled
 // jobs add pending units of every stage to those of the running jobs.
 func (i *injector) upgradeNodes(ctx context.Context) error {
-	if err := i.load.UpgradePrograms(filepath.Dir(i.scenario.NextProgram), func() error { return i.replacePrograms(ctx) }); err != nil {
+	if err := cmp.Or(i.replacePrograms(ctx), i.load.UpgradePrograms(filepath.Dir(i.scenario.NextProgram))); err != nil {
 		return err
 	}
 	i.resumeJobs(ctx)

@@ -124,6 +124,8 @@ func (c *checker) checkSubmissions() {
 			if known, isKnown := c.acknowledged[submission.JobID]; !isKnown || submission.End.Before(known.End) {
 				c.acknowledged[submission.JobID] = submission
 			}
+		case c.isRejectedByUpgrade(submission):
+			c.refusals[submission.Name] = failure
 		case failure == nil || failure.Code != api.Refused || failure.Message == "" || failure.RetryAfter <= 0:
 			c.addViolation(ExplicitRefusal, "submission %s got neither a job nor a refusal with a reason and a retry time: %v",
 				submission.Name, failure)

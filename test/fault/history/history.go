@@ -29,7 +29,7 @@ type History struct {
 	References map[string]Result `json:"references"`
 	// HasUpgrade means that References is from an earlier release than some of the results.
 	HasUpgrade bool `json:"has_upgrade,omitempty"`
-	// NextReferences is References from the program that the upgrade installs, with the same traces and target.
+	// NextReferences is References from the program that the upgrade installs, with the same traces and its own target.
 	NextReferences map[string]Result `json:"next_references,omitempty"`
 	// IsFinished means that the run has waited for its jobs and has asked for their reports.
 	IsFinished bool `json:"is_finished"`
@@ -80,6 +80,8 @@ type Submission struct {
 	// IsFairnessProbe means that the developer had no other unfinished job, and that no grant or leader
 	// was lost between the first grant after this submission and the job's own.
 	IsFairnessProbe bool `json:"is_fairness_probe,omitempty"`
+	// HasEarlierRelease means that the target is from before an upgrade.
+	HasEarlierRelease bool `json:"has_earlier_release,omitempty"`
 	// JobID is empty unless the service acknowledged the job.
 	JobID string     `json:"job_id,omitempty"`
 	Error *api.Error `json:"error,omitempty"`

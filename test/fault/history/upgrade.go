@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -19,6 +20,12 @@ func (c *checker) getUpgradeTime() time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// isRejectedByUpgrade reports whether a submission with programs of the earlier release has met the upgraded nodes.
+func (c *checker) isRejectedByUpgrade(submission Submission) bool {
+	return submission.HasEarlierRelease && submission.Error != nil && submission.Error.Code == api.Invalid &&
+		submission.End.After(c.getUpgradeTime())
 }
 
 // checkUpgrade requires that a job that was submitted after the upgrade equals NextReferences in every byte.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// exitRefused is the exit status of a refusal.
-	exitRefused = 4
+	// exitInvalid is the exit status of a rejected input, and exitRefused that of a refusal.
+	exitInvalid, exitRefused = 2, 4
 	// minimumBatchSize makes a batch span several requests of the command.
 	minimumBatchSize = 200
 	// batchWorkloadCount is the number of different traces in a batch.
@@ -74,10 +74,14 @@ func (l *Load) runSubmitCommand(
 		}
 	}
 	isConsistent := len(jobIDs)+len(refusals) == len(records) && (len(refusals) > 0) == (output.exitStatus == exitRefused)
+	failureCode := api.Unavailable
+	if output.exitStatus == exitInvalid && len(jobIDs) == 0 {
+		failureCode = api.Invalid
+	}
 	for index := range records {
 		record := &records[index]
 		if record.Interval, record.Error = interval, refusals[getPath(record.Name)]; !isConsistent || record.Error == nil && len(jobIDs) == 0 {
-			record.Error = api.NewError(api.Unavailable, "%s", output)
+			record.Error = api.NewError(failureCode, "%s", output)
 		} else if record.Error == nil {
 			record.JobID, jobIDs = jobIDs[0], jobIDs[1:]
 		}
@@ -88,11 +92,9 @@ func (l *Load) runSubmitCommand(
 // submitByCommand runs one "crashcut submit" after another.
 func (l *Load) submitByCommand(d *developer) {
 	for isFirst := true; isFirst || Sleep(l.ctx, retryDelay) && !l.isFinishing.Load(); isFirst = false {
-		l.releaseMutex.RLock()
 		if p, isValid := l.planCurrentJobs(l.smallest, 1); isValid {
 			l.recordSubmissions(l.runSubmitCommand(l.ctx, d, "", false, p))
 		}
-		l.releaseMutex.RUnlock()
 	}
 }
 

@@ -73,11 +73,9 @@ type Load struct {
 	lastCycleStart atomic.Int64
 	isFinishing    atomic.Bool
 
-	// releaseMutex is held for reading from the planning of a job until its last submission.
-	releaseMutex sync.RWMutex
-	mutex        sync.Mutex
-	clientPath   string
-	target       []byte
+	mutex      sync.Mutex
+	clientPath string
+	target     []byte
 	// builds has the newest build last.
 	builds  []build
 	clients []*developer
@@ -88,6 +86,8 @@ type build struct {
 	path      string
 	hash      digest.Hash
 	createdAt time.Time
+	// isEarlierRelease means that upgraded nodes reject the build.
+	isEarlierRelease bool
 }
 
 type developer struct {
@@ -196,6 +196,7 @@ func (l *Load) StartBuild() error {
 func (l *Load) addBuild() error {
 	b, err := l.writeBuild(slices.Concat(l.target, []byte(rand.Text())))
 	if err == nil {
+		b.isEarlierRelease = l.config.HasUpgrade && l.clientPath == l.config.Night.GetProgramPath("crashcut")
 		l.builds = append(l.builds, b)
 	}
 	return err

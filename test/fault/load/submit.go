@@ -91,7 +91,7 @@ func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledg
 func (p plan) newRecords(d *developer, interval history.Interval) (records []history.Submission) {
 	for _, submission := range p.submissions {
 		records = append(records, history.Submission{Interval: interval, Developer: d.name, Name: submission.Name, Workload: p.workload.name,
-			HasFaultyTarget: p.hasFaultyTarget, IsFairnessProbe: p.isFairnessProbe})
+			HasFaultyTarget: p.hasFaultyTarget, IsFairnessProbe: p.isFairnessProbe, HasEarlierRelease: p.build.isEarlierRelease})
 	}
 	return records
 }
@@ -108,8 +108,6 @@ func (l *Load) recordSubmissions(records []history.Submission) (acknowledged []i
 
 // submitWorkload is submitPlan for one new job of the current build. A worker records every second job of a workload.
 func (l *Load) submitWorkload(ctx context.Context, d *developer, w workload) (acknowledged []int32) {
-	l.releaseMutex.RLock()
-	defer l.releaseMutex.RUnlock()
 	w.isScript = !l.config.HasUpgrade && w.submissionCount.Add(1)%2 == 0
 	if p, isValid := l.planCurrentJobs(w, 1); isValid {
 		if acknowledged = l.submitPlan(ctx, d, p); len(acknowledged) > 0 && d.batch != "" {

@@ -6,16 +6,10 @@ import (
 	"path/filepath"
 )
 
-// UpgradePrograms calls upgradeNodes while no submission is in progress, because the upgraded cluster refuses those of
-// an earlier release. All later commands use the crashcut and the stripefs in programDirectory.
-func (l *Load) UpgradePrograms(programDirectory string, upgradeNodes func() error) error {
+// UpgradePrograms makes all later commands use the crashcut and the stripefs in programDirectory.
+func (l *Load) UpgradePrograms(programDirectory string) error {
 	target, err := os.ReadFile(filepath.Join(programDirectory, "stripefs"))
 	if err != nil {
-		return err
-	}
-	l.releaseMutex.Lock()
-	defer l.releaseMutex.Unlock()
-	if err := upgradeNodes(); err != nil {
 		return err
 	}
 	l.mutex.Lock()
