@@ -135,9 +135,10 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 		w.runCommand(1, "replay", "w/"+stored.Name+"."+finished.Findings[0].ID+".witness", "--target", "release/stripefs")
 	}
 	w.requireText(w.runCommand(1, "replay", w.findWitness("w")).stderr, "target: from the cluster")
-	w.runCommand(0, "verify", w.findWitness("w"), "--workload", "in/fixed.star")
+	w.requireText(w.runCommand(2, "verify", w.findWitness("w"), "--workload", "in/fixed.star").stderr, "rebuild")
 	w.requireText(w.runCommand(2, "submit", "fixed.trace").stderr, "rebuild")
 	currentTarget := filepath.Join(binaryDirectory, "stripefs")
+	w.runCommand(1, "verify", w.findWitness("w"), "--target", currentTarget)
 	if again := w.parseReports(w.runCommand(0, "submit", "fixed.trace", "--target", currentTarget, "--json").stdout, 1)[0]; again.ReusedFrom != "" {
 		t.Errorf("the result of job %s of the previous release was reused", again.ReusedFrom)
 	}
