@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// largeWorkload has enough sectors for several shards. Only the ranks in unsynced skip their fsync.
+// largeWorkload has enough sectors for several units. Only the ranks in unsynced skip their fsync.
 const largeWorkload = `
 ranks = 8
 unsynced = [2, 7]
@@ -31,9 +32,18 @@ def check_part(io, rank):
 
 func TestShardsTogetherFindEveryBrokenFileLocallyAndOnACluster(t *testing.T) {
 	w := newWorkspace(t)
-	w.writeFile("large.star", largeWorkload)
-	w.writeFile("fixed.star", strings.Replace(largeWorkload, "[2, 7]", "[]", 1))
+	// A check that may parse a file is explored in six shards.
+	sharded := strings.Replace(largeWorkload, "def check(io):\n", "def check(io):\n    io.exists('/x') and io.read_file('/x').split()\n", 1)
+	w.writeFile("large.star", sharded)
+	w.writeFile("fixed.star", strings.Replace(sharded, "[2, 7]", "[]", 1))
+	w.writeFile("unsharded.star", largeWorkload)
 	w.runCommand(0, "record", "large.star", "fixed.star", "--sector-size", "512", "--output-directory", "traces")
+	pair := w.parseReports(w.runCommand(1, "check", "large.star", "unsharded.star",
+		"--sector-size", "512", "--executions", "1", "--skip-fix-tests", "--json").stdout, 2)
+	if pair[0].Statistics.UnitCount < pair[1].Statistics.UnitCount+3 || fmt.Sprint(pair[0].States) != fmt.Sprint(pair[1].States) {
+		t.Errorf("%d and %d units give the states %.80v and %.80v, expected at least four shards and equal states",
+			pair[0].Statistics.UnitCount, pair[1].Statistics.UnitCount, pair[0].States, pair[1].States)
+	}
 	local := w.parseReports(w.runCommand(1, "check", "traces", "--json").stdout, 2)
 	for _, actual := range local {
 		if actual.Statistics.UnitCount < 4 || !actual.States.Unexplorable.IsZero() {

@@ -45,6 +45,10 @@ func GenerateHardWorkloads(rankCounts ...int) ([]night.Workload, error) {
 		return nil, err
 	}
 	workloads[0].Name += smallSectorSuffix
+	// A check that may parse a file gets one shard for each rank.
+	const checkHeader = "def check(io):\n"
+	workloads[0].Script = strings.Replace(workloads[0].Script, checkHeader,
+		checkHeader+"    io.exists('/absent') and io.read_file('/absent').split()\n", 1)
 	for _, rankCount := range rankCounts {
 		forms, err := SelectForms(
 			night.Parameters{Label: "hard", Ranks: rankCount, Steps: 5, Writes: 1, TransferSize: 40000, StripeCount: 4, StripeSize: 65536},
