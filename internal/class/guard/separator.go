@@ -51,18 +51,31 @@ func findSeparator(graph *persistence.Graph, sample []persistence.Node) persiste
 				continue
 			}
 			tested[process] = common[process]
-			earlierCount, laterCount := 0, 0
-			for _, node := range sample {
-				if node < candidate && graph.Precedes(node, candidate) {
-					earlierCount++
-				} else if node > candidate && graph.Precedes(candidate, node) {
-					laterCount++
-				}
-			}
-			if score := 3*(earlierCount+laterCount) + min(earlierCount, laterCount); score > bestScore && min(earlierCount, laterCount) > 2 {
+			if score := scoreSeparator(graph, sample, candidate, bestScore); score > bestScore {
 				best, bestScore = candidate, score
 			}
 		}
 	}
 	return best
+}
+
+// scoreSeparator rates how many nodes of sample candidate separates, and how evenly. It returns 0 unless that exceeds bestScore.
+func scoreSeparator(graph *persistence.Graph, sample []persistence.Node, candidate persistence.Node, bestScore int) int {
+	// Both counts are upper bounds until all nodes have been tested.
+	earlierCount, _ := slices.BinarySearch(sample, candidate)
+	firstLater, _ := slices.BinarySearch(sample, candidate+1)
+	laterCount := len(sample) - firstLater
+	for index := 0; ; index++ {
+		score := 3*(earlierCount+laterCount) + min(earlierCount, laterCount)
+		switch {
+		case score <= bestScore || min(earlierCount, laterCount) <= 2:
+			return 0
+		case index == len(sample):
+			return score
+		case sample[index] < candidate && !graph.Precedes(sample[index], candidate):
+			earlierCount--
+		case sample[index] > candidate && !graph.Precedes(candidate, sample[index]):
+			laterCount--
+		}
+	}
 }

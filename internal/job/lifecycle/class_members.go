@@ -54,7 +54,15 @@ func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelecto
 // findMembers returns one member of class per lossMode with the cut of point, or none. Classes share members where they can.
 func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (members []classMember) {
 	cut := point.buildCube(m.graph)
-	anyCube, isFound := m.findCube(class, cut, nil)
+	defer m.solver.Undo(m.solver.GetMark())
+	for _, node := range cut.In {
+		m.solver.Assume(m.table.NewLiteral(node))
+	}
+	for _, node := range cut.Out {
+		m.solver.Assume(m.table.NewLiteral(node).Not())
+	}
+	residual := m.solver.ComputeResidual(class)
+	anyCube, isFound := m.findCube(residual, nil)
 	if !isFound {
 		return nil
 	}
@@ -68,7 +76,7 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 		known := &m.members[point][mode]
 		index := slices.IndexFunc(*known, func(crash persistence.Set) bool { return m.table.Evaluate(class, crash) })
 		if index < 0 {
-			cube, isFound := m.findCube(class, cut, (*known)[0])
+			cube, isFound := m.findCube(residual, (*known)[0])
 			if !isFound {
 				cube = anyCube
 			}
@@ -80,15 +88,9 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 	return members
 }
 
-// findCube returns a cube that implies class together with cut. Unless preferred is nil, it agrees with that where the solver has a choice.
-func (m *memberSelector) findCube(class guard.Guard, cut guard.Cube, preferred persistence.Set) (cube guard.Cube, isFound bool) {
-	defer m.solver.Undo(m.solver.GetMark())
-	for _, node := range cut.In {
-		m.solver.Assume(m.table.NewLiteral(node))
-	}
-	for _, node := range cut.Out {
-		m.solver.Assume(m.table.NewLiteral(node).Not())
-	}
+// findCube returns a cube that implies class and the assumptions of m.solver.
+// Unless preferred is nil, the cube agrees with it where the solver has a choice.
+func (m *memberSelector) findCube(class guard.Guard, preferred persistence.Set) (cube guard.Cube, isFound bool) {
 	if preferred != nil {
 		m.evaluator.SetPair(preferred.Contains)
 		m.solver.IsPreferred = m.evaluator.EvaluateFormula
@@ -134,6 +136,9 @@ func (m *memberSelector) listBoundaryMembers() (members []classMember) {
 			}
 			ends := family.listScannedEnds(slices.Max(append(slices.Clip(class.example.In), 0)))
 			first, _ := m.findFirstMembers(class.guard, ends)
+			if first == nil {
+				continue
+			}
 			slices.Reverse(ends)
 			if last, point := m.findFirstMembers(class.guard, ends); last != nil {
 				members, lastEnds = slices.Concat(members, first, last), append(lastEnds, point.end)

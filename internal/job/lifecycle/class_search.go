@@ -106,15 +106,22 @@ func (c *classSearch) searchAllCuts(selector *memberSelector, allowance int64) {
 	}
 }
 
-func (c *classSearch) exploreClassifier() explore.Result {
+func (r *Runner) runClassifier(table *guard.Table, scenario *task.Scenario, runBudget int64) (explore.Result, error) {
+	r.hasRunClassifier = true
 	reportChange := func(_ task.Context, key string) error { return &task.Failure{Damage: changePhase, File: key} }
-	phases := append(c.scenario.BuildClassifier(changePhase), task.Phase{Name: changePhase, Run: reportChange})
-	program := task.Program{Recovery: c.program.Recovery, Oracle: phases}
-	explored, err := explore.FindClasses(c.table, program, explore.Options{RunBudget: c.runBudget, SkipsLossSearch: true})
+	phases := append(scenario.BuildClassifier(changePhase), task.Phase{Name: changePhase, Run: reportChange})
+	program := task.Program{Recovery: r.program.Recovery, Oracle: phases}
+	return explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
+}
+
+func comparesChecksums(explored explore.Result, algorithm checksum.Algorithm) bool {
+	return slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool { return entry == algorithm.GetCoverage(entry.Item) })
+}
+
+func (c *classSearch) exploreClassifier() explore.Result {
+	explored, err := c.runClassifier(c.table, c.scenario, c.runBudget)
 	c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
-	c.needsPreimages = slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool {
-		return entry == checksum.SHA256.GetCoverage(entry.Item)
-	})
+	c.needsPreimages = comparesChecksums(explored, checksum.SHA256)
 	return explored
 }
 

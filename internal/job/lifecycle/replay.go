@@ -22,8 +22,8 @@ type Runner struct {
 	graph   *persistence.Graph
 	program task.Program
 	builder *image.Builder
-	// isOracleWarm means that the application's oracle has run on all first crashes.
-	isOracleWarm bool
+	// isOracleWarm means that the application's oracle has run on all first crashes, and hasRunClassifier that a classifier has.
+	isOracleWarm, hasRunClassifier bool
 }
 
 // NewRunner returns a runner. It takes time linear in the size of graph.

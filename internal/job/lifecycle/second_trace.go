@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
@@ -315,22 +316,39 @@ func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err
 // first, and then the reasons for unexplorable states.
 //
 // A torn file can hold the checksum of data that only the first trace has. An oracle learns those preimages from the
-// first crashes, which takes as long as their exploration, so it first tries without them on a small budget.
+// first crashes, which takes as long as their exploration. It first tries on a small budget without them, and then with
+// those that the classifier learns, which does not run the check.
 func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, error) {
 	r := s.runner
-	if s.scenario.BuildClassifier == nil || r.isOracleWarm {
-		return s.exploreCrashes(runBudget)
+	for s.scenario.BuildClassifier != nil && !r.isOracleWarm {
+		categories, runCount, err := s.exploreCrashes(max(1, cmp.Or(runBudget, explore.DefaultRunBudget)/coldBudgetDivisor))
+		if err != nil || !slices.ContainsFunc(categories, func(category explain.Category) bool { return category.Limit != nil }) {
+			return categories, runCount, err
+		}
+		if err := r.learnPreimages(s.scenario, runBudget); err != nil {
+			return nil, 0, err
+		}
 	}
-	categories, runCount, err := s.exploreCrashes(max(1, cmp.Or(runBudget, explore.DefaultRunBudget)/coldBudgetDivisor))
-	if err != nil || !slices.ContainsFunc(categories, func(category explain.Category) bool { return category.Limit != nil }) {
-		return categories, runCount, err
+	return s.exploreCrashes(runBudget)
+}
+
+// learnPreimages explores the classifier of scenario, or the application's oracle if that has run or compares no checksum.
+func (r *Runner) learnPreimages(scenario *task.Scenario, runBudget int64) error {
+	if !r.hasRunClassifier {
+		explored, err := r.runClassifier(guard.NewTable(r.graph), scenario, runBudget)
+		if err != nil {
+			return err
+		}
+		for algorithm := range checksum.AlgorithmCount {
+			if comparesChecksums(explored, algorithm) {
+				return nil
+			}
+		}
 	}
 	r.isOracleWarm = true
 	program := task.Program{Recovery: r.program.Recovery, Oracle: listApplicationPhases(r.program.Oracle)}
-	if _, err := explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true}); err != nil {
-		return nil, 0, err
-	}
-	return s.exploreCrashes(runBudget)
+	_, err := explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
+	return err
 }
 
 // coldBudgetDivisor reduces the run budget of an oracle that has not run on the first crashes.

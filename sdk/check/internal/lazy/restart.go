@@ -4,9 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"syscall"
-	"unicode"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
@@ -31,8 +29,10 @@ type restartState struct {
 	RestartOptions
 	// isRemoved holds, by the handle of a file, the condition that it has lost its name.
 	isRemoved map[string]condition
-	// previousCall is a string, or a choice of them, that describes the latest change or sync.
-	previousCall value
+	// calls holds the changes and syncs in order, without those that a later one is known to follow in all their states.
+	calls []recordedCall
+	// precedingCall is the latest call before the running method, whose flows are disjoint and record at most one call each.
+	precedingCall recordedCall
 	// attemptFrame is that of the innermost running io.attempt, or nil.
 	attemptFrame *frame
 }
@@ -88,7 +88,7 @@ func (p *Program) EvaluateRestart(
 			IsBypassed: never, entries: map[string]map[string]value{}, versions: map[string][]fileVersion{},
 			contents: map[string]*text{}, isNewDirectory: map[string]bool{}, sourceFiles: e.files,
 		}
-		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}, previousCall: starlark.String("")}
+		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}}
 		calls := make(starlark.Tuple, len(argumentLists))
 		for index, arguments := range argumentLists {
 			calls[index] = append(starlark.Tuple{restartModule}, arguments...)
@@ -148,6 +148,7 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 			return e.forkOnStock(selected, callWith)
 		})
 	}
+	e.restart.precedingCall = e.restart.getLatestCall()
 	return forkFrom(0, arguments)
 }
 
@@ -188,19 +189,4 @@ func (e *evaluator) raiseError(err error) value {
 	e.frame = e.restart.attemptFrame
 	e.jumpTo(&e.frame.returnTarget, starlark.String(errno.Error()))
 	panic(endOfFlow{})
-}
-
-// recordCall follows a successful call that changes or syncs the file system.
-func (e *evaluator) recordCall(name, path string, isChange bool) value {
-	if !e.restart.ListsChanges {
-		return starlark.None
-	}
-	current := e.position.String() + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), "")
-	for _, previous := range listCases(e.restart.previousCall) {
-		if isAfter := e.applyFacts(previous.condition); isChange && isAfter != never {
-			e.spawnTask(string(previous.value.(starlark.String))+"\x00"+current, isAfter)
-		}
-	}
-	e.restart.previousCall = e.selectValue(e.getSelector(), starlark.String(current), e.restart.previousCall)
-	return starlark.None
 }

@@ -1,0 +1,55 @@
+package lazy
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"go.starlark.net/starlark"
+)
+
+// recordedCall is a change or a sync of restart that is the latest one in some states.
+type recordedCall struct {
+	// selector holds the conjuncts of the selector of the call.
+	selector    []condition
+	description starlark.String
+	// latest is the description of the latest call in each state, up to this one.
+	latest value
+}
+
+func hasConjunctPrefix(conjuncts, prefix []condition) bool {
+	return len(prefix) <= len(conjuncts) && slices.Equal(conjuncts[:len(prefix)], prefix)
+}
+
+// getLatestCall returns the last element of r.calls, or a call without a description that all states have made.
+func (r *restartState) getLatestCall() recordedCall {
+	if len(r.calls) == 0 {
+		return recordedCall{latest: starlark.String("")}
+	}
+	return r.calls[len(r.calls)-1]
+}
+
+// recordCall follows a successful call that changes or syncs the file system. It compares selectors to omit the predecessors that
+// another call always follows. The classes of those are empty, which the solver would have to prove over the files of all ranks.
+func (e *evaluator) recordCall(name, path string, isChange bool) value {
+	r, selector := e.restart, e.selector.conditions
+	if !r.ListsChanges {
+		return starlark.None
+	}
+	current := starlark.String(e.position.String() + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), ""))
+	predecessors := r.precedingCall.latest
+	if hasConjunctPrefix(selector, r.precedingCall.selector) {
+		predecessors = r.precedingCall.description
+	}
+	for _, previous := range listCases(predecessors) {
+		if isAfter := e.applyFacts(previous.condition); isChange && isAfter != never {
+			e.spawnTask(string(previous.value.(starlark.String)+"\x00"+current), isAfter)
+		}
+	}
+	for len(r.calls) > 0 && hasConjunctPrefix(r.calls[len(r.calls)-1].selector, selector) {
+		r.calls = r.calls[:len(r.calls)-1]
+	}
+	latest := e.selectValue(e.getSelector(), current, r.getLatestCall().latest)
+	r.calls = append(r.calls, recordedCall{slices.Clone(selector), current, latest})
+	return starlark.None
+}
