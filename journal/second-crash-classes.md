@@ -32,6 +32,23 @@ if that was too low. One representative cannot be split, so a job of over 200 Mi
 - Every part that had a finding shrank its first crash. Doing that once, in the join, took two broken jobs from 168 and 200 core-seconds to 96 and 75.
 - Dropping the first or the last call of each line would halve the cost. It was rejected, because it gives up coverage.
 
+## Critical path of `log_truncation`
+
+Seconds, from single runs on a loaded machine. Jobs are named by night and index.
+
+| change | measured part | before | after |
+| --- | --- | --- | --- |
+| the classifier omits a predecessor that another call always follows, instead of proving its class empty | 3005-153, root of the search | 8.2 | 2.4 to 3.8 |
+| the flows of one call are not each other's predecessors | 3004-159, classifier | 1.6 | 1.1 |
+| members are solved on the residual of their class at the cut, and a family without one is scanned once | 3004-020, boundary members of two searches | 1.9 | 1.0 |
+| a part that lacks a CRC's preimage runs the classifier before it runs the whole check | 3004-020, all such runs | 7.3 | 4.3 |
+| a check that computes CRC-32C starts in shards, at 3 more in total | 3004-159, critical path | 6.9 | 4.0 |
+
+An early exit in the score of a bisection's separator gives the same pivots, and its gain was within the noise.
+
+Open: a failing job such as 3004-020 runs its exploration, search root and parts in sequence, and then those of a fix trial.
+Each member also reads and hashes the logs of all ranks twice, including those that its restart does not change.
+
 ## Masked findings
 
 | option | result |

@@ -48,7 +48,8 @@ func (s *Script) MayUseName(functionName string, names ...string) (isUsed bool) 
 func MayParseFiles(source trace.Workload) bool {
 	tree, err := new(syntax.FileOptions).Parse(source.Main, strings.TrimPrefix(string(source.Files[source.Main]), "\uFEFF"), 0)
 	parsed := &Script{Modules: []Module{{Syntax: tree}}}
-	return err == nil && parsed.MayUseName(CheckName, "read_file") && parsed.MayUseName(CheckName, "decode", "split", "splitlines", "sha256")
+	return err == nil && parsed.MayUseName(CheckName, "read_file") &&
+		parsed.MayUseName(CheckName, "decode", "split", "splitlines", "sha256", "crc32c")
 }
 
 // FindWhileLoop returns the position of the innermost while statement around position, which is invalid if there is none.
