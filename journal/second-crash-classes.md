@@ -46,6 +46,9 @@ Seconds, from single runs on a loaded machine. Jobs are named by night and index
 
 An early exit in the score of a bisection's separator gives the same pivots, and its gain was within the noise.
 
+Together, as medians of three alternating runs, the critical paths of 3005-153, 3004-159 and 3004-020 went from 9.0, 6.4 and 13.9 to
+3.9, 4.3 and 10.6. Their totals went from 20, 26 and 36 to 20, 27 and 43, because each shard repeats `restart`; without shards the last was 33.
+
 Open: a failing job such as 3004-020 runs its exploration, search root and parts in sequence, and then those of a fix trial.
 Each member also reads and hashes the logs of all ranks twice, including those that its restart does not change.
 
