@@ -28,8 +28,11 @@ change a verdict of those jobs was not measured. The audit cannot see an omitted
 The tests of the relaxed graph wrote at most three bytes at a time. Longer and overlapping writes showed two real false passes; see
 `relaxed-graph.md`.
 
+Reads of one server order the marks of their ranks, so a check of that order could pass falsely in a phase without disk calls. Such a
+workload now has a relaxed graph, and a dictated schedule holds a rank at its first mark beyond the cut, not only at its next change or
+sync. The two rank orders would add executions to passing jobs, so they are recorded only where no complete graph exists.
+
 ## Open
 
 - Seed 77120146 of `TestCausalOracleMatchesSurvivorSearch` fails, as at 36b1068. Under `--contract causal`, with three ranks that race on
   one name, the oracle reports a lost name in a state that the naive reading accepts.
-- Ranks are not reordered in a phase in which none uses a disk, so a check can miss an order of their marks. `coverage` does not say so.

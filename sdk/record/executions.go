@@ -89,13 +89,16 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
 		plans = append(plans, s.profile.newRandomPlan(index, assignments))
 	}
-	if limit > 1 && len(plans) > 0 && s.job.NewSelector != nil {
+	if limit > 1 && (len(plans) > 0 || s.profile.hasRacingMark()) && s.job.NewSelector != nil {
 		s.selector = s.job.NewSelector(first)
 		s.canOmit = requestedCount == 0 && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits &&
 			(len(first.Events) > shortEventCount || first.Workload.TestsOnlyApplication)
 		if first.Workload.TestsOnlyApplication && s.selector.CoversApplication() && !s.profile.hasRacingRead() {
 			plans = nil
 		}
+	}
+	if (s.selector == nil || !s.selector.HasAllSchedules()) && !s.profile.hasSharedServer() && s.profile.hasRacingMark() {
+		plans = append(plans, plan{rankOrder: 1}, plan{rankOrder: -1}) // No relaxed graph stands for the other orders of the marks.
 	}
 	first.Execution.UntriedRaceCount = classCount
 	for index := 0; index < len(plans) && len(s.executions)+s.omittedCount < limit; index++ {

@@ -37,6 +37,8 @@ type profile struct {
 	calls         []Call
 	failedCalls   map[int32]bool
 	exchangeCount int
+	// markedPhases holds the phases in which a rank has a mark.
+	markedPhases map[int]bool
 	// idleExchangeCount is the longest run of a rank's exchanges without a disk call.
 	idleExchangeCount int
 	// hasBackgroundWork is whether a timer has had an effect, and hasServerWaits whether a server has waited for
@@ -64,12 +66,23 @@ func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segmen
 }
 
 // hasSharedServer reports whether two ranks use one server in a phase with a disk call. Otherwise every
-// schedule of the ranks gives the same happens-before order.
+// schedule of the ranks gives the disk calls the same happens-before order.
 func (p *profile) hasSharedServer() bool {
+	return p.sharesServerInPhaseOf(func(current *segment) bool { return current.usesDisk })
+}
+
+// hasRacingMark reports whether two ranks use one server in a phase with a mark. The order of their requests then
+// orders their marks, even without a disk call.
+func (p *profile) hasRacingMark() bool {
+	return p.sharesServerInPhaseOf(func(current *segment) bool { return p.markedPhases[current.phase] })
+}
+
+// sharesServerInPhaseOf reports whether two ranks use one server in the phase of a segment for which isSelected holds.
+func (p *profile) sharesServerInPhaseOf(isSelected func(*segment) bool) bool {
 	type phaseServer struct{ phase, server int }
-	users, isShared, usesDisk := map[phaseServer]int{}, map[int]bool{}, map[int]bool{}
+	users, isShared, hasSelected := map[phaseServer]int{}, map[int]bool{}, map[int]bool{}
 	for _, current := range p.segments {
-		usesDisk[current.phase] = usesDisk[current.phase] || current.usesDisk
+		hasSelected[current.phase] = hasSelected[current.phase] || isSelected(current)
 		for _, server := range current.servers {
 			key := phaseServer{current.phase, server}
 			if rank, isUsed := users[key]; isUsed && rank != current.rank {
@@ -77,7 +90,7 @@ func (p *profile) hasSharedServer() bool {
 			}
 			users[key] = current.rank
 		}
-		if isShared[current.phase] && usesDisk[current.phase] {
+		if isShared[current.phase] && hasSelected[current.phase] {
 			return true
 		}
 	}

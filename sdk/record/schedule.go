@@ -118,7 +118,7 @@ func (r *recorder) takePause(rank *tracedRank) int {
 	reachedIndex := -1
 	for ; rank.pauseIndex < len(r.plan.pauses); rank.pauseIndex++ {
 		if pause := r.plan.pauses[rank.pauseIndex]; pause.Rank == rank.index {
-			if pause.ReturnCount > rank.returnCount {
+			if pause.ReturnCount > rank.returnCount || pause.MarkCount > rank.markCount {
 				break
 			}
 			reachedIndex = rank.pauseIndex

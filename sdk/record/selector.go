@@ -77,7 +77,7 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 		}
 		return entries
 	}
-	if s.profile.hasSharedServer() {
+	if s.profile.hasSharedServer() || s.profile.hasRacingMark() {
 		addEntry("untried_schedules", "calls that no barrier orders were evaluated only in the orders of the recorded schedules", 0)
 	}
 	if untriedPlacementCount > 0 {

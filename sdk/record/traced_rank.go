@@ -29,6 +29,7 @@ type tracedRank struct {
 	idleExchangeCount int
 	// returnCount counts the successful calls, and pauseIndex is the first element of plan.pauses that may still hold the rank.
 	returnCount, pauseIndex int
+	markCount               int
 
 	next   func() (struct{}, bool)
 	stop   func()
@@ -148,6 +149,9 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 
 func (t *tracedRank) Mark(label string) {
 	t.recorder.addEvent(trace.Event{Op: trace.Mark, Process: t.process, Call: t.getCurrentCall(), Name: label})
+	if t.markCount++; !t.recorder.isSetup {
+		t.recorder.profile.markedPhases[t.phase] = true
+	}
 	// Returning to the recorder lets it enforce its limits on a loop that only marks.
 	t.Sleep(0)
 }

@@ -8,5 +8,5 @@ type Schedule struct {
 	SeparatedDirectoryIDs map[uint64]bool
 }
 
-// Pause holds the first request of a rank after ReturnCount of its calls have succeeded.
-type Pause struct{ Rank, ReturnCount int }
+// Pause delays the first request that Rank makes after ReturnCount successful calls and MarkCount marks.
+type Pause struct{ Rank, ReturnCount, MarkCount int }

@@ -14,8 +14,8 @@ type call struct {
 	*trace.Call
 	// phase counts the barriers that the rank has entered before the call. It is -1 in the setup.
 	phase int
-	// returnCount counts the calls of the rank that have returned before this one begins.
-	returnCount int
+	// pause holds the rank before the first request of the call.
+	pause trace.Pause
 	// firstChange is the call's first event that changes a disk, or trace.None.
 	firstChange int32
 	hasChildren bool
@@ -143,19 +143,18 @@ func locateCalls(recorded *trace.Trace) []call {
 			calls[parent].hasChildren = true
 		}
 	}
-	phases, returnCounts := make([]int, len(recorded.Processes)), make([]int, len(recorded.Processes))
+	phases, pauses := make([]int, len(recorded.Processes)), make([]trace.Pause, len(recorded.Processes))
 	for index := range recorded.Events {
 		event := &recorded.Events[index]
-		if event.Call == trace.None {
+		if advancePause(&pauses[event.Process], event.Op); event.Call == trace.None {
 			continue
 		}
 		switch c := &calls[event.Call]; {
 		case event.Op == trace.CallBegin:
-			if c.phase, c.returnCount = phases[event.Process], returnCounts[event.Process]; c.Name == "barrier" {
+			c.pause = pauses[event.Process]
+			if c.phase, c.pause.Rank = phases[event.Process], int(c.Rank); c.Name == "barrier" {
 				phases[event.Process]++
 			}
-		case event.Op == trace.CallEnd:
-			returnCounts[event.Process]++
 		case event.Op.IsDiskCall() && !event.Op.IsSync() && c.firstChange == trace.None:
 			c.firstChange = int32(index)
 		}

@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // crash is the smallest cut of a cube, with the changes that the cube needs to be persisted or lost.
 type crash struct {
 	*history
+	included        persistence.Set
 	persisted, lost map[*change]bool
 	// lossyDirectories hold the lost names and sizes.
 	lossyDirectories map[uint64]bool
@@ -23,25 +25,51 @@ type crash struct {
 // must be lost waits for those of other ranks that would force it.
 func (g *Graph) DictateSchedule(cube guard.Cube) (schedule trace.Schedule) {
 	c := g.newCrash(cube)
-	addPause := func(before *call) {
-		schedule.Pauses = append(schedule.Pauses, trace.Pause{Rank: int(before.Rank), ReturnCount: before.returnCount})
-	}
 	for _, queues := range c.executed {
 		for rank := range queues {
 			queues[rank] = c.skipToLoss(queues[rank])
 		}
 		for rank := c.selectRank(queues); rank >= 0; rank = c.selectRank(queues) {
-			addPause(queues[rank][0])
+			schedule.Pauses = append(schedule.Pauses, queues[rank][0].pause)
 			queues[rank] = c.skipToLoss(queues[rank][1:])
 		}
 	}
-	for _, next := range c.next {
-		if next != nil {
-			addPause(next)
+	for _, pause := range g.listFinalPauses(c) {
+		if pause != nil {
+			schedule.Pauses = append(schedule.Pauses, *pause)
 		}
 	}
 	schedule.SeparatedDirectoryIDs = c.lossyDirectories
 	return schedule
+}
+
+// listFinalPauses returns a pause or nil for each rank: at its element of c.next, or at an earlier mark beyond the cut.
+// Any request after such a mark would order it before the later requests of other ranks to the same server.
+func (g *Graph) listFinalPauses(c *crash) []*trace.Pause {
+	pauses, positions := make([]*trace.Pause, len(c.next)), make([]trace.Pause, len(c.next))
+	for index := range g.Trace.Events {
+		event := &g.Trace.Events[index]
+		rank := int(event.Process) - len(g.Trace.Servers)
+		if rank < 0 || pauses[rank] != nil {
+			continue
+		}
+		advancePause(&positions[rank], event.Op)
+		if event.Op == trace.CallBegin && &c.calls[event.Call] == c.next[rank] ||
+			event.Op == trace.Mark && !c.included.Contains(g.GetEventNode(int32(index))) {
+			positions[rank].Rank, pauses[rank] = rank, &positions[rank]
+		}
+	}
+	return pauses
+}
+
+// advancePause moves pause past an event of its rank with the operation op.
+func advancePause(pause *trace.Pause, op trace.Op) {
+	switch op { //nolint:exhaustive // A pause counts no other events.
+	case trace.CallEnd:
+		pause.ReturnCount++
+	case trace.Mark:
+		pause.MarkCount++
+	}
 }
 
 func (g *Graph) newCrash(cube guard.Cube) *crash {
@@ -50,7 +78,7 @@ func (g *Graph) newCrash(cube guard.Cube) *crash {
 		excluded.Add(node)
 	}
 	c := &crash{
-		history: g.history, persisted: map[*change]bool{}, lost: map[*change]bool{},
+		history: g.history, included: included, persisted: map[*change]bool{}, lost: map[*change]bool{},
 		lossyDirectories: map[uint64]bool{}, next: make([]*call, rankCount),
 	}
 	for index := range g.history.calls {
