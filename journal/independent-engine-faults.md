@@ -32,7 +32,6 @@ Reads of one server order the marks of their ranks, so a check of that order cou
 workload now has a relaxed graph, and a dictated schedule holds a rank at its first mark beyond the cut, not only at its next change or
 sync. The two rank orders would add executions to passing jobs, so they are recorded only where no complete graph exists.
 
-## Open
-
-- Seed 77120146 of `TestCausalOracleMatchesSurvivorSearch` fails, as at 36b1068. Under `--contract causal`, with three ranks that race on
-  one name, the oracle reports a lost name in a state that the naive reading accepts.
+In seed 77120146 of `TestCausalOracleMatchesSurvivorSearch` the naive reference was wrong, and the oracle right. A rename was lost although
+it happened before a surviving `create`. The reference required a name for a file only if its creation was among the survivors, and that
+creation raced with the rename. Any durable placement now requires one, as `docs/verdicts.md` says.

@@ -326,7 +326,8 @@ func (j *naiveJudge) findNameViolation(s *snapshot) string {
 		if _, isReached := s.names[name.directory]; isReached && s.entries[name] == 0 && !j.canHold(name, 0) {
 			return fmt.Sprintf("missing entry %v", name)
 		}
-		if isCreation(call) && s.names[call.FileID] == nil && hasDurablePath[call.FileID] && !j.canBeRemoved(call.FileID) {
+		// Any placement counts, because the survivors can have a rename without the creation that races with it.
+		if s.names[call.FileID] == nil && hasDurablePath[call.FileID] && !j.canBeRemoved(call.FileID) {
 			return "missing object " + call.Path
 		}
 	}
