@@ -39,7 +39,7 @@ exceeded the run budget; one text log did not finish in 60 s, as before.
 
 ## Later corrections
 
-The first design passed four kinds of broken script, and left one kind of correct script unexplorable. `stored_checksum_test.go` has each.
+The first design passed four kinds of broken script. `stored_checksum_test.go` and `checksum_tear_test.go` have the cases.
 
 | fault | correction |
 | --- | --- |
@@ -47,15 +47,25 @@ The first design passed four kinds of broken script, and left one kind of correc
 | an unknown CRC equalled the bytes at one of many possible ends | beyond 32 lengths, the flow must imply that the data ends there |
 | no collision was found in a result of `join` or `json.encode` | the leaves of the value are located in the preimage, and their other variants there form the mixtures; more than 64 collisions are enumerated |
 | a line without its separator matched only by equality | its lengths of rank 14 or less are tested exactly, and a preimage of its length gives it the full comparison |
-| a trailer after more than 38 unsynced sectors of data other than `io.pattern` was unexplorable | the bytes after an interrupted length are an artifact, if the data has a rank above 22 and is never overwritten in place |
+| `sdk/verified` and comparisons with a residue required neither a tear nor the length | all three callers use `Registry.IsCrashDamage`; `sdk/verified` does not know where the field was read, and searches the trace's writes for the tear |
 
 Rejected on paper: refusing an artifact that occurs whole anywhere in the files, which holds by chance for 6% of all values in 256 MiB; and
 accepting payload in data that is overwritten, where a former trailer may be the CRC of a mixture. The first alignment took variants only
 from the leaves that match the preimage. It missed the entries that the JSON parser makes for another variant of a sector.
 
+## The payload rule, deleted
+
+To decide a trailer after real data, the bytes after an interrupted length counted as an artifact if the data was never overwritten in
+place. That passed a writer that appends the CRC of its data with holes, and then more bytes. No narrower rule on the trace is sound:
+at rank 32 any four payload bytes are the CRC of the data with some set of holes, so a correct and a broken writer have the same trace.
+Testing only few or contiguous holes would still pass the other sets. A sound rule needs the checksums that the writer computed.
+
+The cost, on the six correct scripts of 60 unsynced sectors that the rule decided: all have unexplorable states, and two also report a
+failure, because the exact solver includes chance collisions. At 20 sectors, and with `io.pattern` at 60, all six are decided and pass.
+The rule had hidden two gaps for a residue: a torn trailer was compared with big-endian CRCs, and not with the anchors' own trailers.
+
 ## Open
 
-- An unknown CRC can still equal pattern or payload bytes by chance, by estimate 4e-8 per length and at most about 1e-6.
-- `sdk/verified` and comparisons with a residue require neither a tear nor the length.
-- A CRC of data with holes that no kill leaves, stored at an interrupted length of that same data, counts as payload.
-- A file that grows while it is overwritten in place stays unexplorable beyond 38 sectors of data other than `io.pattern`.
+- An unknown CRC can still equal pattern bytes by chance, by estimate 4e-8 per length and at most about 1e-6.
+- A trailer in a growing file is unexplorable beyond about 38 unsynced sectors of data other than `io.pattern`.
+- `sdk/verified` does not recognize a splice of two CRCs across two chunk files, or of writes under two paths. It solves those exactly.

@@ -131,7 +131,7 @@ def check(io):
 
 var trailerTests = []string{"encode(io.crc32(data[:-4])) == data[-4:]", "io.crc32(data) == 0x2144df1c"}
 
-func TestTrailerAfterRealDataIsDecided(t *testing.T) {
+func TestTrailerAfterPatternOrShortRealDataIsDecided(t *testing.T) {
 	for _, isValid := range trailerTests {
 		for name, steps := range map[string][2]string{
 			"append":   {`b""`, `write_all(io, file, seal(io, get_data(io, "new")))`},
@@ -139,9 +139,22 @@ func TestTrailerAfterRealDataIsDecided(t *testing.T) {
 			"rewrite":  {`seal(io, get_data(io, "old"))`, `io.truncate(file, 0); write_all(io, file, seal(io, get_data(io, "new")))`},
 		} {
 			t.Run(name, func(t *testing.T) {
-				requireLazyVerdict(t, fmt.Sprintf(trailerWorkload, steps[0], steps[1], isValid), false)
+				source := fmt.Sprintf(trailerWorkload, steps[0], steps[1], isValid)
+				requireLazyVerdict(t, strings.Replace(source, "60 * 4096", "20 * 4096", 1), false)
+				requireLazyVerdict(t, strings.Replace(source, "[::-1]", "", 1), false)
 			})
 		}
+	}
+}
+
+func TestTrailerOfDataWithHolesAtInterruptedLengthNeverPasses(t *testing.T) {
+	const run = `data, mixed = get_data(io, "new", 60 * 4096), b""
+    for page in range(60):
+        mixed += b"\x00" * 4096 if page * page // 3 % 2 else data[page * 4096:(page + 1) * 4096]
+    write_all(io, file, data + encode(io.crc32(mixed)))
+    io.write(file, len(data) + 4, b"\x00" * 100)`
+	for _, isValid := range trailerTests {
+		requireNoPass(t, fmt.Sprintf(trailerWorkload, `b""`, run, isValid))
 	}
 }
 
@@ -180,4 +193,44 @@ def check(io):
         fail("a file with holes is accepted")
 `, len(mixture), step, formatBytes(forgeSuffix(mixture, stored)), stored))
 	}
+}
+
+// formatTrailer returns eight bytes after which prefix has the CRC residue. The last four encode stored.
+func formatTrailer(prefix []byte, stored uint32) string {
+	return formatBytes(binary.LittleEndian.AppendUint32(forgeSuffix(prefix, stored), stored))
+}
+
+func TestResidueWithTrailerThatResemblesTornOneNeverPasses(t *testing.T) {
+	mixture := pattern.Generate("data", 20*4096+100)
+	for _, page := range []int{1, 3, 4, 8, 11, 12, 17} {
+		clear(mixture[page*4096:][:4096])
+	}
+	requireNoPass(t, fmt.Sprintf(`
+def setup(io):
+    io.write(io.create("/data"), 20 * 4096, io.pattern("data", 20 * 4096 + 100)[-100:] + %s)
+def run(io, rank):
+    io.write(io.open("/data"), 0, io.pattern("data", 20 * 4096))
+def check(io):
+    if io.crc32(io.read_file("/data")) == 0x2144df1c:
+        fail("a file with holes is accepted")
+`, formatTrailer(mixture, 0x1234)))
+}
+
+func TestResidueWithTrailerThatEqualsDataAtAnotherLengthNeverPasses(t *testing.T) {
+	mixture := pattern.Generate("data", 100*4096)
+	stored := binary.LittleEndian.Uint32(mixture[50*4096:])
+	for _, page := range []int{3, 20, 21, 70} {
+		clear(mixture[page*4096:][:4096])
+	}
+	requireNoPass(t, fmt.Sprintf(`
+def setup(io):
+    io.create("/data")
+def run(io, rank):
+    file, data = io.open("/data"), io.pattern("data", 100 * 4096) + %s
+    for offset in range(0, len(data), 4096):
+        io.write(file, offset, data[offset:offset + 4096])
+def check(io):
+    if io.crc32(io.read_file("/data")) == 0x2144df1c:
+        fail("a file with holes is accepted")
+`, formatTrailer(mixture, stored)))
 }

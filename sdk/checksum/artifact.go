@@ -50,9 +50,20 @@ func reverseBytes(sum Sum) string {
 	return string(reversed)
 }
 
+// TearTest reports whether the bytes of field occur where a crash can tear a file.
+type TearTest func(field string) bool
+
+// IsCrashDamage reports whether sum, which has no known preimage, is what a crash has made of a checksum field. An intact CRC can
+// resemble a torn one, so such an artifact must also satisfy occursAtTear. m is the data that sum is compared with. It must be
+// nil if that data may have a length outside the result of ListArtifactLengths.
+func (r *Registry) IsCrashDamage(sum Sum, m *Mixtures, encoders []Encoder, occursAtTear TearTest) bool {
+	return isFillerOrPattern(sum, m, encoders) || r.IsArtifact(sum, m, encoders) &&
+		(r.algorithm == SHA256 || slices.ContainsFunc(encoders, func(encode Encoder) bool { return occursAtTear(encode(sum)) }))
+}
+
 // IsArtifact reports whether one of encoders maps sum to an artifact. m is nil, or the data that sum is compared with.
 func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
-	if IsFillerOrPattern(sum, m, encoders) {
+	if isFillerOrPattern(sum, m, encoders) {
 		return true
 	}
 	nearby := m.indexPatterns()
@@ -70,8 +81,8 @@ func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
 	})
 }
 
-// IsFillerOrPattern is IsArtifact for the artifacts that need no tear inside the field: one repeated byte, and output of io.pattern.
-func IsFillerOrPattern(sum Sum, m *Mixtures, encoders []Encoder) bool {
+// isFillerOrPattern is IsArtifact for the artifacts that need no tear inside the field: one repeated byte, and output of io.pattern.
+func isFillerOrPattern(sum Sum, m *Mixtures, encoders []Encoder) bool {
 	return slices.ContainsFunc(encoders, func(encode Encoder) bool { return isRepetition(encode(sum)) }) ||
 		len(m.indexPatterns().fields.listBounds(sum, encoders)) > 0
 }
@@ -119,7 +130,7 @@ func isSplice(field string, sums []Sum, encode Encoder, margins []string) bool {
 type patternIndex struct {
 	// fields has each three and four consecutive bytes.
 	fields fieldIndex
-	// margins has those around the start, and around the ends of the principal versions. It also has the last bytes of each complete payload.
+	// margins has those around the start, and around the ends of the principal versions.
 	margins []string
 }
 
@@ -144,11 +155,6 @@ func (m *Mixtures) indexPatterns() patternIndex {
 			for _, variant := range variants {
 				m.patterns.addMargins(viewBytes(variant), bound, bound-m.ends[index], isPrincipal[bound])
 			}
-		}
-	}
-	for _, pieceCount := range m.indexPayload().completeCounts {
-		if m.ends[pieceCount] >= crcLength {
-			m.patterns.margins = append(m.patterns.margins, m.listSuffixes(pieceCount, crcLength-1)...)
 		}
 	}
 	return m.patterns

@@ -31,13 +31,13 @@ func (x fieldIndex) listBounds(sum Sum, encoders []Encoder) (bounds []LengthRang
 	return bounds
 }
 
-// ListArtifactLengths returns the lengths of the data at which sum is pattern or payload next to its end. At any other length,
+// ListArtifactLengths returns the lengths of the data at which sum is pattern next to its end. At any other length,
 // the bytes are equal only by chance. The result is empty if the length does not decide whether sum is an artifact.
 func (m *Mixtures) ListArtifactLengths(sum Sum, encoders []Encoder) []LengthRange {
-	if len(m.pieceCounts) <= fewLengthsLimit || IsFillerOrPattern(sum, nil, encoders) {
+	if len(m.pieceCounts) <= fewLengthsLimit || isFillerOrPattern(sum, nil, encoders) {
 		return nil
 	}
-	bounds := append(m.indexPatterns().fields.listBounds(sum, encoders), m.indexPayload().fields.listBounds(sum, encoders)...)
+	bounds := m.indexPatterns().fields.listBounds(sum, encoders)
 	if slices.ContainsFunc(bounds, func(bound LengthRange) bool { return bound.Minimum < 0 }) {
 		return nil
 	}

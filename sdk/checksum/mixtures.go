@@ -46,7 +46,6 @@ type Mixtures struct {
 	indexedCount        int
 	unindexedPrincipals [][]int
 	patterns            patternIndex
-	payload             *payloadIndex
 	// versions maps a checksum to the versions that have it.
 	versions map[Sum][]versionReference
 

@@ -21,20 +21,20 @@ func (a Algorithm) IsResidue(sum Sum) bool {
 	return a != SHA256 && (sum == clearedCRC || sum == a.getRing().residue)
 }
 
-// MatchStoredSum returns the mixtures with the checksum sum, whose only known preimages are the versions of m.
+// MatchStoredSum returns the mixtures with the checksum sum, whose only known preimages are the versions of m, which has one length.
 // isDecided is false if the caller must enumerate.
-func (m *Mixtures) MatchStoredSum(sum Sum) (products []Product, isDecided bool) {
+func (m *Mixtures) MatchStoredSum(sum Sum, occursAtTear TearTest) (products []Product, isDecided bool) {
 	registry := NewRegistry(m.algorithm)
 	registry.AddVersions(sum, m)
-	if len(registry.ListPreimages(sum)) == 0 && !registry.IsArtifact(sum, m, m.algorithm.ListEncoders()) {
+	if len(registry.ListPreimages(sum)) == 0 && !registry.IsCrashDamage(sum, m, m.algorithm.ListEncoders(), occursAtTear) {
 		return m.MatchExactly(sum)
 	}
-	return m.MatchKnownSum(sum, registry)
+	return m.MatchKnownSum(sum, registry, occursAtTear)
 }
 
 // MatchKnownSum returns the mixtures with the checksum sum, of any length, apart from chance collisions. The result is
-// complete only if sum has a preimage in registry, or is an artifact. isDecided is false if the caller must enumerate.
-func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry) (products []Product, isDecided bool) {
+// complete only if sum has a preimage in registry, or is crash damage. isDecided is false if the caller must enumerate.
+func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry, occursAtTear TearTest) (products []Product, isDecided bool) {
 	s := &anchorSearch{Mixtures: m, sum: sum, productsByCount: map[int][]Product{}, anchorsByCount: map[int][]Content{}, exactCount: -1}
 	if m.algorithm != SHA256 {
 		s.solveShortLengths()
@@ -46,7 +46,7 @@ func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry) (products []Produc
 		s.addPreimage(preimage)
 	}
 	if m.algorithm.IsResidue(sum) {
-		s.addTrailers(registry)
+		s.addTrailers(registry, occursAtTear)
 	}
 	if m.algorithm != SHA256 && len(s.products) > 0 && len(m.pieceCounts) > 1 {
 		s.extendAnchors()
@@ -144,24 +144,56 @@ func (s *anchorSearch) addPreimage(preimage Content) {
 
 // addTrailers handles a residue. Comparing with it means comparing the CRC of all but the last four bytes with those bytes,
 // and so each of their values is a stored checksum that needs a preimage.
-func (s *anchorSearch) addTrailers(registry *Registry) {
+func (s *anchorSearch) addTrailers(registry *Registry, occursAtTear TearTest) {
+	// Each anchor ends with the CRC of its other bytes, which registry may lack.
+	intact := NewRegistry(s.algorithm)
+	for _, pieceCount := range s.pieceCounts {
+		for _, anchor := range s.anchorsByCount[pieceCount] {
+			intact.sums = append(intact.sums, s.decodeTrailer(getTrailer(anchor)))
+		}
+	}
 	for _, pieceCount := range s.pieceCounts {
 		if pieceCount <= s.exactCount || s.ends[pieceCount] < crcLength {
 			continue
 		}
 		for _, trailer := range s.listSuffixes(pieceCount, crcLength) {
-			inner := Sum(reverseBytes(Sum(trailer)))
-			if s.sum == clearedCRC {
-				inner = NewCRCSum(^inner.GetCRC())
-			}
+			inner := s.decodeTrailer(trailer)
 			bodies := registry.ListPreimages(inner)
 			for _, body := range bodies {
 				s.addPreimage(append(slices.Clip(body), trailer))
 			}
 			s.isIncomplete = s.isIncomplete || len(bodies) == 0 && !s.hasMatchWithTrailer(pieceCount, trailer) &&
-				!s.indexPayload().isInterrupted[pieceCount] && !registry.IsArtifact(Sum(trailer), s.Mixtures, standardEncoders[:1])
+				!s.isDamagedTrailer(pieceCount, inner, registry, occursAtTear) && !s.isDamagedTrailer(pieceCount, inner, intact, occursAtTear)
 		}
 	}
+}
+
+// getTrailer returns the last four bytes of anchor, whose CRC is a residue.
+func getTrailer(anchor Content) string {
+	ending := strings.Join(anchor[max(0, len(anchor)-crcLength):], "")
+	return ending[len(ending)-crcLength:]
+}
+
+// decodeTrailer returns the CRC of the data that has the residue s.sum when trailer follows it.
+func (s *anchorSearch) decodeTrailer(trailer string) Sum {
+	stored := Sum(reverseBytes(Sum(trailer)))
+	if s.sum == clearedCRC {
+		return NewCRCSum(^stored.GetCRC())
+	}
+	return stored
+}
+
+// isDamagedTrailer is IsCrashDamage for stored, the CRC in the last bytes of the first pieceCount pieces.
+func (s *anchorSearch) isDamagedTrailer(pieceCount int, stored Sum, registry *Registry, occursAtTear TearTest) bool {
+	data, encoders, length := s.Mixtures, []Encoder{reverseBytes}, s.ends[pieceCount]
+	if s.sum == clearedCRC {
+		encoders[0] = func(sum Sum) string { return reverseBytes(NewCRCSum(^sum.GetCRC())) }
+	}
+	containsLength := func(lengths LengthRange) bool { return lengths.Minimum <= length && length <= lengths.Maximum }
+	if ranges := s.ListArtifactLengths(stored, encoders); len(ranges) > 0 && !slices.ContainsFunc(ranges, containsLength) {
+		data = nil
+	}
+	return registry.IsCrashDamage(stored, data, encoders, occursAtTear)
 }
 
 // listSuffixes returns the values of the last length bytes of the first pieceCount pieces.
@@ -183,8 +215,8 @@ func (m *Mixtures) listSuffixes(pieceCount, length int) (suffixes []string) {
 func (s *anchorSearch) hasMatchWithTrailer(pieceCount int, trailer string) bool {
 	boundary, hasHead, hasTail := max(0, crcLength-len(s.pieces[pieceCount-1][0])), false, false
 	for _, anchor := range s.anchorsByCount[pieceCount] {
-		ending := strings.Join(anchor[max(0, pieceCount-crcLength):], "")
-		hasHead = hasHead || strings.HasPrefix(ending[len(ending)-crcLength:], trailer[:boundary])
+		ending := getTrailer(anchor)
+		hasHead = hasHead || strings.HasPrefix(ending, trailer[:boundary])
 		hasTail = hasTail || strings.HasSuffix(ending, trailer[boundary:])
 	}
 	return hasHead && hasTail

@@ -106,7 +106,7 @@ func (x *explorer) buildChecksumMatch(
 		return match
 	}
 	mixtures := checksum.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
-	products, isDecided := mixtures.MatchStoredSum(sum)
+	products, isDecided := mixtures.MatchStoredSum(sum, x.occursAtTear)
 	switch {
 	case isDecided || len(mixtures.FindVersions(sum)) > 0 || algorithm.IsResidue(sum): // Undecided collisions must be enumerated.
 	case listFollowing == nil:

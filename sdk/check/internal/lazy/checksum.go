@@ -275,7 +275,7 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 			matches, isDecided = s.mixtures.MatchExactly(sum)
 		} else {
 			registry.AddVersions(sum, s.mixtures)
-			matches, isDecided = s.mixtures.MatchKnownSum(sum, registry)
+			matches, isDecided = s.mixtures.MatchKnownSum(sum, registry, e.occursAtTear)
 		}
 		if !isDecided {
 			return e.testEqualStock(c.digest, c.stored)
@@ -392,9 +392,5 @@ func (e *evaluator) isArtifact(c claim) bool {
 	if c.hasOtherLength {
 		mixtures = nil
 	}
-	if checksum.IsFillerOrPattern(sum, mixtures, encoders) || mixtures != nil && mixtures.IsPayload(sum, encoders) {
-		return true
-	}
-	return e.registries[c.subject.algorithm].IsArtifact(sum, mixtures, encoders) &&
-		(c.subject.algorithm == checksum.SHA256 || e.occursAtTear(sum, encoders))
+	return e.registries[c.subject.algorithm].IsCrashDamage(sum, mixtures, encoders, e.occursAtTear)
 }

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // A CRC of unknown content can look like parts of known ones by chance. A value counts as torn only if its bytes also occur
@@ -15,17 +13,15 @@ import (
 // tearMargin exceeds the length of a field that holds a CRC.
 const tearMargin = 24
 
-// occursAtTear reports whether one of encoders maps sum to bytes within tearMargin of a possible tear.
-func (e *evaluator) occursAtTear(sum checksum.Sum, encoders []checksum.Encoder) bool {
+// occursAtTear is the checksum.TearTest of scripts. It reports whether field occurs within tearMargin of a possible tear.
+func (e *evaluator) occursAtTear(field string) bool {
 	files := slices.Collect(maps.Values(e.files))
 	if e.call.Overlay != nil {
 		files = slices.AppendSeq(files, maps.Values(e.call.Overlay.sourceFiles))
 	}
-	return slices.ContainsFunc(encoders, func(encode checksum.Encoder) bool {
-		field := []byte(strings.Trim(encode(sum), "\x00"))
-		return slices.ContainsFunc(files, func(f *file) bool {
-			return bytes.Contains(f.getTearBytes(), field) || bytes.Contains(f.getTearBytes(), bytes.ToUpper(field))
-		})
+	trimmed := []byte(strings.Trim(field, "\x00"))
+	return slices.ContainsFunc(files, func(f *file) bool {
+		return bytes.Contains(f.getTearBytes(), trimmed) || bytes.Contains(f.getTearBytes(), bytes.ToUpper(trimmed))
 	})
 }
 
