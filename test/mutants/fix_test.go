@@ -111,7 +111,9 @@ func TestSuggestedSyncsRepairTheNightPatterns(t *testing.T) {
 				findings := runCheck(t, exitFailed, writeWorkload(t, source))[0].Findings
 				// A fix inside restart is advice only.
 				if found := findings[0]; bug.Name != "unsynced_replay" {
-					requireWorkingFixes(t, source, findings)
+					// The fixes for first crashes must also repair a restart that shares the faulty code.
+					isSecondCrash := func(found report.Finding) bool { return found.Crash.Restart != nil }
+					requireWorkingFixes(t, source, slices.DeleteFunc(findings, isSecondCrash))
 				} else if found.Crash.Restart == nil || found.IsFixVerified || !strings.Contains(found.Fix, "fsync") {
 					t.Errorf("the finding is %+v, expected a second crash with the untested advice to call fsync", found)
 				}
