@@ -135,3 +135,51 @@ New jobs now refuse earlier clients and targets. So the load changes to the new 
 progress. The checks of the history are unchanged. With `--count 30 --cores 5 --developers 8` on a loaded machine, the upgrade from 0a65bac had
 948 jobs, 34 of them resumed, and no violation. The run from 36b1068 exceeded the 5-minute bound before any node was upgraded: the old
 release was still advancing the jobs that are to be suspended. That preparation now precedes the timed fault.
+
+## Review of the changes since `36b1068`
+
+A reader who wrote none of them checked the promises of docs/testing.md. The test had submitted only traces, and had no fault for four
+mechanisms. Workers now record every second job, and its result must equal that of the stored trace.
+
+| new fault | what it does |
+| --- | --- |
+| `kill-targets` | kills all busy and warm targets, and then all sandboxes |
+| `hang-builds` | gives up to four developers a target that never answers; a small job must finish before any unit timeout |
+| `lose-bases` | replaces and then removes the installed `stripefs`, damages all copies but one of each base, and wipes that node after the repair |
+| `replace-all-addresses` | replaces every coordinator under running workers and clients, and then restarts all nodes |
+
+Each run was made once, on a machine with a load average of 10 to 140. None had a violation.
+
+| commit | run | faults | jobs |
+| --- | --- | --- | --- |
+| `a2b3129` | three coordinators, traces only | 30 | 552 |
+| `a2b3129` | the new faults and three others, with two storage nodes | 8 | 179 |
+| `be74403` | five coordinators and two storage nodes | 41 | 878 |
+| shortly before `be74403` | upgrade from `36b1068`; 54 jobs resumed | 3 | 566 |
+| `d31e81a` | upgrade from `0a65bac`; 35 jobs resumed | 3 | 586 |
+| `d31e81a` | upgrade from `36b1068`; 41 jobs resumed | 3 | 352 |
+| `d31e81a` | three coordinators; **unfinished** | 34 | 800 |
+
+The last run was stopped after 14 minutes, 3 minutes after its last fault. Units were still being committed, 18 jobs were unfinished, and its
+witnesses had not been replayed. One small job had waited 9 minutes behind the larger jobs of its developer.
+
+The first upgrade from `36b1068` and the last run omit the two largest `auto_fox` workloads, and the second all three. With all three, that release
+had not reached the suspension points after 6 minutes on 5 cores, and the run was stopped before its first fault. Outside an upgrade a run still
+resumes few jobs. Beside hanging builds, a small job took 0.8 s with two developers on three slots, and 27 s with about 15 on five. The history
+has no check of the documented 5 s for a fair share, or 2 s for a silent worker's units.
+
+| checked by hand | result |
+| --- | --- |
+| 21 jobs of `36b1068`, cancelled between executions, in shards, in the tally and in fix trials; opened from a snapshot and from the log alone | All finish with the release's counts, and their witnesses replay. **Six list one cause under its old and its new ID**; the changelog now says so. |
+| `states`, `continue` and `replay` on reused scripts, after their source had expired, a disk was lost and `stripefs` was removed | unchanged results |
+| 29 and 28 example scripts and traces, and 12 witnesses each, of `36b1068` and `0a65bac` | Equal verdicts, and equal counts for the traces. Accepted risks of `36b1068` get their replacements, and its baselines match; those of `0a65bac` need the steps in the changelog. |
+| The three Go examples of `36b1068`, rebuilt; its traces of sed, SQLite, git, Zarr, netCDF, HDF5 and MPI | Equal verdicts and counts. A run of git's checker costs twice as much: 1,010 runs instead of 2,239 in 120 core-seconds. |
+
+| changed test | second reading |
+| --- | --- |
+| The upgrade paused all submissions. | **Weaker**, and undone. A submission in flight must get its one job, or be rejected for its release and have none. |
+| Suspending the jobs left the upgrade's 5-minute bound. | As strict: that time belongs to the earlier release, with no fault in force. |
+| `upgrade_test.go` no longer compared the counts from an earlier target, submitted a stored trace or verified a stored witness. | **Weaker**, and restored as far as the refusal of earlier targets permits. |
+| The two sharded workloads were unedited, but had one shard. | **Weaker**. They have six and two again, and a test compares one with its unsharded form. |
+| The contract comparison ignores `space not reclaimed`. | It does so only for a skipped recovery phase and a state without a violation, so it hides no false pass. |
+| A trailer after real data is decided for 20 sectors instead of 60. | Required: the rule that decided 60 gave false passes. |
