@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Reproduces the one-machine figures of docs/performance.md. Run `make build` first.
 #
-#   bench/machine.sh prepare DIRECTORY [SEED]   generate a night and record it (prints the recording time)
+#   bench/machine.sh prepare DIRECTORY [SEED]   generate a night, with any further flags, and time its recording
 #   bench/machine.sh check DIRECTORY            judge the night with `crashcut check`, and verify the reports
 #   bench/machine.sh cluster DIRECTORY          the same on a new local cluster, then resubmit it unchanged
 #   bench/machine.sh sizes DIRECTORY            record and check each workload of bench/sizes (needs GNU time)
@@ -23,7 +23,7 @@ verify_reports() { "$directory/night" verify "$directory/workloads/manifest.json
 case $1 in
 prepare)
 	go build -C "$root" -o "$directory/night" ./bench/night/cmd/night
-	"$directory/night" generate --seed "${3:-1}" "$directory/workloads"
+	"$directory/night" generate --seed "${3:-1}" "${@:4}" "$directory/workloads"
 	time_command record crashcut record "$directory/workloads" --output-directory "$directory/traces" >/dev/null
 	;;
 check)

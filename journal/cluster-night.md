@@ -1,0 +1,37 @@
+# A night on 500 workers
+
+## Bounds
+
+A plain night is 170 to 260 core-seconds on the workers, which is 0.5 s on 500 of them. Forty clients need 5 core-seconds, or 0.6 s on their
+8 cores. The floor is therefore about 1.1 s plus the longest chain of dependent units, and only that chain is far from its bound.
+
+## How the bottleneck moved
+
+Seed 2701, one run each. The changes between two rows were not timed separately here; their own entries have what is known.
+
+| commit | night | workers | last report | core-seconds | limit |
+| --- | --- | --- | --- | --- | --- |
+| af4fddf | with restarts | 48 | 42.1 s | 1,073 | joins that searched second crashes, for up to 20 s |
+| 6d2ddae | plain | 48 | 25.9 s | 331 | 23 jobs with a chain over 2.5 s |
+| 5104f68 | plain | 500 | 12.6 s | 162 | 6 such jobs, all broken; submission took 1.7 s |
+| d31e81a | plain | 500 | 12.5 s | 177 | the same slowest job; submission took 0.8 s |
+
+At 5104f68 that job explored for 1.5 s, explained for 2.5 s, recorded its fix for 4.6 s and explored it for 1.7 s.
+
+In ten nights, 500 workers have no idle slot from about second 1 to second 5, and the leader commits 2,000 units a second on 3 cores. The
+clients need 12 to 16 core-seconds, which is most of the 2.7 s of submission. Neither sets the end: one job of 54 core-seconds does, so 996
+workers are no faster than 500.
+
+## What failed
+
+- A night with restarts went to 500 workers before it had finished on one machine. Its units ran into the 3-minute timeout and held half of
+  the workers during the next measurement. The search for second crashes had no bound past its first limit.
+- Printing JSON reports in order of completion broke the project's own tests, which match lines to inputs by position. Users' scripts would
+  break too, so only text is printed in that order.
+- The night with real data did not finish in 110 s. The run kept no timeline, so it does not say whether transfers or single jobs were slow.
+
+## Not built
+
+- One task of a check cannot hand its open branches to other units, and a recording is one unit.
+- A fix trial starts only after its finding is confirmed and the search for second crashes has ended.
+- `log_truncation` or `download_resume` was the slowest job in nine of ten nights with restarts.
