@@ -28,7 +28,9 @@ workers are no faster than 500.
   the workers during the next measurement. The search for second crashes had no bound past its first limit.
 - Printing JSON reports in order of completion broke the project's own tests, which match lines to inputs by position. Users' scripts would
   break too, so only text is printed in that order.
-- The night with real data did not finish in 110 s. The run kept no timeline, so it does not say whether transfers or single jobs were slow.
+- The night with real data did not finish in 110 s. The run kept no timeline. On one machine, five `trailer_checksum` jobs took 1,430 of
+  that night's 1,950 core-seconds. Three correct ones exceeded the run budget, one of them with a finding, and a fourth was unfinished after 130 s.
+  This is the case of the deleted payload rule in `checksum-rules.md`.
 
 ## Not built
 
