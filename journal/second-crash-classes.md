@@ -62,3 +62,8 @@ Each member also reads and hashes the logs of all ranks twice, including those t
 
 A failing second crash of `restart` beside a finding of a lower layer is unexplorable, not a finding: a broken `fsync` would
 otherwise be blamed on the application.
+
+## An undecided member
+
+The solver's budget for a member at one cut first counted as "no member", so a required representative could be dropped from a job that passed.
+Such a class is now unexplorable. None of 46,000 such queries, in 136 jobs with a restart, exceeded the budget.

@@ -18,6 +18,9 @@ const (
 	scannedEndCount = 4
 )
 
+// memberSolverBudget limits the search for a member at a given cut. It is a variable so that a test can lower it.
+var memberSolverBudget = pointSolverBudget
+
 // changeClass is the first crashes after which a scenario makes one kind of change.
 type changeClass struct {
 	guard guard.Guard
@@ -42,6 +45,8 @@ type memberSelector struct {
 	families  []*callFamily
 	// members caches findMembers.
 	members map[crashPoint]*[lossModeCount][]persistence.Set
+	// undecidedClasses has each class that may have a member at a cut where the solver exceeded its budget.
+	undecidedClasses []guard.Guard
 }
 
 func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelector {
@@ -62,9 +67,14 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 		m.solver.Assume(m.table.NewLiteral(node).Not())
 	}
 	residual := m.solver.ComputeResidual(class)
-	anyCube, isFound := m.findCube(residual, nil)
-	if !isFound {
+	var anyCube guard.Cube
+	switch m.solver.Solve(residual, memberSolverBudget, &anyCube) {
+	case guard.Unknown:
+		m.undecidedClasses = append(m.undecidedClasses, class)
 		return nil
+	case guard.Unsatisfiable:
+		return nil
+	case guard.Satisfiable:
 	}
 	if m.members[point] == nil {
 		m.members[point] = new([lossModeCount][]persistence.Set)
@@ -89,12 +99,10 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 }
 
 // findCube returns a cube that implies class and the assumptions of m.solver.
-// Unless preferred is nil, the cube agrees with it where the solver has a choice.
+// The cube agrees with preferred where the solver has a choice.
 func (m *memberSelector) findCube(class guard.Guard, preferred persistence.Set) (cube guard.Cube, isFound bool) {
-	if preferred != nil {
-		m.evaluator.SetPair(preferred.Contains)
-		m.solver.IsPreferred = m.evaluator.EvaluateFormula
-	}
+	m.evaluator.SetPair(preferred.Contains)
+	m.solver.IsPreferred = m.evaluator.EvaluateFormula
 	isFound = m.solver.Solve(class, pointSolverBudget, &cube) == guard.Satisfiable
 	m.solver.IsPreferred = nil
 	return cube, isFound

@@ -38,6 +38,9 @@ const changePhase = "scenario-change"
 // budgetReason is the task.LimitError.Reason of the classes whose required members were not all searched.
 const budgetReason = "the search for second crashes is incomplete (run budget)"
 
+// solverBudgetReason is that of the classes for which the solver could not decide whether a required member exists.
+const solverBudgetReason = "no first crash was found for a change (solver budget)"
+
 // classSearch evaluates the second crashes of a scenario with task.Scenario.BuildClassifier.
 type classSearch struct {
 	*search
@@ -80,6 +83,9 @@ func (s *search) searchClasses(scenario *task.Scenario) {
 		return
 	}
 	required := append(selector.listBoundaryMembers(), selector.listExamples()...)
+	for _, class := range slices.Compact(selector.undecidedClasses) {
+		c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: scenario.Name}, class)
+	}
 	for _, crash := range listAllCrashes(s.graph, c.markNodes, exhaustiveCrashLimit) {
 		if index := slices.IndexFunc(selector.classes, func(class changeClass) bool { return s.table.Evaluate(class.guard, crash) }); index >= 0 {
 			required = append(required, classMember{crash, selector.classes[index].guard})
@@ -140,7 +146,7 @@ func (c *classSearch) findClasses() (classes []changeClass) {
 			case guard.Satisfiable:
 				classes = append(classes, class)
 			case guard.Unknown:
-				c.addLimit(task.LimitError{Reason: "no first crash was found for a change (solver budget)", Source: c.scenario.Name}, leaf.Guard)
+				c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, leaf.Guard)
 			case guard.Unsatisfiable:
 			}
 		}
