@@ -1,25 +1,26 @@
-// Command counting runs the units of each trace's job, and prints what they cost and how long their longest chain is.
+// Command counting runs the units of each trace's or script's job, and prints what they cost and how long their longest chain is.
 //
-//	go run ./bench/counting -target bin/stripefs [-budget N] [-workers N] [-units] TRACE...
+//	go run ./bench/counting -target bin/stripefs [-budget N] [-workers N] [-units] [-json] INPUT...
 //
-// Times other than the wall time are those that the units report, which exclude most of the garbage collector's.
+// Each unit starts its own processes, as on a worker that is new to the job. Times are the processor times that the units
+// report, which exclude most of the garbage collector's.
 package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"math/big"
 	"os"
-	"path/filepath"
 	"runtime"
-	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/execution"
@@ -27,32 +28,26 @@ import (
 )
 
 var (
-	targetPath  = flag.String("target", "bin/stripefs", "the `program` that recorded the traces")
+	targetPath  = flag.String("target", "bin/stripefs", "the `program` that records the scripts, or has recorded the traces")
 	budget      = flag.Int64("budget", 0, "the tally budget, or 0 for the default")
 	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of units that run at once")
-	printsUnits = flag.Bool("units", false, "print a line per unit")
+	printsUnits = flag.Bool("units", false, "print a line for every unit, and not only for those of the critical path")
+	printsJSON  = flag.Bool("json", false, "print each job's report with its units as a line of JSON")
 )
-
-// measurement is one job in progress.
-type measurement struct {
-	spec   job.Spec
-	runner execution.Runner
-	slots  chan struct{}
-	group  sync.WaitGroup
-
-	mutex   sync.Mutex
-	tree    job.Tree
-	summary report.Summary
-	// The times are in seconds.
-	durations []float64
-	// endTimes maps the path of a finished unit to the end of its longest chain of dependencies.
-	endTimes map[string]float64
-}
 
 func main() {
 	flag.Parse()
-	for _, path := range flag.Args() {
-		measureTrace(path)
+	sources, failures := input.ListSources(flag.Args(), 0, 1)
+	exitOnError(errors.Join(failures...))
+	targets := &input.Finder{Path: *targetPath, Messages: io.Discard}
+	for _, source := range sources {
+		start := time.Now()
+		measured := measureSource(source, targets)
+		if *printsJSON {
+			exitOnError(json.NewEncoder(os.Stdout).Encode(measured))
+		} else {
+			printMeasurement(measured, time.Since(start))
+		}
 	}
 }
 
@@ -62,70 +57,50 @@ func exitOnError(err error) {
 	}
 }
 
-func (m *measurement) putFile(path string) digest.Hash {
-	data, err := os.ReadFile(path)
-	exitOnError(err)
-	hash, err := m.runner.Blobs.Put(context.Background(), data)
-	exitOnError(err)
-	return hash
-}
-
-func measureTrace(path string) {
+func measureSource(source input.Source, targets *input.Finder) *measurement {
 	directory, err := os.MkdirTemp("", "counting")
 	exitOnError(err)
 	defer os.RemoveAll(directory)
+	preparer := input.Preparer{Targets: targets, Options: job.Options{TallyBudget: *budget}, Directory: directory}
+	prepared, err := preparer.Prepare(context.Background(), source)
+	exitOnError(err)
+	blobs := execution.NewLocalBlobs(directory)
+	prepared.Spec.Target, err = blobs.AddFile(prepared.TargetPath)
+	exitOnError(err)
+	prepared.Spec.Trace, err = blobs.AddFile(prepared.TracePath)
+	exitOnError(err)
 	m := &measurement{
-		runner: execution.Runner{Executor: analysis.ExecuteUnit, Blobs: execution.NewLocalBlobs(directory), ScratchRoot: directory},
-		slots:  make(chan struct{}, *workerCount), tree: job.NewTree(), endTimes: map[string]float64{},
+		Report: report.Report{Name: source.Name, Status: report.Running},
+		spec:   prepared.Spec, slots: make(chan struct{}, *workerCount), tree: job.NewTree(),
+		runner: execution.Runner{Executor: analysis.ExecuteUnit, Blobs: blobs, ScratchRoot: directory},
 	}
-	m.spec = job.Spec{Trace: m.putFile(path), Target: m.putFile(*targetPath), Options: job.Options{TallyBudget: *budget}}
-	start := time.Now()
-	m.runUnit(job.RootPath, 0, job.Unit{})
+	m.runUnit(prepared.Spec, job.Unit{}, &unitTiming{Path: job.RootPath})
 	m.group.Wait()
-	untallied := new(big.Int)
-	for _, entry := range m.summary.Unexplorable {
+	for unit := m.findLastUnit(job.RootPath); unit != nil; unit = unit.predecessor {
+		unit.IsCritical = true
+	}
+	return m
+}
+
+func printMeasurement(m *measurement, wallTime time.Duration) {
+	longestSeconds := 0.0
+	for _, unit := range m.Units {
+		if longestSeconds = max(longestSeconds, unit.Seconds); unit.IsCritical || *printsUnits {
+			fmt.Printf("%s %s %s: from %.2f s for %.2f s, %d children\n",
+				map[bool]string{true: "*", false: " "}[unit.IsCritical], unit.Path, unit.Kind, unit.StartTime, unit.Seconds, unit.ChildCount)
+		}
+	}
+	summary, untallied := m.Report.Summary, new(big.Int)
+	for _, entry := range summary.Unexplorable {
 		if entry.Reason == report.TallyBudgetReason {
 			untallied.Add(untallied, entry.States.ToInt())
 		}
 	}
-	share := new(big.Float).Quo(new(big.Float).SetInt(untallied), new(big.Float).SetInt(m.summary.States.Total.ToInt()))
-	fmt.Printf("%s: %d units, %.2f s in all, longest %.2f s, critical path %.2f s, wall %.2f s, over the budget %.2g, counts %.8s\n",
-		filepath.Base(path), len(m.durations), m.summary.Statistics.CPUSeconds, slices.Max(m.durations), m.getEndTime(job.RootPath),
-		time.Since(start).Seconds(), share, digest.HashBytes(fmt.Append(nil, m.summary.States)))
-}
-
-// runUnit runs a unit that could start at readyTime if there were a worker for each, and then its descendants.
-func (m *measurement) runUnit(name string, readyTime float64, unit job.Unit) {
-	m.slots <- struct{}{}
-	result, err := m.runner.Execute(context.Background(), m.spec, unit)
-	<-m.slots
-	if exitOnError(err); result.Error != "" {
-		log.Fatal(result.Error)
+	share := new(big.Float).SetInt(untallied)
+	if untallied.Sign() > 0 {
+		share.Quo(share, new(big.Float).SetInt(summary.States.Total.ToInt()))
 	}
-	duration := result.Summary.Statistics.CPUSeconds
-	if *printsUnits {
-		fmt.Printf("  %s: from %.2f s for %.2f s, %d children\n", name, readyTime, duration, len(result.Children))
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.durations, m.endTimes[name] = append(m.durations, duration), readyTime+duration
-	for index, path := range m.tree.ApplyResult(&m.summary, name, result).AddedPaths {
-		child, startTime := m.tree.Pending[path], m.endTimes[name]
-		if parentPath, isJoin := strings.CutSuffix(path, "/j"); isJoin {
-			startTime = m.getEndTime(parentPath)
-		} else if index >= len(result.Children) {
-			startTime = m.getEndTime(job.RootPath)
-		}
-		m.group.Go(func() { m.runUnit(path, startTime, child) })
-	}
-}
-
-// getEndTime returns the latest of m.endTimes in the subtree at rootPath.
-func (m *measurement) getEndTime(rootPath string) (latest float64) {
-	for path, endTime := range m.endTimes {
-		if strings.HasPrefix(path+"/", rootPath+"/") {
-			latest = max(latest, endTime)
-		}
-	}
-	return latest
+	fmt.Printf("%s: %d units, %.2f s in all, longest %.2f s, critical path %.2f s, wall %.2f s, over the budget %.2g, counts %.8s %s\n",
+		m.Report.Name, len(m.Units), summary.Statistics.CPUSeconds, longestSeconds, m.findLastUnit(job.RootPath).getEndTime(),
+		wallTime.Seconds(), share, digest.HashBytes(fmt.Append(nil, summary.States)), m.Report.Error)
 }

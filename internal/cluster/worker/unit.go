@@ -119,7 +119,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 	}
 	w.metrics.unitSeconds.WithLabelValues(status).Observe(duration.Seconds())
 	w.config.Logger.Debug("unit ended", "unit", grant.ID.String(), "outcome", status, "started_at", startedAt.UnixMilli(),
-		"seconds", duration.Seconds(), "child_count", len(result.Children))
+		"seconds", duration.Seconds(), "child_count", len(result.Children), "kind", grant.Unit.DescribeKind())
 	if errors.Is(err, errAbandoned) {
 		w.stopWithError(fmt.Errorf("unit %s: %w", grant.ID, err))
 	}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// unitTiming places a unit in a schedule with a worker for each unit. Its times are in seconds.
+type unitTiming struct {
+	Path        string  `json:"path"`
+	Kind        string  `json:"kind"`
+	StartTime   float64 `json:"start_time"`
+	Seconds     float64 `json:"seconds"`
+	WallSeconds float64 `json:"wall_seconds"`
+	ChildCount  int     `json:"child_count"`
+	IsCritical  bool    `json:"is_critical"`
+	// predecessor is the last unit that this one waits for.
+	predecessor *unitTiming
+}
+
+func (u *unitTiming) getEndTime() float64 { return u.StartTime + u.Seconds }
+
+// measurement is one job in progress.
+type measurement struct {
+	spec   job.Spec
+	runner execution.Runner
+	slots  chan struct{}
+	group  sync.WaitGroup
+
+	mutex  sync.Mutex
+	tree   job.Tree
+	Report report.Report `json:"report"`
+	// Units has the finished units.
+	Units []*unitTiming `json:"units"`
+}
+
+// runUnit runs a unit, and starts those that its result makes pending.
+func (m *measurement) runUnit(spec job.Spec, unit job.Unit, timing *unitTiming) {
+	m.slots <- struct{}{}
+	start := time.Now()
+	result, err := m.runner.Execute(context.Background(), spec, unit)
+	timing.WallSeconds = time.Since(start).Seconds()
+	<-m.slots
+	exitOnError(err)
+	timing.Kind, timing.Seconds, timing.ChildCount = unit.DescribeKind(), result.Summary.Statistics.CPUSeconds, len(result.Children)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.Report.Status.IsFinal() {
+		return
+	}
+	m.Units = append(m.Units, timing)
+	transition := m.tree.ApplyResult(&m.Report.Summary, timing.Path, result)
+	m.Report.Status, m.Report.Error = transition.Status, transition.Error
+	for index, path := range transition.AddedPaths {
+		predecessor := timing
+		if parentPath, isJoin := strings.CutSuffix(path, "/j"); isJoin {
+			predecessor = m.findLastUnit(parentPath)
+		} else if index >= len(result.Children) {
+			predecessor = m.findLastUnit(job.RootPath)
+		}
+		spec, child := m.spec.Resolve(&m.Report.Summary), m.tree.Pending[path]
+		m.group.Go(func() {
+			m.runUnit(spec, child, &unitTiming{Path: path, StartTime: predecessor.getEndTime(), predecessor: predecessor})
+		})
+	}
+}
+
+// findLastUnit returns the finished unit with the latest end in the subtree at rootPath.
+func (m *measurement) findLastUnit(rootPath string) (last *unitTiming) {
+	for _, unit := range m.Units {
+		if strings.HasPrefix(unit.Path+"/", rootPath+"/") && (last == nil || unit.getEndTime() >= last.getEndTime()) {
+			last = unit
+		}
+	}
+	return last
+}
