@@ -215,11 +215,19 @@ func (c *statesCommand) listJob(current api.Job) error {
 			return err
 		}
 	}
-	if !c.isJSON {
-		fmt.Fprintf(c.OutOrStdout(), "%s: %s %s states\n", render.EscapeText(current.Report.Name), render.FormatCount(listed.GetCount(c.request.Verdict)), c.verdict)
-	}
 	if listed.IsSlow() {
 		fmt.Fprintln(c.ErrOrStderr(), "crashcut: repeating the job's count on this machine to number its states")
+	}
+	if listed.IsOverTallyBudget() {
+		if err := listed.RepeatTally(c.Context()); err != nil {
+			return err
+		}
+		if fmt.Sprint(listed.Summary.States) != fmt.Sprint(current.Report.Summary.States) {
+			fmt.Fprintln(c.ErrOrStderr(), "crashcut: the job exceeded the tally budget of another build; the list has the counts of this build")
+		}
+	}
+	if !c.isJSON {
+		fmt.Fprintf(c.OutOrStdout(), "%s: %s %s states\n", render.EscapeText(current.Report.Name), render.FormatCount(listed.GetCount(c.request.Verdict)), c.verdict)
 	}
 	return listed.List(c.Context(), c.request, func(entry listing.Entry) error {
 		witnessPath, err := c.writeWitness(current, entry, tracePath)

@@ -58,6 +58,8 @@ type Job struct {
 	IsExplicit bool
 	// Executions are listed one after another.
 	Executions []Execution
+	// catalogs holds one per execution, after RepeatTally.
+	catalogs []*tally.Catalog
 }
 
 // Execution is one execution of a Job.
@@ -169,33 +171,12 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 // classVisitor receives classes whose First is an index of the job, and returns false to stop.
 type classVisitor func(Execution, tally.StateRange) bool
 
-func (e Execution) newCatalog(ctx context.Context, summary report.Summary) (*tally.Catalog, error) {
-	classesHash, err := getClassesHash(summary, e.Spec.Execution)
-	if err != nil {
-		return nil, err
+func (j *Job) visitTalliedClasses(ctx context.Context, request Request, visit classVisitor) error {
+	if err := j.RepeatTally(ctx); err != nil {
+		return err
 	}
-	classes, err := tally.LoadClasses(ctx, e.Environment, classesHash)
-	if err != nil {
-		return nil, err
-	}
-	return tally.NewCatalog(ctx, e.Graph, classes, e.Spec.Options)
-}
-
-func (j *Job) visitTalliedClasses(ctx context.Context, request Request, visit classVisitor) (err error) {
-	catalogs := make([]*tally.Catalog, len(j.Executions))
-	// earlierStates[i] is the sum over the executions before i.
-	earlierStates := make([]report.States, len(catalogs)+1)
-	for index, execution := range j.Executions {
-		if catalogs[index], err = execution.newCatalog(ctx, j.Summary); err != nil {
-			return err
-		}
-		earlierStates[index+1] = earlierStates[index].Add(catalogs[index].GetStates())
-	}
-	if actual, reported := earlierStates[len(catalogs)], j.Summary.States; fmt.Sprint(actual) != fmt.Sprint(reported) {
-		return fmt.Errorf("this build of crashcut tallies the states as %.200v, but the job reported %.200v", actual, reported)
-	}
-	for index, catalog := range catalogs {
-		first := selectCount(earlierStates[index], request.Verdict).ToInt()
+	first := new(big.Int)
+	for index, catalog := range j.catalogs {
 		offset := new(big.Int).Sub(request.Offset, first)
 		if offset.Sign() < 0 {
 			offset.SetInt64(0)
@@ -205,6 +186,7 @@ func (j *Job) visitTalliedClasses(ctx context.Context, request Request, visit cl
 				return nil
 			}
 		}
+		first.Add(first, selectCount(catalog.GetStates(), request.Verdict).ToInt())
 	}
 	return nil
 }
