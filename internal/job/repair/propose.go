@@ -33,7 +33,7 @@ func (r Requirement) addChange(insertions ...script.Insertion) Requirement {
 
 // Defect is a finding with the changes that would remove its orderings.
 type Defect struct {
-	ID string
+	ID, Title string
 	// Orderings describes each ordering in terms that no insertion changes.
 	Orderings    []string
 	Requirements []Requirement
@@ -49,7 +49,7 @@ func IsRepairable(found report.Finding) bool {
 // DiagnoseFinding proposes changes to source for found. recorded is the execution that found refers to, and
 // was recorded from source with the insertions applied.
 func DiagnoseFinding(found report.Finding, recorded *trace.Trace, source *script.Script, applied Change) Defect {
-	defect := Defect{ID: found.ID}
+	defect := Defect{ID: found.ID, Title: found.Title}
 	if !IsRepairable(found) {
 		return defect
 	}

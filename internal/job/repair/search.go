@@ -7,6 +7,7 @@
 package repair
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -23,9 +24,10 @@ const (
 
 // The advice for a finding whose search ends without a working set.
 const (
-	exhaustedAdvice = "No set of syncs and barriers that was tried removes this finding. Write the new content under " +
-		"temporary names, sync it, and publish it with one rename or with a commit marker that the restart requires."
-	inconclusiveNote = "With this change no state failed for this cause, but some states were unexplorable."
+	exhaustedAdvice = "No set of syncs and barriers that was tried removes this finding. Make the restart recover from the crash of " +
+		"the witness, or write the new content under temporary names, sync it, and publish it with one rename or with a commit marker."
+	revealedFindingNote = "With this change the finding was gone, but another one appeared: %s."
+	inconclusiveNote    = "With this change no state failed for this cause, but some states were unexplorable."
 )
 
 const missingMarksNote = "The check asks for labels, but the script marks none, which is an error once no state fails: " +
@@ -71,6 +73,8 @@ type solution struct {
 	changes []Change
 	trial   Trial
 	failure string
+	// reservation, unless empty, says why the trial does not verify the changes.
+	reservation string
 }
 
 // FindAdvice returns the advice for the findings with the given IDs, or else the trials that must run next.
@@ -98,6 +102,13 @@ func FindAdvice(ids []string, trials []Trial) (advice map[string]report.Advice, 
 			if found := s.minimizeChanges(s.growChanges(union, trial)); found.changes != nil {
 				for _, defect := range repaired {
 					advice[defect.ID] = found.formatAdvice()
+				}
+			} else {
+				// The trial of one fix has missed a finding that remains, because the check stopped at another finding.
+				for _, defect := range repaired {
+					if _, remains := findDefect(trial, defect.ID); remains {
+						advice[defect.ID] = report.Advice{Fix: found.failure}
+					}
 				}
 			}
 		}
@@ -157,7 +168,7 @@ func (s *search) growChanges(changes []Change, current Trial) solution {
 		}
 		added := selectChanges(requirements, slices.Concat(changes, rejected))
 		if len(added) == 0 {
-			break
+			return s.concludeGrowth(changes, current, len(rejected))
 		}
 		if isCautious {
 			added = added[:1]
@@ -181,6 +192,22 @@ func (s *search) growChanges(changes []Change, current Trial) solution {
 		}
 	}
 	return solution{failure: exhaustedAdvice}
+}
+
+// concludeGrowth returns the solution for changes, whose trial has obstacles for which no change is left.
+func (s *search) concludeGrowth(changes []Change, trial Trial, rejectedCount int) solution {
+	if len(changes)+rejectedCount == 0 {
+		return solution{} // Nothing was tried, so the untested advice stands.
+	}
+	obstacles := s.listObstacles(trial)
+	// A defect without orderings is of another layer or of a second crash, and so is not a target under a new ID.
+	if len(changes) == 0 || slices.ContainsFunc(obstacles, func(defect Defect) bool {
+		_, isKnown := findDefect(s.trials[0], defect.ID)
+		return isKnown || len(defect.Orderings) > 0
+	}) {
+		return solution{failure: exhaustedAdvice}
+	}
+	return solution{changes: changes, trial: trial, reservation: fmt.Sprintf(revealedFindingNote, obstacles[0].Title)}
 }
 
 // selectChanges covers requirements greedily, without the excluded changes.
@@ -209,7 +236,7 @@ func selectChanges(requirements []Requirement, excluded Requirement) (selected [
 
 // minimizeChanges deletes each change without which the trial is as good.
 func (s *search) minimizeChanges(best solution) solution {
-	for index := 0; index < len(best.changes); {
+	for index := 0; index < len(best.changes) && best.reservation == ""; {
 		remaining := slices.Delete(slices.Clone(best.changes), index, index+1)
 		isAsGood := func(trial Trial) bool {
 			return !trial.IsRejected && (!trial.IsPartial || best.trial.IsPartial) && len(s.listObstacles(trial)) == 0
@@ -231,10 +258,13 @@ func (s solution) formatAdvice() report.Advice {
 	if s.changes == nil {
 		return report.Advice{Fix: s.failure}
 	}
-	advice := report.Advice{IsFixVerified: !s.trial.IsPartial}
+	advice := report.Advice{IsFixVerified: !s.trial.IsPartial && s.reservation == ""}
 	var lines []string
 	for _, insertion := range s.trial.Insertions {
 		lines, advice.FixEdits = append(lines, insertion.Description), append(advice.FixEdits, insertion.Edit)
+	}
+	if s.reservation != "" {
+		lines = append(lines, s.reservation)
 	}
 	if s.trial.IsPartial {
 		lines = append(lines, inconclusiveNote)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -101,6 +102,17 @@ func TestFindAdvice(t *testing.T) {
 			s.addDefectUnless("a", newDefect("x", "a"))
 			s.addDefectUnless("b", newDefect("y", "b"))
 		}, map[string]string{"x": "a", "y": "b"}, 1},
+		"a finding without a candidate keeps its advice": {
+			func(s *simulatedTrial) { s.addDefectUnless("z", Defect{ID: "x", Requirements: []Requirement{nil}}) }, map[string]string{}, 0,
+		},
+		"a sync uncovers a finding of another layer": {func(s *simulatedTrial) {
+			_ = s.addDefectUnless("a", newDefect("x", "a")) || s.addDefectUnless("z", Defect{ID: "y", Title: "lost data"})
+		}, map[string]string{"x": "untested a" + fmt.Sprintf(revealedFindingNote, "lost data")}, 1},
+		"one finding hides that the fix of another fails": {func(s *simulatedTrial) {
+			if !s.addDefectUnless("b", newDefect("y", "b")) || !s.hasAny("a") {
+				s.addDefectUnless("z", newDefect("x", "a"))
+			}
+		}, map[string]string{"x": "untested " + exhaustedAdvice, "y": "b"}, 1},
 		"two findings hide a third": {func(s *simulatedTrial) {
 			s.addDefectUnless("a", newDefect("x", "a"))
 			if s.addDefectUnless("b", newDefect("y", "b")); len(s.Defects) == 0 {

@@ -50,6 +50,7 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 	var orderings []ordering
 	for index, example := range examples {
 		o := resolveCause(g, failure.Layer, example.Cause)
+		o.runsRestart = runsRestart(g.Trace, failure.Layer)
 		entry := report.Ordering{Kind: o.kind, First: o.first.Operation, Second: o.second.Operation}
 		if index > 0 && !showsCause(g, witness, example) {
 			entry.Crash = new(g.EncodeCrash(example.Witness))

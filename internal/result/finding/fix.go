@@ -55,6 +55,9 @@ func (o ordering) describeRestartCode() string {
 	case task.Checkpoint:
 		return "the restore"
 	}
+	if o.runsRestart {
+		return "`restart` or the check"
+	}
 	return "the check"
 }
 

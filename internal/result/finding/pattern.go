@@ -34,6 +34,7 @@ func DescribePattern(t *trace.Trace, reported report.Ordering) string {
 		first:  resolveEvent(t, task.Application, reported.First.Event, reported.First.Server != "", "start"),
 		second: resolveEvent(t, task.Application, reported.Second.Event, reported.Second.Server != "", "end"),
 	}
+	o.runsRestart = runsRestart(t, o.layer)
 	switch {
 	case o.first.event == nil || o.second.event == nil:
 		o.kind = report.Atomicity
@@ -47,7 +48,12 @@ func DescribePattern(t *trace.Trace, reported report.Ordering) string {
 // formatPattern returns the advice for a program that fails if o.first has taken effect and o.second has not.
 func formatPattern(o ordering) string {
 	first, second := o.first.describeSide(o.layer), o.second.describeSide(o.layer)
-	if o.isWithinOneCall() {
+	switch {
+	case o.runsRestart && o.isWithinOneCall():
+		return formatRestartPattern("that leaves only part of "+first, temporaryFilePattern)
+	case o.runsRestart && o.first.Server != "":
+		return formatRestartPattern("after "+first+" and before "+second, selectPattern(o))
+	case o.isWithinOneCall():
 		return fmt.Sprintf("No sync or barrier helps: a crash can leave only part of %s. %s", first, temporaryFilePattern)
 	}
 	return fmt.Sprintf("No sync or barrier helps: a restart can see %s without %s. %s", first, second, selectPattern(o))
@@ -67,6 +73,8 @@ func selectPattern(o ordering) string {
 				"make the restart fall back to the new copy, which must be complete and synced before the first rename."
 		}
 		return replaceDirectoryPattern
+	case isRemoval && (second.Call == "unlink" || second.Call == "rmdir"):
+		return "Swap the two removals, or first rename their directory to a name that the restart ignores."
 	case isRemoval:
 		return deleteLastPattern
 	case first.Call == "mkdir" && strings.HasPrefix(cmp.Or(destination, second.Path), first.Path+"/"):

@@ -30,6 +30,8 @@ type ordering struct {
 	first, second side
 	// isSequenced is whether the first call ended before the second event in every cut.
 	isSequenced bool
+	// runsRestart is the result of that function. It is set only to format advice.
+	runsRestart bool
 	// libraryFunction and librarySource are set if the checkpoint library relies on an unsynced call of the
 	// program. They name the library's first sync of the kind that this call needs.
 	libraryFunction, librarySource string

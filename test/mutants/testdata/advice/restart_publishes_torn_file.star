@@ -1,0 +1,15 @@
+# Advice: `restart` does not recover from a crash after the create of /a.tmp
+def setup(io):
+    f = io.create("/a")
+    io.write(f, 0, "old")
+def run(io, rank):
+    f = io.create("/a.tmp")
+    io.write(f, 0, "new")
+    io.fsync(f)
+    io.rename("/a.tmp", "/a")
+def restart(io):
+    if io.exists("/a.tmp"):
+        io.rename("/a.tmp", "/a")
+def check(io):
+    if io.read_file("/a") not in (b"old", b"new"):
+        fail("torn")
