@@ -30,7 +30,8 @@ func (h *history) describeRestart(loaded *workload.Script, changePhase string) c
 	}
 }
 
-// classifyingRank reports each change by its call site and path, together with those of the change or sync before it.
+// classifyingRank reports each change or sync by its call site and path, together with those of the one before it.
+// It omits a sync that is the first of these calls.
 type classifyingRank struct {
 	record.Rank
 	spawnChange  func(key string)
@@ -45,7 +46,7 @@ func (r *classifyingRank) EndCall(call record.Call, isSuccessful bool) {
 		return
 	}
 	current := fmt.Sprint(r.site, call.Name, strings.FieldsFunc(call.Path, unicode.IsDigit))
-	if call.Name != "fsync" && call.Name != "fsync_dir" {
+	if call.Name != "fsync" && call.Name != "fsync_dir" || r.previousCall != "" {
 		r.spawnChange(r.previousCall + "\x00" + current)
 	}
 	r.previousCall = current

@@ -59,6 +59,10 @@ var restartFaults = []struct {
 		replaceText(lazyPackage+"restart_files.go", "callRead", "offset.minimum,", "0*offset.minimum,")},
 	{"restart-attempt", `io.attempt(io.open, "/none") and io.unlink("/file")`, `not io.exists("/file")`,
 		replaceText(lazyPackage+"restart.go", "raiseError", "errno.Error()", "errno.Error()[:0]")},
+	{"restart-fsync", `io.unlink("/file"); io.attempt(io.fsync, file) and io.mkdir("/new")`, `io.exists("/new")`,
+		replaceText(lazyPackage+"restart_files.go", "callFsync", "arguments[0], true", "arguments[0], false")},
+	{"restart-close", `io.close(file); io.attempt(io.close, file) and io.unlink("/file")`, `not io.exists("/file")`,
+		replaceText(lazyPackage+"restart_files.go", "callClose", "e.getSelector()", "never")},
 	{"restart-for-each", `io.for_each(["/file"], remove_path)`, `not io.exists("/file")`,
 		replaceText(lazyPackage+"restart.go", "callForEachInOrder", "e.callValue(function, []value{restartModule, item}, nil)", "")},
 }

@@ -14,7 +14,7 @@ const (
 	classSolverBudget, pointSolverBudget = 20_000_000, 20_000
 	// completeMarkCount is the size up to which each mark of a family gives required representatives.
 	completeMarkCount = 6
-	// scannedEndCount is the number of calls at each end of a family among which the first and last member of a class is sought.
+	// scannedEndCount is the number of calls at each end of a family at which the solver seeks a member that cutFilter leaves open.
 	scannedEndCount = 4
 )
 
@@ -43,6 +43,7 @@ type memberSelector struct {
 	evaluator *guard.Evaluator
 	classes   []changeClass
 	families  []*callFamily
+	filter    *cutFilter
 	// members caches findMembers.
 	members map[crashPoint]*[lossModeCount][]persistence.Set
 	// undecidedClasses has each class that may have a member at a cut where the solver exceeded its budget.
@@ -50,14 +51,27 @@ type memberSelector struct {
 }
 
 func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelector {
-	return &memberSelector{
+	m := &memberSelector{
 		graph: table.GetGraph(), table: table, solver: table.NewSolver(), evaluator: table.NewEvaluator(), classes: classes,
 		families: listCallFamilies(table.GetGraph()), members: map[crashPoint]*[lossModeCount][]persistence.Set{},
 	}
+	var guards []guard.Guard
+	var ends []persistence.Node
+	for _, class := range classes {
+		guards = append(guards, class.guard)
+	}
+	for _, family := range m.families {
+		ends = append(ends, family.ends...)
+	}
+	m.filter = newCutFilter(table, guards, ends)
+	return m
 }
 
 // findMembers returns one member of class per lossMode with the cut of point, or none. Classes share members where they can.
 func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (members []classMember) {
+	if !point.isPrefix && m.filter.testCut(class, point.end-1) == guard.Unsatisfiable {
+		return nil
+	}
 	cut := point.buildCube(m.graph)
 	defer m.solver.Undo(m.solver.GetMark())
 	for _, node := range cut.In {
@@ -142,7 +156,7 @@ func (m *memberSelector) listBoundaryMembers() (members []classMember) {
 					members = append(members, m.findMembers(class.guard, crashPoint{end: end + 1})...)
 				}
 			}
-			ends := family.listScannedEnds(slices.Max(append(slices.Clip(class.example.In), 0)))
+			ends := m.listScannedEnds(class, family)
 			first, _ := m.findFirstMembers(class.guard, ends)
 			if first == nil {
 				continue
@@ -159,14 +173,17 @@ func (m *memberSelector) listBoundaryMembers() (members []classMember) {
 	return members
 }
 
-// listScannedEnds returns the first and the last elements of f.ends, and the two that are nearest to anchor. A class
-// that occurs in only one step of many is found beside its example.
-func (f *callFamily) listScannedEnds(anchor persistence.Node) (ends []persistence.Node) {
-	sorted := slices.Sorted(slices.Values(f.ends))
-	next, _ := slices.BinarySearch(sorted, anchor)
+// listScannedEnds returns the ends of family at which class certainly has a member. Of those at which it may have one, it adds
+// the first, the last, and the two that are nearest to its example.
+func (m *memberSelector) listScannedEnds(class changeClass, family *callFamily) (ends []persistence.Node) {
+	isExcluded := func(end persistence.Node) bool { return m.filter.testCut(class.guard, end) == guard.Unsatisfiable }
+	possible := slices.DeleteFunc(slices.Clone(family.ends), isExcluded)
+	sorted := slices.Sorted(slices.Values(possible))
+	next, _ := slices.BinarySearch(sorted, slices.Max(append(slices.Clip(class.example.In), 0)))
 	nearest := sorted[max(0, next-1):min(len(sorted), next+1)]
-	for index, end := range f.ends {
-		if index < scannedEndCount || index >= len(f.ends)-scannedEndCount || slices.Contains(nearest, end) {
+	for index, end := range possible {
+		if index < scannedEndCount || index >= len(possible)-scannedEndCount || slices.Contains(nearest, end) ||
+			m.filter.testCut(class.guard, end) == guard.Satisfiable {
 			ends = append(ends, end)
 		}
 	}

@@ -19,8 +19,8 @@ const restartStepsPerCall = 100
 type RestartOptions struct {
 	// AcceptsCreate reports whether the stock io.create accepts these arguments.
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
-	// ListsChanges makes Result.Spawns hold a key for each kind of change: its call site and path without digits,
-	// together with those of the change or sync before it.
+	// ListsChanges makes Result.Spawns hold a key for each kind of change or sync: its call site and path without digits,
+	// together with those of the change or sync before it. A sync that follows neither has no key.
 	ListsChanges bool
 }
 

@@ -42,7 +42,8 @@ func (e *evaluator) recordCall(name, path string, isChange bool) value {
 		predecessors = r.precedingCall.description
 	}
 	for _, previous := range listCases(predecessors) {
-		if isAfter := e.applyFacts(previous.condition); isChange && isAfter != never {
+		// A sync has a key too: the path that skips one may differ from the others only in the predecessor of the next sync.
+		if isAfter := e.applyFacts(previous.condition); isAfter != never && (isChange || previous.value != value(starlark.String(""))) {
 			e.spawnTask(string(previous.value.(starlark.String)+"\x00"+current), isAfter)
 		}
 	}
