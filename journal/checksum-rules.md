@@ -64,8 +64,30 @@ The cost, on the six correct scripts of 60 unsynced sectors that the rule decide
 failure, because the exact solver includes chance collisions. At 20 sectors, and with `io.pattern` at 60, all six are decided and pass.
 The rule had hidden two gaps for a residue: a torn trailer was compared with big-endian CRCs, and not with the anchors' own trailers.
 
+## The payload rule, with the writer's checksums
+
+Without the rule, four correct jobs of the `--real-data` night 2702 exceeded the run budget. One had a finding: a real chance collision at
+30 sectors or more, which the exact solver had found and whose witness reproduced.
+
+A trace now lists the length and the first four bytes of each checksum that `io` has computed. `sdk/checksum/payload.go` takes bytes for payload
+only inside a version with such a checksum, only at the lengths next to which they lie, and only if their value was not computed at that length,
+is no exclusive or of such values, and belongs to no simple mixture. A trace without the list has no such version, and keeps the exact solver.
+
+| option | result |
+| --- | --- |
+| store each preimage | not built: a length and a value identify it among the versions, and a preimage of another length adds no match |
+| refuse every computed value, at any length | rejected on paper: a write that ends with a record's own CRC ends a short file with it |
+| test all runs of holes | rejected on paper: 720 sectors have 6e7 of them over all lengths, and so a chance collision in 1.4% of the files |
+| one budget of 2^19 simple mixtures per job | chosen: at most about 1 job in 10,000 falls back to the exact solver by chance |
+
+On a loaded machine, the jobs 077, 115 and 182 pass in under 2 core-s each with their recording, and 042 fell from 590 to 17.
+The first version counted the two pieces of a sector that a length cuts as two holes, and took an old version's residue for a match of a new trailer.
+
 ## Open
 
 - An unknown CRC can still equal pattern bytes by chance, by estimate 4e-8 per length and at most about 1e-6.
-- A trailer in a growing file is unexplorable beyond about 38 unsynced sectors of data other than `io.pattern`.
+- A literal CRC of an irregular mixture of more than 14 sectors passes if it follows its own data inside checksummed data. Its trace is that of a correct writer.
+- Lengths of rank 14 or less are solved exactly, so about 1 file in 100,000 has a real chance collision that is reported.
+- Go programs and traced programs record no checksums, because they may use any library. Their trailer in a growing file is unexplorable beyond
+  about 38 unsynced sectors of data other than `io.pattern`. So is that of a script whose checksummed range starts relative to the file's end.
 - `sdk/verified` does not recognize a splice of two CRCs across two chunk files, or of writes under two paths. It solves those exactly.

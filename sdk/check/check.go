@@ -67,8 +67,12 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
 	}
 	c.usage.isExcused, c.usage.isMisspelled = map[string]bool{}, c.newSpellingTest(recorded.Trace)
+	c.AddComputedSums(recorded.Checksums)
 	return c
 }
+
+// AddComputedSums adds the checksums of a further trace on which the phases run.
+func (c *Check) AddComputedSums(checksums []trace.Checksum) { c.program.AddComputedSums(checksums) }
 
 // GetPhases returns the oracle phase of the check, or none if the script does not define one.
 func (c *Check) GetPhases() []task.Phase {

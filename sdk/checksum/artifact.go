@@ -57,13 +57,13 @@ type TearTest func(field string) bool
 // resemble a torn one, so such an artifact must also satisfy occursAtTear. m is the data that sum is compared with. It must be
 // nil if that data may have a length outside the result of ListArtifactLengths.
 func (r *Registry) IsCrashDamage(sum Sum, m *Mixtures, encoders []Encoder, occursAtTear TearTest) bool {
-	return isFillerOrPattern(sum, m, encoders) || r.IsArtifact(sum, m, encoders) &&
+	return IsFillerOrPattern(sum, m, encoders) || r.IsArtifact(sum, m, encoders) &&
 		(r.algorithm == SHA256 || slices.ContainsFunc(encoders, func(encode Encoder) bool { return occursAtTear(encode(sum)) }))
 }
 
 // IsArtifact reports whether one of encoders maps sum to an artifact. m is nil, or the data that sum is compared with.
 func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
-	if isFillerOrPattern(sum, m, encoders) {
+	if IsFillerOrPattern(sum, m, encoders) {
 		return true
 	}
 	nearby := m.indexPatterns()
@@ -81,8 +81,8 @@ func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
 	})
 }
 
-// isFillerOrPattern is IsArtifact for the artifacts that need no tear inside the field: one repeated byte, and output of io.pattern.
-func isFillerOrPattern(sum Sum, m *Mixtures, encoders []Encoder) bool {
+// IsFillerOrPattern is IsArtifact for the artifacts that need no tear inside the field: one repeated byte, and output of io.pattern.
+func IsFillerOrPattern(sum Sum, m *Mixtures, encoders []Encoder) bool {
 	return slices.ContainsFunc(encoders, func(encode Encoder) bool { return isRepetition(encode(sum)) }) ||
 		len(m.indexPatterns().fields.listBounds(sum, encoders)) > 0
 }

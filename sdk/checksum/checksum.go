@@ -42,7 +42,7 @@ type Sum string
 // NewCRCSum returns the Sum of a 32-bit checksum.
 func NewCRCSum(value uint32) Sum { return Sum(binary.BigEndian.AppendUint32(nil, value)) }
 
-// GetCRC is the inverse of NewCRCSum.
+// GetCRC is the inverse of NewCRCSum. Of a longer checksum, it returns the first four bytes.
 func (s Sum) GetCRC() uint32 { return binary.BigEndian.Uint32([]byte(s)) }
 
 // GetSumLength returns the length of a Sum of the algorithm.
@@ -67,6 +67,17 @@ func (a Algorithm) ComputeSum(pieces ...string) Sum {
 		state.Write(viewBytes(piece))
 	}
 	return Sum(state.Sum(nil))
+}
+
+// extendSum returns the CRC of data after bytes that have the CRC sum.
+func (a Algorithm) extendSum(sum Sum, data string) Sum {
+	return NewCRCSum(crc32.Update(sum.GetCRC(), a.getRing().table, viewBytes(data)))
+}
+
+// GetPayloadCoverage is GetCoverage for a verdict that also rests on payload being no checksum.
+func (a Algorithm) GetPayloadCoverage(source string) task.Coverage {
+	text := "checksummed data is assumed not to hold the " + a.String() + " of its own torn prefix, unless io." + a.String() + " computed it"
+	return task.Coverage{Kind: "checksum_assumption", Text: text, Item: source}
 }
 
 // GetCoverage returns the coverage of a verdict that rests on the assumption. source is the line of the comparison.

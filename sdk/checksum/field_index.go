@@ -34,7 +34,7 @@ func (x fieldIndex) listBounds(sum Sum, encoders []Encoder) (bounds []LengthRang
 // ListArtifactLengths returns the lengths of the data at which sum is pattern next to its end. At any other length,
 // the bytes are equal only by chance. The result is empty if the length does not decide whether sum is an artifact.
 func (m *Mixtures) ListArtifactLengths(sum Sum, encoders []Encoder) []LengthRange {
-	if len(m.pieceCounts) <= fewLengthsLimit || isFillerOrPattern(sum, nil, encoders) {
+	if len(m.pieceCounts) <= fewLengthsLimit || IsFillerOrPattern(sum, nil, encoders) {
 		return nil
 	}
 	bounds := m.indexPatterns().fields.listBounds(sum, encoders)

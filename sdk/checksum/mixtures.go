@@ -30,6 +30,11 @@ const (
 // Mixtures is the contents that crashes can leave of some data. A version is a mixture that is likely to
 // be a preimage, because the data has held it or its writers have aimed at it. It is not safe for concurrent use.
 type Mixtures struct {
+	// HasPayloadTrailer is whether a comparison with a residue has taken the last bytes of some length for payload.
+	HasPayloadTrailer bool
+	// ContinuesSector, unless nil, reports whether a piece has the variant of the piece before it in every crash.
+	ContinuesSector func(piece int) bool
+
 	algorithm Algorithm
 	pieces    [][]string
 	// ends[i] is the length of the first i pieces, and pieceCounts lists the possible i in ascending order.
@@ -46,6 +51,7 @@ type Mixtures struct {
 	indexedCount        int
 	unindexedPrincipals [][]int
 	patterns            patternIndex
+	payload             *payloadIndex
 	// versions maps a checksum to the versions that have it.
 	versions map[Sum][]versionReference
 

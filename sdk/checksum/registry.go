@@ -40,7 +40,8 @@ type Registry struct {
 	algorithm Algorithm
 	preimages map[Sum][]Content
 	// sums lists the keys of preimages in the order of their addition.
-	sums []Sum
+	sums     []Sum
+	computed computedSums
 }
 
 // NewRegistry returns a registry with the shortest preimages of the CRC 0 and of the residues.

@@ -149,7 +149,7 @@ func (s *anchorSearch) addTrailers(registry *Registry, occursAtTear TearTest) {
 	intact := NewRegistry(s.algorithm)
 	for _, pieceCount := range s.pieceCounts {
 		for _, anchor := range s.anchorsByCount[pieceCount] {
-			intact.sums = append(intact.sums, s.decodeTrailer(getTrailer(anchor)))
+			intact.sums = append(intact.sums, decodeTrailer(s.sum, getTrailer(anchor)))
 		}
 	}
 	for _, pieceCount := range s.pieceCounts {
@@ -157,7 +157,7 @@ func (s *anchorSearch) addTrailers(registry *Registry, occursAtTear TearTest) {
 			continue
 		}
 		for _, trailer := range s.listSuffixes(pieceCount, crcLength) {
-			inner := s.decodeTrailer(trailer)
+			inner := decodeTrailer(s.sum, trailer)
 			bodies := registry.ListPreimages(inner)
 			for _, body := range bodies {
 				s.addPreimage(append(slices.Clip(body), trailer))
@@ -174,10 +174,10 @@ func getTrailer(anchor Content) string {
 	return ending[len(ending)-crcLength:]
 }
 
-// decodeTrailer returns the CRC of the data that has the residue s.sum when trailer follows it.
-func (s *anchorSearch) decodeTrailer(trailer string) Sum {
+// decodeTrailer returns the CRC of the data that has the CRC residue when trailer follows it.
+func decodeTrailer(residue Sum, trailer string) Sum {
 	stored := Sum(reverseBytes(Sum(trailer)))
-	if s.sum == clearedCRC {
+	if residue == clearedCRC {
 		return NewCRCSum(^stored.GetCRC())
 	}
 	return stored
@@ -193,7 +193,12 @@ func (s *anchorSearch) isDamagedTrailer(pieceCount int, stored Sum, registry *Re
 	if ranges := s.ListArtifactLengths(stored, encoders); len(ranges) > 0 && !slices.ContainsFunc(ranges, containsLength) {
 		data = nil
 	}
-	return registry.IsCrashDamage(stored, data, encoders, occursAtTear)
+	if registry.IsCrashDamage(stored, data, encoders, occursAtTear) {
+		return true
+	}
+	isPayload := registry.isPayloadTrailer(stored, encoders[0], s.Mixtures, pieceCount, s.sum)
+	s.HasPayloadTrailer = s.HasPayloadTrailer || isPayload
+	return isPayload
 }
 
 // listSuffixes returns the values of the last length bytes of the first pieceCount pieces.

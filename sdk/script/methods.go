@@ -9,6 +9,7 @@ import (
 	"go.starlark.net/starlarkstruct"
 
 	"lakemoor.example/crashcut/sdk/checksum"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // maximumPatternLength limits the result of io.pattern.
@@ -78,10 +79,9 @@ func NewReadMethods(getReader func(*starlark.Thread) Reader) starlark.StringDict
 		"read_file": callReadFile,
 		"pattern":   callPattern,
 	}
-	for algorithm := range checksum.AlgorithmCount {
-		methods[algorithm.String()] = bindChecksum(algorithm)
-	}
-	return NewMethods(methods, getReader)
+	all := NewMethods(methods, getReader)
+	maps.Copy(all, NewChecksumMethods(nil))
+	return all
 }
 
 func bindPathMethod(method func(Reader, string) (starlark.Value, error)) Method[Reader] {
@@ -115,14 +115,23 @@ func callPattern(reader Reader, arguments Arguments) (starlark.Value, error) {
 	return reader.GetPattern(string(label), length), nil
 }
 
-func bindChecksum(algorithm checksum.Algorithm) Method[Reader] {
-	return func(_ Reader, arguments Arguments) (starlark.Value, error) {
-		var data Data
-		if err := arguments.Unpack("data", &data); err != nil {
-			return nil, err
+// NewChecksumMethods returns the checksum methods. They append their results to computed, unless that is nil.
+func NewChecksumMethods(computed *[]trace.Checksum) starlark.StringDict {
+	methods := map[string]Method[struct{}]{}
+	for algorithm := range checksum.AlgorithmCount {
+		methods[algorithm.String()] = func(_ struct{}, arguments Arguments) (starlark.Value, error) {
+			var data Data
+			if err := arguments.Unpack("data", &data); err != nil {
+				return nil, err
+			}
+			sum := algorithm.ComputeSum(string(data))
+			if computed != nil {
+				*computed = append(*computed, algorithm.DescribeSum(sum, len(data)))
+			}
+			return ConvertSum(algorithm, sum), nil
 		}
-		return ConvertSum(algorithm, algorithm.ComputeSum(string(data))), nil
 	}
+	return NewMethods(methods, func(*starlark.Thread) struct{} { return struct{}{} })
 }
 
 // ConvertSum returns sum as a script sees it: an integer for a CRC, and 64 hexadecimal digits for SHA-256.

@@ -22,7 +22,7 @@ func (h *history) describeRestart(loaded *workload.Script, changePhase string) c
 		if changePhase != "" {
 			rank = &classifyingRank{Rank: rank, spawnChange: func(key string) { view.Context.Spawn(changePhase, key) }}
 		}
-		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), &view))
+		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), &view, nil))
 	}
 	return check.Restart{
 		Function: loaded.GetFunction(workload.RestartName), ArgumentLists: loaded.ListRestartArguments(),
@@ -63,11 +63,12 @@ func describeRestartError(err error) error {
 // buildScriptScenario crashes the script's restart function. oracle runs it again, and then check.
 func (h *history) buildScriptScenario(loaded *workload.Script, application *check.Check, oracle []task.Phase) task.Scenario {
 	run := func(recovered task.Restart) (*trace.Trace, error) {
+		var checksums []trace.Checksum
 		t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
-			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), nil))
+			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), nil, &checksums))
 		}})
 		if err == nil {
-			t.Workload = h.trace.Workload
+			t.Workload, t.Checksums = h.trace.Workload, checksums
 		}
 		return t, err
 	}
@@ -76,6 +77,12 @@ func (h *history) buildScriptScenario(loaded *workload.Script, application *chec
 		BuildClassifier: func(changePhase string) []task.Phase {
 			return []task.Phase{h.buildStartPhase(), application.GetPhasesWithRestart(h.describeRestart(loaded, changePhase))[0]}
 		},
-		BuildOracle: func(*trace.Trace, task.Restart) ([]task.Phase, error) { return oracle, nil },
+		BuildOracle: func(second *trace.Trace, _ task.Restart) ([]task.Phase, error) {
+			// A first trace without checksums may be from a build that did not record them.
+			if len(h.trace.Checksums) > 0 {
+				application.AddComputedSums(second.Checksums)
+			}
+			return oracle, nil
+		},
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -24,17 +25,19 @@ const restartStepLimit, restartStepsPerCall = 20_000_000, 100
 
 // RunRestart calls the script's restart function. It returns a *task.LimitError if that exceeds its step limit.
 // In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
-func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View) error {
+// See script.NewChecksumMethods for checksums.
+func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum) error {
 	state := new(jobState)
 	live := liveReader{session.GetClient()}
 	var reader restartReader = live
 	if view != nil {
 		reader = viewReader{live, *view}
 	}
-	methods := newSessionMethods(session, state)
+	methods := newSessionMethods(session, state, nil)
 	delete(methods, "barrier")
 	delete(methods, "mark")
 	maps.Copy(methods, script.NewReadMethods(func(*starlark.Thread) script.Reader { return reader }))
+	maps.Copy(methods, script.NewChecksumMethods(checksums))
 	holds := map[string]script.Method[restartReader]{"holds": callHolds}
 	maps.Copy(methods, script.NewMethods(holds, func(*starlark.Thread) restartReader { return reader }))
 	io := &starlarkstruct.Module{Name: "io", Members: methods}

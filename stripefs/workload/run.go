@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -27,16 +28,17 @@ var maximumCallCount int64 = 250_000
 type jobState struct {
 	callCount atomic.Int64
 	memory    memoryMonitor
-	// logs is shared by the executions of a job.
-	logs map[logKey]callLog
+	// logs and the checksums of each logged function are shared by the executions of a job.
+	logs      map[logKey]callLog
+	checksums map[logKey][]trace.Checksum
 }
 
 // NewJob returns the script's setup and run as a job. Cancelling ctx interrupts the interpreter.
 func (s *Script) NewJob(ctx context.Context) record.Job {
-	state := &jobState{logs: map[logKey]callLog{}}
+	state := &jobState{logs: map[logKey]callLog{}, checksums: map[logKey][]trace.Checksum{}}
 	return record.Job{
 		Setup: func(rank record.Rank) error {
-			newState := &jobState{logs: state.logs}
+			newState := &jobState{logs: state.logs, checksums: state.checksums}
 			defer func() { state = newState }() // Another execution can run while this one pauses.
 			return s.runSetup(ctx, rank, newState)
 		},
@@ -76,29 +78,33 @@ func callFunction(
 	if record.IsFurtherExecution(rank) {
 		thread.Print = func(*starlark.Thread, string) {}
 	}
-	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(session, state)}
+	var checksums []trace.Checksum
+	defer func() { record.AddChecksums(rank, checksums) }()
+	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(session, state, &checksums)}
 	key := logKey{function, rank.GetIndex()}
 	log, isLogged := state.logs[key]
 	switch {
 	case isLogged && log.repeatCalls(thread, io.Members):
+		checksums = state.checksums[key]
 		return nil
 	case !isLogged && record.MayRepeat(rank):
 		log.startLogging(thread, io.Members)
 	}
 	_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
-	if err == nil && log != nil {
-		state.logs[key] = log
+	if err == nil && log != nil && !isLogged {
+		state.logs[key], state.checksums[key] = log, checksums
 	}
 	return script.LocateError(err)
 }
 
-// newSessionMethods returns the methods of io in setup and run.
-func newSessionMethods(session *stripefs.Session, state *jobState) starlark.StringDict {
+// newSessionMethods returns the methods of io in setup and run. See script.NewChecksumMethods for checksums.
+func newSessionMethods(session *stripefs.Session, state *jobState, checksums *[]trace.Checksum) starlark.StringDict {
 	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient()} })
 	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
 		session.SetNextSite(getCallSite(thread))
 		return session
 	}))
+	maps.Copy(methods, script.NewChecksumMethods(checksums))
 	methods["attempt"] = starlark.NewBuiltin("attempt", callAttempt)
 	for name, method := range methods {
 		methods[name] = starlark.NewBuiltin(name, func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {

@@ -129,6 +129,7 @@ func (e *encoder) encodeTrace() *trace.Trace {
 		}
 	}
 	t := &trace.Trace{Calls: slices.Clone(recorded.Calls), Sites: recorded.Sites, System: recorded.System, Workload: recorded.Workload}
+	t.Checksums = recorded.Checksums
 	barrierMessages := map[int32]int32{}
 	for index := range recorded.Events {
 		for ; len(pending) > 0 && pending[0].getEffectTime() <= int32(index); pending = pending[1:] {

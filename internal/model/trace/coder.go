@@ -18,7 +18,7 @@ type coder interface {
 }
 
 type integer interface {
-	~int | ~int32 | ~int64 | ~uint8 | ~uint64
+	~int | ~int32 | ~int64 | ~uint8 | ~uint32 | ~uint64
 }
 
 // codeDelta codes *value as its difference from base. It never writes to a writer's value.

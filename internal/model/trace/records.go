@@ -26,7 +26,11 @@ func encodeRecords(w *writer, t *Trace, splitter *payloadSplitter) error {
 		w.codeString(&name)
 		w.writeBytes(t.Workload.Files[name])
 	}
-	return encodePayloads(w, t, splitter)
+	err := encodePayloads(w, t, splitter)
+	if len(t.Checksums) > 0 {
+		codeChecksums(w, t)
+	}
+	return err
 }
 
 func decodeRecords(r *reader, payloads *payloadDecoder, t *Trace) {
@@ -40,10 +44,24 @@ func decodeRecords(r *reader, payloads *payloadDecoder, t *Trace) {
 		t.Workload.Files[name] = r.readBytes()
 	}
 	payloads.decodePayloads(r, t)
+	if len(r.data) > 0 {
+		codeChecksums(r, t)
+	}
+}
+
+// codeChecksums codes the last list of the records, which is omitted if it is empty.
+func codeChecksums(c coder, t *Trace) {
+	if !t.IsVersion1 && !t.IsVersion2 {
+		codeList(c, &t.Checksums, checksumSize, func(checksum, _ *sdktrace.Checksum) {
+			codeIntegers(c, &checksum.Algorithm)
+			codeIntegers(c, &checksum.Prefix)
+			codeIntegers(c, &checksum.Length)
+		})
+	}
 }
 
 // The smallest encoded sizes of the records, one byte per field.
-const serverSize, siteSize, eventSize, callSize, callTypeSize, raceSize, coverageSize = 3, 3, 11, 14, 2, 3, 3
+const serverSize, siteSize, eventSize, callSize, callTypeSize, raceSize, coverageSize, checksumSize = 3, 3, 11, 14, 2, 3, 3, 3
 
 func codeTrace(c coder, t *Trace) {
 	codeList(c, &t.Servers, serverSize, func(server, _ *Server) {

@@ -8,6 +8,8 @@ import (
 
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // subject is the argument of a checksum method: a text, or a thunk with lengthLimit or mayEqual.
@@ -30,6 +32,17 @@ type claim struct {
 	preimageCount int
 	// hasOtherLength means that stored equals bytes next to an end of the subject, which may end elsewhere in the flow.
 	hasOtherLength bool
+	// payloadSource is the line of the comparison if stored is payload at every length that the subject has in the flow, or else empty.
+	payloadSource string
+}
+
+// AddComputedSums adds the checksums of a trace whose files the calls read.
+func (p *Program) AddComputedSums(checksums []trace.Checksum) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, registry := range p.registries {
+		registry.AddComputedSums(checksums)
+	}
 }
 
 // computeChecksum implements the checksum methods of io.
@@ -120,6 +133,7 @@ func (e *evaluator) indexSubject(s *subject, t *text) {
 		addChanges(e.testEqualNumber(t.length, length), checksum.Length, pieceCount)
 	}
 	s.pieces, s.mixtures = pieces, checksum.NewMixtures(s.algorithm, variants, pieceCounts, history)
+	s.mixtures.ContinuesSector = func(index int) bool { return slices.Equal(pieces[index-1].conditions, pieces[index].conditions) }
 }
 
 // testEqualDigest returns the condition that d equals other, which is neither a choice nor a thunk.
@@ -194,7 +208,11 @@ func (e *evaluator) addClaim(c claim) {
 }
 
 func (e *evaluator) addCoverage(algorithm checksum.Algorithm) {
-	if coverage := algorithm.GetCoverage(e.getSource()); !slices.Contains(e.result.Coverage, coverage) {
+	e.addCoverageEntry(algorithm.GetCoverage(e.getSource()))
+}
+
+func (e *evaluator) addCoverageEntry(coverage task.Coverage) {
+	if !slices.Contains(e.result.Coverage, coverage) {
 		e.result.Coverage = append(e.result.Coverage, coverage)
 	}
 }
@@ -285,6 +303,12 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 	}
 	if !isExact {
 		c.preimageCount, c.hasOtherLength = len(e.listFittingPreimages(c)), e.mayHaveOtherLength(c, t)
+		if e.isPayload(c, t) {
+			c.payloadSource = e.getSource()
+		}
+		if s.mixtures.HasPayloadTrailer && e.selectSample == nil {
+			e.addCoverageEntry(s.algorithm.GetPayloadCoverage(e.getSource()))
+		}
 		e.addClaim(c)
 	}
 	return e.testProducts(s, products)
@@ -355,7 +379,11 @@ func (e *evaluator) confirmClaims() bool {
 		isArtifact[c.decoded] = isArtifact[c.decoded] || e.isArtifact(c)
 	}
 	for _, c := range unknown {
-		if !isArtifact[c.decoded] {
+		switch {
+		case isArtifact[c.decoded]:
+		case c.payloadSource != "":
+			e.addCoverageEntry(c.subject.algorithm.GetPayloadCoverage(c.payloadSource))
+		default:
 			e.needsExactMatch[c.decoded], areConfirmed = true, false
 		}
 	}
@@ -367,13 +395,36 @@ func (e *evaluator) mayHaveOtherLength(c claim, t *text) bool {
 	if e.selectSample != nil || e.hasPreimage(c) {
 		return false
 	}
+	lengths := c.subject.mixtures.ListArtifactLengths(c.decoded.sum, e.listEncoders(c))
+	return len(lengths) > 0 && !e.impliesLength(t, lengths)
+}
+
+// isPayload reports whether c gets a payloadSource. t is the subject of c.
+func (e *evaluator) isPayload(c claim, t *text) bool {
+	if e.selectSample != nil || e.hasPreimage(c) {
+		return false
+	}
+	sum, mixtures, encoders := c.decoded.sum, c.subject.mixtures, e.listEncoders(c)
+	// A trace has only the first four bytes of a checksum.
+	if ^c.decoded.mask.GetCRC() != 0 || !c.hasOtherLength && checksum.IsFillerOrPattern(sum, mixtures, encoders) {
+		return false
+	}
+	if c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
+		encoders = append(encoders, listFieldEncoders(c.format)...)
+	}
+	lengths := e.registries[c.subject.algorithm].ListPayloadLengths(sum, mixtures, encoders)
+	return len(lengths) > 0 && e.impliesLength(t, lengths)
+}
+
+// impliesLength reports whether the flow implies that the length of t lies in one of ranges.
+func (e *evaluator) impliesLength(t *text, ranges []checksum.LengthRange) bool {
 	var areNear []condition
-	for _, lengths := range c.subject.mixtures.ListArtifactLengths(c.decoded.sum, e.listEncoders(c)) {
+	for _, lengths := range ranges {
 		areNear = append(areNear, e.And(t.length.testAtLeast(int64(lengths.Minimum)), t.length.testAtLeast(int64(lengths.Maximum)+1).Not()))
 	}
 	defer func(searchesInFull bool) { e.searchesInFull = searchesInFull }(e.searchesInFull)
 	e.searchesInFull = true // A skipped search would require an exact match in all later passes.
-	return len(areNear) > 0 && e.simplifyCondition(e.Or(areNear...).Not()) != never
+	return e.simplifyCondition(e.Or(areNear...).Not()) == never
 }
 
 // listEncoders returns the ways in which a file may hold the stored value of c.
