@@ -95,7 +95,7 @@ func (c *Check) GetPhases() []task.Phase {
 		!c.loaded.MayUseName(script.CheckName, "for_each", "for_each_name", "expect")
 	return []task.Phase{{
 		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: keys, Run: c.runTask, Validate: c.usage.validateUsage,
-		RunReference: c.runReference, HasExclusiveKeys: hasExclusiveKeys,
+		RunReference: c.runReference, HasExclusiveKeys: hasExclusiveKeys, FallbackPrefix: interpretedPrefix,
 	}}
 }
 

@@ -51,6 +51,9 @@ type Phase struct {
 	Keys []string
 	// HasExclusiveKeys, in an independent phase, spreads Keys over the workers, each with all tasks that it spawns.
 	HasExclusiveKeys bool
+	// FallbackPrefix, unless empty, precedes the key of a task that evaluates the crashes which SymbolicContext.RunSymbolically
+	// has left over in the task with the rest of that key. Which crashes those are depends on the budget.
+	FallbackPrefix string
 	// Run executes one task. A *LimitError makes the state unexplorable. Any other error, or a
 	// panic, fails the state; a *Failure describes the damage.
 	Run func(context Context, key string) error

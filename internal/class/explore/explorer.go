@@ -223,7 +223,7 @@ func (x *explorer) runPhase() error {
 		startCost := x.getTotalCost()
 		for index, pending := range tasks {
 			key := pending.key
-			x.task, x.taskHash, x.isExclusive = pending, xxh3.HashString(key), pending.isExclusive
+			x.task, x.taskHash, x.isExclusive = pending, x.hashTask(key), pending.isExclusive
 			if x.isTaskFinished() {
 				continue
 			}
@@ -254,6 +254,11 @@ func (x *explorer) getPhaseSource() string {
 	function := runtime.FuncForPC(reflect.ValueOf(x.getPhase().Run).Pointer())
 	file, line := function.FileLine(function.Entry())
 	return fmt.Sprintf("%s:%d", shortenPath(file), line)
+}
+
+// hashTask is equal for a task of the current phase and its fallback.
+func (x *explorer) hashTask(key string) uint64 {
+	return xxh3.HashString(strings.TrimPrefix(key, x.getPhase().FallbackPrefix))
 }
 
 func (x *explorer) addTask(phaseIndex int, pending pendingTask) {
@@ -301,7 +306,7 @@ func (x *explorer) runTask(key string) {
 		if condition := x.table.ExtendAtom(guard.True, x.table.Intersect(x.condition, paths)); condition != guard.False {
 			x.addTask(s.phaseIndex, pendingTask{s.key, condition, isExclusive, phase.IsIndependent && !x.isIndexFinished(noIndex), siblingCount})
 			if phase.IsIndependent && x.mode == classMode {
-				hash := xxh3.HashString(s.key)
+				hash := x.hashTask(s.key)
 				x.parentHashes[hash] = append(x.parentHashes[hash], x.taskHash)
 			}
 		}

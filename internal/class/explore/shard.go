@@ -48,7 +48,9 @@ func (x *explorer) listOwnedKeys() (keys []string) {
 // ownsTask reports whether the shard keeps a task that the current one spawns, and whether it is
 // then the only shard to run it on the current task's behalf.
 func (x *explorer) ownsTask(s spawn) (isOwned, isExclusive bool) {
-	if x.isExclusive || x.options.ShardCount <= 1 || !x.phases[s.phaseIndex].IsIndependent {
+	// Each shard may leave other crashes to a fallback, and so runs its own.
+	isFallback := s.phaseIndex == x.rules.PhaseIndex && x.hashTask(s.key) == x.taskHash
+	if x.isExclusive || x.options.ShardCount <= 1 || !x.phases[s.phaseIndex].IsIndependent || isFallback {
 		return true, x.isExclusive
 	}
 	return x.ownsHash(xxh3.HashString(s.key)), true
