@@ -29,6 +29,17 @@ func TestTrailerAfterLongRealDataPasses(t *testing.T) {
 	}
 }
 
+func TestTrailerThatReaderInvertsPasses(t *testing.T) {
+	source := fmt.Sprintf(trailerWorkload, `b""`, appendSealed, "io.crc32(data[:-4]) == decode(data[-4:]) ^ 0xffffffff") + `
+def decode(field):
+    number = 0
+    for index, byte in enumerate(field.elems()):
+        number |= byte << 8 * index
+    return number
+`
+	requireLazyVerdict(t, strings.Replace(source, "encode(io.crc32(data))", "encode(io.crc32(data) ^ 0xffffffff)", 1), false)
+}
+
 func TestTrailerFormatsAfterRealDataPass(t *testing.T) {
 	const source = `
 def encode(number):

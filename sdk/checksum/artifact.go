@@ -28,7 +28,7 @@ const (
 // Encoder returns the bytes of a field that holds a checksum.
 type Encoder func(Sum) string
 
-// ListEncoders returns the usual encodings of the algorithm's checksums. The binary ones come first.
+// ListEncoders returns the usual encodings of the algorithm's checksums.
 func (a Algorithm) ListEncoders() []Encoder {
 	if a == SHA256 {
 		return slices.Clone(standardEncoders[:3])
@@ -42,7 +42,11 @@ var standardEncoders = []Encoder{
 	func(sum Sum) string { return hex.EncodeToString([]byte(sum)) },
 	func(sum Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 16) },
 	func(sum Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 10) },
+	func(sum Sum) string { return string(invertCRC(sum)) },
+	func(sum Sum) string { return reverseBytes(invertCRC(sum)) },
 }
+
+func invertCRC(sum Sum) Sum { return NewCRCSum(^sum.GetCRC()) }
 
 func reverseBytes(sum Sum) string {
 	reversed := []byte(sum)

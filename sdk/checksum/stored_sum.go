@@ -178,7 +178,7 @@ func getTrailer(anchor Content) string {
 func decodeTrailer(residue Sum, trailer string) Sum {
 	stored := Sum(reverseBytes(Sum(trailer)))
 	if residue == clearedCRC {
-		return NewCRCSum(^stored.GetCRC())
+		return invertCRC(stored)
 	}
 	return stored
 }
@@ -187,7 +187,7 @@ func decodeTrailer(residue Sum, trailer string) Sum {
 func (s *anchorSearch) isDamagedTrailer(pieceCount int, stored Sum, registry *Registry, occursAtTear TearTest) bool {
 	data, encoders, length := s.Mixtures, []Encoder{reverseBytes}, s.ends[pieceCount]
 	if s.sum == clearedCRC {
-		encoders[0] = func(sum Sum) string { return reverseBytes(NewCRCSum(^sum.GetCRC())) }
+		encoders[0] = func(sum Sum) string { return reverseBytes(invertCRC(sum)) }
 	}
 	containsLength := func(lengths LengthRange) bool { return lengths.Minimum <= length && length <= lengths.Maximum }
 	if ranges := s.ListArtifactLengths(stored, encoders); len(ranges) > 0 && !slices.ContainsFunc(ranges, containsLength) {
