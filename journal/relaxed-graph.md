@@ -82,6 +82,13 @@ In those 4, a recovery bug had two or three IDs, and keeps one of them. Builds w
 - Omitting executions once the first leads `restart` to every kind of change passed a restart that destroys a backup, where only another
   schedule loses the original. A `restart` that writes now retains all executions. On 15 such jobs of seed 3005 that gives 47 instead
   of 25, and 39 core-seconds instead of 34. The figures in the tables above are from before these three corrections.
+- Features without a site for the stricter contracts gave a false pass under `causal`: two unordered changes of different ranks, which
+  that contract permits, hid the placement that reorders two of one rank. Such a job now records its script again without omission.
+- A write of more than 64 MiB sets the size once per segment, and the graph had only the last size. Such graphs are now partial.
+- An execution in which a late write lowers the size was omitted when a later call removed the file. The values that writes
+  leave before each barrier are now compared.
+- A graph without any change had no server, and every read of a file panicked in it.
+- A timeout of two minutes around the confirmation dropped all suspects, so a paused recorder could omit a failing schedule. It is deleted.
 
 ## Limits
 

@@ -39,7 +39,7 @@ func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker }
 
 // Resolve returns the spec of the same job with the trace that summary has recorded, or else s.
 func (s Spec) Resolve(summary *report.Summary) Spec {
-	if s.IsScript && summary.Recording != nil && !summary.HasInvalidScript() {
+	if summary.Recording != nil && !summary.HasInvalidScript() {
 		s.Trace, s.IsScript = summary.Recording.Trace, false
 	}
 	return s

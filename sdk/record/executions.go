@@ -91,7 +91,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	if limit > 1 && (len(plans) > 0 || s.profile.hasRacingMark()) && s.job.NewSelector != nil {
 		s.selector = s.job.NewSelector(first)
-		s.canOmit = requestedCount == 0 && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits &&
+		s.canOmit = requestedCount == 0 && !first.Workload.RetainsAllExecutions && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits &&
 			(len(first.Events) > shortEventCount || first.Workload.TestsOnlyApplication)
 		if first.Workload.TestsOnlyApplication && s.selector.CoversApplication() && !s.profile.hasRacingRead() {
 			plans = nil

@@ -68,7 +68,8 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 		entries = append(entries, trace.ScheduleCoverage{Kind: kind, Text: text, Count: count})
 	}
 	if s.omittedCount > 0 {
-		addEntry("redundant_executions", "further executions in which the servers did nothing new, and which were not evaluated", s.omittedCount)
+		const text = "further executions in which the servers did nothing new, and which were not evaluated"
+		addEntry(trace.RedundantExecutions, text, s.omittedCount)
 	}
 	if s.selector != nil && s.selector.CoversApplication() {
 		addEntry("relaxed_graph", "for other schedules and placements, only the application was evaluated, on a graph of its calls", 0)

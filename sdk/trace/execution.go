@@ -25,6 +25,9 @@ type ScheduleCoverage struct {
 	Count      int
 }
 
+// RedundantExecutions is the ScheduleCoverage.Kind that counts the executions which the recorder has omitted.
+const RedundantExecutions = "redundant_executions"
+
 // RankErrorOffset is the Offset that tells the Mark of an error from those of a program.
 const RankErrorOffset = -1
 

@@ -1,6 +1,7 @@
 package mutants
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -63,5 +64,33 @@ def check(io):
 	}
 	if single := checkVariant("io.barrier()"); len(single.Findings) != 1 || !single.Coverage.HasKind("redundant_executions") {
 		t.Errorf("%d findings and the coverage %+v, expected the missing sync and redundant executions", len(single.Findings), single.Coverage)
+	}
+}
+
+func TestOtherContractJudgesTheOmittedExecutions(t *testing.T) {
+	t.Parallel()
+	// The first execution has /a and /c on one server. Its only unordered changes are those of different ranks.
+	path := writeWorkload(t, `
+ranks = 2
+def setup(io):
+    [io.mkdir(path) for path in ["/a", "/b", "/c"]]
+    io.write(io.create("/log"), 0, "old")
+def run(io, rank):
+    logs = [io.open("/log") for _ in range(30)]
+    io.barrier()
+    if rank == 0:
+        io.create("/a/x")
+        io.create("/c/y")
+    else:
+        io.write(logs[0], 0, "new")
+`)
+	if coverage := runCheck(t, exitPassed, path)[0].Coverage; !coverage.HasKind("redundant_executions") {
+		t.Errorf("the coverage under the default contract is %+v", coverage)
+	}
+	runCrashcut(t, exitPassed, "record", path, "--output-directory", filepath.Dir(path))
+	for _, input := range []string{path, strings.TrimSuffix(path, "star") + "trace"} {
+		if coverage := runCheck(t, exitFailed, "--contract", "causal", input)[0].Coverage; coverage.HasKind("redundant_executions") {
+			t.Errorf("%s: the coverage under the contract causal is %+v", input, coverage)
+		}
 	}
 }

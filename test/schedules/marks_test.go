@@ -22,7 +22,7 @@ def run(io, rank):
     if rank == 1:
         io.mark("b")
 def check(io):
-    if io.reached("b") and %s and io.size("/f") == 0:
+    if io.reached("b") and %s and io.read_file("/f") == b"":
         fail("b precedes a")
 `
 

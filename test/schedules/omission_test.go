@@ -2,10 +2,14 @@ package schedules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -113,5 +117,41 @@ def run(io, rank):
 				t.Errorf("%q around %s: IsPartial is %v, expected %v", calls, separator, g.IsPartial, expected)
 			}
 		}
+	}
+}
+
+func TestGraphIsPartialIfOneWriteSetsSeveralSizes(t *testing.T) {
+	t.Parallel()
+	for length, expected := range map[int]bool{1 << 20: false, 64<<20 + 4096: true} {
+		source := fmt.Sprintf("def run(io, rank): io.write(io.create('/file'), 0, io.pattern('data', %d))", length)
+		executions := recordScript(t, source, workload.Options{ExecutionLimit: 1})
+		if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); g.IsPartial != expected {
+			t.Errorf("a write of %d bytes: IsPartial is %v, expected %v", length, g.IsPartial, expected)
+		}
+	}
+}
+
+func TestExecutionWithAnotherSizeBeforeABarrierIsRetained(t *testing.T) {
+	t.Parallel()
+	const source = `
+def run(io, rank):
+    io.write(io.create("/file"), 0, "data")
+    io.barrier()
+    io.unlink("/file")
+    io.fsync_dir("/")
+`
+	first := recordScript(t, source, workload.Options{ExecutionLimit: 1})[0]
+	graph, selector := testutil.RequireValue(persistence.Build(first))(t), newSelector(first)
+	finalDisks, other := image.NewBuilder(graph).Build(graph.NewPersistSet()).GetDisks(), *first
+	if !selector.IsRedundant(&other, finalDisks) {
+		t.Error("a copy of the first execution is not redundant")
+	}
+	other.Events = slices.Clone(first.Events)
+	setsSize := func(event trace.Event) bool {
+		return event.Op == trace.Setxattr && first.Calls[event.Call].Name == "write"
+	}
+	other.Events[slices.IndexFunc(other.Events, setsSize)].Data = []byte("0")
+	if selector.IsRedundant(&other, finalDisks) {
+		t.Error("an execution that loses the update of a size is redundant")
 	}
 }

@@ -128,6 +128,9 @@ func (e *encoder) encodeTrace() *trace.Trace {
 			}
 		}
 	}
+	if len(e.servers) == 0 {
+		e.addServer(false) // Readers take the sector size from the first server.
+	}
 	t := &trace.Trace{Calls: slices.Clone(recorded.Calls), Sites: recorded.Sites, System: recorded.System, Workload: recorded.Workload}
 	t.Checksums = recorded.Checksums
 	barrierMessages := map[int32]int32{}

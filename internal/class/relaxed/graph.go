@@ -26,7 +26,7 @@ type Graph struct {
 	*persistence.Graph
 	Table *guard.Table
 	// IsPartial means that a real execution may have a state that the graph lacks: calls race that do not commute,
-	// a truncate or an extension can tear a sector, or there are too many sectors for one change each.
+	// a truncate or an extension can tear a sector, one write sets several sizes, or there are too many sectors for one change each.
 	IsPartial bool
 	history   *history
 }
@@ -46,7 +46,7 @@ func buildGraph(recorded *trace.Trace, mergesSectors bool) (*Graph, error) {
 	if h == nil || h.rootID == 0 {
 		return nil, ErrUnsupported
 	}
-	g, budget := &Graph{IsPartial: h.conflicts.hasConflict || h.canTearSector, history: h}, maximumIndexSteps
+	g, budget := &Graph{IsPartial: h.conflicts.hasConflict || h.canTearSector || !h.hasAtomicSizes(), history: h}, maximumIndexSteps
 	isMerged := func(e *extent) bool { return !e.call.isSetup() && e.end-e.start > h.sectorSize }
 	for _, f := range h.files {
 		g.IsPartial = f.indexSectors(h.sectorSize, &budget) || g.IsPartial || slices.ContainsFunc(f.extents, isMerged)

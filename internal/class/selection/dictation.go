@@ -3,7 +3,6 @@ package selection
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/image"
@@ -11,9 +10,6 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
-
-// hangTimeout lets the recording of a build end if its recovery never does. The job then reports that.
-const hangTimeout = 2 * time.Minute
 
 // suspect is an assertion that fails on the union of guards.
 type suspect struct {
@@ -38,18 +34,7 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 			search.guesses = append(search.guesses, guess{current.key, s.graph.FindSimilarCrash(g, cube)})
 		}
 	}
-	done, timeout := make(chan struct{}), time.NewTimer(hangTimeout)
-	defer timeout.Stop()
-	go func() {
-		defer close(done)
-		search.runOracle(s.oracle)
-	}()
-	select {
-	case <-done:
-	case <-timeout.C:
-		s.suspects = nil
-		return true
-	}
+	search.runOracle(s.oracle)
 	count := len(s.suspects)
 	s.suspects = slices.DeleteFunc(s.suspects, func(current *suspect) bool { return slices.Contains(search.keys, current.key) })
 	return len(s.suspects) < count || !search.isDecided

@@ -46,12 +46,6 @@ const (
 	isInterrupted
 	// leavesUnsent: a call has made no disk call before the sync of another rank that covers it.
 	leavesUnsent
-	// returnsUnforced, closesUnforced and isOvertaken are what the stricter contracts forbid: some disk call can be
-	// lost after its call or a close of its file has returned, or while the next call on any file persists.
-	// They name no site: a build that breaks such a contract in a retained execution fails already.
-	returnsUnforced
-	closesUnforced
-	isOvertaken
 )
 
 // feature is a behavior of the storage system that a crash bug needs. It names no rank, server or file.
@@ -74,14 +68,12 @@ type featureFinder struct {
 	// lastCalls and unsyncedCalls hold calls by the ID of a file or directory.
 	lastCalls     map[uint64]int32
 	unsyncedCalls map[uint64][]int32
-	// lastChanges is the last element of changes so far that is not empty.
-	lastChanges []int32
 }
 
 // addFeatures adds those of g. A sync covers a call if isBefore holds for the end of that and its own beginning.
 func (s featureSet) addFeatures(g *persistence.Graph, isBefore func(a, b int32) bool) {
 	t := g.Trace
-	f := &featureFinder{g, s, isBefore, make([][]int32, len(t.Calls)), map[uint64]int32{}, map[uint64][]int32{}, nil}
+	f := &featureFinder{g, s, isBefore, make([][]int32, len(t.Calls)), map[uint64]int32{}, map[uint64][]int32{}}
 	for index := range int32(len(t.Events)) {
 		event := &t.Events[index]
 		if !event.Op.IsDiskCall() || event.Call == trace.None {
@@ -122,7 +114,6 @@ func (f *featureFinder) getLastNode(event int32) persistence.Node {
 func (f *featureFinder) visitCall(index int32) {
 	call := &f.Trace.Calls[index]
 	f.addUnordered(index, index)
-	f.addContractFeatures(index)
 	for _, id := range []uint64{call.FileID, call.ReplacedID, call.DirectoryID, call.NewDirectoryID} {
 		if id == 0 || len(f.changes[index]) == 0 {
 			continue
@@ -145,29 +136,6 @@ func (f *featureFinder) visitCall(index int32) {
 	}
 	for _, id := range syncedIDs {
 		f.unsyncedCalls[id] = append(f.unsyncedCalls[id], index)
-	}
-}
-
-func (f *featureFinder) addContractFeatures(index int32) {
-	call := &f.Trace.Calls[index]
-	addUnlessOrdered := func(kind featureKind, events []int32, later persistence.Node) {
-		for _, event := range events {
-			if !f.Precedes(f.getLastNode(event), later) {
-				f.features[feature{kind: kind}] = true
-			}
-		}
-	}
-	if changes := f.changes[index]; len(changes) > 0 {
-		addUnlessOrdered(returnsUnforced, changes, f.GetEventNode(call.End))
-		addUnlessOrdered(isOvertaken, f.lastChanges, f.getLastNode(changes[0]))
-		f.lastChanges = changes
-	}
-	if call.Name == "close" {
-		for _, unsynced := range f.unsyncedCalls[call.FileID] {
-			if f.Trace.Calls[unsynced].Rank == call.Rank {
-				addUnlessOrdered(closesUnforced, f.changes[unsynced], f.GetEventNode(call.End))
-			}
-		}
 	}
 }
 

@@ -58,6 +58,8 @@ type Selector struct {
 	unprofiled []*trace.Trace
 	// listFirstDamages is listFinalDamages for the first execution.
 	listFirstDamages func() []string
+	// hashFirstValues is hashWrittenValues for it.
+	hashFirstValues func() uint64
 }
 
 // New explores the relaxed graph of the first execution.
@@ -69,6 +71,7 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 		}
 		return damages
 	})
+	s.hashFirstValues = sync.OnceValue(func() uint64 { return hashWrittenValues(first) })
 	s.RetainExecution(first)
 	var err error
 	if s.graph, err = relaxed.Build(first); err != nil {
@@ -78,7 +81,9 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 	phases, isComplete := oracle.BuildClientPhases(indexed, s.graph.OpenFileSystem(), changePhase.Name)
 	var isExplored bool
 	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: append(phases, changePhase)})
-	s.hasAllSchedules = isComplete && isExplored && !s.graph.IsPartial
+	// The graph has no servers, so a failure in their layer means that a task has not run to its end.
+	isAborted := func(current *suspect) bool { return current.key.layer == task.Filesystem && !current.key.isChange() }
+	s.hasAllSchedules = isComplete && isExplored && !s.graph.IsPartial && !slices.ContainsFunc(s.suspects, isAborted)
 	// The graph has no second crashes, and one may fail only after a first crash that the first execution lacks.
 	hasSecondCrashes := slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.isChange() })
 	s.isCovered = s.hasAllSchedules && !hasSecondCrashes && s.hasAtMostOneCause()
@@ -156,7 +161,7 @@ func (s *Selector) RetainExecution(recorded *trace.Trace) {
 
 // IsRedundant implements record.Selector.
 func (s *Selector) IsRedundant(recorded *trace.Trace, finalDisks []disk.Disk) bool {
-	if !s.isCovered || !hasSameCalls(s.first, recorded) {
+	if !s.isCovered || !hasSameCalls(s.first, recorded) || hashWrittenValues(recorded) != s.hashFirstValues() {
 		return false
 	}
 	for ; len(s.unprofiled) > 0; s.unprofiled = s.unprofiled[1:] {

@@ -75,7 +75,7 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 		return job.DispatchUnit(ctx, spec, unit, environment, listHandlers()...)
 	}
 	if spec.IsScript {
-		return executeScriptRoot(ctx, spec, environment)
+		return startRecordedTrace(recording.RecordScript(ctx, spec, environment))
 	}
 	if spec.Options.Suite != "" {
 		return executeSuiteRoot(spec), nil
@@ -92,6 +92,9 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	if err != nil {
 		return describeInputError(err)
 	}
+	if result, count, err := recording.RecordOmittedExecutions(ctx, spec, environment, header, tracePath); count > 0 || err != nil {
+		return startRecordedTrace(result, count, err)
+	}
 	if header.ExecutionCount > 1 {
 		return splitExecutions(header.ExecutionCount), nil
 	}
@@ -99,9 +102,8 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	return executeRootUnit(ctx, spec, tracePath, environment)
 }
 
-// executeScriptRoot records the script of spec. Its children are the first units of the trace.
-func executeScriptRoot(ctx context.Context, spec job.Spec, environment job.Environment) (job.Result, error) {
-	result, executionCount, err := recording.RecordScript(ctx, spec, environment)
+// startRecordedTrace adds the first units of a trace to the result of its recording.
+func startRecordedTrace(result job.Result, executionCount int, err error) (job.Result, error) {
 	if executionCount > 1 {
 		result.Children = splitExecutions(executionCount).Children
 	} else if executionCount == 1 {

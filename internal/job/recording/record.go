@@ -62,7 +62,14 @@ func RecordScript(ctx context.Context, spec job.Spec, environment job.Environmen
 	if result, err = runRecorder(ctx, spec, environment); err != nil || result.Error != "" {
 		return result, 0, err
 	}
-	path, recorded := filepath.Join(environment.GetScratchDirectory(), traceName), result.Summary.Recording
+	return storeTrace(ctx, spec, environment, filepath.Join(environment.GetScratchDirectory(), traceName), result)
+}
+
+// storeTrace completes result.Summary.Recording with the trace that the target has written to path.
+func storeTrace(
+	ctx context.Context, spec job.Spec, environment job.Environment, path string, result job.Result,
+) (_ job.Result, executionCount int, _ error) {
+	recorded := result.Summary.Recording
 	var header trace.Header
 	content, err := job.ReadOutputFile(path)
 	if err == nil {

@@ -24,7 +24,7 @@ func (s *Summary) Merge(other Summary) {
 			return a
 		})
 	s.DeferredError = cmp.Or(min(s.DeferredError, other.DeferredError), s.DeferredError, other.DeferredError)
-	s.Recording = cmp.Or(s.Recording, other.Recording)
+	s.Recording = mergeRecordings(s.Recording, other.Recording)
 	s.Artifacts = mergeMaps(s.Artifacts, other.Artifacts)
 	s.Configuration = mergeConfigurations(s.Configuration, other.Configuration)
 	s.AddCoverage(other.Coverage...)

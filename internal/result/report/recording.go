@@ -1,8 +1,12 @@
 package report
 
-import "lakemoor.example/crashcut/internal/base/digest"
+import (
+	"cmp"
 
-// Recording is the result of the first unit of a job that was submitted as a script. It is immutable.
+	"lakemoor.example/crashcut/internal/base/digest"
+)
+
+// Recording is the result of a unit that has recorded the script of a job. It is immutable.
 type Recording struct {
 	// Trace is zero if the script has an error, which is then that of the job.
 	Trace digest.Hash `json:"trace,omitzero"`
@@ -10,6 +14,21 @@ type Recording struct {
 	Cost int64 `json:"cost,omitempty"`
 	// Output is the end of what the script has printed.
 	Output string `json:"output,omitempty"`
+	// Revision is higher in a recording that replaces an earlier one of the job.
+	Revision int `json:"revision,omitempty"`
+}
+
+// mergeRecordings returns the later revision, with the output of either. a and b may be nil.
+func mergeRecordings(a, b *Recording) *Recording {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	merged := *a
+	if b.Revision > a.Revision {
+		merged = *b
+	}
+	merged.Output = cmp.Or(a.Output, b.Output)
+	return &merged
 }
 
 // HasInvalidScript reports whether the job has ended because its script cannot be recorded.
