@@ -59,6 +59,8 @@ type leafGroup struct {
 	// earliest is the index of the leaf whose class can occur first, at the node position.
 	earliest int
 	position persistence.Node
+	// member implies the class of that leaf. A repeated search for one could exceed the budget.
+	member guard.Cube
 }
 
 // explainLevel assigns to a cause each leaf that is satisfiable outside lower, and returns their union.
@@ -80,10 +82,13 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 		explainWithin := func(related guard.Guard) (x finding.Example, fails guard.Guard) {
 			fails = e.table.And(e.selectFailure(*leaf.Failure, related), lower.Not())
 			// A witness outside the causes found so far does not shrink to one of them by coincidence.
-			var isFound bool
-			if x.Witness, x.Cause, isFound = e.findOrdering(e.table.And(class, explained.Not()), fails, solverStepBudget); !isFound {
-				x.Witness, x.Cause, _ = e.findOrdering(class, fails, solverStepBudget)
+			for _, part := range []guard.Guard{e.table.And(class, explained.Not()), class} {
+				var isFound bool
+				if x.Witness, x.Cause, isFound = e.findOrdering(part, fails, solverStepBudget); isFound {
+					return x, fails
+				}
 			}
+			x.Witness, x.Cause = e.shrinkMember(group.member, fails)
 			return x, fails
 		}
 		related := e.table.Or(byDamage[leaf.Failure.Damage]...)
@@ -151,11 +156,11 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 		key := signature{leaf.Failure.Damage, isKill, finding.GetSites(e.graph, layer, position), finding.GetSites(e.graph, layer, outNode)}
 		group := bySignature[key]
 		if group == nil {
-			group = &leafGroup{position: position}
+			group = &leafGroup{position: position, member: cube}
 			bySignature[key], groups = group, append(groups, group)
 		}
 		if position < group.position {
-			group.earliest, group.position = len(group.leaves), position
+			group.earliest, group.position, group.member = len(group.leaves), position, cube
 		}
 		group.leaves = append(group.leaves, leaf)
 	}
@@ -173,12 +178,12 @@ func (e *explainer) findOrdering(class, fails guard.Guard, stepBudget int) (witn
 	if answer != guard.Satisfiable {
 		return nil, ordering, false
 	}
-	witness, ordering = finding.Explain(
-		e.graph,
-		buildCrash(e.graph, cube),
-		func(set persistence.Set) bool { return e.isFailingPair(fails, set) },
-	)
+	witness, ordering = e.shrinkMember(cube, fails)
 	return witness, ordering, true
+}
+
+func (e *explainer) shrinkMember(member guard.Cube, fails guard.Guard) (persistence.Set, finding.Cause) {
+	return finding.Explain(e.graph, buildCrash(e.graph, member), func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
 }
 
 // isSectorLoss makes the solver prefer to lose a sector, which takes no other operation with it.

@@ -62,9 +62,14 @@ func (g *generator) getValues(table *guard.Table, f guard.Guard) []bool {
 	return values
 }
 
-func runOnFormulas(t *testing.T, test func(t *testing.T, g *generator, f formula)) {
+func runOnGenerators(t *testing.T, test func(t *testing.T, g *generator)) {
 	graphtest.RunOnVectors(t, 600, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
-		g := &generator{guard.NewTable(graph), graph, pairs, rand.New(rand.NewPCG(uint64(index), 1))}
+		test(t, &generator{guard.NewTable(graph), graph, pairs, rand.New(rand.NewPCG(uint64(index), 1))})
+	})
+}
+
+func runOnFormulas(t *testing.T, test func(t *testing.T, g *generator, f formula)) {
+	runOnGenerators(t, func(t *testing.T, g *generator) {
 		for iteration := range 40 {
 			test(t, g, g.drawFormula(1+iteration%4))
 		}

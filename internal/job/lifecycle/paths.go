@@ -16,8 +16,10 @@ import (
 const (
 	// pathNodeLimit is the size of the largest graph whose recovery is explored again to find its paths.
 	pathNodeLimit = 5000
-	// pathRunBudget and pathSolverBudget limit the runs of one task, and the search for one crash.
-	pathRunBudget, pathSolverBudget = 256, 20_000
+	// pathRunBudget limits the runs of one task.
+	pathRunBudget = 256
+
+	undecidedPathText = "paths of recovery without a representative, because the solver exceeded its budget"
 )
 
 // findPathCrashes explores recovery on lazy disks, and returns one crash per distinct sequence of
@@ -44,9 +46,15 @@ func (s *search) findPathCrashes() (crashes []persistence.Set) {
 	s.err, s.result.RunCount = errors.Join(s.err, err), s.result.RunCount+classes.RunCount
 	solver := table.NewSolver()
 	for _, leaf := range classes.Leaves {
+		if leaf.Failure == nil || s.hasFeature(leaf.Failure.Damage) {
+			continue
+		}
 		var cube guard.Cube
-		if leaf.Failure != nil && !s.hasFeature(leaf.Failure.Damage) &&
-			solver.Solve(leaf.Guard, pathSolverBudget, &cube) == guard.Satisfiable {
+		switch solver.Solve(leaf.Guard, memberSolverBudget, &cube) {
+		case guard.Unsatisfiable:
+		case guard.Unknown:
+			s.addCoverage(undecidedPathText, 1, "")
+		case guard.Satisfiable:
 			s.addFeature(leaf.Failure.Damage)
 			crashes = append(crashes, buildCrash(s.graph, cube.In, cube.Out))
 		}
