@@ -108,15 +108,23 @@ func (f fixture) requireSameFailures(lazyResult, stockResult classes) {
 
 // The solver compares the two results for every crash of a workload, not for samples.
 func TestLazyEvaluatorMatchesStockInterpreter(t *testing.T) {
+	compareRandomWorkloads(t, *workloadCount, generator.generateWorkload)
+}
+
+func TestLogParsersMatchStockInterpreter(t *testing.T) {
+	compareRandomWorkloads(t, *workloadCount/2, generator.generateLogWorkload)
+}
+
+func compareRandomWorkloads(t *testing.T, count uint64, generate func(generator) string) {
+	t.Helper()
 	defer check.SetEagerLimit(lazy.DefaultEagerLimit)
-	count := *workloadCount
 	if testing.Short() {
 		count /= 10
 	}
 	var mixedCount, abandonedCount, unexploredCount uint64
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		g := generator{rand.New(rand.NewPCG(seed, 0))}
-		source, model := g.generateWorkload(), g.pickString("ext4-ordered", "ext4-ordered", "ext4-journal", "btrfs")
+		source, model := generate(g), g.pickString("ext4-ordered", "ext4-ordered", "ext4-journal", "btrfs")
 		// The files are small, so the lazy forms mostly run only without the limit.
 		check.SetEagerLimit([]int{0, 0, 0, lazy.DefaultEagerLimit}[seed%4])
 		f := newFixture(t, source, workload.Options{MetadataModel: model, StorageModel: model, SectorSize: sectorSize})

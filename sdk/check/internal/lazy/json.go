@@ -44,10 +44,14 @@ type jsonParser struct {
 func (e *evaluator) decodeJSON(t *text, fallback value) value {
 	p := &jsonParser{evaluator: e, text: t, parses: map[cursor][]parse{}}
 	var results []guarded
-	var numbers []condition
+	var scalars []condition
 	for _, start := range p.skipWhitespace(cursor{variant: undecidedVariant}) {
-		if rest := p.getRest(start.end); rest != "" && strings.IndexByte("-0123456789", rest[0]) >= 0 {
-			numbers = append(numbers, start.condition) // The length of t may cut a number to a valid one.
+		if rest := p.getRest(start.end); rest != "" && strings.IndexByte(scalarBytes, rest[0]) >= 0 {
+			// The length of t may cut a number or a keyword to a valid one, if it excludes the first byte of another kind.
+			if other := strings.TrimLeft(rest, scalarBytes+jsonWhitespace); other != "" {
+				start.condition = e.And(start.condition, t.length.testAtLeast(p.getPosition(start.end)+int64(len(rest)-len(other))+1).Not())
+			}
+			scalars = append(scalars, start.condition)
 			continue
 		}
 		for _, parsed := range p.parseValue(start.end) {
@@ -59,7 +63,7 @@ func (e *evaluator) decodeJSON(t *text, fallback value) value {
 			results = append(results, guarded{isValid, parsed.value})
 		}
 	}
-	return e.forkOnCondition(e.Or(numbers...), func() value { return e.decodeStockJSON(t, fallback) }, func() value {
+	return e.forkOnCondition(e.Or(scalars...), func() value { return e.decodeStockJSON(t, fallback) }, func() value {
 		return e.forkOnCondition(e.Unite(listConditions(results)...), func() value { return e.mergeCases(results) }, func() value {
 			if fallback == nil {
 				return e.failFlow("json.decode: the input is not valid JSON")

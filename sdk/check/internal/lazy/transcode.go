@@ -18,6 +18,9 @@ var searchMethodNames = []string{
 	"startswith", "strip",
 }
 
+// rangeMethodNames are the elements of searchMethodNames whose arguments after the first are indexes.
+var rangeMethodNames = []string{"count", "endswith", "startswith"}
+
 // isSearchable reports whether v is a stock argument that a replacement character cannot match.
 func isSearchable(v value) bool {
 	switch v := v.(type) {
@@ -39,7 +42,8 @@ func getEncodedString(v value) *text {
 
 // callDecodedMethod calls a method of a result of str, without deciding the replacements if there may be many.
 func (e *evaluator) callDecodedMethod(receiver *thunk, name string, positional []value, keywords []starlark.Tuple) value {
-	if t := getEncodedString(receiver); len(keywords) == 0 && slices.Contains(searchMethodNames, name) &&
+	hasIndexes := len(positional) > 1 && slices.Contains(rangeMethodNames, name)
+	if t := getEncodedString(receiver); len(keywords) == 0 && !hasIndexes && slices.Contains(searchMethodNames, name) &&
 		isSearchable(starlark.Tuple(positional)) && (t.mayBeOverlong() || e.hasManyInvalidRanges(t)) {
 		return e.decodeResult(e.callMethod(t, name, positional, nil))
 	}

@@ -135,10 +135,11 @@ func getIdentity(v value) any {
 }
 
 func isIdentical(a, b value) bool {
-	if _, isTuple := a.(starlark.Tuple); !isTuple && a == b {
-		return true
+	switch a.(type) {
+	case starlark.Tuple, starlark.Float: // == panics for tuples, and equates 0.0 with -0.0.
+		return getIdentity(a) == getIdentity(b)
 	}
-	return getIdentity(a) == getIdentity(b)
+	return a == b || getIdentity(a) == getIdentity(b)
 }
 
 // resolveMerge returns v, or the merged value if it is a pendingMerge.
