@@ -318,7 +318,7 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 func (e *evaluator) testDelayedSum(c claim, delayed *thunk) condition {
 	isResidue := c.subject.algorithm != checksum.SHA256 && slices.ContainsFunc(c.decoded.listSums(nil), c.subject.algorithm.IsResidue)
 	switch {
-	case e.needsExactMatch[c.decoded] || isResidue:
+	case e.needsExactMatch[c.decoded] || isResidue || delayed.encoded != nil:
 	case delayed.lengthLimit == 0:
 		return e.testReencodedValue(c, delayed)
 	default:
