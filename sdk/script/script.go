@@ -152,7 +152,11 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 		Set: true, While: true, TopLevelControl: true, GlobalReassign: true, Recursion: true, LoadBindsGlobally: true,
 	}
 	predeclared := starlark.StringDict{"json": starlarkjson.Module, "math": starlarkmath.Module}
-	tree, program, err := starlark.SourceProgramOptions(options, name, bytes.TrimPrefix(content, []byte("\uFEFF")), predeclared.Has)
+	tree, err := options.Parse(name, bytes.TrimPrefix(content, []byte("\uFEFF")), 0)
+	if err != nil {
+		return nil, err
+	}
+	program, err := compileFile(tree, predeclared)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,8 @@ type history struct {
 	// replacement is nil, or the file system of BuildClientPhases. The history then has only its trace.
 	replacement fsview.FileSystem
 	// sectorSize is the smallest unit in which a server can tear a write.
-	sectorSize int64
+	sectorSize     int64
+	recentContents contentCache
 	// mixedSectors holds the contents of recent sectors that no single update explains.
 	mixedSectors stringCache
 	matches      matchIndex

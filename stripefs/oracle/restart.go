@@ -24,13 +24,13 @@ type snapshot struct {
 	entries map[string]stripefs.Entry
 	paths   map[uint64]string
 	// contents holds only the files that the scenario uses.
-	contents map[string][]byte
+	contents map[string]*fileContent
 	// calls is a setup that builds the snapshot.
 	calls []trace.Call
 }
 
 func newSnapshot() snapshot {
-	return snapshot{entries: map[string]stripefs.Entry{}, contents: map[string][]byte{}, paths: map[uint64]string{}}
+	return snapshot{entries: map[string]stripefs.Entry{}, contents: map[string]*fileContent{}, paths: map[uint64]string{}}
 }
 
 // addDirectory reads a directory and all names below it.
@@ -62,25 +62,17 @@ func (s *snapshot) addDirectory(client *stripefs.Client, directoryPath string, d
 }
 
 // addContent reads an old file, and reports whether it is readable and within usedFileSizeLimit.
-func (s *snapshot) addContent(client *stripefs.Client, filePath string) bool {
-	file := s.entries[filePath]
+func (c *restartedCluster) addContent(client *stripefs.Client, filePath string) bool {
+	file := c.entries[filePath]
 	size, err := client.GetSize(file)
 	if err != nil || size > usedFileSizeLimit {
 		return false
 	}
-	content, err := readPages(client, file, size)
-	s.contents[filePath] = append(make([]byte, 0, size+2*pageSize), content...)
-	s.calls = append(s.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Data: content})
+	content, err := c.recentContents.readPages(client, file, int(size))
+	c.contents[filePath] = new(fileContent)
+	c.contents[filePath].writeRange(0, content)
+	c.snapshot.calls = append(c.snapshot.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Data: content})
 	return err == nil
-}
-
-// readPages reads a file in the single pages that the contract has evaluated.
-func readPages(client *stripefs.Client, file stripefs.Entry, size int64) (content []byte, err error) {
-	content = make([]byte, size)
-	for offset := int64(0); offset < size && err == nil; offset += pageSize {
-		err = client.ReadSparse(file, content[offset:min(offset+pageSize, size)], offset)
-	}
-	return content, err
 }
 
 // restartedCluster is one run of a scenario.

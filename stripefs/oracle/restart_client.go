@@ -91,7 +91,7 @@ func (c *checkedClient) createFile(name string) (file *stripefs.File) {
 		return err
 	})
 	c.addEntry(name)
-	c.contents[name] = nil
+	c.contents[name] = new(fileContent)
 	c.writeFile(file, 2*pageSize, 100)
 	return file
 }
@@ -104,13 +104,6 @@ func (c *checkedClient) openFile(name string) (file *stripefs.File) {
 	return file
 }
 
-// resizeContent sets the size of a file's content, and returns the content.
-func (c *checkedClient) resizeContent(name string, size int) []byte {
-	content := c.contents[name]
-	c.contents[name] = append(content[:min(size, len(content))], make([]byte, max(0, size-len(content)))...)
-	return c.contents[name]
-}
-
 func (c *checkedClient) writeFile(file *stripefs.File, offset, length int) {
 	if c.err != nil {
 		return
@@ -118,13 +111,13 @@ func (c *checkedClient) writeFile(file *stripefs.File, offset, length int) {
 	c.writeCount++
 	name, data := file.GetPath(), bytes.Repeat([]byte{byte(0xc0 + c.writeCount)}, length)
 	c.runCall(name, (*stripefs.Client).Write, func() error { return file.WriteAt(data, int64(offset)) })
-	copy(c.resizeContent(name, max(len(c.contents[name]), offset+length))[offset:], data)
+	c.contents[name].writeRange(offset, data)
 }
 
 func (c *checkedClient) truncateFile(file *stripefs.File, size int) {
 	if c.err == nil {
 		c.runCall(file.GetPath(), (*stripefs.Client).Truncate, func() error { return file.Truncate(int64(size)) })
-		c.resizeContent(file.GetPath(), size)
+		c.contents[file.GetPath()].setSize(size)
 	}
 }
 
@@ -139,18 +132,18 @@ func (c *checkedClient) syncFile(file *stripefs.File) {
 	name := file.GetPath()
 	c.runCall(name, (*stripefs.Client).Sync, file.Sync)
 	entry, content := c.entries[name], c.contents[name]
-	for _, offset := range slices.Compact([]int{0, max(0, len(content)+1-readBackLength)}) {
+	for _, offset := range slices.Compact([]int{0, max(0, content.size+1-readBackLength)}) {
 		c.runCall(name, (*stripefs.Client).ReadAll, func() error {
 			data, err := c.session.GetClient().ReadAll(entry, int64(offset), readBackLength)
-			if err != nil || bytes.Equal(data, content[offset:min(offset+readBackLength, len(content))]) {
+			if err != nil || bytes.Equal(data, content.readRange(offset, readBackLength)) {
 				return err
 			}
 			// If the stored pages are wrong too, the second crashes show which call damaged them.
 			local := stripefs.NewLocalClient(c.Restart)
-			if size, err := local.GetSize(entry); size != int64(len(content)) {
+			if size, err := local.GetSize(entry); size != int64(content.size) {
 				return err
 			}
-			if stored, err := readPages(local, entry, int64(len(content))); !bytes.Equal(stored, content) {
+			if stored, err := c.recentContents.readPages(local, entry, content.size); !bytes.Equal(stored, content.readAll()) {
 				return err
 			}
 			return newFailure(damageWrongRead, name, "the stored bytes from a read of several stripes", "different bytes")

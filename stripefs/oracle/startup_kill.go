@@ -63,7 +63,7 @@ func (c *checkedClient) requireUnsyncedChanges() {
 		if c.err != nil || c.entries[name].Kind != disk.File {
 			continue
 		}
-		if data, err := readRange(c.session.GetClient(), name, 0, -1); err == nil && !bytes.Equal(data, c.contents[name]) {
+		if data, err := readRange(c.session.GetClient(), name, 0, -1); err == nil && !bytes.Equal(data, c.contents[name].readAll()) {
 			c.err = &task.LimitError{Reason: "a kill of the servers loses unsynced changes", Source: "the restart without a recovery"}
 		}
 	}
@@ -74,8 +74,8 @@ func (c *checkedClient) syncFilesAfterKill() {
 		for _, name := range c.listChildren(directory) {
 			c.syncFile(c.openFile(name))
 			c.runCall(name, (*stripefs.Client).ReadVerified, func() error {
-				client := c.session.GetClient()
-				return cmp.Or(checkVerifiedReads(client, name, 0, c.contents[name]), checkVerifiedReads(client, name, 1, c.contents[name]))
+				client, content := c.session.GetClient(), c.contents[name].readAll()
+				return cmp.Or(checkVerifiedReads(client, name, 0, content), checkVerifiedReads(client, name, 1, content))
 			})
 		}
 		c.syncDirectory(directory)

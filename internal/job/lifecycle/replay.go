@@ -117,7 +117,7 @@ func useDisks(crashed *image.Image, directory string, function func([]disk.Disk)
 				return protocol.MarkTransient(err)
 			}
 			defer opened.Close()
-			disks[server], directories = scratchDisk{opened}, append(directories, opened)
+			disks[server], directories = &scratchDisk{Disk: opened}, append(directories, opened)
 		}
 	}
 	function(disks)
@@ -130,17 +130,4 @@ func useDisks(crashed *image.Image, directory string, function func([]disk.Disk)
 		return protocol.MarkTransient(fmt.Errorf("replay in %s: %w", directory, err))
 	}
 	return nil
-}
-
-// scratchDisk is a real directory whose syncs only check their path. Syncfs would flush all other files of the machine.
-type scratchDisk struct{ disk.Disk }
-
-func (scratchDisk) Syncfs() error                 { return nil }
-func (d scratchDisk) Fdatasync(path string) error { return d.Fsync(path) }
-
-func (d scratchDisk) Fsync(path string) error {
-	if kind, err := d.GetKind(path); kind == disk.File || kind == disk.Directory {
-		return err
-	}
-	return d.Disk.Fsync(path)
 }

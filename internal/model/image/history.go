@@ -29,8 +29,8 @@ type assignment struct {
 
 // buildHistories returns the history of each inode. That of inode 0 is empty.
 func buildHistories(g *persistence.Graph) []history {
-	histories := make([]history, g.GetInodeCount())
-	for inode, count := range g.CountEffects() {
+	histories, counts := make([]history, g.GetInodeCount()), g.CountEffects()
+	for inode, count := range counts {
 		histories[inode].assignments = make([]assignment, 0, count.Total)
 	}
 	for node := range persistence.Node(g.GetNodeCount()) {
@@ -43,14 +43,18 @@ func buildHistories(g *persistence.Graph) []history {
 	for index := 1; index < len(histories); index++ {
 		h, state := &histories[index], g.GetInitialInode(persistence.Inode(index))
 		h.server, h.sectorSize = state.Server, int64(g.Trace.Servers[state.Server].SectorSize)
-		slices.SortStableFunc(h.assignments, func(a, b assignment) int { return cmp.Compare(a.effect.Rank, b.effect.Rank) })
-		h.setInitialState(state)
-		h.resolveKeys()
+		compareRanks := func(a, b assignment) int { return cmp.Compare(a.effect.Rank, b.effect.Rank) }
+		if !slices.IsSortedFunc(h.assignments, compareRanks) {
+			slices.SortStableFunc(h.assignments, compareRanks)
+		}
+		arena := make(sectorArena, 0, len(state.Sectors)+int(counts[index].SetSector))
+		h.setInitialState(state, &arena)
+		h.resolveKeys(&arena)
 	}
 	return histories
 }
 
-func (h *history) setInitialState(state *persistence.InodeState) {
+func (h *history) setInitialState(state *persistence.InodeState, arena *sectorArena) {
 	h.initial = inode{kind: state.Kind, size: state.Size}
 	for _, name := range slices.Sorted(maps.Keys(state.Entries)) {
 		h.initial.entries.setValue(name, state.Entries[name])
@@ -60,14 +64,14 @@ func (h *history) setInitialState(state *persistence.InodeState) {
 	}
 	h.initial.sectors = make(sortedMap[int64, *sector], len(state.Sectors))
 	for index, initial := range state.Sectors {
-		h.initial.sectors[index] = keyValue[int64, *sector]{initial.Offset, newSector(initial.Data)}
+		h.initial.sectors[index] = keyValue[int64, *sector]{initial.Offset, arena.newSector(initial.Data)}
 	}
 }
 
 // resolveKeys adds the keys of all assignments to h.initial, and completes the assignments.
-func (h *history) resolveKeys() {
+func (h *history) resolveKeys(arena *sectorArena) {
 	var names, attributes []string
-	var offsets []int64
+	offsets := make([]int64, 0, cap(*arena)-len(*arena))
 	for index := range h.assignments {
 		switch a := &h.assignments[index]; a.effect.Kind {
 		case persistence.SetEntry:
@@ -75,7 +79,7 @@ func (h *history) resolveKeys() {
 		case persistence.SetAttribute:
 			attributes, a.attribute = append(attributes, a.effect.Name), new(string(a.effect.Data))
 		case persistence.SetSector:
-			offsets, a.sector = append(offsets, a.effect.Offset), newSector(a.effect.Data)
+			offsets, a.sector = append(offsets, a.effect.Offset), arena.newSector(a.effect.Data)
 		case persistence.SetSize, persistence.ZeroFrom:
 		}
 	}
@@ -90,7 +94,7 @@ func (h *history) resolveKeys() {
 		case persistence.SetAttribute:
 			keyIndex, _ = h.initial.attributes.findKey(a.effect.Name)
 		case persistence.SetSector, persistence.ZeroFrom:
-			keyIndex, _ = h.initial.sectors.findKey(a.effect.Offset)
+			keyIndex = h.initial.findSector(a.effect.Offset, h.sectorSize)
 		case persistence.SetSize:
 		}
 		a.index = int32(keyIndex)
@@ -101,7 +105,9 @@ func (h *history) resolveKeys() {
 func (m *sortedMap[Key, Value]) addKeys(keys []Key) {
 	existing := *m
 	slices.Sort(keys)
-	for _, key := range slices.Compact(keys) {
+	keys = slices.Compact(keys)
+	*m = slices.Grow(*m, max(0, len(keys)-len(existing)))
+	for _, key := range keys {
 		if _, exists := existing.findKey(key); !exists {
 			*m = append(*m, keyValue[Key, Value]{key: key})
 		}

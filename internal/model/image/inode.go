@@ -74,13 +74,29 @@ type sector struct {
 	hash digest.Hash
 }
 
-// newSector returns a sector that shares data, or nil if data is all zeros.
-func newSector(data []byte) *sector {
-	if data = bytes.TrimRight(data, "\x00"); len(data) == 0 {
+// TrimZeros returns data without its trailing zeros.
+func TrimZeros(data []byte) []byte {
+	const blockLength = 64
+	for len(data) >= blockLength && [blockLength]byte(data[len(data)-blockLength:]) == [blockLength]byte{} {
+		data = data[:len(data)-blockLength]
+	}
+	return bytes.TrimRight(data, "\x00")
+}
+
+// sectorArena allocates sectors from its spare capacity.
+type sectorArena []sector
+
+// newSector is the function newSector.
+func (a *sectorArena) newSector(data []byte) *sector {
+	if data = TrimZeros(data); len(data) == 0 {
 		return nil
 	}
-	return &sector{data: data}
+	*a = append(*a, sector{data: data})
+	return &(*a)[len(*a)-1]
 }
+
+// newSector returns a sector that shares data, or nil if data is all zeros.
+func newSector(data []byte) *sector { return new(sectorArena).newSector(data) }
 
 // inode is a file, a directory or a symbolic link, whose content is its target.
 type inode struct {
@@ -108,15 +124,20 @@ func (n *inode) setSize(size, sectorSize int64) {
 	}
 }
 
+// findSector returns the index of the first element of n.sectors at or after offset, which is a multiple of sectorSize.
+func (n *inode) findSector(offset, sectorSize int64) int {
+	// In a file without holes, the index of a sector follows from its offset.
+	index := int(offset / sectorSize)
+	if index >= len(n.sectors) || n.sectors[index].key != offset {
+		index, _ = n.sectors.findKey(offset)
+	}
+	return index
+}
+
 // readData fills buffer with the bytes at offset.
 func (n *inode) readData(buffer []byte, offset, sectorSize int64) {
-	// In a file without holes, the index of a sector follows from its offset.
-	first := int(offset / sectorSize)
-	if key := offset - offset%sectorSize; first >= len(n.sectors) || n.sectors[first].key != key {
-		first, _ = n.sectors.findKey(key)
-	}
 	filled := 0
-	for _, element := range n.sectors[first:] {
+	for _, element := range n.sectors[n.findSector(offset-offset%sectorSize, sectorSize):] {
 		start, data := element.key-offset, element.value.data
 		if start >= int64(len(buffer)) {
 			break

@@ -10,7 +10,7 @@ import (
 // inodeHistory holds the latest micro-operations on one inode. Node 0 is an event, so the zero
 // value of a field means that there is none.
 type inodeHistory struct {
-	lastData map[int64]Node
+	lastData sectorMap[Node]
 	// lastEntry and lastAttribute hold the last N on each name.
 	lastEntry, lastAttribute map[string]Node
 	// lastSize is the last S or truncate, and lastSideSize the last one outside the main chain.
@@ -168,7 +168,9 @@ func (o *orderer) orderOperation(node Node, server *serverHistory) {
 // orderData orders a D after the previous D of its sector, and after the truncates that zero its page.
 func (o *orderer) orderData(node Node) {
 	history, sector := &o.inodes[o.operations[node].inode], o.graph.GetEffects(node)[0].Offset
-	previous := replaceLast(&history.lastData, sector, node)
+	last := history.lastData.getSlot(sector / int64(o.graph.Trace.Servers[o.graph.nodes[node].process].SectorSize))
+	previous := *last
+	*last = node
 	o.addEdge(previous)
 	if count := o.countTruncatesBelow(history, sector-sector%trace.PageSize+1); count > 0 && history.truncates[count-1] > previous {
 		o.addEdge(history.truncates[count-1])
@@ -284,9 +286,9 @@ func (o *orderer) orderName(node Node, model *model) {
 func isSameEntry(a, b Effect) bool { return a.Inode == b.Inode && a.Name == b.Name }
 
 // replaceLast stores node under key, and returns the node that it replaces.
-func replaceLast[Key comparable](nodes *map[Key]Node, key Key, node Node) Node {
+func replaceLast(nodes *map[string]Node, key string, node Node) Node {
 	if *nodes == nil {
-		*nodes = map[Key]Node{}
+		*nodes = map[string]Node{}
 	}
 	previous := (*nodes)[key]
 	(*nodes)[key] = node

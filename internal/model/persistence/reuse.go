@@ -2,7 +2,6 @@ package persistence
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -107,8 +106,12 @@ func (s *splitter) recordTruncate(inode Inode, size int64, sectors []int64) {
 // planReuses returns the reuses of a trace in the order of their reusing events. s.graph must have its edges.
 func (s *splitter) planReuses() (reuses []reuse) {
 	for index := range s.inodes {
-		if file := &s.inodes[index]; file.blocks.extraLinkCount < 0 && len(file.blocks.nameRemovals) > 0 && len(file.sectors) > 0 {
-			sectors := slices.Sorted(maps.Keys(file.sectors))
+		if file := &s.inodes[index]; file.blocks.extraLinkCount < 0 && len(file.blocks.nameRemovals) > 0 {
+			var sectors []int64
+			file.visitSectors(0, func(offset int64, _ *[]byte) { sectors = append(sectors, offset) })
+			if len(sectors) == 0 {
+				continue
+			}
 			s.endAllocations(Inode(index), sectors, file.blocks.lastEvent)
 			s.releases = append(s.releases, release{Inode(index), sectors, file.blocks.lastEvent, false, file.blocks.nameRemovals})
 		}

@@ -87,7 +87,8 @@ func splitCalls(graph *Graph, models []*model, reuses []reuse) (*splitter, error
 	t := graph.Trace
 	s := &splitter{graph: graph, models: models, namespace: trace.NewNamespace(len(t.Servers)), isSetup: true, reuses: reuses}
 	s.reusedDirectories = make([][]Inode, len(t.Servers))
-	s.inodes, graph.inodes = make([]liveInode, 1), make([]InodeState, 1)
+	inodeCount := 1 + len(t.Servers) + countCreations(t.Setup) + countCreations(t.Events)
+	s.inodes, graph.inodes = make([]liveInode, 1, inodeCount), make([]InodeState, 1, inodeCount)
 	for server := range t.Servers {
 		s.addInode(int32(server), trace.GetRoot(server))
 	}
@@ -116,6 +117,15 @@ func splitCalls(graph *Graph, models []*model, reuses []reuse) (*splitter, error
 		graph.eventNodes[index+1] = Node(len(s.operations))
 	}
 	return s, nil
+}
+
+func countCreations(events []trace.Event) (count int) {
+	for index := range events {
+		if op := events[index].Op; op == trace.Create || op == trace.Mkdir || op == trace.Symlink {
+			count++
+		}
+	}
+	return count
 }
 
 // estimateNodeCount returns a capacity that suffices unless writes leave large holes.
@@ -390,7 +400,7 @@ func (s *splitter) splitSectorWrite(model *model, inode Inode, offset int64, dat
 	start, end := offset%file.sectorSize, offset+int64(len(data))
 	sector, isExtension := offset-start, end > file.size
 	dataNode := operation{kind: dataOperation, inode: inode}
-	if model.exposesStaleData && file.sectors[sector] == nil {
+	if model.exposesStaleData && file.getSector(sector) == nil {
 		// The allocation acts as an earlier D of the sector, which then reads as zeros, stale bytes or data.
 		s.recordAllocation(inode, sector)
 		s.addNode(dataNode, s.newStaleEffect(inode, sector))

@@ -1,0 +1,76 @@
+package script
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/internal/base/heap"
+)
+
+// The interpreter builds data[i:j:k] by appending single bytes, which allocates six times the result. A program therefore passes
+// the operand of each slice with a step through a function that wraps strings and bytes.
+
+// steppedOperandName is no identifier, so a script can neither use nor shadow it.
+const steppedOperandName = "<stepped operand>"
+
+// SliceOperandWrapper returns a value with the same slices as its argument. That value serves no other operation.
+var SliceOperandWrapper = starlark.NewBuiltin(steppedOperandName,
+	func(_ *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, _ []starlark.Tuple) (starlark.Value, error) {
+		return wrapSliceOperand(arguments[0]), nil
+	})
+
+// compileFile is starlark.FileProgram with wrapped operands. It adds their function to predeclared, and leaves no call of it in tree.
+func compileFile(tree *syntax.File, predeclared starlark.StringDict) (*starlark.Program, error) {
+	var stepped []*syntax.SliceExpr
+	syntax.Walk(tree, func(node syntax.Node) bool {
+		if slice, isSlice := node.(*syntax.SliceExpr); isSlice && slice.Step != nil {
+			stepped = append(stepped, slice)
+		}
+		return true
+	})
+	for _, slice := range stepped {
+		defer func(operand syntax.Expr) { slice.X = operand }(slice.X)
+		function := &syntax.Ident{NamePos: slice.Lbrack, Name: steppedOperandName}
+		slice.X = &syntax.CallExpr{Fn: function, Lparen: slice.Lbrack, Args: []syntax.Expr{slice.X}, Rparen: slice.Lbrack}
+	}
+	predeclared[steppedOperandName] = SliceOperandWrapper
+	return starlark.FileProgram(tree, predeclared.Has)
+}
+
+func wrapSliceOperand(operand starlark.Value) starlark.Value {
+	switch operand := operand.(type) {
+	case starlark.Bytes:
+		return sliceOperand[starlark.Bytes]{operand}
+	case starlark.String:
+		return sliceOperand[starlark.String]{operand}
+	}
+	return operand
+}
+
+type text interface {
+	~string
+	starlark.Sliceable
+}
+
+// sliceOperand wraps a T.
+type sliceOperand[T text] struct{ starlark.Sliceable }
+
+// Slice implements starlark.Sliceable.
+func (o sliceOperand[T]) Slice(start, end, step int) starlark.Value {
+	if step == 1 || start == end {
+		return o.Sliceable.Slice(start, end, step)
+	}
+	source := string(o.Sliceable.(T))
+	result := heap.AllocateUninitialized((max(end-start, start-end)-1)/max(step, -step) + 1)
+	index := 0
+	for ; step == -1 && index+8 <= len(result); index += 8 {
+		binary.BigEndian.PutUint64(result[index:], binary.LittleEndian.Uint64([]byte(source[start-index-7:][:8])))
+	}
+	for ; index < len(result); index++ {
+		result[index] = source[start+index*step]
+	}
+	return T(unsafe.String(unsafe.SliceData(result), len(result)))
+}
