@@ -57,11 +57,11 @@ func (m *measurement) runUnit(spec job.Spec, unit job.Unit, timing *unitTiming) 
 	m.Units = append(m.Units, timing)
 	transition := m.tree.ApplyResult(&m.Report.Summary, timing.Path, result)
 	m.Report.Status, m.Report.Error = transition.Status, transition.Error
-	for index, path := range transition.AddedPaths {
+	for _, path := range transition.AddedPaths {
 		predecessor := timing
 		if parentPath, isJoin := strings.CutSuffix(path, "/j"); isJoin {
 			predecessor = m.findLastUnit(parentPath)
-		} else if index >= len(result.Children) {
+		} else if len(result.Children)+len(result.Subtrees) == 0 || !strings.HasPrefix(path, timing.Path+"/") {
 			predecessor = m.findLastUnit(job.RootPath)
 		}
 		spec, child := m.spec.Resolve(&m.Report.Summary), m.tree.Pending[path]

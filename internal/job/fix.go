@@ -1,6 +1,7 @@
 package job
 
 import (
+	"bytes"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/result/report"
@@ -19,13 +20,21 @@ func (t *Tree) needsFixUnit(findings report.Findings) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(t.ListUnits(), func(unit Unit) bool { return !unit.OnlyCounts })
+	return !slices.ContainsFunc(t.ListUnits(), func(unit Unit) bool { return !unit.OnlyCounts && !unit.IsFixInput })
 }
 
-func newFixUnit(findings report.Findings) Unit {
+func (t *Tree) addFixInput(join Unit) {
+	t.FixInputs = slices.Concat(t.FixInputs, sortInputs(join))
+	slices.SortFunc(t.FixInputs, func(a, b Unit) int { return bytes.Compare(a.Payload, b.Payload) })
+}
+
+// takeFixUnit returns the unit of FixKind, and moves t.FixInputs into it.
+func (t *Tree) takeFixUnit(findings report.Findings) Unit {
 	findings = slices.Clone(findings)
 	for index := range findings {
 		findings[index].FailedStates, findings[index].Files = report.Count{}, nil // A payload must be small.
 	}
-	return FixKind.NewUnit(findings)
+	unit := FixKind.NewUnit(findings)
+	unit.FixInputs, t.FixInputs = t.FixInputs, nil
+	return unit
 }

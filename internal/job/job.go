@@ -81,6 +81,9 @@ type Unit struct {
 	// Nested, unless nil in a Result.Join, makes the subtree of that result a job of its own. The join then receives
 	// the summaries and errors of those units here, instead of the job's report.
 	Nested *NestedJob `json:"nested,omitempty"`
+	// IsFixInput, in a join with Nested, means that the join does not run. The unit of FixKind receives it in FixInputs.
+	IsFixInput bool   `json:"is_fix_input,omitempty"`
+	FixInputs  []Unit `json:"fix_inputs,omitempty"`
 	// OnlyCounts means that neither the unit nor its descendants describe a finding.
 	OnlyCounts bool `json:"only_counts,omitempty"`
 	// Group is that of the result whose FinalJoin the unit is. In a waiting unit, OtherGroups has the joins of the other groups.
@@ -90,10 +93,14 @@ type Unit struct {
 
 // ListBlobs returns the blobs that must exist while the unit has no result.
 func (u Unit) ListBlobs() []digest.Hash {
-	if u.Nested == nil {
-		return u.Blobs
+	hashes := slices.Clip(u.Blobs)
+	if u.Nested != nil {
+		hashes = append(hashes, u.Nested.Summary.ListBlobs()...)
 	}
-	return append(u.Nested.Summary.ListBlobs(), u.Blobs...)
+	for _, input := range u.FixInputs {
+		hashes = append(hashes, input.ListBlobs()...)
+	}
+	return hashes
 }
 
 // Result is a deterministic function of a Spec and a Unit, apart from Summary.Statistics.
@@ -102,7 +109,9 @@ type Result struct {
 	Summary report.Summary `json:"summary"`
 	// Children partition the work that remains of the unit.
 	Children []Unit `json:"children,omitempty"`
-	// Join, if not nil, is a unit that waits for Children and all their descendants, and then takes the place of
+	// Subtrees are further children with joins of their own.
+	Subtrees []Subtree `json:"subtrees,omitempty"`
+	// Join, if not nil, is a unit that waits for Children, Subtrees and all their descendants, and then takes the place of
 	// this unit. Its Blobs then also hold their Outputs and those of this result, sorted.
 	Join *Unit `json:"subtree_join,omitempty"`
 	// FinalJoin, if not nil, is a unit that waits until the job has no other. It is ignored if Group has a waiting one.
@@ -130,6 +139,9 @@ func (r Result) ListBlobs() []digest.Hash {
 	hashes := append(r.Summary.ListBlobs(), r.Outputs...)
 	for _, unit := range slices.Concat(r.Children, r.Join.listGroups(), r.FinalJoin.listGroups()) {
 		hashes = append(hashes, unit.Blobs...)
+	}
+	for _, subtree := range r.Subtrees {
+		hashes = append(hashes, subtree.toResult().ListBlobs()...)
 	}
 	slices.SortFunc(hashes, func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)

@@ -28,6 +28,8 @@ type Tree struct {
 	FinalJoin *Unit `json:"join,omitempty"`
 	// HasFixUnit is whether the unit of FixKind has been added.
 	HasFixUnit bool `json:"has_fix_unit,omitempty"`
+	// FixInputs holds the finished joins with Unit.IsFixInput until then, sorted by payload. It is replaced on each change.
+	FixInputs []Unit `json:"fix_inputs,omitempty"`
 }
 
 // waitingJoin is replaced on each change, so that a clone of its tree stays intact.
@@ -53,7 +55,7 @@ func (t *Tree) Clone() Tree {
 
 // ListUnits returns the pending and the waiting units.
 func (t *Tree) ListUnits() []Unit {
-	units := slices.AppendSeq(t.FinalJoin.listGroups(), maps.Values(t.Pending))
+	units := slices.AppendSeq(append(t.FinalJoin.listGroups(), t.FixInputs...), maps.Values(t.Pending))
 	for _, join := range t.Joins {
 		units = append(append(units, join.Unit), join.FinalJoin.listGroups()...)
 	}
@@ -77,8 +79,8 @@ func (t *Tree) modifyJoin(path string, modify func(*waitingJoin)) {
 	t.Joins[path] = join
 }
 
-// Advance replaces the pending unit at path with the units of its result, and returns the paths that become pending.
-func (t *Tree) Advance(path string, result Result) (addedPaths []string) {
+// replaceUnit is Advance for a result without Subtrees.
+func (t *Tree) replaceUnit(path string, result Result) (addedPaths []string) {
 	delete(t.Pending, path)
 	addedPaths = t.addChildren(path, result.Children)
 	joinPath, hasJoin := t.findJoin(path, false)
@@ -107,7 +109,10 @@ func (t *Tree) Advance(path string, result Result) (addedPaths []string) {
 			return addedPaths
 		}
 		delete(t.Joins, joinPath)
-		if !isCancelled || join.Unit.Nested != nil {
+		if join.Unit.IsFixInput {
+			t.addFixInput(join.Unit)
+			isCancelled = false
+		} else if !isCancelled || join.Unit.Nested != nil {
 			t.Pending[joinPath+"/j"] = sortInputs(join.Unit)[0]
 			return []string{joinPath + "/j"}
 		}
@@ -176,12 +181,12 @@ func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) 
 		if result.Error != "" {
 			result = Result{Error: result.Error}
 		}
-		return Transition{AddedPaths: t.Advance(path, result), Status: report.Running}
-	}
-	summary.Merge(result.Summary)
-	summary.ReplaceAdvice(result.Advice)
-	if result.Error != "" {
-		return Transition{Status: report.Error, Error: result.Error}
+	} else {
+		summary.Merge(result.Summary)
+		summary.ReplaceAdvice(result.Advice)
+		if result.Error != "" {
+			return Transition{Status: report.Error, Error: result.Error}
+		}
 	}
 	addedPaths := t.Advance(path, result)
 	if t.needsFixUnit(summary.Findings) {
@@ -189,7 +194,7 @@ func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) 
 		if len(t.Pending) == 0 {
 			fixPath = path + "/0" // Logs of ledger version 2 name this path.
 		}
-		t.Pending[fixPath], t.HasFixUnit, addedPaths = newFixUnit(summary.Findings), true, append(addedPaths, fixPath)
+		t.Pending[fixPath], t.HasFixUnit, addedPaths = t.takeFixUnit(summary.Findings), true, append(addedPaths, fixPath)
 	}
 	if len(t.Pending) > 0 {
 		return Transition{AddedPaths: addedPaths, Status: report.Running}

@@ -24,7 +24,8 @@ func (u Unit) Unwrap(payload []byte, blobs ...digest.Hash) Unit {
 	return u
 }
 
-// WrapUnits returns r with each of its units replaced by the result of wrap.
+// WrapUnits returns r with each of its units replaced by the result of wrap. The inputs of the fix unit belong to the whole
+// job, and stay unchanged.
 func (r Result) WrapUnits(wrap func(Unit) Unit) Result {
 	r.Children = slices.Clone(r.Children)
 	for index, child := range r.Children {
@@ -33,6 +34,13 @@ func (r Result) WrapUnits(wrap func(Unit) Unit) Result {
 	for _, join := range []**Unit{&r.Join, &r.FinalJoin} {
 		if *join != nil {
 			*join = new(wrap(**join))
+		}
+	}
+	r.Subtrees = slices.Clone(r.Subtrees)
+	for index, subtree := range r.Subtrees {
+		if subtree.Join == nil || !subtree.Join.IsFixInput {
+			wrapped := subtree.toResult().WrapUnits(wrap)
+			r.Subtrees[index] = Subtree{wrapped.Children, wrapped.Subtrees, wrapped.Join, wrapped.Outputs}
 		}
 	}
 	return r

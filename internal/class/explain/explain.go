@@ -39,6 +39,16 @@ type Category struct {
 	Witness persistence.Set
 }
 
+// ListFindings returns the findings of the leading categories.
+func (e *Explanation) ListFindings() (findings report.Findings) {
+	for _, category := range e.Categories {
+		if category.Finding != nil {
+			findings = append(findings, *category.Finding)
+		}
+	}
+	return findings
+}
+
 // PredictVerdict reports whether a (cut, state) pair fails according to the classes, and whether it was explored.
 func (e *Explanation) PredictVerdict(pair persistence.Set) (fails, isExplored bool) {
 	return e.table.Evaluate(e.failed, pair), !e.table.Evaluate(e.unexplored, pair)

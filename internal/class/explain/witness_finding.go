@@ -31,6 +31,19 @@ func (e *Explanation) ExportRejected() guard.Exported {
 	return e.table.Export([]guard.Guard{e.failed, e.unexplored})
 }
 
+// ImportRejected is the inverse of ExportRejected.
+func (e *Explanation) ImportRejected(rejected guard.Exported) error {
+	roots, err := e.table.Import(rejected)
+	if err != nil {
+		return err
+	}
+	if len(roots) != 2 {
+		return fmt.Errorf("rejected has %d roots, expected 2", len(roots))
+	}
+	e.failed, e.unexplored = roots[0], roots[1]
+	return nil
+}
+
 // AddLimits makes the states of classes, which has one root per limit, unexplorable unless they fail. PredictVerdict ignores them.
 func (e *Explanation) AddLimits(limits []task.LimitError, classes guard.Exported) error {
 	if len(limits) == 0 {
@@ -55,7 +68,7 @@ func (e *Explanation) AddLimits(limits []task.LimitError, classes guard.Exported
 	return nil
 }
 
-// RestoreExplanation returns the explanation with the given fields, to add to and to count. It predicts no verdict.
+// RestoreExplanation returns the explanation with the given fields, to add to and to count. It predicts no verdict before ImportRejected.
 func RestoreExplanation(table *guard.Table, guards guard.Exported, categories []Category) *Explanation {
 	return &Explanation{Guards: guards, Categories: categories, table: table, failed: guard.False, unexplored: guard.True}
 }

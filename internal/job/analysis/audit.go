@@ -79,7 +79,7 @@ func (u *classUnit) replayOnDisk(witness persistence.Set, restart *report.Restar
 // causePrecision is the coverage entry for causes that rest on witnesses which may not be minimal.
 const causePrecision report.CoverageKind = "cause_precision"
 
-// explainClasses groups classes by cause, and audits the result.
+// explainClasses groups classes by cause.
 func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, samples []sample) (*explain.Explanation, error) {
 	var failingSamples []explain.FailingSample
 	for _, s := range samples {
@@ -99,44 +99,77 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
 		})
 	}
-	a := &explanationAudit{u, table, classes.Leaves, explanation, audit.NewSelector(u.graph)}
-	if pair := explanation.FindWrongProjection(a.selector); pair != nil {
-		return nil, &protocol.TargetError{Message: fmt.Sprintf(
-			"audit failed: the state of %s would be counted with the wrong verdict; %s", u.describeCrash(pair), engineDefectAdvice)}
+	return explanation, nil
+}
+
+// verifyExplanation adds the findings of the life cycle to explanation, confirms all findings, and audits the classes.
+func (u *classUnit) verifyExplanation(explanation *explain.Explanation, samples []sample) error {
+	a := u.newAudit(explanation)
+	if err := a.auditProjection(); err != nil {
+		return err
 	}
-	isEntryPointFaulty, err := u.searchLifecycle(explanation, samples)
+	searched, err := u.searchLifecycle(explanation, samples)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := u.confirmFindings(explanation); err != nil || isEntryPointFaulty {
-		return explanation, err
+	if err := u.addLifecycleResult(explanation, searched); err != nil {
+		return err
 	}
-	boundarySamples, err := u.replaySamples(explanation.ListBoundarySamples())
-	if err == nil {
-		err = a.compareSamples(slices.Concat(samples, boundarySamples))
+	// A recovery entry point that fails where the phases pass explains any disagreement.
+	isEntryPointFaulty := slices.ContainsFunc(searched.Findings, func(found report.Finding) bool {
+		return found.Crash != nil && found.Crash.Restart == nil
+	})
+	if err := u.confirmFindings(explanation.Categories); err != nil || isEntryPointFaulty {
+		return err
 	}
-	if err == nil {
-		err = a.auditApplication()
-	}
-	return explanation, err
+	return a.auditVerdicts(samples)
 }
 
 // explanationAudit compares an explanation with replays. Only a whole image can fail it, with a *protocol.TargetError.
 type explanationAudit struct {
 	*classUnit
-	table       *guard.Table
-	leaves      []explore.Leaf
 	explanation *explain.Explanation
 	selector    *audit.Selector
 }
 
+func (u *classUnit) newAudit(explanation *explain.Explanation) *explanationAudit {
+	return &explanationAudit{u, explanation, audit.NewSelector(u.graph)}
+}
+
+// auditProjection must precede addLifecycleResult.
+func (a *explanationAudit) auditProjection() error {
+	if a.spec.Options.SkipCounting {
+		return nil
+	}
+	if pair := a.explanation.FindWrongProjection(a.selector); pair != nil {
+		return &protocol.TargetError{Message: fmt.Sprintf(
+			"audit failed: the state of %s would be counted with the wrong verdict; %s", a.describeCrash(pair), engineDefectAdvice)}
+	}
+	return nil
+}
+
+func (a *explanationAudit) auditVerdicts(samples []sample) error {
+	boundarySamples, err := a.replaySamples(a.explanation.ListBoundarySamples())
+	if err != nil {
+		return err
+	}
+	if err := a.compareSamples(slices.Concat(samples, boundarySamples)); err != nil {
+		return err
+	}
+	return a.auditApplication()
+}
+
 // confirmFindings replays every witness in real directories, and adds the findings that it confirms to the summary.
 // A disagreement is a *protocol.TargetError.
-func (u *classUnit) confirmFindings(explanation *explain.Explanation) error {
+func (u *classUnit) confirmFindings(categories []explain.Category) error {
 	var disagreement error
-	for _, category := range explanation.Categories {
+	for _, category := range categories {
 		isConfirmed := func(found report.Finding) bool { return found.ID == category.Finding.ID }
 		if category.Finding == nil || slices.ContainsFunc(u.summary.Findings, isConfirmed) {
+			continue
+		}
+		if u.spec.Options.SkipCounting { // The finding of a fix trial is not published, and can only reject a fix.
+			u.summary.Findings = append(u.summary.Findings, *category.Finding)
 			continue
 		}
 		verdict, err := u.replayOnDisk(category.Witness, category.Finding.Crash.Restart)
@@ -168,11 +201,10 @@ func (a *explanationAudit) compareSamples(samples []sample) error {
 	return nil
 }
 
-// findMessage returns the message with which pair fails in its class.
+// findMessage returns the message of the finding that has the state of pair.
 func (a *explanationAudit) findMessage(pair persistence.Set) string {
-	isFailing := func(leaf explore.Leaf) bool { return leaf.Failure != nil && a.table.Evaluate(leaf.Guard, pair) }
-	if index := slices.IndexFunc(a.leaves, isFailing); index >= 0 {
-		return a.leaves[index].Failure.Message
+	if index, findings := a.selector.FindCategory(a.explanation.Guards, pair), a.explanation.ListFindings(); index < len(findings) {
+		return findings[index].Message
 	}
 	return "the failure of an earlier replay"
 }

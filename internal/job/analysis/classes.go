@@ -186,6 +186,23 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	if err != nil {
 		return job.Result{}, err
 	}
+	trials := u.startEarlyTrials(explanation.ListFindings())
+	// A unit without an auditor is the join of a large execution, which has no warm process to lose.
+	mayDelegate := u.auditor == nil && u.replayWithChecker == nil && !u.spec.Options.SkipCounting && len(explanation.ListFindings()) > 0
+	finish := u.finishExplanation
+	if mayDelegate && (len(trials) > 0 || hasCostlyReplays(u.graph)) {
+		finish = u.scheduleVerification
+	}
+	result, err := finish(explanation, samples, precount)
+	result.AddIndependentSubtrees(trials...)
+	return result, err
+}
+
+// finishExplanation verifies explanation, and starts its tally or the parts of its life cycle.
+func (u *classUnit) finishExplanation(explanation *explain.Explanation, samples []sample, precount tally.Precount) (job.Result, error) {
+	if err := u.verifyExplanation(explanation, samples); err != nil {
+		return job.Result{}, err
+	}
 	if len(u.lifecycleParts) > 0 {
 		return u.suspendExplanation(explanation, precount)
 	}

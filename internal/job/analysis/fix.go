@@ -52,6 +52,54 @@ func markPendingFixes(spec job.Spec, findings report.Findings) {
 	}
 }
 
+// startEarlyTrials returns the first round of trials for the unconfirmed findings of the first execution. These are nearly
+// always all findings of the job, so the unit of job.FixKind then finds the trials that it needs among its inputs.
+func (u *classUnit) startEarlyTrials(findings report.Findings) (trials []job.Subtree) {
+	markPendingFixes(u.spec, findings)
+	search := newFixSearch(findings)
+	if len(search.Untested) == 0 || u.spec.Execution > 0 || u.spec.Options.SkipCounting || u.spec.Options.Suite != "" {
+		return nil
+	}
+	recorded, source := u.graph.Trace, script.ParseWorkload(u.graph.Trace.Workload)
+	if source.FormatReachableCode("run") == "" || countWrittenBytes(recorded) > maximumWrittenBytes {
+		return nil
+	}
+	for _, found := range findings {
+		search.Trials[0].Defects = append(search.Trials[0].Defects, repair.DiagnoseFinding(found, recorded, source, nil))
+	}
+	_, trials = search.planRound()
+	for _, trial := range trials {
+		trial.Join.IsFixInput = true
+	}
+	return trials
+}
+
+// newFixSearch returns a search whose first trial lacks its defects.
+func newFixSearch(findings report.Findings) fixSearch {
+	search := fixSearch{Untested: map[string]report.Advice{}, Trials: make([]repair.Trial, 1)}
+	for _, found := range findings {
+		if found.IsFixPending {
+			search.Untested[found.ID] = report.Advice{Fix: found.Fix}
+			search.NeedsFurtherExecutions = search.NeedsFurtherExecutions || found.Crash.Execution > 0
+		}
+	}
+	return search
+}
+
+// planRound returns the trials that s needs next, or the final advice if it needs none.
+func (s fixSearch) planRound() (final map[string]report.Advice, trials []job.Subtree) {
+	advice, requests := repair.FindAdvice(slices.Sorted(maps.Keys(s.Untested)), s.Trials)
+	if requests == nil {
+		final = maps.Clone(s.Untested)
+		maps.Copy(final, advice)
+	}
+	for _, request := range requests {
+		request.TestsOnlyApplication = !s.NeedsFurtherExecutions
+		trials = append(trials, newTrialSubtree(request))
+	}
+	return final, trials
+}
+
 // newFixHandler returns the handler that runs the units of kind with a method of fixUnit.
 func newFixHandler[T any](kind job.Kind[T], execute func(*fixUnit, T, job.Unit) (job.Result, error)) job.Handler {
 	return kind.NewHandler(
@@ -78,28 +126,29 @@ func (u *fixUnit) readExecution(hash digest.Hash, execution int) (*trace.Trace, 
 	return trace.ReadExecution(path, execution)
 }
 
-func (u *fixUnit) startSearch(findings report.Findings, _ job.Unit) (job.Result, error) {
-	search := fixSearch{Untested: map[string]report.Advice{}}
-	for _, found := range findings {
-		if found.IsFixPending {
-			search.Untested[found.ID] = report.Advice{Fix: found.Fix}
-			search.NeedsFurtherExecutions = search.NeedsFurtherExecutions || found.Crash.Execution > 0
-		}
-	}
+func (u *fixUnit) startSearch(findings report.Findings, unit job.Unit) (result job.Result, err error) {
+	search := newFixSearch(findings)
 	if u.source.FormatReachableCode("run") == "" {
 		return job.Result{Advice: search.Untested}, nil
 	}
 	if countWrittenBytes(u.original) > maximumWrittenBytes {
-		result := job.Result{Advice: search.Untested}
+		result.Advice = search.Untested
 		text := fmt.Sprintf("no fix was tested, because the workload writes more than %d MiB", maximumWrittenBytes>>20)
 		result.Summary.AddCoverage(report.CoverageEntry{Kind: untestedFixes, Text: text})
 		return result, nil
 	}
-	defects, err := u.diagnoseFindings(findings, u.spec.Trace, nil)
-	if err != nil {
-		return job.Result{}, err
+	if search.Trials[0].Defects, err = u.diagnoseFindings(findings, u.spec.Trace, nil); err != nil {
+		return result, err
 	}
-	search.Trials = []repair.Trial{{Defects: defects}}
+	for _, input := range unit.FixInputs {
+		trial, err := u.evaluateTrial(input)
+		if err != nil || trial == nil {
+			return job.Result{Advice: search.Untested}, err
+		}
+		if trial.TestsOnlyApplication != search.NeedsFurtherExecutions {
+			search.Trials = append(search.Trials, *trial)
+		}
+	}
 	return u.startRound(search)
 }
 
@@ -127,19 +176,12 @@ func (u *fixUnit) diagnoseFindings(findings report.Findings, hash digest.Hash, i
 
 // startRound starts the trials that the search needs next, or returns the final advice if it needs none.
 func (u *fixUnit) startRound(search fixSearch) (job.Result, error) {
-	advice, requests := repair.FindAdvice(slices.Sorted(maps.Keys(search.Untested)), search.Trials)
-	if requests == nil {
-		final := maps.Clone(search.Untested)
-		maps.Copy(final, advice)
-		return job.Result{Advice: final}, nil
+	advice, trials := search.planRound()
+	if trials == nil {
+		return job.Result{Advice: advice}, nil
 	}
 	searchHash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(search))
-	result := job.Result{Join: new(roundJoinKind.NewUnit(searchHash, searchHash))}
-	for _, request := range requests {
-		request.TestsOnlyApplication = !search.NeedsFurtherExecutions
-		result.Children = append(result.Children, trialRecordKind.NewUnit(request))
-	}
-	return result, err
+	return job.Result{Subtrees: trials, Join: new(roundJoinKind.NewUnit(searchHash, searchHash))}, err
 }
 
 // joinRound adds the trials among the blobs of unit to the search in the blob searchHash. It needs no trace.

@@ -17,22 +17,21 @@ import (
 const (
 	// roundJoinKind receives the output of each trial. The argument is the hash of a fixSearch.
 	roundJoinKind job.Kind[digest.Hash] = "fix-round"
-	// trialRecordKind records the changed script, and starts its job.
+	// trialRecordKind is the root of the nested job. It records the changed script.
 	trialRecordKind job.Kind[repair.Request] = "fix-record"
-	// trialUnitKind wraps a unit of the nested job.
+	// trialUnitKind wraps any other unit of the nested job.
 	trialUnitKind job.Kind[trialUnit] = "fix-trial"
-	// trialJoinKind receives its result. The argument is the hash of a trialState.
-	trialJoinKind job.Kind[digest.Hash] = "fix-join"
-	// version3StepKind is a unit of a trial that an upgrade has interrupted. Its join starts the trial again.
-	version3StepKind job.Kind[struct{}] = "fix-step"
+	// trialJoinKind receives its result.
+	trialJoinKind job.Kind[repair.Request] = "fix-result"
+	// version3StepKind is a unit of a trial that an upgrade has interrupted. Its join, of version3JoinKind, starts the round again.
+	version3StepKind job.Kind[struct{}]    = "fix-step"
+	version3JoinKind job.Kind[digest.Hash] = "fix-join"
 )
 
-// trialState is a trial in progress.
-type trialState struct {
-	repair.Request
-	Trace digest.Hash
-	// Search is set only by a unit of version 3.
-	Search fixSearch
+func newTrialSubtree(request repair.Request) job.Subtree {
+	join := trialJoinKind.NewUnit(request)
+	join.Nested = &job.NestedJob{}
+	return job.Subtree{Children: []job.Unit{trialRecordKind.NewUnit(request)}, Join: &join}
 }
 
 type trialUnit struct {
@@ -44,36 +43,30 @@ func (t trialUnit) wrapUnit(unit job.Unit) job.Unit {
 	return trialUnitKind.WrapUnit(unit, trialUnit{t.Trace, unit.Payload}, t.Trace)
 }
 
-func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (job.Result, error) {
-	rejected := &repair.Trial{Request: request, IsRejected: true}
+// startTrial rejects a trial with the Error of its result.
+func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Result, err error) {
 	hash, err := u.recordScript(request)
 	if isTargetError(err) {
+		result.Error = err.Error()
 		// A target of an earlier release, or one without an in-process recorder, rejects the unchanged script too.
 		if _, err = u.recordScript(repair.Request{HasOneExecution: true}); isTargetError(err) {
-			return u.storeTrial(nil)
-		} else if err == nil {
-			return u.storeTrial(rejected)
+			result.Summary.AddCoverage(report.CoverageEntry{Kind: untestedFixes})
+			return result, nil
 		}
-	}
-	if err != nil {
-		return job.Result{}, err
+		return result, err
+	} else if err != nil {
+		return result, err
 	}
 	changed, err := u.readExecution(hash, 0)
 	if err != nil {
-		return job.Result{}, err
+		return result, err
 	}
 	if !repair.HaveSameEffects(u.original, changed) {
-		return u.storeTrial(rejected)
+		return job.Result{Error: "the insertions change what the script writes"}, nil
 	}
-	return u.scheduleTrial(trialState{Request: request, Trace: hash})
-}
-
-// scheduleTrial returns the result that starts the nested job of state.
-func (u *fixUnit) scheduleTrial(state trialState) (job.Result, error) {
-	stateHash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(state))
-	join := trialJoinKind.NewUnit(stateHash, stateHash, state.Trace)
-	join.Nested = &job.NestedJob{}
-	return job.Result{Children: []job.Unit{trialUnit{Trace: state.Trace}.wrapUnit(job.Unit{})}, Join: &join}, err
+	result.Summary.Recording = &report.Recording{Trace: hash}
+	result.Children = []job.Unit{trialUnit{Trace: hash}.wrapUnit(job.Unit{})}
+	return result, nil
 }
 
 func executeTrialUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, trial trialUnit) (job.Result, error) {
@@ -90,32 +83,41 @@ func skipUnit(context.Context, job.Spec, job.Unit, job.Environment) (job.Result,
 	return job.Result{}, nil
 }
 
-func (u *fixUnit) joinTrial(stateHash digest.Hash, unit job.Unit) (job.Result, error) {
-	var state trialState
-	switch err := u.readRecord(stateHash, &state); {
-	case err != nil:
+func (u *fixUnit) repeatRound(stateHash digest.Hash, _ job.Unit) (job.Result, error) {
+	var state struct{ Search fixSearch }
+	if err := u.readRecord(stateHash, &state); err != nil {
 		return job.Result{}, err
-	case unit.Nested == nil:
-		return u.startRound(state.Search)
 	}
-	summary := unit.Nested.Summary
-	defects, err := u.diagnoseFindings(summary.Findings, state.Trace, state.Insertions)
+	return u.startRound(state.Search)
+}
+
+// evaluateTrial converts a finished unit of trialJoinKind. The trial is nil if the target cannot record any script.
+func (u *fixUnit) evaluateTrial(join job.Unit) (*repair.Trial, error) {
+	summary := join.Nested.Summary
+	request, err := trialJoinKind.DecodeArguments(join)
+	if err != nil || summary.Coverage.HasKind(untestedFixes) {
+		return nil, err
+	}
+	trial := &repair.Trial{
+		Request:    request,
+		IsRejected: join.Nested.GetFinalError() != "",
+		IsPartial:  slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings),
+		LacksMarks: summary.Coverage.HasKind(report.UnmarkedLabels) &&
+			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
+	}
+	if summary.Recording != nil {
+		u.statistics.FixTrialCount++
+		trial.Defects, err = u.diagnoseFindings(summary.Findings, summary.Recording.Trace, request.Insertions)
+	}
+	return trial, err
+}
+
+// joinTrial passes the result of evaluateTrial to the join of its round.
+func (u *fixUnit) joinTrial(_ repair.Request, unit job.Unit) (job.Result, error) {
+	trial, err := u.evaluateTrial(unit)
 	if err != nil {
 		return job.Result{}, err
 	}
-	u.statistics.FixTrialCount++
-	return u.storeTrial(&repair.Trial{
-		Request:    state.Request,
-		IsRejected: unit.Nested.GetFinalError() != "",
-		IsPartial:  slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings),
-		Defects:    defects,
-		LacksMarks: summary.Coverage.HasKind(report.UnmarkedLabels) &&
-			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
-	})
-}
-
-// storeTrial passes trial to the join of its round. It is nil if the target cannot record any script.
-func (u *fixUnit) storeTrial(trial *repair.Trial) (job.Result, error) {
 	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(trial))
 	return job.Result{Outputs: []digest.Hash{hash}}, err
 }

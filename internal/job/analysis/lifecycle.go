@@ -7,15 +7,13 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/job/protocol"
-	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// searchLifecycle adds the findings of restarts and second crashes to explanation, for the audit to confirm.
-// It reports whether the recovery entry point fails where the phases pass, which explains such samples.
-func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []sample) (isEntryPointFaulty bool, err error) {
+// searchLifecycle returns the findings of restarts and second crashes, which are not confirmed yet.
+func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []sample) (result protocol.LifecycleResult, err error) {
 	if u.spec.Target.IsZero() && u.graph.Trace.HasCheckerProgram() {
-		return false, nil
+		return result, nil
 	}
 	request := protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Rejected: explanation.ExportRejected(), MaySplit: true}
 	for _, category := range explanation.Categories {
@@ -28,7 +26,7 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 		}
 	}
 	if u.spec.Target.IsZero() && len(request.Findings) == 0 {
-		return false, nil
+		return result, nil
 	}
 	for _, s := range samples {
 		if fails, _ := explanation.PredictVerdict(s.Pair); !fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) > 0 {
@@ -38,14 +36,7 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 	if len(explanation.Categories)+len(request.FailedSamples) == 0 {
 		u.knownLifecycle = cmp.Or(u.knownLifecycle, u.passingLifecycle)
 	}
-	result, err := u.requestLifecycle(request)
-	if err != nil {
-		return false, err
-	}
-	isEntryPointFaulty = slices.ContainsFunc(result.Findings, func(found report.Finding) bool {
-		return found.Crash != nil && found.Crash.Restart == nil
-	})
-	return isEntryPointFaulty, u.addLifecycleResult(explanation, result)
+	return u.requestLifecycle(request)
 }
 
 // requestLifecycle returns the result of request. It keeps its coverage and its parts in u.

@@ -30,10 +30,11 @@ type suspendedExplanation struct {
 	ConfirmedFindings report.Findings
 }
 
-// restartOutput is the output of a unit of restartKind.
+// restartOutput is the output of a unit of restartKind, lifecycleKind or confirmKind. Only the first has a Path.
 type restartOutput struct {
-	Path   []int
-	Result protocol.LifecycleResult
+	Path              []int
+	Result            protocol.LifecycleResult
+	ConfirmedFindings report.Findings
 }
 
 func (u *classUnit) decodeBlob(hash digest.Hash, decoded any) error {
@@ -81,11 +82,16 @@ func (u *classUnit) executeRestart(path []int) (result job.Result, err error) {
 	if err != nil {
 		return result, err
 	}
+	return u.storeLifecycleResult(path, searched)
+}
+
+// storeLifecycleResult passes searched to the join, and starts u.lifecycleParts.
+func (u *classUnit) storeLifecycleResult(path []int, searched protocol.LifecycleResult) (result job.Result, err error) {
 	if result.Children, err = u.listRestartUnits(path); err != nil || len(searched.Findings)+len(searched.Limits) == 0 {
 		return result, err
 	}
 	searched.Parts = nil
-	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(restartOutput{path, searched}))
+	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(restartOutput{Path: path, Result: searched}))
 	result.Outputs = []digest.Hash{hash}
 	return result, err
 }
@@ -107,7 +113,8 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 	u.summary.Findings = suspended.ConfirmedFindings
 	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
 	for _, output := range outputs {
-		for index := range output.Result.Findings {
+		u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...)
+		for index := 0; index < len(output.Result.Findings) && len(output.Path) > 0; index++ {
 			if err := u.shrinkFirstCrash(explanation, &output.Result.Findings[index]); err != nil {
 				return job.Result{}, err
 			}
@@ -116,7 +123,7 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 			return job.Result{}, err
 		}
 	}
-	if err := u.confirmFindings(explanation); err != nil {
+	if err := u.confirmFindings(explanation.Categories); err != nil {
 		return job.Result{}, err
 	}
 	return u.countExplanation(explanation, suspended.Precount)

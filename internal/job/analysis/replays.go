@@ -8,10 +8,21 @@ import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 // replaysKind does, beside the shards, the work on whole images that does not depend on the classes.
 const replaysKind job.Kind[struct{}] = "replays"
+
+// One whole image of costlyImageSize takes about 0.15 s. A check that parses its files takes parsingCostFactor times as long.
+const costlyImageSize, parsingCostFactor = 150_000, 5
+
+// hasCostlyReplays reports whether a whole image of graph takes longer than the start of another unit.
+func hasCostlyReplays(graph *persistence.Graph) bool {
+	size := audit.MeasureImage(graph)
+	return size > costlyImageSize || size*parsingCostFactor > costlyImageSize && script.MayParseFiles(graph.Trace.Workload)
+}
 
 // executeReplays replays the initial samples, and searches the life cycle as if all first crashes passed. If they do, the join
 // needs no target.
