@@ -165,6 +165,12 @@ func NewMemberNetwork(network wire.Network) wire.Network { return &memberNetwork
 
 func isRefusal(response []byte) bool { return len(response) == 0 }
 
+// acceptsPieces reports whether Exchange takes wire.Request.Pieces. It is valid after the first Exchange, which has run any handshake.
+func (n *memberNetwork) acceptsPieces() bool {
+	_, isPieceNetwork := n.Network.(wire.PieceNetwork)
+	return isPieceNetwork && n.clusterID == ""
+}
+
 // Exchange may append to the messages of requests.
 func (n *memberNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 	if n.clusterID == "" {

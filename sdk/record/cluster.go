@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -180,7 +181,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 	if os.Getenv(TemporaryDiskVariable) != "" {
 		served = temporaryDisk{local}
 	}
-	isTrackingTimers = true
+	isTrackingTimers, runtime.MemProfileRate = true, 0
 	server, err := startTracedServer(served, convertServerStarter(start))
 	for socket := newStepSocket(inheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 
 	"lakemoor.example/crashcut/sdk/trace"
@@ -53,7 +54,7 @@ func (r *recorder) sendRequests(sender int32, from origin, requests []wire.Reque
 // deliverRequests schedules the arrival of e.requests[start:end].
 func (r *recorder) deliverRequests(e *exchange, start, end int) {
 	for index := start; index < end; index++ {
-		r.clock.scheduleDelivery(len(e.requests[index].Message), func() error {
+		r.clock.scheduleDelivery(len(e.requests[index].Message)+sumLengths(e.requests[index].Pieces), func() error {
 			err := r.handleRequest(e, index)
 			if err != nil && e.segment != nil {
 				return r.ranks[e.segment.rank].locateError(err)
@@ -78,6 +79,7 @@ func (r *recorder) handleRequest(e *exchange, index int) error {
 		})
 	}
 	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{e.origin, sendResponse}), Messages: [][]byte{request.Message}}
+	input.pieces = request.Pieces
 	if err := r.runStep(request.Server, input); err != nil || e.segment == nil {
 		return err
 	}
@@ -106,6 +108,9 @@ func (r *recorder) runStep(server int, input stepInput) error {
 // runStep encodes input in *buffer, which it may grow.
 func (e Endpoint) runStep(input stepInput, buffer *[]byte) (output stepOutput, err error) {
 	if e.inProcess != nil {
+		if len(input.pieces) > 0 {
+			input.Messages[0] = bytes.Join(append(input.Messages, input.pieces...), nil)
+		}
 		return e.inProcess.runStep(input)
 	}
 	coder := stepCoder{data: (*buffer)[:0]}

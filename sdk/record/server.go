@@ -30,6 +30,8 @@ type stepInput struct {
 	Task, Timer int
 	// Messages holds the request, or the responses to an Exchange.
 	Messages [][]byte
+	// pieces continue the request. Endpoint.runStep joins them.
+	pieces [][]byte
 }
 
 type actionKind uint8

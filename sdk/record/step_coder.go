@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -76,11 +77,31 @@ func (c *stepCoder) codeInput(input *stepInput) {
 	codeInteger(c, &input.Kind)
 	codeInteger(c, &input.Task)
 	codeInteger(c, &input.Timer)
-	if codeList(c, &input.Messages, c.codeBytes); len(input.Messages) > 0 {
+	if len(input.pieces) > 0 {
+		c.encodePieces(input.Messages[0], input.pieces)
+	} else if codeList(c, &input.Messages, c.codeBytes); len(input.Messages) > 0 {
 		c.request = input.Messages[0]
 	} else if input.Kind == requestStep {
 		c.err = errMalformedStep
 	}
+}
+
+// encodePieces encodes a list of one request, which consists of prefix and pieces.
+func (c *stepCoder) encodePieces(prefix []byte, pieces [][]byte) {
+	c.codeLength(1)
+	length := c.codeLength(len(prefix) + sumLengths(pieces))
+	c.data = append(slices.Grow(c.data, length), prefix...)
+	for _, piece := range pieces {
+		c.data = append(c.data, piece...)
+	}
+	c.request = c.data[len(c.data)-length:]
+}
+
+func sumLengths(pieces [][]byte) (length int) {
+	for _, piece := range pieces {
+		length += len(piece)
+	}
+	return length
 }
 
 // codeOutput must follow codeInput for the same step.

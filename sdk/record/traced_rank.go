@@ -93,6 +93,9 @@ func (t *tracedRank) hasLeftSegment(s *segment) bool {
 	return t.hasReturned || t.segmentIndex > s.index
 }
 
+// AcceptPieces implements wire.PieceNetwork.
+func (t *tracedRank) AcceptPieces() {}
+
 func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 	if len(requests) == 0 {
 		return nil, nil

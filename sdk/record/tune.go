@@ -19,6 +19,7 @@ const timerSlack = 10 * time.Millisecond
 // spin and contend. See journal/recording-speed.md.
 func TuneProcess() {
 	runtime.GOMAXPROCS(1)
+	runtime.MemProfileRate = 0
 	// It fails in a build with cgo, which only costs time.
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 	pinner.isEnabled = unix.SchedGetaffinity(0, &pinner.permitted) == nil

@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 
-	starlarkjson "go.starlark.net/lib/json"
 	starlarkmath "go.starlark.net/lib/math"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -151,7 +150,7 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 	options := &syntax.FileOptions{
 		Set: true, While: true, TopLevelControl: true, GlobalReassign: true, Recursion: true, LoadBindsGlobally: true,
 	}
-	predeclared := starlark.StringDict{"json": starlarkjson.Module, "math": starlarkmath.Module}
+	predeclared := starlark.StringDict{"json": jsonModule, "math": starlarkmath.Module}
 	tree, err := options.Parse(name, bytes.TrimPrefix(content, []byte("\uFEFF")), 0)
 	if err != nil {
 		return nil, err

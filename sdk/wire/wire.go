@@ -14,13 +14,28 @@ import (
 // MaximumMessageSize limits one message, in bytes.
 const MaximumMessageSize = 1<<30 + 1<<20
 
-// Handler is a server: it maps a request to its response. An error stops the server.
+// Handler is a server: it maps a request to its response. An error stops the server. It may retain request.
 type Handler func(request []byte) (response []byte, err error)
 
 // Request is a message for the server with the given index.
 type Request struct {
 	Server  int
 	Message []byte
+	// Pieces continue Message. Only a PieceNetwork accepts them.
+	Pieces [][]byte
+}
+
+// PieceNetwork is a Network that copies Request.Pieces only when it delivers them, so that waiting requests take no memory.
+type PieceNetwork interface {
+	Network
+	AcceptPieces()
+}
+
+// EncodeInPieces is Encode for a request to a PieceNetwork. The request aliases the long byte slices of value.
+func EncodeInPieces(server int, value any) (request Request, err error) {
+	request.Server = server
+	request.Message, request.Pieces, err = codec.MarshalPieces(value)
+	return request, err
 }
 
 // Network is all that a client may use to communicate or wait, so that a recorder can replace it.
@@ -35,6 +50,9 @@ func Encode(value any) ([]byte, error) { return codec.MarshalMessage(value) }
 
 // Decode is the inverse of Encode. value does not alias message.
 func Decode(message []byte, value any) error { return codec.UnmarshalMessage(message, value) }
+
+// DecodeInPlace is Decode, but the byte slices of value may alias message.
+func DecodeInPlace(message []byte, value any) error { return codec.UnmarshalInPlace(message, value) }
 
 func checkMessageSize(size int64) error {
 	if size > MaximumMessageSize {

@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"syscall"
+	"unsafe"
 
 	"go.starlark.net/starlark"
 
@@ -55,9 +56,14 @@ func (r liveReader) ReadFile(path string, offset, length int64) (starlark.Value,
 		data, err = r.client.ReadAll(file, offset, length)
 		return err
 	})
-	return starlark.Bytes(data), err
+	return adoptBytes(data), err
 }
 
 func (r liveReader) GetPattern(label string, length int) starlark.Bytes {
 	return starlark.Bytes(generatePattern(label, length))
+}
+
+// adoptBytes converts the result of a read without a copy. Nothing may change data afterwards.
+func adoptBytes(data []byte) starlark.Bytes {
+	return starlark.Bytes(unsafe.String(unsafe.SliceData(data), len(data)))
 }

@@ -210,7 +210,7 @@ func callRead(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, 
 		return nil, err
 	}
 	data, err := h.file.ReadAt(offset, length)
-	return starlark.Bytes(data), err
+	return adoptBytes(data), err
 }
 
 func callTruncate(_ *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {

@@ -5,9 +5,13 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"reflect"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/base/heap"
 )
+
+// usualLength suffices for most messages, apart from their strings.
+const usualLength = 128
 
 // MarshalMessage is Marshal, and faster for a pointer to a plain struct.
 func MarshalMessage(value any) ([]byte, error) {
@@ -16,15 +20,22 @@ func MarshalMessage(value any) ([]byte, error) {
 	if l == nil {
 		return Marshal(value)
 	}
-	const usualLength = 128
-	return l.appendValue(heap.AllocateUninitialized(usualLength + l.countPayloadBytes(pointer.Elem()))[:0], pointer.Elem()), nil
+	return l.appendValue(heap.AllocateUninitialized(usualLength + l.countPayloadBytes(pointer.Elem()))[:0], pointer.Elem(), nil), nil
 }
 
 // UnmarshalMessage is Unmarshal, and faster for the result of MarshalMessage.
-func UnmarshalMessage(data []byte, value any) error {
+func UnmarshalMessage(data []byte, value any) error { return unmarshalMessage(data, value, bytes.Clone) }
+
+// UnmarshalInPlace is UnmarshalMessage, but the byte slices of value may alias data.
+func UnmarshalInPlace(data []byte, value any) error { return unmarshalMessage(data, value, slices.Clip) }
+
+// retainFunction returns what a decoded value stores for a slice of its message.
+type retainFunction = func([]byte) []byte
+
+func unmarshalMessage(data []byte, value any, retain retainFunction) error {
 	pointer := reflect.ValueOf(value)
 	if l := getLayout(pointer); l != nil {
-		if rest, isDecoded := l.decodeValue(data, pointer.Elem()); isDecoded && len(rest) == 0 {
+		if rest, isDecoded := l.decodeValue(data, pointer.Elem(), retain); isDecoded && len(rest) == 0 {
 			return nil
 		}
 	}
@@ -80,7 +91,8 @@ func (l *layout) countPayloadBytes(value reflect.Value) (count int) {
 	return count
 }
 
-func (l *layout) appendValue(data []byte, value reflect.Value) []byte {
+// appendValue moves all but the end of the encoding to pieces, unless that is nil.
+func (l *layout) appendValue(data []byte, value reflect.Value, pieces *[][]byte) []byte {
 	switch {
 	case l.kind == reflect.Uint:
 		return appendHead(data, unsignedType, value.Uint())
@@ -97,30 +109,34 @@ func (l *layout) appendValue(data []byte, value reflect.Value) []byte {
 	case l.kind == reflect.Struct:
 		data = append(data, l.head...)
 		for _, field := range l.fields {
-			data = field.appendValue(append(data, field.key...), value.Field(field.index))
+			data = field.appendValue(append(data, field.key...), value.Field(field.index), pieces)
 		}
 		return data
 	case value.IsNil():
 		return appendHead(data, simpleType, nullValue)
+	case l.element == nil && pieces != nil && value.Len() >= minimumPieceLength:
+		data = appendHead(data, bytesType, uint64(value.Len()))
+		*pieces = append(*pieces, slices.Clip(data), value.Bytes())
+		return data[len(data):]
 	case l.element == nil:
 		return append(appendHead(data, bytesType, uint64(value.Len())), value.Bytes()...)
 	}
 	data = appendHead(data, arrayType, uint64(value.Len()))
 	for index := range value.Len() {
-		data = l.element.appendValue(data, value.Index(index))
+		data = l.element.appendValue(data, value.Index(index), pieces)
 	}
 	return data
 }
 
 // decodeValue is the inverse of appendValue.
-func (l *layout) decodeValue(data []byte, value reflect.Value) (rest []byte, isDecoded bool) {
+func (l *layout) decodeValue(data []byte, value reflect.Value, retain retainFunction) (rest []byte, isDecoded bool) {
 	if l.kind == reflect.Struct {
 		data, isDecoded = bytes.CutPrefix(data, l.head)
 		for _, field := range l.fields {
 			if !isDecoded || !bytes.HasPrefix(data, field.key) {
 				return nil, false
 			}
-			data, isDecoded = field.decodeValue(data[len(field.key):], value.Field(field.index))
+			data, isDecoded = field.decodeValue(data[len(field.key):], value.Field(field.index), retain)
 		}
 		return data, isDecoded
 	}
@@ -135,21 +151,21 @@ func (l *layout) decodeValue(data []byte, value reflect.Value) (rest []byte, isD
 	case majorType == textType && l.kind == reflect.String:
 		value.SetString(string(data[:argument]))
 	case majorType == bytesType && l.kind == reflect.Slice && l.element == nil:
-		value.SetBytes(bytes.Clone(data[:argument]))
+		value.SetBytes(retain(data[:argument]))
 	case majorType == arrayType && l.element != nil && argument > 0:
-		return l.decodeElements(data, value, int(argument))
+		return l.decodeElements(data, value, int(argument), retain)
 	default:
 		return nil, false
 	}
 	return data[argument:], true
 }
 
-func (l *layout) decodeElements(data []byte, value reflect.Value, count int) (rest []byte, isDecoded bool) {
+func (l *layout) decodeElements(data []byte, value reflect.Value, count int, retain retainFunction) (rest []byte, isDecoded bool) {
 	value.SetZero()
 	value.Grow(count)
 	value.SetLen(count)
 	for index := range count {
-		if data, isDecoded = l.element.decodeValue(data, value.Index(index)); !isDecoded {
+		if data, isDecoded = l.element.decodeValue(data, value.Index(index), retain); !isDecoded {
 			break
 		}
 	}

@@ -65,3 +65,19 @@ func TestTypesWithOptionsHaveNoLayout(t *testing.T) {
 		}
 	}
 }
+
+func TestPiecesAndAliasesGiveTheSameMessage(t *testing.T) {
+	long := bytes.Repeat([]byte("unit"), minimumPieceLength)
+	for _, fields := range []plainFields{{Name: "short"}, {Data: long}, {Units: [][]byte{long, long[:5], long[1:]}, Offset: 70000}} {
+		message := &plainMessage{Fields: fields}
+		prefix, pieces, err := MarshalPieces(message)
+		data := append(prefix, bytes.Join(pieces, nil)...) //nolint:gocritic // prefix is not used again.
+		if err != nil || !bytes.Equal(data, MustMarshal(message)) || (len(pieces) == 0) != (fields.Name == "short") {
+			t.Fatalf("%d pieces have %d bytes and the error %v, expected the library's encoding", len(pieces), len(data), err)
+		}
+		decoded := new(plainMessage)
+		if err := UnmarshalInPlace(data, decoded); err != nil || !reflect.DeepEqual(decoded, message) {
+			t.Fatalf("UnmarshalInPlace returns another message, and the error %v", err)
+		}
+	}
+}

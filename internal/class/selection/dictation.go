@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/class/relaxed"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
@@ -15,13 +16,17 @@ import (
 type suspect struct {
 	key    failureKey
 	guards []guard.Guard
-	// tried are the cubes that have dictated a schedule.
-	tried []guard.Guard
+	// cubes are different parts of that, and cubeGuards their conditions. The first triedCount have dictated a schedule.
+	cubes      []guard.Cube
+	cubeGuards []guard.Guard
+	triedCount int
+	// domainIndex is the first element of Selector.domains that may have another cube.
+	domainIndex int
 }
 
 // ConfirmFailures implements record.Selector.
 func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
-	g, err := persistence.Build(recorded)
+	g, err := s.getGraph(recorded)
 	if err != nil {
 		return true
 	}
@@ -30,7 +35,7 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 		if current.key.isChange() {
 			search.needsChanges = true
 		} else if search.needsFailures = true; recorded == s.first {
-			cube, _ := s.findCube(&suspect{guards: current.guards})
+			cube, _ := s.getCube(current, 0)
 			search.guesses = append(search.guesses, guess{current.key, s.graph.FindSimilarCrash(g, cube)})
 		}
 	}
@@ -100,7 +105,8 @@ func (s *Selector) DictateSchedule() (schedule trace.Schedule, isFound bool) {
 	for len(s.suspects) > 0 {
 		current := s.suspects[0]
 		s.suspects = s.suspects[1:]
-		if cube, isFound := s.findCube(current); isFound {
+		if cube, isFound := s.getCube(current, current.triedCount); isFound {
+			current.triedCount++
 			s.suspects = append(s.suspects, current)
 			return s.graph.DictateSchedule(cube), true
 		}
@@ -108,50 +114,72 @@ func (s *Selector) DictateSchedule() (schedule trace.Schedule, isFound bool) {
 	return schedule, false
 }
 
-// findCube returns a new cube on which current fails. It prefers a process kill, and then the loss of data only, because
+// newDomainList returns the domains in which getCube searches: a process kill, and then the loss of data only, because
 // a server's journal orders more names and sizes than the relaxed graph does.
-func (s *Selector) findCube(current *suspect) (cube guard.Cube, isFound bool) {
-	table, failing := s.graph.Table, s.graph.Table.Or(current.guards...)
-	untried := table.And(failing, table.Or(current.tried...).Not())
-	for _, domain := range []guard.Guard{s.graph.NewLosslessGuard(true), s.graph.NewLosslessGuard(false), guard.True} {
+func newDomainList(g *relaxed.Graph) []func() relaxed.Domain {
+	return []func() relaxed.Domain{
+		sync.OnceValue(func() relaxed.Domain { return g.NewLosslessDomain(true) }),
+		sync.OnceValue(func() relaxed.Domain { return g.NewLosslessDomain(false) }),
+		func() relaxed.Domain {
+			return relaxed.Domain{Condition: guard.True, Rewrite: func(f guard.Guard) guard.Guard { return f }}
+		},
+	}
+}
+
+// solveInDomain decides the conjunction of condition and the union of guards in domain.
+func (s *Selector) solveInDomain(guards []guard.Guard, condition guard.Guard, domain relaxed.Domain, model *guard.Cube) guard.Answer {
+	table, solver := s.graph.Table, s.graph.Table.NewSolver()
+	for _, failing := range guards {
+		rewritten := domain.Rewrite(failing)
+		if rewritten != failing && solver.Solve(rewritten, solverStepBudget, nil) == guard.Unsatisfiable {
+			continue
+		}
+		if answer := solver.Solve(table.And(rewritten, condition, domain.Condition), solverStepBudget, model); answer != guard.Unsatisfiable {
+			return answer
+		}
+	}
+	return guard.Unsatisfiable
+}
+
+// getCube returns current.cubes[index], and searches for it if index is their number.
+func (s *Selector) getCube(current *suspect, index int) (cube guard.Cube, isFound bool) {
+	table := s.graph.Table
+	for index == len(current.cubes) {
+		if current.domainIndex == len(s.domains) {
+			return cube, false
+		}
 		var model guard.Cube
-		if table.NewSolver().Solve(table.And(untried, domain), solverStepBudget, &model) != guard.Satisfiable {
+		if s.solveInDomain(current.guards, table.Or(current.cubeGuards...).Not(), s.domains[current.domainIndex](), &model) != guard.Satisfiable {
+			current.domainIndex++
 			continue
 		}
 		var literals []guard.Guard
 		evaluator := table.NewEvaluator()
 		evaluator.SetPair(s.graph.CloseCube(model).Contains)
-		evaluator.VisitImplicant(failing, func(node persistence.Node, isIn bool) {
+		evaluator.VisitImplicant(table.Or(current.guards...), func(node persistence.Node, isIn bool) {
 			if isIn {
 				cube.In, literals = append(cube.In, node), append(literals, table.NewLiteral(node))
 			} else {
 				cube.Out, literals = append(cube.Out, node), append(literals, table.NewLiteral(node).Not())
 			}
 		})
-		current.tried = append(current.tried, table.And(literals...))
-		return cube, true
+		current.cubes, current.cubeGuards = append(current.cubes, cube), append(current.cubeGuards, table.And(literals...))
 	}
-	return cube, false
+	return current.cubes[index], true
 }
 
-// hasAtMostOneCause reports whether one more sync call removes every failure of the relaxed graph.
+// hasAtMostOneCause reports whether one more sync call removes every failure of the relaxed graph. No suspect may be a change.
 func (s *Selector) hasAtMostOneCause() bool {
-	var all suspect
-	for _, current := range s.suspects {
-		if !current.key.isChange() {
-			all.guards = append(all.guards, current.guards...)
-		}
-	}
-	if len(all.guards) == 0 {
+	if len(s.suspects) == 0 {
 		return true
 	}
-	table := s.graph.Table
-	failing := table.Or(all.guards...)
-	cube, _ := s.findCube(&all)
-	removesFailures := func(synced guard.Guard) bool {
-		return table.NewSolver().Solve(table.And(failing, synced), solverStepBudget, nil) == guard.Unsatisfiable
+	cube, _ := s.getCube(s.suspects[0], 0)
+	removesFailures := func(synced relaxed.Domain) bool {
+		return !slices.ContainsFunc(s.suspects, func(current *suspect) bool {
+			return s.solveInDomain(current.guards, guard.True, synced, nil) != guard.Unsatisfiable
+		})
 	}
-	return slices.ContainsFunc(s.graph.ListSyncGuards(cube.Out), removesFailures)
+	return slices.ContainsFunc(s.graph.ListSyncDomains(cube.Out), removesFailures)
 }
 
 func (s *Selector) searchRetainedExecutions() {

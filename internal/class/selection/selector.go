@@ -45,6 +45,11 @@ type Selector struct {
 	oracle Oracle
 	first  *trace.Trace
 	graph  *relaxed.Graph
+	// domains is the result of newDomainList.
+	domains []func() relaxed.Domain
+	// firstGraph and lastGraph are results of getGraph, or nil.
+	firstGraph, lastGraph *persistence.Graph
+	valueHasher           valueHasher
 	// isCovered is whether the relaxed graph has every schedule of the application, and no cause of failure that the first execution lacks.
 	isCovered bool
 	// hasAllSchedules is the first half of that.
@@ -64,19 +69,20 @@ type Selector struct {
 
 // New explores the relaxed graph of the first execution.
 func New(oracle Oracle, first *trace.Trace) *Selector {
-	s := &Selector{oracle: oracle, first: first, features: featureSet{}}
+	s := &Selector{oracle: oracle, first: first, features: featureSet{}, valueHasher: valueHasher{}}
 	s.listFirstDamages = sync.OnceValue(func() (damages []string) {
-		if g, err := persistence.Build(first); err == nil {
+		if g, err := s.getGraph(first); err == nil {
 			damages, _ = oracle.listFinalDamages(g, image.NewBuilder(g).Build(g.NewPersistSet()).GetDisks())
 		}
 		return damages
 	})
-	s.hashFirstValues = sync.OnceValue(func() uint64 { return hashWrittenValues(first) })
+	s.hashFirstValues = sync.OnceValue(func() uint64 { return s.valueHasher.hashWrittenValues(first) })
 	s.RetainExecution(first)
 	var err error
 	if s.graph, err = relaxed.Build(first); err != nil {
 		return s
 	}
+	s.domains = newDomainList(s.graph)
 	indexed := trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order}
 	phases, isComplete := oracle.BuildClientPhases(indexed, s.graph.OpenFileSystem(), changePhase.Name)
 	var isExplored bool
@@ -92,6 +98,18 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 		s.isCovered = len(s.suspects) == 0
 	}
 	return s
+}
+
+// getGraph returns the ordinary graph of an execution.
+func (s *Selector) getGraph(recorded *trace.Trace) (_ *persistence.Graph, err error) {
+	cached := &s.lastGraph
+	if recorded == s.first {
+		cached = &s.firstGraph
+	}
+	if *cached == nil || (*cached).Trace != recorded {
+		*cached, err = persistence.Build(recorded)
+	}
+	return *cached, err
 }
 
 // failureKey identifies an assertion of an oracle, whichever rank or file breaks it.
@@ -161,16 +179,16 @@ func (s *Selector) RetainExecution(recorded *trace.Trace) {
 
 // IsRedundant implements record.Selector.
 func (s *Selector) IsRedundant(recorded *trace.Trace, finalDisks []disk.Disk) bool {
-	if !s.isCovered || !hasSameCalls(s.first, recorded) || hashWrittenValues(recorded) != s.hashFirstValues() {
+	if !s.isCovered || !hasSameCalls(s.first, recorded) || s.valueHasher.hashWrittenValues(recorded) != s.hashFirstValues() {
 		return false
 	}
 	for ; len(s.unprofiled) > 0; s.unprofiled = s.unprofiled[1:] {
 		// The oracle holds a sync to its contract only for the calls that happen before it.
-		if g, err := persistence.Build(s.unprofiled[0]); err == nil {
+		if g, err := s.getGraph(s.unprofiled[0]); err == nil {
 			s.features.addFeatures(g, g.Order.HappensBefore)
 		}
 	}
-	g, err := persistence.Build(recorded)
+	g, err := s.getGraph(recorded)
 	if err != nil {
 		return false
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -37,7 +36,7 @@ func codeLiteralSection(c coder, s *literalSection) {
 // encodeSection returns the section, and the pieces that follow the container if it is mapped.
 func (s *literalStore) encodeSection() (literalSection, [][]byte) {
 	if s.isSequential || s.length < minimumMappedLength || s.isCompressible() {
-		return literalSection{section: compressSection(slices.Concat(s.pieces...))}, nil
+		return literalSection{section: compressPieces(s.pieces, s.length)}, nil
 	}
 	hasher := xxh3.New()
 	for _, piece := range s.pieces {

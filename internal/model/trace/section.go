@@ -1,7 +1,9 @@
 package trace
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -37,6 +39,23 @@ var (
 
 func compressSection(data []byte) section {
 	return section{len(data), getCompressor().EncodeAll(data, nil)}
+}
+
+// compressPieces is compressSection for the concatenation of pieces, which has length bytes.
+func compressPieces(pieces [][]byte, length int) section {
+	const windowSize = 4 << 20
+	if length <= windowSize {
+		return compressSection(slices.Concat(pieces...))
+	}
+	// The shared compressor would move its whole window for each block. Neither the options nor a Buffer cause an error.
+	var frame bytes.Buffer
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+	compressor.ResetContentSize(&frame, int64(length))
+	for _, piece := range pieces {
+		_, _ = compressor.Write(piece)
+	}
+	_ = compressor.Close()
+	return section{length, frame.Bytes()}
 }
 
 func (s section) checkLength(limit int) error {

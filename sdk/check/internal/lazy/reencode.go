@@ -6,15 +6,16 @@ import (
 	"slices"
 	"strings"
 
-	starlarkjson "go.starlark.net/lib/json"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 // A restart often encodes what it has parsed again, to compare its checksum. The result of join or
 // json.encode has no fixed positions, so it is a thunk with a test that rules out most states.
 
-var encodeBuiltin = starlarkjson.Module.Members["encode"]
+var encodeBuiltin starlark.Value = script.JSONEncode
 
 // preimageTimeLimit is the number of process kills in which the preimage of a stored checksum is looked for.
 const preimageTimeLimit = 16

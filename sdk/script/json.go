@@ -1,0 +1,118 @@
+package script
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	starlarkjson "go.starlark.net/lib/json"
+	"go.starlark.net/starlark"
+	"go.starlark.net/starlarkstruct"
+)
+
+// maximumPlainDepth leaves deeper values to the library, which detects cycles.
+const maximumPlainDepth = 16
+
+// JSONEncode is json.encode. It has the library's results, and copies strings that need no escapes instead of quoting each rune.
+var JSONEncode = starlark.NewBuiltin("json.encode",
+	func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+		var pieces jsonPieces
+		if len(positional) == 1 && len(keywords) == 0 && pieces.appendValue(positional[0], maximumPlainDepth) {
+			return starlark.String(strings.Join(pieces, "")), nil
+		}
+		return libraryEncode.CallInternal(thread, positional, keywords)
+	})
+
+var libraryEncode = starlarkjson.Module.Members["encode"].(*starlark.Builtin)
+
+var jsonModule = func() *starlarkstruct.Module {
+	members := maps.Clone(starlarkjson.Module.Members)
+	members["encode"] = JSONEncode
+	return &starlarkstruct.Module{Name: starlarkjson.Module.Name, Members: members}
+}()
+
+// jsonPieces is a JSON text before its concatenation.
+type jsonPieces []string
+
+// appendValue returns false if value is deeper than remainingDepth, or has no encoding.
+func (p *jsonPieces) appendValue(value starlark.Value, remainingDepth int) bool {
+	switch value := value.(type) {
+	case starlark.String:
+		if isPlainText(string(value)) {
+			*p = append(*p, `"`, string(value), `"`)
+			return true
+		}
+	case starlark.Int:
+		*p = append(*p, value.String())
+		return true
+	case *starlark.List:
+		return p.appendArray(value, remainingDepth)
+	case starlark.Tuple:
+		return p.appendArray(value, remainingDepth)
+	case *starlark.Dict:
+		return p.appendObject(value.Items(), remainingDepth)
+	}
+	encoded, err := libraryEncode.CallInternal(nil, starlark.Tuple{value}, nil)
+	if err == nil {
+		*p = append(*p, string(encoded.(starlark.String)))
+	}
+	return err == nil
+}
+
+func (p *jsonPieces) appendArray(array starlark.Indexable, remainingDepth int) bool {
+	*p = append(*p, "[")
+	for index := range array.Len() {
+		if index > 0 {
+			*p = append(*p, ",")
+		}
+		if remainingDepth == 0 || !p.appendValue(array.Index(index), remainingDepth-1) {
+			return false
+		}
+	}
+	*p = append(*p, "]")
+	return true
+}
+
+func (p *jsonPieces) appendObject(items []starlark.Tuple, remainingDepth int) bool {
+	hasOtherKey := func(item starlark.Tuple) bool { _, isString := item[0].(starlark.String); return !isString }
+	if remainingDepth == 0 || slices.ContainsFunc(items, hasOtherKey) {
+		return false
+	}
+	slices.SortFunc(items, func(a, b starlark.Tuple) int {
+		return strings.Compare(string(a[0].(starlark.String)), string(b[0].(starlark.String)))
+	})
+	*p = append(*p, "{")
+	for index, item := range items {
+		if index > 0 {
+			*p = append(*p, ",")
+		}
+		p.appendValue(item[0], 0) // Every string has an encoding.
+		if *p = append(*p, ":"); !p.appendValue(item[1], remainingDepth-1) {
+			return false
+		}
+	}
+	*p = append(*p, "}")
+	return true
+}
+
+// needsEscape is 1 for each byte that the library does not always copy.
+var needsEscape = func() (table [256]byte) {
+	for value := range table {
+		if value < ' ' || value > '~' || strings.IndexByte(`"\`, byte(value)) >= 0 {
+			table[value] = 1
+		}
+	}
+	return table
+}()
+
+func isPlainText(text string) bool {
+	var flags byte
+	for table := &needsEscape; len(text) >= 8; text = text[8:] {
+		flags |= table[text[0]] | table[text[1]] | table[text[2]] | table[text[3]] |
+			table[text[4]] | table[text[5]] | table[text[6]] | table[text[7]]
+	}
+	for index := range len(text) {
+		flags |= needsEscape[text[index]]
+	}
+	return flags == 0
+}
