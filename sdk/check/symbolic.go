@@ -56,6 +56,11 @@ func (h lazyHost) GetPattern(label string, length int) starlark.Bytes {
 	return starlark.Bytes(h.blobs.getPattern(label, length))
 }
 
+func (h lazyHost) IsMarked(label string) bool {
+	_, isMarked := h.marks[label]
+	return isMarked
+}
+
 func (h lazyHost) QueryMark(label, source string) fsview.Query {
 	found := h.findMark(h.context, label, source)
 	return fsview.Query{Key: "check.reached/" + label, Function: func(context task.Context) (string, error) {

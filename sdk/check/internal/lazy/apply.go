@@ -135,16 +135,22 @@ func (e *evaluator) applyFormat(name string, operands []value, operation stockOp
 	if areStock(operands) {
 		return e.runStock(operands, operation, nil)
 	}
+	formatOperands := func(operands []value) value {
+		if result := e.mapCases(operands, operation); result != nil {
+			return result
+		}
+		return e.applyPure(name, operands, operation)
+	}
 	s := &snapshot{evaluator: e, copies: map[value]value{}}
 	copies, samples := s.copyValues(operands, 0)
 	// Whether formatting fails depends only on the types, except for a character or a key.
 	format, _, _ := asString(operands[0])
 	if s.isExpensive && !s.isUnsupported && isStock(operands[0]) && !strings.Contains(format, "%c") && !strings.Contains(format, "%(") {
 		if sample, err := operation(samples); err == nil {
-			return &thunk{sample: sample, compute: func() value { return e.applyPure(name, copies, operation) }}
+			return &thunk{sample: sample, compute: func() value { return formatOperands(copies) }}
 		}
 	}
-	return e.applyPure(name, operands, operation)
+	return formatOperands(operands)
 }
 
 // snapshot copies values, so that later writes do not change them.

@@ -98,6 +98,9 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 				pairs.entryOrder = state.entryOrder
 			}
 			for index, position := range e.listPositions(entries, start) {
+				if pairs.isChain {
+					position = starlark.MakeInt64(start + int64(index))
+				}
 				pairs.entries[index].value = starlark.Tuple{position, entries[index].value}
 			}
 			return pairs
@@ -174,8 +177,12 @@ func (e *evaluator) getLength(v value) value {
 	case *text:
 		return v.length.toValue()
 	case *list:
-		if v.isDense() {
+		if v.isDense() || v.isChain && e.isKnown[v.entries[len(v.entries)-1].condition] {
 			return starlark.MakeInt(len(v.entries))
+		}
+		if v.isChain {
+			e.chargeWork(len(v.entries) / 8)
+			return countChain(v.entries).toValue()
 		}
 		return e.countEntries(v.entries).toValue()
 	case *table:

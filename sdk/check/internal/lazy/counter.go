@@ -3,6 +3,8 @@ package lazy
 import (
 	"cmp"
 	"slices"
+
+	"go.starlark.net/starlark"
 )
 
 // sequentialCounter counts the true conditions in each prefix of a list.
@@ -93,6 +95,19 @@ func (e *evaluator) countEntries(entries []guarded) number {
 	return count
 }
 
+// countChain is countEntries for entries of which each implies its predecessor.
+func countChain(entries []guarded) number {
+	values, conditions := []int64{0}, []condition{always}
+	for index, entry := range entries {
+		if last := len(values) - 1; entry.condition == conditions[last] {
+			values[last]++
+		} else {
+			values, conditions = append(values, int64(index+1)), append(conditions, entry.condition)
+		}
+	}
+	return newNumber(values, func(index int) condition { return conditions[index] })
+}
+
 // testAtLeastInFlow is number.testAtLeast for the current flow. A loop over the indexes of a list knows which
 // entries are present up to its index, and needs no counter to tell whether there is one more.
 func (e *evaluator) testAtLeastInFlow(n number, threshold int64) condition {
@@ -140,7 +155,16 @@ func (e *evaluator) encodeCounter(c *choice, step int64) *number {
 		}
 		values, conditions = append(values, current.integer), append(conditions, current.condition)
 	}
-	c.encoded = new(newNumber(values, func(index int) condition { return e.Unite(conditions[index:]...) }))
+	c.encoded = new(newNumber(values, func(index int) condition {
+		if e.decisionLists[conditions[index]] == nil {
+			return e.Unite(conditions[index:]...)
+		}
+		truths := make([]guarded, len(conditions))
+		for position, isSelected := range conditions {
+			truths[position] = guarded{isSelected, starlark.Bool(position >= index)}
+		}
+		return e.getTruth(e.mergeCases(truths))
+	}))
 	c.encoded.source.exact, c.encoded.source.isCounter = conditions, true
 	return c.encoded
 }

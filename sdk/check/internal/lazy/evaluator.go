@@ -35,6 +35,8 @@ const (
 type Host interface {
 	GetPattern(label string, length int) starlark.Bytes
 	GetBlob(data string) *fsview.Blob
+	// IsMarked reports whether the workload marks label.
+	IsMarked(label string) bool
 	// QueryMark returns the query of io.reached. Its result is "true" or "false".
 	QueryMark(label, source string) fsview.Query
 	GetExpectationKey(source, path string, offset int64, expected string) string
@@ -195,7 +197,8 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 		scans:          map[scanKey]scanResult{},
 		overlongClaims: map[storedSum]*overlongClaim{}, storedFields: map[storedFieldKey]map[int64]*storedField{},
 	}
-	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]int{}, map[condition]suffix{}
+	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]*stack{}, map[condition]reduction{}
+	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

@@ -12,53 +12,16 @@ type condition = task.Condition
 
 const always, never = task.Always, task.Never
 
-// conjunction is a stack of conditions that memoizes the conjunctions of its suffixes.
-type conjunction struct {
-	conditions []condition
-	// suffixes[i] holds the conjunctions of conditions[start:i+1] that were asked for.
-	suffixes [][]suffix
-	// serials[i] identifies the push of conditions[i], and so all up to it. pushCount is the latest serial.
-	serials   []int
-	pushCount int
-}
-
-type suffix struct {
-	start     int
+// fact is a condition that the first depth conditions of the path imply.
+type fact struct {
+	depth     int
 	condition condition
 }
 
-func (c *conjunction) pushCondition(added condition) {
-	c.conditions, c.suffixes = append(c.conditions, added), append(c.suffixes, nil)
-	c.pushCount++
-	c.serials = append(c.serials, c.pushCount)
-}
-
-func (c *conjunction) truncateStack(depth int) {
-	c.conditions, c.suffixes, c.serials = c.conditions[:depth], c.suffixes[:depth], c.serials[:depth]
-}
-
-// getSerial identifies the content of the stack.
-func (c *conjunction) getSerial() int {
-	if len(c.serials) == 0 {
-		return -1
-	}
-	return c.serials[len(c.serials)-1]
-}
-
-// conjoinFrom returns the conjunction of conditions[start:].
-func (c *conjunction) conjoinFrom(symbolic task.Symbolic, start int) condition {
-	result, end := always, len(c.conditions)
-	for ; end > start; end-- {
-		if index := slices.IndexFunc(c.suffixes[end-1], func(known suffix) bool { return known.start == start }); index >= 0 {
-			result = c.suffixes[end-1][index].condition
-			break
-		}
-	}
-	for ; end < len(c.conditions); end++ {
-		result = symbolic.Intersect(result, c.conditions[end])
-		c.suffixes[end] = append(c.suffixes[end], suffix{start, result})
-	}
-	return result
+// reduction is a result of reduceInFlow on a path.
+type reduction struct {
+	path      *stack
+	condition condition
 }
 
 // flowState describes the current flow.
@@ -75,7 +38,7 @@ type flowState struct {
 	relaxed, solverPath []condition
 	// isKnown holds conditions that path is known to imply. facts lists them with the depths of path that do.
 	isKnown map[condition]bool
-	facts   []suffix
+	facts   []fact
 	// forkDepth is the number of enclosing forks, and waitingCount that of the flows that wait at a junction.
 	forkDepth, waitingCount int
 	// endedCount is the number of flows that have failed or were abandoned.
@@ -86,10 +49,14 @@ type flowState struct {
 	selectSample func(partition []condition) int32
 	// searchesInFull makes the solver search the whole path at every fork.
 	searchesInFull bool
-	// possibleOn has, for a condition, the serial of the latest path on which it was found to be possible.
-	possibleOn map[condition]int
-	// reduced has the latest result of reduceInFlow for a condition, with the serial of its path.
-	reduced map[condition]suffix
+	// possibleOn has, for a condition, the latest path on which it was found to be possible.
+	possibleOn map[condition]*stack
+	// reduced has the latest result of reduceInFlow for a condition.
+	reduced map[condition]reduction
+	// selectorStacks has a stack for each result of getSelector. Their conditions differ only in states that have failed.
+	selectorStacks map[condition]*stack
+	// decisionLists has the latest list of which a condition is a range of exits.
+	decisionLists map[condition]*decisionList
 }
 
 // flowMark is the state of the flow at the start of a fork or a junction.
@@ -103,7 +70,7 @@ func (e *evaluator) getMark() flowMark {
 func (e *evaluator) restoreMark(mark flowMark) {
 	e.path.truncateStack(mark.pathDepth)
 	e.selector.truncateStack(mark.selectorDepth)
-	for len(e.facts) > 0 && e.facts[len(e.facts)-1].start > mark.pathDepth {
+	for len(e.facts) > 0 && e.facts[len(e.facts)-1].depth > mark.pathDepth {
 		delete(e.isKnown, e.facts[len(e.facts)-1].condition)
 		e.facts = e.facts[:len(e.facts)-1]
 	}
@@ -139,7 +106,7 @@ func (e *evaluator) getWidePath() (path []condition) {
 
 func (e *evaluator) addFact(implied condition) {
 	if !e.isKnown[implied] {
-		e.isKnown[implied], e.facts = true, append(e.facts, suffix{len(e.path.conditions), implied})
+		e.isKnown[implied], e.facts = true, append(e.facts, fact{len(e.path.conditions), implied})
 	}
 }
 
@@ -158,6 +125,7 @@ func (e *evaluator) narrowFlow(path, selector condition) {
 func (e *evaluator) getSelector() condition {
 	selector := e.selector.conjoinFrom(e, 0)
 	e.addFact(selector)
+	e.selectorStacks[selector] = e.selector.stack
 	return selector
 }
 
@@ -217,9 +185,8 @@ func (e *evaluator) listPossible(partition []condition) []int32 {
 		return []int32{e.selectSample(partition)}
 	}
 	var possible []int32
-	serial := e.path.getSerial()
 	for index, part := range partition {
-		if e.possibleOn[part] == serial {
+		if path, isPossible := e.possibleOn[part]; isPossible && path == e.path.stack {
 			possible = append(possible, int32(index))
 		} else if e.applyFacts(part) != never {
 			possible = nil
@@ -230,7 +197,7 @@ func (e *evaluator) listPossible(partition []condition) []int32 {
 		possible = e.solvePartition(partition)
 	}
 	for _, index := range possible {
-		e.possibleOn[partition[index]] = serial
+		e.possibleOn[partition[index]] = e.path.stack
 	}
 	return possible
 }
@@ -322,10 +289,13 @@ func (e *evaluator) forkFlow(partition []condition, body func(index int) value) 
 // reduceInFlow is ReduceCondition, but idempotent. Values that derive from one choice then keep equal conditions, so
 // a fork on one of them decides the others without the solver.
 func (e *evaluator) reduceInFlow(test condition) condition {
-	if serial := e.path.getSerial(); e.reduced[test].start != serial {
+	if e.decisionLists[test] != nil {
+		return test
+	}
+	if latest, exists := e.reduced[test]; !exists || latest.path != e.path.stack {
 		result := e.ReduceCondition(e.getSolverPath(), test)
 		for _, known := range []condition{test, result} {
-			e.reduced[known], e.reduced[known.Not()] = suffix{serial, result}, suffix{serial, result.Not()}
+			e.reduced[known], e.reduced[known.Not()] = reduction{e.path.stack, result}, reduction{e.path.stack, result.Not()}
 		}
 	}
 	return e.reduced[test].condition
@@ -336,15 +306,15 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 	e.chargeWork(forkWork * len(possible))
 	frame, locals, position, lastPath, stepCount := e.frame, e.frame.locals, e.position, e.lastPath, e.stepCount
 	var survivors []arrival
-	var pathClauses, selectorClauses []condition
-	var part, survivorPart condition
+	var selectors, pathClauses, selectorClauses []condition
+	var part, survivorPart, survivorPath condition
 	for ordinal, index := range possible {
 		if ordinal == 1 && len(possible) == 2 {
 			part = part.Not()
 		} else {
 			part = e.reduceInFlow(partition[index])
 		}
-		e.possibleOn[part] = e.path.getSerial()
+		e.possibleOn[part] = e.path.stack
 		outer := e.getMark()
 		frame.locals, frame.ownsLocals, e.position, e.lastPath, e.stepCount = locals, false, position, lastPath, stepCount
 		e.forkDepth++
@@ -353,16 +323,15 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 		e.addFact(part)
 		e.addFact(partition[index])
 		inner := e.getMark()
-		remainder := arrival{path: never, selector: never}
+		remainingPath, remainingSelector := never, never
 		if result := e.runFlow(func() value { return e.simplifyBoolean(body(int(index))) }); result != nil {
-			remainder = e.describeArrival(inner, result)
-			survivor := remainder
-			survivor.selector, survivorPart = part, partition[index]
-			survivors = append(survivors, survivor)
+			remainingPath, remainingSelector = e.path.conjoinFrom(e, inner.pathDepth), e.selector.conjoinFrom(e, inner.selectorDepth)
+			survivors, selectors = append(survivors, e.describeArrival(result)), append(selectors, part)
+			survivorPart, survivorPath = partition[index], remainingPath
 		}
-		pathClauses = append(pathClauses, e.Or(part.Not(), remainder.path))
+		pathClauses = append(pathClauses, e.Or(part.Not(), remainingPath))
 		if e.waitingCount != outer.waitingCount {
-			selectorClauses = append(selectorClauses, e.Or(part.Not(), remainder.selector))
+			selectorClauses = append(selectorClauses, e.Or(part.Not(), remainingSelector))
 		}
 		e.restoreMark(outer)
 	}
@@ -370,7 +339,7 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 	case 0:
 		panic(endOfFlow{})
 	case 1:
-		pathClauses = []condition{survivors[0].selector, survivors[0].path}
+		pathClauses = []condition{selectors[0], survivorPath}
 	}
 	for _, clause := range pathClauses {
 		e.narrowFlow(clause, always)
@@ -380,7 +349,7 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 	}
 	e.narrowFlow(always, e.And(selectorClauses...))
 	e.position = position
-	return e.resumeFlow(e.mergeArrivals(survivors))
+	return e.resumeFlow(e.selectArrival(survivors, selectors))
 }
 
 // enumerationOverflow is the panic that unwinds an enumeration beyond its budget.

@@ -57,6 +57,13 @@ func (e *evaluator) callIOMethod(builtin *starlark.Builtin, positional []value, 
 			}
 			return callWith(arguments...)
 		})
+	case name == "reached" && len(positional) == 1 && !isStock(positional[0]):
+		if delayed, isThunk := positional[0].(*thunk); isThunk {
+			positional = []value{delayed.compute()}
+		}
+		if result := e.mapReached(positional[0]); result != nil {
+			return result
+		}
 	case name == "for_each" && len(positional) == 2:
 		callWith(starlark.Tuple{}, positional[1])
 		return requireFlow(e.iterateValue(positional[0], func(item value, _ *junction) value {

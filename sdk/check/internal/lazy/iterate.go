@@ -87,6 +87,9 @@ func (e *evaluator) runOnEntry(entry guarded, endsSequence bool, body loopBody, 
 const endTestLimit = 4
 
 func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loopBody, exit *junction) value {
+	if order.isChain {
+		return e.iterateChain(entries, body, exit)
+	}
 	var unions unionTree
 	missCount := 0
 	for index, entry := range entries {
@@ -96,7 +99,7 @@ func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loo
 				unions = e.newUnionTree(listConditions(entries))
 			}
 			// If the states without this entry leave the loop, the others know all that it has done so far.
-			endsSequence = order.isChain || order.uncut != nil && e.simplifyCondition(order.uncut[index]) == always ||
+			endsSequence = order.uncut != nil && e.simplifyCondition(order.uncut[index]) == always ||
 				e.simplifyCondition(e.And(isPresent.Not(), unions.uniteRange(index+1, len(entries)))) == never
 			if !endsSequence {
 				missCount++
@@ -105,6 +108,22 @@ func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loo
 		if e.runOnEntry(guarded{isPresent, entry.value}, endsSequence, body, exit) == nil {
 			return nil
 		}
+	}
+	return starlark.None
+}
+
+// iterateChain is iterateEntries for entries of which each implies its predecessor.
+func (e *evaluator) iterateChain(entries []guarded, body loopBody, exit *junction) value {
+	previous := always
+	for _, entry := range entries {
+		runBody := func(element value, exit *junction) value {
+			e.addFact(entry.condition)
+			return body(element, exit)
+		}
+		if e.runOnEntry(guarded{e.getIncrement(previous, e.applyFacts(entry.condition)), entry.value}, true, runBody, exit) == nil {
+			return nil
+		}
+		previous = entry.condition
 	}
 	return starlark.None
 }

@@ -6,23 +6,57 @@ import (
 	"go.starlark.net/starlark"
 )
 
-// arrival is a flow at the point where it merges with others. Its conditions are relative to a flowMark.
+// arrival is a flow at the point where it merges with others.
 type arrival struct {
-	path, selector condition
+	path, selector *stack
 	locals         []value
 	result         value
 	lastPath       string
 	stepCount      int
 }
 
-func (e *evaluator) describeArrival(mark flowMark, result value) arrival {
+func (e *evaluator) describeArrival(result value) arrival {
 	e.frame.ownsLocals = false
-	path, selector := e.path.conjoinFrom(e, mark.pathDepth), e.selector.conjoinFrom(e, mark.selectorDepth)
-	return arrival{path, selector, e.frame.locals, result, e.lastPath, e.stepCount}
+	return arrival{e.path.stack, e.selector.stack, e.frame.locals, result, e.lastPath, e.stepCount}
+}
+
+func listStacks(arrivals []arrival) (paths, selectors []*stack) {
+	paths, selectors = make([]*stack, len(arrivals)), make([]*stack, len(arrivals))
+	for index, current := range arrivals {
+		paths[index], selectors[index] = current.path, current.selector
+	}
+	return paths, selectors
 }
 
 // mergeArrivals returns an arrival with the merged values of arrivals. Its conditions are those of the last.
 func (e *evaluator) mergeArrivals(arrivals []arrival) arrival {
+	if len(arrivals) == 1 {
+		return arrivals[0]
+	}
+	mergeGroup := func(arrivals []arrival, prefix *stack) arrival {
+		selectors := make([]condition, len(arrivals))
+		for index, current := range arrivals {
+			selectors[index] = current.selector.conjoinFrom(e, prefix.getDepth())
+		}
+		return e.selectArrival(arrivals, selectors)
+	}
+	_, stacks := listStacks(arrivals)
+	groups := groupStacks(stacks)
+	if len(groups) < minimumExitCount {
+		return mergeGroup(arrivals, groups[0].prefix)
+	}
+	exits, tests := make([]arrival, len(groups)), make([]condition, len(groups)-1)
+	for index, group := range groups {
+		exits[index] = mergeGroup(arrivals[group.start:group.end], group.prefix)
+		if index < len(tests) {
+			tests[index] = groups[index+1].prefix.conjoinFrom(e, group.prefix.getDepth())
+		}
+	}
+	return e.selectArrival(exits, e.partitionByTests(tests))
+}
+
+// selectArrival is mergeArrivals with the condition that selects each of arrivals.
+func (e *evaluator) selectArrival(arrivals []arrival, selectors []condition) arrival {
 	merged := arrivals[len(arrivals)-1]
 	if len(arrivals) == 1 {
 		return merged
@@ -30,7 +64,7 @@ func (e *evaluator) mergeArrivals(arrivals []arrival) arrival {
 	listValues := func(getValue func(arrival) value) []guarded {
 		cases := make([]guarded, len(arrivals))
 		for index, current := range arrivals {
-			cases[index] = guarded{current.selector, getValue(current)}
+			cases[index] = guarded{selectors[index], getValue(current)}
 		}
 		return cases
 	}
@@ -69,7 +103,7 @@ func (e *evaluator) jumpTo(target *junction, result value) value {
 		target.soleResult = result
 		return nil
 	}
-	target.arrivals = append(target.arrivals, e.describeArrival(target.mark, result))
+	target.arrivals = append(target.arrivals, e.describeArrival(result))
 	e.waitingCount++
 	return nil
 }
@@ -91,14 +125,10 @@ func (e *evaluator) joinFlows(target *junction, body func() value) value {
 	}
 	e.restoreMark(target.mark)
 	e.waitingCount -= len(target.arrivals)
-	var selectors []condition
-	for _, current := range target.arrivals {
-		selectors = append(selectors, current.selector)
-	}
-	if e.waitingCount != target.mark.waitingCount {
-		e.narrowFlow(e.unitePaths(target.arrivals), e.Unite(selectors...))
+	if paths, selectors := listStacks(target.arrivals); e.waitingCount != target.mark.waitingCount {
+		e.narrowFlow(e.uniteStacks(paths, target.mark.pathDepth), e.uniteStacks(selectors, target.mark.selectorDepth))
 	} else if e.endedCount != target.mark.endedCount {
-		e.narrowFlow(e.unitePaths(target.arrivals), always)
+		e.narrowFlow(e.uniteStacks(paths, target.mark.pathDepth), always)
 	}
 	return e.resumeFlow(e.mergeArrivals(target.arrivals))
 }
@@ -121,15 +151,17 @@ func (e *evaluator) runIteration(exit *junction, body func() value) value {
 			merged[index] = new(e.mergeArrivals(target.arrivals[arrivalCounts[index]:]))
 		}
 	}
+	replaced := e.selector.stack
 	e.path.truncateStack(mark.pathDepth)
 	e.selector.truncateStack(mark.selectorDepth)
 	for index, target := range targets {
 		if left := merged[index]; left != nil {
-			left.path = e.And(e.path.conjoinFrom(e, target.mark.pathDepth), path.Not())
-			left.selector = e.And(e.selector.conjoinFrom(e, target.mark.selectorDepth), path.Not())
+			hasLeft := path.Not()
 			if e.endedCount != mark.endedCount {
-				left.path = e.unitePaths(target.arrivals[arrivalCounts[index]:])
+				paths, _ := listStacks(target.arrivals[arrivalCounts[index]:])
+				hasLeft = e.uniteStacks(paths, mark.pathDepth)
 			}
+			left.path, left.selector = e.path.addCondition(hasLeft), e.selector.addCondition(path.Not())
 			target.arrivals, e.waitingCount = append(target.arrivals[:arrivalCounts[index]], *left), mark.waitingCount+1
 		}
 	}
@@ -138,11 +170,16 @@ func (e *evaluator) runIteration(exit *junction, body func() value) value {
 		e.independentDepths, e.relaxed = append(e.independentDepths, mark.pathDepth), append(e.relaxed, e.RelaxCondition(path))
 	}
 	e.path.pushCondition(path)
-	for index := len(e.facts) - 1; index >= 0 && e.facts[index].start > mark.pathDepth; index-- {
-		e.facts[index].start = mark.pathDepth + 1
+	for index := len(e.facts) - 1; index >= 0 && e.facts[index].depth > mark.pathDepth; index-- {
+		e.facts[index].depth = mark.pathDepth + 1
 	}
 	if jumpCount > 0 {
 		e.selector.pushCondition(path)
+		for _, known := range replaced.suffixes {
+			if known.start == 0 {
+				e.selectorStacks[known.condition] = e.selector.stack
+			}
+		}
 	}
 	return starlark.None
 }
@@ -157,12 +194,4 @@ func (e *evaluator) mergeFailures(first int, hasFailed condition) {
 	if len(failures) > 0 && !slices.ContainsFunc(failures, isOther) {
 		failures[0].Path, e.result.Failures = append(e.getWidePath(), hasFailed), e.result.Failures[:first+1]
 	}
-}
-
-func (e *evaluator) unitePaths(arrivals []arrival) condition {
-	paths := make([]condition, len(arrivals))
-	for index, current := range arrivals {
-		paths[index] = current.path
-	}
-	return e.Unite(paths...)
 }

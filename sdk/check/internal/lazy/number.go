@@ -197,6 +197,13 @@ func (e *evaluator) partitionNumber(n number) (values []int64, partition []condi
 	n = e.narrowNumber(n)
 	values = n.listValues()
 	e.chargeWork(conditionWork * len(values))
+	if len(values) >= minimumExitCount-1 && e.selectorStacks[n.testAtLeast(n.maximum)] != nil { // A loop has counted it.
+		tests := make([]condition, len(values)-1)
+		for index := range tests {
+			tests[index] = e.getIncrement(n.testAtLeast(values[index]), n.testAtLeast(values[index+1]))
+		}
+		return values, e.partitionByTests(tests)
+	}
 	for _, constant := range values {
 		partition = append(partition, e.testEqualNumber(n, constant))
 	}

@@ -68,6 +68,11 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 			return result
 		}
 	}
+	if isStock(left) {
+		if result := e.mapBinary(operator, left, right, operation); result != nil {
+			return result
+		}
+	}
 	return e.forkOnValue(right, func(right value) value {
 		left := left
 		counter, isChoice := left.(*choice)
@@ -76,10 +81,8 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 				left = encoded
 			}
 		}
-		if isChoice && len(counter.cases) > choiceLimit {
-			if result := e.mapIntegers(operator, counter, right); result != nil {
-				return result
-			}
+		if result := e.mapBinary(operator, left, right, operation); result != nil {
+			return result
 		}
 		return e.forkOnValue(left, func(left value) value {
 			if result := e.applyLazyBinary(operator, left, right); result != nil {
@@ -90,20 +93,17 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 	})
 }
 
-// mapIntegers applies an operator to each case of left without a fork. It returns nil unless all are integers, and none fails.
-func (e *evaluator) mapIntegers(operator syntax.Token, left *choice, right value) value {
-	results := slices.Clone(left.cases)
-	for index, current := range results {
-		_, isLeftInteger := current.value.(starlark.Int)
-		if _, isRightInteger := right.(starlark.Int); !isLeftInteger || !isRightInteger {
-			return nil
-		}
-		var err error
-		if results[index].value, err = applyStockBinary(operator, current.value, right); err != nil {
-			return nil
-		}
+// mapBinary is mapCases for an operator with a choice as an operand. It does not repeat a sequence, which may take any memory.
+func (e *evaluator) mapBinary(operator syntax.Token, left, right value, operation stockOperation) value {
+	hasOtherType := func(current guarded) bool {
+		_, isInteger := current.value.(starlark.Int)
+		return !isInteger
 	}
-	return e.mergeCases(results)
+	if !needsFork(left) && !needsFork(right) ||
+		operator == syntax.STAR && (slices.ContainsFunc(listCases(left), hasOtherType) || slices.ContainsFunc(listCases(right), hasOtherType)) {
+		return nil
+	}
+	return e.mapCases([]value{left, right}, operation)
 }
 
 // applyLazyBinary returns nil if the operator has no lazy form for the operands.

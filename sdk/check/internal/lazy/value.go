@@ -2,6 +2,7 @@ package lazy
 
 import (
 	"math"
+	"slices"
 
 	"go.starlark.net/starlark"
 )
@@ -159,6 +160,12 @@ func (e *evaluator) resolveMerge(v value) value {
 
 // mergeCases returns the value that is each of cases under its condition. It uses no fact of the flow.
 func (e *evaluator) mergeCases(cases []guarded) value {
+	if !slices.ContainsFunc(cases, func(other guarded) bool { return !isIdentical(other.value, cases[0].value) }) {
+		return cases[0].value
+	}
+	if d, located := e.findExitCases(cases); len(located) > 0 {
+		return e.mergeExitCases(d, located)
+	}
 	outer := e.groupCases(cases)
 	if len(outer) == 1 {
 		return outer[0].value
@@ -166,15 +173,7 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if counter := e.mergeCounters(outer); counter != nil {
 		return counter
 	}
-	flat := make([]guarded, 0, len(outer))
-	for _, current := range outer {
-		for _, inner := range listCases(current.value) {
-			flat = append(flat, guarded{e.And(current.condition, inner.condition), inner.value})
-		}
-	}
-	if len(flat) > len(outer) {
-		flat = e.groupCases(flat)
-	}
+	flat := e.flattenCases(outer)
 	if len(flat) == 1 {
 		return flat[0].value
 	}
@@ -185,6 +184,23 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 		}
 	}
 	return merged
+}
+
+// flattenCases replaces each choice among the results of groupCases by its cases.
+func (e *evaluator) flattenCases(outer []guarded) []guarded {
+	if merged := e.extendDecisionList(outer); merged != nil {
+		return listCases(merged)
+	}
+	flat := make([]guarded, 0, len(outer))
+	for _, current := range outer {
+		for _, inner := range listCases(current.value) {
+			flat = append(flat, guarded{e.And(current.condition, inner.condition), inner.value})
+		}
+	}
+	if len(flat) > len(outer) {
+		return e.groupCases(flat)
+	}
+	return flat
 }
 
 // groupCases unites the conditions of identical values, and returns at least one case.
