@@ -76,7 +76,7 @@ var Faults = []Fault{
 	{"guard-reduce-union", insertBefore(guardPackage+"reduce.go", "ReduceUnion", "union :=",
 		"if len(guards) > 8 { guards = guards[1:] }"), "KeepTheirValue", ""},
 	{"guard-unknown-pruned", replaceText(guardPackage+"path_solver.go", "ListPossible",
-		"p.solveGuard(f, site, stepBudget) == Unsatisfiable", "p.whole.searchFormula(f, 20, nil) != Satisfiable"),
+		"p.solveGuard(f, site, stepBudget) == Unsatisfiable", "p.solver.searchFormula(f, 20, nil) != Satisfiable"),
 		"Solvers", ""},
 	{"guard-projection-keeps-conflicts", replaceText(guardPackage+"project.go", "projectFormula",
 		"if !isDisjunction {", "if !isDisjunction && len(operands) < 3 {"), "Projection", ""},

@@ -21,8 +21,9 @@ type bisector struct {
 	// copies maps terms to the gates of the first circuit.
 	copies []Guard
 	nodes  []persistence.Node
-	// model is nil, or receives the cube of the part that is satisfiable.
-	model *Cube
+	// trialStepCount is the number of steps that clause learning gets first. It follows the cost of the latest bisection,
+	// and falls with successCount, the number of consecutive proofs that only bisection has found.
+	trialStepCount, successCount int
 }
 
 // gate is a term outside the Table. Its operands index the gates of its circuit, of which the first is True.
@@ -46,6 +47,8 @@ const (
 	minSeparatedGateCount = 256
 	// partStepBudget bounds the search of one part. A harder part ends the bisection.
 	partStepBudget = 2000
+	// minTrialStepCount is the least number of steps that clause learning gets before a bisection.
+	minTrialStepCount = 10_000
 )
 
 // solveBisected decides the conjunction of literals and clauses. It returns Unknown at once unless the first median halves them.
@@ -67,6 +70,7 @@ func (b *bisector) solveBisected(literals, clauses []Guard, stepBudget int) Answ
 // copyConjunction appends the gates of a conjunction, or returns a constant if the assumed literals decide it.
 // isCopied marks the terms that have an element in b.copies.
 func (b *bisector) copyConjunction(operands []Guard, isCopied *valueCache) Guard {
+	b.table.values.stepCount += len(operands) / 2
 	// Small operands come first, because a false one saves the traversal of the large ones.
 	for _, isLarge := range [...]bool{false, true} {
 		for _, operand := range operands {
@@ -234,20 +238,41 @@ func (b *bisector) solveDirectly(c circuit, stepBudget int) Answer {
 		}
 		b.results = append(b.results, b.table.And(operands...))
 	}
-	return b.solver.Solve(b.results[c.root>>1].copySign(c.root), stepBudget, b.model)
+	return b.solver.Solve(b.results[c.root>>1].copySign(c.root), stepBudget, nil)
 }
 
-// tryBisection decides the literals of s and the clauses, or returns Unknown if they do not suit bisection.
-func (s *Solver) tryBisection(clauses []Guard, stepBudget int, model *Cube) Answer {
-	t := s.table
-	if t.sumSizes(clauses) < minBisectedSize || t.bisector != nil && t.bisector.solver == s {
+// tryBisection decides f and the assumptions of s, or returns Unknown if they do not suit bisection.
+// Of the first ignoredCount assumptions, it uses only the literals.
+func (s *Solver) tryBisection(f Guard, stepBudget, ignoredCount int) Answer {
+	t, b := s.table, &s.table.bisector
+	if rest, disjuncts := t.splitDisjunction(f); disjuncts != nil {
+		for _, disjunct := range disjuncts {
+			if answer := s.solveLarge(t.And(rest, disjunct.Not()), stepBudget, query{ignoredCount: ignoredCount}); answer != Unsatisfiable {
+				return answer
+			}
+		}
+		return Unsatisfiable
+	}
+	defer s.Undo(s.GetMark())
+	if !s.Assume(f) {
+		return Unsatisfiable
+	}
+	clauses := s.assumptions[ignoredCount:]
+	if t.sumSizes(clauses) < minBisectedSize {
 		return Unknown
 	}
-	if t.bisector == nil {
-		t.bisector = &bisector{table: t, solver: t.NewSolver()}
+	if b.solver == nil {
+		b.table, b.solver = t, t.NewSolver()
 	}
-	t.bisector.model = model
-	return t.bisector.solveBisected(s.literals, clauses, min(stepBudget, partStepBudget))
+	earlierStepCount := t.values.stepCount
+	answer := b.solveBisected(s.literals, clauses, min(stepBudget, partStepBudget))
+	stepCount := t.values.stepCount - earlierStepCount
+	if answer == Unknown {
+		b.successCount, b.trialStepCount = 0, max(b.trialStepCount, 8*stepCount)
+	} else {
+		b.successCount, b.trialStepCount = b.successCount+1, 2*stepCount>>min(b.successCount, 5)
+	}
+	return answer
 }
 
 // minSplitSize is the number of literals from which a disjunction is decided one operand at a time.

@@ -32,8 +32,8 @@ func TestBisectionAgreesWithClauseLearning(t *testing.T) {
 			}
 			clauses = append(clauses, table.Or(terms...))
 		}
-		actual := table.NewSolver().tryBisection(clauses, partStepBudget, nil)
-		if expected := newCDCLSolver(table).solveAssumptions(clauses, 1<<30, nil, nil); actual != expected && actual != Unknown {
+		actual := (&bisector{table: table, solver: table.NewSolver()}).solveBisected(nil, clauses, partStepBudget)
+		if expected := NewCDCLSolver(table)(clauses, 1<<30, nil); actual != expected && actual != Unknown {
 			t.Fatalf("seed %d: bisection answers %d, and clause learning %d", seed, actual, expected)
 		}
 		answerCounts[actual]++

@@ -33,7 +33,8 @@ func TestBisectionKeepsEveryOperandOfWideTerms(t *testing.T) {
 			}
 			second = append(second, table.And(literals...))
 		}
-		answer := table.NewSolver().tryBisection([]Guard{table.Or(first...), table.Or(second...)}, partStepBudget, nil)
+		b := bisector{table: table, solver: table.NewSolver()}
+		answer := b.solveBisected(nil, []Guard{table.Or(first...), table.Or(second...)}, partStepBudget)
 		if expected := []Answer{Satisfiable, Unsatisfiable}[seed/stepCount]; answer != expected {
 			t.Fatalf("seed %d: bisection answers %d, expected %d", seed, answer, expected)
 		}

@@ -42,14 +42,14 @@
 //
 //   - Backtracking search (DPLL without learning, solver.go) runs first in [Solver.Solve]. It propagates literals
 //     along the edges, and tries the operands of each pending disjunction. It decides nearly all formulas.
-//   - Bisection (bisection.go) follows after 2,000 steps, if a sync, a barrier or the median node halves a large formula.
-//   - Conflict-driven clause learning (CDCL, cdcl.go) takes the rest. It encodes terms as Tseitin
-//     clauses, and adds most clauses of the order lazily, as an SMT solver adds theory lemmas.
+//   - Conflict-driven clause learning (CDCL, cdcl.go) follows after 2,000 steps. It works on the terms that the
+//     formula requires, and asks the order for reasons lazily, as an SMT solver asks a theory.
+//   - Bisection (bisection.go) interrupts that if it takes long, and a sync, a barrier or the median node halves the formula.
 //   - Binary decision diagrams (bdd.go) run in [Table.Simplify], [Table.Union] and [Table.Intersect]. They are
 //     canonical on pairs, and turn a union of 900 intervals of one chain into one literal. A formula over many
 //     chains has no small diagram, and stays as it is.
 //
-// [PathSolver] spares a symbolic execution most of these searches, with cached models and local searches.
+// [PathSolver] serves a symbolic execution by clause learning alone, which keeps its trail along the path.
 //
 // [Table.ProjectOntoStates] quantifies the cut existentially, because reports count states and not pairs.
 package guard

@@ -39,7 +39,7 @@ type term struct {
 	// chains has a bit for the chain of each literal, modulo 32.
 	chains uint32
 	// firstParent starts the list of the conjunctions whose last operand is this term, and
-	// nextSibling continues the list that this conjunction is in. 0 ends a list.
+	// nextSibling continues the list that this conjunction is in. 0 ends a list. See also getChain.
 	firstParent, nextSibling int32
 	hasEvents                bool
 	// isIntractable means that Simplify has given up on the term, or on one that it contains.
@@ -57,12 +57,14 @@ type Table struct {
 	overflow   overflowIndex
 	scratch    []Guard
 	bdds       *bddTable
-	bisector   *bisector
+	bisector   bisector
 	restrictor *Solver
 	cdclSolver *cdclSolver
 	unions     map[[2]Guard]Guard
 	values     valueCache
 	atomTable
+	// strongestIndexes is the storage of markChainImplications, by chain and sign.
+	strongestIndexes [][2]int32
 }
 
 // NewTable returns a table that holds only the constants.
@@ -84,7 +86,7 @@ func (t *Table) NewLiteral(node persistence.Node) Guard {
 	if literal == True {
 		literal = Guard(2 * len(t.terms))
 		chain, _ := t.graph.GetChain(node)
-		entry := term{node: node, size: 1, chains: 1 << (chain % 32), hasEvents: !t.graph.IsPersist(node)}
+		entry := term{node: node, size: 1, nextSibling: chain, chains: 1 << (chain % 32), hasEvents: !t.graph.IsPersist(node)}
 		t.terms = append(reserveCapacity(t.terms, 1), entry)
 		t.literals[node] = literal
 	}
@@ -197,22 +199,28 @@ func (t *Table) markImplications(list []Guard) bool {
 
 // markChainImplications replaces by True all but the strongest literal of each sign on each chain.
 func (t *Table) markChainImplications(list []Guard) {
-	strongest := make(map[[2]int32]int, len(list)/2)
+	if t.strongestIndexes == nil {
+		t.strongestIndexes = make([][2]int32, t.graph.GetChainCount())
+	}
+	// An element of strongestIndexes is stale unless it is the index of an earlier literal with its chain and sign.
 	for index, operand := range list {
-		node := t.terms[operand>>1].node
-		if node == noNode {
+		entry := &t.terms[operand>>1]
+		if entry.node == noNode {
 			continue
 		}
-		chain, _ := t.graph.GetChain(node)
-		key := [2]int32{chain, int32(operand & 1)}
-		other, found := strongest[key]
-		if found && (node > t.terms[list[other]>>1].node) == operand.isNegated() {
-			list[index] = True
-			continue
+		strongest := &t.strongestIndexes[entry.getChain()][operand&1]
+		if int(*strongest) < index && (list[*strongest]^operand)&1 == 0 {
+			if other := &t.terms[list[*strongest]>>1]; other.node != noNode && other.getChain() == entry.getChain() {
+				if (entry.node > other.node) == operand.isNegated() {
+					list[index] = True
+					continue
+				}
+				list[*strongest] = True
+			}
 		}
-		if found {
-			list[other] = True
-		}
-		strongest[key] = index
+		*strongest = int32(index)
 	}
 }
+
+// getChain returns the chain of a literal, which is in no list of conjunctions.
+func (entry *term) getChain() int32 { return entry.nextSibling }

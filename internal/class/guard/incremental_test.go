@@ -17,7 +17,7 @@ func (g *generator) drawPartition(count int) (partition []guard.Guard) {
 	return append(partition, remaining)
 }
 
-// One solver serves many paths that share prefixes, so that it reuses its models and clauses.
+// One solver serves many paths that share prefixes, so that it reuses its trail and clauses.
 func TestPathSolverAgreesWithEnumeration(t *testing.T) {
 	runOnGenerators(t, func(t *testing.T, g *generator) {
 		solver, path := g.table.NewPathSolver(), []guard.Guard{}

@@ -1,10 +1,6 @@
 package guard
 
-import "slices"
-
 const (
-	// costlyStepCount is the number of steps from which the model of a search is kept.
-	costlyStepCount = 256
 	// recentCount bounds the final conditions of a path whose disjunctions a local search satisfies.
 	recentCount = 3
 	// A search is local first if the other disjunctions have contextFactor times as many literals, and at least minContextSize.
@@ -17,21 +13,19 @@ const (
 
 // PathSolver decides which branches are possible on the paths of a symbolic execution. Consecutive paths share a prefix.
 //
-// A branch is possible if a cached model takes it. Otherwise a local search, which ignores the older disjunctions of the path,
-// may rule it out. Only then the whole path is searched, and ever more rarely at a site where that rules nothing out.
+// A local search, which only propagates the older disjunctions of the path, may rule a branch out. Only then the whole path is
+// searched, and ever more rarely at a site where that rules nothing out.
 type PathSolver struct {
 	// HasSkippedSearch means that a guard was kept without a search of the whole path since Reset.
 	HasSkippedSearch bool
 
 	table *Table
-	// whole holds path, and local only its literals. marks[i] has their positions before path[i].
-	whole, local *Solver
-	path         []Guard
-	marks        []pathMark
+	// solver holds path. marks[i] has its position before path[i].
+	solver *Solver
+	path   []Guard
+	marks  []pathMark
 	// clauseSize is the number of literals in the disjunctions of path.
 	clauseSize int
-	models     modelCache
-	cube       Cube
 	histories  map[int]siteHistory
 }
 
@@ -44,8 +38,8 @@ type siteHistory struct {
 }
 
 type pathMark struct {
-	whole, local Mark
-	clauseSize   int
+	solver     Mark
+	clauseSize int
 }
 
 // NoSite is the site of a call that always searches the whole path.
@@ -53,15 +47,12 @@ const NoSite = 0
 
 // NewPathSolver returns a solver with an empty path.
 func (t *Table) NewPathSolver() *PathSolver {
-	whole := t.NewSolver()
-	whole.needsOnlyPair = true
-	return &PathSolver{table: t, whole: whole, local: t.NewSolver(), models: modelCache{table: t}, histories: map[int]siteHistory{}}
+	return &PathSolver{table: t, solver: t.NewSolver(), histories: map[int]siteHistory{}}
 }
 
 // Reset starts another execution, on which the earlier ones have no influence.
 func (p *PathSolver) Reset() {
 	p.AssumePath(nil)
-	p.models.clearModels()
 	clear(p.histories)
 	p.HasSkippedSearch = false
 }
@@ -74,16 +65,13 @@ func (p *PathSolver) AssumePath(path []Guard) bool {
 	}
 	p.truncatePath(sharedCount)
 	for _, condition := range path[sharedCount:] {
-		mark := p.whole.GetMark()
-		p.path, p.marks = append(p.path, condition), append(p.marks, pathMark{mark, p.local.GetMark(), p.clauseSize})
-		if !p.whole.Assume(condition) {
+		mark := p.solver.GetMark()
+		p.path, p.marks = append(p.path, condition), append(p.marks, pathMark{mark, p.clauseSize})
+		if !p.solver.Assume(condition) {
 			p.truncatePath(len(p.path) - 1)
 			return false
 		}
-		for _, literal := range p.whole.literals[mark.literalCount:] {
-			p.local.Assume(literal)
-		}
-		for _, added := range p.whole.cells[mark.cellCount:] {
+		for _, added := range p.solver.cells[mark.cellCount:] {
 			p.clauseSize += p.getBoundedSize(added.clause)
 		}
 	}
@@ -97,26 +85,23 @@ func (p *PathSolver) getBoundedSize(f Guard) int {
 
 func (p *PathSolver) truncatePath(length int) {
 	if length < len(p.path) {
-		p.whole.Undo(p.marks[length].whole)
-		p.local.Undo(p.marks[length].local)
+		p.solver.Undo(p.marks[length].solver)
 		p.path, p.marks, p.clauseSize = p.path[:length], p.marks[:length], p.marks[length].clauseSize
 	}
 }
 
 // Reduce is Solver.Reduce on the path.
-func (p *PathSolver) Reduce(f Guard) Guard { return p.whole.Reduce(f) }
+func (p *PathSolver) Reduce(f Guard) Guard { return p.solver.Reduce(f) }
 
 // ListPossible returns the indexes of the guards that the path may permit, given that they partition it. An index is omitted
 // only on proof, within stepBudget steps each. site identifies the calls that are alike.
 func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes []int32) {
-	onPath := p.models.selectModels(^modelSet(0), p.path...)
-	hasModel := func(f Guard) bool { return onPath != 0 && p.models.selectModels(onPath, f) != 0 }
 	p.table.values.startEpoch(len(p.table.terms))
 	var undecided []int32
 	for index, f := range guards {
 		value := truthUnknown
-		if !hasModel(f) {
-			value = p.table.evaluateTerm(f, p.whole.getValue)
+		if len(guards) > 2 || !p.table.IsLarge(f) { // A search visits less of a large guard than an evaluation.
+			value = p.table.evaluateTerm(f, p.solver.getValue)
 		}
 		if value == truthTrue {
 			return []int32{int32(index)}
@@ -125,14 +110,7 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 			undecided = append(undecided, int32(index))
 		}
 	}
-	isRuledOut := func(f Guard) bool {
-		modelCount := p.models.modelCount
-		result := !hasModel(f) && p.solveGuard(f, site, stepBudget) == Unsatisfiable
-		if p.models.modelCount != modelCount {
-			onPath |= 1 << (modelCount % modelLimit)
-		}
-		return result
-	}
+	isRuledOut := func(f Guard) bool { return p.solveGuard(f, site, stepBudget) == Unsatisfiable }
 	// After n guards in a row have been ruled out, one search tries the next 3(n-1) together.
 	for ruledOutCount := 0; len(undecided) > 0; {
 		var group []Guard
@@ -158,12 +136,9 @@ func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
 		oldSize = p.marks[oldCount].clauseSize
 	}
 	if site == NoSite || oldSize < sizeLimit {
-		return p.solveOnWholePath(f, stepBudget)
+		return p.solver.solveLarge(f, stepBudget, query{})
 	}
-	mark := p.local.GetMark()
-	isRuledOut := slices.ContainsFunc(p.path[oldCount:], func(recent Guard) bool { return !p.local.Assume(recent) }) ||
-		p.local.Solve(f, stepBudget, nil) == Unsatisfiable
-	if p.local.Undo(mark); isRuledOut {
+	if p.solver.solveLarge(f, stepBudget, query{ignoredCount: oldCount}) == Unsatisfiable {
 		return Unsatisfiable
 	}
 	history := p.histories[site]
@@ -173,20 +148,11 @@ func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
 		return Unknown
 	}
 	earlierStepCount := p.table.GetSolverStepCount()
-	answer := p.solveOnWholePath(f, stepBudget)
+	answer := p.solver.solveLarge(f, stepBudget, query{})
 	if history.excessStepCount += p.table.GetSolverStepCount() - earlierStepCount; answer == Unsatisfiable {
 		if history.excessStepCount -= stepsPerBranch; history.excessStepCount < excessStepLimit {
 			history.futileCount = 0
 		}
-	}
-	return answer
-}
-
-func (p *PathSolver) solveOnWholePath(f Guard, stepBudget int) Answer {
-	p.whole.costlyStepCount = p.table.GetSolverStepCount() + costlyStepCount
-	answer := p.whole.Solve(f, stepBudget, &p.cube)
-	if answer == Satisfiable && p.table.GetSolverStepCount() >= p.whole.costlyStepCount {
-		p.models.addModel(p.cube, p.path)
 	}
 	return answer
 }

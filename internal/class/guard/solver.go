@@ -31,17 +31,13 @@ type Solver struct {
 	table          *Table
 	class          *persistence.Class
 	getValue       func(persistence.Node) truth
+	assumptions    []Guard
 	literals       []Guard
 	cells          []cell
 	pendingClauses pendingClauses
 
 	// IsPreferred, if set, selects the operands that Solve tries first.
 	IsPreferred func(Guard) bool
-
-	// needsOnlyPair means that the caller uses only the largest pair of a model, so that any cube with that pair will do.
-	// It uses none that is found before Table.GetSolverStepCount reaches costlyStepCount.
-	needsOnlyPair   bool
-	costlyStepCount int64
 
 	promoted       map[Guard]bool
 	promotedBase   []Guard // Promoted clauses that were assumed before the search.
@@ -76,8 +72,8 @@ type pendingClauses struct{ promoted, ordinary int32 }
 
 // Mark is a position in a Solver's stack of assumptions.
 type Mark struct {
-	class, literalCount, cellCount, abstractCount int
-	pendingClauses                                pendingClauses
+	class, literalCount, cellCount, abstractCount, assumptionCount int
+	pendingClauses                                                 pendingClauses
 }
 
 // NewSolver returns a solver with no assumptions.
@@ -98,20 +94,23 @@ func (t *Table) NewSolver() *Solver {
 
 // GetMark returns the current position.
 func (s *Solver) GetMark() Mark {
-	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), len(s.abstractTerms), s.pendingClauses}
+	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), len(s.abstractTerms), len(s.assumptions), s.pendingClauses}
 }
 
 // Undo retracts the assumptions made since mark.
 func (s *Solver) Undo(mark Mark) {
 	s.class.Undo(mark.class)
-	s.abstractTerms = s.abstractTerms[:mark.abstractCount]
+	s.abstractTerms, s.assumptions = s.abstractTerms[:mark.abstractCount], s.assumptions[:mark.assumptionCount]
 	s.serials = s.serials[:mark.literalCount]
 	s.literals, s.cells, s.pendingClauses = s.literals[:mark.literalCount], s.cells[:mark.cellCount], mark.pendingClauses
 }
 
 // Assume adds f without searching. If it returns false, the assumptions are contradictory and the
 // caller must undo them.
-func (s *Solver) Assume(f Guard) bool { return s.assumeFormula(f, -1) }
+func (s *Solver) Assume(f Guard) bool {
+	s.assumptions = append(s.assumptions, f)
+	return s.assumeFormula(f, -1)
+}
 
 func (s *Solver) assumeFormula(f Guard, depth int32) bool {
 	s.expanded = nil
@@ -175,40 +174,37 @@ func (s *Solver) assumeTerm(f Guard, depth int32) bool {
 // Solve decides f together with the assumptions, which it leaves unchanged. If the answer is
 // Satisfiable and model is not nil, model receives a cube that implies both.
 //
-// The search gets a few steps, which decide nearly all formulas. The rest go to the CDCL solver.
+// The search gets a few steps, which decide nearly all formulas. The rest go to solveLarge.
 func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	if answer := s.searchFormula(f, min(stepBudget, searchStepLimit), model); answer != Unknown {
 		return answer
 	}
-	if rest, disjuncts := s.table.splitDisjunction(f); disjuncts != nil {
-		for _, disjunct := range disjuncts {
-			if answer := s.Solve(s.table.And(rest, disjunct.Not()), stepBudget, model); answer != Unsatisfiable {
-				return answer
+	return s.solveLarge(f, stepBudget, query{model: model, isPreferred: s.IsPreferred})
+}
+
+// solveLarge is Solve by clause learning, with the options of q. Bisection interrupts that once if it takes long.
+func (s *Solver) solveLarge(f Guard, stepBudget int, q query) Answer {
+	t, b := s.table, &s.table.bisector
+	learnClauses := func(stepCount int) Answer {
+		s.assumptions = slices.Grow(s.assumptions, 1)
+		q.assumptions, q.stepBudget = append(s.assumptions, f), stepCount
+		return t.getCDCLSolver().solveQuery(q)
+	}
+	remainingSteps, earlierStepCount := min(stepBudget, cdclStepLimit/cdclStepsPerStep)*cdclStepsPerStep, t.values.stepCount
+	if trialStepCount := max(minTrialStepCount, b.trialStepCount); s != b.solver && trialStepCount < remainingSteps {
+		if answer := learnClauses(trialStepCount); answer != Unknown {
+			if answer == Unsatisfiable && t.values.stepCount-earlierStepCount > minTrialStepCount/4 {
+				b.successCount = 0
 			}
+			return answer
 		}
-		return Unsatisfiable
+		// A model from bisection would hold the medians, which the formula does not need.
+		if answer := s.tryBisection(f, stepBudget, q.ignoredCount); answer == Unsatisfiable || answer == Satisfiable && q.model == nil {
+			return answer
+		}
+		remainingSteps -= trialStepCount
 	}
-	if s.table.cdclSolver == nil {
-		s.table.cdclSolver = newCDCLSolver(s.table)
-	}
-	mark := s.GetMark()
-	defer s.Undo(mark)
-	s.Assume(f) // It succeeded in the search.
-	assumptions := slices.Concat(s.literals, s.abstractTerms)
-	for _, waiting := range s.cells[1:] {
-		assumptions = append(assumptions, waiting.clause)
-	}
-	// A model from bisection would hold the medians, which the formula does not need.
-	var pair *Cube
-	if s.needsOnlyPair {
-		pair = model
-	}
-	answer := s.tryBisection(assumptions[len(s.literals):], stepBudget, pair)
-	if answer == Unsatisfiable || answer == Satisfiable && model == pair {
-		return answer
-	}
-	cdclStepBudget := min(stepBudget, cdclStepLimit/cdclStepsPerStep) * cdclStepsPerStep
-	return s.table.cdclSolver.solveAssumptions(assumptions, cdclStepBudget, s.IsPreferred, model)
+	return learnClauses(remainingSteps)
 }
 
 const (
@@ -280,9 +276,7 @@ func (s *Solver) satisfyPendingClauses(depth int32) Answer {
 		}
 		return answer
 	}
-	if !s.needsOnlyPair || s.table.GetSolverStepCount() >= s.costlyStepCount {
-		s.table.storeCube(s.literals, s.model)
-	}
+	s.table.storeCube(s.literals, s.model)
 	return Satisfiable
 }
 
