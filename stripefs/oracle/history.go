@@ -111,6 +111,9 @@ type location struct {
 	path string
 	// The register holds the updates whose source or destination is the location.
 	register
+	// series has the updates of all calls, durableSeries those that can become durable, and departures those that remove an object.
+	series, durableSeries updateSeries
+	departures            map[*object]updateSeries
 }
 
 // buildHistory returns an error if a call refers to an identity that no earlier call created.
@@ -128,6 +131,9 @@ func buildHistory(t trace.Indexed, selected contract, rootID uint64) (*history, 
 				return nil, fmt.Errorf("%s %s at %s: %w", t.Calls[index].Name, t.Calls[index].Path, h.getSource(&t.Calls[index]), err)
 			}
 		}
+	}
+	for _, current := range h.locations {
+		current.indexSeries()
 	}
 	for _, current := range h.objectList {
 		h.indexNames(current)

@@ -42,21 +42,30 @@ func (h *history) indexNames(target *object) {
 func (h *history) findRemovals(placement *update) condition {
 	entry := placement.destination
 	var departures []*update
-	for _, other := range entry.updates {
-		if other.object == placement.object && other.source == entry && h.precedesUpdate(placement, other) {
+	h.visitFrom(entry.departures[placement.object], placement, func(other *update) bool {
+		isLater := h.precedesUpdate(placement, other)
+		if isLater {
 			departures = append(departures, other)
 		}
-	}
+		return !isLater
+	})
 	var events []int32
-	for _, other := range entry.updates[1:] {
+	isAlwaysMet := false
+	h.visitFrom(entry.series, placement, func(other *update) bool {
 		isRemoval := other.destination == nil || other.destination == entry && other.source != nil && other.object != placement.object
-		if !isRemoval || h.precedesUpdate(other, placement) || slices.ContainsFunc(departures, func(departure *update) bool { return h.precedesUpdate(departure, other) }) {
-			continue
+		switch {
+		case slices.ContainsFunc(departures, func(departure *update) bool { return h.precedesUpdate(departure, other) }):
+		case !isRemoval || h.precedesUpdate(other, placement):
+			return true
+		case other.isInitial():
+			isAlwaysMet = true
+		default:
+			events = append(events, other.call.Begin)
 		}
-		if other.isInitial() {
-			return condition{isAlwaysMet: true}
-		}
-		events = append(events, other.call.Begin)
+		return false
+	})
+	if isAlwaysMet {
+		return condition{isAlwaysMet: true}
 	}
 	return condition{events: h.keepEarliest(events)}
 }
@@ -67,18 +76,20 @@ func (h *history) findNameSuperseders(entry *location, index int) condition {
 	earlier := entry.updates[index]
 	var conditions []condition
 	var firstEvents []int32
-	for _, later := range entry.updates[1:] {
+	h.visitFrom(entry.durableSeries, earlier, func(later *update) bool {
 		// A call that begins after one of firstEvents becomes durable only after it.
-		if !later.durability.isPossible() || !later.isInitial() && h.followsAny(later.call.Begin, firstEvents) {
-			continue
+		if !later.isInitial() && h.followsAny(later.call.Begin, firstEvents) {
+			return false
 		}
 		// A call follows the creation of its object, and so all that precedes that creation, even if it began earlier.
 		creation := later.object.creation
 		if h.precedesUpdate(earlier, later) || creation.destination == entry && h.precedesUpdate(earlier, creation) {
 			conditions = append(conditions, later.durability)
-			firstEvents = conditions[0].events
+			firstEvents = append(firstEvents, later.durability.events...)
+			return !later.durability.isAlwaysMet
 		}
-	}
+		return true
+	})
 	if earlier.destination == entry {
 		for _, series := range earlier.object.renameSeries {
 			if first := sort.Search(len(series), func(i int) bool { return h.precedesUpdate(earlier, series[i]) }); first < len(series) {
