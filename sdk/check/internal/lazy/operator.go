@@ -7,12 +7,15 @@ import (
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 // stockOperators holds the operators that package starlark does not export, as functions.
 var stockOperators = func() starlark.StringDict {
-	const source = "def index(x, i): return x[i]\ndef slice(x, i, j, k): return x[i:j:k]\n"
-	functions, err := starlark.ExecFileOptions(&syntax.FileOptions{}, new(starlark.Thread), "operators", source, nil)
+	const source = "def index(x, i): return x[i]\ndef slice(x, i, j, k): return wrap(x)[i:j:k] if k else x[i:j:k]\n"
+	predeclared := starlark.StringDict{"wrap": script.SliceOperandWrapper}
+	functions, err := starlark.ExecFileOptions(&syntax.FileOptions{}, new(starlark.Thread), "operators", source, predeclared)
 	if err != nil {
 		panic(err)
 	}
