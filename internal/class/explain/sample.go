@@ -31,9 +31,14 @@ type SamplePlan struct {
 // countPathSamples returns how many of sampleCount samples lie on the boundaries of classes that tasks ran in.
 func countPathSamples(sampleCount int) int { return sampleCount / 4 }
 
+// CountInitialSamples returns the largest length of the result of SelectInitialSamples.
+func CountInitialSamples(budget audit.Budget) int {
+	return budget.MinimumImageCount - countPathSamples(budget.MinimumImageCount)
+}
+
 // SelectInitialSamples returns the samples that every result of an exploration of graph gets.
 func SelectInitialSamples(graph *persistence.Graph, budget audit.Budget) []persistence.Set {
-	return slices.Collect(audit.NewSelector(graph).SelectWholeImages(budget.MinimumImageCount - countPathSamples(budget.MinimumImageCount)))
+	return slices.Collect(audit.NewSelector(graph).SelectWholeImages(CountInitialSamples(budget)))
 }
 
 // SelectSamples returns pairs that the audit replays as whole images. classes is the result of plan.Shard.
@@ -50,7 +55,7 @@ func SelectSamples(table *guard.Table, classes explore.Result, plan SamplePlan) 
 	}
 	pathSampleCount, first := countPathSamples(sampleCount), shard
 	if plan.OmitsInitial {
-		first += minimumCount - countPathSamples(minimumCount)
+		first += CountInitialSamples(plan.Budget)
 	}
 	var samples []persistence.Set
 	if first < sampleCount-pathSampleCount {

@@ -82,8 +82,8 @@ func (s *Script) findReachableStatements(names []string) map[syntax.Stmt]bool {
 	return isReachable
 }
 
-// indexWriters maps each global to the top-level statements that bind it or may modify its value.
-func (s *Script) indexWriters() map[global][]syntax.Stmt {
+// findWriters maps each global to the top-level statements that bind it or may modify its value.
+func (s *Script) findWriters() map[global][]syntax.Stmt {
 	writers := map[global][]syntax.Stmt{}
 	for _, f := range s.files {
 		for _, statement := range f.tree.Stmts {

@@ -3,7 +3,10 @@ package script
 
 import (
 	"bytes"
+	"maps"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"go.starlark.net/syntax"
 	"golang.org/x/text/encoding/unicode"
@@ -16,6 +19,8 @@ import (
 type Script struct {
 	main  string
 	files map[string]*file
+	// indexWriters caches the result of findWriters.
+	indexWriters func() map[global][]syntax.Stmt
 }
 
 type file struct {
@@ -24,9 +29,24 @@ type file struct {
 	lines []string
 }
 
+// parsedWorkload is an argument of ParseWorkload with its result.
+type parsedWorkload struct {
+	files  map[string][]byte
+	script *Script
+}
+
+// latestWorkload serves the many calls of ParseWorkload that describe the findings of one trace.
+var latestWorkload atomic.Pointer[parsedWorkload]
+
 // ParseWorkload parses the files of workload. It omits a file with a syntax error, which cannot have been recorded.
+// The result is immutable, and the caller must not modify the content of a file afterwards.
 func ParseWorkload(workload trace.Workload) *Script {
+	latest := latestWorkload.Load()
+	if latest != nil && latest.script.main == workload.Main && maps.EqualFunc(latest.files, workload.Files, bytes.Equal) {
+		return latest.script
+	}
 	s := &Script{main: workload.Main, files: map[string]*file{}}
+	s.indexWriters = sync.OnceValue(s.findWriters)
 	for name, content := range workload.Files {
 		content, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 		content = bytes.ReplaceAll(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
@@ -34,6 +54,7 @@ func ParseWorkload(workload trace.Workload) *Script {
 			s.files[name] = &file{name, tree, strings.Split(string(content), "\n")}
 		}
 	}
+	latestWorkload.Store(&parsedWorkload{maps.Clone(workload.Files), s})
 	return s
 }
 

@@ -19,10 +19,18 @@ const (
 	suspectPairLimit = 4
 )
 
+// getAuditBudget treats a fix trial as a further execution, because it too runs the same check on the same data.
+func (u *classUnit) getAuditBudget() audit.Budget {
+	if u.spec.Options.SkipCounting {
+		return audit.GetBudget(1 + u.spec.Execution)
+	}
+	return audit.GetBudget(u.spec.Execution)
+}
+
 // auditApplication compares the classes with replays of recovery and the oracles above the file system layer, which take a
 // fraction of the time of whole images.
 func (a *explanationAudit) auditApplication() error {
-	budget := audit.GetBudget(a.spec.Execution).Application
+	budget := a.getAuditBudget().Application
 	if a.replayWithChecker != nil || budget < probePairCount*audit.Cost(audit.MeasureImage(a.graph))/imageSizePerCost {
 		return nil
 	}

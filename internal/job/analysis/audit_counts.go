@@ -17,7 +17,7 @@ func (u *classUnit) auditCounts(explanation *explain.Explanation, counted job.Re
 	if len(counted.Children) > 0 || counted.Join != nil || states.Total.ToInt().Cmp(big.NewInt(audit.EnumerationLimit)) > 0 {
 		return nil
 	}
-	counts := audit.NewSelector(u.graph).CountCategories(explanation.Guards, audit.GetBudget(u.spec.Execution).Counts)
+	counts := audit.NewSelector(u.graph).CountCategories(explanation.Guards, u.getAuditBudget().Counts)
 	if counts == nil {
 		return nil
 	}

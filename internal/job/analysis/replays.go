@@ -12,8 +12,13 @@ import (
 	"lakemoor.example/crashcut/sdk/script"
 )
 
-// replaysKind does, beside the shards, the work on whole images that does not depend on the classes.
-const replaysKind job.Kind[struct{}] = "replays"
+const (
+	// replaysKind does, beside the shards, the work on whole images that does not depend on the classes.
+	replaysKind job.Kind[struct{}] = "replays"
+	// If those are costly, sampleKind replays the initial sample with the given index, and scenariosKind searches the life cycle.
+	sampleKind    job.Kind[int]      = "sample"
+	scenariosKind job.Kind[struct{}] = "scenarios"
+)
 
 // One whole image of costlyImageSize takes about 0.15 s. A check that parses its files takes parsingCostFactor times as long.
 const costlyImageSize, parsingCostFactor = 150_000, 5
@@ -24,13 +29,45 @@ func hasCostlyReplays(graph *persistence.Graph) bool {
 	return size > costlyImageSize || size*parsingCostFactor > costlyImageSize && script.MayParseFiles(graph.Trace.Workload)
 }
 
-// executeReplays replays the initial samples, and searches the life cycle as if all first crashes passed. If they do, the join
-// needs no target.
-func (u *classUnit) executeReplays(struct{}) (job.Result, error) {
-	samples, err := u.replaySamples(explain.SelectInitialSamples(u.graph, audit.GetBudget(u.spec.Execution)))
+// listConcurrentUnits returns the units that run beside the shards of a large execution.
+func (u *classUnit) listConcurrentUnits() (units []job.Unit) {
+	if !u.spec.Options.SkipCounting {
+		units = append(units, totalKind.NewUnit(struct{}{}))
+	}
+	if !hasCostlyReplays(u.graph) {
+		return append(units, replaysKind.NewUnit(struct{}{}))
+	}
+	for index := range explain.CountInitialSamples(u.getAuditBudget()) {
+		units = append(units, sampleKind.NewUnit(index))
+	}
+	return append(units, scenariosKind.NewUnit(struct{}{}))
+}
+
+func (u *classUnit) executeSample(index int) (job.Result, error) {
+	pairs := explain.SelectInitialSamples(u.graph, u.getAuditBudget())
+	samples, err := u.replaySamples(pairs[min(index, len(pairs)):min(index+1, len(pairs))])
 	if err != nil {
 		return job.Result{}, err
 	}
+	return u.storeOutput(shardResult{Shard: shard{Index: index - len(pairs) - 1}, Samples: samples})
+}
+
+func (u *classUnit) executeScenarios(struct{}) (job.Result, error) {
+	return u.searchPassingLifecycle(nil)
+}
+
+// executeReplays replays the initial samples, and searches the life cycle as if all first crashes passed. If they do, the join
+// needs no target.
+func (u *classUnit) executeReplays(struct{}) (job.Result, error) {
+	samples, err := u.replaySamples(explain.SelectInitialSamples(u.graph, u.getAuditBudget()))
+	if err != nil {
+		return job.Result{}, err
+	}
+	return u.searchPassingLifecycle(samples)
+}
+
+// searchPassingLifecycle outputs samples, with the result of the search unless one of them does not pass.
+func (u *classUnit) searchPassingLifecycle(samples []sample) (job.Result, error) {
 	output := shardResult{Shard: shard{Index: -1}, Samples: samples}
 	if slices.ContainsFunc(samples, func(s sample) bool { return len(s.Verdict.Failures)+len(s.Verdict.Limits) > 0 }) {
 		return u.storeOutput(output)

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
@@ -76,18 +77,41 @@ func (m *maskedSearch) addHidingFinding(found report.Finding) {
 	})
 }
 
-// runProgram returns the failures of program on the image of crash, and the local paths that its oracle reads.
-// The Source of a failure that stops nothing is empty.
-func (m *maskedSearch) runProgram(program task.Program, crash persistence.Set) (failures []task.StopError, isRead map[localPath]bool) {
-	disks, isRead := m.builder.Build(crash).GetDisks(), map[localPath]bool{}
+// witnessRuns accumulates the runs of the oracle on one crash, each of which skips more failures.
+type witnessRuns struct {
+	crash  persistence.Set
+	isRead map[localPath]bool
+	// hasPassed holds the initial tasks of independent phases that have passed with all that they spawn. They would run as before.
+	hasPassed map[initialTask]bool
+}
+
+// initialTask identifies an element of task.Phase.Keys in all continued programs. keyIndex is -1 for a spawned task.
+type initialTask struct{ phaseIndex, keyIndex int }
+
+// runProgram returns the failures of m.program on the image of runs.crash. The Source of a failure that stops nothing is empty.
+func (m *maskedSearch) runProgram(runs witnessRuns) (failures []task.StopError) {
+	program, disks := m.program, m.builder.Build(runs.crash).GetDisks()
 	task.RunProgram(task.Program{Recovery: program.Recovery}, disks, nil)
 	for server, local := range disks {
-		disks[server] = &disk.Observed{Inner: local, Observe: func(call disk.Call) { isRead[localPath{int32(server), call.Path}] = true }}
+		disks[server] = &disk.Observed{Inner: local, Observe: func(call disk.Call) { runs.isRead[localPath{int32(server), call.Path}] = true }}
 	}
-	oracle := slices.Clone(program.Oracle)
+	oracle, hasPassed, hasOtherError := slices.Clone(program.Oracle), map[initialTask]bool{}, false
 	for index, phase := range oracle {
+		keyNumbers := map[string]int{}
+		for keyIndex, key := range phase.Keys {
+			keyNumbers[key] = keyIndex + 1
+		}
 		oracle[index].Run = func(context task.Context, key string) error {
+			current := initialTask{index, keyNumbers[key] - 1}
+			if runs.hasPassed[current] {
+				return nil
+			}
 			err := phase.Run(context, key)
+			if phase.IsIndependent && current.keyIndex >= 0 {
+				hasPassed[current] = err == nil
+			} else if err != nil {
+				hasOtherError = true
+			}
 			if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
 				stop, _ := errors.AsType[task.StopError](err)
 				failures = append(failures, task.StopError{Failure: failure, Source: stop.Source})
@@ -95,8 +119,11 @@ func (m *maskedSearch) runProgram(program task.Program, crash persistence.Set) (
 			return err
 		}
 	}
-	task.RunProgram(task.Program{Oracle: oracle}, disks, newCutPredicate(m.graph, crash))
-	return failures, isRead
+	task.RunProgram(task.Program{Oracle: oracle}, disks, newCutPredicate(m.graph, runs.crash))
+	if !hasOtherError {
+		maps.Copy(runs.hasPassed, hasPassed)
+	}
+	return failures
 }
 
 // skipFailures makes m.program continue past the failures of the witness of found, and reports whether it then reads other files.
@@ -105,8 +132,9 @@ func (m *maskedSearch) skipFailures(found report.Finding) (readsMore bool) {
 	if m.err = cmp.Or(m.err, err); m.err != nil {
 		return false
 	}
-	failures, isRead := m.runProgram(m.program, witness)
-	initialReadCount := len(isRead)
+	runs := witnessRuns{witness, map[localPath]bool{}, map[initialTask]bool{}}
+	failures := m.runProgram(runs)
+	initialReadCount := len(runs.isRead)
 	for {
 		skippedCount, isStopped := len(m.skippedSources), false
 		for _, failure := range failures {
@@ -120,12 +148,12 @@ func (m *maskedSearch) skipFailures(found report.Finding) (readsMore bool) {
 			if isStopped { // An error has no result to continue with.
 				m.addHidingFinding(found)
 			}
-			return len(isRead) > initialReadCount
+			return len(runs.isRead) > initialReadCount
 		}
 		if m.program, m.err = m.buildContinuedProgram(m.skippedSources); m.err != nil {
 			return false
 		}
-		failures, isRead = m.runProgram(m.program, witness)
+		failures = m.runProgram(runs)
 		// A failure of another file may have another cause, so the exploration must see it.
 		failures = slices.DeleteFunc(failures, func(failure task.StopError) bool { return !m.failedFiles[finding.GetPathPattern(failure.File)] })
 	}
