@@ -85,9 +85,9 @@ func (s *service) ReadFiles(pair persistence.Set) (result protocol.RecoveredFile
 		s.files.builder = image.NewBuilder(s.graph)
 	}
 	program := s.files.program
-	program.Oracle = append(slices.Clip(program.Oracle), fileview.NewReadPhase(s.files.fileSystem, &result.Files))
+	readPhase := s.files.sectors.NewCompressingPhase(s.files.fileSystem, &result.Files, &result.SectorNumbers)
+	program.Oracle = append(slices.Clip(program.Oracle), readPhase)
 	hasExecuted := func(event int32) bool { return pair.Contains(s.graph.GetEventNode(event)) }
 	result.Verdict.Failures, result.Verdict.Limits = task.RunProgram(program.UseEntryPoint(), s.files.builder.Build(pair).GetDisks(), hasExecuted)
-	result.SectorNumbers = s.files.sectors.CompressFiles(result.Files)
 	return result, nil
 }

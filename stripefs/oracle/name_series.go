@@ -41,12 +41,12 @@ func (h *history) visitFrom(s updateSeries, start *update, visit func(*update) b
 	}
 }
 
-// endsBefore reports whether the call of first returns before that of second begins.
+// endsBefore is returnsBefore for updates that may belong to the setup.
 func (h *history) endsBefore(first, second *update) bool {
 	if first.isInitial() || second.isInitial() {
 		return h.precedesUpdate(first, second)
 	}
-	return h.order.HappensBefore(first.call.End, second.call.Begin)
+	return h.returnsBefore(first, second)
 }
 
 // indexSeries sets the series of l from its updates.

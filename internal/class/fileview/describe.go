@@ -6,7 +6,6 @@
 package fileview
 
 import (
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -101,7 +100,7 @@ func (d *describer) runTask(context task.Context, key string) error {
 		file := d.fileSystem.OpenFile(source)
 		for sector := first; sector < min(first+sectorsPerTask, len(node.Sectors)); sector++ {
 			d.setCases(&node.Sectors[sector], context, file.GetSector(int64(sector)*file.SectorSize), func(value string) Case {
-				return Case{Data: unsafe.Slice(unsafe.StringData(value), len(strings.TrimRight(value, "\x00")))}
+				return Case{Data: image.TrimZeros(viewBytes(value))}
 			})
 		}
 	}
@@ -161,32 +160,4 @@ func (d *describer) describeSize(context task.Context, key string, node *Node, f
 	}
 }
 
-// NewReadPhase returns a phase for whole images, which appends all files to *files with the read calls of applications.
-func NewReadPhase(fileSystem fsview.FileSystem, files *[]image.File) task.Phase {
-	return task.Phase{Name: phaseName, Keys: []string{"/"}, Run: func(context task.Context, root string) error {
-		return readDirectory(context, fileSystem, fileSystem.GetRoot(), root, files)
-	}}
-}
-
-func readDirectory(context task.Context, fileSystem fsview.FileSystem, directory fsview.Node, prefix string, files *[]image.File) error {
-	names, err := fileSystem.ListNames(context, directory)
-	for _, name := range names {
-		child, err := fileSystem.LookUpName(context, directory, name)
-		if err != nil {
-			return err
-		}
-		if childPath := path.Join(prefix, name); child.Kind == disk.Directory {
-			*files = append(*files, image.File{Path: childPath, IsDirectory: true})
-			err = readDirectory(context, fileSystem, child, childPath, files)
-		} else {
-			file, data := fileSystem.OpenFile(child), ""
-			data, err = file.ReadRange(context, 0, -1)
-			sectors := slices.Collect(slices.Chunk(unsafe.Slice(unsafe.StringData(data), len(data)), int(file.SectorSize)))
-			*files = append(*files, image.File{Path: childPath, Size: int64(len(data)), Sectors: sectors})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return err
-}
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

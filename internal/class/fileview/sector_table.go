@@ -32,16 +32,15 @@ func NewSectorTable(t *trace.Trace) *SectorTable {
 
 // replaceSector clears *data and returns its number, or returns 0.
 func (s *SectorTable) replaceSector(data *[]byte) int64 {
-	trimZeros := func(sector []byte) []byte { return bytes.TrimRight(sector, "\x00") }
 	if s.numbers == nil {
 		s.numbers = make(map[uint64]int64, len(s.sectors))
 		for index, sector := range s.sectors {
-			s.numbers[xxh3.Hash(trimZeros(sector))] = int64(index + 1)
+			s.numbers[xxh3.Hash(image.TrimZeros(sector))] = int64(index + 1)
 		}
 	}
-	*data = trimZeros(*data)
+	*data = image.TrimZeros(*data)
 	number := s.numbers[xxh3.Hash(*data)]
-	if number == 0 || len(*data) == 0 || !bytes.Equal(trimZeros(s.sectors[number-1]), *data) {
+	if number == 0 || len(*data) == 0 || !bytes.Equal(image.TrimZeros(s.sectors[number-1]), *data) {
 		return 0
 	}
 	*data = nil
@@ -91,17 +90,7 @@ func (s *SectorTable) ExpandDescription(description Description) error {
 	return nil
 }
 
-// CompressFiles clears the sectors of files that it can, and returns a number for each sector.
-func (s *SectorTable) CompressFiles(files []image.File) (numbers []int64) {
-	for _, file := range files {
-		for index := range file.Sectors {
-			numbers = append(numbers, s.replaceSector(&file.Sectors[index]))
-		}
-	}
-	return numbers
-}
-
-// ExpandFiles reverts CompressFiles. A sector without a number is unchanged.
+// ExpandFiles restores the sectors that NewCompressingPhase has omitted. A sector without a number is unchanged.
 func (s *SectorTable) ExpandFiles(files []image.File, numbers []int64) error {
 	for _, file := range files {
 		for index := 0; index < len(file.Sectors) && len(numbers) > 0; index, numbers = index+1, numbers[1:] {

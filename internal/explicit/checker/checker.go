@@ -59,6 +59,8 @@ type Runner struct {
 	Timeout time.Duration
 	// HasWidenedReads is observer.Run.HasWidenedReads for the last image. NeedsExactReads prevents it.
 	HasWidenedReads, NeedsExactReads bool
+	// IgnoresAccesses is that of observer.Request.
+	IgnoresAccesses bool
 
 	// The directories are open before the checker first runs, so that it cannot redirect them.
 	directory      *os.Root
@@ -150,6 +152,7 @@ func startServer(
 // have lacked space gives an error, never a verdict. After an error, only Close is valid.
 func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	r.firstRequest.MayWidenReads, r.HasWidenedReads = !r.NeedsExactReads, false
+	r.firstRequest.IgnoresAccesses = r.IgnoresAccesses
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses

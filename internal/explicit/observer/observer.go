@@ -57,6 +57,8 @@ type Request struct {
 	NewestPath string
 	// MayWidenReads permits a run with HasWidenedReads.
 	MayWidenReads bool
+	// IgnoresAccesses means that no class is derived from the run. Its reads are then widened if those of an earlier run were.
+	IgnoresAccesses bool
 }
 
 // MissingPath is a path outside the image and the checker's own directories whose lookup has failed.

@@ -98,12 +98,7 @@ func serveRuns(command []string, logPath, workDirectory string) (err error) {
 		} else if err != nil {
 			return err
 		}
-		result, err := s.runChecker(request)
-		if result.isAbandoned && result.HasModifiedImage { // A descendant has changed it before its end.
-			result.MustRepeat, s.isWideningUnsafe = true, true
-		} else if err == nil && result.isAbandoned {
-			result, err = s.runWidened(request)
-		}
+		result, err := s.runRequest(request)
 		if err == nil {
 			err = replies.Encode(result)
 		}

@@ -29,6 +29,21 @@ func (c *call) countRead() {
 	}
 }
 
+// runRequest runs the checker, and runs it again if that run is abandoned.
+func (s *server) runRequest(request Request) (Run, error) {
+	hasCreatedPaths := s.warmed != nil && len(s.warmed.createdPaths) > 0
+	if request.MayWidenReads && request.IgnoresAccesses && s.widenedLauncher != nil && !s.isWideningUnsafe && !hasCreatedPaths {
+		return s.runWidened(request)
+	}
+	result, err := s.runChecker(request)
+	if result.isAbandoned && result.HasModifiedImage { // A descendant has changed it before its end.
+		result.MustRepeat, s.isWideningUnsafe = true, true
+	} else if err == nil && result.isAbandoned {
+		return s.runWidened(request)
+	}
+	return result, err
+}
+
 // runWidened runs the checker from its start, and counts each file that it opens as read entirely.
 func (s *server) runWidened(request Request) (_ Run, err error) {
 	if s.widenedLauncher == nil {

@@ -90,7 +90,7 @@ const maxSharedOutcomeLength = 32 << 10
 
 // CheckImage returns the failure of files with the output of pair, or nil.
 func (r *Runner) CheckImage(ctx context.Context, pair persistence.Set, files *image.Image) (*task.Failure, error) {
-	result, err := r.runChecker(ctx, files, checker.AppendOutput(nil, r.graph, r.marks, pair))
+	result, err := r.runChecker(ctx, files, checker.AppendOutput(nil, r.graph, r.marks, pair), true)
 	return result.Failure, err
 }
 
@@ -116,7 +116,7 @@ func (r *Runner) getOutcome(ctx context.Context, pair persistence.Set) (result o
 
 // observeChecker runs the checker again with exact reads if widened ones narrow its class more than the sizes of their files do.
 func (r *Runner) observeChecker(ctx context.Context, pair persistence.Set, output []byte) (outcome, error) {
-	result, err := r.runChecker(ctx, r.source.Build(pair), output)
+	result, err := r.runChecker(ctx, r.source.Build(pair), output, false)
 	if err != nil || result.HasNoFiles || !r.checker.HasWidenedReads {
 		return result, err
 	}
@@ -133,10 +133,10 @@ func (r *Runner) observeChecker(ctx context.Context, pair persistence.Set, outpu
 	}
 	r.checker.NeedsExactReads = true
 	defer func() { r.checker.NeedsExactReads = false }()
-	return r.runChecker(ctx, r.source.Build(pair), output)
+	return r.runChecker(ctx, r.source.Build(pair), output, false)
 }
 
-func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []byte) (result outcome, err error) {
+func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []byte, ignoresAccesses bool) (result outcome, err error) {
 	if files == nil {
 		return outcome{HasNoFiles: true}, nil
 	}
@@ -147,6 +147,7 @@ func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []by
 		}
 	}
 	r.ReplayCount++
+	r.checker.IgnoresAccesses = ignoresAccesses
 	result.Failure, err = r.checker.Run(files, output)
 	result.Accesses = r.checker.GetAccesses()
 	return result, err

@@ -47,7 +47,7 @@ type HistoryRequest struct {
 type RecoveredFiles struct {
 	Verdict ReplayResult
 	Files   []image.File
-	// SectorNumbers is the result of fileview.SectorTable.CompressFiles.
+	// SectorNumbers is the result of fileview.SectorTable.NewCompressingPhase.
 	SectorNumbers []int64
 }
 
