@@ -22,6 +22,8 @@ const (
 	DamageCheckFailed = "check failed"
 
 	phaseName = "oracle-check"
+	// nanosecondsPerCost is the unit of run.cost.
+	nanosecondsPerCost = 1000
 )
 
 // The key of a task is its kind, a hash that completes its key in Check.tasks and, for a callback of
@@ -89,18 +91,17 @@ func (c *Check) GetPhases() []task.Phase {
 			keys = append(keys, key)
 		}
 	}
-	// Few tasks that spawn run in every shard, so that their children spread.
-	const fewKeyCount = 16
-	hasExclusiveKeys := len(keys) > fewKeyCount || c.loop != nil && c.loop.isForEach ||
-		!c.loaded.MayUseName(script.CheckName, "for_each", "for_each_name", "expect")
 	return []task.Phase{{
 		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: keys, Run: c.runTask, Validate: c.usage.validateUsage,
-		RunReference: c.runReference, HasExclusiveKeys: hasExclusiveKeys, FallbackPrefix: interpretedPrefix,
+		RunReference: c.runReference, FallbackPrefix: interpretedPrefix, ExportTask: c.exportTask, ImportTask: c.importTask,
 	}}
 }
 
 func (c *Check) runTask(context task.Context, key string) error {
-	return c.runTaskWith(&run{Check: c}, context, key)
+	interpreted := &run{Check: c}
+	err := c.runTaskWith(interpreted, context, key)
+	task.ChargeWork(context, interpreted.cost*nanosecondsPerCost)
+	return err
 }
 
 // runTaskWith runs a task, and uses interpreted if that needs the stock interpreter.

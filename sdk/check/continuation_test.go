@@ -4,9 +4,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/explore"
-	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // enumeratedWorkload has 1,024 contents, which the lazy evaluator enumerates only with a high budget. One spawns a failing task.
@@ -26,14 +24,8 @@ func TestContinuationRunsTheSpawnsOfAnEvaluationThatNowCompletes(t *testing.T) {
 	if f.isPossible(limited.failed) || !f.isPossible(limited.unexplored) {
 		t.Fatal("expected the budget of 8 runs to leave the failure unexplored")
 	}
-	plan, _ := explore.PlanContinuation(f.table, limited.Result, 1)
-	failed := guard.False
-	for _, leaf := range testutil.RequireValue(explore.FindClasses(f.table, f.program, plan.GetOptions(0, len(plan.Origins), 0)))(t).Leaves {
-		if leaf.Failure != nil {
-			failed = f.table.Or(failed, leaf.Guard)
-		}
-	}
-	if !f.isPossible(failed) {
+	remainder, _ := explore.PlanContinuation(f.table, limited.Result, 0)
+	if continued, _ := f.exploreParts(explore.Options{Part: remainder}); !f.isPossible(continued.failed) {
 		t.Error("the continuation has no failure, expected that of io.expect")
 	}
 }

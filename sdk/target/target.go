@@ -123,8 +123,8 @@ func (s *service) buildProgram(contract string) (err error) {
 func (s *service) Explore(options explore.Options) (explore.ExportedResult, error) {
 	table := guard.NewTable(s.graph)
 	result, err := explore.FindClasses(table, s.program, options)
-	if err == nil && !options.IsOracleValid && result.Split == 0 {
-		err = s.validateOracle(options.ShardCount <= 1)
+	if err == nil && !options.IsOracleValid {
+		err = s.validateOracle(options.IsWhole() && len(result.Parts) == 0)
 	}
 	return result.Export(table), err
 }

@@ -20,6 +20,9 @@ type SymbolicContext interface {
 	// RunSymbolically calls function once for all crashes that reach the call. It requires lazy disks,
 	// and only a task may call it.
 	RunSymbolically(function func(Symbolic))
+	// ChargeWork counts the task's own computation, by which an exploration is divided among workers. nanoseconds is
+	// derived from a count of operations, never from a clock.
+	ChargeWork(nanoseconds int64)
 }
 
 // HasLazyDisks reports whether context is a SymbolicContext with lazy disks. A task may use the result to
@@ -27,6 +30,13 @@ type SymbolicContext interface {
 func HasLazyDisks(context Context) bool {
 	symbolic, isSymbolic := context.(SymbolicContext)
 	return isSymbolic && symbolic.HasLazyDisks()
+}
+
+// ChargeWork calls SymbolicContext.ChargeWork, if context is one. No other context divides its work.
+func ChargeWork(context Context, nanoseconds int64) {
+	if symbolic, isSymbolic := context.(SymbolicContext); isSymbolic {
+		symbolic.ChargeWork(nanoseconds)
+	}
 }
 
 // Case is what a query returns where Condition holds.
@@ -75,6 +85,8 @@ type Symbolic interface {
 	ReduceCondition(path []Condition, condition Condition) Condition
 	// GetSolverWork returns the steps of all calls of FilterPossible and ReduceCondition so far.
 	GetSolverWork() int64
+	// ChargeWork is SymbolicContext.ChargeWork. It may end the task with a panic, and other workers then run the task again.
+	ChargeWork(nanoseconds int64)
 	// GetRunBudget returns the runs that a task may take, and the part of them that remains if its siblings need theirs too.
 	GetRunBudget() (budget, share int64)
 

@@ -43,14 +43,12 @@ type Phase struct {
 	// the program, as one in recovery does: they would otherwise judge incomplete tables.
 	IsPrerequisite bool
 	// IsIndependent marks an oracle phase whose tasks write nothing, not even to scratch tables, and
-	// spawn only into this phase. The class engine spreads its spawned tasks over several workers.
+	// spawn only into this phase. The class engine spreads its tasks over several workers.
 	IsIndependent bool
 	// AllowsWrites lets the tasks of an oracle phase write to the disks. They may not call HasExecutedAny.
 	AllowsWrites bool
 	// Keys are the tasks that run without being spawned.
 	Keys []string
-	// HasExclusiveKeys, in an independent phase, spreads Keys over the workers, each with all tasks that it spawns.
-	HasExclusiveKeys bool
 	// FallbackPrefix, unless empty, precedes the key of a task that evaluates the crashes which SymbolicContext.RunSymbolically
 	// has left over in the task with the rest of that key. Which crashes those are depends on the budget.
 	FallbackPrefix string
@@ -60,6 +58,10 @@ type Phase struct {
 	// RunReference, if set in an independent phase, is Run without SymbolicContext.RunSymbolically. The audit compares the two on
 	// single crashes. cost is the work of the task apart from its calls of context, in units of about 1 µs on any machine.
 	RunReference func(context Context, key string) (cost int64, err error)
+	// ExportTask and ImportTask are set if a task needs more than its key: something that its spawn has left in memory. The first
+	// returns that as state, and the second restores it in another process. A task that is not portable runs where it was spawned.
+	ExportTask func(key string) (state string, isPortable bool)
+	ImportTask func(key, state string) error
 	// Validate, if set in an oracle phase, returns an error if the tasks that have run in this process
 	// show that the phase is misused, such as a check that cannot fail. A job ends with the error if it
 	// remains after all tasks have run.

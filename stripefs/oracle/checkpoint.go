@@ -21,7 +21,8 @@ func (h *history) buildCheckpointPhases(directories map[string]*checkpointDirect
 	run := func(context task.Context, key string) error {
 		return wrapError(judge{history: h, context: context}.checkDirectory(directories[key]), damageRestoreFailed, key)
 	}
-	return []task.Phase{{Name: checkpointPhase, Layer: task.Checkpoint, Keys: slices.Sorted(maps.Keys(directories)), Run: run}}
+	keys := slices.Sorted(maps.Keys(directories))
+	return []task.Phase{{Name: checkpointPhase, Layer: task.Checkpoint, IsIndependent: true, Keys: keys, Run: run}}
 }
 
 // checkDirectory requires that each rank restores one legal step, and that the library retains the steps before it.

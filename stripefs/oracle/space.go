@@ -28,7 +28,7 @@ func (h *history) buildSpacePhase() task.Phase {
 		})
 		return nil
 	}
-	return task.Phase{Name: spacePhase, Layer: task.Filesystem, Keys: []string{""}, Run: run}
+	return task.Phase{Name: spacePhase, Layer: task.Filesystem, IsIndependent: true, Keys: []string{""}, Run: run}
 }
 
 // listOwnedPaths returns the local names that the trace has made for its files and directories.

@@ -53,9 +53,10 @@ func (h *history) buildContractPhases() []task.Phase {
 			keys = append(keys, encodeKey(listingTask, "", int64(target.index)))
 		}
 	}
-	phases = append(phases, task.Phase{Name: contractPhase, Layer: task.Filesystem, Keys: keys, Run: func(context task.Context, key string) error {
+	run := func(context task.Context, key string) error {
 		return judge{history: h, context: context}.runTask(decodeKey(key))
-	}})
+	}
+	phases = append(phases, task.Phase{Name: contractPhase, Layer: task.Filesystem, IsIndependent: true, Keys: keys, Run: run})
 	if h.contract == causalContract {
 		phases = append(phases, h.buildCausalPhase())
 	}

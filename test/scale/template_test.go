@@ -181,7 +181,7 @@ func TestLongReadsHaveTheResultsOfTheirImages(t *testing.T) {
 	}
 }
 
-func TestOnlySectorsWithoutATemplateAskForShards(t *testing.T) {
+func TestOnlySectorsWithoutATemplateAreLeftToParts(t *testing.T) {
 	t.Parallel()
 	const count = 60_000
 	loopLength := count
@@ -200,10 +200,10 @@ func TestOnlySectorsWithoutATemplateAskForShards(t *testing.T) {
 	}}}}
 	for index, disablesTemplates := range []bool{false, true, false, true} {
 		loopLength = []int{count, 100}[index/2]
-		options := explore.Options{MaximumSplit: 8, DisablesTemplates: disablesTemplates}
+		options := explore.Options{WorkBudget: explore.DefaultWorkBudget, DisablesTemplates: disablesTemplates}
 		result := testutil.RequireValue(explore.FindClasses(guard.NewTable(graph), program, options))(t)
-		if (result.Split > 1) != disablesTemplates {
-			t.Errorf("DisablesTemplates %v: the split is %d, expected shards only without templates", disablesTemplates, result.Split)
+		if (len(result.Parts) > 0) != disablesTemplates {
+			t.Errorf("DisablesTemplates %v: %d parts, expected some only without templates", disablesTemplates, len(result.Parts))
 		}
 	}
 }

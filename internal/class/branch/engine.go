@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
 )
@@ -55,8 +54,8 @@ type search struct {
 type pathOrder struct {
 	guide  *Guide
 	random *rand.Rand
-	// pathCount is the product of the numbers of alternatives of a random path.
-	pathCount float64
+	// probe describes a random path.
+	probe Probe
 }
 
 // Engine explores functions. It is not safe for concurrent use.
@@ -254,7 +253,7 @@ func (e *Engine) pushDecision(p *partition) {
 		d.end++
 	} else {
 		if e.random != nil {
-			d.current += e.drawAlternative(d.end - first)
+			d.current += e.drawAlternative(p, e.alternatives[first:])
 		}
 		e.recordChoice(&d)
 	}
@@ -319,41 +318,4 @@ func (e *Engine) CountBranches(depth int) int {
 		}
 	}
 	return count
-}
-
-// HasRemainingPaths reports whether ExplorePaths would continue after the finished run.
-func (e *Engine) HasRemainingPaths() bool {
-	return slices.ContainsFunc(e.decisions[e.base:], func(d decision) bool { return d.current+1 < d.end })
-}
-
-// AbandonPaths skips the paths that have not run yet and share the finished run's first depth
-// decisions, and returns their guard.
-func (e *Engine) AbandonPaths(depth int) guard.Guard {
-	remaining := guard.False
-	for len(e.decisions) > e.base+depth {
-		// Below decisions that are still at their first alternatives, only a part of that one path has
-		// run. One conjunction drops the literals that others imply, which keeps the tally cheap.
-		var firstChoices []guard.Guard
-		for ; len(e.decisions) > e.base+depth; e.popDecision() {
-			d := &e.decisions[len(e.decisions)-1]
-			if d.current > d.first {
-				break
-			}
-			firstChoices = append(firstChoices, d.condition)
-		}
-		if len(firstChoices) > 0 {
-			remaining = e.Table.Or(e.Table.And(firstChoices...).Not(), remaining)
-		} else {
-			d := &e.decisions[len(e.decisions)-1]
-			parts := []guard.Guard{e.Table.And(d.condition, remaining)}
-			for _, index := range e.alternatives[d.current+1 : d.end] {
-				parts = append(parts, d.partition.guards[index])
-			}
-			remaining = e.Table.Or(parts...)
-			e.popDecision()
-		}
-		remaining = e.Table.Simplify(remaining)
-	}
-	e.position = len(e.decisions)
-	return e.Table.And(e.GetPathGuard(), remaining)
 }

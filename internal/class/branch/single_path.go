@@ -54,26 +54,42 @@ func (e *Engine) isGuidedPointKnown() bool {
 	return g.isExplored || g.firstRuns[key] != g.runCount
 }
 
-// RunRandomPath calls run once under condition alone, with a random alternative at each decision, and with
-// IsReplaying true. It returns the product of the numbers of alternatives, which is Knuth's unbiased
-// estimate of the number of paths.
-func (e *Engine) RunRandomPath(random *rand.Rand, condition guard.Guard, run func()) (pathCount float64) {
+// Probe describes a random path.
+type Probe struct {
+	// PathCount is the product of the numbers of alternatives, which is Knuth's unbiased estimate of the number of paths.
+	PathCount float64
+	// Halves has the guard of half of the alternatives, for each of the first decisions that have several.
+	Halves []guard.Guard
+}
+
+// maximumHalfCount bounds the length of Probe.Halves.
+const maximumHalfCount = 32
+
+// RunRandomPath calls run once under condition alone, with a random alternative at each decision, and with IsReplaying true.
+func (e *Engine) RunRandomPath(random *rand.Rand, condition guard.Guard, run func()) (probe Probe) {
 	e.RunWithOnlyAssumption(condition, func() {
-		e.runPaths(pathOrder{random: random, pathCount: 1}, run, func() {
-			for pathCount = e.pathCount; len(e.decisions) > 0; {
+		e.runPaths(pathOrder{random: random, probe: Probe{PathCount: 1}}, run, func() {
+			for probe = e.probe; len(e.decisions) > 0; {
 				e.popDecision()
 			}
 		})
 	})
-	return pathCount
+	return probe
 }
 
 // maximumPathCount exceeds every budget. A random run that reaches it ends with a panic, which run must recover.
 const maximumPathCount = 1 << 64
 
-func (e *Engine) drawAlternative(alternativeCount int) int {
-	if e.pathCount *= float64(alternativeCount); e.pathCount > maximumPathCount {
+func (e *Engine) drawAlternative(p *partition, alternatives []int32) int {
+	if e.probe.PathCount *= float64(len(alternatives)); e.probe.PathCount > maximumPathCount {
 		panic("the estimate of the number of paths is at its maximum")
 	}
-	return e.random.IntN(alternativeCount)
+	if len(alternatives) > 1 && len(e.probe.Halves) < maximumHalfCount {
+		var guards []guard.Guard
+		for _, index := range alternatives[:len(alternatives)/2] {
+			guards = append(guards, p.guards[index])
+		}
+		e.probe.Halves = append(e.probe.Halves, e.Table.UnionAll(guards))
+	}
+	return e.random.IntN(len(alternatives))
 }

@@ -1,12 +1,13 @@
 package explore
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 const (
@@ -37,9 +38,13 @@ const (
 // runBudgetReason is the task.LimitError.Reason of the paths that a budget gives up.
 const runBudgetReason = "one task has too many distinct results (run budget)"
 
-// IsOverBudget reports whether the leaf holds paths that the run budget has given up.
-func (l Leaf) IsOverBudget() bool {
-	return l.Limit != nil && strings.HasPrefix(l.Limit.Reason, runBudgetReason)
+// isOverBudget reports whether leaf holds paths that the run budget has given up.
+func (x *explorer) isOverBudget(leaf Leaf) bool {
+	return leaf.Limit != nil && x.isBudgetLimit[*leaf.Limit]
+}
+
+func normalizeRunBudget(runBudget int64) int64 {
+	return cmp.Or(min(runBudget, 1<<48), DefaultRunBudget)
 }
 
 // multiplySiblings returns the sibling count of each of count functions that one with parentCount siblings starts.
@@ -146,20 +151,22 @@ func (x *explorer) chargeRun(run func()) {
 		depth = 0
 	}
 	limitError := x.describeExhaustion(run)
+	if x.isBudgetLimit == nil {
+		x.isBudgetLimit = map[task.LimitError]bool{}
+	}
+	x.isBudgetLimit[*x.describeError(limitError).Limit] = true
 	s.abandoned = append(s.abandoned, abandonedPaths{s.widest.source, limitError, x.engine.AbandonPaths(depth)})
 }
 
 // isEstimatedWithin reports whether random paths predict that the current function needs at most runLimit runs.
 func (x *explorer) isEstimatedWithin(runLimit float64, run func()) bool {
-	interrupted, privateResults := x.scope, x.queries.private
-	defer func() { x.scope, x.queries.private = interrupted, privateResults }()
-	x.queries.private = slices.Clone(privateResults)
+	defer x.interruptFunction()()
 	random := rand.New(rand.NewPCG(0, 0))
 	// The largest estimate is left out: in a loop that ends at its first mismatch, one long path would outweigh all others.
 	var sum, largest, probeCount, usedCount float64
-	for probeCount < minimumProbeCount || probeCount < maximumProbeCount && usedCount < float64(interrupted.runLimit)/4 {
+	for probeCount < minimumProbeCount || probeCount < maximumProbeCount && usedCount < float64(x.scope.runLimit)/4 {
 		x.scope.work = 0
-		pathCount := x.engine.RunRandomPath(random, x.getScopeCondition(), run)
+		pathCount := x.engine.RunRandomPath(random, x.getScopeCondition(), run).PathCount
 		x.discardRun()
 		runCost := max(1, float64(x.scope.work)/workPerRun)
 		sum, largest = sum+min(largest, pathCount*runCost), max(largest, pathCount*runCost)
@@ -171,6 +178,13 @@ func (x *explorer) isEstimatedWithin(runLimit float64, run func()) bool {
 		}
 	}
 	return sum <= runLimit*(probeCount-1)
+}
+
+// interruptFunction precedes runs that are no part of the current function's search. The result must follow them.
+func (x *explorer) interruptFunction() (resumeFunction func()) {
+	interrupted, privateResults := x.scope, x.queries.private
+	x.queries.private, x.scope.effectDepths = slices.Clone(privateResults), nil
+	return func() { x.scope, x.queries.private = interrupted, privateResults }
 }
 
 // getScopeCondition returns the pairs for which the current function is explored.

@@ -12,7 +12,6 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/test/graphtest"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // classifyPair returns the sorted damages of the leaves that cover pair, and whether one of them has a limit.
@@ -29,17 +28,17 @@ func classifyPair(table *guard.Table, leaves []explore.Leaf, pair persistence.Se
 
 // exploreAndImport runs one exploration on a table of its own, as a target does.
 func exploreAndImport(t *testing.T, table *guard.Table, program task.Program, options explore.Options) explore.Result {
-	ownTable := guard.NewTable(table.GetGraph())
-	result := testutil.RequireValue(explore.FindClasses(ownTable, program, options))(t)
-	return testutil.RequireValue(explore.ImportShards(table, result.Export(ownTable)))(t)
+	result, _ := exploreParts(t, table, program, options)
+	return result
 }
 
-func continueExploration(t *testing.T, table *guard.Table, program task.Program, earlier explore.Result, runBudget int64) explore.Result {
-	plan, continued := explore.PlanContinuation(table, earlier, 4)
-	for partIndex := range plan.Origins {
-		result := exploreAndImport(t, table, program, plan.GetOptions(partIndex, partIndex+1, runBudget))
-		continued.Leaves, continued.RunCount = append(continued.Leaves, result.Leaves...), continued.RunCount+result.RunCount
+func continueExploration(t *testing.T, table *guard.Table, program task.Program, earlier explore.Result, workBudget int64) explore.Result {
+	remainder, final := explore.PlanContinuation(table, earlier, 0)
+	if remainder == nil {
+		return final
 	}
+	continued, _ := exploreParts(t, table, program, explore.Options{Part: remainder, WorkBudget: workBudget})
+	continued.Leaves = append(final.Leaves, continued.Leaves...)
 	return continued
 }
 
@@ -47,7 +46,7 @@ func TestRunBudgetIsSoundAndAContinuationCompletesIt(t *testing.T) {
 	graphtest.RunOnVectors(t, 300, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
 		program, table, builder := buildRandomProgram(index, graph.Trace), guard.NewTable(graph), image.NewBuilder(graph)
 		limited := exploreAndImport(t, table, program, explore.Options{RunBudget: []int64{3, 3, 6, 16}[index%4]})
-		continued := continueExploration(t, table, program, limited, 0)
+		continued := continueExploration(t, table, program, limited, int64(index%3)*20_000)
 		for _, pair := range pairs {
 			hasExecuted := func(event int32) bool { return pair.Contains(graph.GetEventNode(event)) }
 			failures, _ := task.RunProgram(program, builder.Build(pair).GetDisks(), hasExecuted)

@@ -17,7 +17,7 @@ func (x *explorer) Spawn(phase, key string) {
 	phaseIndex := x.rules.CheckSpawn(phase)
 	x.recordKey(key)
 	switch {
-	case x.engine.IsReplaying():
+	case !x.beginEffect():
 	case x.mode == imageMode && x.engine.GetDepth() == 0: // Every run of the task makes this call.
 		x.addTask(phaseIndex, pendingTask{key: key, condition: x.condition})
 	default:
@@ -35,8 +35,9 @@ func (x *explorer) SpawnForEachName(phase, keyPrefix string, server int, directo
 	}
 	phaseIndex := x.rules.CheckSpawn(phase)
 	x.observeCall(server, disk.Call{Method: "List", Path: directory, Argument: keyPrefix})
+	isNew := x.beginEffect()
 	return x.lazyDisks[server].VisitNames(directory, func(name string, exists guard.Guard) {
-		if exists != guard.False && !x.engine.IsReplaying() {
+		if exists != guard.False && isNew {
 			x.taskSpawns.Add(x.table, spawn{phaseIndex, keyPrefix + name}, x.scope.runIndex, append(x.engine.GetPath(), exists))
 		}
 	})

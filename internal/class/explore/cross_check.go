@@ -24,9 +24,13 @@ const (
 	failingLeafLimit = 2
 )
 
+// CrossCheckShareCount is the largest divisor of Options.CrossCheckBudget for a shard or a part.
+const CrossCheckShareCount = 8
+
 // crossCheck compares the leaves of a phase with its task.Phase.RunReference.
 type crossCheck struct {
 	prober
+	budget audit.Cost
 	// failed and unexplored are the unions of the leaves with a failure and with a limit.
 	failed, unexplored guard.Guard
 	prediction         audit.Prediction
@@ -35,13 +39,20 @@ type crossCheck struct {
 }
 
 // runCrossCheck follows a phase whose leaves start at firstLeaf. It adds to Result.SuspectPairs, and changes no other result.
-func (x *explorer) runCrossCheck(firstLeaf int) {
-	if enumeratedFocusFactor*x.options.CrossCheckBudget < minimumPairCount*audit.GetPairCost(x.table.GetGraph()) {
+func (x *explorer) runCrossCheck(firstLeaf int, assigned []pendingTask) {
+	budget := x.options.CrossCheckBudget
+	if len(x.deferred) > 0 && x.options.IsWhole() {
+		budget /= CrossCheckShareCount
+	}
+	if enumeratedFocusFactor*budget < minimumPairCount*audit.GetPairCost(x.table.GetGraph()) {
 		return
 	}
 	result, cost, inputs := x.result, x.cost, x.lazyInputs
 	x.condition, x.queries.writeCount = guard.True, 0
-	c := &crossCheck{prober: prober{explorer: x, evaluator: x.table.NewEvaluator(), runs: map[queryKey][]*memoizedRun{}}}
+	c := &crossCheck{budget: budget, prober: prober{explorer: x, evaluator: x.table.NewEvaluator(), runs: map[queryKey][]*memoizedRun{}}}
+	if c.indexTasks(assigned); len(c.roots) == 0 {
+		return
+	}
 	selector := audit.NewSelector(x.table.GetGraph())
 	c.indexLeaves(selector, x.result.Leaves[firstLeaf:])
 
@@ -103,7 +114,7 @@ func (c *crossCheck) indexLeaves(selector *audit.Selector, leaves []Leaf) {
 
 // findDisagreement returns a pair of selector on which the reference contradicts the leaves, or nil.
 func (c *crossCheck) findDisagreement(selector *audit.Selector, pairLimit int, budgetFactor audit.Cost) persistence.Set {
-	budget := budgetFactor*c.options.CrossCheckBudget - c.overrun
+	budget := budgetFactor*c.budget - c.overrun
 	c.overrun = max(0, -budget)
 	if budget < minimumPairCount*audit.GetPairCost(c.table.GetGraph()) {
 		return nil

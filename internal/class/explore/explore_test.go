@@ -287,31 +287,3 @@ func TestHiddenCacheIsAnError(t *testing.T) {
 		}
 	})
 }
-
-func TestExpensiveIndependentTasksAskForASplit(t *testing.T) {
-	data := strings.Repeat("x", 1<<20)
-	run := func(context task.Context, key string) error {
-		for index := range 100 {
-			if key == "" {
-				context.Spawn("check", fmt.Sprint(index))
-			} else if _, err := context.Evaluate("data", func(task.Context) (string, error) { return data, nil }); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	program := task.Program{Oracle: []task.Phase{{Name: "check", IsIndependent: true, Keys: []string{""}, Run: run}}}
-	graphtest.RunOnVectors(t, 150, func(t *testing.T, _ int, graph *persistence.Graph, _ []persistence.Set) {
-		table := guard.NewTable(graph)
-		result, err := explore.FindClasses(table, program, explore.Options{MaximumSplit: 4})
-		if err != nil || result.Split != 4 {
-			t.Fatalf("the split is %d, expected 4: %v", result.Split, err)
-		}
-		if _, err := explore.ImportShards(table, result.Export(table)); err == nil {
-			t.Error("an incomplete exploration was imported")
-		}
-		if result, err = explore.FindClasses(table, program, explore.Options{}); err != nil || result.Split != 0 {
-			t.Errorf("the split is %d although none is allowed: %v", result.Split, err)
-		}
-	})
-}

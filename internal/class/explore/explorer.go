@@ -1,14 +1,12 @@
 package explore
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"runtime"
 	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/branch"
@@ -40,8 +38,8 @@ type explorer struct {
 	lazyDisks []*lazydisk.Disk
 	options   Options
 	runBudget int64
-	// rootSiblingCount is the number of explorations that share the run budget.
-	rootSiblingCount int
+	// isBudgetLimit holds the limits of the paths that the run budget has given up.
+	isBudgetLimit map[task.LimitError]bool
 	// idleEvaluator is nil or the storage of an earlier lossSearch.
 	idleEvaluator *guard.Evaluator
 
@@ -68,14 +66,20 @@ type explorer struct {
 	// hasExecuted is Domain.HasExecuted.
 	hasExecuted func(event int32) bool
 
-	task pendingTask
-	// parentHashes maps each spawned task of an independent phase to those of that phase that spawned it.
-	parentHashes map[uint64][]uint64
-	// outermostIndex is that of the ForEach that the current task is in, or noIndex.
-	outermostIndex int
-	// taskHash identifies the current task. isExclusive means that no other shard does its current work.
-	taskHash    uint64
-	isExclusive bool
+	// assigned holds the tasks of Options.Part that have not run yet, in order.
+	assigned []pendingTask
+	// deferred is the work that is left to parts, and deferrals holds the results of newDeferredLimit.
+	deferred  []deferredWork
+	deferrals map[task.LimitError]deferral
+	// chargedWork is the work that no other counter has. Of all work, queryWork is that of cached queries, and repeatedWork
+	// that of the tasks which each part would repeat.
+	chargedWork, queryWork, repeatedWork Work
+
+	round         int
+	roundForecast forecast
+	task          pendingTask
+	// outermostIndex is that of the ForEach that the current task is in, or noIndex. loopEffect effects precede that ForEach.
+	outermostIndex, loopEffect int
 	// condition is the class of the current task, and recovered the pairs whose recovery has not exceeded a limit so far.
 	condition, recovered guard.Guard
 	// domain is the initial value of recovered.
@@ -100,13 +104,15 @@ type spawn struct {
 }
 
 type pendingTask struct {
-	key         string
-	condition   guard.Guard
-	isExclusive bool
-	// isContinued marks a descendant of the origin of a Continuation.
-	isContinued  bool
+	key          string
+	condition    guard.Guard
 	siblingCount int
+	// assigned is nil unless the task comes from Options.Part.
+	assigned *Task
 }
+
+// noIndex is explorer.outermostIndex in a task's own function.
+const noIndex = -1
 
 type scratchKey struct{ table, key string }
 
@@ -134,17 +140,17 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	x := newExplorer(engine, program, disks, options.RunBudget)
 	x.mode, x.lazyDisks, x.options = classMode, lazyDisks, options
 	x.recovered, x.hasExecuted = domain.Condition, domain.HasExecuted
-	phaseCount, err := x.prepareContinuation()
+	err := x.importPart()
 	if x.domain = x.recovered; err == nil {
-		err = x.runPhases(0, phaseCount)
+		err = x.runPhases(0, x.countNeededPhases())
 	}
-	x.result.Coverage = x.coverage.values
+	x.result.Coverage, x.result.Parts = x.coverage.values, x.buildParts()
 	return x.result, err
 }
 
 func newExplorer(engine *branch.Engine, program task.Program, disks []disk.Disk, runBudget int64) *explorer {
 	x := &explorer{
-		engine: engine, table: engine.Table, runBudget: cmp.Or(min(runBudget, 1<<48), DefaultRunBudget), rootSiblingCount: 1, outermostIndex: noIndex,
+		engine: engine, table: engine.Table, runBudget: normalizeRunBudget(runBudget), outermostIndex: noIndex,
 		phases: slices.Concat(program.Recovery, program.Oracle), rules: taskrules.State{RecoveryCount: len(program.Recovery)},
 		disks: make([]disk.Observed, len(disks)), recovered: guard.True,
 		sets: map[scratchKey]*branch.Register[bool]{}, maxima: map[scratchKey]*branch.Maximum{},
@@ -162,7 +168,7 @@ func newExplorer(engine *branch.Engine, program task.Program, disks []disk.Disk,
 // restartProgram prepares another run of the program on concrete disks, and keeps only storage of the last.
 func (x *explorer) restartProgram(disks []disk.Disk) {
 	*x = explorer{
-		engine: x.engine, table: x.table, runBudget: x.runBudget, phases: x.phases, rules: x.rules,
+		engine: x.engine, table: x.table, runBudget: x.runBudget, phases: x.phases, rules: x.rules, outermostIndex: noIndex,
 		disks: x.disks, recovered: guard.True, sets: x.sets, maxima: x.maxima, spawned: x.spawned, idleTasks: x.idleTasks,
 		taskSpawns: x.taskSpawns, taskLeaves: x.taskLeaves, idleLeaves: x.idleLeaves, coverage: x.coverage,
 		queries: x.queries, latestEvents: x.latestEvents, result: Result{Leaves: x.result.Leaves[:0]},
@@ -184,17 +190,20 @@ func (x *explorer) getPhase() *task.Phase { return &x.phases[x.rules.PhaseIndex]
 func (x *explorer) runProgram() error { return x.runPhases(0, len(x.phases)) }
 
 func (x *explorer) runPhases(first, end int) error {
-	for x.rules.PhaseIndex = first; x.rules.PhaseIndex < end && x.result.Split == 0; x.rules.PhaseIndex++ {
+	for x.rules.PhaseIndex = first; x.rules.PhaseIndex < end; x.rules.PhaseIndex++ {
 		if x.mode == imageMode && x.rules.PhaseIndex == x.rules.RecoveryCount {
 			x.queries.shared.clearResults() // A result from recovery would hide a read from usedTables.
 		}
-		firstLeaf := len(x.result.Leaves)
+		firstLeaf, assigned, startWork := len(x.result.Leaves), x.assigned, x.getWork()
 		if err := x.runPhase(); err != nil {
 			return err
 		}
+		if !x.rules.IsIndependent {
+			x.repeatedWork += x.getWork() - startWork
+		}
 		x.result.SampledPaths = x.sampler.appendSamples(x.result.SampledPaths)
-		if x.options.CrossCheckBudget > 0 && x.getPhase().RunReference != nil && x.result.Split == 0 && x.phaseLimit == nil {
-			if x.runCrossCheck(firstLeaf); x.engine.Err != nil {
+		if x.options.CrossCheckBudget > 0 && x.getPhase().RunReference != nil && x.phaseLimit == nil {
+			if x.runCrossCheck(firstLeaf, assigned[:len(assigned)-len(x.assigned)]); x.engine.Err != nil {
 				return fmt.Errorf("cross-check of phase %q (%s): %w", x.getPhase().Name, x.getPhaseSource(), x.engine.Err)
 			}
 		}
@@ -206,46 +215,25 @@ func (x *explorer) runPhase() error {
 	phase := x.getPhase()
 	x.phaseLimit = nil
 	x.rules.IsIndependent, x.rules.AllowsWrites = phase.IsIndependent, phase.AllowsWrites
-	if x.mode == classMode {
-		x.parentHashes = map[uint64][]uint64{}
-	}
-	if !x.isPhaseFinished() {
-		siblingCount := multiplySiblings(x.rootSiblingCount, len(phase.Keys))
-		for _, key := range x.listOwnedKeys() {
-			x.addTask(x.rules.PhaseIndex, pendingTask{key: key, isExclusive: phase.HasExclusiveKeys, siblingCount: siblingCount})
-		}
+	for _, key := range x.listOwnedKeys() {
+		x.addTask(x.rules.PhaseIndex, pendingTask{key: key, siblingCount: multiplySiblings(1, len(phase.Keys))})
 	}
 	taskCount := 0
-	for round := 0; len(x.spawned[x.rules.PhaseIndex]) > 0; round++ {
-		tasks := x.mergeTasks(x.spawned[x.rules.PhaseIndex])
-		x.spawned[x.rules.PhaseIndex], taskCount = x.idleTasks, taskCount+len(tasks)
-		x.idleTasks = tasks[:0]
-		startCost := x.getTotalCost()
-		for index, pending := range tasks {
-			key := pending.key
-			x.task, x.taskHash, x.isExclusive = pending, x.hashTask(key), pending.isExclusive
-			if x.isTaskFinished() {
-				continue
-			}
-			x.condition = x.table.And(x.table.Simplify(pending.condition), x.getAssumedClass())
-			if !taskrules.ExceedsPhaseLimit(round, taskCount) {
-				x.runTask(key)
-			} else {
-				x.addLeaf(Leaf{Guard: guard.True, Limit: &task.LimitError{Reason: taskrules.PhaseLimitReason, Source: x.getPhaseSource()}})
-			}
-			if x.engine.Err != nil {
-				return fmt.Errorf("task %.80q of phase %q (%s): %w", key, phase.Name, x.getPhaseSource(), x.engine.Err)
-			}
-			if x.phaseLimit != nil {
-				x.condition = x.getAssumedClass()
-				x.addLeaf(Leaf{Guard: guard.True, Limit: x.phaseLimit})
-				return nil
-			}
-			if x.result.Split = cmp.Or(x.result.Split, x.planSplit(startCost, index+1, len(tasks))); x.result.Split != 0 {
-				return nil
-			}
+	for x.round = 0; x.phaseLimit == nil && (len(x.spawned[x.rules.PhaseIndex]) > 0 || x.hasAssignedTask()); x.round++ {
+		tasks := x.addAssignedTasks(x.mergeTasks(x.spawned[x.rules.PhaseIndex]))
+		x.spawned[x.rules.PhaseIndex], x.idleTasks, taskCount = x.idleTasks, tasks[:0], taskCount+len(tasks)
+		if err := x.runRound(tasks, taskCount); err != nil {
+			return err
 		}
 	}
+	if x.phaseLimit != nil {
+		x.condition = x.getAssumedClass()
+		x.addLeaf(Leaf{Guard: guard.True, Limit: x.phaseLimit})
+		for x.hasAssignedTask() {
+			x.assigned = x.assigned[1:]
+		}
+	}
+	x.task = pendingTask{}
 	return nil
 }
 
@@ -256,9 +244,8 @@ func (x *explorer) getPhaseSource() string {
 	return fmt.Sprintf("%s:%d", shortenPath(file), line)
 }
 
-// hashTask is equal for a task of the current phase and its fallback.
-func (x *explorer) hashTask(key string) uint64 {
-	return xxh3.HashString(strings.TrimPrefix(key, x.getPhase().FallbackPrefix))
+func sortTasks(tasks []pendingTask) {
+	slices.SortStableFunc(tasks, func(a, b pendingTask) int { return strings.Compare(a.key, b.key) })
 }
 
 func (x *explorer) addTask(phaseIndex int, pending pendingTask) {
@@ -267,7 +254,7 @@ func (x *explorer) addTask(phaseIndex int, pending pendingTask) {
 
 // mergeTasks sorts tasks by key and joins those with equal keys, in place.
 func (x *explorer) mergeTasks(tasks []pendingTask) []pendingTask {
-	slices.SortStableFunc(tasks, func(a, b pendingTask) int { return strings.Compare(a.key, b.key) })
+	sortTasks(tasks)
 	merged := tasks[:0]
 	for len(tasks) > 0 {
 		first, count := tasks[0], 1
@@ -278,7 +265,6 @@ func (x *explorer) mergeTasks(tasks []pendingTask) []pendingTask {
 			var union guard.Accumulator
 			for _, pending := range tasks[:count] {
 				union.Append(x.table, pending.condition)
-				first.isExclusive, first.isContinued = first.isExclusive || pending.isExclusive, first.isContinued || pending.isContinued
 				first.siblingCount = max(first.siblingCount, pending.siblingCount)
 			}
 			first.condition = union.GetUnion(x.table)
@@ -292,23 +278,20 @@ func (x *explorer) mergeTasks(tasks []pendingTask) []pendingTask {
 func (x *explorer) runTask(key string) {
 	phase := x.getPhase()
 	x.engine.RunWithAssumption(x.condition, func() {
-		initial := scope{checksRepeat: true, siblingCount: x.task.siblingCount}
+		initial := scope{checksRepeat: true, siblingCount: x.task.siblingCount, isOutermost: !x.task.assigned.isLoop()}
 		x.exploreFunction(initial, func() error { return phase.Run(x, key) }, func(runIndex int, path branch.Path, err error) {
-			x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), x.mode == classMode)
+			if !errors.Is(err, errRunComplete) {
+				x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), x.mode == classMode)
+			}
 		})
 	})
 	siblingCount := multiplySiblings(x.task.siblingCount, x.taskSpawns.CountKeys())
 	x.taskSpawns.Drain(x.table, func(s spawn, paths guard.Guard) {
-		isOwned, isExclusive := x.ownsTask(s)
-		if !isOwned {
+		if !x.ownsTask(s) {
 			return
 		}
 		if condition := x.table.ExtendAtom(guard.True, x.table.Intersect(x.condition, paths)); condition != guard.False {
-			x.addTask(s.phaseIndex, pendingTask{s.key, condition, isExclusive, phase.IsIndependent && !x.isIndexFinished(noIndex), siblingCount})
-			if phase.IsIndependent && x.mode == classMode {
-				hash := x.hashTask(s.key)
-				x.parentHashes[hash] = append(x.parentHashes[hash], x.taskHash)
-			}
+			x.addTask(s.phaseIndex, pendingTask{key: s.key, condition: condition, siblingCount: siblingCount})
 		}
 	})
 	// The writes follow the spawns, so that their guards can use the atom of a spawned task's condition.
@@ -334,10 +317,14 @@ func (x *explorer) addLeaf(leaf Leaf) {
 	if leaf.Guard == guard.False {
 		return
 	}
-	if leaf.IsOverBudget() {
-		leaf.Origin = x.getOrigin()
+	if d, isDeferred := x.findDeferral(leaf); isDeferred {
+		x.deferFunction(leaf.Guard, d)
+	} else if leaf.Limit != nil || !x.isRepeatingPhase() { // Two explorations may give up different paths.
+		if leaf.Position = x.getPosition(x.task.key); x.isOverBudget(leaf) {
+			leaf.Origin = x.getOrigin()
+		}
+		x.result.Leaves = append(x.result.Leaves, leaf)
 	}
-	x.result.Leaves = append(x.result.Leaves, leaf)
 	// After a failed recovery task the pair fails anyway, so later tasks need not avoid its class.
 	if leaf.IsRecovery && leaf.Guard == guard.True || leaf.Limit != nil && x.isBlockingPhase(x.rules.PhaseIndex) {
 		x.recovered = x.table.And(x.recovered, leaf.Guard.Not())

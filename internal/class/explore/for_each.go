@@ -1,6 +1,8 @@
 package explore
 
 import (
+	"slices"
+
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/sdk/task"
@@ -11,17 +13,54 @@ import (
 func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	x.rules.CheckForEach()
 	x.engine.RecordCall(uint64(count))
-	if x.engine.IsReplaying() {
+	isNew := x.beginEffect() && !x.isRepeatingPhase()
+	if x.outermostIndex != noIndex {
+		if isNew {
+			x.exploreIndexes(0, count, count, check)
+		}
 		return
 	}
-	outerCondition, outerLeaves, outerIndex, wasExclusive := x.condition, x.taskLeaves, x.outermostIndex, x.isExclusive
+	x.loopEffect = len(x.scope.effectDepths) - 1
+	first, end, assigned := 0, count, x.task.assigned
+	isSelected := assigned.isLoop() && assigned.FinishedEffectCount == x.loopEffect
+	if isSelected {
+		first, end = assigned.FirstIndex, min(count, assigned.EndIndex)
+	}
+	if startWork := x.getWork(); isNew {
+		x.exploreIndexes(first, end, count, check)
+		if !x.rules.IsIndependent {
+			x.repeatedWork -= x.getWork() - startWork
+		}
+	}
+	if isSelected {
+		panic(errRunComplete)
+	}
+}
+
+// deferIndexes follows the index before first, of the outermost loop. It reports whether it has left those up to end to parts.
+func (x *explorer) deferIndexes(f *forecast, first, end int) bool {
+	f.remainingCount = end - first
+	indexWork := x.finishElement(f)
+	if indexWork == 0 || f.remainingCount == 1 && len(x.deferred) == 0 {
+		return false
+	}
+	exported := x.exportIndexes(first, end)
+	if exported != nil {
+		x.deferred = append(x.deferred, deferredWork{exported, x.condition, deferral{work: indexWork * Work(end-first)}})
+	}
+	return exported != nil
+}
+
+// exploreIndexes is ForEach for those of count indexes from first to before end.
+func (x *explorer) exploreIndexes(first, end, count int, check func(task.Context, int) error) {
+	outerCondition, outerLeaves, outerIndex := x.condition, x.taskLeaves, x.outermostIndex
 	x.condition, x.taskLeaves, x.idleLeaves = x.table.And(x.condition, x.engine.GetPathGuard()), x.idleLeaves, leafCollector{}
 	var (
 		index, exploredCount             int
 		hasFailed, mustRepeat, mayInline bool
 		hasPassed                        bool
-		// overBudget keeps the leaves of one index apart, so that a continuation can name it.
-		overBudget leafCollector
+		// These keep the leaves of one index apart, so that a part can name it.
+		overBudget, deferred leafCollector
 	)
 	loop := &templateLoop{explorer: x}
 	function := func() error {
@@ -33,8 +72,11 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	// it while they fail. If that exceeds the budget, merged elements have to suffice.
 	onError := func(runIndex int, path branch.Path, err error) {
 		hasPassed = false
-		switch leaf := x.describeError(err); {
-		case leaf.IsOverBudget():
+		leaf := x.describeError(err)
+		switch _, isDeferred := x.findDeferral(leaf); {
+		case isDeferred:
+			deferred.addPath(x.table, runIndex, path, leaf, false)
+		case x.isOverBudget(leaf):
 			overBudget.addPath(x.table, runIndex, path, leaf, false)
 		case x.scope.hasMergedElement && mayInline:
 			hasFailed, mustRepeat, x.scope.isCancelled = true, true, true
@@ -45,12 +87,16 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 	}
 	initial := scope{source: x.scope.source, kind: taskrules.Query, siblingCount: multiplySiblings(max(1, x.scope.siblingCount), count)}
 	initial.template, initial.onSuccess = &loop.recorded, func(int) { loop.recorded.endRun() }
-	startCost := x.getCostWithSolver()
-	for index = 0; index < count && x.result.Split == 0; index++ {
-		if !x.ownsIndex(index, count) || !hasFailed && loop.passesIndex(check, index) {
+	initial.isOutermost = outerIndex == noIndex
+	progress := forecast{startWork: x.getWork()}
+	for index = first; index < end; index++ {
+		if initial.isOutermost && index > first && x.deferIndexes(&progress, index, end) {
+			break
+		}
+		if !hasFailed && loop.passesIndex(check, index) {
 			continue
 		}
-		if x.isExclusive = true; outerIndex == noIndex {
+		if initial.isOutermost {
 			x.outermostIndex = index
 		}
 		mayInline, hasPassed = true, true
@@ -64,13 +110,10 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 			}
 		}
 		loop.finishIndex(hasPassed)
-		if !wasExclusive {
-			x.planLoopSplit(startCost, index+1, count)
-		}
-		for _, leaf := range overBudget.takeLeaves(x.table) {
+		for _, leaf := range slices.Concat(overBudget.takeLeaves(x.table), deferred.takeLeaves(x.table)) {
 			x.addLeaf(leaf)
 		}
-		x.isExclusive, x.outermostIndex, exploredCount = wasExclusive, outerIndex, exploredCount+1
+		x.outermostIndex, exploredCount = outerIndex, exploredCount+1
 	}
 	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
 		x.addLeaf(leaf)

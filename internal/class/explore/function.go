@@ -31,7 +31,13 @@ type scope struct {
 	// template, if set, records the decisions of each run.
 	template *indexTemplate
 
+	// isOutermost marks a task, and an index of a ForEach that a task calls directly.
+	isOutermost bool
+
 	runIndex, callCount int
+	// effectDepths has, for each effect of the current run, the number of decisions before it.
+	effectDepths []int
+	window       runWindow
 	// isCancelled ends the exploration after the current run, because its results will be dropped.
 	isCancelled bool
 	budgetUsage
@@ -49,6 +55,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 	var err error
 	run := func() {
 		x.scope.source, x.scope.callCount, x.scope.sourceDepth, x.scope.widest = initial.source, 0, 0, sourceSpan{}
+		x.scope.effectDepths = x.scope.effectDepths[:0]
 		if initial.kind == taskrules.Task {
 			x.queries.writeCount = 0
 		}
@@ -70,9 +77,12 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 	x.engine.ExplorePaths(run, func() {
 		if keepRun(); x.scope.isCancelled {
 			x.engine.AbandonPaths(0)
-		} else {
-			x.chargeRun(run)
+			return
 		}
+		if x.mayDefer() {
+			x.splitPaths(run, onError)
+		}
+		x.chargeRun(run)
 	})
 	if len(x.scope.abandoned) > 0 && !x.scope.isCancelled {
 		searched := guard.False
@@ -103,13 +113,17 @@ func (x *explorer) finishRun(run func()) {
 	x.cost++
 	x.programDigest = x.programDigest*0x100000001b3 ^ x.engine.GetDigest()
 	if x.scope.kind == taskrules.Task && x.engine.HasWrites() {
-		x.engine.EndRun(x.scope.runIndex, x.engine.GetPathGuard())
+		path := guard.False // The task runs again for its writes.
+		if !x.task.assigned.isLoop() {
+			path = x.engine.GetPathGuard()
+		}
+		x.engine.EndRun(x.scope.runIndex, path)
 	}
 	// A concrete image cannot take back writes, so JudgeImage repeats whole programs instead.
 	if x.mode == imageMode {
 		return
 	}
-	if x.sampler.countRun() {
+	if !x.isRepeatingPhase() && x.sampler.countRun() {
 		x.sampler.addSample(x.table.And(x.condition, x.engine.GetPathGuard()))
 	}
 	if x.scope.checksRepeat && x.scope.runIndex == 0 {
@@ -158,6 +172,7 @@ func (x *explorer) observeCall(server int, call disk.Call) {
 	}
 	seed := uint64(call.Offset)<<24 ^ uint64(call.Length)<<12 ^ uint64(server)<<4 ^ uint64(len(call.Method))
 	x.engine.RecordCall(xxh3.HashString(call.Path) + seed + 3*xxh3.HashString(call.Argument))
+	x.chargedWork += diskCallWork
 	x.scope.work += 1 + int64(call.Length/pageSize)
 	if x.scope.callCount++; x.scope.callCount > taskrules.MaximumDiskCalls {
 		panic(x.newLimit(taskrules.DiskCallLimitReason, x.scope.source))

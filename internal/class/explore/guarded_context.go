@@ -14,7 +14,7 @@ type GuardedContext interface {
 }
 
 func (x *explorer) SpawnWhere(phase, key string, condition guard.Guard) {
-	if phaseIndex := x.rules.CheckSpawn(phase); condition != guard.False && !x.engine.IsReplaying() {
+	if phaseIndex := x.rules.CheckSpawn(phase); x.beginEffect() && condition != guard.False {
 		x.taskSpawns.Add(x.table, spawn{phaseIndex, key}, x.scope.runIndex, append(x.engine.GetPath(), condition))
 	}
 }

@@ -24,19 +24,22 @@ type leafKey struct {
 	limit   task.LimitError
 }
 
+func newLeafKey(leaf Leaf, separatesMessages bool) (key leafKey) {
+	failure := leaf.Failure
+	if failure == nil {
+		return leafKey{limit: *leaf.Limit}
+	}
+	key.failure = task.Failure{Layer: failure.Layer, Damage: failure.Damage, File: failure.File, Site: failure.Site}
+	if separatesMessages {
+		key.failure.Message = RemoveDigits(failure.Message)
+	}
+	return key
+}
+
 // addPath records that the runs on path end as leaf describes. Unless separatesMessages is set,
 // failures that differ only in their text form one leaf, which keeps the first text.
 func (c *leafCollector) addPath(table *guard.Table, runIndex int, path branch.Path, leaf Leaf, separatesMessages bool) {
-	var key leafKey
-	if failure := leaf.Failure; failure == nil {
-		key.limit = *leaf.Limit
-	} else {
-		key.failure = task.Failure{Layer: failure.Layer, Damage: failure.Damage, File: failure.File, Site: failure.Site}
-		if separatesMessages {
-			key.failure.Message = RemoveDigits(failure.Message)
-		}
-	}
-	index := int(c.keys.InternValue(key))
+	index := int(c.keys.InternValue(newLeafKey(leaf, separatesMessages)))
 	if index == len(c.leaves) {
 		c.leaves, c.unions = append(c.leaves, leaf), slices.Grow(c.unions, 1)[:index+1]
 		c.unions[index] = c.unions[index][:0]

@@ -2,8 +2,7 @@ package explore
 
 import (
 	"slices"
-
-	"github.com/zeebo/xxh3"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/audit"
@@ -25,6 +24,9 @@ type prober struct {
 	*explorer
 	evaluator *guard.Evaluator
 	guide     branch.Guide
+	// roots are the tasks with which this exploration has started the phase. deferredClasses has, by key, where parts evaluate a task.
+	roots           []pendingTask
+	deferredClasses map[string][]guard.Guard
 	// pairIndex counts the calls of probePair.
 	pairIndex int
 	// runs holds the latest used run of each function first.
@@ -48,13 +50,36 @@ type memoizedRun struct {
 
 func (p *prober) getCost() audit.Cost { return p.cost + p.evaluator.StepCount/evaluatorStepsPerCost }
 
+// indexTasks sets roots and deferredClasses. assigned are the tasks of the current phase in Options.Part.
+func (p *prober) indexTasks(assigned []pendingTask) {
+	p.roots, p.deferredClasses = slices.Clone(assigned), map[string][]guard.Guard{}
+	for _, key := range p.listOwnedKeys() {
+		p.roots = append(p.roots, pendingTask{key: key})
+	}
+	for _, item := range p.deferred {
+		if item.task != nil && item.task.PhaseIndex == p.rules.PhaseIndex {
+			key := strings.TrimPrefix(item.task.Key, p.getPhase().FallbackPrefix)
+			p.deferredClasses[key] = append(p.deferredClasses[key], item.class)
+		}
+	}
+	p.roots = slices.DeleteFunc(p.roots, func(root pendingTask) bool {
+		return p.isFallback(root.key) || slices.Contains(p.deferredClasses[root.key], root.condition)
+	})
+}
+
 // probePair reports whether a task of the current phase fails on pair, and whether one exceeds a limit.
 func (p *prober) probePair() (hasFailure, hasLimit bool) {
 	p.pairIndex++
 	phase, isVisited := p.getPhase(), map[string]bool{}
-	for keys := slices.Clone(p.listOwnedKeys()); len(keys) > 0 && !hasFailure; keys = keys[1:] {
+	var keys []string
+	for _, root := range p.roots {
+		if p.evaluator.EvaluateFormula(root.condition) {
+			keys = append(keys, root.key)
+		}
+	}
+	for ; len(keys) > 0 && !hasFailure; keys = keys[1:] {
 		key := keys[0]
-		if isVisited[key] {
+		if isVisited[key] || slices.ContainsFunc(p.deferredClasses[key], p.evaluator.EvaluateFormula) {
 			continue
 		}
 		isVisited[key], p.scope, p.current = true, scope{}, new(memoizedRun)
@@ -67,12 +92,7 @@ func (p *prober) probePair() (hasFailure, hasLimit bool) {
 			leaf := p.describeError(run.err)
 			hasFailure, hasLimit = leaf.Failure != nil, hasLimit || leaf.Limit != nil
 		}
-		isShared := p.options.ShardCount > 1 && !phase.HasExclusiveKeys && slices.Contains(phase.Keys, key)
-		for _, spawned := range run.spawns {
-			if !isShared || p.ownsHash(xxh3.HashString(spawned)) {
-				keys = append(keys, spawned)
-			}
-		}
+		keys = append(keys, run.spawns...)
 	}
 	return hasFailure, hasLimit
 }

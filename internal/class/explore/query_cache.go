@@ -146,7 +146,9 @@ func (x *explorer) computeResult(compute func() any) (result cachedResult) {
 	if x.mode == imageMode {
 		run()
 	} else {
+		otherWork := x.getWork() - x.queryWork
 		result.reads = x.engine.CollectReads(run)
+		x.queryWork = x.getWork() - otherWork
 	}
 	return result
 }

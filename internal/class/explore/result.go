@@ -2,6 +2,7 @@ package explore
 
 import (
 	"errors"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -14,22 +15,24 @@ type Options struct {
 	// RunBudget limits the runs of one task; 0 selects the default.
 	RunBudget int64
 	// Shard selects one of ShardCount parts of the work. The classes of all parts together are complete.
-	// The shards Shard + i×ShardCount of n×ShardCount, for i below n, together replace it.
 	Shard, ShardCount int
-	// MaximumSplit, if above 1, lets the target stop a long exploration and ask for up to that many parts.
-	MaximumSplit int
+	// WorkBudget, unless 0, lets an exploration that would take more than about that much work leave its rest to Result.Parts.
+	WorkBudget Work
+	// Part, unless nil, restricts the exploration to an element of Result.Parts. It replaces the shard and the run budget.
+	Part *Part
 	// IsOracleValid is set if the oracle has failed on another trace, so that task.Phase.Validate need not run.
 	IsOracleValid bool
 	// SkipsLossSearch leaves all paths past the run budget unexplored, also those on which few operations are lost.
 	SkipsLossSearch bool
-	// Continuation is nil in the first exploration of a trace.
-	Continuation *Continuation
 	// CrossCheckBudget scales the comparison of each phase with its task.Phase.RunReference. 0 omits it.
 	CrossCheckBudget audit.Cost
 	// DisablesTemplates explores each sector by itself. It is off because that gives the same classes in several times
 	// the time. Tests set it to get a reference; see journal/sector-templates.md.
 	DisablesTemplates bool
 }
+
+// IsWhole reports whether o selects neither a shard nor a part.
+func (o Options) IsWhole() bool { return o.ShardCount <= 1 && o.Part == nil }
 
 // Leaf is a class of (cut, state) pairs for which one task does not return nil. Exactly one of
 // Failure and Limit is set. A Guard may be unsatisfiable, and the guards of two leaves may overlap.
@@ -41,6 +44,8 @@ type Leaf struct {
 	IsRecovery bool
 	// Origin is set if a higher run budget can resolve the class.
 	Origin *Origin
+	// Position is that of the task.
+	Position Position
 }
 
 // Result is the outcome of a program. A pair passes if no leaf covers it.
@@ -54,8 +59,8 @@ type Result struct {
 	Coverage []task.Coverage
 	// SuspectPairs are pairs on which task.Phase.RunReference contradicts the leaves. Only a whole image can confirm that.
 	SuspectPairs []persistence.Set
-	// Split is ExportedResult.Split.
-	Split int
+	// Parts is the work that is left. The result is complete only together with those of all parts, and of their parts.
+	Parts []Part
 }
 
 // ExportedResult is a Result that is independent of any guard.Table.
@@ -67,8 +72,8 @@ type ExportedResult struct {
 	Coverage []task.Coverage
 	// SuspectPairs is Result.SuspectPairs.
 	SuspectPairs []persistence.Set
-	// Split, if not 0, is the number of parts that the target asks for. The classes are then incomplete.
-	Split int
+	// Parts is Result.Parts.
+	Parts []Part
 }
 
 // ExportedLeaf is what a task returns in one class. Exactly one of Failure and Limit is set.
@@ -78,51 +83,52 @@ type ExportedLeaf struct {
 	IsRecovery bool
 	// Origin is set if a higher run budget can resolve the class.
 	Origin *Origin
+	// Position is that of the task.
+	Position Position
 }
 
 // Export returns r independently of table.
 func (r Result) Export(table *guard.Table) ExportedResult {
-	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, SuspectPairs: r.SuspectPairs, Split: r.Split}
+	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, SuspectPairs: r.SuspectPairs, Parts: r.Parts}
 	var roots []guard.Guard
 	for _, leaf := range r.Leaves {
-		exported.Leaves = append(exported.Leaves, ExportedLeaf{leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin})
+		exported.Leaves = append(exported.Leaves, ExportedLeaf{leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin, leaf.Position})
 		roots = append(roots, leaf.Guard)
 	}
 	exported.Guards = table.Export(append(roots, r.SampledPaths...))
 	return exported
 }
 
-// ImportShards returns the union of exported results, without the leaves that several have in common.
+// ImportShards returns the union of the results of shards and parts. It joins the leaves that one exploration would have joined.
 func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) {
 	type identity struct {
-		guard   guard.Guard
-		failure task.Failure
-		limit   task.LimitError
-		origin  [3]uint64
+		position Position
+		leafKey
+		origin Task
+		// ordinal tells apart the leaves of one shard that are otherwise alike.
+		ordinal int
 	}
 	var result Result
-	isKnown := map[identity]bool{}
+	var classes [][]guard.Guard
+	indexes := map[identity]int{}
 	for _, shard := range shards {
-		if shard.Split != 0 {
-			return result, errors.New("the target stopped an exploration that it was not allowed to split")
-		}
 		roots, err := table.Import(shard.Guards)
 		if err != nil {
 			return result, err
 		}
+		counts := map[identity]int{}
 		for index, leaf := range shard.Leaves {
 			if index >= len(roots) || (leaf.Failure == nil) == (leaf.Limit == nil) {
 				return result, errors.New("the target returned a malformed class")
 			}
-			key := identity{guard: roots[index]}
-			if leaf.Failure != nil {
-				key.failure = *leaf.Failure
-			} else {
-				key.limit, key.origin = *leaf.Limit, leaf.Origin.getKey()
+			imported := Leaf{roots[index], leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin, leaf.Position}
+			key := identity{position: leaf.Position, leafKey: newLeafKey(imported, true), origin: leaf.Origin.getTask()}
+			counts[key]++
+			key.ordinal = counts[key]
+			if _, isKnown := indexes[key]; !isKnown {
+				indexes[key], result.Leaves, classes = len(classes), append(result.Leaves, imported), append(classes, nil)
 			}
-			if !isKnown[key] {
-				isKnown[key], result.Leaves = true, append(result.Leaves, Leaf{key.guard, leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin})
-			}
+			classes[indexes[key]] = append(classes[indexes[key]], imported.Guard)
 		}
 		result.SampledPaths = append(result.SampledPaths, roots[len(shard.Leaves):]...)
 		for _, pair := range shard.SuspectPairs {
@@ -136,5 +142,13 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 		result.RunCount += shard.RunCount
 		result.Coverage = append(result.Coverage, shard.Coverage...)
 	}
+	for index := range result.Leaves {
+		result.Leaves[index].Guard = table.Or(classes[index]...)
+	}
+	sortLeaves(result.Leaves)
 	return result, nil
+}
+
+func sortLeaves(leaves []Leaf) {
+	slices.SortStableFunc(leaves, func(a, b Leaf) int { return comparePositions(a.Position, b.Position) })
 }

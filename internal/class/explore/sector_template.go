@@ -53,13 +53,10 @@ type sectorTemplates struct {
 	byKey map[string][]*sectorTemplate
 	// context is reused by every call of deriveElement.
 	context sectorContext
-	// exploredCount of the elementCount computed elements have followed no template.
-	elementCount, exploredCount int
 }
 
 // exploreElement explores element, and records its runs if they may serve as a template.
 func (x *explorer) exploreElement(element task.Element) *elementResult {
-	x.planSectorSplit(false)
 	template, isTemplate := new(sectorTemplate), !x.options.DisablesTemplates
 	variable := x.exploreText(element.Index%repeatInterval == 0, func(context task.Context) (string, error) {
 		_, earlierReadCount := x.lazyDisks[0].GetLatestRead()
@@ -233,7 +230,8 @@ func (c *sectorContext) runElement(element task.Element) *elementResult {
 		}
 	}
 	c.explorer.result.RunCount += int64(len(c.template.runs))
-	c.explorer.planSectorSplit(true)
+	work := templateWork * Work(len(c.template.runs))
+	c.explorer.chargedWork, c.explorer.queryWork = c.explorer.chargedWork+work, c.explorer.queryWork+work
 	storage := new(struct {
 		elementResult
 		nodeArray  [2]persistence.Node

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"unsafe"
@@ -15,9 +16,6 @@ import (
 // pruningStepBudget bounds the search that rules out one condition. One that is not ruled out costs time, and no correctness.
 const pruningStepBudget = 2000
 
-// solverStepsPerCost is the number of solver steps that take one unit of explorer.cost, with the evaluation that goes with them.
-const solverStepsPerCost = 100
-
 // symbolicRun implements task.Symbolic. A task.Condition is a guard.Guard.
 type symbolicRun struct {
 	x *explorer
@@ -29,11 +27,15 @@ type symbolicRun struct {
 	// pathCount is the number of paths that ReturnError and Spawn have received.
 	pathCount  int
 	solverWork int64
+	// startWork is the work outside queries before the run.
+	startWork Work
+	// nextDecisionWork is the work of the run at which it may be deferred next.
+	nextDecisionWork Work
 }
 
 func (x *explorer) RunSymbolically(function func(task.Symbolic)) {
 	x.rules.CheckSpawn(x.getPhase().Name)
-	if x.engine.IsReplaying() {
+	if !x.beginEffect() {
 		return
 	}
 	if x.symbolicSolver == nil {
@@ -45,11 +47,15 @@ func (x *explorer) RunSymbolically(function func(task.Symbolic)) {
 	if !run.assumePath(nil) {
 		return
 	}
+	if run.startWork, run.nextDecisionWork = x.getWork()-x.queryWork, math.MaxInt64; x.mayDeferTasks() {
+		run.nextDecisionWork = x.getSampleWork()
+	}
+	inputCount := len(x.lazyInputs)
 	var err error
 	// The nested exploration has one path. It keeps the queries out of the calls that a replay must repeat.
 	x.engine.ExplorePaths(func() { err = callProtected(func() error { function(run); return nil }) }, func() {})
-	x.cost += run.solverWork / solverStepsPerCost
 	if err != nil {
+		x.lazyInputs = x.lazyInputs[:inputCount]
 		panic(err)
 	}
 }

@@ -23,11 +23,9 @@ import (
 const (
 	explorationArtifact = "exploration"
 	// continuationHeader precedes the encoding of a list of storedExploration, in an artifact and in Spec.Continuation.
-	continuationHeader = "crashcut-continuation 1\n"
-
-	// partsKind explores some parts of the explore.Plan in its blob, and version3PartKind the one with the given index.
-	partsKind        job.Kind[partRange] = "parts"
-	version3PartKind job.Kind[int]       = "part"
+	continuationHeader = "crashcut-continuation 2\n"
+	// In version 1 no origin has a task, so the whole program runs again on its class.
+	version1ContinuationHeader = "crashcut-continuation 1\n"
 )
 
 // storedExploration is the classes of one execution.
@@ -49,6 +47,9 @@ func encodeContinuation(explorations []storedExploration) []byte {
 
 func decodeContinuation(data []byte) (explorations []storedExploration, err error) {
 	encoded, hasHeader := bytes.CutPrefix(data, []byte(continuationHeader))
+	if !hasHeader {
+		encoded, hasHeader = bytes.CutPrefix(data, []byte(version1ContinuationHeader))
+	}
 	if !hasHeader {
 		return nil, fmt.Errorf("the stored exploration starts with %.24q, expected %q", data, continuationHeader)
 	}
@@ -81,6 +82,23 @@ func BuildContinuation(summary report.Summary, readBlob func(digest.Hash) ([]byt
 		return nil, nil
 	}
 	return encodeContinuation(all), nil
+}
+
+// startContinuation outputs the final classes of stored. The others form one part, which divides itself as its work requires.
+func (u *classUnit) startContinuation(stored *storedExploration) (job.Result, error) {
+	table := guard.NewTable(u.graph)
+	classes, err := explore.ImportShards(table, stored.Classes.Exploration)
+	if err != nil {
+		return job.Result{}, &protocol.TargetError{Message: err.Error()}
+	}
+	remainder, final := explore.PlanContinuation(table, classes, u.spec.Options.RunBudget)
+	if remainder != nil {
+		final.Parts = []explore.Part{*remainder}
+	}
+	stored.Classes.Shard, stored.Classes.Exploration = wholeShard, final.Export(table)
+	result, err := u.scheduleParts(stored.Classes, wholeShard)
+	result.Children, result.Join = append(result.Children, totalKind.NewUnit(struct{}{})), new(joinKind.NewUnit(struct{}{}))
+	return result, err
 }
 
 // storeExploration adds the artifact from which classes can be continued, unless no later job needs it.

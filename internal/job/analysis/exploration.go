@@ -12,25 +12,17 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 )
 
-const (
-	// An execution whose audit.MeasureImage exceeds parallelImageSize takes about half a second in one unit.
-	parallelImageSize = 45_000
-	// initialShardLimit is the largest number of shards of which each may ask for more.
-	initialShardLimit = 8
-	// maximumShardCount limits the shards that a target may ask for because its check is expensive.
-	maximumShardCount = 64
-)
+// An execution whose audit.MeasureImage exceeds parallelImageSize takes about half a second in one unit.
+const parallelImageSize = 45_000
 
-// shard is the part of an exploration whose hashes are Index modulo Count.
+// shard is a fraction of an exploration: the numbers that are Index modulo Count.
 type shard struct{ Index, Count int }
 
-// splitShard returns the units that partition s.
-func (s shard) splitShard(partCount int) (units []job.Unit) {
-	for part := range partCount {
-		units = append(units, shardKind.NewUnit(shard{Index: s.Index + part*s.Count, Count: s.Count * partCount}))
-	}
-	return units
-}
+// wholeShard is all of an exploration.
+var wholeShard = shard{Index: 0, Count: 1}
+
+// getSubshard returns one of count shards that partition s.
+func (s shard) getSubshard(index, count int) shard { return shard{Index: s.Index + index*s.Count, Count: s.Count * count} }
 
 func (u *classUnit) executeRoot() (job.Result, error) {
 	if u.spec.Target.IsZero() && u.graph.Trace.HasCheckerProgram() {
@@ -41,27 +33,30 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 	} else if stored != nil {
 		return u.startContinuation(stored)
 	}
-	whole, partCount := shard{Index: 0, Count: 1}, countInitialShards(u.graph)
-	if partCount == 1 && audit.MeasureImage(u.graph) <= parallelImageSize {
-		explored, err := u.exploreShard(whole)
-		if err != nil {
-			return job.Result{}, err
+	var result job.Result
+	if shardCount := countInitialShards(u.graph); shardCount > 1 || audit.MeasureImage(u.graph) > parallelImageSize {
+		for index := range shardCount {
+			result.Children = append(result.Children, shardKind.NewUnit(wholeShard.getSubshard(index, shardCount)))
 		}
-		if partCount = explored.Exploration.Split; partCount == 0 {
-			return u.joinShards([]shardResult{explored}, tally.Precount{})
-		}
+	} else if explored, err := u.exploreShard(wholeShard); err != nil {
+		return job.Result{}, err
+	} else if len(explored.Exploration.Parts) == 0 {
+		return u.joinShards([]shardResult{explored}, tally.Precount{})
+	} else if result, err = u.scheduleParts(explored, wholeShard); err != nil {
+		return job.Result{}, err
 	}
-	children := slices.Insert(whole.splitShard(partCount), 0, totalKind.NewUnit(struct{}{}), replaysKind.NewUnit(struct{}{}))
-	return job.Result{Children: children, Join: new(joinKind.NewUnit(struct{}{}))}, nil
+	result.Children = slices.Insert(result.Children, 0, totalKind.NewUnit(struct{}{}), replaysKind.NewUnit(struct{}{}))
+	result.Join = new(joinKind.NewUnit(struct{}{}))
+	return result, nil
 }
 
 func (u *classUnit) executeShard(s shard) (job.Result, error) {
 	u.hasReplaysUnit = true
 	explored, err := u.exploreShard(s)
-	if partCount := explored.Exploration.Split; err != nil || partCount > 0 {
-		return job.Result{Children: s.splitShard(partCount)}, err
+	if err != nil {
+		return job.Result{}, err
 	}
-	return u.storeOutput(explored)
+	return u.scheduleParts(explored, s)
 }
 
 func (u *classUnit) exploreShard(s shard) (shardResult, error) {
@@ -69,31 +64,28 @@ func (u *classUnit) exploreShard(s shard) (shardResult, error) {
 	if err != nil {
 		return shardResult{}, err
 	}
-	request := explore.Options{RunBudget: runBudget, Shard: s.Index, ShardCount: s.Count}
-	request.IsOracleValid = u.spec.Options.SkipCounting
-	if s.Count <= initialShardLimit {
-		request.MaximumSplit = maximumShardCount / s.Count
-	}
-	return u.exploreWithOptions(s, request)
+	return u.exploreWithOptions(s, explore.Options{RunBudget: runBudget, Shard: s.Index, ShardCount: s.Count})
 }
 
+// exploreWithOptions runs one exploration in the target, with the share s of the audit.
 func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardResult, error) {
 	client, err := u.startTarget(protocol.Explorer)
 	if err != nil {
 		return shardResult{}, err
 	}
 	budget := audit.GetBudget(u.spec.Execution)
-	request.CrossCheckBudget = budget.CrossCheck / audit.Cost(min(s.Count, initialShardLimit))
+	request.CrossCheckBudget = budget.CrossCheck / audit.Cost(min(s.Count, explore.CrossCheckShareCount))
+	request.WorkBudget, request.IsOracleValid = workBudget, u.spec.Options.SkipCounting
 	exploration, err := client.Explore(request)
-	if s.Count == 1 && exploration.Split == 0 {
+	if s.Count == 1 && len(exploration.Parts) == 0 {
 		client.PreventReuse()
 	}
 	if u.closeTarget(client); err != nil {
 		return shardResult{}, err
 	}
 	u.summary.Statistics.RunCount += exploration.RunCount
-	if exploration.Split > 1 && exploration.Split <= request.MaximumSplit {
-		return shardResult{Exploration: exploration}, nil
+	if len(exploration.Parts) > 0 && len(exploration.SuspectPairs) == 0 {
+		return shardResult{Shard: s, Exploration: exploration}, nil // The parts replay the samples.
 	}
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, exploration)

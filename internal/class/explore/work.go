@@ -1,0 +1,72 @@
+package explore
+
+// Work is a count of logical operations, each weighted by the nanoseconds that it typically takes. It depends on the job alone.
+type Work = int64
+
+// DefaultWorkBudget is the Options.WorkBudget that gives parts of less than half a second; see journal/work-splitting.md.
+const DefaultWorkBudget Work = 500_000_000
+
+// The weights of explorer.cost, a disk call, a solver step, a new operand of a formula, and a run that follows a template.
+const costWork, diskCallWork, solverStepWork, operandWork, templateWork = 1000, 1000, 30, 1200, 700
+
+// A unit starts a target, and both load the trace and build its graph.
+const processWork, nodeLoadWork = 30_000_000, 2500
+
+// maximumDepth is the Part.Depth at which work is no longer divided.
+const maximumDepth = 5
+
+func (x *explorer) ChargeWork(nanoseconds int64) { x.chargedWork += nanoseconds }
+
+// getWork returns the work of the exploration so far.
+func (x *explorer) getWork() Work {
+	return x.chargedWork + costWork*x.cost + solverStepWork*x.table.GetSolverStepCount() + operandWork*x.table.GetOperandCount()
+}
+
+func (x *explorer) mayDefer() bool {
+	return x.options.WorkBudget > 0 && (x.options.Part == nil || x.options.Part.Depth < maximumDepth)
+}
+
+// getSampleWork returns the work from which the rest of a round, a loop or a function is extrapolated.
+func (x *explorer) getSampleWork() Work { return x.options.WorkBudget/8 + 1 }
+
+// getSetupWork returns the work that each part repeats. It scales with the budget, so that a small budget divides small inputs.
+func (x *explorer) getSetupWork() Work {
+	work := processWork + nodeLoadWork*Work(x.table.GetGraph().GetNodeCount()) + max(0, x.repeatedWork)
+	return Work(float64(work)*float64(x.options.WorkBudget)/float64(DefaultWorkBudget)) + 1
+}
+
+// getPartWork returns the work that a part should have, besides its setup.
+func (x *explorer) getPartWork() Work { return max(x.options.WorkBudget*7/10, x.getSetupWork()*3/2) }
+
+// getMaximumPartCount bounds the work that a wrong estimate wastes on setups.
+func (x *explorer) getMaximumPartCount() int {
+	return int(min(max(8*x.options.WorkBudget/x.getSetupWork(), 8), 64))
+}
+
+// isWorthDeferring reports whether parts would finish the given work sooner than this exploration.
+func (x *explorer) isWorthDeferring(remaining Work) bool {
+	if len(x.deferred) > 0 { // Those parts start only when this exploration has ended.
+		return remaining > x.getSampleWork()
+	}
+	return x.mayDefer() && remaining > x.getPartWork()+x.getSetupWork()+x.options.WorkBudget/4
+}
+
+// forecast extrapolates the work of the tasks of a round, or of the indexes of a loop.
+type forecast struct {
+	// startWork is getWork before the doneCount finished elements.
+	startWork                 Work
+	doneCount, remainingCount int
+}
+
+// finishElement follows an element of f. It returns the expected work of each remaining one if they should be deferred, or else 0.
+func (x *explorer) finishElement(f *forecast) Work {
+	f.doneCount++
+	if !x.mayDefer() {
+		return 0
+	}
+	spent := x.getWork() - f.startWork
+	if mean := spent/Work(f.doneCount) + 1; spent >= x.getSampleWork() && x.isWorthDeferring(mean*Work(f.remainingCount)) {
+		return mean
+	}
+	return 0
+}

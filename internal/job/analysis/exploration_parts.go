@@ -1,0 +1,81 @@
+package analysis
+
+import (
+	"fmt"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/job"
+)
+
+const (
+	// partsKind explores one element of the list of explore.Part in its blob.
+	partsKind job.Kind[partArguments] = "explore"
+	// version3PartKind is one of the units of a continuation that an upgrade has interrupted.
+	version3PartKind job.Kind[int] = "part"
+)
+
+// workBudget is a variable so that a test can lower it.
+var workBudget = explore.DefaultWorkBudget
+
+type partArguments struct {
+	Index int
+	// Output identifies the outputs of the unit and its descendants, and Audit is their share of the audit.
+	Output, Audit shard
+}
+
+// scheduleParts returns the result that outputs explored, and has a child for each of its parts. Those share auditShard.
+func (u *classUnit) scheduleParts(explored shardResult, auditShard shard) (job.Result, error) {
+	parts, whole := explored.Exploration.Parts, explored.Shard
+	explored.Exploration.Parts, explored.Shard = nil, whole.getSubshard(0, len(parts)+1)
+	result, err := u.storeOutput(explored)
+	if err != nil || len(parts) == 0 {
+		return result, err
+	}
+	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(parts))
+	for index := range parts {
+		arguments := partArguments{index, whole.getSubshard(index+1, len(parts)+1), auditShard.getSubshard(index, len(parts))}
+		result.Children = append(result.Children, partsKind.NewUnit(arguments, hash))
+	}
+	return result, err
+}
+
+func (u *classUnit) readPlan(plan any) error {
+	data, err := job.ReadBlob(u.ctx, u.environment, u.blobs[0])
+	if err != nil {
+		return err
+	}
+	if err := codec.Unmarshal(data, plan); err != nil {
+		return fmt.Errorf("decode the plan in blob %s: %w", u.blobs[0], err)
+	}
+	return nil
+}
+
+func (u *classUnit) executeParts(arguments partArguments) (job.Result, error) {
+	var parts []explore.Part
+	if err := u.readPlan(&parts); err != nil {
+		return job.Result{}, err
+	}
+	u.hasReplaysUnit = true // A continuation has the samples of the earlier job instead.
+	explored, err := u.exploreWithOptions(arguments.Audit, explore.Options{Part: &parts[arguments.Index]})
+	if err != nil {
+		return job.Result{}, err
+	}
+	explored.Shard = arguments.Output
+	return u.scheduleParts(explored, arguments.Audit)
+}
+
+// executeVersion3Part explores the whole trace in the first part, because the target of such a job can skip tasks of a continuation.
+func (u *classUnit) executeVersion3Part(index int) (job.Result, error) {
+	var plan struct{ Origins []struct{} }
+	var explored shardResult
+	err := u.readPlan(&plan)
+	if err == nil && index == 0 {
+		explored, err = u.exploreWithOptions(wholeShard, explore.Options{RunBudget: u.spec.Options.RunBudget})
+	}
+	if err != nil {
+		return job.Result{}, err
+	}
+	explored.Shard = shard{Index: index + 1, Count: len(plan.Origins) + 1}
+	return u.scheduleParts(explored, wholeShard)
+}

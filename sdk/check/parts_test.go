@@ -1,0 +1,55 @@
+package check_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/stripefs/oracle"
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/exploretest"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// exploreParts explores f in parts that share no memory, and returns their number.
+func (f fixture) exploreParts(options explore.Options) (united classes, partCount int) {
+	f.Helper()
+	united = classes{failed: guard.False, unexplored: guard.False}
+	united.Result, partCount = exploretest.ExploreParts(f.T, f.table, func() task.Program {
+		program := testutil.RequireValue(oracle.BuildProgram(f.table.GetGraph().Trace, ""))(f.T)
+		program.Oracle = slices.DeleteFunc(program.Oracle, func(phase task.Phase) bool { return phase.Layer != task.Application })
+		return program
+	}, options)
+	for _, leaf := range united.Leaves {
+		if leaf.Failure == nil {
+			united.unexplored = f.table.Or(united.unexplored, leaf.Guard)
+		} else {
+			united.failed = f.table.Or(united.failed, leaf.Guard)
+		}
+	}
+	return united, partCount
+}
+
+// requireSameFailuresInParts compares the parts that workBudget gives with the stock interpreter.
+func (f fixture) requireSameFailuresInParts(workBudget explore.Work) {
+	f.Helper()
+	divided, partCount := f.exploreParts(explore.Options{WorkBudget: workBudget, CrossCheckBudget: 4000})
+	f.requireSameFailures(divided, f.findClasses(true, 0))
+	if partCount < 2 || len(divided.SuspectPairs) > 0 || !f.isPossible(divided.failed) || f.isPossible(divided.unexplored) {
+		f.Errorf("%d parts and %d suspect crashes; expected several, none, a failure and no limit", partCount, len(divided.SuspectPairs))
+	}
+}
+
+func TestItemsOfAllTypesReachOtherProcesses(t *testing.T) {
+	newFixture(t, fmt.Sprintf(appendingWorkload, 12, `"d" * 4095`, `
+    if io.exists("/log"):
+        io.for_each(enumerate(ITEMS), check_sector)
+ITEMS = [None, True, -1 << 70, 0.1, float("-inf"), "█\n", "█"[:1], b"\xff", [()], {"a": (1,)}, set([2]), range(1, 9, 2)]
+def check_sector(io, item):
+    index, value = item
+    if value == ITEMS[index] and io.size("/log") == 4096 * (index + 1):
+        fail("selected")`), workload.Options{}).requireSameFailuresInParts(1)
+}
