@@ -62,6 +62,7 @@ func (r *rankRead) ignoresContent(fill byte) bool {
 	node, err := r.newView(r.context).ResolvePath(r.extent.Path)
 	disks := &filledDisks{context: r.context, fill: fill, isFilled: map[localPath]bool{}, isLearning: true}
 	filled := make([]byte, r.extent.Length)
+	task.ChargeWork(r.context, r.extent.Length) // Its copies take about 1 ns per byte.
 	if err != nil || stripefs.NewLocalClient(disks).ReadSparse(getEntry(node), filled, r.extent.Offset) != nil {
 		return false
 	}

@@ -200,7 +200,7 @@ func TestOnlySectorsWithoutATemplateAreLeftToParts(t *testing.T) {
 	}}}}
 	for index, disablesTemplates := range []bool{false, true, false, true} {
 		loopLength = []int{count, 100}[index/2]
-		options := explore.Options{WorkBudget: explore.DefaultWorkBudget, DisablesTemplates: disablesTemplates}
+		options := explore.Options{WorkBudget: explore.DefaultWorkBudget / 4, DisablesTemplates: disablesTemplates}
 		result := testutil.RequireValue(explore.FindClasses(guard.NewTable(graph), program, options))(t)
 		if (len(result.Parts) > 0) != disablesTemplates {
 			t.Errorf("DisablesTemplates %v: %d parts, expected some only without templates", disablesTemplates, len(result.Parts))

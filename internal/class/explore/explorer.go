@@ -75,9 +75,10 @@ type explorer struct {
 	// that of the tasks which each part would repeat.
 	chargedWork, queryWork, repeatedWork Work
 
-	round         int
-	roundForecast forecast
-	task          pendingTask
+	round int
+	// roundForecast counts the tasks of the round, and taskForecast the indexes of all loops of the task.
+	roundForecast, taskForecast forecast
+	task                        pendingTask
 	// outermostIndex is that of the ForEach that the current task is in, or noIndex. loopEffect effects precede that ForEach.
 	outermostIndex, loopEffect int
 	// condition is the class of the current task, and recovered the pairs whose recovery has not exceeded a limit so far.

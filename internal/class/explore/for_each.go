@@ -41,6 +41,11 @@ func (x *explorer) ForEach(count int, check func(task.Context, int) error) {
 func (x *explorer) deferIndexes(f *forecast, first, end int) bool {
 	f.remainingCount = end - first
 	indexWork := x.finishElement(f)
+	// A task may call many short loops, and their number is unknown.
+	all := &x.taskForecast
+	if all.doneCount++; indexWork == 0 && x.mayDefer() && x.getWork()-all.startWork > 2*x.getPartWork()+x.getSetupWork() {
+		indexWork = (x.getWork()-all.startWork)/Work(all.doneCount) + 1
+	}
 	if indexWork == 0 || f.remainingCount == 1 && len(x.deferred) == 0 {
 		return false
 	}

@@ -52,7 +52,9 @@ func readLetters(context task.Context, first, end int, work int64) error {
 
 func TestEachKindOfWorkSpreadsOverPartsWithoutRepetition(t *testing.T) {
 	const sectorCount = 200
-	checkSector := func(context task.Context, index int) error { return readLetters(context, index, index+1, 10*millisecond) }
+	checkSector := func(context task.Context, index int) error {
+		return readLetters(context, index, index+1, 10*millisecond)
+	}
 	for name, test := range map[string]struct {
 		isIndependent bool
 		runRoot       func(task.Context) error

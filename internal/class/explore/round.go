@@ -17,7 +17,7 @@ func (x *explorer) runRound(tasks []pendingTask, taskCount int) error {
 	for len(tasks) > 0 && x.phaseLimit == nil {
 		x.task, tasks = tasks[0], tasks[1:]
 		x.condition = x.table.And(x.table.Simplify(x.task.condition), x.getAssumedClass())
-		x.roundForecast.remainingCount = len(tasks)
+		x.roundForecast.remainingCount, x.taskForecast = len(tasks), forecast{startWork: x.getWork()}
 		if !taskrules.ExceedsPhaseLimit(x.round, taskCount) {
 			x.runTask(x.task.key)
 		} else {
