@@ -50,8 +50,8 @@ var Faults = []Fault{
 		"if len(leaves) > 4 { leaves = leaves[:len(leaves)-1] }"), "WideQueries", ""},
 	{"explore-later-paths", insertBefore(explorePackage+"symbolic.go", "ReturnError", "complete :=",
 		"if r.pathCount > 2 { return }"), "Scripts/many_names", ""},
-	{"explore-last-block", insertBefore(explorePackage+"shard.go", "ownsIndex", "blockSize :=",
-		"if index >= 2*blockCount { return false }"), "WideQueries", ""},
+	{"explore-last-block", insertBefore(explorePackage+"for_each.go", "exploreIndexes", "progress :=",
+		"end = min(end, 256)"), "WideQueries", ""},
 
 	{"template-ignores-fixed-nodes", replaceText("internal/model/persistence/symmetry.go", "IsOrderIsomorphism",
 		"range fixed", "range fixed[:0]"), "Templates", ""},

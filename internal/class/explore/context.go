@@ -6,6 +6,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // This file implements task.Context, apart from the queries.
@@ -35,12 +36,19 @@ func (x *explorer) SpawnForEachName(phase, keyPrefix string, server int, directo
 	}
 	phaseIndex := x.rules.CheckSpawn(phase)
 	x.observeCall(server, disk.Call{Method: "List", Path: directory, Argument: keyPrefix})
-	isNew := x.beginEffect()
-	return x.lazyDisks[server].VisitNames(directory, func(name string, exists guard.Guard) {
-		if exists != guard.False && isNew {
-			x.taskSpawns.Add(x.table, spawn{phaseIndex, keyPrefix + name}, x.scope.runIndex, append(x.engine.GetPath(), exists))
+	var names []task.Case
+	err := x.lazyDisks[server].VisitNames(directory, func(name string, exists guard.Guard) {
+		if exists != guard.False {
+			names = append(names, task.Case{Condition: task.Condition(exists), Value: name})
 		}
 	})
+	if x.beginEffect() { // It follows the decisions that resolve directory.
+		for _, name := range names {
+			path := append(x.engine.GetPath(), guard.Guard(name.Condition))
+			x.taskSpawns.Add(x.table, spawn{phaseIndex, keyPrefix + name.Value}, x.scope.runIndex, path)
+		}
+	}
+	return err
 }
 
 func (x *explorer) recordScratchKey(table, key string) {

@@ -204,7 +204,12 @@ func (r *symbolicRun) HasSkippedSearch() bool { return r.x.symbolicSolver.HasSki
 
 func (r *symbolicRun) GetSolverWork() int64 { return r.solverWork }
 
-func (r *symbolicRun) GetRunBudget() (budget, share int64) { return r.x.runBudget, r.x.getRunShare() }
+func (r *symbolicRun) GetRunBudget() (budget, share int64) {
+	if r.x.options.Part != nil { // The fallback, whose paths spread over parts, uses the rest of a higher budget.
+		return r.x.runBudget, min(r.x.getRunShare(), DefaultRunBudget)
+	}
+	return r.x.runBudget, r.x.getRunShare()
+}
 
 // completePath returns path relative to the condition of the task.
 func (r *symbolicRun) completePath(path []task.Condition) branch.Path {

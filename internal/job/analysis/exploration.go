@@ -45,7 +45,7 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 	} else if result, err = u.scheduleParts(explored, wholeShard); err != nil {
 		return job.Result{}, err
 	}
-	result.Children = slices.Insert(result.Children, 0, totalKind.NewUnit(struct{}{}), replaysKind.NewUnit(struct{}{}))
+	result.Children = slices.Insert(result.Children, 0, u.listConcurrentUnits()...)
 	result.Join = new(joinKind.NewUnit(struct{}{}))
 	return result, nil
 }
@@ -73,7 +73,7 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	if err != nil {
 		return shardResult{}, err
 	}
-	budget := audit.GetBudget(u.spec.Execution)
+	budget := u.getAuditBudget()
 	request.CrossCheckBudget = budget.CrossCheck / audit.Cost(min(s.Count, explore.CrossCheckShareCount))
 	request.WorkBudget, request.IsOracleValid = workBudget, u.spec.Options.SkipCounting
 	exploration, err := client.Explore(request)

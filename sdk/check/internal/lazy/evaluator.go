@@ -14,8 +14,9 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// Work is counted in steps of about 20 ns.
+// Work is counted in steps of about nanosecondsPerWork.
 const (
+	nanosecondsPerWork = 20
 	// workPerRun is the work that a call may take for each run in the budget of its task, up to shareFactor
 	// times the share of the task. One enumeration gets enumerationWorkPerRun for each run in the share.
 	workPerRun, shareFactor, enumerationWorkPerRun = 1 << 14, 8, 1 << 9
@@ -230,6 +231,7 @@ func (e *evaluator) getWork() int64 { return e.work + e.GetSolverWork() }
 
 // chargeWork abandons the flow, or the enclosing enumeration, once its budget is spent.
 func (e *evaluator) chargeWork(work int) {
+	e.ChargeWork(nanosecondsPerWork * int64(work))
 	e.work += int64(work)
 	spent := e.getWork()
 	if e.enumerationLimit > 0 && spent > e.enumerationLimit {

@@ -76,3 +76,5 @@ func (*truthTables) GetRunBudget() (budget, share int64)                     { r
 func (*truthTables) ListKillTimes(condition) []int32 { return nil }
 
 func (s *truthTables) Intersect(earlier, later condition) condition { return s.And(earlier, later) }
+
+func (*truthTables) ChargeWork(int64) {}
