@@ -179,9 +179,9 @@ func (s *Solver) getAbstractValue(f Guard) truth {
 		return truthUnknown
 	}
 	switch described := s.table.atoms[f]; {
-	case s.table.evaluateTerm(described.lowerBound, s.getValue) == truthTrue:
+	case s.evaluateTerm(described.lowerBound) == truthTrue:
 		return truthTrue
-	case s.table.evaluateTerm(described.upperBound, s.getValue) == truthFalse:
+	case s.evaluateTerm(described.upperBound) == truthFalse:
 		return truthFalse
 	}
 	return truthUnknown
@@ -206,7 +206,6 @@ func (s *Solver) assumeAbstractly(f Guard, depth int32) bool {
 
 // startEvaluation precedes calls of evaluateTerm under the current assumptions.
 func (s *Solver) startEvaluation() {
-	if s.table.values.startEpoch(len(s.table.terms)); s.abstractsAtoms {
-		s.table.values.pruningSolver = s
-	}
+	s.table.values.startEpoch(len(s.table.terms))
+	s.table.values.abstractsAtoms = s.abstractsAtoms
 }

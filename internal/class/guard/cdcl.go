@@ -11,9 +11,9 @@ import "lakemoor.example/crashcut/internal/model/persistence"
 //
 // Learned clauses hold on all pairs, so all queries share them. Consecutive queries also share the levels of their common assumptions.
 type cdclSolver struct {
-	table *Table
-	// pages holds the variables by term index, and isTrue is indexed by Guard.
-	pages  []*[variablesPerPage]variable
+	table     *Table
+	variables pagedArray[variable]
+	// isTrue is indexed by Guard.
 	isTrue []bool
 
 	// trail lists the true literals, each after its reason. The first propagatedCount are in class, and their watches were visited.
@@ -33,9 +33,9 @@ type cdclSolver struct {
 	conflictAnalysis
 
 	remainingSteps int
+	// needsModel means that a formula is justified even if its windows show that it holds.
+	needsModel bool
 }
-
-const variablesPerPage = 32
 
 type variable struct {
 	// level is the highest level among the antecedents, or that of the decision.
@@ -103,21 +103,15 @@ func (t *Table) getCDCLSolver() *cdclSolver {
 
 // addVariables makes room for each new term of the table.
 func (p *cdclSolver) addVariables() {
-	literalCount, pageCount := 2*len(p.table.terms), len(p.table.terms)/variablesPerPage+1
+	literalCount := 2 * len(p.table.terms)
 	p.isTrue = reserveCapacity(p.isTrue, literalCount-len(p.isTrue))[:literalCount]
-	p.pages = reserveCapacity(p.pages, pageCount-len(p.pages))[:pageCount]
 }
 
-func (p *cdclSolver) getVariable(f Guard) *variable {
-	page := &p.pages[uint32(f)/(2*variablesPerPage)]
-	if *page == nil {
-		*page = new([variablesPerPage]variable)
-	}
-	return &(*page)[uint32(f)/2%variablesPerPage]
-}
+// getVariable returns the variable of f, which must have been assigned at some time.
+func (p *cdclSolver) getVariable(f Guard) *variable { return p.variables.getAllocatedElement(f) }
 
 func (p *cdclSolver) assignLiteral(literal Guard, level int32, kind reasonKind, reason Guard) {
-	assigned := p.getVariable(literal)
+	assigned := p.variables.getElement(literal)
 	assigned.level, assigned.reasonKind, assigned.reason = level, kind, reason
 	p.isTrue[literal], p.trail = true, append(p.trail, literal)
 }

@@ -32,7 +32,7 @@ const (
 
 // requireFormula makes the model depend on f, which is true. Like all that propagates, it returns false after a conflict.
 func (p *cdclSolver) requireFormula(f Guard) bool {
-	if p.table.terms[f>>1].node != noNode {
+	if p.table.terms[f>>1].count == 0 {
 		return true
 	}
 	required := p.getVariable(f)
@@ -40,26 +40,63 @@ func (p *cdclSolver) requireFormula(f Guard) bool {
 		return true
 	}
 	required.isRequired, p.required = true, append(p.required, f)
+	if p.isEntailed(f) {
+		required.isJustified, p.justified = true, append(p.justified, f)
+		return true
+	}
 	if f.isNegated() {
 		p.pushGoal(&p.goalHeads.ordinary, f)
 		p.unwatched = append(p.unwatched, f)
-		return true
+		bounds := p.getWindowLiterals(f)
+		return p.assignConjunct(bounds[0], f) && p.assignConjunct(bounds[1], f)
 	}
 	operands := p.table.getTermOperands(int32(f >> 1))
 	p.remainingSteps -= 1 + len(operands)/4
 	for index := len(operands) - 1; index >= 0; index-- {
-		operand := operands[index]
-		if p.isTrue[operand.Not()] {
-			return p.setConflict(f, operand.Not())
-		}
-		if !p.isTrue[operand] {
-			p.assignLiteral(operand, required.level, byConjunction, f)
-		}
-		if p.table.terms[operand>>1].node == noNode && !p.requireFormula(operand) {
+		if !p.assignConjunct(operands[index], f) || !p.requireFormula(operands[index]) {
 			return false
 		}
 	}
 	return true
+}
+
+// assignConjunct assigns a literal that f implies.
+func (p *cdclSolver) assignConjunct(conjunct, f Guard) bool {
+	if p.isTrue[conjunct.Not()] {
+		return p.setConflict(f, conjunct.Not())
+	}
+	if !p.isTrue[conjunct] {
+		p.assignLiteral(conjunct, p.getVariable(f).level, byConjunction, f)
+	}
+	return true
+}
+
+// isEntailed reports whether f needs no justification, because the assigned nodes are outside the window of its complement.
+func (p *cdclSolver) isEntailed(f Guard) bool {
+	return !p.needsModel && p.table.evaluateWindows(f, p.class.GetClass()) == truthTrue
+}
+
+// getWindowLiterals returns two literals that f implies, or True in their place.
+func (p *cdclSolver) getWindowLiterals(f Guard) (literals [2]Guard) {
+	if p.table.terms[f>>1].size < minWindowedSize {
+		return literals
+	}
+	bounds, _ := p.table.getWindows(f)
+	if bounds.start != noNode {
+		literals[0] = p.newLiteral(bounds.start)
+	}
+	if bounds.deadline != noNode {
+		literals[1] = p.newLiteral(bounds.deadline).Not()
+	}
+	return literals
+}
+
+func (p *cdclSolver) newLiteral(node persistence.Node) Guard {
+	literal := p.table.NewLiteral(node)
+	if int(literal) >= len(p.isTrue) {
+		p.addVariables()
+	}
+	return literal
 }
 
 // isFalse reports whether f is false. For the literal of a node, it derives what the order implies.
@@ -73,7 +110,7 @@ func (p *cdclSolver) deriveFromOrder(f Guard) (isFalse bool) {
 		return false
 	}
 	p.remainingSteps--
-	value := p.class.GetValue(node)
+	value := p.class.GetClass().GetValue(node)
 	if value == persistence.Undecided {
 		return false
 	}
@@ -107,10 +144,7 @@ func (p *cdclSolver) generalizeCause(cause Guard, node persistence.Node) Guard {
 	if middle == node || (middle < node) != cause.isNegated() || !graph.Precedes(min(middle, node), max(middle, node)) {
 		return cause
 	}
-	general := p.table.NewLiteral(middle).copySign(cause)
-	if int(general) >= len(p.isTrue) {
-		p.addVariables()
-	}
+	general := p.newLiteral(middle).copySign(cause)
 	level := p.getVariable(cause).level
 	switch {
 	case p.isTrue[general.Not()] || p.isTrue[general] && p.getVariable(general).level > level:
@@ -129,7 +163,7 @@ func (p *cdclSolver) propagateLiterals() bool {
 		for _, literal := range p.trail[start:end] {
 			node, isIn, isLiteral := p.table.GetLiteral(literal)
 			if isLiteral && p.getVariable(literal).reasonKind != byDerivation && !p.class.Constrain(node, isIn) {
-				cause := p.findCause(node, p.class.GetValue(node))
+				cause := p.findCause(node, p.class.GetClass().GetValue(node))
 				return p.setConflict(p.generalizeCause(literal, p.table.terms[cause>>1].node), cause)
 			}
 		}
@@ -207,7 +241,7 @@ func (p *cdclSolver) addWatch(watched Guard, owner int32) {
 }
 
 func (p *cdclSolver) getWatchList(literal Guard) *int32 {
-	return &p.getVariable(literal).firstWatches[literal&1]
+	return &p.variables.getElement(literal).firstWatches[literal&1]
 }
 
 // moveWatch moves the first element of the list at source to the front of that at destination.

@@ -26,7 +26,7 @@ func (p *cdclSolver) solveQuery(q query) Answer {
 		sharedCount = 0 // The kept levels may have selected other disjuncts than this query prefers.
 	}
 	p.truncateLevels(sharedCount)
-	p.remainingSteps = q.stepBudget
+	p.remainingSteps, p.needsModel = q.stepBudget, q.model != nil
 	answer := p.searchModel(&q)
 	p.table.values.stepCount += q.stepBudget - p.remainingSteps
 	if answer == Satisfiable && q.model != nil {
@@ -81,6 +81,10 @@ func (p *cdclSolver) justifyGoal(head *int32, q *query) bool {
 	if *head = p.goals[*head].next; current.isJustified {
 		return true
 	}
+	if p.isEntailed(f) {
+		current.isJustified, p.justified = true, append(p.justified, f)
+		return true
+	}
 	operands := p.table.getTermOperands(int32(f >> 1))
 	index := p.selectDisjunct(operands, int(current.selectedIndex), q)
 	if index < 0 {
@@ -132,16 +136,21 @@ func (p *cdclSolver) selectDisjunct(operands []Guard, previousIndex int, q *quer
 	return selectedIndex
 }
 
-// isRefuted is isFalse that also derives the falsity of a conjunction from that of an operand.
+// isRefuted is isFalse that also derives the falsity of a formula from its window, or from an operand.
 func (p *cdclSolver) isRefuted(f Guard) bool {
-	if f.isNegated() || p.table.terms[f>>1].node != noNode {
+	if p.table.terms[f>>1].node != noNode {
 		return p.isFalse(f)
 	}
-	operands := p.table.getTermOperands(int32(f >> 1))
-	p.remainingSteps -= 1 + len(operands)/scansPerStep
-	for index := len(operands) - 1; index >= 0; index-- {
-		if operand := operands[index]; p.isFalse(operand) {
-			p.assignLiteral(f.Not(), p.getVariable(operand).level, byDerivation, operand.Not())
+	bounds := p.getWindowLiterals(f)
+	return p.deriveFromConjuncts(f, bounds[:]) || !f.isNegated() && p.deriveFromConjuncts(f, p.table.getTermOperands(int32(f>>1)))
+}
+
+// deriveFromConjuncts makes f false if one of conjuncts, which it implies, is false.
+func (p *cdclSolver) deriveFromConjuncts(f Guard, conjuncts []Guard) bool {
+	p.remainingSteps -= len(conjuncts) / scansPerStep
+	for index := len(conjuncts) - 1; index >= 0; index-- {
+		if conjunct := conjuncts[index]; p.isFalse(conjunct) {
+			p.assignLiteral(f.Not(), p.getVariable(conjunct).level, byDerivation, conjunct.Not())
 			return true
 		}
 	}

@@ -4,18 +4,17 @@ import "lakemoor.example/crashcut/internal/model/persistence"
 
 // valueCache remembers the values of conjunctions during one evaluation.
 type valueCache struct {
-	epoch   uint64
-	entries []uint64 // epoch<<2 | value, by term index.
+	epoch   uint32
+	entries []uint32 // epoch<<2 | value, by term index.
 	// stepCount is the number of operands that have been evaluated.
 	stepCount int
-	// pruningSolver, if set, decides the atoms in this epoch.
-	pruningSolver *Solver
+	// abstractsAtoms means that the solver decides the atoms in this epoch without their operands.
+	abstractsAtoms bool
 }
 
 func (c *valueCache) startEpoch(termCount int) {
-	c.epoch, c.pruningSolver = c.epoch+1, nil
-	if len(c.entries) < termCount {
-		c.entries = make([]uint64, 2*termCount) // Those of earlier epochs are void.
+	if c.epoch, c.abstractsAtoms = c.epoch+1, false; len(c.entries) < termCount || c.epoch == 1<<30 {
+		c.entries, c.epoch = make([]uint32, 2*termCount), 1 // Those of earlier epochs are void.
 	}
 }
 
@@ -28,47 +27,49 @@ const (
 	truthUnknown
 )
 
-// evaluateTerm computes f from the values of its literals, which it does not relate to each other.
-func (t *Table) evaluateTerm(f Guard, getValue func(persistence.Node) truth) truth {
+// evaluateTerm computes f from the values that the assumptions give its literals, which it does not relate to each other.
+func (s *Solver) evaluateTerm(f Guard) truth {
+	c := &s.table.values
+	if c.entries[f>>1]>>2 != c.epoch {
+		c.entries[f>>1] = c.epoch<<2 | uint32(s.computeValue(f&^1))
+	}
+	return truth(c.entries[f>>1] & 3).copySign(f)
+}
+
+// copySign negates v if sign is negated.
+func (v truth) copySign(sign Guard) truth { return v ^ truth(sign&1)&^(v>>1) }
+
+func (s *Solver) computeValue(f Guard) truth {
+	t := s.table
 	entry := &t.terms[f>>1]
-	if (entry.isAtom || entry.isInAtom) && t.values.pruningSolver != nil {
-		if value := t.values.pruningSolver.getAbstractValue(f &^ 1); value != truthUnknown {
-			return value ^ truth(f&1)
-		} else if entry.isAtom {
+	if (entry.isAtom || entry.isInAtom) && t.values.abstractsAtoms {
+		if value := s.getAbstractValue(f); value != truthUnknown || entry.isAtom {
 			return value
 		}
 	}
-	value := truthTrue
 	if entry.node != noNode {
-		value = getValue(entry.node)
-	} else if cached := t.values.entries[f>>1]; cached>>2 == t.values.epoch {
-		value = truth(cached & 3)
-	} else {
-		for _, operand := range t.operands[entry.start : entry.start+entry.count] {
-			t.values.stepCount++
-			if operandValue := t.evaluateTerm(operand, getValue); operandValue != truthTrue {
-				if value = operandValue; value == truthFalse {
-					break
-				}
-			}
-		}
-		t.values.entries[f>>1] = t.values.epoch<<2 | uint64(value)
+		return s.getValue(entry.node)
 	}
-	if value == truthUnknown {
+	if value := t.evaluateWindows(f, s.class); value != truthUnknown {
 		return value
 	}
-	return value ^ truth(f&1)
+	value := truthTrue
+	for _, operand := range t.operands[entry.start : entry.start+entry.count] {
+		t.values.stepCount++
+		if operandValue := s.evaluateTerm(operand); operandValue != truthTrue {
+			if value = operandValue; value == truthFalse {
+				break
+			}
+		}
+	}
+	return value
 }
 
 // Evaluate reports whether the (cut, state) pair set satisfies f.
 func (t *Table) Evaluate(f Guard, set persistence.Set) bool {
-	t.values.startEpoch(len(t.terms))
-	return t.evaluateTerm(f, func(node persistence.Node) truth {
-		if set.Contains(node) {
-			return truthTrue
-		}
-		return truthFalse
-	}) == truthTrue
+	t.evaluator.table = t
+	t.evaluator.SetPair(set.Contains)
+	return t.evaluator.EvaluateFormula(f)
 }
 
 // VisitLiterals calls visit for each signed literal of the negation normal form of f, once.
@@ -76,7 +77,7 @@ func (t *Table) VisitLiterals(f Guard, visit func(node persistence.Node, isIn bo
 	t.values.startEpoch(len(t.terms))
 	var visitTerm func(f Guard)
 	visitTerm = func(f Guard) {
-		visited, signBit := &t.values.entries[f>>1], uint64(1)<<(f&1)
+		visited, signBit := &t.values.entries[f>>1], uint32(1)<<(f&1)
 		if *visited>>2 != t.values.epoch {
 			*visited = t.values.epoch << 2
 		}

@@ -46,22 +46,29 @@ type term struct {
 	isIntractable bool
 	// isAtom marks an atom, and isInAtom an operand of the definition of one.
 	isAtom, isInAtom bool
+	// hasWindows means that Table.windows has those of the term.
+	hasWindows bool
 }
 
 // Table owns formulas over one graph. It is not safe for concurrent use.
 type Table struct {
-	graph      *persistence.Graph
-	terms      []term
-	operands   []Guard
-	literals   []Guard // By node; True if there is none yet.
-	overflow   overflowIndex
-	scratch    []Guard
-	bdds       *bddTable
-	bisector   bisector
-	restrictor *Solver
-	cdclSolver *cdclSolver
-	unions     map[[2]Guard]Guard
-	values     valueCache
+	graph        *persistence.Graph
+	terms        []term
+	operands     []Guard
+	literals     []Guard // By node; True if there is none yet.
+	overflow     overflowIndex
+	scratch      []Guard
+	bdds         *bddTable
+	bisector     bisector
+	restrictor   *Solver
+	cdclSolver   *cdclSolver
+	unions       map[[2]Guard]Guard
+	values       valueCache
+	restrictions restrictionCache
+	windows      pagedArray[[2]window]
+	// serialCount is the number of literals that solvers have assumed.
+	serialCount uint64
+	evaluator   Evaluator
 	atomTable
 	// strongestIndexes is the storage of markChainImplications, by chain and sign.
 	strongestIndexes [][2]int32

@@ -30,7 +30,7 @@ func (e *Evaluator) SetPair(isIn func(persistence.Node) bool) {
 // EvaluateFormula reports whether the pair satisfies f.
 func (e *Evaluator) EvaluateFormula(f Guard) bool {
 	if missingCount := len(e.table.terms) - len(e.entries); missingCount > 0 {
-		e.entries = append(e.entries, make([]uint32, missingCount)...)
+		e.entries = reserveCapacity(e.entries, missingCount)[:len(e.table.terms)]
 	}
 	return e.evaluateTerm(f)
 }

@@ -17,7 +17,7 @@ func (t *Table) IsEvidentImplication(premise, conclusion Guard) bool {
 		return true
 	}
 	solver.startEvaluation()
-	return t.evaluateTerm(conclusion, solver.getValue) == truthTrue
+	return solver.evaluateTerm(conclusion) == truthTrue
 }
 
 // propagateUnits returns f as the conjunction of its literals, and of what they leave of its disjunctions.

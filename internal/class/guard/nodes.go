@@ -25,5 +25,5 @@ func (t *Table) VisitNodes(formulas []Guard, visit func(persistence.Node)) {
 // IsKnownTrue reports whether the assumed literals make f true without a search.
 func (s *Solver) IsKnownTrue(f Guard) bool {
 	s.startEvaluation()
-	return s.table.evaluateTerm(f, s.getValue) == truthTrue
+	return s.evaluateTerm(f) == truthTrue
 }

@@ -101,7 +101,7 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 	for index, f := range guards {
 		value := truthUnknown
 		if len(guards) > 2 || !p.table.IsLarge(f) { // A search visits less of a large guard than an evaluation.
-			value = p.table.evaluateTerm(f, p.solver.getValue)
+			value = p.solver.evaluateTerm(f)
 		}
 		if value == truthTrue {
 			return []int32{int32(index)}

@@ -24,7 +24,7 @@ func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int)
 	start := len(indexes)
 	s.startEvaluation()
 	for index, f := range guards {
-		switch s.table.evaluateTerm(f, s.getValue) {
+		switch s.evaluateTerm(f) {
 		case truthTrue:
 			return append(indexes[:start], int32(index))
 		case truthUnknown:
@@ -92,72 +92,4 @@ func (t *Table) IsLarge(f Guard) bool { return t.terms[f>>1].size > minBisectedS
 
 func (s *Solver) hasLargeClause() bool {
 	return slices.ContainsFunc(s.cells, func(c cell) bool { return c.isLarge })
-}
-
-const (
-	// restrictSizeLimit is the size above which Restrict leaves a formula unchanged.
-	restrictSizeLimit = 1 << 14
-	// minCachedSize is the size from which the restriction of a term is cached.
-	minCachedSize = 16
-)
-
-// restriction is the result of Restrict for a term, under the assumptions that end with the literal of one serial number.
-type restriction struct {
-	term, result Guard
-	serial       uint64
-}
-
-// Restrict returns a formula that is equivalent to f under the assumptions, without the literals
-// that they decide.
-func (s *Solver) Restrict(f Guard) Guard {
-	if s.table.terms[f>>1].size > restrictSizeLimit || len(s.literals) == 0 {
-		return f
-	}
-	return s.restrictTerm(f)
-}
-
-// restrictTerm caches the large terms, which the guards of one partition share.
-func (s *Solver) restrictTerm(f Guard) Guard {
-	entry := &s.table.terms[f>>1]
-	if entry.node != noNode {
-		if value := s.getValue(entry.node); value != truthUnknown {
-			return False.copySign(Guard(value)).copySign(f)
-		}
-		return f
-	}
-	if entry.isAtom {
-		// The cache of restrictions is keyed by the assumed literals alone, so only the bounds may decide.
-		s.table.values.startEpoch(len(s.table.terms))
-		if s.table.evaluateTerm(s.table.atoms[f&^1].lowerBound, s.getValue) == truthTrue {
-			return True.copySign(f)
-		}
-		return f
-	}
-	if entry.size < minCachedSize {
-		return s.restrictConjunction(f &^ 1).copySign(f)
-	}
-	cached, serial := &s.restrictions[int(f>>1)%len(s.restrictions)], s.serials[len(s.serials)-1]
-	if cached.term != f&^1 || cached.serial != serial {
-		*cached = restriction{f &^ 1, s.restrictConjunction(f &^ 1), serial}
-	}
-	return cached.result.copySign(f)
-}
-
-func (s *Solver) restrictConjunction(f Guard) Guard {
-	var buffer [flattenLimit]Guard
-	restricted := buffer[:0]
-	operands, _ := s.table.GetOperands(f)
-	for _, operand := range operands {
-		switch operand = s.restrictTerm(operand); operand {
-		case False:
-			return False
-		case True:
-		default:
-			restricted = append(restricted, operand)
-		}
-	}
-	if slices.Equal(restricted, operands) {
-		return f
-	}
-	return s.table.And(restricted...)
 }

@@ -51,36 +51,6 @@ func (r reducer) chargeSteps(count int) bool {
 	return r.table.values.stepCount <= r.stepLimit
 }
 
-// substituteLiterals replaces the literals of f that the assumptions decide. cache holds the results for terms.
-func (r reducer) substituteLiterals(f Guard, cache map[Guard]Guard) Guard {
-	if node := r.table.terms[f>>1].node; node != noNode {
-		if value := r.getValue(node); value != truthUnknown {
-			return False.copySign(Guard(value)).copySign(f)
-		}
-		return f
-	}
-	operands, _ := r.table.GetOperands(f)
-	result, isCached := cache[f&^1]
-	if !isCached {
-		if !r.chargeSteps(len(operands)) {
-			return f
-		}
-		replaced, hasChanged := make([]Guard, 0, len(operands)), false
-		for _, operand := range operands {
-			replacement := r.substituteLiterals(operand, cache)
-			replaced, hasChanged = append(replaced, replacement), hasChanged || replacement != operand
-			if replacement == False {
-				break
-			}
-		}
-		if result = f &^ 1; hasChanged {
-			result = r.table.And(replaced...)
-		}
-		cache[f&^1] = result
-	}
-	return result.copySign(f)
-}
-
 func (r reducer) reduceTerm(f Guard, depth int) Guard {
 	defer r.class.Undo(r.class.GetMark())
 	var literals, clauses []Guard
@@ -88,10 +58,12 @@ func (r reducer) reduceTerm(f Guard, depth int) Guard {
 	var addConjunct func(conjunct Guard) bool
 	addConjunct = func(conjunct Guard) bool {
 		if node, isIn, isLiteral := r.table.GetLiteral(conjunct); isLiteral {
-			if r.getValue(node) == truthUnknown {
+			mark := r.class.GetMark()
+			isPossible := isIn && r.class.Include(node) || !isIn && r.class.Exclude(node)
+			if r.class.GetMark() != mark {
 				literals = append(literals, conjunct)
 			}
-			return isIn && r.class.Include(node) || !isIn && r.class.Exclude(node)
+			return isPossible
 		}
 		operands, isDisjunction := r.table.GetOperands(conjunct)
 		if isDisjunction || !r.chargeSteps(len(operands)) {
@@ -107,23 +79,26 @@ func (r reducer) reduceTerm(f Guard, depth int) Guard {
 	}
 	isConsistent := addConjunct(f &^ 1)
 	for isSaturated, isDone := false, false; isConsistent && !isDone; {
-		pending, cache, assumedCount := clauses, map[Guard]Guard{}, len(literals)
-		clauses = nil
-		for _, clause := range pending {
-			cache[clause&^1] = True.copySign(clause) // It holds inside the other clauses.
+		pending, cache, assumedCount := clauses, &r.table.restrictions, len(literals)
+		clauses = make([]Guard, 0, len(pending))
+		isSubstituted := !isSaturated && (len(literals) > 0 || depth >= reduceDepthLimit-1)
+		if isSubstituted {
+			r.table.startRestriction(restrictionMode{}, r.stepLimit)
+			for _, clause := range pending {
+				cache.entries[clause>>1] = restriction{cache.epoch, True.copySign(clause)} // It holds inside the other clauses.
+			}
 		}
-		for _, original := range pending {
-			clause := original
-			if !isSaturated && (len(literals) > 0 || depth >= reduceDepthLimit-1) {
-				delete(cache, original&^1)
-				clause = r.substituteLiterals(original, cache)
-				cache[original&^1] = True.copySign(original)
+		for _, clause := range pending {
+			if isSubstituted {
+				clause = r.substituteInTerm(clause &^ 1).copySign(clause)
 			}
 			// New literals come first: they often decide the clause, and a descent into it can spend the whole budget.
 			if depth > 1 && isSaturated && r.chargeSteps(1) {
 				clause = r.reduceTerm(clause, depth-1)
 			}
-			isConsistent = isConsistent && addConjunct(clause)
+			if isConsistent = addConjunct(clause); !isConsistent {
+				break
+			}
 		}
 		hasNoNewLiteral := assumedCount == len(literals)
 		isSaturated, isDone = hasNoNewLiteral, isSaturated && hasNoNewLiteral

@@ -30,7 +30,6 @@ type Cube struct{ In, Out []persistence.Node }
 type Solver struct {
 	table          *Table
 	class          *persistence.Class
-	getValue       func(persistence.Node) truth
 	assumptions    []Guard
 	literals       []Guard
 	cells          []cell
@@ -55,8 +54,6 @@ type Solver struct {
 	// abstractTerms holds the assumed terms with isAtom or isInAtom, if abstractsAtoms is set.
 	abstractTerms  []Guard
 	abstractsAtoms bool
-	serialCount    uint64
-	restrictions   [251]restriction
 }
 
 // cell is an element of a persistent list of disjunctions. Index 0 ends a list.
@@ -78,19 +75,12 @@ type Mark struct {
 
 // NewSolver returns a solver with no assumptions.
 func (t *Table) NewSolver() *Solver {
-	s := &Solver{table: t, class: t.graph.NewClass(), cells: make([]cell, 1), promoted: map[Guard]bool{}}
-	s.getValue = func(node persistence.Node) truth {
-		switch s.class.GetValue(node) {
-		case persistence.In:
-			return truthTrue
-		case persistence.Out:
-			return truthFalse
-		default:
-			return truthUnknown
-		}
-	}
-	return s
+	return &Solver{table: t, class: t.graph.NewClass(), cells: make([]cell, 1), promoted: map[Guard]bool{}}
 }
+
+func (s *Solver) getValue(node persistence.Node) truth { return truthByValue[s.class.GetValue(node)] }
+
+var truthByValue = [...]truth{persistence.Undecided: truthUnknown, persistence.In: truthTrue, persistence.Out: truthFalse}
 
 // GetMark returns the current position.
 func (s *Solver) GetMark() Mark {
@@ -137,8 +127,8 @@ func (s *Solver) assumeTerm(f Guard, depth int32) bool {
 		}
 	}
 	if node, isIn, isLiteral := s.table.GetLiteral(f); isLiteral {
-		s.serialCount++
-		s.literals, s.serials = append(s.literals, f), append(s.serials, s.serialCount)
+		s.table.serialCount++
+		s.literals, s.serials = append(s.literals, f), append(s.serials, s.table.serialCount)
 		if isIn {
 			return s.class.Include(node)
 		}
@@ -287,7 +277,7 @@ func (s *Solver) appendCandidates(clause Guard) bool {
 	s.startEvaluation()
 	defer func(before int) { s.remainingSteps -= s.table.values.stepCount - before }(s.table.values.stepCount)
 	for _, operand := range operands {
-		switch s.table.evaluateTerm(operand.Not(), s.getValue) {
+		switch s.evaluateTerm(operand.Not()) {
 		case truthTrue:
 			return true
 		case truthUnknown:

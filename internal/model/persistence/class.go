@@ -58,6 +58,12 @@ func (c *Class) GetValue(node Node) Value {
 	return Undecided
 }
 
+// Contains reports whether every set of the class contains node.
+func (c *Class) Contains(node Node) bool { return c.isIn(node, &c.graph.nodes[node]) }
+
+// Excludes reports whether no set of the class contains node.
+func (c *Class) Excludes(node Node) bool { return c.isOut(node, &c.graph.nodes[node]) }
+
 func (c *Class) hasEvent(process, event int32) bool {
 	return event <= c.bounds[process].low || c.clock != nil && event <= c.clock[process]
 }

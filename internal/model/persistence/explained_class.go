@@ -29,8 +29,8 @@ func (g *Graph) NewExplainedClass() *ExplainedClass {
 // GetMark is Class.GetMark.
 func (e *ExplainedClass) GetMark() int { return len(e.links) }
 
-// GetValue is Class.GetValue.
-func (e *ExplainedClass) GetValue(node Node) Value { return e.class.GetValue(node) }
+// GetClass returns the class, which the caller must not change.
+func (e *ExplainedClass) GetClass() *Class { return e.class }
 
 // Constrain is Class.Include if isIn, and otherwise Class.Exclude.
 func (e *ExplainedClass) Constrain(node Node, isIn bool) bool {

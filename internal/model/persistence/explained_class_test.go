@@ -34,7 +34,7 @@ func TestCauseIsAConstrainedNodeThatDecidesTheNode(t *testing.T) {
 				constraints, marks = append(constraints, added), append(marks, mark)
 			}
 			for node := range persistence.Node(graph.GetNodeCount()) {
-				value := class.GetValue(node)
+				value := class.GetClass().GetValue(node)
 				if value == persistence.Undecided {
 					continue
 				}
