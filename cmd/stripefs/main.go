@@ -27,14 +27,14 @@ func main() {
 	}
 }
 
-var newSelector = target.Definition{BuildProgram: oracle.BuildIndexedProgram}.NewSelector(oracle.BuildClientPhases)
-
 func newDefinition() target.Definition {
-	return target.Definition{
-		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(), BuildProgram: oracle.BuildIndexedProgram,
-		RecordWorkload: workload.Options{NewSelector: newSelector}.RecordSource,
-		FileAccess:     &target.FileAccess{RecordHistory: workload.RecordHistory, OpenFileSystem: oracle.OpenFileSystem},
+	definition := target.Definition{
+		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(),
+		BuildProgram: oracle.BuildIndexedProgram, BuildClientPhases: oracle.BuildClientPhases,
+		FileAccess: &target.FileAccess{RecordHistory: workload.RecordHistory, OpenFileSystem: oracle.OpenFileSystem},
 	}
+	definition.RecordWorkload = workload.Options{NewSelector: definition.NewSelector}.RecordSource
+	return definition
 }
 
 func newRootCommand() *cobra.Command {

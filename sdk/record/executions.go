@@ -52,27 +52,28 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 		return nil, fmt.Errorf("the number of executions is %d, expected 1 to %d", limit, trace.MaxExecutionCount)
 	}
 	job.startServers = startServers
-	first, firstProfile, err := recordVerified(ctx, endpoints, job)
-	if err != nil {
+	set := executionSet{job: job}
+	if err := set.recordFirstExecution(ctx, endpoints); err != nil {
 		return nil, err
 	}
-	set := executionSet{job: job, startServers: startServers, profile: firstProfile, executions: []*Trace{first}}
-	err = set.addExecutions(ctx, limit)
+	err := set.addExecutions(ctx, limit)
+	set.addUnrecordedSchedules()
 	return set.executions, err
 }
 
 // executionSet collects the distinct executions of one job.
 type executionSet struct {
-	job          Job
-	startServers func() ([]Endpoint, error)
-	profile      *profile
-	executions   []*Trace
-	signatures   []xxh3.Uint128
-	payloads     payloadPool
+	job        Job
+	profile    *profile
+	executions []*Trace
+	signatures []xxh3.Uint128
+	payloads   payloadPool
 	// selector is nil if the job has none. It may omit executions only with canOmit.
 	selector     Selector
 	canOmit      bool
 	omittedCount int
+	// errors are those of the schedules that could not be recorded.
+	errors []string
 }
 
 func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) error {
@@ -85,12 +86,15 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	// A plan may fail, or repeat an execution.
 	attemptLimit, assignments := 2*limit, s.job.Placement.listAssignments(first)
-	plans, classCount := s.profile.listPlans(first, assignments, attemptLimit)
+	plans, classCount := s.profile.listPlans(assignments, attemptLimit)
 	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
 		plans = append(plans, s.profile.newRandomPlan(index, assignments))
 	}
 	if limit > 1 && (len(plans) > 0 || s.profile.hasRacingMark()) && s.job.NewSelector != nil {
-		s.selector = s.job.NewSelector(first)
+		if s.selector = s.job.NewSelector(first); s.selector == nil {
+			first.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.DeferredExecutions}}
+			return nil
+		}
 		s.canOmit = requestedCount == 0 && !first.Workload.RetainsAllExecutions && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits &&
 			(len(first.Events) > shortEventCount || first.Workload.TestsOnlyApplication)
 		if first.Workload.TestsOnlyApplication && s.selector.CoversApplication() && !s.profile.hasRacingRead() {
@@ -120,21 +124,19 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 // addExecution records one plan, and retains the execution if it is new and isNeeded. It notes an error that has kept
 // the execution from being recorded.
 func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace, []disk.Disk) bool) error {
-	endpoints, err := s.startServers()
+	endpoints, err := s.job.startServers()
 	if err != nil {
 		return err
 	}
-	first := s.executions[0]
 	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
 	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
-	if s.payloads == nil {
-		s.payloads, s.signatures = payloadPool{}, []xxh3.Uint128{computeSignature(first)}
-		s.payloads.addPayloads(first)
+	if s.signatures == nil {
+		s.addSignature(s.executions[0])
 	}
-	recorded, _, err := recordWithPool(ctx, endpoints, s.job, selected, s.payloads)
+	recorded, _, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
-		if !slices.Contains(first.Execution.Errors, err.Error()) {
-			first.Execution.Errors = append(first.Execution.Errors, err.Error())
+		if !slices.Contains(s.errors, err.Error()) {
+			s.errors = append(s.errors, err.Error())
 		}
 		return nil
 	}

@@ -37,7 +37,7 @@ func getTimerPolicy(index int) timerPolicy {
 }
 
 // listPlans returns up to count plans, the most promising first, and the number of race classes in all.
-func (p *profile) listPlans(first *Trace, assignments []map[string]int, count int) (plans []plan, classCount int) {
+func (p *profile) listPlans(assignments []map[string]int, count int) (plans []plan, classCount int) {
 	var racePlans []plan
 	if p.hasSharedServer() {
 		plans = []plan{{rankOrder: 1}, {rankOrder: -1}}
@@ -46,7 +46,7 @@ func (p *profile) listPlans(first *Trace, assignments []map[string]int, count in
 			var races []race
 			races, classes = packRaces(classes)
 			for index := range races {
-				races[index].description = p.describeRace(races[index], first.Sites)
+				races[index].description = p.describeRace(races[index])
 			}
 			racePlans = append(racePlans, plan{races: races})
 		}

@@ -35,6 +35,7 @@ type profile struct {
 	segments []*segment
 	// calls includes the calls that failed.
 	calls         []Call
+	sites         []Site
 	failedCalls   map[int32]bool
 	exchangeCount int
 	// markedPhases holds the phases in which a rank has a mark.

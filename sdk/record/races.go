@@ -199,13 +199,13 @@ func packRaces(classes [][]race) (packed []race, remaining [][]race) {
 	return packed, remaining
 }
 
-func (p *profile) describeRace(described race, sites []Site) string {
+func (p *profile) describeRace(described race) string {
 	describeSegment := func(s *segment) string {
 		if s.call == trace.None {
 			return fmt.Sprintf("a read of rank %d", s.rank)
 		}
 		call := p.getCall(s)
-		return fmt.Sprintf("rank %d's %s of %s (%s:%d)", s.rank, call.Name, call.Path, sites[call.Site].File, sites[call.Site].Line)
+		return fmt.Sprintf("rank %d's %s of %s (%s:%d)", s.rank, call.Name, call.Path, p.sites[call.Site].File, p.sites[call.Site].Line)
 	}
 	position := "between two requests of"
 	if described.exchangeIndex == 0 && !described.isSplit {

@@ -90,7 +90,7 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	if err := r.runJob(ctx, job, selected); err != nil {
 		return nil, nil, err
 	}
-	r.profile.calls, r.profile.failedCalls, r.trace.Workload = r.trace.Calls, r.failedCalls, job.Workload
+	r.profile.calls, r.profile.sites, r.profile.failedCalls, r.trace.Workload = r.trace.Calls, r.trace.Sites, r.failedCalls, job.Workload
 	r.removeFailedCalls()
 	// Pointers into r would keep the servers' in-memory disks alive.
 	return new(r.trace), new(r.profile), nil

@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -28,6 +29,10 @@ type Definition struct {
 	CallTypes []trace.CallType
 	// BuildProgram returns the recovery and the oracle for a trace, under the named contract.
 	BuildProgram func(t trace.Indexed, contract string) (task.Program, error)
+	// BuildClientPhases, if not nil, lets a file system whose calls are those of scripts select executions. It returns the oracle
+	// phases above task.Filesystem, reading files instead of the servers' disks. The handle of a node there is its trace.Call.FileID
+	// in hexadecimal. They spawn into changePhase as those of task.Scenario.BuildClassifier do. isComplete is false if one is omitted.
+	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool)
 	// RecordWorkload, if not nil, returns the executions of a script on servers in this process. Workers need it
 	// to test fixes and to run suites.
 	RecordWorkload func(ctx context.Context, workload trace.Workload, servers []trace.Server) ([]*trace.Trace, error)
@@ -53,7 +58,8 @@ func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 	if s.definition.RecordWorkload == nil {
 		return errCannotRecord
 	}
-	executions, err := s.definition.RecordWorkload(context.Background(), request.Workload, request.Servers)
+	ctx := s.definition.permitDeferral(context.Background(), request.MayDefer)
+	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// unrecordedScheduleReason makes the last states of a first execution unexplorable, in place of those of trace.Execution.Errors.
+// unrecordedScheduleReason makes the last states of an execution unexplorable, in place of those of trace.Execution.Errors.
 const unrecordedScheduleReason = "another schedule ends with an error and could not be recorded"
 
 // addRankErrorPhases returns program with phases that keep a workload from passing if one of its schedules ends with an error.

@@ -11,7 +11,7 @@ type Execution struct {
 	Description string
 	Races       []Race
 
-	// Errors, in the first execution, holds the errors of other schedules that could not be recorded.
+	// Errors holds the errors of other schedules that could not be recorded.
 	Errors []string
 	// UntriedRaceCount, in the first execution, counts the kinds of races that the limit on executions has left out.
 	UntriedRaceCount int
@@ -27,6 +27,14 @@ type ScheduleCoverage struct {
 
 // RedundantExecutions is the ScheduleCoverage.Kind that counts the executions which the recorder has omitted.
 const RedundantExecutions = "redundant_executions"
+
+// DeferredExecutions is the ScheduleCoverage.Kind for which IsDeferred holds.
+const DeferredExecutions = "deferred_executions"
+
+// IsDeferred reports whether e is a first execution whose further ones a job must still select and record.
+func (e Execution) IsDeferred() bool {
+	return len(e.Coverage) == 1 && e.Coverage[0].Kind == DeferredExecutions
+}
 
 // RankErrorOffset is the Offset that tells the Mark of an error from those of a program.
 const RankErrorOffset = -1

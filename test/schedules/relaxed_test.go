@@ -24,7 +24,7 @@ import (
 
 var caseCount = flag.Uint64("cases", 30, "number of random workloads in each test")
 
-var newSelector = target.Definition{BuildProgram: oracle.BuildIndexedProgram}.NewSelector(oracle.BuildClientPhases)
+var newSelector = target.Definition{BuildProgram: oracle.BuildIndexedProgram, BuildClientPhases: oracle.BuildClientPhases}.NewSelector
 
 func recordScript(t *testing.T, source string, options workload.Options) []*trace.Trace {
 	t.Helper()

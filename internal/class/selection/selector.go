@@ -67,8 +67,9 @@ type Selector struct {
 	hashFirstValues func() uint64
 }
 
-// New explores the relaxed graph of the first execution.
-func New(oracle Oracle, first *trace.Trace) *Selector {
+// NewSelector must follow ImportClasses, or an ExplorePart that has explored everything.
+func (x *Exploration) NewSelector() *Selector {
+	oracle, first := x.oracle, x.first
 	s := &Selector{oracle: oracle, first: first, features: featureSet{}, valueHasher: valueHasher{}}
 	s.listFirstDamages = sync.OnceValue(func() (damages []string) {
 		if g, err := s.getGraph(first); err == nil {
@@ -78,18 +79,15 @@ func New(oracle Oracle, first *trace.Trace) *Selector {
 	})
 	s.hashFirstValues = sync.OnceValue(func() uint64 { return s.valueHasher.hashWrittenValues(first) })
 	s.RetainExecution(first)
-	var err error
-	if s.graph, err = relaxed.Build(first); err != nil {
+	if s.graph = x.graph; s.graph == nil {
 		return s
 	}
 	s.domains = newDomainList(s.graph)
-	indexed := trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order}
-	phases, isComplete := oracle.BuildClientPhases(indexed, s.graph.OpenFileSystem(), changePhase.Name)
 	var isExplored bool
-	s.suspects, isExplored = findFailures(s.graph.Table, task.Program{Oracle: append(phases, changePhase)})
+	s.suspects, isExplored = groupFailures(s.graph.Table, x.classes.Leaves)
 	// The graph has no servers, so a failure in their layer means that a task has not run to its end.
 	isAborted := func(current *suspect) bool { return current.key.layer == task.Filesystem && !current.key.isChange() }
-	s.hasAllSchedules = isComplete && isExplored && !s.graph.IsPartial && !slices.ContainsFunc(s.suspects, isAborted)
+	s.hasAllSchedules = x.isComplete && isExplored && !s.graph.IsPartial && !slices.ContainsFunc(s.suspects, isAborted)
 	// The graph has no second crashes, and one may fail only after a first crash that the first execution lacks.
 	hasSecondCrashes := slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.isChange() })
 	s.isCovered = s.hasAllSchedules && !hasSecondCrashes && s.hasAtMostOneCause()
@@ -141,9 +139,15 @@ func getFailureKey(failure *task.Failure) failureKey {
 // findFailures returns the assertions of program that some crash breaks, and whether all other crashes are known to pass.
 func findFailures(table *guard.Table, program task.Program) (failures []*suspect, isExplored bool) {
 	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget})
-	isExplored = err == nil
+	failures, isExplored = groupFailures(table, result.Leaves)
+	return failures, isExplored && err == nil
+}
+
+// groupFailures is findFailures for the leaves of an exploration.
+func groupFailures(table *guard.Table, leaves []explore.Leaf) (failures []*suspect, isExplored bool) {
+	isExplored = true
 	solver := table.NewSolver()
-	for _, leaf := range result.Leaves {
+	for _, leaf := range leaves {
 		index := -1
 		if leaf.Failure != nil {
 			index = slices.IndexFunc(failures, func(known *suspect) bool { return known.key == getFailureKey(leaf.Failure) })

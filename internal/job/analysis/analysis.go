@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit"
 	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -30,7 +30,7 @@ func ExecuteUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment 
 	runtime.LockOSThread() // The thread's processor time is then the unit's.
 	defer runtime.UnlockOSThread()
 	start := getThreadTime()
-	result, err := dispatchUnit(ctx, spec, unit, environment)
+	result, err := dispatchJobUnit(ctx, spec, unit, environment)
 	result.Summary.Statistics.CPUSeconds += (getThreadTime() - start).Seconds()
 	result.Summary.Statistics.UnitCount = 1
 	markPendingFixes(spec, result.Summary.Findings)
@@ -61,6 +61,7 @@ func listHandlers() []job.Handler {
 		newClassHandler(checkerRunsKind, (*classUnit).executeCheckerRuns),
 		newClassHandler(checkerStepKind, (*classUnit).executeCheckerStep),
 		executionKind.NewHandler(executeExecutionUnit),
+		selectionKind.NewHandler(executeSelectionUnit),
 		groupingKind.NewHandler(executeGroupingUnit),
 		newFixHandler(job.FixKind, (*fixUnit).startSearch),
 		roundJoinKind.NewHandler(joinRound),
@@ -79,9 +80,6 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	if len(unit.Payload) > 0 {
 		return job.DispatchUnit(ctx, spec, unit, environment, listHandlers()...)
 	}
-	if spec.IsScript {
-		return startRecordedTrace(recording.RecordScript(ctx, spec, environment))
-	}
 	if spec.Options.Suite != "" {
 		return executeSuiteRoot(spec), nil
 	}
@@ -97,24 +95,11 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	if err != nil {
 		return describeInputError(err)
 	}
-	if result, count, err := recording.RecordOmittedExecutions(ctx, spec, environment, header, tracePath); count > 0 || err != nil {
-		return startRecordedTrace(result, count, err)
-	}
 	if header.ExecutionCount > 1 {
-		return splitExecutions(header.ExecutionCount), nil
+		return job.Result{Children: listExecutionUnits(digest.Hash{}, header.ExecutionCount)}, nil
 	}
 	spec.Options.Engine = engine
 	return executeRootUnit(ctx, spec, tracePath, environment)
-}
-
-// startRecordedTrace adds the first units of a trace to the result of its recording.
-func startRecordedTrace(result job.Result, executionCount int, err error) (job.Result, error) {
-	if executionCount > 1 {
-		result.Children = splitExecutions(executionCount).Children
-	} else if executionCount == 1 {
-		result.Children = []job.Unit{{}}
-	}
-	return result, err
 }
 
 // executeRootUnit runs the first unit of spec.Options.Engine, and adds the job's configuration to its result.
@@ -142,7 +127,9 @@ func executeExplicitUnit(ctx context.Context, spec job.Spec, unit job.Unit, envi
 	if err != nil {
 		return describeInputError(err)
 	}
-	return explicit.Execute(ctx, graph, spec, unit, environment)
+	result, err := explicit.Execute(ctx, graph, spec, unit, environment)
+	describeFirstExecution(graph.Trace, result.Summary.Findings)
+	return result, err
 }
 
 // SelectEngine returns the engine that runs spec, or the reason why none can. header is that of spec.Trace.

@@ -96,6 +96,7 @@ func executeClassUnit(
 		result, err = job.Result{Error: targetError.Message}, nil
 	}
 	result.Summary.Merge(u.summary)
+	describeFirstExecution(u.graph.Trace, result.Summary.Findings)
 	return result, err
 }
 

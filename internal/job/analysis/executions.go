@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -21,6 +22,8 @@ const executionKind job.Kind[executionArguments] = "execution"
 type executionArguments struct {
 	Index   int
 	Payload []byte
+	// Trace, unless zero, replaces the trace of the job, which a later stage of the recording may change.
+	Trace digest.Hash
 	// FindingIDs maps the execution's finding IDs to those of the job, where they differ.
 	FindingIDs map[string]string
 	// DeferredResult, unless zero, is the blob that has the unit's result.
@@ -28,15 +31,15 @@ type executionArguments struct {
 }
 
 func (a executionArguments) wrapUnit(unit job.Unit) job.Unit {
-	return executionKind.WrapUnit(unit, executionArguments{Index: a.Index, Payload: unit.Payload, FindingIDs: a.FindingIDs})
+	return executionKind.WrapUnit(unit, executionArguments{Index: a.Index, Payload: unit.Payload, Trace: a.Trace, FindingIDs: a.FindingIDs}, a.Trace)
 }
 
-// splitExecutions returns the result of the root unit of a trace with count executions.
-func splitExecutions(count int) (result job.Result) {
+// listExecutionUnits returns the first unit of each of count executions. traceHash is executionArguments.Trace.
+func listExecutionUnits(traceHash digest.Hash, count int) (units []job.Unit) {
 	for index := range count {
-		result.Children = append(result.Children, executionArguments{Index: index}.wrapUnit(job.Unit{}))
+		units = append(units, executionArguments{Index: index, Trace: traceHash}.wrapUnit(job.Unit{}))
 	}
-	return result
+	return units
 }
 
 // executionEnvironment serves the trace file of one execution, which is not a stored blob.
@@ -86,11 +89,12 @@ func executeExecutionUnit(
 		deferred, _, err := readDeferredResult(ctx, environment, arguments.DeferredResult)
 		return arguments.wrapResult(deferred.Result), err
 	}
+	spec.Trace = cmp.Or(arguments.Trace, spec.Trace)
 	spec, environment, err := OpenExecution(ctx, spec, environment, arguments.Index)
 	if err != nil {
 		return job.Result{}, err
 	}
-	result, err := dispatchUnit(ctx, spec, unit.Unwrap(arguments.Payload), environment)
+	result, err := dispatchUnit(ctx, spec, unit.Unwrap(arguments.Payload, arguments.Trace), environment)
 	if err == nil {
 		err = describeExecutions(ctx, spec, environment, result.Summary.Findings)
 	}
@@ -100,7 +104,7 @@ func executeExecutionUnit(
 	// The class engine describes all findings of an execution in one unit.
 	isClassEngine := spec.Options.Engine != ExplicitEngine && !spec.HasChecker
 	if isClassEngine && result.Error == "" && slices.ContainsFunc(result.Summary.Findings, finding.HasScheduleDependentID) {
-		return deferResult(ctx, environment, deferredResult{arguments.Index, result})
+		return deferResult(ctx, environment, deferredResult{arguments.Index, result, arguments.Trace})
 	}
 	return arguments.wrapResult(result), nil
 }
@@ -138,4 +142,13 @@ func describeExecutions(ctx context.Context, spec job.Spec, environment job.Envi
 		}
 	}
 	return err
+}
+
+// describeFirstExecution is describeExecutions for the first execution of a script, whose units are not wrapped if it is the only one.
+func describeFirstExecution(recorded *trace.Trace, findings []report.Finding) {
+	for index := range findings {
+		if findings[index].Crash != nil && recorded.Execution.Index == 0 && recorded.Workload.Main != "" && len(recorded.Checker) == 0 {
+			finding.DescribeExecution(recorded, &findings[index])
+		}
+	}
 }

@@ -228,7 +228,7 @@ func (u *fixUnit) recordScript(trial repair.Request) (digest.Hash, error) {
 		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(client.GetDirectory(), "fix.trace"),
 	}
 	request.Workload.Files, request.Workload.TestsOnlyApplication = u.source.ApplyInsertions(trial.Insertions), trial.TestsOnlyApplication
-	if trial.HasOneExecution {
+	if request.MayDefer = true; trial.HasOneExecution {
 		request.Workload.ExecutionLimit = 1
 	}
 	if err := client.RecordWorkload(request); err != nil {

@@ -65,8 +65,10 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 		return job.Result{Error: "the insertions change what the script writes"}, nil
 	}
 	result.Summary.Recording = &report.Recording{Trace: hash}
-	result.Children = []job.Unit{trialUnit{Trace: hash}.wrapUnit(job.Unit{})}
-	return result, nil
+	if result.Children = []job.Unit{{}}; changed.Execution.IsDeferred() {
+		result.Children = listDeferredUnits(selectionArguments{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication})
+	}
+	return result.WrapUnits(trialUnit{Trace: hash}.wrapUnit), nil
 }
 
 func executeTrialUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, trial trialUnit) (job.Result, error) {

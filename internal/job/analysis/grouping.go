@@ -33,6 +33,13 @@ type groupingArguments struct {
 type deferredResult struct {
 	Execution int
 	Result    job.Result
+	// Trace is that of executionArguments.
+	Trace digest.Hash
+}
+
+// listBlobs returns the blobs that the units of d need, and hash.
+func (d deferredResult) listBlobs(hash digest.Hash) []digest.Hash {
+	return slices.DeleteFunc(append(d.Result.ListBlobs(), hash, d.Trace), digest.Hash.IsZero)
 }
 
 // deferResult passes a result to the grouping unit. Only the findings of the first execution are reported at once.
@@ -47,7 +54,7 @@ func deferResult(ctx context.Context, environment job.Environment, deferred defe
 		deferred.Result.Summary = report.Summary{Findings: deferred.Result.Summary.Findings}
 	}
 	hash, err := environment.PutBlob(ctx, append([]byte(deferredHeader), codec.MustMarshal(deferred)...))
-	result.Outputs = append(deferred.Result.ListBlobs(), hash) // The job retains its outputs.
+	result.Outputs = deferred.listBlobs(hash) // The job retains its outputs.
 	return result, err
 }
 
@@ -78,9 +85,9 @@ func executeGroupingUnit(
 	result, hashes := job.Result{Group: groupingGroup}, slices.Concat(arguments.Earlier, added)
 	for index, hash := range hashes {
 		deferred := results[hash]
-		resumed := executionArguments{Index: deferred.Execution, DeferredResult: hash}
+		resumed := executionArguments{Index: deferred.Execution, Trace: deferred.Trace, DeferredResult: hash}
 		if resumed.FindingIDs = groups.AddExecution(deferred.Result.Summary.Findings); index >= len(arguments.Earlier) {
-			result.Children = append(result.Children, executionKind.NewUnit(resumed, append(deferred.Result.ListBlobs(), hash)...))
+			result.Children = append(result.Children, executionKind.NewUnit(resumed, deferred.listBlobs(hash)...))
 		}
 	}
 	// The descriptions must be in the report before another execution adds states to them.

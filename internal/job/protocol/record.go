@@ -8,6 +8,8 @@ type RecordRequest struct {
 	Servers  []trace.Server
 	// OutputPath receives the trace file.
 	OutputPath string
+	// MayDefer lets the target write only a first execution, and leave the others to SelectExecutions.
+	MayDefer bool
 }
 
 // RecordWorkload needs no opened trace. An error of the script is a *TargetError.

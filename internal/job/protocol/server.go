@@ -17,9 +17,10 @@ import (
 // unless they come from MarkTransient.
 type Target interface {
 	FileTarget
-	// Describe and RecordWorkload need no previous Open.
+	// Describe, RecordWorkload and SelectExecutions need no previous Open.
 	Describe() Declarations
 	RecordWorkload(request RecordRequest) error
+	SelectExecutions(request SelectionRequest) (SelectionResult, error)
 	Open(request OpenRequest) (Declarations, error)
 	Explore(options explore.Options) (explore.ExportedResult, error)
 	// JudgeImages returns one result of explore.EncodeOutcome per state.
@@ -52,18 +53,19 @@ func newHandler[Request, Value any](method func(Request) (Value, error)) handler
 // listHandlers names the methods. net/rpc would find them by reflection, which keeps the linker from removing unused code.
 func listHandlers(target Target) map[string]handler {
 	return map[string]handler{
-		"Describe":        newHandler(func(bool) (Declarations, error) { return target.Describe(), nil }),
-		"DescribeFiles":   newHandler(target.DescribeFiles),
-		"Explore":         newHandler(target.Explore),
-		"GetCoverage":     newHandler(func(bool) ([]task.Coverage, error) { return target.GetCoverage(), nil }),
-		"JudgeImages":     newHandler(target.JudgeImages),
-		"Open":            newHandler(target.Open),
-		"ReadFiles":       newHandler(target.ReadFiles),
-		"RecordHistory":   newHandler(func(message historyMessage) (bool, error) { return true, message.recordHistory(target) }),
-		"RecordWorkload":  newHandler(func(request RecordRequest) (bool, error) { return true, target.RecordWorkload(request) }),
-		"Replay":          newHandler(target.Replay),
-		"ScreenWorkload":  newHandler(target.ScreenWorkload),
-		"SearchLifecycle": newHandler(target.SearchLifecycle),
+		"Describe":         newHandler(func(bool) (Declarations, error) { return target.Describe(), nil }),
+		"DescribeFiles":    newHandler(target.DescribeFiles),
+		"Explore":          newHandler(target.Explore),
+		"GetCoverage":      newHandler(func(bool) ([]task.Coverage, error) { return target.GetCoverage(), nil }),
+		"JudgeImages":      newHandler(target.JudgeImages),
+		"Open":             newHandler(target.Open),
+		"ReadFiles":        newHandler(target.ReadFiles),
+		"RecordHistory":    newHandler(func(message historyMessage) (bool, error) { return true, message.recordHistory(target) }),
+		"RecordWorkload":   newHandler(func(request RecordRequest) (bool, error) { return true, target.RecordWorkload(request) }),
+		"Replay":           newHandler(target.Replay),
+		"ScreenWorkload":   newHandler(target.ScreenWorkload),
+		"SearchLifecycle":  newHandler(target.SearchLifecycle),
+		"SelectExecutions": newHandler(target.SelectExecutions),
 	}
 }
 

@@ -22,9 +22,13 @@ func EstimateCost(path string, header trace.Header) int64 {
 	if err != nil {
 		return cost // The job's first unit reports the error.
 	}
+	return measureCost(decoded)
+}
+
+func measureCost(decoded *trace.Trace) int64 {
 	var byteCount int64
 	for index := range decoded.Events {
 		byteCount += int64(len(decoded.Events[index].Data))
 	}
-	return cost + pageCost*byteCount/trace.PageSize
+	return int64(len(decoded.Events)) + pageCost*byteCount/trace.PageSize
 }

@@ -15,22 +15,27 @@ import (
 // selectionContract is the only contract for which a recorder can tell that an execution is redundant.
 const selectionContract = "commit"
 
-// RecordOmittedExecutions replaces the trace of spec, which has the given header and path, with one that omits no execution.
-// executionCount is 0 if the contract of spec does not need that, or if the target has not recorded the trace.
+// NeedsAllExecutions reports whether a job must also judge the executions that a recorder omits.
+func NeedsAllExecutions(spec job.Spec) bool {
+	return spec.Options.Contract != "" && spec.Options.Contract != selectionContract
+}
+
+// RecordOmittedExecutions replaces the trace of spec, which its target has recorded, with one that omits no execution.
+// The result is empty if the job does not need that.
 func RecordOmittedExecutions(
-	ctx context.Context, spec job.Spec, environment job.Environment, header trace.Header, tracePath string,
-) (result job.Result, executionCount int, err error) {
-	if contract := spec.Options.Contract; contract == "" || contract == selectionContract || header.Target != spec.Target.String() {
-		return result, 0, nil
+	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string,
+) (result job.Result, stored StoredTrace, err error) {
+	if !NeedsAllExecutions(spec) {
+		return result, stored, nil
 	}
 	first, err := trace.ReadFileWithoutData(tracePath)
 	isOmission := func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.RedundantExecutions }
-	if err != nil || !slices.ContainsFunc(first.Execution.Coverage, isOmission) {
-		return result, 0, nil //nolint:nilerr // The first unit of the execution reports the error.
+	if err != nil || !slices.ContainsFunc(first.Execution.Coverage, isOmission) && !first.Execution.IsDeferred() {
+		return result, stored, nil //nolint:nilerr // The first unit of the execution reports the error.
 	}
 	client, err := protocol.AcquireTarget(ctx, environment, spec)
 	if err != nil {
-		return result, 0, err
+		return result, stored, err
 	}
 	defer func() {
 		client.Close()
@@ -39,8 +44,9 @@ func RecordOmittedExecutions(
 	request := protocol.RecordRequest{Workload: first.Workload, Servers: first.Servers}
 	request.OutputPath, request.Workload.RetainsAllExecutions = filepath.Join(client.GetDirectory(), traceName), true
 	if err := client.RecordWorkload(request); err != nil {
-		return result, 0, err
+		return result, stored, err
 	}
 	result.Summary.Recording = &report.Recording{Revision: 1}
-	return storeTrace(ctx, spec, environment, request.OutputPath, result)
+	stored, err = StoreTrace(ctx, spec, environment, request.OutputPath, &result)
+	return result, stored, err
 }

@@ -9,7 +9,9 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/crashdump"
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -40,6 +42,9 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	arguments := source.Disks.ListArguments(source.Seed, filepath.Join(directory, traceName))
 	command := environment.NewCommand(ctx, targetPath, append(arguments, filepath.Join(ScriptDirectory, source.Main))...)
 	command.Stdout, command.Stderr = &output, &output
+	if !NeedsAllExecutions(spec) {
+		command.Env = append(command.Environ(), protocol.DeferralVariable+"=1")
+	}
 	stopMonitor := job.MonitorScratchSpace(directory)
 	err = command.Run()
 	if spaceErr := stopMonitor(); spaceErr != nil || command.ProcessState == nil {
@@ -57,31 +62,41 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	return result, nil
 }
 
-// RecordScript records the script of spec, and stores its trace. A mistake in the script is a result with an Error and no executions.
-func RecordScript(ctx context.Context, spec job.Spec, environment job.Environment) (result job.Result, executionCount int, err error) {
-	if result, err = runRecorder(ctx, spec, environment); err != nil || result.Error != "" {
-		return result, 0, err
-	}
-	return storeTrace(ctx, spec, environment, filepath.Join(environment.GetScratchDirectory(), traceName), result)
+// StoredTrace describes a recorded trace. It is zero if the recording has ended with an error.
+type StoredTrace struct {
+	Hash           digest.Hash
+	ExecutionCount int
+	// IsDeferred is that of the first execution.
+	IsDeferred bool
 }
 
-// storeTrace completes result.Summary.Recording with the trace that the target has written to path.
-func storeTrace(
-	ctx context.Context, spec job.Spec, environment job.Environment, path string, result job.Result,
-) (_ job.Result, executionCount int, _ error) {
-	recorded := result.Summary.Recording
+// RecordScript records the script of spec, and stores its trace. A mistake in the script is a result with an Error.
+func RecordScript(ctx context.Context, spec job.Spec, environment job.Environment) (result job.Result, stored StoredTrace, err error) {
+	if result, err = runRecorder(ctx, spec, environment); err == nil && result.Error == "" {
+		stored, err = StoreTrace(ctx, spec, environment, filepath.Join(environment.GetScratchDirectory(), traceName), &result)
+	}
+	return result, stored, err
+}
+
+// StoreTrace completes result.Summary.Recording with the trace that the target has written to path, or sets result.Error.
+func StoreTrace(ctx context.Context, spec job.Spec, environment job.Environment, path string, result *job.Result) (StoredTrace, error) {
 	var header trace.Header
+	var first *trace.Trace
 	content, err := job.ReadOutputFile(path)
 	if err == nil {
 		header, err = trace.ReadHeader(path)
 	}
+	if err == nil {
+		first, err = trace.ReadFileWithoutData(path)
+	}
 	if err != nil || header.Target != spec.Target.String() {
 		result.Error = "the target wrote no trace with its own hash; it is not a target, or it was replaced"
-		return result, 0, nil //nolint:nilerr // No retry corrects the target.
+		return StoredTrace{}, nil //nolint:nilerr // No retry corrects the target.
 	}
-	recorded.Cost = EstimateCost(path, header) * int64(header.ExecutionCount)
+	recorded := result.Summary.Recording
+	recorded.Cost = measureCost(first) * int64(header.ExecutionCount)
 	recorded.Trace, err = environment.PutBlob(ctx, content)
-	return result, header.ExecutionCount, err
+	return StoredTrace{recorded.Trace, header.ExecutionCount, first.Execution.IsDeferred()}, err
 }
 
 // TrimProgramName removes the prefix of an error message of stripefs.

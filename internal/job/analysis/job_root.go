@@ -1,0 +1,53 @@
+package analysis
+
+import (
+	"context"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/recording"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// dispatchJobUnit is dispatchUnit for a unit that no other wraps. The root unit first records the executions that the job lacks.
+func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+	if len(unit.Payload) > 0 || spec.Options.Suite != "" {
+		return dispatchUnit(ctx, spec, unit, environment)
+	}
+	if spec.IsScript {
+		result, stored, err := recording.RecordScript(ctx, spec, environment)
+		if result.Children = listFirstUnits(stored); stored.ExecutionCount > 0 && recording.NeedsAllExecutions(spec) {
+			result.Children = []job.Unit{{}}
+		}
+		return result, err
+	}
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return job.Result{}, err
+	}
+	// dispatchUnit reports an invalid trace, and only the build that has recorded a trace can add executions to it.
+	if header, err := trace.ReadHeader(tracePath); err == nil && header.Target == spec.Target.String() {
+		result, stored, err := recording.RecordOmittedExecutions(ctx, spec, environment, tracePath)
+		if result.Summary.Recording != nil || err != nil {
+			result.Children = listFirstUnits(stored)
+			return result, err
+		}
+		if header.ExecutionCount == 1 {
+			if graph, err := graphsWithoutData.getGraph(spec.Trace, tracePath); err == nil && graph.Trace.Execution.IsDeferred() {
+				return job.Result{Children: listDeferredUnits(selectionArguments{Trace: spec.Trace})}, nil
+			}
+		}
+	}
+	return dispatchUnit(ctx, spec, unit, environment)
+}
+
+// listFirstUnits returns the children of the unit that has stored the job's trace.
+func listFirstUnits(stored recording.StoredTrace) []job.Unit {
+	switch {
+	case stored.IsDeferred:
+		return listDeferredUnits(selectionArguments{Trace: stored.Hash})
+	case stored.ExecutionCount == 1:
+		return []job.Unit{{}}
+	}
+	return listExecutionUnits(digest.Hash{}, stored.ExecutionCount)
+}

@@ -1,0 +1,71 @@
+package mutants
+
+import (
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// deferredScript has so many events that a job selects its further executions in a unit of their own.
+// Rank 1 has written its file before rank 0 publishes it in the first execution.
+const deferredScript = `
+ranks = 2
+def run(io, rank):
+    if rank == 1:
+        file = io.create("/data")
+        io.write(file, 0, "data")
+        %s
+    else:
+        [io.exists("/other") for _ in range(6100)]
+    %s
+    if rank == 0:
+        io.create("/done")
+def check(io):
+    if io.exists("/done"):
+        io.expect("/data", 0, "data")
+`
+
+func TestDeferredRecordingGivesTheReportOfTheWholeTrace(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		sync, barrier  string
+		expectedStatus int
+	}{{"io.fsync(file)", "io.barrier()", exitPassed}, {"pass", "io.barrier()", exitFailed}, {"io.fsync(file)", "pass", exitFailed}} {
+		path := writeWorkload(t, fmt.Sprintf(deferredScript, c.sync, c.barrier))
+		directory := filepath.Dir(path)
+		runCrashcut(t, exitPassed, "record", path, "--output-directory", directory)
+		expected := runCheck(t, c.expectedStatus, strings.TrimSuffix(path, "star")+"trace", "--witness-directory", directory)[0]
+		actual := runCheck(t, c.expectedStatus, path, "--witness-directory", directory)[0]
+		if actual.Statistics.UnitCount <= expected.Statistics.UnitCount {
+			t.Errorf("%+v: the script has %d units and its trace %d", c, actual.Statistics.UnitCount, expected.Statistics.UnitCount)
+		}
+		actual.Statistics = expected.Statistics
+		if !reflect.DeepEqual(actual.Summary, expected.Summary) {
+			t.Errorf("%+v: the report of the script is\n%+v\nexpected\n%+v", c, actual.Summary, expected.Summary)
+		}
+		for _, found := range actual.Findings {
+			runCrashcut(t, exitFailed, "replay", filepath.Join(directory, "workload."+found.ID+".witness"))
+		}
+	}
+}
+
+func TestOtherContractJudgesEachRetainedExecutionOnce(t *testing.T) {
+	t.Parallel()
+	path := writeWorkload(t, lengthenWorkload(readFile(t, workloadDirectory+"/races/late_unlink.star")))
+	countExecutions := func(summary report.Report) (count int64) {
+		for _, entry := range summary.Coverage {
+			if entry.Kind == report.Executions || entry.Kind == "redundant_executions" {
+				count += entry.Count
+			}
+		}
+		return count
+	}
+	expected := countExecutions(runCheck(t, exitPassed, path)[0])
+	if actual := countExecutions(runCheck(t, exitFailed, "--contract", "strict", path)[0]); actual != expected {
+		t.Errorf("the job has %d executions under the contract strict, expected %d", actual, expected)
+	}
+}
