@@ -50,6 +50,8 @@ func listHandlers() []job.Handler {
 		newClassHandler(partsKind, (*classUnit).executeParts),
 		newClassHandler(version3PartKind, (*classUnit).executeVersion3Part),
 		newClassHandler(replaysKind, (*classUnit).executeReplays),
+		newClassHandler(sampleKind, (*classUnit).executeSample),
+		newClassHandler(scenariosKind, (*classUnit).executeScenarios),
 		newClassHandler(totalKind, (*classUnit).executeTotal),
 		newClassHandler(joinKind, (*classUnit).executeJoin),
 		newVerificationHandler(verifyKind, (*classUnit).executeVerify),
