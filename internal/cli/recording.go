@@ -19,6 +19,9 @@ func (r *reporter) startSources(sources []input.Source, isWaiting bool) {
 // with the given index remains a job; an invalid script among r.sources becomes a rejected input.
 func (r *reporter) observeRecording(index int, current api.Job) (isJob bool) {
 	isInvalid := current.Report.HasInvalidScript()
+	if !isInvalid && current.Report.Recording.Output == "" {
+		return true // The recording of the first execution may still add output.
+	}
 	_, isPrinted := r.printedRecordings.LoadOrStore(index, true)
 	switch output := current.Report.Recording.Output; {
 	case isPrinted:
@@ -26,7 +29,7 @@ func (r *reporter) observeRecording(index int, current api.Job) (isJob bool) {
 		r.addErrors(input.NameFile(current.Report.Name, errors.New(current.Report.Error)))
 	case isInvalid:
 		r.rejectInput(index, current.Report.Name, input.NameScript(r.sources[index].Path, current.Report.Error))
-	case output != "" && r.sources != nil:
+	case r.sources != nil:
 		fmt.Fprintln(r, terminal.EscapeLines(output))
 	}
 	return !isInvalid || r.sources == nil

@@ -25,7 +25,7 @@ func (n NestedJob) GetFinalError() string {
 	if n.Error != "" {
 		return n.Error
 	}
-	if err := n.Summary.States.Validate(); err != nil {
+	if err := cmp.Or(n.Summary.ValidateRecording(), n.Summary.States.Validate()); err != nil {
 		return err.Error()
 	}
 	if len(n.Summary.Findings) == 0 {

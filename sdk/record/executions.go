@@ -52,11 +52,16 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 		return nil, fmt.Errorf("the number of executions is %d, expected 1 to %d", limit, trace.MaxExecutionCount)
 	}
 	job.startServers = startServers
-	set := executionSet{job: job}
-	if err := set.recordFirstExecution(ctx, endpoints); err != nil {
+	job.applyStage(ctx, limit)
+	first, firstProfile, err := recordVerified(ctx, endpoints, job)
+	if errors.Is(err, errSizeLimit) {
+		return []*Trace{newUnrecordedTrace(endpoints, job)}, nil
+	} else if err != nil {
 		return nil, err
 	}
-	err := set.addExecutions(ctx, limit)
+	job.sizeLimit = 0
+	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}}
+	err = set.addExecutions(ctx, limit)
 	set.addUnrecordedSchedules()
 	return set.executions, err
 }

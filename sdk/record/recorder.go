@@ -38,6 +38,8 @@ type Job struct {
 	Placement Placement
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
+	// sizeLimit is that of Stage.
+	sizeLimit int
 	// Workload becomes that of the traces.
 	Workload trace.Workload
 	// NewSelector, if not nil, lets RecordExecutions add executions that fail and omit redundant ones.
@@ -101,7 +103,7 @@ func newRecorder(endpoints []Endpoint, job Job, selected plan, payloads payloadP
 		traceBuilder: traceBuilder{isSetup: true, siteIndexes: map[Site]int32{}, failedCalls: map[int32]bool{}},
 		endpoints:    endpoints, clock: virtualClock{random: rand.NewPCG(job.Seed, selected.stallSeed)},
 		tasks: map[int]activeTask{}, isWaiting: make([]bool, len(endpoints)),
-		directoryServers: selected.directoryServers, isFurtherExecution: selected.idleExchangeLimit > 0,
+		directoryServers: selected.directoryServers, isFurtherExecution: selected.idleExchangeLimit > 0, sizeLimit: job.sizeLimit,
 	}
 	r.payloads, r.finders = payloads, make([]trace.SliceFinder, len(endpoints))
 	return r
@@ -164,6 +166,8 @@ type recorder struct {
 	profile            profile
 	// runDry, unless nil, is called once if the execution isLong.
 	runDry func() error
+	// sizeLimit is that of Stage, and declaredBytes counts the data of the outermost calls.
+	sizeLimit, declaredBytes int
 	// hasRankError is whether the trace has an event for which IsRankError holds.
 	hasRankError bool
 }
@@ -214,6 +218,8 @@ func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
 			timerCount, exchangeCount = 0, r.profile.exchangeCount
 		}
 		switch hasMessage := len(r.clock.pending) > 0; {
+		case r.exceedsSizeLimit():
+			err = errSizeLimit
 		case r.runDry != nil && r.isLong(1):
 			err, r.runDry = r.runDry(), nil
 		case hasMessage && (!r.isSetup || exchangeCount > 0) && r.isTimerDue():

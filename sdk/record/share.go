@@ -65,6 +65,9 @@ func DeclareCallData(rank Rank, data []byte, offset int64) {
 	if traced, isTraced := rank.(*tracedRank); isTraced {
 		call := &traced.recorder.trace.Calls[traced.getCurrentCall()]
 		call.Data, call.Offset = traced.recorder.payloads.sharePayload(data, false), offset
+		if call.Parent == trace.None {
+			traced.recorder.declaredBytes += len(data)
+		}
 	}
 }
 

@@ -2,18 +2,23 @@ package record
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// Stage divides RecordExecutions into two calls, which together return the executions of one. Package target uses it.
+// Stage lets RecordExecutions leave a part of its work to other processes. Package target uses it.
 type Stage struct {
 	// NewSelector replaces Job.NewSelector. If it returns nil, the result is the first execution, for which IsDeferred holds.
 	NewSelector func(first *Trace) Selector
-	// First, unless nil, is such an execution. RecordExecutions completes it, and adds the further ones.
-	First *Trace
+	// SizeLimit, unless 0, stops a first execution of several ranks at that many requests and written pages. The result is
+	// then a trace without calls, for which IsUnrecorded holds.
+	SizeLimit int
 }
+
+// errSizeLimit ends an execution at Stage.SizeLimit.
+var errSizeLimit = errors.New("the execution exceeds the size limit of its stage")
 
 type stageKey struct{}
 
@@ -22,20 +27,26 @@ func WithStage(ctx context.Context, stage Stage) context.Context {
 	return context.WithValue(ctx, stageKey{}, stage)
 }
 
-// recordFirstExecution sets s.executions and s.profile.
-func (s *executionSet) recordFirstExecution(ctx context.Context, endpoints []Endpoint) (err error) {
-	stage, _ := ctx.Value(stageKey{}).(Stage)
-	if stage.NewSelector != nil {
-		s.job.NewSelector = stage.NewSelector
+// applyStage changes j for the Stage of ctx, if there is one. limit is that of RecordExecutions.
+func (j *Job) applyStage(ctx context.Context, limit int) {
+	if stage, isStaged := ctx.Value(stageKey{}).(Stage); isStaged {
+		if j.NewSelector = stage.NewSelector; j.RankCount > 1 && limit != 1 {
+			j.sizeLimit = stage.SizeLimit
+		}
 	}
-	if s.executions = []*Trace{stage.First}; stage.First == nil {
-		s.executions[0], s.profile, err = recordVerified(ctx, endpoints, s.job)
-		return err
+}
+
+func (r *recorder) exceedsSizeLimit() bool {
+	return r.sizeLimit > 0 && r.taskCount+r.declaredBytes/trace.PageSize > r.sizeLimit
+}
+
+func newUnrecordedTrace(endpoints []Endpoint, job Job) *Trace {
+	empty := &Trace{Workload: job.Workload}
+	empty.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.UnrecordedExecutions}}
+	for _, endpoint := range endpoints {
+		empty.Servers, empty.Processes = append(empty.Servers, endpoint.Server), append(empty.Processes, endpoint.Name)
 	}
-	// A trace has neither the profile nor the program's own state, so the execution runs again.
-	stage.First.Execution.Coverage = nil
-	_, s.profile, err = recordUnverified(ctx, endpoints, s.job, plan{}, s.getPayloads())
-	return err
+	return empty
 }
 
 func (s *executionSet) getPayloads() payloadPool {

@@ -58,7 +58,10 @@ func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 	if s.definition.RecordWorkload == nil {
 		return errCannotRecord
 	}
-	ctx := s.definition.permitDeferral(context.Background(), request.MayDefer)
+	ctx := context.Background()
+	if request.MayDefer {
+		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: s.definition.newCheapSelector})
+	}
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
 	if err != nil {
 		return err

@@ -1,19 +1,37 @@
 package target
 
 import (
+	"cmp"
 	"context"
 	"os"
 
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/selection"
 	"lakemoor.example/crashcut/internal/job/protocol"
-	tracefile "lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// deferredSize is the number of events and written pages from which the selection takes about half a second.
-const deferredSize = 24_000
+const (
+	// deferredSize is the result of measureSize from which the selection takes about half a second.
+	deferredSize = 24_000
+	// sizeLimit is the record.Stage.SizeLimit that server processes reach in about a quarter of a second.
+	sizeLimit = 10_000
+	// recordingWork is the explore.Work per unit of measureSize that each part of an exploration, and its join, would repeat.
+	recordingWork = 20_000
+)
+
+// measureSize returns the number of events and written pages.
+func measureSize(recorded *Trace) int {
+	byteCount := 0
+	for index := range recorded.Calls {
+		if recorded.Calls[index].Parent == trace.None {
+			byteCount += len(recorded.Calls[index].Data)
+		}
+	}
+	return len(recorded.Events) + byteCount/trace.PageSize
+}
 
 func (d Definition) newExploration(first *Trace) *selection.Exploration {
 	buildProgram := func(t trace.Indexed) (task.Program, error) {
@@ -26,47 +44,65 @@ func (d Definition) newExploration(first *Trace) *selection.Exploration {
 // NewSelector is a record.Job.NewSelector. It needs BuildClientPhases.
 func (d Definition) NewSelector(first *Trace) record.Selector {
 	exploration := d.newExploration(first)
-	exploration.ExploreGraph()
+	exploration.ExplorePart(nil, 0)
 	return exploration.NewSelector()
 }
 
 // NewRecordingContext returns the context for record.RecordExecutions in the target's record command. If a job has started
 // that command, a costly selection is then left to other work units. It needs RecordWorkload and BuildClientPhases.
 func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
-	return d.permitDeferral(ctx, os.Getenv(protocol.DeferralVariable) != "")
+	switch os.Getenv(protocol.DeferralVariable) {
+	case protocol.MayDefer:
+		return d.addStage(ctx, record.Stage{NewSelector: d.newCheapSelector, SizeLimit: sizeLimit})
+	case protocol.MustDefer:
+		return d.addStage(ctx, record.Stage{NewSelector: func(*Trace) record.Selector { return nil }})
+	}
+	return ctx
 }
 
-func (d Definition) permitDeferral(ctx context.Context, mayDefer bool) context.Context {
-	if !mayDefer || d.RecordWorkload == nil || d.BuildClientPhases == nil {
+// addStage returns ctx if the target cannot answer SelectExecutions.
+func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Context {
+	if d.RecordWorkload == nil || d.BuildClientPhases == nil {
 		return ctx
 	}
-	return record.WithStage(ctx, record.Stage{NewSelector: func(first *Trace) record.Selector {
-		byteCount := 0
-		for index := range first.Calls {
-			if first.Calls[index].Parent == trace.None {
-				byteCount += len(first.Calls[index].Data)
-			}
+	return record.WithStage(ctx, stage)
+}
+
+// newCheapSelector is NewSelector, but returns nil where that would take long.
+func (d Definition) newCheapSelector(first *Trace) record.Selector {
+	if measureSize(first) < deferredSize {
+		if exploration := d.newExploration(first); exploration.ExplorePart(nil, explore.DefaultWorkBudget) {
+			return exploration.NewSelector()
 		}
-		if len(first.Events)+byteCount/trace.PageSize >= deferredSize {
-			return nil
-		}
-		return d.NewSelector(first)
-	}})
+	}
+	return nil
 }
 
 func (s *service) SelectExecutions(request protocol.SelectionRequest) (result protocol.SelectionResult, err error) {
-	if s.definition.RecordWorkload == nil || s.definition.BuildClientPhases == nil {
+	if s.definition.RecordWorkload == nil {
 		return result, errCannotRecord
 	}
-	first, _, err := tracefile.ReadFileWithPatterns(request.TracePath)
-	if err != nil {
-		return result, protocol.MarkTransient(err) // The service has validated the trace.
-	}
-	first.Workload.TestsOnlyApplication = request.TestsOnlyApplication
-	stage := record.Stage{First: first, NewSelector: s.definition.NewSelector}
-	executions, err := s.definition.RecordWorkload(record.WithStage(context.Background(), stage), first.Workload, first.Servers)
-	if err == nil && len(executions) > 1 {
+	var exploration *selection.Exploration
+	var importErr error
+	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {
+		workBudget := request.WorkBudget + recordingWork*explore.Work(measureSize(first))
+		if exploration = s.definition.newExploration(first); len(request.Explorations) > 0 {
+			importErr = exploration.ImportClasses(request.Explorations)
+		} else if !exploration.ExplorePart(request.Part, workBudget) || request.Part != nil {
+			return nil
+		}
+		return exploration.NewSelector()
+	}})
+	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
+	switch err = cmp.Or(importErr, err); {
+	case exploration == nil && err != nil:
+		return protocol.SelectionResult{ExecutionCount: 1, FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
+	case exploration == nil || err != nil:
+		return protocol.SelectionResult{ExecutionCount: 1}, err
+	case executions[0].Execution.IsDeferred():
+		return protocol.SelectionResult{Exploration: exploration.ExportClasses()}, nil
+	case len(executions) > 1:
 		err = s.writeTrace(request.OutputPath, executions...)
 	}
-	return protocol.SelectionResult{ExecutionCount: len(executions), FirstExecution: first.Execution}, err
+	return protocol.SelectionResult{ExecutionCount: len(executions), FirstExecution: executions[0].Execution}, err
 }

@@ -28,12 +28,17 @@ type ScheduleCoverage struct {
 // RedundantExecutions is the ScheduleCoverage.Kind that counts the executions which the recorder has omitted.
 const RedundantExecutions = "redundant_executions"
 
-// DeferredExecutions is the ScheduleCoverage.Kind for which IsDeferred holds.
-const DeferredExecutions = "deferred_executions"
+// DeferredExecutions and UnrecordedExecutions are the ScheduleCoverage.Kind for which IsDeferred and IsUnrecorded hold.
+const DeferredExecutions, UnrecordedExecutions = "deferred_executions", "unrecorded_executions"
 
 // IsDeferred reports whether e is a first execution whose further ones a job must still select and record.
-func (e Execution) IsDeferred() bool {
-	return len(e.Coverage) == 1 && e.Coverage[0].Kind == DeferredExecutions
+func (e Execution) IsDeferred() bool { return e.hasOnlyCoverage(DeferredExecutions) }
+
+// IsUnrecorded reports whether the trace of e has only the script and the servers, from which a job must still record all executions.
+func (e Execution) IsUnrecorded() bool { return e.hasOnlyCoverage(UnrecordedExecutions) }
+
+func (e Execution) hasOnlyCoverage(kind string) bool {
+	return len(e.Coverage) == 1 && e.Coverage[0].Kind == kind
 }
 
 // RankErrorOffset is the Offset that tells the Mark of an error from those of a program.

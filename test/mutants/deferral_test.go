@@ -31,11 +31,17 @@ def check(io):
 
 func TestDeferredRecordingGivesTheReportOfTheWholeTrace(t *testing.T) {
 	t.Parallel()
+	// A first execution with that much data starts again in a unit of its own.
+	const largeSetup = "def setup(io): io.write(io.create('/large'), 0, io.pattern('large', 16 << 20))\n"
 	for _, c := range []struct {
-		sync, barrier  string
-		expectedStatus int
-	}{{"io.fsync(file)", "io.barrier()", exitPassed}, {"pass", "io.barrier()", exitFailed}, {"io.fsync(file)", "pass", exitFailed}} {
-		path := writeWorkload(t, fmt.Sprintf(deferredScript, c.sync, c.barrier))
+		sync, barrier, setup string
+		expectedStatus       int
+	}{
+		{"io.fsync(file)", "io.barrier()", "", exitPassed},
+		{"pass", "io.barrier()", "", exitFailed},
+		{"io.fsync(file)", "pass", largeSetup, exitFailed},
+	} {
+		path := writeWorkload(t, fmt.Sprintf(deferredScript, c.sync, c.barrier)+c.setup)
 		directory := filepath.Dir(path)
 		runCrashcut(t, exitPassed, "record", path, "--output-directory", directory)
 		expected := runCheck(t, c.expectedStatus, strings.TrimSuffix(path, "star")+"trace", "--witness-directory", directory)[0]

@@ -29,11 +29,32 @@ func NewExploration(oracle Oracle, first *trace.Trace) *Exploration {
 	return x
 }
 
-// ExploreGraph must precede NewSelector.
-func (x *Exploration) ExploreGraph() {
+// ExplorePart explores part, or everything if it is nil, and reports whether that has ended without leaving further parts.
+// It leaves none if workBudget is 0.
+func (x *Exploration) ExplorePart(part *explore.Part, workBudget explore.Work) (isFinished bool) {
 	if x.graph != nil {
 		var err error
-		x.classes, err = explore.FindClasses(x.graph.Table, x.program, explore.Options{RunBudget: runBudget})
-		x.isComplete = x.isComplete && err == nil
+		options := explore.Options{RunBudget: runBudget, Part: part, WorkBudget: workBudget}
+		if x.classes, err = explore.FindClasses(x.graph.Table, x.program, options); err != nil {
+			x.classes.Parts = nil
+			x.classes.Leaves = append(x.classes.Leaves, explore.Leaf{Limit: &task.LimitError{Reason: err.Error()}})
+		}
 	}
+	return len(x.classes.Parts) == 0
+}
+
+// ExportClasses returns the result of ExplorePart.
+func (x *Exploration) ExportClasses() explore.ExportedResult {
+	if x.graph == nil {
+		return explore.ExportedResult{}
+	}
+	return explore.Result{Leaves: x.classes.Leaves, Parts: x.classes.Parts}.Export(x.graph.Table)
+}
+
+// ImportClasses replaces ExplorePart with the results of ExportClasses for the whole and for all parts.
+func (x *Exploration) ImportClasses(results []explore.ExportedResult) (err error) {
+	if x.graph != nil {
+		x.classes, err = explore.ImportShards(x.graph.Table, results...)
+	}
+	return err
 }

@@ -64,6 +64,7 @@ func listHandlers() []job.Handler {
 		newClassHandler(checkerStepKind, (*classUnit).executeCheckerStep),
 		executionKind.NewHandler(executeExecutionUnit),
 		selectionKind.NewHandler(executeSelectionUnit),
+		firstRecordingKind.NewHandler(recordFirstExecution),
 		groupingKind.NewHandler(executeGroupingUnit),
 		newFixHandler(job.FixKind, (*fixUnit).startSearch),
 		roundJoinKind.NewHandler(joinRound),

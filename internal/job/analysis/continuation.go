@@ -35,6 +35,8 @@ type storedExploration struct {
 	// InitialBudget is the run budget of the first job.
 	InitialBudget int64
 	Classes       shardResult
+	// IsDeferred marks the first execution of a script, whose trace the job may have replaced with one that also has the further ones.
+	IsDeferred bool
 }
 
 func (u *classUnit) getExploredSpec() job.Spec {
@@ -111,7 +113,8 @@ func (u *classUnit) storeExploration(table *guard.Table, classes explore.Result,
 	if err != nil {
 		return err
 	}
-	stored := storedExploration{u.getExploredSpec(), initialBudget, shardResult{Exploration: classes.Export(table), Samples: samples}}
+	explored := shardResult{Exploration: classes.Export(table), Samples: samples}
+	stored := storedExploration{u.getExploredSpec(), initialBudget, explored, u.graph.Trace.Execution.IsDeferred()}
 	hash, err := u.environment.PutBlob(u.ctx, encodeContinuation([]storedExploration{stored}))
 	u.summary.Merge(report.Summary{Artifacts: map[string]string{explorationArtifact: hash.String()}})
 	return err
@@ -133,6 +136,9 @@ func (u *classUnit) loadExploration() (stored *storedExploration, initialBudget 
 		return nil, 0, &protocol.TargetError{Message: err.Error()}
 	}
 	for index, exploration := range explorations {
+		if exploration.IsDeferred && u.spec.Execution == 0 && !u.spec.Options.SkipCounting {
+			exploration.Spec.Trace = u.spec.Trace
+		}
 		if initialBudget = max(1, exploration.InitialBudget); exploration.Spec == u.getExploredSpec() {
 			stored = &explorations[index]
 		}

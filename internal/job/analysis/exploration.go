@@ -22,7 +22,9 @@ type shard struct{ Index, Count int }
 var wholeShard = shard{Index: 0, Count: 1}
 
 // getSubshard returns one of count shards that partition s.
-func (s shard) getSubshard(index, count int) shard { return shard{Index: s.Index + index*s.Count, Count: s.Count * count} }
+func (s shard) getSubshard(index, count int) shard {
+	return shard{Index: s.Index + index*s.Count, Count: s.Count * count}
+}
 
 func (u *classUnit) executeRoot() (job.Result, error) {
 	if u.spec.Target.IsZero() && u.graph.Trace.HasCheckerProgram() {

@@ -5,9 +5,22 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
+
+// firstRecordingKind records the first execution of a large script beside a unit of selectionKind. The argument is the script.
+const firstRecordingKind job.Kind[digest.Hash] = "record-first"
+
+func recordFirstExecution(
+	ctx context.Context, spec job.Spec, _ job.Unit, environment job.Environment, script digest.Hash,
+) (job.Result, error) {
+	spec.Trace = script
+	result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MustDefer)
+	result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)
+	return result, err
+}
 
 // dispatchJobUnit is dispatchUnit for a unit that no other wraps. The root unit first records the executions that the job lacks.
 func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
@@ -15,9 +28,12 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 		return dispatchUnit(ctx, spec, unit, environment)
 	}
 	if spec.IsScript {
-		result, stored, err := recording.RecordScript(ctx, spec, environment)
+		result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MayDefer)
 		if result.Children = listFirstUnits(stored); stored.ExecutionCount > 0 && recording.NeedsAllExecutions(spec) {
 			result.Children = []job.Unit{{}}
+		} else if stored.First.IsUnrecorded() {
+			selection := selectionKind.NewUnit(selectionArguments{Trace: stored.Hash}, stored.Hash)
+			result.Summary.Recording, result.Children = nil, []job.Unit{firstRecordingKind.NewUnit(spec.Trace, spec.Trace), selection}
 		}
 		return result, err
 	}
@@ -44,7 +60,7 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 // listFirstUnits returns the children of the unit that has stored the job's trace.
 func listFirstUnits(stored recording.StoredTrace) []job.Unit {
 	switch {
-	case stored.IsDeferred:
+	case stored.First.IsDeferred():
 		return listDeferredUnits(selectionArguments{Trace: stored.Hash})
 	case stored.ExecutionCount == 1:
 		return []job.Unit{{}}

@@ -1,40 +1,33 @@
 package protocol
 
 import (
-	"context"
-
-	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/process"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// DeferralVariable is RecordRequest.MayDefer in the environment of a target's record command.
-const DeferralVariable = "CRASHCUT_MAY_DEFER"
+// DeferralVariable is set in the environment of a record command that a job starts. With MayDefer, the target leaves a costly
+// selection to SelectExecutions, and a large first execution to another command with MustDefer.
+const DeferralVariable, MayDefer, MustDefer = "CRASHCUT_DEFERRAL", "may", "must"
 
-// SelectionRequest continues a recording whose first execution is deferred.
+// SelectionRequest asks for the further executions of a script. The target records the first again, in its own process.
 type SelectionRequest struct {
-	// TracePath has that execution. OutputPath receives all executions, unless it stays the only one.
-	TracePath, OutputPath string
-	// TestsOnlyApplication is that of trace.Workload.
-	TestsOnlyApplication bool
+	// OutputPath receives all executions, unless the first stays the only one.
+	RecordRequest
+	// Part, unless nil, asks only for that part of the exploration of the relaxed graph.
+	Part       *explore.Part
+	WorkBudget explore.Work
+	// Explorations is empty, or has the result of that exploration and of all its parts.
+	Explorations []explore.ExportedResult
 }
 
-// SelectionResult has the coverage of the schedules in FirstExecution.
+// SelectionResult has an Exploration, unless the recording is complete.
 type SelectionResult struct {
+	Exploration explore.ExportedResult
+	// ExecutionCount is 0 unless the recording is complete. FirstExecution then has the coverage that a deferred one lacks.
 	ExecutionCount int
 	FirstExecution trace.Execution
-}
-
-// AcquireRecorder is AcquireTarget for a process that can read spec.Trace at the returned path.
-func AcquireRecorder(ctx context.Context, environment job.Environment, spec job.Spec) (_ *Client, tracePath string, err error) {
-	if tracePath, err = environment.GetBlobPath(ctx, spec.Trace); err != nil {
-		return nil, "", err
-	}
-	client, err := acquireProcess(ctx, environment, spec, process.Request{InputPath: tracePath})
-	if err != nil {
-		return nil, "", err
-	}
-	return client, client.process.InputPath, nil
+	// FirstError is the error of the first execution.
+	FirstError string
 }
 
 // SelectExecutions needs no opened trace.

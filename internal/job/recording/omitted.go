@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -48,5 +49,6 @@ func RecordOmittedExecutions(
 	}
 	result.Summary.Recording = &report.Recording{Revision: 1}
 	stored, err = StoreTrace(ctx, spec, environment, request.OutputPath, &result)
+	result.Summary.Recording.FirstDigest = digest.Hash{} // No unit has judged the earlier trace.
 	return result, stored, err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 )
 
 // runRecorder leaves the trace in the scratch directory, unless its result has an Error.
-func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment) (result job.Result, err error) {
+func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment, deferral string) (result job.Result, err error) {
 	data, err := job.ReadBlob(ctx, environment, spec.Trace)
 	if err != nil {
 		return result, err
@@ -43,7 +45,7 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	command := environment.NewCommand(ctx, targetPath, append(arguments, filepath.Join(ScriptDirectory, source.Main))...)
 	command.Stdout, command.Stderr = &output, &output
 	if !NeedsAllExecutions(spec) {
-		command.Env = append(command.Environ(), protocol.DeferralVariable+"=1")
+		command.Env = append(command.Environ(), protocol.DeferralVariable+"="+deferral)
 	}
 	stopMonitor := job.MonitorScratchSpace(directory)
 	err = command.Run()
@@ -66,13 +68,15 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 type StoredTrace struct {
 	Hash           digest.Hash
 	ExecutionCount int
-	// IsDeferred is that of the first execution.
-	IsDeferred bool
+	First          sdktrace.Execution
 }
 
 // RecordScript records the script of spec, and stores its trace. A mistake in the script is a result with an Error.
-func RecordScript(ctx context.Context, spec job.Spec, environment job.Environment) (result job.Result, stored StoredTrace, err error) {
-	if result, err = runRecorder(ctx, spec, environment); err == nil && result.Error == "" {
+// deferral is the value of protocol.DeferralVariable.
+func RecordScript(
+	ctx context.Context, spec job.Spec, environment job.Environment, deferral string,
+) (result job.Result, stored StoredTrace, err error) {
+	if result, err = runRecorder(ctx, spec, environment, deferral); err == nil && result.Error == "" {
 		stored, err = StoreTrace(ctx, spec, environment, filepath.Join(environment.GetScratchDirectory(), traceName), &result)
 	}
 	return result, stored, err
@@ -94,9 +98,21 @@ func StoreTrace(ctx context.Context, spec job.Spec, environment job.Environment,
 		return StoredTrace{}, nil //nolint:nilerr // No retry corrects the target.
 	}
 	recorded := result.Summary.Recording
-	recorded.Cost = measureCost(first) * int64(header.ExecutionCount)
+	recorded.Cost, recorded.FirstDigest = measureCost(first)*int64(header.ExecutionCount), hashEvents(first)
 	recorded.Trace, err = environment.PutBlob(ctx, content)
-	return StoredTrace{recorded.Trace, header.ExecutionCount, first.Execution.IsDeferred()}, err
+	return StoredTrace{recorded.Trace, header.ExecutionCount, first.Execution}, err
+}
+
+// hashEvents returns a hash of what the numbers in a crash of recorded refer to.
+func hashEvents(recorded *trace.Trace) digest.Hash {
+	var encoded []byte
+	for index := range recorded.Events {
+		event := &recorded.Events[index]
+		for _, value := range [...]int64{int64(event.Op), int64(event.Process), int64(event.Call), event.Offset, int64(len(event.Data))} {
+			encoded = binary.AppendVarint(encoded, value)
+		}
+	}
+	return digest.HashBytes(encoded)
 }
 
 // TrimProgramName removes the prefix of an error message of stripefs.

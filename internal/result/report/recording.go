@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"errors"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 )
@@ -16,19 +17,33 @@ type Recording struct {
 	Output string `json:"output,omitempty"`
 	// Revision is higher in a recording that replaces an earlier one of the job.
 	Revision int `json:"revision,omitempty"`
+	// FirstDigest identifies the events of the first execution. IsInconsistent means that it differs between two revisions.
+	FirstDigest    digest.Hash `json:"first_digest,omitzero"`
+	IsInconsistent bool        `json:"is_inconsistent,omitempty"`
 }
 
-// mergeRecordings returns the later revision, with the output of either. a and b may be nil.
+// mergeRecordings returns the one with an invalid script or else the later revision, with the output of either. a and b may be nil.
 func mergeRecordings(a, b *Recording) *Recording {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
 	merged := *a
-	if b.Revision > a.Revision {
+	if b.Trace.IsZero() || !a.Trace.IsZero() && b.Revision > a.Revision {
 		merged = *b
 	}
-	merged.Output = cmp.Or(a.Output, b.Output)
+	merged.Output, merged.IsInconsistent = cmp.Or(a.Output, b.Output), a.IsInconsistent || b.IsInconsistent
+	if !a.FirstDigest.IsZero() && !b.FirstDigest.IsZero() && a.FirstDigest != b.FirstDigest {
+		merged.IsInconsistent = true
+	}
 	return &merged
+}
+
+// ValidateRecording returns an error if the job has judged another first execution than its trace has.
+func (s *Summary) ValidateRecording() error {
+	if s.Recording != nil && s.Recording.IsInconsistent {
+		return errors.New("the target is not deterministic: two recordings of the script differ. Run `crashcut record`, and check its trace")
+	}
+	return nil
 }
 
 // HasInvalidScript reports whether the job has ended because its script cannot be recorded.
