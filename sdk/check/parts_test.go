@@ -3,6 +3,7 @@ package check_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -52,4 +53,17 @@ def check_sector(io, item):
     index, value = item
     if value == ITEMS[index] and io.size("/log") == 4096 * (index + 1):
         fail("selected")`), workload.Options{}).requireSameFailuresInParts(1)
+}
+
+func TestOneLazyTaskSpreadsOverRangesOfCuts(t *testing.T) {
+	source := fmt.Sprintf(appendingWorkload, 24, `"d" * 700 + " %d" % step`, `
+    last = -1
+    for line in str(io.read_file("/log")).splitlines():
+        number = line.rpartition(" ")[2]
+        if number.isdigit():
+            if int(number) > last + 1:
+                fail("a line is missing")
+            last = int(number)`)
+	source = strings.Replace(source, "offset += len(line)", "offset += len(line)\n        if step % 3 == 2: io.fsync(file)", 1)
+	newFixture(t, source, workload.Options{SectorSize: 512}).requireSameFailuresInParts(500_000)
 }

@@ -49,7 +49,7 @@ func (x *explorer) runCrossCheck(firstLeaf int, assigned []pendingTask) {
 	}
 	result, cost, inputs := x.result, x.cost, x.lazyInputs
 	x.condition, x.queries.writeCount = guard.True, 0
-	c := &crossCheck{budget: budget, prober: prober{explorer: x, evaluator: x.table.NewEvaluator(), runs: map[queryKey][]*memoizedRun{}}}
+	c := &crossCheck{budget: budget, prober: newProber(x)}
 	if c.indexTasks(assigned); len(c.roots) == 0 {
 		return
 	}

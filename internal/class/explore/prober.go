@@ -48,6 +48,10 @@ type memoizedRun struct {
 	spawns []string
 }
 
+func newProber(x *explorer) prober {
+	return prober{explorer: x, evaluator: x.table.NewEvaluator(), runs: map[queryKey][]*memoizedRun{}}
+}
+
 func (p *prober) getCost() audit.Cost { return p.cost + p.evaluator.StepCount/evaluatorStepsPerCost }
 
 // indexTasks sets roots and deferredClasses. assigned are the tasks of the current phase in Options.Part.
@@ -70,7 +74,7 @@ func (p *prober) indexTasks(assigned []pendingTask) {
 // probePair reports whether a task of the current phase fails on pair, and whether one exceeds a limit.
 func (p *prober) probePair() (hasFailure, hasLimit bool) {
 	p.pairIndex++
-	phase, isVisited := p.getPhase(), map[string]bool{}
+	isVisited := map[string]bool{}
 	var keys []string
 	for _, root := range p.roots {
 		if p.evaluator.EvaluateFormula(root.condition) {
@@ -82,12 +86,8 @@ func (p *prober) probePair() (hasFailure, hasLimit bool) {
 		if isVisited[key] || slices.ContainsFunc(p.deferredClasses[key], p.evaluator.EvaluateFormula) {
 			continue
 		}
-		isVisited[key], p.scope, p.current = true, scope{}, new(memoizedRun)
-		run := p.runMemoized(queryKey{taskQuery, key}, taskrules.Task, func() (any, error) {
-			cost, err := phase.RunReference(p, key)
-			p.cost += cost
-			return nil, err
-		})
+		isVisited[key] = true
+		run := p.probeTask(key)
 		if run.err != nil {
 			leaf := p.describeError(run.err)
 			hasFailure, hasLimit = leaf.Failure != nil, hasLimit || leaf.Limit != nil
@@ -95,6 +95,16 @@ func (p *prober) probePair() (hasFailure, hasLimit bool) {
 		keys = append(keys, run.spawns...)
 	}
 	return hasFailure, hasLimit
+}
+
+// probeTask returns the run of a task of the current phase on the current pair.
+func (p *prober) probeTask(key string) *memoizedRun {
+	p.scope, p.current = scope{}, new(memoizedRun)
+	return p.runMemoized(queryKey{taskQuery, key}, taskrules.Task, func() (any, error) {
+		cost, err := p.getPhase().RunReference(p, key)
+		p.cost += cost
+		return nil, err
+	})
 }
 
 func (p *prober) isValidRun(run *memoizedRun) bool {

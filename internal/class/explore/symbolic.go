@@ -27,8 +27,11 @@ type symbolicRun struct {
 	// pathCount is the number of paths that ReturnError and Spawn have received.
 	pathCount  int
 	solverWork int64
-	// startWork is the work outside queries before the run.
-	startWork Work
+	// startWork is the work outside queries before the run, and chargedWork the sum of the arguments of ChargeWork.
+	startWork, chargedWork Work
+	// firstInput is the length of explorer.lazyInputs before the run.
+	firstInput     int
+	hasTriedRanges bool
 	// nextDecisionWork is the work of the run at which it may be deferred next.
 	nextDecisionWork Work
 }
@@ -50,12 +53,12 @@ func (x *explorer) RunSymbolically(function func(task.Symbolic)) {
 	if run.startWork, run.nextDecisionWork = x.getWork()-x.queryWork, math.MaxInt64; x.mayDeferTasks() {
 		run.nextDecisionWork = x.getSampleWork()
 	}
-	inputCount := len(x.lazyInputs)
+	run.firstInput = len(x.lazyInputs)
 	var err error
 	// The nested exploration has one path. It keeps the queries out of the calls that a replay must repeat.
 	x.engine.ExplorePaths(func() { err = callProtected(func() error { function(run); return nil }) }, func() {})
 	if err != nil {
-		x.lazyInputs = x.lazyInputs[:inputCount]
+		x.lazyInputs = x.lazyInputs[:run.firstInput]
 		panic(err)
 	}
 }

@@ -1,26 +1,84 @@
 package explore
 
+import (
+	"lakemoor.example/crashcut/internal/class/audit"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// A symbolic run merges its branches, so it has no open ones to hand over. It is given up instead, and parts start it again.
+
 // ChargeWork ends the run with a panic if parts would finish it, or its siblings, sooner.
 func (r *symbolicRun) ChargeWork(nanoseconds int64) {
-	r.x.chargedWork += nanoseconds
+	r.x.chargedWork, r.chargedWork = r.x.chargedWork+nanoseconds, r.chargedWork+nanoseconds
 	// Queries do not count, because they also serve later tasks.
 	if work := r.x.getWork() - r.x.queryWork - r.startWork; work >= r.nextDecisionWork {
-		r.nextDecisionWork = 2 * work
-		r.deferWithSiblings(work)
+		r.nextDecisionWork = work + r.x.getSampleWork()
+		if r.x.exportFunction() != nil && (r.deferWithSiblings(work) || r.deferCutRanges(work)) {
+			panic(errRunComplete)
+		}
 	}
 }
 
-// deferWithSiblings gives up a run that has taken work so far, if the later tasks of its round should not wait for its end.
-func (r *symbolicRun) deferWithSiblings(work Work) {
+// deferWithSiblings defers a run that has taken work so far, if other tasks should not wait for its end. It reports whether it has.
+func (r *symbolicRun) deferWithSiblings(work Work) bool {
 	x := r.x
 	f := &x.roundForecast
 	// A run is as likely as not to be half complete.
-	taskWork := (x.getWork() - f.startWork + work) / Work(f.doneCount+1)
-	siblingWork := taskWork * Work(f.remainingCount)
-	if work > x.options.WorkBudget || siblingWork < 2*work || !x.isWorthDeferring(work+siblingWork) || x.exportFunction() == nil {
-		return
+	siblingWork := (x.getWork() - f.startWork + work) / Work(f.doneCount+1) * Work(f.remainingCount)
+	if r.hasTriedRanges || len(x.deferred) == 0 && (siblingWork < 2*work || !x.isWorthDeferring(work+siblingWork)) {
+		return false
 	}
 	f.startWork -= 2 * work
 	r.ReturnError(nil, x.newDeferredLimit(deferral{work: x.getPartWork()}))
-	panic(errRunComplete)
+	return true
+}
+
+// deferCutRanges is deferWithSiblings for a run that is much cheaper on each range of cuts.
+func (r *symbolicRun) deferCutRanges(work Work) bool {
+	x := r.x
+	// Each range repeats the work on concrete values. Only that on conditions is divided.
+	if r.hasTriedRanges || !x.isWorthDeferring(work) || 3*r.chargedWork > 2*work {
+		return false
+	}
+	r.hasTriedRanges = true
+	ranges := divideCuts(x.table, r.assumed[0], r.predictInputNodes())
+	for _, class := range ranges {
+		r.ReturnError([]task.Condition{task.Condition(class)}, x.newGroupLimit(deferral{runBudget: x.runBudget, restrictsQueries: true}))
+	}
+	return ranges != nil
+}
+
+// predictInputNodes returns the micro-operations on the content of the local files that the run has read or probably will.
+func (r *symbolicRun) predictInputNodes() (nodes []persistence.Node) {
+	x := r.x
+	graph, isRead := x.table.GetGraph(), map[persistence.Inode]bool{}
+	for node := range x.listContentNodes(append(x.probeInputs(r.assumed[0]), x.lazyInputs[r.firstInput:]...)).GetNodes() {
+		isRead[graph.GetEffects(node)[0].Inode] = true
+	}
+	for node := range persistence.Node(graph.GetNodeCount()) {
+		if graph.IsPersist(node) && isRead[graph.GetEffects(node)[0].Inode] {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// probeInputs returns the conditions on which task.Phase.RunReference decides, for the current task and a late pair of class.
+func (x *explorer) probeInputs(class guard.Guard) (conditions []guard.Guard) {
+	var cube guard.Cube
+	if x.getPhase().RunReference == nil || x.table.NewSolver().Solve(class, pruningStepBudget, &cube) != guard.Satisfiable {
+		return nil
+	}
+	defer x.interruptFunction()()
+	p := newProber(x)
+	p.evaluator.SetPair(audit.NewSelector(x.table.GetGraph()).BuildLatestPair(cube.Out...).Contains)
+	isVisited := map[*memoizedRun]bool{}
+	for runs := []*memoizedRun{p.probeTask(x.task.key)}; len(runs) > 0; runs = runs[1:] {
+		if run := runs[0]; !isVisited[run] {
+			isVisited[run], conditions, runs = true, append(conditions, run.conditions...), append(runs, run.queries...)
+		}
+	}
+	return conditions
 }
