@@ -10,6 +10,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/sdk/check/internal/lazy"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
@@ -53,6 +54,8 @@ type Check struct {
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
+	// getOwners returns the table for a RankGroup.
+	getOwners func() *ownership.Table
 }
 
 // New returns the check of loaded. The marks of recorded answer io.reached.
@@ -69,6 +72,7 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded.Patterns), program: lazy.NewProgram(loaded, eagerLimit),
 	}
 	c.usage.isExcused, c.usage.isMisspelled = map[string]bool{}, c.newSpellingTest(recorded.Trace)
+	c.getOwners = sync.OnceValue(func() *ownership.Table { return ownership.NewTable(recorded.Trace) })
 	c.AddComputedSums(recorded.Checksums)
 	return c
 }

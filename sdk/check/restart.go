@@ -30,12 +30,15 @@ type Restart struct {
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
 	// ChangePhase, unless empty, is the argument of task.Scenario.BuildClassifier.
 	ChangePhase string
+	// Group, unless nil, confines the restart and the check. ArgumentLists then has one element per rank.
+	Group *RankGroup
 }
 
 // restartOutcome is the result of the lazy evaluator for restart, in one exploration.
 type restartOutcome struct {
 	overlay   *lazy.Overlay
 	hasFailed task.Condition
+	group     *RankGroup
 }
 
 // getRestartOutcome returns the outcome without changes if the evaluator has run no restart for context.
@@ -69,10 +72,14 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 		return c.usage.recordError(err)
 	}
 	c.hasRestart = true
+	phases := c.GetPhases()
+	if restart.Group != nil && phases != nil {
+		phases[0] = restart.Group.confinePhase(phases[0])
+	}
 	return append([]task.Phase{{
 		Name: restartPhaseName, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: runRestart,
 		Validate: c.usage.validateUsage,
-	}}, c.GetPhases()...)
+	}}, phases...)
 }
 
 func hasRestartFailed(context task.Context) bool {
@@ -83,9 +90,16 @@ func hasRestartFailed(context task.Context) bool {
 // evaluateRestart runs restart for all states at once. It spawns the stock interpreter for those that the evaluator abandons.
 func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 	context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
-		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}}
+		if restart.Group != nil {
+			restart.Group.isDependent = restart.Group.owners == nil
+		}
+		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: restart.Group.getFilter()}
 		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, ListsChanges: restart.ChangePhase != ""}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
+		if restart.Group != nil && len(result.Failures)+len(result.Abandoned) > 0 {
+			restart.Group.isDependent = true
+			return
+		}
 		var failed []task.Condition
 		for _, failure := range result.Failures {
 			err := &task.Failure{Damage: DamageRestartFailed, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
@@ -101,6 +115,6 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 		for _, coverage := range result.Coverage {
 			context.AddCoverage(coverage)
 		}
-		context.(task.OverlayContext).SetOverlay(restartOutcome{overlay, symbolic.Or(failed...)})
+		context.(task.OverlayContext).SetOverlay(restartOutcome{overlay, symbolic.Or(failed...), restart.Group})
 	})
 }

@@ -18,10 +18,13 @@ var eagerLimit = lazy.DefaultEagerLimit
 // stock interpreter for the states that the evaluator abandons.
 func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, arguments starlark.Tuple) {
 	view.Context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
-		host := lazyHost{c, view.Context, call.depth}
+		host, outcome := lazyHost{c, view.Context, call.depth}, getRestartOutcome(view.Context)
 		result := c.program.EvaluateCall(symbolic, lazy.Call{
-			Function: call.function, Arguments: arguments, View: view, Host: host, Overlay: getRestartOutcome(view.Context).overlay,
+			Function: call.function, Arguments: arguments, View: view, Host: host, Overlay: outcome.overlay, Filter: outcome.group.getFilter(),
 		})
+		if !outcome.group.admitResult(key, result) {
+			return
+		}
 		for _, failure := range result.Failures {
 			err := &task.Failure{
 				Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message,

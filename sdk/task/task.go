@@ -79,6 +79,8 @@ type Program struct {
 	Recover func(disks []disk.Disk) error
 	// Scenarios use the system after Recover.
 	Scenarios []Scenario
+	// SelectRanks, if not nil, returns the group of the given ranks, which are ascending.
+	SelectRanks func(ranks []int) RankGroup
 	// BuildContinuedOracle, if not nil, returns the application's oracle with the phases that it needs. Where
 	// it can, that oracle continues past each StopError whose Source is among skippedSources.
 	BuildContinuedOracle func(skippedSources []string) ([]Phase, error)

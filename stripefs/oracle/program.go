@@ -56,6 +56,7 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		),
 		Recover:              stripefs.Recover,
 		BuildContinuedOracle: application.BuildContinuedOracle,
+		SelectRanks:          application.SelectRanks,
 		Scenarios: slices.Concat(
 			recoveryScenarios, h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories), application.Scenarios,
 		),

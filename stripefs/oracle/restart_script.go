@@ -22,7 +22,7 @@ func (h *history) describeRestart(loaded *workload.Script, changePhase string) c
 		if changePhase != "" {
 			rank = &classifyingRank{Rank: rank, spawnChange: func(key string) { view.Context.Spawn(changePhase, key) }}
 		}
-		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), &view, nil))
+		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), &view, nil, nil))
 	}
 	return check.Restart{
 		Function: loaded.GetFunction(workload.RestartName), ArgumentLists: loaded.ListRestartArguments(),
@@ -60,23 +60,30 @@ func describeRestartError(err error) error {
 	return &task.Failure{Damage: check.DamageRestartFailed, Message: err.Error()}
 }
 
-// buildScriptScenario crashes the script's restart function. oracle runs it again, and then check.
-func (h *history) buildScriptScenario(loaded *workload.Script, application *check.Check, oracle []task.Phase) task.Scenario {
+// buildScriptScenario returns the phases that run restart and check, and the scenario that crashes restart before them.
+// group is nil, or that of ranks.
+func (h *history) buildScriptScenario(
+	loaded *workload.Script, application *check.Check, group *check.RankGroup, ranks []int,
+) ([]task.Phase, task.Scenario) {
+	buildPhases := func(changePhase string) []task.Phase {
+		restart := h.describeRestart(loaded, changePhase)
+		restart.Group = group
+		return append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(restart)...)
+	}
+	oracle := buildPhases("")
 	run := func(recovered task.Restart) (*trace.Trace, error) {
 		var checksums []trace.Checksum
 		t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
-			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), nil, &checksums))
+			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), nil, &checksums, ranks))
 		}})
 		if err == nil {
 			t.Workload, t.Checksums = h.trace.Workload, checksums
 		}
 		return t, err
 	}
-	return task.Scenario{
+	return oracle, task.Scenario{
 		Name: workload.RestartName, Layer: task.Application, Run: run, KeepsFirstCut: true,
-		BuildClassifier: func(changePhase string) []task.Phase {
-			return []task.Phase{h.buildStartPhase(), application.GetPhasesWithRestart(h.describeRestart(loaded, changePhase))[0]}
-		},
+		BuildClassifier: func(changePhase string) []task.Phase { return buildPhases(changePhase)[:2] },
 		BuildOracle: func(second *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 			// A first trace without checksums may be from a build that did not record them.
 			if len(h.trace.Checksums) > 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"syscall"
 
 	"go.starlark.net/starlark"
@@ -25,8 +26,8 @@ const restartStepLimit, restartStepsPerCall = 20_000_000, 100
 
 // RunRestart calls the script's restart function. It returns a *task.LimitError if that exceeds its step limit.
 // In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
-// See script.NewChecksumMethods for checksums.
-func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum) error {
+// See script.NewChecksumMethods for checksums. If ranks is not nil, only those restart.
+func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum, ranks []int) error {
 	state := new(jobState)
 	live := liveReader{session.GetClient()}
 	var reader restartReader = live
@@ -61,7 +62,10 @@ func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View, checks
 		limit = &task.LimitError{Reason: reason, Source: script.FormatSource(thread.CallFrame(0).Pos)}
 		thread.Cancel(reason)
 	}
-	for _, arguments := range s.ListRestartArguments() {
+	for rank, arguments := range s.ListRestartArguments() {
+		if ranks != nil && !slices.Contains(ranks, rank) {
+			continue
+		}
 		_, err := starlark.Call(thread, s.GetFunction(RestartName), append(starlark.Tuple{io}, arguments...), nil)
 		if limit != nil {
 			return limit

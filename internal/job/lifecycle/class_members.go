@@ -32,6 +32,8 @@ type changeClass struct {
 type classMember struct {
 	crash persistence.Set
 	class guard.Guard
+	// ranks, unless nil, are the only ones that restart.
+	ranks []int
 }
 
 // memberSelector chooses the members of classes. Whether a second crash fails depends on what a change overwrites, and on
@@ -107,7 +109,7 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 			cube = guard.Cube{In: slices.Concat(cube.In, cut.In), Out: slices.Concat(cube.Out, cut.Out)}
 			index, *known = len(*known), append(*known, completeCube(m.graph, cube, mode))
 		}
-		members = append(members, classMember{(*known)[index], class})
+		members = append(members, classMember{crash: (*known)[index], class: class})
 	}
 	return members
 }
@@ -138,7 +140,7 @@ func (m *memberSelector) listExamples() (members []classMember) {
 		first := len(members)
 		for _, class := range m.classes {
 			if !slices.ContainsFunc(members[first:], func(other classMember) bool { return m.table.Evaluate(class.guard, other.crash) }) {
-				members = append(members, classMember{completeCube(m.graph, class.example, mode), class.guard})
+				members = append(members, classMember{crash: completeCube(m.graph, class.example, mode), class: class.guard})
 			}
 		}
 	}

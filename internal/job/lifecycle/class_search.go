@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/checksum"
@@ -54,11 +58,15 @@ type classSearch struct {
 	markNodes      []persistence.Node
 	// isListed holds the crashed images, and isSearched the recovered ones.
 	isListed, isSearched map[memberKey]bool
+	// ranks is nil if all ranks restart together. hasRankState holds the states of the members so far.
+	ranks        *rankIndex
+	hasRankState map[rankState]bool
 }
 
 // memberKey is equal for first crashes that have the same second crashes and verdicts.
 type memberKey struct {
 	image digest.Hash
+	// marks also has the ranks.
 	marks string
 }
 
@@ -74,24 +82,38 @@ func (s *search) newClassSearch(scenario *task.Scenario, budget int64) *classSea
 }
 
 // searchClasses runs scenario on members of each class of first crashes after which it changes a disk.
-func (s *search) searchClasses(scenario *task.Scenario) {
+func (s *search) searchClasses(scenario *task.Scenario, request protocol.LifecycleRequest) {
 	runBudget := min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<36)
 	c := s.newClassSearch(scenario, runBudget*int64(baseCostPerRun+s.graph.GetNodeCount()/nodesPerCost))
-	selector := newMemberSelector(s.table, c.findClasses())
-	if s.isFurtherExecution() {
+	var allCrashes []persistence.Set
+	if !s.isFurtherExecution() {
+		allCrashes = listAllCrashes(s.graph, c.markNodes, exhaustiveCrashLimit)
+	}
+	if s.program.SelectRanks != nil && allCrashes == nil && !request.HasDependentRanks {
+		c.ranks, c.hasRankState = newRankIndex(s.graph), map[rankState]bool{}
+	}
+	c.searchSelectedMembers(newMemberSelector(s.table, c.findClasses()), allCrashes)
+}
+
+func (c *classSearch) searchSelectedMembers(selector *memberSelector, allCrashes []persistence.Set) {
+	if c.isFurtherExecution() {
+		c.divideByRank([]classMember{{crash: c.graph.NewSet()}}) // The first execution has this crash too.
 		c.searchMembers(c.removeDuplicates(selector.listExamples()))
 		return
 	}
 	required := append(selector.listBoundaryMembers(), selector.listExamples()...)
 	for _, class := range slices.Compact(selector.undecidedClasses) {
-		c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: scenario.Name}, class)
+		c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, class)
 	}
-	for _, crash := range listAllCrashes(s.graph, c.markNodes, exhaustiveCrashLimit) {
-		if index := slices.IndexFunc(selector.classes, func(class changeClass) bool { return s.table.Evaluate(class.guard, crash) }); index >= 0 {
-			required = append(required, classMember{crash, selector.classes[index].guard})
+	if c.ranks != nil {
+		allCrashes = []persistence.Set{c.graph.NewSet()}
+	}
+	for _, crash := range allCrashes {
+		if index := slices.IndexFunc(selector.classes, func(class changeClass) bool { return c.table.Evaluate(class.guard, crash) }); index >= 0 {
+			required = append(required, classMember{crash: crash, class: selector.classes[index].guard})
 		}
 	}
-	if c.searchMembers(c.removeDuplicates(required)); len(s.result.Parts) == 0 {
+	if c.searchMembers(c.removeDuplicates(required)); len(c.result.Parts) == 0 {
 		c.searchAllCuts(selector, min(furtherMemberCost, c.budget))
 	}
 }
@@ -112,8 +134,8 @@ func (c *classSearch) searchAllCuts(selector *memberSelector, allowance int64) {
 	}
 }
 
-func (r *Runner) runClassifier(table *guard.Table, scenario *task.Scenario, runBudget int64) (explore.Result, error) {
-	r.hasRunClassifier = true
+func (r *Runner) runClassifier(table *guard.Table, scenario *scenarioView, runBudget int64) (explore.Result, error) {
+	r.raisePreimageLevel(scenario, classifierPreimages)
 	reportChange := func(_ task.Context, key string) error { return &task.Failure{Damage: changePhase, File: key} }
 	phases := append(scenario.BuildClassifier(changePhase), task.Phase{Name: changePhase, Run: reportChange})
 	program := task.Program{Recovery: r.program.Recovery, Oracle: phases}
@@ -124,31 +146,53 @@ func comparesChecksums(explored explore.Result, algorithm checksum.Algorithm) bo
 	return slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool { return entry == algorithm.GetCoverage(entry.Item) })
 }
 
-func (c *classSearch) exploreClassifier() explore.Result {
-	explored, err := c.runClassifier(c.table, c.scenario, c.runBudget)
+func (c *classSearch) exploreClassifier(scenario *scenarioView) explore.Result {
+	explored, err := c.runClassifier(c.table, scenario, c.runBudget)
 	c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
 	c.needsPreimages = comparesChecksums(explored, checksum.SHA256)
 	return explored
 }
 
-// findClasses explores the classifier of the scenario, and returns its classes without the first crashes that do not pass.
+// listClassLeaves explores the classifier of the scenario, by groups of ranks if it can.
+func (c *classSearch) listClassLeaves() (leaves []explore.Leaf) {
+	groups := [][]int{nil}
+	if c.ranks != nil {
+		groups = ownership.GroupRanks(c.ranks.sizes, rankGroupSize)
+	}
+	for _, ranks := range groups {
+		scenario := c.selectRanks(c.scenario, ranks)
+		if leaves = append(leaves, c.exploreClassifier(scenario).Leaves...); !scenario.isIndependent() {
+			c.ranks = nil
+			return c.listClassLeaves()
+		}
+	}
+	return leaves
+}
+
+// findClasses returns the classes of the scenario without the first crashes that do not pass.
 func (c *classSearch) findClasses() (classes []changeClass) {
-	solver := c.table.NewSolver()
-	for _, leaf := range c.exploreClassifier().Leaves {
-		class := changeClass{guard: c.table.And(leaf.Guard, c.passing)}
+	solver, alternatives := c.table.NewSolver(), map[string][]guard.Guard{}
+	for _, leaf := range c.listClassLeaves() {
 		switch {
 		case leaf.Limit != nil:
-			if solver.Solve(class.guard, pointSolverBudget, nil) != guard.Unsatisfiable {
+			if solver.Solve(c.table.And(leaf.Guard, c.passing), pointSolverBudget, nil) != guard.Unsatisfiable {
 				c.addLimit(*leaf.Limit, leaf.Guard)
 			}
 		case leaf.Failure.Damage == changePhase:
-			switch solver.Solve(class.guard, classSolverBudget, &class.example) {
-			case guard.Satisfiable:
-				classes = append(classes, class)
-			case guard.Unknown:
-				c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, leaf.Guard)
-			case guard.Unsatisfiable:
-			}
+			alternatives[leaf.Failure.File] = append(alternatives[leaf.Failure.File], leaf.Guard)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(alternatives)) {
+		class, isUndecided := changeClass{guard: c.table.And(c.table.Or(alternatives[key]...), c.passing)}, false
+		hasExample := slices.ContainsFunc(alternatives[key], func(alternative guard.Guard) bool {
+			answer := solver.Solve(c.table.And(alternative, c.passing), classSolverBudget, &class.example)
+			isUndecided = isUndecided || answer == guard.Unknown
+			return answer == guard.Satisfiable
+		})
+		if hasExample {
+			classes = append(classes, class)
+		} else if isUndecided {
+			c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, class.guard)
 		}
 	}
 	return classes
@@ -163,7 +207,8 @@ func (c *classSearch) getMemberKey(member classMember, hashImage func(persistenc
 			marks[index] = 1
 		}
 	}
-	if c.getMemberSize(member) <= smallMemberSize {
+	marks = fmt.Append(marks, member.ranks)
+	if c.getImageSize(member) <= smallMemberSize {
 		return memberKey{hashImage(crash), string(marks)}
 	}
 	var state []byte
@@ -173,13 +218,13 @@ func (c *classSearch) getMemberKey(member classMember, hashImage func(persistenc
 	return memberKey{digest.HashBytes(state), string(marks)}
 }
 
-// removeDuplicates deletes the members that have the image and the marks of an earlier one, of any call.
+// removeDuplicates deletes the members that have the image and the marks of an earlier one, of any call, and divides the rest.
 func (c *classSearch) removeDuplicates(members []classMember) []classMember {
-	return slices.DeleteFunc(members, func(member classMember) bool {
+	return c.divideByRank(slices.DeleteFunc(members, func(member classMember) bool {
 		count := len(c.isListed)
 		c.isListed[c.getMemberKey(member, c.builder.Hash)] = true
 		return len(c.isListed) == count
-	})
+	}))
 }
 
 // searchMembers searches required members, or leaves them to parts once their estimated cost exceeds that of one.
@@ -212,8 +257,14 @@ func (c *classSearch) searchMembers(members []classMember) {
 
 // searchMember evaluates the second crashes of member, unless it recovers to the image of an earlier one.
 func (c *classSearch) searchMember(member classMember) {
-	if c.err != nil || c.hasRecoveryLimit {
+	if c.err != nil || c.hasRecoveryLimit || c.result.HasDependentRanks {
 		return
+	}
+	scenario := c.selectRanks(c.scenario, member.ranks)
+	if c.needsPreimages && c.getPreimageLevel(scenario) == noPreimages {
+		if c.err = c.learnPreimages(scenario, c.runBudget); c.err != nil {
+			return
+		}
 	}
 	c.cost += c.getMemberSize(member) / imageCostDivisor
 	recovered := c.builder.Build(member.crash)
@@ -227,11 +278,15 @@ func (c *classSearch) searchMember(member classMember) {
 		return
 	}
 	c.isSearched[key] = true
-	second, result := c.recordScenario(member.crash, recovered.GetDisks(), recovery, c.scenario)
-	if c.cost += 2 * c.evaluateRestart(member, c.scenario, second, result); second == nil || second.graph == nil {
+	second, result := c.recordScenario(member.crash, recovered.GetDisks(), recovery, scenario)
+	if second != nil && member.ranks != nil && !slices.ContainsFunc(second.recorded.Calls, mayChangeFiles) {
+		c.cost += fixedMemberSize + c.getMemberSize(member)/imageCostDivisor
+		return // Only other ranks make it a member of its class.
+	}
+	if c.cost += 2 * c.evaluateRestart(member, scenario, second, result); second == nil || second.graph == nil {
 		return
 	}
-	if len(c.isSearched) == 1 && c.getMemberSize(member) <= smallMemberSize {
+	if len(c.isSearched) == 1 && member.ranks == nil && c.getImageSize(member) <= smallMemberSize {
 		for _, verdict := range c.replayApplication([]persistence.Set{member.crash}) {
 			c.interpretationCost = 4 * verdict.Cost
 		}

@@ -34,7 +34,7 @@ func (s *search) hasFinding(id string) bool {
 
 // admitFailure reports whether a failure of scenario after crash can be a finding of its own. If a finding
 // of a lower layer may be its cause, crash is unexplorable instead.
-func (s *search) admitFailure(crash persistence.Set, scenario *task.Scenario) bool {
+func (s *search) admitFailure(crash persistence.Set, scenario *scenarioView) bool {
 	layer := scenario.Layer.GetIndex()
 	if scenario.BuildClassifier == nil {
 		return layer < s.layerLimit
@@ -97,7 +97,7 @@ func (s *search) checkEntryPoint(crash persistence.Set) {
 }
 
 // addScenarioFinding reports a scenario that fails without a second crash.
-func (s *search) addScenarioFinding(crash persistence.Set, scenario *task.Scenario, failure task.Failure) {
+func (s *search) addScenarioFinding(crash persistence.Set, scenario *scenarioView, failure task.Failure) {
 	if !s.admitFailure(crash, scenario) {
 		return
 	}
@@ -177,7 +177,7 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	}
 	s.attributeToRecovery(second, &found)
 	crash := s.graph.EncodeCrash(second.firstCrash)
-	crash.Restart = &report.Restart{Scenario: second.scenario.Name, Crash: found.Crash, TraceDigest: second.getDigest()}
+	crash.Restart = &report.Restart{Scenario: second.scenario.Name, Ranks: second.scenario.ranks, Crash: found.Crash, TraceDigest: second.getDigest()}
 	stage := "after a restart"
 	if operator := len(found.Crash.Cut) - 1; found.Crash.Cut[operator] <= second.graph.Order.GetPosition(second.startedEvent) {
 		stage = "during recovery or start-up"

@@ -17,16 +17,34 @@ const (
 	fixedMemberSize = 2000
 	// costPerSize estimates the cost of members before any has been searched.
 	costPerSize = 4
+	// unreadImageDivisor reduces the size of an image of which only some ranks read their files.
+	unreadImageDivisor = 8
 )
 
-// getMemberSize returns a number to which the cost of member is about proportional within one workload.
-func (c *classSearch) getMemberSize(member classMember) int64 {
+func (c *classSearch) getImageSize(member classMember) int64 {
 	return fixedMemberSize + c.initialSize + int64(member.crash.CountNodes())
 }
 
-// addParts leaves members to other requests, which share the remaining budget. Each gets early and late crashes alike.
+// getMemberSize returns a number to which the cost of member is about proportional within one workload.
+func (c *classSearch) getMemberSize(member classMember) int64 {
+	size := c.getImageSize(member)
+	if member.ranks != nil {
+		size = fixedMemberSize + size/unreadImageDivisor
+	}
+	for _, rank := range member.ranks {
+		size += 3 * c.ranks.sizes[rank]
+	}
+	return size
+}
+
+// addParts leaves members to other requests, which share the remaining budget.
+// Each gets early and late crashes alike, or a range of ranks.
 func (c *classSearch) addParts(members []classMember, estimatedCost int64) {
 	count := min(len(members), int(estimatedCost/partCost)+1)
+	offsets := make([]int64, len(members)+1)
+	for index, member := range members {
+		offsets[index+1] = offsets[index] + c.getMemberSize(member)
+	}
 	for first := range count {
 		part := protocol.LifecyclePart{Scenario: c.scenario.Name, Budget: (c.budget - c.cost) / int64(count), LayerLimit: c.layerLimit}
 		for _, found := range c.result.Findings {
@@ -34,8 +52,13 @@ func (c *classSearch) addParts(members []classMember, estimatedCost int64) {
 		}
 		part.RunsClassifier = c.needsPreimages
 		var classes []guard.Guard
-		for index := first; index < len(members); index += count {
-			part.Crashes, classes = append(part.Crashes, members[index].crash), append(classes, members[index].class)
+		for index, member := range members {
+			if c.ranks == nil && index%count == first || c.ranks != nil && offsets[index]*int64(count)/offsets[len(members)] == int64(first) {
+				part.Crashes, part.Ranks, classes = append(part.Crashes, member.crash), append(part.Ranks, member.ranks), append(classes, member.class)
+			}
+		}
+		if classes == nil {
+			continue
 		}
 		part.Classes, part.KnownIDs = c.table.Export(classes), append(part.KnownIDs, c.knownIDs...)
 		c.result.Parts = append(c.result.Parts, part)
@@ -53,12 +76,15 @@ func (s *search) searchPart(part *protocol.LifecyclePart) {
 	}
 	members := make([]classMember, len(classes))
 	for position, class := range classes {
-		members[position] = classMember{part.Crashes[position], class}
+		members[position] = classMember{crash: part.Crashes[position], class: class}
+		if position < len(part.Ranks) && len(part.Ranks[position]) > 0 {
+			members[position].ranks = part.Ranks[position]
+		}
 	}
 	s.layerLimit, s.knownIDs, s.splitCost = part.LayerLimit, part.KnownIDs, partSplitCost
 	c := s.newClassSearch(&s.program.Scenarios[index], part.Budget)
-	if part.RunsClassifier {
-		c.exploreClassifier()
+	if c.needsPreimages = part.RunsClassifier; len(members) > 0 && members[0].ranks != nil {
+		c.ranks = newRankIndex(s.graph)
 	}
 	c.searchMembers(members)
 }

@@ -22,13 +22,13 @@ type Runner struct {
 	graph   *persistence.Graph
 	program task.Program
 	builder *image.Builder
-	// isOracleWarm means that the application's oracle has run on all first crashes, and hasRunClassifier that a classifier has.
-	isOracleWarm, hasRunClassifier bool
+	// preimageLevels is indexed by rank. The key ownership.Shared stands for all ranks.
+	preimageLevels map[int]preimageLevel
 }
 
 // NewRunner returns a runner. It takes time linear in the size of graph.
 func NewRunner(graph *persistence.Graph, program task.Program) *Runner {
-	return &Runner{graph: graph, program: program, builder: image.NewBuilder(graph)}
+	return &Runner{graph: graph, program: program, builder: image.NewBuilder(graph), preimageLevels: map[int]preimageLevel{}}
 }
 
 func newCutPredicate(graph *persistence.Graph, crash persistence.Set) func(event int32) bool {
@@ -56,17 +56,19 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 	}
 	var second *secondTrace
 	err = useDisks(r.builder.Build(request.Set), request.Directory, func(disks []disk.Disk) {
-		second, result = r.recordRestart(request.Set, disks, &r.program.Scenarios[index])
+		second, result = r.recordRestart(request.Set, disks, r.selectRanks(&r.program.Scenarios[index], request.Restart.Ranks))
 	})
 	if err != nil || second == nil || second.scenario.BuildOracle == nil {
 		return result, err
 	}
-	return second.replayCrash(request.Restart, request.Directory)
+	return second.replayCrash(&r.program.Scenarios[index], request.Restart, request.Directory)
 }
 
 // replayCrash performs the second crash of restart. If that belongs to another trace, because the
-// target has changed, it performs any second crash that fails.
-func (s *secondTrace) replayCrash(restart *report.Restart, directory string) (result protocol.ReplayResult, err error) {
+// target has changed, it performs any second crash that fails. The oracle is that of whole, for all ranks.
+func (s *secondTrace) replayCrash(
+	whole *task.Scenario, restart *report.Restart, directory string,
+) (result protocol.ReplayResult, err error) {
 	if err := s.buildGraph(); err != nil {
 		return result, err
 	}
@@ -81,6 +83,11 @@ func (s *secondTrace) replayCrash(restart *report.Restart, directory string) (re
 			result.Limits = append(result.Limits, *category.Limit)
 		}
 		if crash = category.Witness; category.Finding == nil {
+			return result, err
+		}
+	}
+	if s.scenario.ranks != nil {
+		if s.program.Oracle, err = whole.BuildOracle(s.graph.Trace, s.runner.newRestart(s.firstCrash, nil, s.recovery)); err != nil {
 			return result, err
 		}
 	}

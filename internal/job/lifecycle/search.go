@@ -72,6 +72,18 @@ type search struct {
 
 // Search evaluates the life cycle after representative crashes. It adds to features.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
+	if r.program.SelectRanks != nil && request.Part == nil && !request.HasDependentRanks {
+		added := maps.Clone(features)
+		if result, err := r.runSearch(request, added); err != nil || !result.HasDependentRanks {
+			maps.Copy(features, added)
+			return result, err
+		}
+		request.HasDependentRanks = true
+	}
+	return r.runSearch(request, features)
+}
+
+func (r *Runner) runSearch(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
 	s := &search{
 		Runner: r, features: features, layerLimit: task.LayerCount, runBudget: request.RunBudget, table: guard.NewTable(r.graph),
 		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
@@ -130,7 +142,7 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 	}
 	for index := range s.program.Scenarios {
 		if scenario := &s.program.Scenarios[index]; scenario.BuildClassifier != nil && s.err == nil && !s.hasRecoveryLimit {
-			s.searchClasses(scenario)
+			s.searchClasses(scenario, request)
 		}
 	}
 }
@@ -170,8 +182,9 @@ func (s *search) runScenarios() {
 			if cost := list[round].size / imageCostDivisor; cost > budget {
 				s.addSkippedScenario("restarts that were left out, because they exceed the budget", 1, scenario)
 			} else {
+				scenario := s.selectRanks(scenario, nil)
 				second, result := s.recordRestart(list[round].crash, s.builder.Build(list[round].crash).GetDisks(), scenario)
-				budget -= cost + s.evaluateRestart(classMember{list[round].crash, guard.False}, scenario, second, result)
+				budget -= cost + s.evaluateRestart(classMember{crash: list[round].crash, class: guard.False}, scenario, second, result)
 			}
 		}
 	}
@@ -285,8 +298,12 @@ func (s *search) addRepresentative(scenarioIndex int, added representative, allF
 
 // evaluateRestart takes the results of recordRestart, evaluates all second crashes, and returns the runs and events. If
 // these exceed a limit, the class of member becomes unexplorable. It is guard.False for a scenario that a job can pass without.
-func (s *search) evaluateRestart(member classMember, scenario *task.Scenario, second *secondTrace, result protocol.ReplayResult) int64 {
+func (s *search) evaluateRestart(member classMember, scenario *scenarioView, second *secondTrace, result protocol.ReplayResult) int64 {
 	crash, class := member.crash, member.class
+	if second == nil && scenario.ranks != nil {
+		s.result.HasDependentRanks = true
+		return 0
+	}
 	if len(result.Failures) > 0 {
 		s.addScenarioFinding(crash, scenario, result.Failures[0])
 		return 0
@@ -302,6 +319,10 @@ func (s *search) evaluateRestart(member classMember, scenario *task.Scenario, se
 			categories, runCount, s.err = second.findFailures(s.runBudget)
 		}
 	}
+	if !scenario.isIndependent() {
+		s.result.HasDependentRanks = true
+		return 0
+	}
 	for _, category := range categories {
 		switch {
 		case category.Finding != nil:
@@ -309,7 +330,7 @@ func (s *search) evaluateRestart(member classMember, scenario *task.Scenario, se
 		case class != guard.False:
 			s.addLimit(task.LimitError{Reason: "after a second crash, " + category.Limit.Reason, Source: category.Limit.Source}, class)
 		default:
-			s.addSkippedScenario("restarts that exceeded a limit, so that not all their second crashes were evaluated", 1, scenario)
+			s.addSkippedScenario("restarts that exceeded a limit, so that not all their second crashes were evaluated", 1, scenario.Scenario)
 		}
 	}
 	if len(categories) == 0 {

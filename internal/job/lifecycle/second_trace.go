@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/checksum"
@@ -31,7 +32,7 @@ const (
 type secondTrace struct {
 	runner     *Runner
 	firstCrash persistence.Set
-	scenario   *task.Scenario
+	scenario   *scenarioView
 	recovery   []record.DiskCall
 	// recorded is the result of scenario.Run.
 	recorded *trace.Trace
@@ -83,7 +84,7 @@ func (r *Runner) newRestart(crash persistence.Set, disks []disk.Disk, recovery [
 }
 
 // recordRestart recovers disks, which hold the image of crash, and runs scenario. It returns no trace unless both pass.
-func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenario *task.Scenario) (*secondTrace, protocol.ReplayResult) {
+func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenario *scenarioView) (*secondTrace, protocol.ReplayResult) {
 	var recovery []record.DiskCall
 	var result protocol.ReplayResult
 	var err error
@@ -100,7 +101,7 @@ func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenari
 
 // recordScenario is recordRestart for disks on which the calls of recovery have run.
 func (r *Runner) recordScenario(
-	crash persistence.Set, disks []disk.Disk, recovery []record.DiskCall, scenario *task.Scenario,
+	crash persistence.Set, disks []disk.Disk, recovery []record.DiskCall, scenario *scenarioView,
 ) (*secondTrace, protocol.ReplayResult) {
 	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
 	result := runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
@@ -320,7 +321,7 @@ func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err
 // those that the classifier learns, which does not run the check.
 func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, error) {
 	r := s.runner
-	for s.scenario.BuildClassifier != nil && !r.isOracleWarm {
+	for s.scenario.BuildClassifier != nil && r.getPreimageLevel(s.scenario) < oraclePreimages {
 		categories, runCount, err := s.exploreCrashes(max(1, cmp.Or(runBudget, explore.DefaultRunBudget)/coldBudgetDivisor))
 		if err != nil || !slices.ContainsFunc(categories, func(category explain.Category) bool { return category.Limit != nil }) {
 			return categories, runCount, err
@@ -332,9 +333,40 @@ func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, 
 	return s.exploreCrashes(runBudget)
 }
 
+// preimageLevel is the part of the application that has run on all first crashes.
+type preimageLevel uint8
+
+const (
+	noPreimages preimageLevel = iota
+	classifierPreimages
+	oraclePreimages
+)
+
+// listPreimageKeys returns the keys of v in Runner.preimageLevels.
+func (v *scenarioView) listPreimageKeys() []int {
+	if v.ranks == nil {
+		return []int{ownership.Shared}
+	}
+	return v.ranks
+}
+
+func (r *Runner) getPreimageLevel(scenario *scenarioView) preimageLevel {
+	level := oraclePreimages
+	for _, key := range scenario.listPreimageKeys() {
+		level = min(level, r.preimageLevels[key])
+	}
+	return max(level, r.preimageLevels[ownership.Shared])
+}
+
+func (r *Runner) raisePreimageLevel(scenario *scenarioView, level preimageLevel) {
+	for _, key := range scenario.listPreimageKeys() {
+		r.preimageLevels[key] = max(r.preimageLevels[key], level)
+	}
+}
+
 // learnPreimages explores the classifier of scenario, or the application's oracle if that has run or compares no checksum.
-func (r *Runner) learnPreimages(scenario *task.Scenario, runBudget int64) error {
-	if !r.hasRunClassifier {
+func (r *Runner) learnPreimages(scenario *scenarioView, runBudget int64) error {
+	if r.getPreimageLevel(scenario) == noPreimages {
 		explored, err := r.runClassifier(guard.NewTable(r.graph), scenario, runBudget)
 		if err != nil {
 			return err
@@ -345,8 +377,8 @@ func (r *Runner) learnPreimages(scenario *task.Scenario, runBudget int64) error 
 			}
 		}
 	}
-	r.isOracleWarm = true
-	program := task.Program{Recovery: r.program.Recovery, Oracle: listApplicationPhases(r.program.Oracle)}
+	r.raisePreimageLevel(scenario, oraclePreimages)
+	program := task.Program{Recovery: r.program.Recovery, Oracle: scenario.oracle}
 	_, err := explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
 	return err
 }
@@ -364,6 +396,9 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 	options := explore.Options{RunBudget: runBudget, SkipsLossSearch: s.scenario.BuildClassifier != nil}
 	classes, err := explore.FindClassesWithin(table, s.program, options, domain)
 	s.solverStepCount = table.GetSolverStepCount()
+	if !s.scenario.isIndependent() {
+		return []explain.Category{{Limit: &task.LimitError{Reason: dependentRanksReason}}}, classes.RunCount, err
+	}
 	// Whole images are expensive, so only the workload without calls, which every suite has, pays for them.
 	if err == nil && len(classes.Leaves) == 0 && len(s.runner.graph.Trace.Calls) == 0 && s.program.Recover != nil {
 		if found := s.findEntryPointFailure(start); found.Finding != nil {

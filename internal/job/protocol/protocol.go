@@ -104,6 +104,8 @@ type LifecycleRequest struct {
 	RunBudget int64
 	// MaySplit lets the target return LifecycleResult.Parts.
 	MaySplit bool
+	// HasDependentRanks keeps the search from using task.Program.SelectRanks.
+	HasDependentRanks bool
 	// Part, if not nil, is the only work of the request.
 	Part *LifecyclePart
 }
@@ -112,6 +114,8 @@ type LifecycleRequest struct {
 type LifecyclePart struct {
 	Scenario string
 	Crashes  []persistence.Set
+	// Ranks has for each crash the ranks that restart, or none for all.
+	Ranks [][]int
 	// Classes has one root per crash, which becomes unexplorable if Budget ends the search before that crash.
 	Classes guard.Exported
 	Budget  int64
@@ -132,6 +136,8 @@ type LifecycleResult struct {
 	LimitGuards guard.Exported
 	Coverage    []report.CoverageEntry
 	RunCount    int64
+	// HasDependentRanks voids the results of all parts. The search must be repeated with that field of the request.
+	HasDependentRanks bool
 }
 
 // ReplayResult is the result of a replay. It passes if both lists are empty.

@@ -109,6 +109,8 @@ type Crash struct {
 type Restart struct {
 	// Scenario is the target's name for the use.
 	Scenario string `json:"scenario"`
+	// Ranks, unless empty, are the only ranks that have begun to restart at the second crash.
+	Ranks []int `json:"ranks,omitempty"`
 	// Crash is a crash of the second trace, or nil if the scenario fails without one.
 	Crash *Crash `json:"crash,omitempty"`
 	// TraceDigest identifies the second trace if Crash is set. Another build may record another one.

@@ -122,6 +122,8 @@ type Call struct {
 	Host      Host
 	// Overlay is nil, or the changes that View shows.
 	Overlay *Overlay
+	// Filter may be nil.
+	Filter Filter
 }
 
 // evaluator is one pass over a call.

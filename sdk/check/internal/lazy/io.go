@@ -201,7 +201,7 @@ func (e *evaluator) evaluatePredicate(query fsview.Query) value {
 }
 
 func (e *evaluator) forkOnNode(path string, body func(fsview.Node) value) value {
-	e.lastPath = path
+	e.beginRead(path)
 	if e.restart != nil {
 		return e.forkOnRestartNode(path, body)
 	}
@@ -215,6 +215,7 @@ func (e *evaluator) forkOnNode(path string, body func(fsview.Node) value) value 
 
 // forkOnKind is forkOnNode, and fails the states in which path names nothing of the expected kind.
 func (e *evaluator) forkOnKind(operation, path string, expected disk.Kind, body func(fsview.Node) value) value {
+	e.admitPath(path, expected == disk.Directory)
 	return e.forkOnNode(path, func(node fsview.Node) value {
 		if err := node.RequireKind(expected); err != nil {
 			return e.raiseError(disk.WrapError(operation, path, err))
@@ -258,7 +259,7 @@ func (e *evaluator) spawnTask(key string, isSpawned condition) {
 type checker struct{ *evaluator }
 
 func (c checker) HasPath(path string) (value, error) {
-	c.lastPath = path
+	c.beginRead(path)
 	if c.restart != nil {
 		return c.testRestartPath(path), nil
 	}
@@ -275,7 +276,7 @@ func (c checker) ListDirectory(path string) (value, error) {
 
 func (c checker) ReadFile(path string, offset, length int64) (value, error) {
 	if offset < 0 {
-		c.lastPath = path
+		c.beginRead(path)
 		return c.raiseError(disk.WrapError("read_file", path, syscall.EINVAL)), nil
 	}
 	if length < 0 {
@@ -291,7 +292,7 @@ func (c checker) GetPattern(label string, length int) starlark.Bytes {
 }
 
 func (c checker) HoldsData(path string, offset int64, expected string) (value, error) {
-	c.lastPath = path
+	c.beginRead(path)
 	if c.restart != nil || c.isWrittenByRestart(path) {
 		return c.compareWrittenData(path, offset, expected), nil
 	}
@@ -299,7 +300,7 @@ func (c checker) HoldsData(path string, offset int64, expected string) (value, e
 }
 
 func (c checker) ExpectData(path string, offset int64, expected string) {
-	c.lastPath = path
+	c.beginRead(path)
 	if c.isWrittenByRestart(path) {
 		c.expectWrittenData(path, offset, expected)
 		return
@@ -308,6 +309,7 @@ func (c checker) ExpectData(path string, offset int64, expected string) {
 }
 
 func (c checker) HasReached(label string) value {
+	c.admitLabel(label)
 	return c.evaluatePredicate(c.call.Host.QueryMark(label, c.getSource()))
 }
 
@@ -326,7 +328,7 @@ func (c checker) SpawnForEachItem(items starlark.Iterable, function *starlark.Fu
 }
 
 func (c checker) SpawnForEachName(path string, function *starlark.Function) error {
-	c.lastPath = path
+	c.beginRead(path)
 	keyPrefix, err := c.call.Host.GetCallbackKey(function, nil, c.getSource())
 	if err != nil {
 		return err

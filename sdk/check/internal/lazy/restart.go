@@ -89,12 +89,20 @@ func (p *Program) EvaluateRestart(
 			contents: map[string]*text{}, isNewDirectory: map[string]bool{}, sourceFiles: e.files,
 		}
 		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}}
-		calls := make(starlark.Tuple, len(argumentLists))
-		for index, arguments := range argumentLists {
-			calls[index] = append(starlark.Tuple{restartModule}, arguments...)
+		indexes := make(starlark.Tuple, len(argumentLists))
+		for index := range indexes {
+			indexes[index] = starlark.MakeInt(index)
 		}
-		return e.iterateValue(calls, func(arguments value, _ *junction) value {
-			return e.callValue(call.Function, arguments.(starlark.Tuple), nil)
+		return e.iterateValue(indexes, func(item value, _ *junction) value {
+			index, _ := asInteger(item)
+			if call.Filter != nil {
+				if !call.Filter.BeginRestart(int(index)) {
+					return starlark.None
+				}
+				// The call does not depend on the others, and may take an equal share of their steps.
+				e.restart.calls, e.stepCount = nil, stepLimit-stepLimit/len(argumentLists)
+			}
+			return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
 		})
 	})
 	for _, path := range e.result.Abandoned {

@@ -33,7 +33,7 @@ func (r *restartState) getLatestCall() recordedCall {
 // another call always follows. The classes of those are empty, which the solver would have to prove over the files of all ranks.
 func (e *evaluator) recordCall(name, path string, isChange bool) value {
 	r, selector := e.restart, e.selector.conditions
-	if !r.ListsChanges {
+	if e.admitPath(path, isChange); !r.ListsChanges {
 		return starlark.None
 	}
 	current := starlark.String(e.position.String() + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), ""))

@@ -24,6 +24,7 @@ func (e *evaluator) requirePath(argument value) string {
 		slices.ContainsFunc(strings.Split(string(name), "/"), isTooLong) {
 		e.abandonFlow()
 	}
+	e.admitPath(string(name), false)
 	return path.Clean(string(name))
 }
 
@@ -192,5 +193,6 @@ func (e *evaluator) callRename(arguments []value) value {
 			return starlark.None
 		})
 	})
+	e.admitPath(newPath, true)
 	return e.recordCall("rename", oldPath, true)
 }

@@ -58,17 +58,31 @@ func (e *evaluator) selectCell(test condition, then, otherwise *cell) *cell {
 	return selected
 }
 
+// cellRun puts consecutive cells of one length in one span, because each later write copies all spans of the file.
+type cellRun struct{ cells *[]*cell }
+
+// appendCell appends added, which starts at position, to spans. Those are the result of the previous call, if there was one.
+func (r *cellRun) appendCell(spans []span, added *cell, position int64) []span {
+	if r.cells == nil || (*r.cells)[0].getLength() != added.getLength() {
+		cells := new([]*cell)
+		getCell := func(index int64) *cell { return (*cells)[index] }
+		r.cells, spans = cells, append(spans, span{source: &source{added.getLength(), getCell}, start: position})
+	}
+	*r.cells, spans[len(spans)-1].end = append(*r.cells, added), position+added.getLength()
+	return spans
+}
+
 // spliceTexts returns first up to its length, and second from there on. second has a constant length, which first does not exceed.
 func (e *evaluator) spliceTexts(first, second *text) *text {
 	spliced, start := cutRange(first, 0, first.length.minimum), first.length.minimum
+	var run cellRun
 	for _, end := range first.length.listValues()[1:] {
 		isFirst := first.length.testAtLeast(end)
 		for outer := range e.iteratePieces(first, start, end) {
 			for inner := range e.iteratePieces(second, outer.position, outer.position+outer.getLength()) {
 				offset, length := inner.position-outer.position, inner.getLength()
 				selected := e.selectCell(isFirst, e.projectCell(outer.cell, offset, offset+length), inner.cell)
-				single := &source{length, func(int64) *cell { return selected }}
-				spliced.spans = append(spliced.spans, span{source: single, start: inner.position, end: inner.position + length})
+				spliced.spans = run.appendCell(spliced.spans, selected, inner.position)
 			}
 		}
 		start = end
