@@ -33,8 +33,10 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 			request.FailedSamples = append(request.FailedSamples, s.Pair)
 		}
 	}
-	if len(explanation.Categories)+len(request.FailedSamples) == 0 {
-		u.knownLifecycle = cmp.Or(u.knownLifecycle, u.passingLifecycle)
+	if passing := u.passingLifecycle; passing != nil {
+		if request.Progress = passing.Progress; len(explanation.Categories)+len(request.FailedSamples) == 0 && !passing.IsDeferred {
+			u.knownLifecycle = cmp.Or(u.knownLifecycle, passing)
+		}
 	}
 	return u.requestLifecycle(request)
 }
@@ -50,7 +52,7 @@ func (u *classUnit) requestLifecycle(request protocol.LifecycleRequest) (result 
 	}
 	u.summary.AddCoverage(result.Coverage...)
 	u.summary.Statistics.RunCount += result.RunCount
-	u.lifecycleParts = result.Parts
+	u.lifecycleParts, u.lifecycleFallback = result.Parts, result.Fallback
 	return result, nil
 }
 

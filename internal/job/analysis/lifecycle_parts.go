@@ -28,6 +28,8 @@ type suspendedExplanation struct {
 	Categories        []explain.Category
 	Precount          tally.Precount
 	ConfirmedFindings report.Findings
+	// Fallback is that of the search that has made the parts, unless an output has it.
+	Fallback *protocol.LifecycleRequest
 }
 
 // restartOutput is the output of a unit of restartKind, lifecycleKind or confirmKind. Only the first has a Path.
@@ -64,7 +66,7 @@ func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err er
 // one unit must describe all those of an execution.
 func (u *classUnit) suspendExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
 	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(suspendedExplanation{
-		explanation.Guards, explanation.Categories, precount, u.summary.Findings,
+		explanation.Guards, explanation.Categories, precount, u.summary.Findings, u.lifecycleFallback,
 	}))
 	if u.summary.Findings = nil; err != nil {
 		return job.Result{}, err
@@ -87,7 +89,8 @@ func (u *classUnit) executeRestart(path []int) (result job.Result, err error) {
 
 // storeLifecycleResult passes searched to the join, and starts u.lifecycleParts.
 func (u *classUnit) storeLifecycleResult(path []int, searched protocol.LifecycleResult) (result job.Result, err error) {
-	if result.Children, err = u.listRestartUnits(path); err != nil || len(searched.Findings)+len(searched.Limits) == 0 {
+	result.Children, err = u.listRestartUnits(path)
+	if err != nil || len(searched.Findings)+len(searched.Limits) == 0 && searched.Fallback == nil && !searched.HasDependentRanks {
 		return result, err
 	}
 	searched.Parts = nil
@@ -112,8 +115,13 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 	slices.SortFunc(outputs, func(a, b restartOutput) int { return slices.Compare(a.Path, b.Path) })
 	u.summary.Findings = suspended.ConfirmedFindings
 	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
+	hasDependentRanks := slices.ContainsFunc(outputs, func(output restartOutput) bool { return output.Result.HasDependentRanks })
 	for _, output := range outputs {
+		if hasDependentRanks && len(output.Path) > 0 {
+			continue
+		}
 		u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...)
+		suspended.Fallback = cmp.Or(suspended.Fallback, output.Result.Fallback)
 		for index := 0; index < len(output.Result.Findings) && len(output.Path) > 0; index++ {
 			if err := u.shrinkFirstCrash(explanation, &output.Result.Findings[index]); err != nil {
 				return job.Result{}, err
@@ -123,10 +131,30 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 			return job.Result{}, err
 		}
 	}
+	if hasDependentRanks {
+		if err := u.searchFallback(explanation, suspended.Fallback); err != nil {
+			return job.Result{}, err
+		}
+	}
 	if err := u.confirmFindings(explanation.Categories); err != nil {
 		return job.Result{}, err
 	}
+	if len(u.lifecycleParts) > 0 {
+		return u.suspendExplanation(explanation, suspended.Precount)
+	}
 	return u.countExplanation(explanation, suspended.Precount)
+}
+
+// searchFallback adds the result of the request that replaces the parts.
+func (u *classUnit) searchFallback(explanation *explain.Explanation, request *protocol.LifecycleRequest) error {
+	if request == nil {
+		return &protocol.TargetError{Message: "the target reported dependent ranks in a search that has no fallback"}
+	}
+	result, err := u.requestLifecycle(*request)
+	if err != nil {
+		return err
+	}
+	return u.addLifecycleResult(explanation, result)
 }
 
 // shrinkFirstCrash replaces a part's finding of a second crash, unless explanation has it already, by one whose
@@ -149,7 +177,7 @@ func (u *classUnit) shrinkFirstCrash(explanation *explain.Explanation, found *re
 	if err := u.startAuditor(); err != nil {
 		return err
 	}
-	part.Scenario, part.Crashes = found.Crash.Restart.Scenario, append(part.Crashes, witness)
+	part.Scenario, part.Crashes, part.Ranks = found.Crash.Restart.Scenario, append(part.Crashes, witness), [][]int{found.Crash.Restart.Ranks}
 	result, err := u.auditor.SearchLifecycle(protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Part: &part})
 	if index := slices.IndexFunc(result.Findings, func(other report.Finding) bool { return other.ID == found.ID }); index >= 0 {
 		*found = result.Findings[index]

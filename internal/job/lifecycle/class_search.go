@@ -11,7 +11,6 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -38,6 +37,10 @@ var exhaustiveCrashLimit = 1000
 
 // changePhase has one task per kind of change, which fails, so that the leaves are the classes.
 const changePhase = "scenario-change"
+
+var reportingPhase = task.Phase{Name: changePhase, Run: func(_ task.Context, key string) error {
+	return &task.Failure{Damage: changePhase, File: key}
+}}
 
 // budgetReason is the task.LimitError.Reason of the classes whose required members were not all searched.
 const budgetReason = "the search for second crashes is incomplete (run budget)"
@@ -82,14 +85,14 @@ func (s *search) newClassSearch(scenario *task.Scenario, budget int64) *classSea
 }
 
 // searchClasses runs scenario on members of each class of first crashes after which it changes a disk.
-func (s *search) searchClasses(scenario *task.Scenario, request protocol.LifecycleRequest) {
+func (s *search) searchClasses(scenario *task.Scenario) {
 	runBudget := min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<36)
 	c := s.newClassSearch(scenario, runBudget*int64(baseCostPerRun+s.graph.GetNodeCount()/nodesPerCost))
 	var allCrashes []persistence.Set
 	if !s.isFurtherExecution() {
 		allCrashes = listAllCrashes(s.graph, c.markNodes, exhaustiveCrashLimit)
 	}
-	if s.program.SelectRanks != nil && allCrashes == nil && !request.HasDependentRanks {
+	if s.program.SelectRanks != nil && allCrashes == nil && !s.result.Progress.HasDependentRanks {
 		c.ranks, c.hasRankState = newRankIndex(s.graph), map[rankState]bool{}
 	}
 	c.searchSelectedMembers(newMemberSelector(s.table, c.findClasses()), allCrashes)
@@ -136,8 +139,7 @@ func (c *classSearch) searchAllCuts(selector *memberSelector, allowance int64) {
 
 func (r *Runner) runClassifier(table *guard.Table, scenario *scenarioView, runBudget int64) (explore.Result, error) {
 	r.raisePreimageLevel(scenario, classifierPreimages)
-	reportChange := func(_ task.Context, key string) error { return &task.Failure{Damage: changePhase, File: key} }
-	phases := append(scenario.BuildClassifier(changePhase), task.Phase{Name: changePhase, Run: reportChange})
+	phases := append(scenario.BuildClassifier(changePhase), reportingPhase)
 	program := task.Program{Recovery: r.program.Recovery, Oracle: phases}
 	return explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
 }
@@ -146,33 +148,47 @@ func comparesChecksums(explored explore.Result, algorithm checksum.Algorithm) bo
 	return slices.ContainsFunc(explored.Coverage, func(entry task.Coverage) bool { return entry == algorithm.GetCoverage(entry.Item) })
 }
 
-func (c *classSearch) exploreClassifier(scenario *scenarioView) explore.Result {
-	explored, err := c.runClassifier(c.table, scenario, c.runBudget)
-	c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
-	c.needsPreimages = comparesChecksums(explored, checksum.SHA256)
-	return explored
-}
-
-// listClassLeaves explores the classifier of the scenario, by groups of ranks if it can.
-func (c *classSearch) listClassLeaves() (leaves []explore.Leaf) {
+// listClassifications returns the results of the classifier. Unless they are known, it explores it, by groups of ranks if it can.
+func (c *classSearch) listClassifications() (results []explore.Result) {
+	progress := &c.result.Progress
+	for _, exported := range progress.Classifications {
+		result, err := explore.ImportShards(c.table, exported)
+		results, c.err = append(results, result), errors.Join(c.err, err)
+	}
+	if results != nil {
+		return results
+	}
 	groups := [][]int{nil}
 	if c.ranks != nil {
 		groups = ownership.GroupRanks(c.ranks.sizes, rankGroupSize)
 	}
 	for _, ranks := range groups {
 		scenario := c.selectRanks(c.scenario, ranks)
-		if leaves = append(leaves, c.exploreClassifier(scenario).Leaves...); !scenario.isIndependent() {
-			c.ranks = nil
-			return c.listClassLeaves()
+		result, err := c.runClassifier(c.table, scenario, c.runBudget)
+		results, c.err, c.result.RunCount = append(results, result), errors.Join(c.err, err), c.result.RunCount+result.RunCount
+		if !scenario.isIndependent() {
+			c.ranks, progress.HasDependentRanks = nil, true
+			return c.listClassifications()
 		}
 	}
-	return leaves
+	for index := 0; c.isSpeculative && index < len(results); index++ {
+		progress.Classifications = append(progress.Classifications, exportClassification(c.table, results[index].Leaves, results[index]))
+	}
+	return results
+}
+
+func exportClassification(table *guard.Table, leaves []explore.Leaf, explored explore.Result) explore.ExportedResult {
+	return explore.Result{Leaves: leaves, Coverage: explored.Coverage}.Export(table)
 }
 
 // findClasses returns the classes of the scenario without the first crashes that do not pass.
 func (c *classSearch) findClasses() (classes []changeClass) {
 	solver, alternatives := c.table.NewSolver(), map[string][]guard.Guard{}
-	for _, leaf := range c.listClassLeaves() {
+	var leaves []explore.Leaf
+	for _, result := range c.listClassifications() {
+		leaves, c.needsPreimages = append(leaves, result.Leaves...), c.needsPreimages || comparesChecksums(result, checksum.SHA256)
+	}
+	for _, leaf := range leaves {
 		switch {
 		case leaf.Limit != nil:
 			if solver.Solve(c.table.And(leaf.Guard, c.passing), pointSolverBudget, nil) != guard.Unsatisfiable {

@@ -55,6 +55,8 @@ type search struct {
 	maySplit  bool
 	splitCost int64
 	knownIDs  []string
+	// isSpeculative means that the first crashes have not been judged yet.
+	isSpeculative bool
 	// hasUnexploredCrash means that some first crash is known to be unexplorable.
 	hasUnexploredCrash bool
 	// passing is the first crashes that pass, and limits holds those that the search leaves without a verdict.
@@ -72,18 +74,6 @@ type search struct {
 
 // Search evaluates the life cycle after representative crashes. It adds to features.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
-	if r.program.SelectRanks != nil && request.Part == nil && !request.HasDependentRanks {
-		added := maps.Clone(features)
-		if result, err := r.runSearch(request, added); err != nil || !result.HasDependentRanks {
-			maps.Copy(features, added)
-			return result, err
-		}
-		request.HasDependentRanks = true
-	}
-	return r.runSearch(request, features)
-}
-
-func (r *Runner) runSearch(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
 	s := &search{
 		Runner: r, features: features, layerLimit: task.LayerCount, runBudget: request.RunBudget, table: guard.NewTable(r.graph),
 		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
@@ -93,14 +83,23 @@ func (r *Runner) runSearch(request protocol.LifecycleRequest, features Features)
 	if err != nil {
 		return s.result, err
 	}
-	s.passing = s.table.Or(rejected...).Not()
+	s.passing, s.isSpeculative = s.table.Or(rejected...).Not(), len(rejected) == 0
 	s.hasUnexploredCrash = len(rejected) == 2 &&
 		s.table.NewSolver().Solve(s.table.And(rejected[1], rejected[0].Not()), pointSolverBudget, nil) == guard.Satisfiable
 	if request.Part != nil {
 		s.searchPart(request.Part)
 	} else {
-		s.searchScenarios(request)
+		if s.searchScenarios(request); s.result.HasDependentRanks && s.err == nil {
+			return r.Search(s.buildFallback(request), Features{})
+		}
 		s.searchMaskedFailures(request.Findings)
+	}
+	if request.Part == nil && len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
+		s.result.Fallback = new(s.buildFallback(request))
+		s.result.Fallback.Findings, s.result.Fallback.Progress.Coverage = nil, nil
+	}
+	if !s.isSpeculative {
+		s.result.Progress = protocol.LifecycleProgress{}
 	}
 	var roots []guard.Guard
 	s.result.Limits = slices.SortedFunc(maps.Keys(s.limits), task.CompareLimits)
@@ -109,6 +108,13 @@ func (r *Runner) runSearch(request protocol.LifecycleRequest, features Features)
 	}
 	s.result.LimitGuards, s.result.Coverage = s.table.Export(roots), s.summary.Coverage
 	return s.result, s.err
+}
+
+// buildFallback returns request for ranks that depend on each other.
+func (s *search) buildFallback(request protocol.LifecycleRequest) protocol.LifecycleRequest {
+	request.Progress = s.result.Progress
+	request.Progress.Classifications, request.Progress.HasDependentRanks = nil, true
+	return request
 }
 
 func measureInitialSize(t *trace.Trace) int64 {
@@ -135,14 +141,27 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 	for _, crash := range request.FailedSamples {
 		s.checkEntryPoint(crash)
 	}
-	if s.layerLimit > 0 {
+	progress := &s.result.Progress
+	if *progress = request.Progress; progress.HasPassedScenarios && !slices.ContainsFunc(s.program.Scenarios, s.isEnded) {
+		s.summary.AddCoverage(progress.Coverage...)
+		s.result.RunCount += progress.RunCount
+	} else if s.layerLimit > 0 {
 		s.firstSyncs = indexFirstSyncs(s.graph.Trace)
 		s.selectRepresentatives()
 		s.runScenarios()
+		progress.HasPassedScenarios = len(s.result.Findings)+len(s.limits) == 0 && !slices.ContainsFunc(s.program.Scenarios, s.isEnded)
+		progress.RunCount = s.result.RunCount
+		for _, entry := range s.summary.Coverage {
+			entry.Items = slices.Clone(entry.Items)
+			progress.Coverage = append(progress.Coverage, entry)
+		}
+	}
+	if s.result.IsDeferred = request.DefersClassSearch; request.DefersClassSearch {
+		return
 	}
 	for index := range s.program.Scenarios {
 		if scenario := &s.program.Scenarios[index]; scenario.BuildClassifier != nil && s.err == nil && !s.hasRecoveryLimit {
-			s.searchClasses(scenario, request)
+			s.searchClasses(scenario)
 		}
 	}
 }
@@ -229,12 +248,16 @@ func (s *search) addLimit(limit task.LimitError, class guard.Guard) {
 	s.limits[limit] = append(s.limits[limit], class)
 }
 
+func (s *search) isEnded(scenario task.Scenario) bool {
+	return scenario.Layer.GetIndex() >= s.layerLimit && scenario.BuildClassifier == nil
+}
+
 // setFailedLayer ends the scenarios of layer and of those above it, which would show the same bug again.
 // A scenario with a classifier is part of the workload, and goes on.
 func (s *search) setFailedLayer(layer task.Layer) {
 	s.layerLimit = min(s.layerLimit, layer.GetIndex())
 	for _, scenario := range s.program.Scenarios {
-		if scenario.Layer.GetIndex() >= s.layerLimit && scenario.BuildClassifier == nil {
+		if s.isEnded(scenario) {
 			s.addSkippedScenario("restart scenarios that are not searched until the findings are fixed", 0, &scenario)
 		}
 	}

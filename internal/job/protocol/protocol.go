@@ -5,6 +5,7 @@ package protocol
 import (
 	"fmt"
 
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -104,10 +105,36 @@ type LifecycleRequest struct {
 	RunBudget int64
 	// MaySplit lets the target return LifecycleResult.Parts.
 	MaySplit bool
-	// HasDependentRanks keeps the search from using task.Program.SelectRanks.
-	HasDependentRanks bool
+	// Progress is what the search need not repeat.
+	Progress LifecycleProgress
+	// DefersClassSearch leaves the scenario with a classifier to a later request.
+	DefersClassSearch bool
 	// Part, if not nil, is the only work of the request.
 	Part *LifecyclePart
+}
+
+// LifecycleProgress holds the results of a search that do not depend on which first crashes fail in the application.
+type LifecycleProgress struct {
+	// HasPassedScenarios means that the scenarios without a classifier have passed, with Coverage and RunCount.
+	HasPassedScenarios bool
+	Coverage           []report.CoverageEntry
+	RunCount           int64
+	// Classifications, unless empty, together are an exploration of the classifier.
+	Classifications []explore.ExportedResult
+	// HasDependentRanks keeps the search from using task.Program.SelectRanks.
+	HasDependentRanks bool
+}
+
+// RankGroupRequest asks for the exploration of one task.RankGroup.
+type RankGroupRequest struct {
+	Ranks   []int
+	Options explore.Options
+}
+
+// RankGroupResult holds the classes of the application's phases and those of its classifier, if the group is independent.
+type RankGroupResult struct {
+	IsIndependent               bool
+	Exploration, Classification explore.ExportedResult
 }
 
 // LifecyclePart is some of the first crashes after which one scenario has to run.
@@ -136,8 +163,13 @@ type LifecycleResult struct {
 	LimitGuards guard.Exported
 	Coverage    []report.CoverageEntry
 	RunCount    int64
-	// HasDependentRanks voids the results of all parts. The search must be repeated with that field of the request.
+	// HasDependentRanks voids the results of all parts. The search must be repeated with Fallback.
 	HasDependentRanks bool
+	// Fallback is set together with the first Parts, if those have ranks.
+	Fallback *LifecycleRequest
+	// Progress is set by a request without rejected pairs. IsDeferred is that request's DefersClassSearch.
+	Progress   LifecycleProgress
+	IsDeferred bool
 }
 
 // ReplayResult is the result of a replay. It passes if both lists are empty.
