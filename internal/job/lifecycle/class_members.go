@@ -46,8 +46,7 @@ type memberSelector struct {
 	classes   []changeClass
 	families  []*callFamily
 	filter    *cutFilter
-	// members caches findMembers.
-	members map[crashPoint]*[lossModeCount][]persistence.Set
+	cuts      map[crashPoint]*cutMembers
 	// undecidedClasses has each class that may have a member at a cut where the solver exceeded its budget.
 	undecidedClasses []guard.Guard
 }
@@ -55,7 +54,7 @@ type memberSelector struct {
 func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelector {
 	m := &memberSelector{
 		graph: table.GetGraph(), table: table, solver: table.NewSolver(), evaluator: table.NewEvaluator(), classes: classes,
-		families: listCallFamilies(table.GetGraph()), members: map[crashPoint]*[lossModeCount][]persistence.Set{},
+		families: listCallFamilies(table.GetGraph()), cuts: map[crashPoint]*cutMembers{},
 	}
 	var guards []guard.Guard
 	var ends []persistence.Node
@@ -69,45 +68,61 @@ func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelecto
 	return m
 }
 
+// cutMembers holds the members that have one cut.
+type cutMembers struct {
+	*cutStates
+	cube guard.Cube
+	// byMode starts with the crash that no class constrains, and byClass caches findMembers.
+	byMode  [lossModeCount][]persistence.Set
+	byClass map[guard.Guard][]classMember
+}
+
 // findMembers returns one member of class per lossMode with the cut of point, or none. Classes share members where they can.
-func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (members []classMember) {
+func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) []classMember {
 	if !point.isPrefix && m.filter.testCut(class, point.end-1) == guard.Unsatisfiable {
 		return nil
 	}
-	cut := point.buildCube(m.graph)
+	cut := m.cuts[point]
+	if cut == nil {
+		cut = &cutMembers{cube: point.buildCube(m.graph), byClass: map[guard.Guard][]classMember{}}
+		cut.cutStates, m.cuts[point] = newCutStates(m.graph, cut.cube.In), cut
+		for mode := range lossModeCount {
+			cut.byMode[mode] = []persistence.Set{cut.completeCube(guard.Cube{}, mode)}
+		}
+	}
+	if _, isKnown := cut.byClass[class]; !isKnown {
+		cut.byClass[class] = m.solveMembers(class, cut)
+	}
+	return slices.Clone(cut.byClass[class])
+}
+
+func (m *memberSelector) solveMembers(class guard.Guard, cut *cutMembers) (members []classMember) {
 	defer m.solver.Undo(m.solver.GetMark())
-	for _, node := range cut.In {
+	for _, node := range cut.cube.In {
 		m.solver.Assume(m.table.NewLiteral(node))
 	}
-	for _, node := range cut.Out {
+	for _, node := range cut.cube.Out {
 		m.solver.Assume(m.table.NewLiteral(node).Not())
 	}
 	residual := m.solver.ComputeResidual(class)
-	var anyCube guard.Cube
-	switch m.solver.Solve(residual, memberSolverBudget, &anyCube) {
-	case guard.Unknown:
-		m.undecidedClasses = append(m.undecidedClasses, class)
-		return nil
-	case guard.Unsatisfiable:
-		return nil
-	case guard.Satisfiable:
-	}
-	if m.members[point] == nil {
-		m.members[point] = new([lossModeCount][]persistence.Set)
-		for mode := range lossModeCount {
-			m.members[point][mode] = []persistence.Set{completeCube(m.graph, cut, mode)}
-		}
-	}
+	var anyCube *guard.Cube
 	for mode := range lossModeCount {
-		known := &m.members[point][mode]
-		index := slices.IndexFunc(*known, func(crash persistence.Set) bool { return m.table.Evaluate(class, crash) })
+		known := &cut.byMode[mode]
+		index := slices.IndexFunc(*known, func(crash persistence.Set) bool { return m.table.Evaluate(residual, crash) })
 		if index < 0 {
-			cube, isFound := m.findCube(residual, (*known)[0])
-			if !isFound {
-				cube = anyCube
+			cube, answer := m.findCube(residual, (*known)[0])
+			if answer == guard.Unknown && anyCube != nil {
+				cube, answer = *anyCube, guard.Satisfiable
+			} else if answer == guard.Unknown {
+				answer = m.solver.Solve(residual, memberSolverBudget, &cube)
 			}
-			cube = guard.Cube{In: slices.Concat(cube.In, cut.In), Out: slices.Concat(cube.Out, cut.Out)}
-			index, *known = len(*known), append(*known, completeCube(m.graph, cube, mode))
+			if answer == guard.Unknown {
+				m.undecidedClasses = append(m.undecidedClasses, class)
+			}
+			if answer != guard.Satisfiable {
+				return nil
+			}
+			index, *known, anyCube = len(*known), append(*known, cut.completeCube(cube, mode)), &cube
 		}
 		members = append(members, classMember{crash: (*known)[index], class: class})
 	}
@@ -116,12 +131,12 @@ func (m *memberSelector) findMembers(class guard.Guard, point crashPoint) (membe
 
 // findCube returns a cube that implies class and the assumptions of m.solver.
 // The cube agrees with preferred where the solver has a choice.
-func (m *memberSelector) findCube(class guard.Guard, preferred persistence.Set) (cube guard.Cube, isFound bool) {
+func (m *memberSelector) findCube(class guard.Guard, preferred persistence.Set) (cube guard.Cube, answer guard.Answer) {
 	m.evaluator.SetPair(preferred.Contains)
 	m.solver.IsPreferred = m.evaluator.EvaluateFormula
-	isFound = m.solver.Solve(class, pointSolverBudget, &cube) == guard.Satisfiable
+	answer = m.solver.Solve(class, memberSolverBudget, &cube)
 	m.solver.IsPreferred = nil
-	return cube, isFound
+	return cube, answer
 }
 
 // findFirstMembers returns the members of class after the first of ends that has any, with their cut.
@@ -140,7 +155,7 @@ func (m *memberSelector) listExamples() (members []classMember) {
 		first := len(members)
 		for _, class := range m.classes {
 			if !slices.ContainsFunc(members[first:], func(other classMember) bool { return m.table.Evaluate(class.guard, other.crash) }) {
-				members = append(members, classMember{crash: completeCube(m.graph, class.example, mode), class: class.guard})
+				members = append(members, classMember{crash: newCutStates(m.graph, class.example.In).completeCube(class.example, mode), class: class.guard})
 			}
 		}
 	}

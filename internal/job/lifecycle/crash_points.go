@@ -93,30 +93,69 @@ const (
 	lossModeCount
 )
 
-// completeCube returns the member of cube that has the smallest cut, and the losses of mode.
-func completeCube(graph *persistence.Graph, cube guard.Cube, mode lossMode) persistence.Set {
-	if mode == loseNone {
-		return buildCrash(graph, cube.In, cube.Out)
+// cutStates describes the crashes that have one cut.
+type cutStates struct {
+	graph *persistence.Graph
+	// forced is the smallest of them, and unsynced the ascending micro-operations that the others may add.
+	forced   persistence.Set
+	unsynced []persistence.Node
+}
+
+// newCutStates returns the crashes with the smallest cut that contains required, which they all keep.
+func newCutStates(graph *persistence.Graph, required []persistence.Node) *cutStates {
+	states := &cutStates{graph: graph, forced: graph.NewSet()}
+	for _, node := range required {
+		states.forced.Add(node)
 	}
-	required := graph.NewSet()
-	for _, node := range cube.In {
-		required.Add(node)
-	}
-	graph.CloseDownward(required)
-	if mode == loseAll {
-		return required
-	}
-	optional, lost, isLost := buildCrash(graph, cube.In, cube.Out), slices.Clone(cube.Out), true
-	optional.Subtract(required)
-	for node := range optional.GetNodes() {
-		if effects := graph.GetEffects(node); len(effects) > 0 && effects[0].Kind == persistence.SetSector {
-			if isLost {
-				lost = append(lost, node)
+	graph.CloseDownward(states.forced)
+	for event := range int32(len(graph.Trace.Events)) {
+		node, end := graph.GetPersistNodes(event)
+		for isExecuted := states.forced.Contains(node - 1); isExecuted && node < end; node++ {
+			if !states.forced.Contains(node) {
+				states.unsynced = append(states.unsynced, node)
 			}
-			isLost = !isLost
 		}
 	}
-	return buildCrash(graph, cube.In, lost)
+	return states
+}
+
+// completeCube returns the crash that satisfies cube, and otherwise has the losses of mode.
+func (s *cutStates) completeCube(cube guard.Cube, mode lossMode) persistence.Set {
+	crash, lost := slices.Clone(s.forced), s.graph.NewSet()
+	for _, node := range cube.In {
+		crash.Add(node)
+	}
+	for _, node := range slices.Backward(s.unsynced) {
+		for _, predecessor := range s.graph.GetPredecessors(node) {
+			if crash.Contains(node) {
+				crash.Add(predecessor)
+			}
+		}
+	}
+	if mode == loseAll {
+		return crash
+	}
+	for _, node := range cube.Out {
+		lost.Add(node)
+	}
+	isMissing, isTorn := func(node persistence.Node) bool { return !crash.Contains(node) }, false
+	for _, node := range s.unsynced {
+		if slices.ContainsFunc(s.graph.GetPredecessors(node), lost.Contains) {
+			lost.Add(node)
+		}
+		if crash.Contains(node) || lost.Contains(node) {
+			continue
+		}
+		if effects := s.graph.GetEffects(node); mode == loseAlternateSectors && len(effects) > 0 && effects[0].Kind == persistence.SetSector {
+			if isTorn = !isTorn; isTorn {
+				continue
+			}
+		}
+		if !slices.ContainsFunc(s.graph.GetPredecessors(node), isMissing) {
+			crash.Add(node)
+		}
+	}
+	return crash
 }
 
 // listAllCrashes returns each state of graph with each set of markNodes that it permits, or nil if there are more than limit.
