@@ -52,7 +52,7 @@ func (u *classUnit) requestLifecycle(request protocol.LifecycleRequest) (result 
 	}
 	u.summary.AddCoverage(result.Coverage...)
 	u.summary.Statistics.RunCount += result.RunCount
-	u.lifecycleParts, u.lifecycleFallback = result.Parts, result.Fallback
+	u.lifecycleParts = result.Parts
 	return result, nil
 }
 

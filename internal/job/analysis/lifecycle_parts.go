@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,8 +29,6 @@ type suspendedExplanation struct {
 	Categories        []explain.Category
 	Precount          tally.Precount
 	ConfirmedFindings report.Findings
-	// Fallback is that of the search that has made the parts, unless an output has it.
-	Fallback *protocol.LifecycleRequest
 }
 
 // restartOutput is the output of a unit of restartKind, lifecycleKind or confirmKind. Only the first has a Path.
@@ -66,7 +65,7 @@ func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err er
 // one unit must describe all those of an execution.
 func (u *classUnit) suspendExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
 	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(suspendedExplanation{
-		explanation.Guards, explanation.Categories, precount, u.summary.Findings, u.lifecycleFallback,
+		explanation.Guards, explanation.Categories, precount, u.summary.Findings,
 	}))
 	if u.summary.Findings = nil; err != nil {
 		return job.Result{}, err
@@ -116,12 +115,12 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 	u.summary.Findings = suspended.ConfirmedFindings
 	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
 	hasDependentRanks := slices.ContainsFunc(outputs, func(output restartOutput) bool { return output.Result.HasDependentRanks })
+	var fallback *protocol.LifecycleRequest
 	for _, output := range outputs {
-		if hasDependentRanks && len(output.Path) > 0 {
+		if fallback = cmp.Or(fallback, output.Result.Fallback); hasDependentRanks && len(output.Path) > 0 {
 			continue
 		}
 		u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...)
-		suspended.Fallback = cmp.Or(suspended.Fallback, output.Result.Fallback)
 		for index := 0; index < len(output.Result.Findings) && len(output.Path) > 0; index++ {
 			if err := u.shrinkFirstCrash(explanation, &output.Result.Findings[index]); err != nil {
 				return job.Result{}, err
@@ -132,7 +131,7 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 		}
 	}
 	if hasDependentRanks {
-		if err := u.searchFallback(explanation, suspended.Fallback); err != nil {
+		if err := u.searchFallback(explanation, fallback); err != nil {
 			return job.Result{}, err
 		}
 	}

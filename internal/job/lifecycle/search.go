@@ -94,9 +94,11 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 		}
 		s.searchMaskedFailures(request.Findings)
 	}
-	if request.Part == nil && len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
-		s.result.Fallback = new(s.buildFallback(request))
-		s.result.Fallback.Findings, s.result.Fallback.Progress.Coverage = nil, nil
+	if request.Part != nil {
+		s.result.Fallback = request.Part.Fallback
+	} else if len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
+		fallback := s.buildFallback(request)
+		fallback.Findings, fallback.Progress.Coverage, s.result.Parts[0].Fallback = nil, nil, &fallback
 	}
 	if !s.isSpeculative {
 		s.result.Progress = protocol.LifecycleProgress{}

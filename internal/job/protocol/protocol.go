@@ -125,18 +125,6 @@ type LifecycleProgress struct {
 	HasDependentRanks bool
 }
 
-// RankGroupRequest asks for the exploration of one task.RankGroup.
-type RankGroupRequest struct {
-	Ranks   []int
-	Options explore.Options
-}
-
-// RankGroupResult holds the classes of the application's phases and those of its classifier, if the group is independent.
-type RankGroupResult struct {
-	IsIndependent               bool
-	Exploration, Classification explore.ExportedResult
-}
-
 // LifecyclePart is some of the first crashes after which one scenario has to run.
 type LifecyclePart struct {
 	Scenario string
@@ -151,6 +139,8 @@ type LifecyclePart struct {
 	KnownIDs   []string
 	// RunsClassifier makes the part explore the classifier first, from which the oracle learns the preimages of checksums.
 	RunsClassifier bool
+	// Fallback is set in one part of a search with ranks, which returns it.
+	Fallback *LifecycleRequest
 }
 
 // LifecycleResult holds findings whose only known state is that of their witness.
@@ -165,7 +155,7 @@ type LifecycleResult struct {
 	RunCount    int64
 	// HasDependentRanks voids the results of all parts. The search must be repeated with Fallback.
 	HasDependentRanks bool
-	// Fallback is set together with the first Parts, if those have ranks.
+	// Fallback is that of the part.
 	Fallback *LifecycleRequest
 	// Progress is set by a request without rejected pairs. IsDeferred is that request's DefersClassSearch.
 	Progress   LifecycleProgress

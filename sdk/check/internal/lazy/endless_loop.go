@@ -72,7 +72,9 @@ func (e *evaluator) hashProgress(v value, visitsElements bool) (hash uint64) {
 		case *table:
 			elements = listEntries(current.values)
 		default:
-			if current != nil && isHashable(current) {
+			if content, _, isString := asString(current); isString { // Quoting it would take 20 ns per byte.
+				hash += maphash.String(fingerprintSeed, content)
+			} else if current != nil && isHashable(current) {
 				hash += maphash.String(fingerprintSeed, current.String())
 			}
 		}
