@@ -47,6 +47,7 @@ type cacheRecord struct {
 
 type problemRecord struct {
 	Modules       []*moduleRecord
+	Processes     []int32
 	Ends, Targets []int32
 	Terms         []termRecord
 	Roots         []int32
@@ -170,6 +171,7 @@ func (c *countCache) listBestEntries() (records []cacheRecord) {
 
 func (p *problem) newRecord() any {
 	record := problemRecord{Modules: make([]*moduleRecord, len(p.modules)), Ends: p.predecessors.ends, Targets: p.predecessors.targets, Roots: p.roots}
+	record.Processes = p.processes
 	for vertex, m := range p.modules {
 		if m != nil {
 			record.Modules[vertex] = &moduleRecord{Count: m.count, Node: m.node, Server: m.server}
@@ -184,6 +186,9 @@ func (p *problem) newRecord() any {
 // buildProblem returns a problem whose modules have no parts. It can be counted, but not listed.
 func (r *problemRecord) buildProblem() *problem {
 	p := &problem{modules: make([]*module, len(r.Modules)), predecessors: adjacency{r.Ends, r.Targets}, roots: r.Roots}
+	// A record of an earlier release has no processes, so its events only carry order.
+	p.processes = slices.Repeat([]int32{noProcess}, len(r.Modules))
+	copy(p.processes, r.Processes)
 	for vertex, m := range r.Modules {
 		if m == nil {
 			continue

@@ -11,8 +11,18 @@ type WorkBudget struct {
 
 func (b *WorkBudget) isExhausted() bool { return b.Limit > 0 && b.Work > b.Limit }
 
+// getShare returns one of shareCount equal parts of the remaining work, or all of it if shareCount is 0.
+func (b *WorkBudget) getShare(shareCount int) int64 {
+	if b.Limit <= 0 {
+		return 1 << 62
+	}
+	return (b.Limit - b.Work) / int64(max(1, shareCount))
+}
+
 // cost is the work of one step that reads some 64-bit words or list elements.
 type cost struct{ fixed, perWord int }
+
+func (c cost) getWork(wordCount int) int64 { return int64(c.fixed + c.perWord*wordCount) }
 
 // The costs decide which states are over a budget, so a change to one can change the counts of such a job.
 var (
@@ -56,6 +66,17 @@ var (
 	eliminateChainCost = cost{200, 1}
 	scanChainCost      = cost{2, 1}
 
+	// Factor graphs.
+	linkChainsCost      = cost{60, 0}
+	decomposeCost       = cost{1500, 350}
+	newTransitionCost   = cost{600, 0}
+	transitionCost      = cost{70, 8}
+	scanScopeCost       = cost{4, 7}
+	addStepFunctionCost = cost{25, 0}
+	sumIntervalCost     = cost{70, 0}
+	sumEdgeCost         = cost{400, 8}
+	skipVariableCost    = cost{60, 2}
+
 	// Deferring.
 	cloneTermCost  = cost{400, 10}
 	weighCountCost = cost{100, 0}
@@ -77,7 +98,7 @@ const (
 
 // addWork charges stepCount steps that each read wordCount words.
 func (b *WorkBudget) addWork(c cost, stepCount, wordCount int) {
-	b.Work += int64(stepCount * (c.fixed + c.perWord*wordCount))
+	b.Work += int64(stepCount) * c.getWork(wordCount)
 }
 
 func (b *WorkBudget) addPasses(passCount int, p *problem) {

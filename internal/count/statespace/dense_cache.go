@@ -34,7 +34,8 @@ const maxCacheBytes = 512 << 20
 
 type cacheEntry struct {
 	key            hashKey
-	offset, length uint32 // offset is 0 in an unused entry.
+	offset         uint32 // 0 in an unused entry.
+	length         int32  // Negative if the count is.
 	cost, hitCount uint32
 }
 
@@ -73,7 +74,14 @@ func (c *countCache) getCount(key hashKey) *big.Int {
 		return nil
 	}
 	entry.hitCount++
-	return c.view.SetBits(c.words[entry.offset : entry.offset+entry.length])
+	return c.getValue(entry)
+}
+
+func (c *countCache) getValue(entry *cacheEntry) *big.Int {
+	if entry.length < 0 {
+		return c.view.Neg(c.view.SetBits(c.words[entry.offset:][:-entry.length]))
+	}
+	return c.view.SetBits(c.words[entry.offset:][:entry.length])
 }
 
 func (c *countCache) putCount(key hashKey, count *big.Int, cost uint32) {
@@ -89,6 +97,6 @@ func (c *countCache) putCount(key hashKey, count *big.Int, cost uint32) {
 			}
 		}
 	}
-	*c.findEntry(key) = cacheEntry{key, uint32(len(c.words)), uint32(len(count.Bits())), cost, 0}
+	*c.findEntry(key) = cacheEntry{key, uint32(len(c.words)), int32(count.Sign() * len(count.Bits())), cost, 0}
 	c.words = append(c.words, count.Bits()...)
 }

@@ -17,15 +17,26 @@ type closure struct {
 // buildClosure returns the closure of p. If stride is above 1, only every stride-th module becomes an
 // element, and the result merely resembles p.
 func (p *problem) buildClosure(stride int, budget *WorkBudget) *closure {
+	position := -1
+	return p.buildClosureOf(budget, func(vertex int) *element {
+		if p.modules[vertex] == nil {
+			return nil
+		}
+		if position++; position%stride != 0 {
+			return nil
+		}
+		return p.modules[vertex].newElement()
+	})
+}
+
+// buildClosureOf returns the closure over the vertices for which getElement does not return nil.
+func (p *problem) buildClosureOf(budget *WorkBudget, getElement func(vertex int) *element) *closure {
 	b := &closure{problem: p, indexes: make([]int32, len(p.modules)), termSets: map[int32]indexSet{}, relatedCounts: make([][2]int32, len(p.modules))}
 	var elements []*element
-	position := 0
-	for vertex, m := range p.modules {
-		if b.indexes[vertex] = noVertex; m == nil {
-			continue
-		}
-		if position++; (position-1)%stride == 0 {
-			b.indexes[vertex], elements = int32(len(elements)), append(elements, m.newElement())
+	for vertex := range p.modules {
+		b.indexes[vertex] = noVertex
+		if e := getElement(vertex); e != nil {
+			b.indexes[vertex], elements = int32(len(elements)), append(elements, e)
 		}
 	}
 	b.poset = newPoset(elements)

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// weight is a non-negative integer in the form that a product multiplies by fastest.
+// weight is an integer in the form that a product multiplies by fastest.
 type weight struct {
 	value *big.Int
 	// Unless large is set, value is odd << shift.
@@ -19,11 +19,13 @@ func newWeight(value *big.Int) weight {
 	switch {
 	case value.IsUint64():
 		return weight{value: value, odd: value.Uint64() >> shift, shift: shift}
-	case uint(value.BitLen())-shift <= 64:
+	case value.Sign() > 0 && uint(value.BitLen())-shift <= 64:
 		return weight{value: value, odd: new(big.Int).Rsh(value, shift).Uint64(), shift: shift}
 	}
 	return weight{value: value, large: true}
 }
+
+func (w *weight) isZero() bool { return w.odd == 0 && !w.large }
 
 func (w *weight) isOne() bool { return w.odd == 1 && w.shift == 0 }
 

@@ -37,6 +37,9 @@ func TestCountStatesMatchesTheVectors(t *testing.T) {
 		if actual := CountStates(graph).String(); actual != expected.States {
 			t.Errorf("%s has %s states, expected %s", name, actual, expected.States)
 		}
+		if actual := NewSpace(graph, nil, nil).base.countFactors(SearchFactors, new(WorkBudget)).String(); actual != expected.States {
+			t.Errorf("the factor graph of %s has the sum %s, expected %s", name, actual, expected.States)
+		}
 	}
 }
 

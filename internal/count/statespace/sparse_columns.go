@@ -60,7 +60,7 @@ func (p *problem) foldColumns(budget *WorkBudget) *problem {
 	for vertex, m := range modules {
 		if newVertices[vertex] != noVertex {
 			predecessors = appendRenumbered(predecessors[:0], p.predecessors.getNeighbors(int32(vertex)), newVertices)
-			newVertices[vertex] = result.addVertex(m, predecessors)
+			newVertices[vertex] = result.addVertex(m, p.processes[vertex], predecessors)
 		}
 	}
 	result.copyTerms(p, newVertices)

@@ -132,7 +132,7 @@ func loadProblem(formulas *formulaTable, terms []formula) *problem {
 	sourceVertices, parents := make([]int32, sourceCount), make([][]int32, sourceCount)
 	sourcesBelow := map[persistence.Node][]int32{}
 	for cube := sourceCount - 1; cube >= 0; cube-- {
-		vertex := p.addVertex(nil, parents[cube])
+		vertex := p.addVertex(nil, noProcess, parents[cube])
 		sourceVertices[cube] = vertex
 		for _, nested := range l.sources.cubes[cube] {
 			parents[nested] = append(parents[nested], vertex)
@@ -151,7 +151,7 @@ func loadProblem(formulas *formulaTable, terms []formula) *problem {
 				predecessors = append(predecessors, nodeVertices[node])
 			}
 		}
-		sinkVertices[cube] = p.addVertex(nil, predecessors)
+		sinkVertices[cube] = p.addVertex(nil, noProcess, predecessors)
 	}
 	for _, t := range l.terms {
 		if t.full != noVertex {
@@ -198,13 +198,14 @@ func (p *problem) addGraph(graph Graph, sourcesBelow map[persistence.Node][]int3
 		}
 		predecessors = append(predecessors, sourcesBelow[node]...)
 		var single *module
+		process := graph.GetProcess(node)
 		switch {
 		case graph.IsPersist(node):
 			if len(singles) == 0 {
 				singles = make([]module, min(1024, nodeCount-int(node)))
 			}
 			single, singles = &singles[0], singles[1:]
-			single.node, single.server, single.count = node, graph.GetProcess(node), two
+			single.node, single.server, single.count, process = node, process, two, noProcess
 		case len(predecessors) == 0:
 			vertices[node] = noVertex
 			continue
@@ -212,7 +213,7 @@ func (p *problem) addGraph(graph Graph, sourcesBelow map[persistence.Node][]int3
 			vertices[node] = predecessors[0]
 			continue
 		}
-		vertices[node], origins = p.addVertex(single, predecessors), append(origins, node)
+		vertices[node], origins = p.addVertex(single, process, predecessors), append(origins, node)
 	}
 	return vertices
 }

@@ -47,7 +47,7 @@ func (p *problem) contractAuxiliaries() *problem {
 		}
 		switch predecessors = sortVertices(predecessors); {
 		case len(predecessors) > 1 || !isRemovable(vertex):
-			newVertices[vertex] = result.addVertex(p.modules[vertex], predecessors)
+			newVertices[vertex] = result.addVertex(p.modules[vertex], p.processes[vertex], predecessors)
 		case len(predecessors) == 1:
 			newVertices[vertex] = predecessors[0]
 		default:
@@ -151,7 +151,7 @@ func (p *problem) mergeModules() *problem {
 			merged = newComposition(slices.Clone(parts), g.isSeries[vertex])
 		}
 		predecessors = appendRenumbered(predecessors[:0], p.predecessors.getNeighbors(vertex), newVertices)
-		newVertices[vertex] = result.addVertex(merged, predecessors)
+		newVertices[vertex] = result.addVertex(merged, p.processes[vertex], predecessors)
 	}
 	result.copyTerms(p, newVertices)
 	return result

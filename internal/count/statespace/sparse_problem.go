@@ -5,6 +5,9 @@ import "slices"
 // noVertex marks a vertex that is absent.
 const noVertex = -1
 
+// noProcess marks a vertex that is not an event.
+const noProcess = -1
+
 // adjacency holds a sorted list of vertices for each vertex.
 type adjacency struct{ ends, targets []int32 }
 
@@ -38,8 +41,10 @@ func (a *adjacency) transposeEdges() adjacency {
 // Vertices are in topological order. A vertex is a module or is auxiliary. An auxiliary vertex, such as
 // an event, has no value, and only orders the modules below it before those above it.
 type problem struct {
-	modules      []*module // nil for an auxiliary vertex.
-	moduleCount  int
+	modules     []*module // nil for an auxiliary vertex.
+	moduleCount int
+	// processes holds the process of each auxiliary vertex that is an event, and noProcess for each other vertex.
+	processes    []int32
 	predecessors adjacency
 	terms        []sparseTerm // Children precede their parents.
 	roots        []int32
@@ -60,6 +65,7 @@ func (p *problem) getVertexCount() int32 { return int32(len(p.modules)) }
 func newProblem(vertexCapacity, edgeCapacity int) *problem {
 	return &problem{
 		modules:      make([]*module, 0, vertexCapacity),
+		processes:    make([]int32, 0, vertexCapacity),
 		predecessors: adjacency{make([]int32, 0, vertexCapacity), make([]int32, 0, edgeCapacity)},
 	}
 }
@@ -73,8 +79,8 @@ func sortVertices(vertices []int32) []int32 {
 }
 
 // addVertex appends a vertex. It reorders predecessors.
-func (p *problem) addVertex(m *module, predecessors []int32) int32 {
-	p.modules = append(p.modules, m)
+func (p *problem) addVertex(m *module, process int32, predecessors []int32) int32 {
+	p.modules, p.processes = append(p.modules, m), append(p.processes, process)
 	if m != nil {
 		p.moduleCount++
 	}
@@ -153,7 +159,7 @@ func (p *problem) splitComponents() []*problem {
 			components = append(components, componentOf[root])
 		}
 		predecessors = appendRenumbered(predecessors[:0], p.predecessors.getNeighbors(vertex), newIndexes)
-		newIndexes[vertex] = componentOf[root].addVertex(p.modules[vertex], predecessors)
+		newIndexes[vertex] = componentOf[root].addVertex(p.modules[vertex], p.processes[vertex], predecessors)
 	}
 	newTerms := newIndexes[vertexCount:]
 	for index, t := range p.terms {

@@ -25,6 +25,7 @@ var defaultLimits = limits{maxDenseSize: 8192, maxSampleSize: 1024, maxFinalSize
 // polynomials in the variables of those.
 type solver struct {
 	*counter
+	method    Method
 	deferred  []*deferredCount
 	equations []Equation
 	// The names of new variables are namePrefix, a period and a number.
@@ -126,7 +127,7 @@ func (s *solver) countConnected(p *problem) Monomial {
 	}
 	vertex := s.selectHub(p)
 	if vertex == noVertex && p.moduleCount <= s.maxDenseSize {
-		return s.countDense(p)
+		return s.countSmall(p)
 	}
 	if vertex == noVertex {
 		vertex = s.selectVertex(p)
@@ -137,6 +138,18 @@ func (s *solver) countConnected(p *problem) Monomial {
 		counts = append(counts, s.countOrDefer(p, []assignment{{vertex, value}}))
 	}
 	return s.addMonomials(counts)
+}
+
+// countSmall counts a component whose closure fits in a bit matrix.
+func (s *solver) countSmall(p *problem) Monomial {
+	if s.method != SearchFactors && s.method != CompileDiagram || len(p.roots) == 0 {
+		return s.countDense(p)
+	}
+	if count := p.countFactors(s.method, s.budget); count != nil {
+		return newConstant(count)
+	}
+	s.budget.Limit = 1 // The method may have stopped early, and the other components are of no use.
+	return s.addDeferred(deferredCount{sparse: p, isConnected: true})
 }
 
 func (s *solver) countDense(p *problem) Monomial {

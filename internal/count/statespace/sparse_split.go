@@ -39,10 +39,10 @@ func (p *problem) getValue(vertex int32, state persistence.Set) moduleValue {
 // forbidFullBelow returns p without the states in which all modules below vertex are full.
 func (p *problem) forbidFullBelow(vertex int32) *problem {
 	result := &problem{
-		modules: slices.Clip(p.modules), moduleCount: p.moduleCount,
+		modules: slices.Clip(p.modules), moduleCount: p.moduleCount, processes: slices.Clip(p.processes),
 		predecessors: adjacency{slices.Clip(p.predecessors.ends), slices.Clip(p.predecessors.targets)},
 	}
-	result.terms = append(slices.Clip(p.terms), sparseTerm{full: result.addVertex(nil, []int32{vertex}), empty: noVertex})
+	result.terms = append(slices.Clip(p.terms), sparseTerm{full: result.addVertex(nil, noProcess, []int32{vertex}), empty: noVertex})
 	result.roots = append(slices.Clip(p.roots), int32(len(p.terms)))
 	return result
 }

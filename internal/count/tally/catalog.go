@@ -60,7 +60,7 @@ func buildCatalog(ctx context.Context, graph *persistence.Graph, classes Classes
 	if err != nil {
 		return nil, err
 	}
-	parts, err := t.runLocally(ctx, graph, classes.Precount, budget, p)
+	parts, err := t.runLocally(ctx, graph, classes, budget, p)
 	for index, unsized := range parts {
 		if unsized.Remainders == nil {
 			parts[index] = t.newRegionPart(unsized.Region, 0, map[int]*big.Int{0: t.countRegion(unsized.Region, 0)})

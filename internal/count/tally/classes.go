@@ -30,6 +30,8 @@ type Classes struct {
 	statespace.Rewriting
 }
 
+func (c *Classes) hasCategories() bool { return len(c.Categories)+len(c.Guards.Roots) > 0 }
+
 // Category is the failed states of one finding, or the states that are unexplorable for one reason.
 type Category struct {
 	// FindingID is empty if the states are unexplorable.

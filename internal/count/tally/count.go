@@ -26,7 +26,9 @@ type countTask struct {
 
 // progress is what units pass to the join unit.
 type progress struct {
-	Equations []statespace.Equation
+	// StartedLayout is set by the first unit that loads the classes.
+	StartedLayout *layout
+	Equations     []statespace.Equation
 	// Solutions define variables by constants, and replace their Equations.
 	Solutions []statespace.Equation
 	// Waiting holds the tasks that need more of the job's budget.
@@ -163,19 +165,4 @@ func (u *unitRun) sampleTasks(s split, tasks []countTask, workLimit int64, outpu
 		tasks[index].EstimatedWork = estimatedWork
 	}
 	return tasks, nil
-}
-
-// runAlternative tries to finish the complete counts with one of the alternative heuristics.
-func (u *unitRun) runAlternative(t *tallier, alternative int) error {
-	var output progress
-	u.workBudget.Limit = u.policy.alternativeWork
-	for _, termCount := range slices.Compact(t.listTermCounts(t.getTermCount()))[1:] {
-		count := t.space.CountAlternatively(statespace.Selection{TermCount: termCount}, alternative, &u.workBudget)
-		if count == nil {
-			break
-		}
-		output.Solutions = append(output.Solutions, newSolution(termCount, count))
-	}
-	output.Spent = u.workBudget.Work
-	return u.storeProgress(output)
 }

@@ -22,8 +22,8 @@ type jobState struct {
 	// Budget is for the complete counts, and Reserve for the regions.
 	Budget, Reserve int64
 	IsTotalReported bool
-	// HasRegions and HasAlternatives are whether those units have started.
-	HasRegions, HasAlternatives bool
+	// HasRegions is whether their units have started.
+	HasRegions bool
 }
 
 // getVariable returns the name of the number of states that satisfy none of the first termCount terms.
@@ -33,47 +33,19 @@ func newSolution(termCount int, count *big.Int) statespace.Equation {
 	return statespace.Equation{Variable: getVariable(termCount), Monomials: []statespace.Monomial{{Coefficient: count}}}
 }
 
-// startJob counts for a slice, and leaves the rest to units.
-func (u *unitRun) startJob(t *tallier, precount Precount, classesHash digest.Hash, budget int64) error {
-	state := jobState{Layout: t.layout, Classes: classesHash, Reserve: u.policy.getReserve(budget)}
-	state.Budget, state.Equations = budget-state.Reserve, slices.Clip(precount.listEquations())
-	totalTasks, err := u.storeSplit(precount.Remainder)
-	for _, task := range totalTasks {
-		u.addCountUnit(task, noLimit)
-	}
-	if err == nil && t.getTermCount() > 0 {
-		err = u.startCounts(t, &state)
-	}
-	if err != nil {
+// startJob starts the units that count the total, beside those that count the categories.
+func (u *unitRun) startJob(classes Classes, classesHash digest.Hash, budget int64) error {
+	state := jobState{Classes: classesHash, Reserve: u.policy.getReserve(budget)}
+	state.Budget, state.Equations = budget-state.Reserve, slices.Clip(classes.Precount.listEquations())
+	if state.Equations == nil {
+		u.result.Children = append(u.result.Children, unitKind.NewUnit(payload{StartsTotal: true}))
+	} else if err := u.continueTotal(classes.Precount); err != nil {
 		return err
 	}
+	if classes.hasCategories() {
+		u.addClassesUnit(payload{Attempt: &attemptTask{IsFirst: true, Budget: state.Budget}, Classes: classesHash})
+	}
 	return u.advanceJob(state)
-}
-
-// heavySubproblemWork is the mean work of a subproblem from which a count is slow for its size, and not for its search.
-// Each part of a split would repeat that work.
-const heavySubproblemWork = 50_000
-
-// startCounts starts the count of the states outside each prefix of the categories. The first round gets a small
-// share of the budget, so that a job which needs little more than the root unit's slice costs little more.
-func (u *unitRun) startCounts(t *tallier, state *jobState) error {
-	batch, earlierCount := t.newBatch(), u.workBudget.SubproblemCount
-	u.workBudget.Limit = max(1, min(state.Budget, u.policy.sliceWork))
-	state.Equations = append(state.Equations, batch.Count(&u.workBudget)...)
-	if !batch.IsFinished() && u.workBudget.Work > heavySubproblemWork*(u.workBudget.SubproblemCount-earlierCount) && u.policy.serialWork > 0 {
-		u.workBudget.Limit = max(1, min(state.Budget, u.policy.sliceWork+u.policy.serialWork))
-		state.Equations = append(state.Equations, batch.Count(&u.workBudget)...)
-	}
-	if state.Spent = u.workBudget.Work; state.Spent >= state.Budget {
-		return nil
-	}
-	tasks, err := u.storeSplit(splitBatch(batch, maxChildCount, u.policy, &u.workBudget, &state.Equations))
-	state.Spent = u.workBudget.Work
-	for _, task := range tasks {
-		task.ChildCount = secondChildCount
-		u.addCountUnit(task, max(1, min(u.policy.sliceWork, (state.Budget-state.Spent)/int64(len(tasks)))))
-	}
-	return err
 }
 
 // runJoin adds the outputs among blobs to the state in the blob stateHash.
@@ -99,7 +71,9 @@ func (u *unitRun) runJoin(stateHash digest.Hash, blobs []digest.Hash) error {
 			if err := decodeBlob(data, progressHeader, &output); err != nil {
 				return err
 			}
-			state.addProgress(output)
+			if state.addProgress(output); output.StartedLayout != nil {
+				state.Layout = *output.StartedLayout
+			}
 		}
 	}
 	slices.SortFunc(state.Parts, func(a, b part) int { return slices.Compare(a.Region, b.Region) })
@@ -120,7 +94,7 @@ func (u *unitRun) advanceJob(state jobState) error {
 	}
 	if len(u.result.Children) > 0 {
 		hash, err := u.putRecord(stateHeader, state)
-		join := unitKind.NewUnit(payload{State: hash}, hash, state.Classes)
+		join := unitKind.NewUnit(payload{State: hash}, slices.DeleteFunc([]digest.Hash{hash, state.Classes}, digest.Hash.IsZero)...)
 		u.result.Join = &join
 		return err
 	}
@@ -133,18 +107,9 @@ func (u *unitRun) advanceJob(state jobState) error {
 	return nil
 }
 
-// startRound continues the complete counts. Once they may exceed the budget, it also counts a prefix of the terms in each region.
+// startRound continues the complete counts. Few that need a round finish, so it also counts a prefix of the terms in each region.
 func (u *unitRun) startRound(state *jobState, total *big.Int) {
-	estimatedWork := u.shareBudget(state)
-	if !state.HasAlternatives && min(estimatedWork, state.Budget) > 2*maxChildCount*u.policy.sliceWork {
-		state.HasAlternatives = true
-		for alternative := range statespace.AlternativeCount {
-			u.addClassesUnit(payload{Alternative: &alternative, Classes: state.Classes})
-		}
-	}
-	if len(u.result.Children) > 0 && 3*estimatedWork < state.Budget-state.Spent {
-		return
-	}
+	u.shareBudget(state)
 	if !state.HasRegions {
 		state.HasRegions, state.HardRegions = true, []regionTask{{Size: total, Budget: state.Reserve, IsWhole: true}}
 	}
@@ -173,20 +138,23 @@ func (s *jobState) solveWhole() part {
 	return s.Layout.newPart(nil, counted, counts, func(int) bool { return true })
 }
 
-// shareBudget divides what remains of the budget among the waiting tasks, or drops them if estimatedWork exceeds it.
-func (u *unitRun) shareBudget(state *jobState) (estimatedWork int64) {
+// shareBudget divides what remains of the budget among the waiting tasks, or drops them if their estimated work exceeds it.
+func (u *unitRun) shareBudget(state *jobState) {
 	tasks := state.Waiting
 	state.Waiting = nil
 	slices.SortFunc(tasks, func(a, b countTask) int { return cmp.Or(bytes.Compare(a.Batch[:], b.Batch[:]), a.First-b.First) })
-	remaining := state.Budget - state.Spent
+	remaining, estimatedWork := state.Budget-state.Spent, int64(0)
 	for _, task := range tasks {
 		estimatedWork += max(task.EstimatedWork, u.policy.sliceWork/8)
 	}
 	if estimatedWork > remaining {
-		return estimatedWork
+		return
 	}
 	for _, task := range tasks {
-		u.addCountUnit(task, remaining/int64(len(tasks)))
+		share := remaining / int64(len(tasks))
+		if task.ChildCount > 0 { // Its sample decides whether the count continues.
+			share = min(share, u.policy.sliceWork)
+		}
+		u.addCountUnit(task, share)
 	}
-	return estimatedWork
 }

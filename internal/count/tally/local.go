@@ -30,13 +30,16 @@ func (b *memoryBlobs) putBlob(data []byte) (digest.Hash, error) {
 }
 
 // runLocally runs all units of a job on all cores, and returns the parts that its verdicts are of.
-func (t *tallier) runLocally(ctx context.Context, graph *persistence.Graph, precount Precount, budget int64, p policy) ([]part, error) {
+func (t *tallier) runLocally(ctx context.Context, graph *persistence.Graph, classes Classes, budget int64, p policy) ([]part, error) {
 	blobs := new(memoryBlobs)
 	newRun := func() *unitRun {
-		return &unitRun{blobs: blobs, policy: p, loadTallier: func(digest.Hash) (*tallier, error) { return t, nil }}
+		return &unitRun{
+			blobs: blobs, policy: p, loadGraph: func() (*persistence.Graph, error) { return graph, nil },
+			loadTallier: func(digest.Hash) (*tallier, error) { return t, nil },
+		}
 	}
 	runs := []*unitRun{newRun()}
-	err := runs[0].startJob(t, runs[0].completePrecount(graph, precount), digest.Hash{}, budget)
+	err := runs[0].startJob(classes, digest.Hash{}, budget)
 	tree, paths := job.NewTree(), []string{job.RootPath}
 	for err == nil {
 		var addedPaths []string

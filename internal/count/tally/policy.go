@@ -9,7 +9,7 @@ import (
 
 // DefaultBudget is the default of job.Options.TallyBudget. One unit of budget is workPerBudgetUnit of
 // logical work, which takes about a millisecond of one core.
-const DefaultBudget = 32_000
+const DefaultBudget = 20_000
 
 const (
 	workPerBudgetUnit = 1_000_000
@@ -18,7 +18,7 @@ const (
 	// maxRewriteWork is the part of loading that may go into simplifying the guards.
 	maxRewriteWork = 2000 * workPerBudgetUnit
 	// noFindingFactor multiplies the default budget of a job without a finding, whose counts are its only result.
-	noFindingFactor = 30
+	noFindingFactor = 48
 )
 
 // policy holds the amounts of logical work that shape the tree of units. Tests use small ones.
@@ -29,16 +29,17 @@ type policy struct {
 	sliceWork, splitWork int64
 	// probeWork is the work within which a region counts as easy, and prefixWork is the most that a hard one gets.
 	probeWork, prefixWork int64
-	// alternativeWork is the work of a unit that repeats the whole count with another heuristic.
-	alternativeWork int64
+	// attemptWork is the work of a unit that tries one method. compileWork replaces it for statespace.CompileDiagram, which
+	// stops early unless it is likely to finish.
+	attemptWork, compileWork int64
 	// serialWork is the further work of a unit whose counts do not split.
 	serialWork int64
 }
 
 var defaultPolicy = policy{
-	inlineWork: 40 * workPerBudgetUnit, sliceWork: 400 * workPerBudgetUnit, splitWork: 60 * workPerBudgetUnit,
-	probeWork: 30 * workPerBudgetUnit, prefixWork: 1000 * workPerBudgetUnit, alternativeWork: 1200 * workPerBudgetUnit,
-	serialWork: 1100 * workPerBudgetUnit,
+	inlineWork: 40 * workPerBudgetUnit, sliceWork: 300 * workPerBudgetUnit, splitWork: 60 * workPerBudgetUnit,
+	probeWork: 30 * workPerBudgetUnit, prefixWork: 600 * workPerBudgetUnit, serialWork: 400 * workPerBudgetUnit,
+	attemptWork: 750 * workPerBudgetUnit, compileWork: 2000 * workPerBudgetUnit,
 }
 
 const (
@@ -57,7 +58,7 @@ const largeSliceCount = 125
 // large takes longer slices, and splits more evenly.
 func (p policy) scaleToBudget(budget int64) policy {
 	if budget >= largeSliceCount*p.sliceWork {
-		p.sliceWork, p.splitWork = 2*p.sliceWork, 5*p.splitWork
+		p.sliceWork, p.splitWork = p.sliceWork*5/3, 3*p.splitWork
 	}
 	return p
 }

@@ -33,14 +33,27 @@ func precountTotal(graph *persistence.Graph, p policy) (Precount, int64) {
 	return precount, workBudget.SubproblemCount
 }
 
-// completePrecount returns precount, or computes it if it is the zero value.
-func (u *unitRun) completePrecount(graph *persistence.Graph, precount Precount) Precount {
-	if precount.Total == nil && precount.Equations == nil {
-		var subproblemCount int64
-		precount, subproblemCount = precountTotal(graph, u.policy)
-		u.workBudget.SubproblemCount += subproblemCount
+// startTotal counts the total for a slice, and leaves the rest to children.
+func (u *unitRun) startTotal() error {
+	graph, err := u.loadGraph()
+	if err != nil {
+		return err
 	}
-	return precount
+	var precount Precount
+	precount, u.workBudget.SubproblemCount = precountTotal(graph, u.policy)
+	if err := u.continueTotal(precount); err != nil {
+		return err
+	}
+	return u.storeProgress(progress{Equations: precount.listEquations()})
+}
+
+// continueTotal adds a child for each part of the total that precount has left.
+func (u *unitRun) continueTotal(precount Precount) error {
+	tasks, err := u.storeSplit(precount.Remainder)
+	for _, task := range tasks {
+		u.addCountUnit(task, noLimit)
+	}
+	return err
 }
 
 func (p Precount) listEquations() []statespace.Equation {

@@ -28,7 +28,7 @@ func TestSampledAndRemainingTasksCompleteTheCount(t *testing.T) {
 		}
 		var output progress
 		u := &unitRun{blobs: new(memoryBlobs), policy: smallPolicy, workBudget: statespace.WorkBudget{Limit: smallPolicy.sliceWork}}
-		batch := counter.newBatch()
+		batch := counter.newBatch(0)
 		output.Equations = batch.Count(&u.workBudget)
 		rest := splitBatch(batch, maxChildCount, u.policy, &u.workBudget, &output.Equations)
 		tasks, err := u.storeSplit(rest)
@@ -43,7 +43,7 @@ func TestSampledAndRemainingTasksCompleteTheCount(t *testing.T) {
 			requireNoError(t, err)
 			output.Equations = append(output.Equations, batch.Count(&statespace.WorkBudget{Limit: noLimit})...)
 		}
-		expected := solveCount(counter.newBatch().Count(&statespace.WorkBudget{Limit: noLimit}))
+		expected := solveCount(counter.newBatch(0).Count(&statespace.WorkBudget{Limit: noLimit}))
 		if actual := solveCount(output.Equations); actual != expected {
 			t.Errorf("the count is %s after a sample, expected %s", actual, expected)
 		}

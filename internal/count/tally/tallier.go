@@ -13,10 +13,9 @@ import (
 // tallier holds the states and the categories of one job. It is immutable.
 type tallier struct {
 	layout
-	table    *guard.Table
-	guards   []guard.Guard
-	space    *statespace.Space
-	precount Precount
+	table  *guard.Table
+	guards []guard.Guard
+	space  *statespace.Space
 	// witnesses holds the persist nodes of each distinct state of a witness.
 	witnesses []persistence.Set
 }
@@ -31,7 +30,6 @@ func newTallier(graph *persistence.Graph, classes Classes) (*tallier, error) {
 		return nil, inputError{err}
 	}
 	t := &tallier{table: table, guards: guards, space: statespace.NewSpaceWithin(graph, table, guards, classes.Rewriting)}
-	t.precount = classes.Precount
 	for index, category := range classes.Categories {
 		t.Categories = append(t.Categories, Category{FindingID: category.FindingID, Reason: category.Reason, Source: category.Source})
 		t.TermEnds = append(t.TermEnds, t.space.GetTermCount(index+1))
@@ -77,11 +75,11 @@ func (t *tallier) addCounts(region statespace.Region, termCount int, counts map[
 	return true
 }
 
-// newBatch returns the count of the states outside each prefix of the categories. There must be a term.
-func (t *tallier) newBatch() *statespace.Batch {
+// newBatch returns the count of the states outside each prefix of the categories that has more than countedTerms terms.
+func (t *tallier) newBatch(countedTerms int) *statespace.Batch {
 	var variables []string
 	var selections []statespace.Selection
-	for _, termCount := range slices.Compact(t.listTermCounts(t.getTermCount()))[1:] {
+	for _, termCount := range t.listUncounted(countedTerms) {
 		variables, selections = append(variables, getVariable(termCount)), append(selections, statespace.Selection{TermCount: termCount})
 	}
 	return t.space.NewBatch(variables, selections)

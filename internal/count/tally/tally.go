@@ -23,9 +23,8 @@ func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int6
 		u.workBudget.Limit = u.policy.inlineWork
 		classes.Precount.Total = statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &u.workBudget)
 	}
-	hasCategories := len(classes.Categories)+len(classes.Guards.Roots) > 0
-	if !hasCategories && classes.Precount.listEquations() != nil {
-		return u.startJob(new(tallier), classes.Precount, digest.Hash{}, budget)
+	if !classes.hasCategories() {
+		return u.startJob(classes, digest.Hash{}, budget)
 	}
 	classes.Rewriting = statespace.Rewriting{RewriteWork: maxRewriteWork, SkipsFailedShapes: true}
 	data, err := encodeClasses(classes)
@@ -36,14 +35,11 @@ func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int6
 	if err != nil {
 		return err
 	}
-	if hasCategories {
-		u.result.Summary.Artifacts = map[string]string{ClassesArtifact: classesHash.String()}
+	u.result.Summary.Artifacts = map[string]string{ClassesArtifact: classesHash.String()}
+	if isFinished, err := u.countInline(graph, classes, budget); isFinished || err != nil {
+		return err
 	}
-	isFinished, err := u.countInline(graph, classes, budget)
-	if !isFinished {
-		u.addClassesUnit(payload{StartBudget: &budget, Classes: classesHash})
-	}
-	return err
+	return u.startJob(classes, classesHash, budget)
 }
 
 // loadWorkPerWord estimates the work of newTallier, per element of guard.Exported.Terms.
@@ -62,7 +58,7 @@ func (u *unitRun) countInline(graph *persistence.Graph, classes Classes, budget 
 	}
 	state := jobState{Layout: t.layout, progress: progress{Equations: classes.Precount.listEquations()}}
 	if t.getTermCount() > 0 {
-		batch := t.newBatch()
+		batch := t.newBatch(0)
 		u.workBudget.Work, u.workBudget.Limit = 0, max(1, min(budget-u.policy.getReserve(budget), u.policy.inlineWork))
 		if state.Equations = append(state.Equations, batch.Count(&u.workBudget)...); !batch.IsFinished() {
 			return false, nil
@@ -77,12 +73,15 @@ func NewHandler() job.Handler { return unitKind.NewHandler(executeUnit) }
 func executeUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, p payload) (job.Result, error) {
 	u := &unitRun{blobs: environmentBlobs{ctx, environment}, policy: defaultPolicy}
 	// Earlier units have read the trace and written the other blobs, so a failure to read them is transient.
-	u.loadTallier = func(classesHash digest.Hash) (*tallier, error) {
+	u.loadGraph = func() (*persistence.Graph, error) {
 		tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 		if err != nil {
 			return nil, err
 		}
-		graph, err := persistence.ReadGraphWithoutData(tracePath)
+		return persistence.ReadGraphWithoutData(tracePath)
+	}
+	u.loadTallier = func(classesHash digest.Hash) (*tallier, error) {
+		graph, err := u.loadGraph()
 		if err != nil {
 			return nil, err
 		}

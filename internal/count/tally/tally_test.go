@@ -128,6 +128,7 @@ func (f *fixture) runUnits(t *testing.T, seed uint64, p policy, budget int64) (r
 	requireNoError(t, err)
 	summary, payloads := runJob(t, seed, result, func(unit job.Unit) (job.Result, error) {
 		u := &unitRun{blobs: namedBlobs{blobs, unit.Blobs}, policy: p}
+		u.loadGraph = func() (*persistence.Graph, error) { return f.graph, nil }
 		u.loadTallier = func(digest.Hash) (*tallier, error) {
 			return newTallier(f.graph, f.classes)
 		}
@@ -210,7 +211,9 @@ func encodeSummary(t *testing.T, summary report.Summary) string {
 	return string(encoded)
 }
 
-var smallPolicy = policy{inlineWork: 4_000, sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000, alternativeWork: 40_000}
+var smallPolicy = policy{
+	inlineWork: 4_000, sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000, attemptWork: 40_000, compileWork: 40_000,
+}
 
 func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
 	var splitCount, alternativeCount, regionCount, partialCount atomic.Int64
@@ -246,8 +249,8 @@ func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
 				}
 			}
 			for counter, hasOccurred := range map[*atomic.Int64]bool{
-				&splitCount:       len(payloads) > 3,
-				&alternativeCount: slices.ContainsFunc(payloads, func(p payload) bool { return p.Alternative != nil }),
+				&splitCount:       slices.ContainsFunc(payloads, func(p payload) bool { return p.Count != nil && p.Count.Budget != noLimit }),
+				&alternativeCount: slices.ContainsFunc(payloads, func(p payload) bool { return p.Attempt != nil && !p.Attempt.IsFirst }),
 				&regionCount:      len(catalog.parts) > 1,
 			} {
 				if hasOccurred {

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
 const unitKind job.Kind[payload] = "tally"
@@ -21,15 +22,14 @@ const (
 	stateHeader    = "crashcut-tally-state\n"
 )
 
-// payload is a count task, the state of a join unit, or one of the other fields with Classes.
+// payload is a count task, the start of the total, the state of a join unit, or another task with Classes.
 type payload struct {
-	Count  *countTask  `json:"count,omitempty"`
-	Region *regionTask `json:"region,omitempty"`
-	// StartBudget is the budget of a job that has not started.
-	StartBudget *int64      `json:"start_budget,omitempty"`
-	Alternative *int        `json:"alternative,omitempty"`
-	Classes     digest.Hash `json:"classes,omitzero"`
-	State       digest.Hash `json:"state,omitzero"`
+	Count       *countTask   `json:"count,omitempty"`
+	Region      *regionTask  `json:"region,omitempty"`
+	Attempt     *attemptTask `json:"attempt,omitempty"`
+	StartsTotal bool         `json:"starts_total,omitempty"`
+	Classes     digest.Hash  `json:"classes,omitzero"`
+	State       digest.Hash  `json:"state,omitzero"`
 }
 
 // unitBlobs is the part of a job.Environment that the units of the tally use.
@@ -58,6 +58,7 @@ type inputError struct{ error }
 type unitRun struct {
 	blobs       unitBlobs
 	policy      policy
+	loadGraph   func() (*persistence.Graph, error)
 	loadTallier func(classesHash digest.Hash) (*tallier, error)
 	workBudget  statespace.WorkBudget
 	result      job.Result
@@ -77,18 +78,17 @@ func (u *unitRun) runUnit(p payload, blobs []digest.Hash) error {
 	switch {
 	case p.Count != nil:
 		return u.runCountTask(*p.Count)
-	case p.Region == nil && p.StartBudget == nil && p.Alternative == nil:
+	case p.StartsTotal:
+		return u.startTotal()
+	case p.Region == nil && p.Attempt == nil:
 		return u.runJoin(p.State, blobs)
 	}
 	t, err := u.loadTallier(p.Classes)
 	if err != nil {
 		return err
 	}
-	switch {
-	case p.StartBudget != nil:
-		return u.startJob(t, u.completePrecount(t.table.GetGraph(), t.precount), p.Classes, *p.StartBudget)
-	case p.Alternative != nil:
-		return u.runAlternative(t, *p.Alternative)
+	if p.Attempt != nil {
+		return u.runAttempt(t, *p.Attempt, p.Classes)
 	}
 	return u.runRegionTask(t, *p.Region, p.Classes)
 }
