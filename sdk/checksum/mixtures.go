@@ -42,16 +42,18 @@ type Mixtures struct {
 	history           []Change
 	// principalVersions are the complete ones: those that precede an overwrite, and the ordinal ones.
 	principalVersions [][]int
-	principalSums     []Sum
+	// principalSums has an element for each of them, which is empty until that is hashed.
+	principalSums []Sum
 	// baseVersions are the principal versions that are no prefix of the next, and the mixture that has lost all data.
 	// Each of their prefixes is a version.
 	baseVersions [][]int
+	// principalVersions[principalStarts[i]:principalStarts[i+1]] are the prefixes that baseVersions[i] stands for.
+	principalStarts []int
 	// SHA-256 is slow, so its versions are hashed on demand: indexedCount steps are done, one per base version and one for
-	// the history. unindexedPrincipals are the principal versions that principalSums lacks.
-	indexedCount        int
-	unindexedPrincipals [][]int
-	patterns            patternIndex
-	payload             *payloadIndex
+	// the history.
+	indexedCount int
+	patterns     patternIndex
+	payload      *payloadIndex
 	// versions maps a checksum to the versions that have it.
 	versions map[Sum][]versionReference
 
@@ -83,7 +85,7 @@ func NewMixtures(algorithm Algorithm, pieces [][]string, pieceCounts []int, hist
 	}
 	m.selectPrincipalVersions()
 	m.selectBaseVersions()
-	m.unindexedPrincipals = m.principalVersions
+	m.principalSums = make([]Sum, len(m.principalVersions))
 	if algorithm != SHA256 {
 		m.computeTerms()
 		m.sumVersions()
@@ -185,29 +187,28 @@ func (m *Mixtures) selectBaseVersions() {
 			lost[index] = zeros
 		}
 	}
-	m.baseVersions = [][]int{lost}
-	for _, variants := range m.principalVersions {
+	m.baseVersions, m.principalStarts = [][]int{lost}, []int{0}
+	for index, variants := range m.principalVersions {
 		last := &m.baseVersions[len(m.baseVersions)-1]
 		switch sharedCount := min(len(*last), len(variants)); {
 		case !slices.Equal((*last)[:sharedCount], variants[:sharedCount]):
-			m.baseVersions = append(m.baseVersions, variants)
+			m.baseVersions, m.principalStarts = append(m.baseVersions, variants), append(m.principalStarts, index)
 		case len(variants) > sharedCount:
 			*last = variants
 		}
 	}
+	m.principalStarts = append(m.principalStarts, len(m.principalVersions))
 }
 
 func isZeros(data string) bool { return data[0] == 0 && data[1:] == data[:len(data)-1] }
 
-// addPrefixVersions indexes the prefixes of the next base version. listSums returns the checksums of those with each of
+// addPrefixVersions indexes the prefixes of baseVersions[base]. listSums returns the checksums of those with each of
 // pieceCounts, which is ascending.
-func (m *Mixtures) addPrefixVersions(variants []int, listSums func(pieceCounts []int) []Sum) {
-	pieceCounts, principalCount := slices.Clone(m.listPieceCounts(len(variants))), 0
-	for _, principal := range m.unindexedPrincipals {
-		if len(principal) > len(variants) || !slices.Equal(principal, variants[:len(principal)]) {
-			break
-		}
-		pieceCounts, principalCount = append(pieceCounts, len(principal)), principalCount+1
+func (m *Mixtures) addPrefixVersions(base int, listSums func(pieceCounts []int) []Sum) {
+	variants, principals := m.baseVersions[base], m.principalVersions[m.principalStarts[base]:m.principalStarts[base+1]]
+	pieceCounts := slices.Clone(m.listPieceCounts(len(variants)))
+	for _, principal := range principals {
+		pieceCounts = append(pieceCounts, len(principal))
 	}
 	slices.Sort(pieceCounts)
 	pieceCounts = slices.Compact(pieceCounts)
@@ -215,10 +216,9 @@ func (m *Mixtures) addPrefixVersions(variants []int, listSums func(pieceCounts [
 	for index, sum := range sums {
 		m.versions[sum] = append(m.versions[sum], versionReference{variants: variants[:pieceCounts[index]]})
 	}
-	for _, principal := range m.unindexedPrincipals[:principalCount] {
-		m.principalSums = append(m.principalSums, sums[sort.SearchInts(pieceCounts, len(principal))])
+	for index, principal := range principals {
+		m.principalSums[m.principalStarts[base]+index] = sums[sort.SearchInts(pieceCounts, len(principal))]
 	}
-	m.unindexedPrincipals = m.unindexedPrincipals[principalCount:]
 }
 
 // listPieceCounts returns the possible numbers of pieces up to maximum.
@@ -233,8 +233,13 @@ func (m *Mixtures) hashVersions(sum Sum) {
 			m.hashHistory()
 			continue
 		}
-		variants := m.baseVersions[m.indexedCount]
-		m.addPrefixVersions(variants, func(pieceCounts []int) (sums []Sum) {
+		// The first two and the last ones are complete. Most others lie in the middle of an unaligned rewrite.
+		base := m.indexedCount
+		if base > 1 {
+			base = len(m.baseVersions) + 1 - base
+		}
+		variants := m.baseVersions[base]
+		m.addPrefixVersions(base, func(pieceCounts []int) (sums []Sum) {
 			state, hashedCount := m.algorithm.newHash(), 0
 			for _, pieceCount := range pieceCounts {
 				for ; hashedCount < pieceCount; hashedCount++ {
@@ -313,8 +318,8 @@ func (m *Mixtures) listParities(variants []int) []uint32 {
 }
 
 func (m *Mixtures) sumVersions() {
-	for _, variants := range m.baseVersions {
-		m.addPrefixVersions(variants, func(pieceCounts []int) (sums []Sum) {
+	for base, variants := range m.baseVersions {
+		m.addPrefixVersions(base, func(pieceCounts []int) (sums []Sum) {
 			parities := m.listParities(variants)
 			for _, pieceCount := range pieceCounts {
 				sums = append(sums, m.convertToSum(parities[pieceCount], pieceCount))
