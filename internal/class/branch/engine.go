@@ -54,6 +54,8 @@ type search struct {
 type pathOrder struct {
 	guide  *Guide
 	random *rand.Rand
+	// randomCondition is the only assumption of a random path.
+	randomCondition guard.Guard
 	// probe describes a random path.
 	probe Probe
 }
@@ -72,6 +74,7 @@ type Engine struct {
 	digest         uint64
 	isRepeating    bool
 	conditions     []guard.Guard
+	firstDecision  firstDecision
 	transaction
 }
 
@@ -243,6 +246,8 @@ func (e *Engine) pushDecision(p *partition) {
 	case count > 0 && !e.assumeDeferred(&e.decisions[count-1]):
 	case e.search != e.outermost && count < unprunedDepth && len(p.guards) == 2 && e.Table.IsLarge(p.guards[0]):
 		e.alternatives = append(e.alternatives, 0, 1)
+	case e.random != nil && count == 0:
+		e.alternatives = append(e.alternatives, e.listFirstAlternatives(p)...)
 	default:
 		e.alternatives = e.solver.AppendPossible(e.alternatives, p.guards, pruningStepBudget)
 	}

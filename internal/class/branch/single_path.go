@@ -68,13 +68,27 @@ const maximumHalfCount = 32
 // RunRandomPath calls run once under condition alone, with a random alternative at each decision, and with IsReplaying true.
 func (e *Engine) RunRandomPath(random *rand.Rand, condition guard.Guard, run func()) (probe Probe) {
 	e.RunWithOnlyAssumption(condition, func() {
-		e.runPaths(pathOrder{random: random, probe: Probe{PathCount: 1}}, run, func() {
+		e.runPaths(pathOrder{random: random, randomCondition: condition, probe: Probe{PathCount: 1}}, run, func() {
 			for probe = e.probe; len(e.decisions) > 0; {
 				e.popDecision()
 			}
 		})
 	})
 	return probe
+}
+
+// firstDecision is the first decision of the latest random path, which the next one under the same condition usually repeats.
+type firstDecision struct {
+	condition    guard.Guard
+	partitionID  int32
+	alternatives []int32
+}
+
+func (e *Engine) listFirstAlternatives(p *partition) []int32 {
+	if e.firstDecision.partitionID != p.id || e.firstDecision.condition != e.randomCondition {
+		e.firstDecision = firstDecision{e.randomCondition, p.id, e.solver.AppendPossible(nil, p.guards, pruningStepBudget)}
+	}
+	return e.firstDecision.alternatives
 }
 
 // maximumPathCount exceeds every budget. A random run that reaches it ends with a panic, which run must recover.
