@@ -7,6 +7,14 @@ import (
 
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/pattern"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+const (
+	// minimumSharedLength is the length from which a blob shares the memory of equal writes.
+	minimumSharedLength = 4 << 10
+	// retainedPatternLimit bounds the bytes of the patterns that the trace lacks. A check only derives other data from those.
+	retainedPatternLimit = 16 << 20
 )
 
 // blobStore memoizes pure functions of data, so that a check that runs once per branch neither
@@ -17,6 +25,9 @@ type blobStore struct {
 	// byAddress finds a blob by the memory of its own data, which it keeps alive.
 	byAddress map[stringAddress]*fsview.Blob
 	patterns  pattern.Cache
+	// retainedLength is the number of bytes that getPattern has added to patterns.
+	retainedLength int
+	getWrittenData func() writtenData
 }
 
 type stringAddress struct {
@@ -24,10 +35,11 @@ type stringAddress struct {
 	length int
 }
 
-// newBlobStore returns a store that shares the memory of the patterns that the trace already holds.
-func newBlobStore(patterns pattern.Cache) *blobStore {
+// newBlobStore returns a store that shares the memory of the data that the trace already holds.
+func newBlobStore(recorded trace.Indexed) *blobStore {
 	s := &blobStore{byHash: map[string]*fsview.Blob{}, byAddress: map[stringAddress]*fsview.Blob{}, patterns: pattern.Cache{}}
-	maps.Copy(s.patterns, patterns)
+	maps.Copy(s.patterns, recorded.Patterns)
+	s.getWrittenData = sync.OnceValue(func() writtenData { return indexWrittenData(recorded.Trace) })
 	return s
 }
 
@@ -43,6 +55,10 @@ func (s *blobStore) getBlob(data string) *fsview.Blob {
 	if known := s.byHash[added.Hash]; known != nil {
 		return known
 	}
+	if len(data) >= minimumSharedLength {
+		added.Data = s.getWrittenData().shareMemory(data)
+		address.start = unsafe.StringData(added.Data)
+	}
 	s.byHash[added.Hash], s.byAddress[address] = added, added
 	return added
 }
@@ -51,6 +67,11 @@ func (s *blobStore) getBlob(data string) *fsview.Blob {
 func (s *blobStore) getPattern(label string, length int) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.retainedLength >= retainedPatternLimit {
+		return viewString(s.patterns.FindPattern(label, length))
+	}
+	count := len(s.patterns)
 	data := s.patterns.Generate(label, length)
-	return unsafe.String(unsafe.SliceData(data), len(data))
+	s.retainedLength += (len(s.patterns) - count) * length
+	return viewString(data)
 }

@@ -58,6 +58,15 @@ func (c Cache) Generate(label string, length int) []byte {
 	return c[counter][:length:length]
 }
 
+// FindPattern is like Generate, but adds nothing to c.
+func (c Cache) FindPattern(label string, length int) []byte {
+	counter := xxh3.HashString(label)
+	if len(c[counter]) < length {
+		return GetStream(counter, length)
+	}
+	return c[counter][:length:length]
+}
+
 // Fill overwrites data with the stream, starting at the word of counter.
 func Fill(data []byte, counter uint64) {
 	filledLength := fillVectors(data, counter)
@@ -104,12 +113,17 @@ type Run struct {
 	Skip    int
 }
 
-// probeStride is the distance between the offsets at which FindRun tries all alignments.
-const probeStride = 64
+// probeStride is the distance between the offsets at which FindRun tries all alignments. After densePrefixLength bytes
+// without a run, it is sparseProbeStride.
+const probeStride, densePrefixLength, sparseProbeStride = 64, 2048, 1024
 
-// FindRun returns a maximal run in data, at least two words long. It passes over no run of 96 bytes or more.
+// FindRun returns a maximal run in data, at least two words long. It passes over no run of 96 bytes or more within the first
+// 2,048 bytes, and over none of 1,056 bytes or more.
 func FindRun(data []byte) (run Run, isFound bool) {
-	for probe := 0; probe < len(data); probe += probeStride {
+	for probe, stride := 0, probeStride; probe < len(data); probe += stride {
+		if probe == densePrefixLength {
+			stride = sparseProbeStride
+		}
 		for start := probe; start < probe+WordSize && start+2*WordSize <= len(data); start++ {
 			counter := invertWord(binary.LittleEndian.Uint64(data[start:]))
 			if binary.LittleEndian.Uint64(data[start+WordSize:]) == computeWord(counter+1) {

@@ -36,9 +36,13 @@ func SplitPath(path string) (filePath, suffix string) {
 func ReadFile(path string) (*Trace, error) { return ReadExecutionWithData(path, 0) }
 
 // ReadFileWithPatterns is like ReadFile, and also returns the pattern bytes that the payloads are slices of.
+// It sets Trace.Literals.
 func ReadFileWithPatterns(path string) (*Trace, pattern.Cache, error) {
 	payloads := &payloadDecoder{needsData: true}
 	t, err := readExecution(path, 0, payloads)
+	if err == nil {
+		t.Literals = payloads.literals
+	}
 	return t, payloads.patterns, err
 }
 

@@ -13,6 +13,8 @@ const (
 	anchorLength, anchorStride, probeStride = 16, 1 << 10, 64 << 10
 	// minimumMatchLength is the shortest copy that is worth a segment, and maxShortMatchCount ends a probe of repetitive data.
 	minimumMatchLength, maxShortMatchCount = 2 << 10, 4
+	// filterBitCount is the width of the result of getFilterBit.
+	filterBitCount = 21
 )
 
 // literalStore builds the literal section. It retains the slices that it is given instead of copying them.
@@ -25,6 +27,8 @@ type literalStore struct {
 	length int
 	// anchors holds the first offset of each result of getAnchor.
 	anchors map[uint64]int
+	// filter has the bit of each key of anchors. Unlike anchors, it fits in the processor's cache.
+	filter *[1 << filterBitCount / 64]uint64
 	// matchEnd is the end of the last copy that was found, and unprobedLength counts the bytes until the next probe.
 	matchEnd, unprobedLength int
 }
@@ -34,6 +38,16 @@ type literalMatch struct{ start, offset, length int }
 
 func getAnchor(data []byte) uint64 {
 	return binary.LittleEndian.Uint64(data) + bits.RotateLeft64(binary.LittleEndian.Uint64(data[8:]), 29)
+}
+
+func getFilterBit(anchor uint64) uint64 { return anchor * 0x9e3779b97f4a7c15 >> (64 - filterBitCount) }
+
+// findAnchor returns an element of s.anchors.
+func (s *literalStore) findAnchor(anchor uint64) (offset int, exists bool) {
+	if bit := getFilterBit(anchor); s.filter[bit/64]>>(bit%64)&1 != 0 {
+		offset, exists = s.anchors[anchor]
+	}
+	return offset, exists
 }
 
 // appendSegments appends the segments that hold data, and stores what is new.
@@ -62,11 +76,13 @@ func (s *literalStore) addPiece(data []byte) (offset int) {
 		return s.length
 	}
 	if s.anchors == nil {
-		s.anchors = map[uint64]int{}
+		s.anchors, s.filter = map[uint64]int{}, new([1 << filterBitCount / 64]uint64)
 	}
 	for start := -s.length & (anchorStride - 1); start+anchorLength <= len(data) && !s.isSequential; start += anchorStride {
-		if _, exists := s.anchors[getAnchor(data[start:])]; !exists {
-			s.anchors[getAnchor(data[start:])] = s.length + start
+		anchor := getAnchor(data[start:])
+		if _, exists := s.findAnchor(anchor); !exists {
+			s.anchors[anchor] = s.length + start
+			s.filter[getFilterBit(anchor)/64] |= 1 << (getFilterBit(anchor) % 64)
 		}
 	}
 	s.pieces, s.starts, s.length = append(s.pieces, data), append(s.starts, s.length), s.length+len(data)
@@ -122,7 +138,7 @@ func (s *literalStore) probeData(data []byte, position int) (match literalMatch,
 	}
 	shortMatchCount := 0
 	for start := position; start < min(position+anchorStride, len(data)-anchorLength) && shortMatchCount < maxShortMatchCount; start++ {
-		if offset, exists := s.anchors[getAnchor(data[start:])]; exists {
+		if offset, exists := s.findAnchor(getAnchor(data[start:])); exists {
 			if extendMatch(start, offset) {
 				return match, true
 			}

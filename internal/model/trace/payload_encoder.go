@@ -88,6 +88,9 @@ type payloadEncoder struct {
 
 // encodePayloads writes the extents and the segments of all payloads.
 func encodePayloads(w *writer, t *Trace, splitter *payloadSplitter) error {
+	if !splitter.literals.isSequential {
+		splitCallsByRank(t, splitter)
+	}
 	encoder, finder := payloadEncoder{assembledIndexes: map[*splitPayload]int{}}, SliceFinder{}
 	for payload, call := range getPayloads(t) {
 		var segments []segment
@@ -116,6 +119,20 @@ func encodePayloads(w *writer, t *Trace, splitter *payloadSplitter) error {
 		codeSegments(w, &encoder.segments[index], &literalEnd)
 	}
 	return nil
+}
+
+// splitCallsByRank stores the literal bytes of each rank consecutively, so that data which it writes in pieces stays whole.
+func splitCallsByRank(t *Trace, splitter *payloadSplitter) {
+	var calls []*Call
+	for index := range t.Calls {
+		if call := &t.Calls[index]; len(call.Data) > 0 && call.Parent == None {
+			calls = append(calls, call)
+		}
+	}
+	slices.SortStableFunc(calls, func(a, b *Call) int { return cmp.Compare(a.Rank, b.Rank) })
+	for _, call := range calls {
+		splitter.splitPayload(call.Data)
+	}
 }
 
 // listSegments returns the segments of the next payload. A reader assembles each content only once.
