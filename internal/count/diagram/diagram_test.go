@@ -70,7 +70,8 @@ func applyRandomOperation(table *Table, random *rand.Rand, f, g tabulated, prefi
 		})
 	}
 	steps := map[bool]*big.Int{false: generateInteger(random), true: generateInteger(random)}
-	step := table.NewThreshold(variable, low+1, Function{Weight: table.NewWeight(steps[false])}, Function{Weight: table.NewWeight(steps[true])})
+	below, above := Function{Weight: table.NewWeight(steps[false])}, Function{Weight: table.NewWeight(steps[true])}
+	step := table.NewThreshold(variable, low+1, below, above)
 	return tabulateFunction(step, func(point int) *big.Int { return steps[getValue(point, variable) > low] })
 }
 

@@ -131,8 +131,9 @@ func (b *closure) selectEvents() []bool {
 		isBelowTerm := slices.ContainsFunc(successors.getNeighbors(vertex), func(above int32) bool {
 			return b.modules[above] == nil && b.processes[above] == noProcess
 		})
-		isRetained[vertex] = !slices.ContainsFunc(b.predecessors.getNeighbors(vertex), func(below int32) bool { return isEquivalent(below, 0) }) &&
-			(isBelowTerm || !slices.ContainsFunc(successors.getNeighbors(vertex), func(above int32) bool { return isEquivalent(above, 1) }))
+		equalsBelow := slices.ContainsFunc(b.predecessors.getNeighbors(vertex), func(below int32) bool { return isEquivalent(below, 0) })
+		equalsAbove := slices.ContainsFunc(successors.getNeighbors(vertex), func(above int32) bool { return isEquivalent(above, 1) })
+		isRetained[vertex] = !equalsBelow && (isBelowTerm || !equalsAbove)
 	}
 	return isRetained
 }
@@ -182,7 +183,8 @@ func (b *factorBuilder) addEdgeFactors() {
 	for above := range int32(len(b.thresholds)) {
 		for _, below := range b.covers.getNeighbors(above) {
 			if b.thresholds[below].variable != b.thresholds[above].variable {
-				isNonempty, isNotFull := table.ComplementFunction(b.newEmptyLiteral(above)), table.ComplementFunction(b.newFullLiteral(below))
+				isNonempty := table.ComplementFunction(b.newEmptyLiteral(above))
+				isNotFull := table.ComplementFunction(b.newFullLiteral(below))
 				b.graph.forbidFunction(table.MultiplyFunctions(isNonempty, isNotFull))
 			}
 		}
@@ -210,7 +212,9 @@ func (b *factorBuilder) translateTerm(index int) bool {
 			b.products[operands] = conjunction
 		}
 	}
-	return runStep(func() { b.functions = append(b.functions, table.MultiplyFunctions(conjunction, b.translateCube(b.cubes[index]))) })
+	return runStep(func() {
+		b.functions = append(b.functions, table.MultiplyFunctions(conjunction, b.translateCube(b.cubes[index])))
+	})
 }
 
 func (b *factorBuilder) translateCube(c cube) diagram.Function {

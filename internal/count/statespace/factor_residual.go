@@ -144,7 +144,8 @@ func (d *decomposer) buildDecomposition(root diagram.Node) *decomposition {
 			}
 		}
 		r.mask |= getVariableMask(variable)
-		r.scope = append(r.scope, scopeEntry{variable: variable, first: thresholds[0], last: thresholds[len(thresholds)-1], thresholds: thresholds})
+		first, last := thresholds[0], thresholds[len(thresholds)-1]
+		r.scope = append(r.scope, scopeEntry{variable: variable, first: first, last: last, thresholds: thresholds})
 	}
 	if len(separable)+len(result.bounds) == 0 {
 		result.residual = r

@@ -255,7 +255,8 @@ func (c *conditioner) buildRemainder() *problem {
 			flags&hasUndecidedAbove != 0 && flags&hasSourceBelow != 0
 		if newVertices[vertex] = noVertex; isNeeded && c.values[vertex] == undecided {
 			predecessors = appendRenumbered(predecessors[:0], c.predecessors.getNeighbors(int32(vertex)), newVertices)
-			newVertices[vertex], result.origins = result.addVertex(m, c.processes[vertex], predecessors), append(result.origins, int32(vertex))
+			newVertices[vertex] = result.addVertex(m, c.processes[vertex], predecessors)
+			result.origins = append(result.origins, int32(vertex))
 		}
 	}
 	newTerms := make([]int32, len(c.terms))

@@ -248,8 +248,9 @@ func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
 					t.Error("states are over an unlimited budget")
 				}
 			}
+			isPartOfTally := func(p payload) bool { return p.Count != nil && p.Count.Budget != noLimit }
 			for counter, hasOccurred := range map[*atomic.Int64]bool{
-				&splitCount:       slices.ContainsFunc(payloads, func(p payload) bool { return p.Count != nil && p.Count.Budget != noLimit }),
+				&splitCount:       slices.ContainsFunc(payloads, isPartOfTally),
 				&alternativeCount: slices.ContainsFunc(payloads, func(p payload) bool { return p.Attempt != nil && !p.Attempt.IsFirst }),
 				&regionCount:      len(catalog.parts) > 1,
 			} {
