@@ -165,6 +165,10 @@ func (s *service) Replay(request protocol.ReplayRequest) (protocol.ReplayResult,
 	return s.getRunner().Replay(request)
 }
 
+func (s *service) ListRestartCalls(request protocol.ReplayRequest) (protocol.RestartCalls, error) {
+	return s.getRunner().ListRestartCalls(request), nil
+}
+
 func (s *service) SearchLifecycle(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
 	return s.getRunner().Search(request, lifecycle.Features{})
 }

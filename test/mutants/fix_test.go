@@ -109,14 +109,7 @@ func TestSuggestedSyncsRepairTheNightPatterns(t *testing.T) {
 				t.Parallel()
 				source := pattern.Render(night.Parameters{Bug: bug.Name, Ranks: 2, Steps: 2, Writes: 1, TransferSize: 6000, StripeCount: 10, StripeSize: 4096})
 				findings := runCheck(t, exitFailed, writeWorkload(t, source))[0].Findings
-				// A fix inside restart is advice only.
-				if found := findings[0]; bug.Name != "unsynced_replay" {
-					// The fixes for first crashes must also repair a restart that shares the faulty code.
-					isSecondCrash := func(found report.Finding) bool { return found.Crash.Restart != nil }
-					requireWorkingFixes(t, source, slices.DeleteFunc(findings, isSecondCrash))
-				} else if found.Crash.Restart == nil || found.IsFixVerified || !strings.Contains(found.Fix, "fsync") {
-					t.Errorf("the finding is %+v, expected a second crash with the untested advice to call fsync", found)
-				}
+				requireWorkingFixes(t, source, findings)
 			})
 		}
 	}

@@ -188,10 +188,9 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 		return job.Result{}, err
 	}
 	trials := u.startEarlyTrials(explanation.ListFindings())
-	// A unit without an auditor is the join of a large execution, which has no warm process to lose.
-	mayDelegate := u.auditor == nil && u.replayWithChecker == nil && !u.spec.Options.SkipCounting && len(explanation.ListFindings()) > 0
+	mayDelegate := u.replayWithChecker == nil && !u.spec.Options.SkipCounting && len(explanation.ListFindings()) > 0
 	finish := u.finishExplanation
-	if mayDelegate && (len(trials) > 0 || hasCostlyReplays(u.graph)) {
+	if len(trials) > 0 || mayDelegate && hasCostlyReplays(u.graph) {
 		finish = u.scheduleVerification
 	}
 	result, err := finish(explanation, samples, precount)

@@ -40,9 +40,11 @@ type fixUnit struct {
 	spec        job.Spec
 	environment job.Environment
 	// original is the first execution of the job, and source its script.
-	original   *trace.Trace
-	source     *script.Script
-	statistics report.Statistics
+	original *trace.Trace
+	source   *script.Script
+	// earlyTrials are those of startEarlyTrials, while the findings of the unchanged script are diagnosed.
+	earlyTrials []repair.Trial
+	statistics  report.Statistics
 }
 
 // markPendingFixes makes the job start a unit of job.FixKind, if a fix of one of findings can be tested.
@@ -137,9 +139,6 @@ func (u *fixUnit) startSearch(findings report.Findings, unit job.Unit) (result j
 		result.Summary.AddCoverage(report.CoverageEntry{Kind: untestedFixes, Text: text})
 		return result, nil
 	}
-	if search.Trials[0].Defects, err = u.diagnoseFindings(findings, u.spec.Trace, nil); err != nil {
-		return result, err
-	}
 	for _, input := range unit.FixInputs {
 		trial, err := u.evaluateTrial(input)
 		if err != nil || trial == nil {
@@ -148,6 +147,10 @@ func (u *fixUnit) startSearch(findings report.Findings, unit job.Unit) (result j
 		if trial.TestsOnlyApplication != search.NeedsFurtherExecutions {
 			search.Trials = append(search.Trials, *trial)
 		}
+	}
+	u.earlyTrials = search.Trials[1:]
+	if search.Trials[0].Defects, err = u.diagnoseFindings(findings, u.spec.Trace, nil); err != nil {
+		return result, err
 	}
 	return u.startRound(search)
 }
@@ -165,6 +168,14 @@ func countWrittenBytes(recorded *trace.Trace) (byteCount int) {
 func (u *fixUnit) diagnoseFindings(findings report.Findings, hash digest.Hash, insertions repair.Change) ([]repair.Defect, error) {
 	var defects []repair.Defect
 	for _, found := range findings {
+		if repair.LacksSyncInRestart(found) {
+			defect, err := u.diagnoseRestart(found, hash, insertions)
+			if err != nil {
+				return nil, err
+			}
+			defects = append(defects, defect)
+			continue
+		}
 		recorded, err := u.readExecution(hash, found.Crash.Execution)
 		if err != nil {
 			return nil, err

@@ -29,8 +29,12 @@ func TestMain(m *testing.M) {
 	_ = target.Definition{BuildProgram: func(recorded trace.Indexed, _ string) (task.Program, error) {
 		paths = append(paths, recorded.Events[0].Path)
 		return task.Program{Oracle: []task.Phase{{Name: "check", Keys: []string{""}, Run: func(context task.Context, _ string) error {
-			if names, _ := context.GetDisk(0).List("/"); paths[0] == "/broken" && len(names) > 0 {
+			names, _ := context.GetDisk(0).List("/")
+			if paths[0] == "/broken" && len(names) > 0 {
 				return errors.New("the file exists")
+			}
+			if paths[0] == "/inconsistent" && (len(names) > 0 || !task.HasLazyDisks(context)) {
+				return errors.New("the file exists, or the image is whole")
 			}
 			return nil
 		}}}}, nil

@@ -20,8 +20,11 @@ const (
 	scenariosKind job.Kind[struct{}] = "scenarios"
 )
 
-// One whole image of costlyImageSize takes about 0.15 s. A check that parses its files takes parsingCostFactor times as long.
-const costlyImageSize, parsingCostFactor = 150_000, 5
+// One whole image of costlyImageSize takes about 0.15 s. It is a variable so that a test can lower it.
+var costlyImageSize = 150_000
+
+// A check that parses its files takes parsingCostFactor times as long.
+const parsingCostFactor = 5
 
 // hasCostlyReplays reports whether a whole image of graph takes longer than the start of another unit.
 func hasCostlyReplays(graph *persistence.Graph) bool {

@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/result/finding"
 )
 
-// The join of a large execution with findings only explains them, so that the fix trials start early. If whole images are
+// The unit that explains the findings of an execution leaves the rest to others, so that the fix trials start early. If whole images are
 // costly, the steps of verifyExplanation run concurrently, and a unit of restartJoinKind waits for all but the audit.
 const (
 	// verifyKind runs finishExplanation.

@@ -27,6 +27,7 @@ type Target interface {
 	JudgeImages(states []persistence.Set) ([][]byte, error)
 	// GetCoverage returns what the tasks have added in all calls of JudgeImages.
 	GetCoverage() []task.Coverage
+	ListRestartCalls(request ReplayRequest) (RestartCalls, error)
 	Replay(request ReplayRequest) (ReplayResult, error)
 	ScreenWorkload(request ScreenRequest) (ScreenResult, error)
 	SearchLifecycle(request LifecycleRequest) (LifecycleResult, error)
@@ -58,6 +59,7 @@ func listHandlers(target Target) map[string]handler {
 		"Explore":          newHandler(target.Explore),
 		"GetCoverage":      newHandler(func(bool) ([]task.Coverage, error) { return target.GetCoverage(), nil }),
 		"JudgeImages":      newHandler(target.JudgeImages),
+		"ListRestartCalls": newHandler(target.ListRestartCalls),
 		"Open":             newHandler(target.Open),
 		"ReadFiles":        newHandler(target.ReadFiles),
 		"RecordHistory":    newHandler(func(message historyMessage) (bool, error) { return true, message.recordHistory(target) }),

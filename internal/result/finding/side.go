@@ -133,3 +133,12 @@ func describeSite(t *trace.Trace, index int32) (function, source string) {
 	}
 	return site.Function, fmt.Sprintf("%s:%d", site.File, site.Line)
 }
+
+// IsCallOf reports whether call, which is one of t, has the name, the path and the source line of operation.
+func IsCallOf(t *trace.Trace, call *trace.Call, operation report.Operation) bool {
+	if call.Name != operation.Call || call.Path != operation.Path {
+		return false
+	}
+	_, source := describeSite(t, call.Site)
+	return source == operation.Source
+}
