@@ -116,12 +116,14 @@ var stripeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c *Client) readStripes(file Entry, buffer []byte, offset int64) error {
 	exchanges, indexes := newRangeExchanges(opReadChunk, file, offset, int64(len(buffer)))
-	storage := stripeBuffers.Get().(*[]byte)
-	defer stripeBuffers.Put(storage)
-	*storage = slices.Grow(*storage, len(buffer))
-	for index, free := 0, (*storage)[:len(buffer)]; index < len(exchanges); index++ {
-		length := exchanges[index].request.Length
-		exchanges[index].response.Data, free = free[:0:length], free[length:]
+	if c.network == nil { // A remote response brings its own memory.
+		storage := stripeBuffers.Get().(*[]byte)
+		defer stripeBuffers.Put(storage)
+		*storage = slices.Grow(*storage, len(buffer))
+		for index, free := 0, (*storage)[:len(buffer)]; index < len(exchanges); index++ {
+			length := exchanges[index].request.Length
+			exchanges[index].response.Data, free = free[:0:length], free[length:]
+		}
 	}
 	if err := c.callAll(exchanges); err != nil {
 		return err

@@ -60,7 +60,7 @@ func (v View) CompareData(name string, offset int64, expected *Blob) (mismatch s
 	if isLongEnough, err := file.IsSizeAtLeast(v.Context, offset+length); !isLongEnough || err != nil {
 		return MismatchShort, err
 	}
-	isEqual, err := file.HoldsData(v.Context, formatRangeKey(offset, length, expected.Hash+node.Handle), offset, expected.Data)
+	isEqual, err := file.holdsDataBelowSize(v.Context, formatRangeKey(offset, length, expected.Hash+node.Handle), offset, expected.Data)
 	if isEqual {
 		return "", err
 	}

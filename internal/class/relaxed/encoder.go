@@ -13,6 +13,8 @@ type markerServer struct {
 	index   int32
 	isChain bool
 	last    *change
+	// markedLength is the size of its file at sectorMarkerPath.
+	markedLength int64
 }
 
 // encoder builds the trace of a Graph. Until the number of servers is known, the process of rank r is ^r.
@@ -23,7 +25,31 @@ type encoder struct {
 	servers      []*markerServer
 	rankServers  map[int32][]*markerServer
 	edgeMessages map[[2]*change]int32
-	markerEvents map[*change]int32
+	markers      []marker
+}
+
+// marker is an event whose micro-operations stand for changes.
+type marker struct {
+	event   int32
+	changes []*change
+}
+
+// sectorMarkerPath is the file of a server of which one write marks many unordered changes.
+const sectorMarkerPath = "/sectors"
+
+// addMarker adds the event for some of the first changes, which belong to one call, and returns their number.
+func (e *encoder) addMarker(changes []*change) int {
+	server, data, count := e.servers[changes[0].server], changes[0].call.Data, 1
+	for !server.isChain && count < min(len(changes), len(data)/int(e.sectorSize)) && changes[count].server == changes[0].server {
+		count++
+	}
+	event := trace.Event{Op: trace.Create, Process: server.index, Path: "/" + strconv.Itoa(len(e.markers))}
+	if length := int64(count) * e.sectorSize; count > 1 {
+		event.Op, event.Path, event.Offset, event.Data = trace.Write, sectorMarkerPath, server.markedLength, data[:length]
+		server.markedLength += length
+	}
+	e.markers = append(e.markers, marker{e.addEvent(event), changes[:count]})
+	return count
 }
 
 func (e *encoder) addEvent(event trace.Event) int32 {
@@ -70,7 +96,8 @@ func (e *encoder) assignServer(c *change) {
 }
 
 func (e *encoder) encodeChanges(current *call) {
-	for index, c := range current.changes {
+	for index := 0; index < len(current.changes); index++ {
+		c := current.changes[index]
 		server := int32(c.server)
 		if index == 0 || current.changes[index-1].server != c.server {
 			e.addReceive(server, e.addSend(^current.Rank))
@@ -80,7 +107,8 @@ func (e *encoder) encodeChanges(current *call) {
 				e.addReceive(server, e.edgeMessages[[2]*change{earlier, c}])
 			}
 		}
-		e.markerEvents[c] = e.addEvent(trace.Event{Op: trace.Create, Process: server, Path: "/" + strconv.Itoa(len(e.markerEvents))})
+		index += e.addMarker(current.changes[index:]) - 1
+		c = current.changes[index]
 		remote := slices.DeleteFunc(slices.Clone(c.successors), func(later *change) bool { return later.server == c.server })
 		if c.signalsGroup || len(remote) > 0 {
 			e.addEvent(trace.Event{Op: trace.Syncfs, Process: server})
@@ -146,6 +174,12 @@ func (e *encoder) encodeTrace() *trace.Trace {
 		described := trace.Server{Name: strconv.Itoa(int(server.index)), Model: "unordered", SectorSize: int(e.sectorSize)}
 		if server.isChain {
 			described.Model = "ext4-journal"
+		}
+		if server.markedLength > 0 {
+			event := trace.Event{Op: trace.Create, Process: server.index, Call: trace.None, Site: trace.None, Path: sectorMarkerPath}
+			t.Setup = append(t.Setup, event)
+			event.Op, event.Offset = trace.Truncate, server.markedLength
+			t.Setup = append(t.Setup, event)
 		}
 		t.Servers, t.Processes = append(t.Servers, described), append(t.Processes, described.Name)
 	}

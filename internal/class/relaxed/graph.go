@@ -21,7 +21,7 @@ const (
 var ErrUnsupported = errors.New("the trace has no relaxed graph")
 
 // Graph is the relaxed graph of an execution. Its trace has the calls, the marks and the barriers of that execution.
-// Its servers are artificial: they hold an empty marker file per change, and their messages are the edges.
+// Its servers are artificial: they hold a marker file or a sector per change, and their messages are the edges.
 type Graph struct {
 	*persistence.Graph
 	Table *guard.Table
@@ -29,6 +29,8 @@ type Graph struct {
 	// a truncate or an extension can tear a sector, one write sets several sizes, or there are too many sectors for one change each.
 	IsPartial bool
 	history   *history
+	// comparisons has the conditions of CompareSectors by key.
+	comparisons map[string]guard.Guard
 }
 
 // Build returns the relaxed graph of recorded.
@@ -63,9 +65,7 @@ func buildGraph(recorded *trace.Trace, mergesSectors bool) (*Graph, error) {
 			g.IsPartial = g.IsPartial || f.runs[index].canHideTail(&budget)
 		}
 	}
-	e := &encoder{
-		history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}, markerEvents: map[*change]int32{},
-	}
+	e := &encoder{history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}}
 	encoded := e.encodeTrace()
 	if encoded == nil || int(e.messageCount)*len(encoded.Processes) > maximumClockEntries {
 		return nil, ErrUnsupported
@@ -74,9 +74,12 @@ func buildGraph(recorded *trace.Trace, mergesSectors bool) (*Graph, error) {
 	if g.Graph, err = persistence.Build(encoded); err != nil {
 		return nil, err
 	}
-	for c, event := range e.markerEvents {
-		c.node, _ = g.GetPersistNodes(event)
+	for _, marked := range e.markers {
+		first, _ := g.GetPersistNodes(marked.event)
+		for index, c := range marked.changes {
+			c.node = first + persistence.Node(index)
+		}
 	}
-	g.Table = guard.NewTable(g.Graph)
+	g.Table, g.comparisons = guard.NewTable(g.Graph), map[string]guard.Guard{}
 	return g, nil
 }

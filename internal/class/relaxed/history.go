@@ -52,7 +52,7 @@ type change struct {
 	group        *forcedGroup
 	signalsGroup bool
 
-	// node stands for the change in the graph. It creates a marker file on server.
+	// node stands for the change in the graph. It is a micro-operation of server.
 	server int
 	node   persistence.Node
 }

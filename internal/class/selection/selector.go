@@ -8,6 +8,7 @@ package selection
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,8 @@ import (
 const (
 	// solverStepBudget limits each search for a failing crash.
 	solverStepBudget = 1 << 20
+	// largeNodeCount is the size of a relaxed graph that takes about 10 MiB.
+	largeNodeCount = 10_000
 	// runBudget is lower than that of a job, because a recording has one core and a limit only retains executions.
 	runBudget = explore.DefaultRunBudget / 4
 )
@@ -67,7 +70,7 @@ type Selector struct {
 	hashFirstValues func() uint64
 }
 
-// NewSelector must follow ImportClasses, or an ExplorePart that has explored everything.
+// NewSelector must follow ImportClasses, or an ExplorePart that has explored everything. x is invalid afterwards.
 func (x *Exploration) NewSelector() *Selector {
 	oracle, first := x.oracle, x.first
 	s := &Selector{oracle: oracle, first: first, features: featureSet{}, valueHasher: valueHasher{}}
@@ -94,6 +97,12 @@ func (x *Exploration) NewSelector() *Selector {
 	if s.isCovered {
 		s.searchRetainedExecutions()
 		s.isCovered = len(s.suspects) == 0
+	}
+	if len(s.suspects) == 0 {
+		isLarge := s.graph.GetNodeCount() > largeNodeCount
+		if *x, s.graph, s.domains = (Exploration{}), nil, nil; isLarge {
+			runtime.GC() // The further executions then reuse its memory.
+		}
 	}
 	return s
 }
@@ -208,7 +217,9 @@ func (s *Selector) IsRedundant(recorded *trace.Trace, finalDisks []disk.Disk) bo
 // listFinalDamages runs the read-only phases of the file system's oracle on the disks at the end of g. It sees wrong
 // values, which no feature holds. The disks have not been recovered, so those of a correct build may have damages too.
 func (o Oracle) listFinalDamages(g *persistence.Graph, disks []disk.Disk) (damages []string, err error) {
-	program, err := o.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
+	withoutScript := *g.Trace
+	withoutScript.Workload = trace.Workload{}
+	program, err := o.BuildProgram(trace.Indexed{Trace: &withoutScript, Order: g.Order})
 	phases := slices.Clone(program.Oracle[:max(0, len(program.Oracle)-1)]) // The last phase may write.
 	phases = slices.DeleteFunc(phases, func(phase task.Phase) bool { return phase.AllowsWrites || isClientPhase(phase) })
 	failures, _ := task.RunProgram(task.Program{Oracle: phases}, disks, func(int32) bool { return true })
