@@ -93,14 +93,19 @@ func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loo
 	var unions unionTree
 	missCount := 0
 	for index, entry := range entries {
+		if order.uncut != nil && e.simplifyCondition(order.uncut[index]) == always {
+			if e.runOnUncutEntry(entry, body, exit) == nil {
+				return nil
+			}
+			continue
+		}
 		isPresent, endsSequence := e.simplifyCondition(entry.condition), false
 		if isPresent != always && isPresent != never && missCount < endTestLimit {
 			if unions.nodes == nil {
 				unions = e.newUnionTree(listConditions(entries))
 			}
 			// If the states without this entry leave the loop, the others know all that it has done so far.
-			endsSequence = order.uncut != nil && e.simplifyCondition(order.uncut[index]) == always ||
-				e.simplifyCondition(e.And(isPresent.Not(), unions.uniteRange(index+1, len(entries)))) == never
+			endsSequence = e.simplifyCondition(e.And(isPresent.Not(), unions.uniteRange(index+1, len(entries)))) == never
 			if !endsSequence {
 				missCount++
 			}
@@ -110,6 +115,26 @@ func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loo
 		}
 	}
 	return starlark.None
+}
+
+// runOnUncutEntry is runOnEntry for an entry of a slice that is absent only beyond its end. The condition of the entry has
+// those of all later ones, so the flow forks without a search.
+func (e *evaluator) runOnUncutEntry(entry guarded, body loopBody, exit *junction) value {
+	return e.runIteration(exit, func() value {
+		switch isPresent := e.applyFacts(entry.condition); isPresent {
+		case always:
+		case never:
+			return e.jumpTo(exit, starlark.None)
+		default:
+			e.runBranches([]condition{isPresent.Not(), isPresent}, listIndexes(2), func(index int) value {
+				if index == 0 {
+					return e.jumpTo(exit, starlark.None)
+				}
+				return starlark.None
+			})
+		}
+		return body(entry.value, exit)
+	})
 }
 
 // iterateChain is iterateEntries for entries of which each implies its predecessor.
