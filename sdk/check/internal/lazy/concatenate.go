@@ -37,8 +37,11 @@ func hasLazyString(v value) bool {
 
 // forkOnChoice is like forkOnValue, but passes a thunk on.
 func (e *evaluator) forkOnChoice(v value, body func(value) value) value {
-	cases := listCases(v)
-	return e.forkFlow(listConditions(cases), func(index int) value { return body(cases[index].value) })
+	if _, isChoice := v.(*choice); !isChoice {
+		return body(v)
+	}
+	cases := listForkCases(v)
+	return e.forkFlow(listConditions(cases), func(index int) value { return e.forkOnChoice(cases[index].value, body) })
 }
 
 // concatenateLazily returns left+right, or nil if neither operand is lazy bytes or a lazy string.

@@ -131,7 +131,7 @@ func (e *evaluator) testAtLeastInFlow(n number, threshold int64) condition {
 // encodeCounter returns c as a number if its cases are at least three integers that differ by multiples of step, as
 // those of a variable that counts. Otherwise it returns nil.
 func (e *evaluator) encodeCounter(c *choice, step int64) *number {
-	if c.encoded != nil || len(c.cases) < 3 {
+	if c.encoded != nil || len(c.cases) < 3 || c.scans != nil {
 		return c.encoded
 	}
 	type integerCase struct {
@@ -155,16 +155,18 @@ func (e *evaluator) encodeCounter(c *choice, step int64) *number {
 		}
 		values, conditions = append(values, current.integer), append(conditions, current.condition)
 	}
-	c.encoded = new(newNumber(values, func(index int) condition {
-		if e.decisionLists[conditions[index]] == nil {
-			return e.Unite(conditions[index:]...)
-		}
-		truths := make([]guarded, len(conditions))
-		for position, isSelected := range conditions {
-			truths[position] = guarded{isSelected, starlark.Bool(position >= index)}
-		}
-		return e.getTruth(e.mergeCases(truths))
-	}))
+	if c.encoded = e.encodeExits(c.cases); c.encoded == nil || len(c.encoded.source.values) != len(values) {
+		c.encoded = new(newNumber(values, func(index int) condition {
+			if e.decisionLists[conditions[index]] == nil {
+				return e.Unite(conditions[index:]...)
+			}
+			truths := make([]guarded, len(conditions))
+			for position, isSelected := range conditions {
+				truths[position] = guarded{isSelected, starlark.Bool(position >= index)}
+			}
+			return e.getTruth(e.mergeCases(truths))
+		}))
+	}
 	c.encoded.source.exact, c.encoded.source.isCounter = conditions, true
 	return c.encoded
 }

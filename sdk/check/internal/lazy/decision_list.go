@@ -63,6 +63,18 @@ func (e *evaluator) testExits(d *decisionList, exits exitRange) condition {
 	return result
 }
 
+// omitPassedTests returns test, a range of d, as one test of d if the flow has passed the earlier ones, as a second scan of a file has.
+func (e *evaluator) omitPassedTests(d *decisionList, test condition) condition {
+	hasPassed := func(count int) bool { return e.isKnown[e.testPassed(d, exitRange{0, count})] }
+	switch exits := d.ranges[test]; {
+	case exits.start == 0 && hasPassed(exits.end-1):
+		return d.prefixes[exits.end].condition.Not()
+	case exits.end == len(d.prefixes) && hasPassed(exits.start-1):
+		return d.prefixes[exits.start].condition
+	}
+	return test
+}
+
 // partitionByTests returns the condition of each exit of a new decisionList.
 func (e *evaluator) partitionByTests(tests []condition) []condition {
 	d, partition := newDecisionList(tests), make([]condition, len(tests)+1)
@@ -147,6 +159,24 @@ func (e *evaluator) mergeExitCases(d *decisionList, located []exitCase) value {
 	return merged
 }
 
+// encodeExits returns cases as a number if they are integers that grow with the exit of a decisionList, and otherwise nil.
+// It computes all its conditions at once, and so can outlive the evaluator.
+func (e *evaluator) encodeExits(cases []guarded) *number {
+	d, located := e.findExitCases(cases)
+	if len(located) < 2 {
+		return nil
+	}
+	values, conditions := make([]int64, len(located)), make([]condition, len(located))
+	for index, current := range located {
+		integer, isInteger := asInteger(current.value)
+		if !isInteger || index > 0 && integer <= values[index-1] {
+			return nil
+		}
+		values[index], conditions[index] = integer, e.testExits(d, exitRange{current.start, len(d.prefixes)})
+	}
+	return new(newNumber(values, func(index int) condition { return conditions[index] }))
+}
+
 // extendDecisionList is mergeCases for cases of which only one is a choice, and that selects by the exit of a decisionList, as after a
 // scan of a file that may be missing. The other cases become a first exit. It returns nil for other cases.
 func (e *evaluator) extendDecisionList(cases []guarded) value {
@@ -168,6 +198,20 @@ func (e *evaluator) extendDecisionList(cases []guarded) value {
 		shifted = append(shifted, exitCase{exitRange{current.start + 1, current.end + 1}, current.guarded})
 	}
 	return e.mergeExitCases(newDecisionList(tests), shifted)
+}
+
+// listScans returns choice.scans for the merge of cases: cases itself, if several of them select by an exit.
+func (e *evaluator) listScans(cases []guarded) []guarded {
+	count := 0
+	for _, current := range cases {
+		if inner := listCases(current.value); len(inner) > 2 && e.decisionLists[inner[len(inner)/2].condition] != nil {
+			count++
+		}
+	}
+	if count < 2 {
+		return nil
+	}
+	return cases
 }
 
 // uniteExits returns the union of cases, which are ascending.

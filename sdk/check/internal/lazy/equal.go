@@ -52,11 +52,12 @@ func (e *evaluator) testEqualStock(a, b value) condition {
 func (e *evaluator) testEqualByFork(a, b value, depth int) (result condition, isHandled bool) {
 	switch a := a.(type) {
 	case *choice:
-		compareCase := func(index int) value { return newBoolean(e.testEqualValues(a.cases[index].value, b, depth)) }
-		if !isStock(b) || slices.ContainsFunc(a.cases, func(current guarded) bool { return !isStock(current.value) }) {
-			return e.getTruth(e.forkFlow(listConditions(a.cases), compareCase)), true
+		cases := listForkCases(a)
+		compareCase := func(index int) value { return newBoolean(e.testEqualValues(cases[index].value, b, depth)) }
+		if !isStock(b) || slices.ContainsFunc(cases, func(current guarded) bool { return !isStock(current.value) }) {
+			return e.getTruth(e.forkFlow(listConditions(cases), compareCase)), true
 		}
-		results := slices.Clone(a.cases)
+		results := slices.Clone(cases)
 		for index := range results {
 			results[index].value = compareCase(index)
 		}

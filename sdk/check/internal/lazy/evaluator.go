@@ -78,6 +78,8 @@ type Program struct {
 	definitions map[string]*resolve.Function
 	closures    map[*starlark.Function]*closure
 	globals     map[*starlark.Module]starlark.StringDict
+	// slicedInvariants memoizes listSlicedInvariants.
+	slicedInvariants map[syntax.Stmt][]int
 	// frozenValues maps the stock containers of the globals to their imported forms.
 	frozenValues map[value]value
 	registries   [checksum.AlgorithmCount]*checksum.Registry
@@ -95,7 +97,7 @@ func NewProgram(loaded *script.Script, eagerLimit int) *Program {
 	p := &Program{
 		eagerLimit: eagerLimit, definitions: map[string]*resolve.Function{}, closures: map[*starlark.Function]*closure{},
 		globals: map[*starlark.Module]starlark.StringDict{}, frozenValues: map[value]value{}, isFieldFormat: map[string]bool{},
-		matchesOverlongField: map[storedSum]bool{},
+		matchesOverlongField: map[storedSum]bool{}, slicedInvariants: map[syntax.Stmt][]int{},
 	}
 	for algorithm := range checksum.AlgorithmCount {
 		p.registries[algorithm] = checksum.NewRegistry(algorithm)

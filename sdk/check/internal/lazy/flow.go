@@ -289,8 +289,8 @@ func (e *evaluator) forkFlow(partition []condition, body func(index int) value) 
 // reduceInFlow is ReduceCondition, but idempotent. Values that derive from one choice then keep equal conditions, so
 // a fork on one of them decides the others without the solver.
 func (e *evaluator) reduceInFlow(test condition) condition {
-	if e.decisionLists[test] != nil {
-		return test
+	if d := e.decisionLists[test]; d != nil {
+		return e.omitPassedTests(d, test)
 	}
 	if latest, exists := e.reduced[test]; !exists || latest.path != e.path.stack {
 		result := e.ReduceCondition(e.getSolverPath(), test)

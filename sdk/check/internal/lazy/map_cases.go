@@ -69,14 +69,30 @@ func (e *evaluator) mapCases(operands []value, operation stockOperation) value {
 	if e.selectSample != nil {
 		return nil
 	}
+	return e.mapCasesWhere(always, findOnlyLazyValue(operands), func(selected value) (value, error) {
+		return operation(replaceLazyValues(operands, selected))
+	})
+}
+
+// mapCasesWhere is mapCases for the one operand v, which is valid where isSelected holds.
+func (e *evaluator) mapCasesWhere(isSelected condition, v value, operation func(value) (value, error)) value {
 	var results []guarded
-	for _, current := range e.listManyCases(findOnlyLazyValue(operands)) {
+	if selected, isChoice := v.(*choice); isChoice && selected.scans != nil {
+		for _, scan := range selected.scans {
+			if scan.value = e.mapCasesWhere(e.And(isSelected, scan.condition), scan.value, operation); scan.value == nil {
+				return nil
+			}
+			results = append(results, scan)
+		}
+		return e.mergeCases(results)
+	}
+	for _, current := range e.listManyCases(v) {
 		if e.applyFacts(current.condition) == never {
 			continue
 		}
 		e.chargeWork(conditionWork)
-		result, err := operation(replaceLazyValues(operands, current.value))
-		if err != nil && e.simplifyCondition(current.condition) == never {
+		result, err := operation(current.value)
+		if err != nil && e.simplifyCondition(e.And(isSelected, current.condition)) == never {
 			continue
 		} else if err != nil {
 			return nil

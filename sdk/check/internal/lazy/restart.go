@@ -157,6 +157,11 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 		})
 	}
 	e.restart.precedingCall = e.restart.getLatestCall()
+	if name == "write" {
+		if result := e.callAppend(arguments); result != nil {
+			return result
+		}
+	}
 	return forkFrom(0, arguments)
 }
 

@@ -111,6 +111,9 @@ func (e *evaluator) mergeOffsets(argument value) number {
 	if offset, _ := asNumber(cases[0].value); len(cases) == 1 {
 		return offset
 	}
+	if offset := e.encodeExits(cases); offset != nil {
+		return *offset
+	}
 	stops := map[int64][]condition{}
 	for _, current := range cases {
 		offset, _ := asNumber(current.value)

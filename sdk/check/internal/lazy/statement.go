@@ -36,14 +36,9 @@ func (e *evaluator) executeStatement(statement syntax.Stmt) value {
 			func() value { return e.executeStatements(statement.True) },
 			func() value { return e.executeStatements(statement.False) })
 	case *syntax.ForStmt:
-		iterable := e.evaluateExpression(statement.X)
-		e.position = statement.For
-		return e.iterateValue(iterable, func(element value, exit *junction) value {
-			e.assignValue(statement.For, statement.Vars, element)
-			return e.executeLoopBody(statement.Body, exit)
-		})
+		return e.unswitchLoop(statement, func() value { return e.executeFor(statement) })
 	case *syntax.WhileStmt:
-		return e.executeWhile(statement)
+		return e.unswitchLoop(statement, func() value { return e.executeWhile(statement) })
 	case *syntax.BranchStmt:
 		if statement.Token == syntax.BREAK {
 			return e.jumpTo(e.frame.breakTarget, starlark.None)
@@ -72,6 +67,15 @@ func (e *evaluator) executeLoopBody(body []syntax.Stmt, exit *junction) value {
 // exitUnless sends the states in which test is false to exit. It returns nil if no state remains.
 func (e *evaluator) exitUnless(test condition, exit *junction) value {
 	return e.forkOnCondition(test.Not(), func() value { return e.jumpTo(exit, starlark.None) }, returnNone)
+}
+
+func (e *evaluator) executeFor(loop *syntax.ForStmt) value {
+	iterable := e.evaluateExpression(loop.X)
+	e.position = loop.For
+	return e.iterateValue(iterable, func(element value, exit *junction) value {
+		e.assignValue(loop.For, loop.Vars, element)
+		return e.executeLoopBody(loop.Body, exit)
+	})
 }
 
 func (e *evaluator) executeWhile(loop *syntax.WhileStmt) value {

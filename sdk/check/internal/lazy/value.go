@@ -52,6 +52,8 @@ type guarded struct {
 type choice struct {
 	opaque
 	cases []guarded
+	// scans is nil, or the same value as a choice between choices, of which some select by the exit of their own decisionList.
+	scans []guarded
 	// encoded is nil or the same integer as a number.
 	encoded *number
 	// growthCount is the number of successive merges that have added cases.
@@ -94,6 +96,14 @@ func listCases(v value) []guarded {
 		return selected.cases
 	}
 	return []guarded{{always, v}}
+}
+
+// listForkCases is listCases, except that the values may be choices again.
+func listForkCases(v value) []guarded {
+	if selected, isChoice := v.(*choice); isChoice && selected.scans != nil {
+		return selected.scans
+	}
+	return listCases(v)
 }
 
 func listConditions(cases []guarded) []condition {
@@ -177,7 +187,7 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if len(flat) == 1 {
 		return flat[0].value
 	}
-	merged := &choice{cases: flat}
+	merged := &choice{cases: flat, scans: e.listScans(outer)}
 	for _, current := range outer {
 		if inner, isChoice := current.value.(*choice); isChoice {
 			merged.growthCount = max(merged.growthCount, inner.growthCount+max(0, min(1, len(flat)-len(inner.cases))))
@@ -286,7 +296,7 @@ func needsFork(v value) bool {
 func (e *evaluator) forkOnValue(v value, body func(value) value) value {
 	switch v := v.(type) {
 	case *choice:
-		return e.forkFlow(listConditions(v.cases), func(index int) value { return e.forkOnValue(v.cases[index].value, body) })
+		return e.forkOnChoice(v, func(selected value) value { return e.forkOnValue(selected, body) })
 	case *thunk:
 		return e.forkOnValue(v.compute(), body)
 	}

@@ -1,0 +1,53 @@
+package lazy
+
+import (
+	"lakemoor.example/crashcut/sdk/fsview"
+)
+
+// callAppend is callWrite for stock data, and an offset that is the size of the file, whatever that is. A fork on the offset would
+// give each byte the conditions of all sizes. It returns nil for other arguments.
+func (e *evaluator) callAppend(arguments []value) value {
+	handle, isHandle := arguments[0].(*fileHandle)
+	offset, isNumber := arguments[1].(*number)
+	data, _, _ := asString(arguments[2])
+	if !isHandle || !isNumber || data == "" || offset.maximum > fsview.MaximumReadLength {
+		return nil
+	}
+	versions := e.call.Overlay.listVersions(handle.file)
+	if len(versions) != 1 || e.getFileSize(versions[0].node) != *offset {
+		return nil
+	}
+	e.requireHandle(handle, true)
+	e.changeContent(handle.file, versions, int64(len(data)), func(content *text, isWritten condition) *text {
+		extended := e.appendAtEachLength(content, newLiteral(data, true))
+		extended.length = e.selectNumber(isWritten, extended.length, content.length)
+		return extended.getSubtext(0, extended.length)
+	})
+	return e.recordCall("write", handle.path, true)
+}
+
+// appendAtEachLength returns the bytes left+right. right has a constant length.
+func (e *evaluator) appendAtEachLength(left, right *text) *text {
+	cutWhere := func(isPresent condition, t *text, start, end int64) *text {
+		part := cutRange(t, start, end)
+		part.length = newNumber(uniteValues([]int64{0, end - start}), func(int) condition { return isPresent })
+		return part
+	}
+	result, start, rightLength := cutRange(left, 0, left.length.minimum), left.length.minimum, right.length.maximum
+	addPart := func(part *text, position int64) {
+		for _, added := range part.spans {
+			result.spans = append(result.spans, span{added.source, added.offset, added.start + position, added.end + position})
+		}
+	}
+	// tail holds the bytes from start on where left is no longer than start.
+	tail := right
+	for _, end := range left.length.listValues()[1:] {
+		isLonger, sharedLength := left.length.testAtLeast(end), min(end-start, rightLength)
+		addPart(e.spliceTexts(cutWhere(isLonger, left, start, start+sharedLength), cutRange(tail, 0, sharedLength)), start)
+		addPart(cutRange(left, start+sharedLength, end), start+sharedLength)
+		tail, start = e.spliceTexts(cutWhere(isLonger.Not(), tail, sharedLength, rightLength), right), end
+	}
+	addPart(tail, start)
+	result.length = left.length.addConstant(rightLength)
+	return result
+}
