@@ -131,7 +131,7 @@ func (e *evaluator) testAtLeastInFlow(n number, threshold int64) condition {
 // encodeCounter returns c as a number if its cases are at least three integers that differ by multiples of step, as
 // those of a variable that counts. Otherwise it returns nil.
 func (e *evaluator) encodeCounter(c *choice, step int64) *number {
-	if c.encoded != nil || len(c.cases) < 3 || c.scans != nil {
+	if c.encoded != nil || len(c.cases) < 3 || c.nestedCases != nil {
 		return c.encoded
 	}
 	type integerCase struct {

@@ -63,18 +63,6 @@ func (e *evaluator) testExits(d *decisionList, exits exitRange) condition {
 	return result
 }
 
-// omitPassedTests returns test, a range of d, as one test of d if the flow has passed the earlier ones, as a second scan of a file has.
-func (e *evaluator) omitPassedTests(d *decisionList, test condition) condition {
-	hasPassed := func(count int) bool { return e.isKnown[e.testPassed(d, exitRange{0, count})] }
-	switch exits := d.ranges[test]; {
-	case exits.start == 0 && hasPassed(exits.end-1):
-		return d.prefixes[exits.end].condition.Not()
-	case exits.end == len(d.prefixes) && hasPassed(exits.start-1):
-		return d.prefixes[exits.start].condition
-	}
-	return test
-}
-
 // partitionByTests returns the condition of each exit of a new decisionList.
 func (e *evaluator) partitionByTests(tests []condition) []condition {
 	d, partition := newDecisionList(tests), make([]condition, len(tests)+1)
@@ -156,25 +144,12 @@ func (e *evaluator) mergeExitCases(d *decisionList, located []exitCase) value {
 	for index, group := range groups {
 		merged.cases[index] = guarded{e.uniteExits(d, group), group[0].value}
 	}
-	return merged
-}
-
-// encodeExits returns cases as a number if they are integers that grow with the exit of a decisionList, and otherwise nil.
-// It computes all its conditions at once, and so can outlive the evaluator.
-func (e *evaluator) encodeExits(cases []guarded) *number {
-	d, located := e.findExitCases(cases)
-	if len(located) < 2 {
-		return nil
-	}
-	values, conditions := make([]int64, len(located)), make([]condition, len(located))
-	for index, current := range located {
-		integer, isInteger := asInteger(current.value)
-		if !isInteger || index > 0 && integer <= values[index-1] {
-			return nil
+	if slices.ContainsFunc(located, func(outer exitCase) bool { return len(listCases(outer.value)) > 1 }) {
+		for _, outer := range located {
+			merged.nestedCases = append(merged.nestedCases, guarded{e.testExits(d, outer.exitRange), outer.value})
 		}
-		values[index], conditions[index] = integer, e.testExits(d, exitRange{current.start, len(d.prefixes)})
 	}
-	return new(newNumber(values, func(index int) condition { return conditions[index] }))
+	return merged
 }
 
 // extendDecisionList is mergeCases for cases of which only one is a choice, and that selects by the exit of a decisionList, as after a
@@ -182,10 +157,10 @@ func (e *evaluator) encodeExits(cases []guarded) *number {
 func (e *evaluator) extendDecisionList(cases []guarded) value {
 	hasChoice := func(current guarded) bool { return len(listCases(current.value)) > 1 }
 	index := slices.IndexFunc(cases, hasChoice)
-	if index < 0 || len(listCases(cases[index].value)) == 2 || slices.ContainsFunc(cases[index+1:], hasChoice) {
+	if index < 0 || !e.selectsByExit(cases[index].value) || slices.ContainsFunc(cases[index+1:], hasChoice) {
 		return nil
 	}
-	d, located := e.findExitCases(listCases(cases[index].value))
+	d, located := e.findExitCases(listForkCases(cases[index].value))
 	if len(located) == 0 {
 		return nil
 	}
@@ -200,18 +175,10 @@ func (e *evaluator) extendDecisionList(cases []guarded) value {
 	return e.mergeExitCases(newDecisionList(tests), shifted)
 }
 
-// listScans returns choice.scans for the merge of cases: cases itself, if several of them select by an exit.
-func (e *evaluator) listScans(cases []guarded) []guarded {
-	count := 0
-	for _, current := range cases {
-		if inner := listCases(current.value); len(inner) > 2 && e.decisionLists[inner[len(inner)/2].condition] != nil {
-			count++
-		}
-	}
-	if count < 2 {
-		return nil
-	}
-	return cases
+// selectsByExit reports whether v is a choice with several ranges of a decisionList, as far as one case tells.
+func (e *evaluator) selectsByExit(v value) bool {
+	cases := listForkCases(v)
+	return len(cases) > 2 && e.decisionLists[cases[len(cases)/2].condition] != nil
 }
 
 // uniteExits returns the union of cases, which are ascending.

@@ -52,7 +52,13 @@ func (e *evaluator) testEqualStock(a, b value) condition {
 func (e *evaluator) testEqualByFork(a, b value, depth int) (result condition, isHandled bool) {
 	switch a := a.(type) {
 	case *choice:
+		if isEqual := e.compareExits(syntax.EQL, a, b); isEqual != nil {
+			return e.getTruth(isEqual), true
+		}
 		cases := listForkCases(a)
+		if other, isChoice := b.(*choice); isChoice && len(listForkCases(other)) < len(cases) {
+			return e.testEqualByFork(b, a, depth)
+		}
 		compareCase := func(index int) value { return newBoolean(e.testEqualValues(cases[index].value, b, depth)) }
 		if !isStock(b) || slices.ContainsFunc(cases, func(current guarded) bool { return !isStock(current.value) }) {
 			return e.getTruth(e.forkFlow(listConditions(cases), compareCase)), true

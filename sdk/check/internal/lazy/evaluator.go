@@ -204,6 +204,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 	}
 	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]*stack{}, map[condition]reduction{}
 	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
+	e.increments = map[condition]increment{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

@@ -57,6 +57,8 @@ type flowState struct {
 	selectorStacks map[condition]*stack
 	// decisionLists has the latest list of which a condition is a range of exits.
 	decisionLists map[condition]*decisionList
+	// increments describes the thresholds that encodeExits has returned.
+	increments map[condition]increment
 }
 
 // flowMark is the state of the flow at the start of a fork or a junction.
@@ -289,8 +291,8 @@ func (e *evaluator) forkFlow(partition []condition, body func(index int) value) 
 // reduceInFlow is ReduceCondition, but idempotent. Values that derive from one choice then keep equal conditions, so
 // a fork on one of them decides the others without the solver.
 func (e *evaluator) reduceInFlow(test condition) condition {
-	if d := e.decisionLists[test]; d != nil {
-		return e.omitPassedTests(d, test)
+	if reduced := e.omitPassedTests(test); reduced != test || e.decisionLists[test] != nil {
+		return reduced
 	}
 	if latest, exists := e.reduced[test]; !exists || latest.path != e.path.stack {
 		result := e.ReduceCondition(e.getSolverPath(), test)

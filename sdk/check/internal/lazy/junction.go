@@ -103,6 +103,7 @@ func (e *evaluator) jumpTo(target *junction, result value) value {
 		target.soleResult = result
 		return nil
 	}
+	e.dropExcludedCases()
 	target.arrivals = append(target.arrivals, e.describeArrival(result))
 	e.waitingCount++
 	return nil

@@ -11,7 +11,7 @@ import (
 type container struct {
 	opaque
 	// creator is the selector of the flow that made the value. No other state can observe it.
-	creator condition
+	creator *stack
 	// frozenOriginal is nil, or the stock form of a value that a top level has made.
 	frozenOriginal value
 	iterationCount int
@@ -30,7 +30,7 @@ type entryOrder struct {
 	uncut []condition
 }
 
-func (e *evaluator) newContainer() container { return container{creator: e.getSelector()} }
+func (e *evaluator) newContainer() container { return container{creator: e.selector.stack} }
 
 // getContainer returns nil unless v is a list or a table.
 func getContainer(v value) *container {
@@ -46,13 +46,13 @@ func getContainer(v value) *container {
 // beginWrite returns the condition that guards a write to c, or fails the flow if c cannot change.
 func (e *evaluator) beginWrite(c *container) condition {
 	c.getLength, c.entryOrder = nil, entryOrder{}
-	switch selector := e.getSelector(); {
+	switch {
 	case c.frozenOriginal != nil:
 		e.failFlow("cannot change a frozen " + c.frozenOriginal.Type())
 	case c.iterationCount > 0:
 		e.failFlow("cannot change a container during iteration")
-	case selector != c.creator:
-		return selector
+	case e.selector.stack != c.creator && e.getSelector() != c.creator.conjoinFrom(e, 0):
+		return e.getSelector()
 	}
 	return always
 }

@@ -37,74 +37,58 @@ func replaceLazyValues(operands []value, replacement value) []value {
 	return results
 }
 
-// listManyCases returns the stock values of v if a fork on them would be costly, and otherwise nil.
-func (e *evaluator) listManyCases(v value) (cases []guarded) {
-	switch v := v.(type) {
-	case *choice:
-		cases = v.cases
-	case *number:
-		values, partition := e.partitionNumber(*v)
-		for index, constant := range values {
-			cases = append(cases, guarded{partition[index], starlark.MakeInt64(constant)})
-		}
-	}
-	if len(cases) <= 2 || len(cases) <= choiceLimit && e.decisionLists[cases[len(cases)/2].condition] == nil {
-		return nil
-	}
-	for _, current := range cases {
-		switch current.value.(type) {
-		case starlark.Int, starlark.String, starlark.NoneType:
-			if !e.isKnown[current.condition] {
-				continue
-			}
-		}
-		return nil
-	}
-	return cases
-}
-
 // mapCases is applyStock without a fork, for operands of which one has many cases. It returns nil for others, and if operation fails in
 // the flow or returns a container. operation has no effects and is cheap, because it also receives cases that the flow excludes.
 func (e *evaluator) mapCases(operands []value, operation stockOperation) value {
 	if e.selectSample != nil {
 		return nil
 	}
-	return e.mapCasesWhere(always, findOnlyLazyValue(operands), func(selected value) (value, error) {
-		return operation(replaceLazyValues(operands, selected))
-	})
+	operand := findOnlyLazyValue(operands)
+	if n, isNumber := operand.(*number); isNumber {
+		values, partition := e.partitionNumber(*n)
+		integers := &choice{cases: make([]guarded, len(values))}
+		for index, constant := range values {
+			integers.cases[index] = guarded{partition[index], starlark.MakeInt64(constant)}
+		}
+		operand = integers
+	}
+	selected, isChoice := operand.(*choice)
+	if !isChoice || len(selected.cases) <= choiceLimit && selected.nestedCases == nil && !e.selectsByExit(selected) {
+		return nil
+	}
+	return e.mapCasesWhere(always, selected, func(stock value) (value, error) { return operation(replaceLazyValues(operands, stock)) })
 }
 
-// mapCasesWhere is mapCases for the one operand v, which is valid where isSelected holds.
-func (e *evaluator) mapCasesWhere(isSelected condition, v value, operation func(value) (value, error)) value {
-	var results []guarded
-	if selected, isChoice := v.(*choice); isChoice && selected.scans != nil {
-		for _, scan := range selected.scans {
-			if scan.value = e.mapCasesWhere(e.And(isSelected, scan.condition), scan.value, operation); scan.value == nil {
-				return nil
-			}
-			results = append(results, scan)
-		}
-		return e.mergeCases(results)
+// mapCasesWhere is mapCases for the one operand selected, which is valid where isValid holds.
+func (e *evaluator) mapCasesWhere(isValid condition, selected *choice, operation func(value) (value, error)) value {
+	cases := listForkCases(selected)
+	if index := slices.IndexFunc(cases, func(current guarded) bool { return e.isKnown[current.condition] }); index >= 0 {
+		cases = cases[index : index+1]
 	}
-	for _, current := range e.listManyCases(v) {
-		if e.applyFacts(current.condition) == never {
+	var results []guarded
+	for _, current := range cases {
+		if e.chargeWork(conditionWork); e.applyFacts(current.condition) == never {
 			continue
 		}
-		e.chargeWork(conditionWork)
-		result, err := operation(current.value)
-		if err != nil && e.simplifyCondition(e.And(isSelected, current.condition)) == never {
-			continue
-		} else if err != nil {
+		var result value
+		var err error
+		switch operand := current.value.(type) {
+		case *choice:
+			result = e.mapCasesWhere(e.And(isValid, current.condition), operand, operation)
+		case starlark.Int, starlark.String, starlark.NoneType:
+			result, err = operation(operand)
+		}
+		switch result.(type) {
+		case starlark.Int, starlark.Bool, starlark.Float, starlark.String, *choice:
+			if content, _, _ := asString(result); err == nil {
+				e.chargeWork(len(content) / bytesPerWork)
+				results = append(results, guarded{current.condition, result})
+				continue
+			}
+		}
+		if e.simplifyCondition(e.And(isValid, current.condition)) != never {
 			return nil
 		}
-		switch result := result.(type) {
-		case starlark.Int, starlark.Bool, starlark.Float, *choice:
-		case starlark.String:
-			e.chargeWork(len(result) / bytesPerWork)
-		default:
-			return nil
-		}
-		results = append(results, guarded{current.condition, result})
 	}
 	if results == nil {
 		return nil

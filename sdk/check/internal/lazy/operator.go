@@ -78,6 +78,9 @@ func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value 
 	}
 	return e.forkOnValue(right, func(right value) value {
 		left := left
+		if result := e.compareExits(operator, left, right); result != nil {
+			return result
+		}
 		counter, isChoice := left.(*choice)
 		if step, isInteger := asInteger(right); isChoice && isInteger && (operator == syntax.PLUS || operator == syntax.MINUS) {
 			if encoded := e.encodeCounter(counter, max(step, -step, 1)); encoded != nil {

@@ -27,6 +27,8 @@ type Overlay struct {
 	handleCount    int
 	// sourceFiles holds the files that the restart has read.
 	sourceFiles map[string]*file
+	// increments is that of the evaluator of the restart.
+	increments map[condition]increment
 }
 
 // fileVersion is one content of a file. Readers take it for a file of its own, so its condition is not part of each sector's.

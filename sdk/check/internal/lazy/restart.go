@@ -86,7 +86,7 @@ func (p *Program) EvaluateRestart(
 	e := p.runPasses(symbolic, call, func(e *evaluator) value {
 		e.call.Overlay = &Overlay{
 			IsBypassed: never, entries: map[string]map[string]value{}, versions: map[string][]fileVersion{},
-			contents: map[string]*text{}, isNewDirectory: map[string]bool{}, sourceFiles: e.files,
+			contents: map[string]*text{}, isNewDirectory: map[string]bool{}, sourceFiles: e.files, increments: e.increments,
 		}
 		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}}
 		indexes := make(starlark.Tuple, len(argumentLists))

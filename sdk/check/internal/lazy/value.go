@@ -52,8 +52,8 @@ type guarded struct {
 type choice struct {
 	opaque
 	cases []guarded
-	// scans is nil, or the same value as a choice between choices, of which some select by the exit of their own decisionList.
-	scans []guarded
+	// nestedCases is nil, or the same value with cases that may be choices. It keeps the conditions that are ranges of a decisionList.
+	nestedCases []guarded
 	// encoded is nil or the same integer as a number.
 	encoded *number
 	// growthCount is the number of successive merges that have added cases.
@@ -100,8 +100,8 @@ func listCases(v value) []guarded {
 
 // listForkCases is listCases, except that the values may be choices again.
 func listForkCases(v value) []guarded {
-	if selected, isChoice := v.(*choice); isChoice && selected.scans != nil {
-		return selected.scans
+	if selected, isChoice := v.(*choice); isChoice && selected.nestedCases != nil {
+		return selected.nestedCases
 	}
 	return listCases(v)
 }
@@ -183,24 +183,24 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if counter := e.mergeCounters(outer); counter != nil {
 		return counter
 	}
-	flat := e.flattenCases(outer)
-	if len(flat) == 1 {
-		return flat[0].value
+	flat := e.extendDecisionList(outer)
+	if flat == nil {
+		flat = e.flattenCases(outer)
 	}
-	merged := &choice{cases: flat, scans: e.listScans(outer)}
+	merged, isChoice := flat.(*choice)
+	if !isChoice {
+		return flat
+	}
 	for _, current := range outer {
 		if inner, isChoice := current.value.(*choice); isChoice {
-			merged.growthCount = max(merged.growthCount, inner.growthCount+max(0, min(1, len(flat)-len(inner.cases))))
+			merged.growthCount = max(merged.growthCount, inner.growthCount+max(0, min(1, len(merged.cases)-len(inner.cases))))
 		}
 	}
 	return merged
 }
 
 // flattenCases replaces each choice among the results of groupCases by its cases.
-func (e *evaluator) flattenCases(outer []guarded) []guarded {
-	if merged := e.extendDecisionList(outer); merged != nil {
-		return listCases(merged)
-	}
+func (e *evaluator) flattenCases(outer []guarded) value {
 	flat := make([]guarded, 0, len(outer))
 	for _, current := range outer {
 		for _, inner := range listCases(current.value) {
@@ -208,9 +208,15 @@ func (e *evaluator) flattenCases(outer []guarded) []guarded {
 		}
 	}
 	if len(flat) > len(outer) {
-		return e.groupCases(flat)
+		flat = e.groupCases(flat)
 	}
-	return flat
+	if len(flat) == 1 {
+		return flat[0].value
+	}
+	if len(flat) > 2 && slices.ContainsFunc(outer, func(current guarded) bool { return e.selectsByExit(current.value) }) {
+		return &choice{cases: flat, nestedCases: outer}
+	}
+	return &choice{cases: flat}
 }
 
 // groupCases unites the conditions of identical values, and returns at least one case.
