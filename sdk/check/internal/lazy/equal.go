@@ -59,15 +59,7 @@ func (e *evaluator) testEqualByFork(a, b value, depth int) (result condition, is
 		if other, isChoice := b.(*choice); isChoice && len(listForkCases(other)) < len(cases) {
 			return e.testEqualByFork(b, a, depth)
 		}
-		compareCase := func(index int) value { return newBoolean(e.testEqualValues(cases[index].value, b, depth)) }
-		if !isStock(b) || slices.ContainsFunc(cases, func(current guarded) bool { return !isStock(current.value) }) {
-			return e.getTruth(e.forkFlow(listConditions(cases), compareCase)), true
-		}
-		results := slices.Clone(cases)
-		for index := range results {
-			results[index].value = compareCase(index)
-		}
-		return e.getTruth(e.mergeCases(results)), true
+		return e.testEqualCases(cases, b, depth), true
 	case *thunk:
 		if other, _ := b.(*thunk); needsFork(b) && (other == nil || a.suffix != nil && other.suffix == nil) {
 			return e.testEqualByFork(b, a, depth)
@@ -88,6 +80,33 @@ func (e *evaluator) testEqualByFork(a, b value, depth int) (result condition, is
 		return e.testWhere(mayMatch, func() condition { return e.testEqualValues(a.compute(), b, depth) }), true
 	}
 	return never, false
+}
+
+// testEqualCases returns the condition that the choice of cases equals other. It forks only on the cases that may, but need not.
+func (e *evaluator) testEqualCases(cases []guarded, other value, depth int) condition {
+	var undecided []guarded
+	results, isOtherPlain := slices.Clone(cases), isPlain(other, depth)
+	for index, current := range cases {
+		results[index].value = &thunk{compute: func() value { return newBoolean(e.testEqualValues(current.value, other, depth)) }}
+		if e.isKnown[current.condition] {
+			return e.getTruth(results[index].value)
+		}
+	}
+	for index, current := range cases {
+		if isOtherPlain && isPlain(current.value, depth) {
+			results[index].value = newBoolean(e.testEqualValues(current.value, other, depth))
+		}
+		if results[index].value != starlark.False {
+			undecided = append(undecided, results[index])
+		}
+	}
+	if !slices.ContainsFunc(undecided, func(current guarded) bool { return current.value != starlark.True }) {
+		return e.getTruth(e.mergeCases(results))
+	}
+	if len(undecided) < len(cases)/2 {
+		results = append(undecided, guarded{e.Or(listConditions(undecided)...).Not(), starlark.False})
+	}
+	return e.getTruth(e.forkFlow(listConditions(results), func(index int) value { return newBoolean(e.getTruth(results[index].value)) }))
 }
 
 // testEqualLazily handles the operands that have a lazy form of equality in this order.

@@ -159,6 +159,7 @@ type evaluator struct {
 	listings       map[string]listing
 	subjects       map[subjectKey]*subject
 	claims         []claim
+	comparisons    map[comparisonKey]condition
 	scans          map[scanKey]scanResult
 	overlongClaims map[storedSum]*overlongClaim
 	// storedFields has the fields of each split by their offset in the file.
@@ -199,7 +200,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 		workLimit:         symbolic.GetSolverWork() + min(budget, shareFactor*share)*workPerRun,
 		enumerationBudget: share * enumerationWorkPerRun, overflowCounts: map[syntax.Position]int{},
 		files: map[string]*file{}, listings: map[string]listing{}, subjects: map[subjectKey]*subject{},
-		scans:          map[scanKey]scanResult{},
+		scans: map[scanKey]scanResult{}, comparisons: map[comparisonKey]condition{},
 		overlongClaims: map[storedSum]*overlongClaim{}, storedFields: map[storedFieldKey]map[int64]*storedField{},
 	}
 	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]*stack{}, map[condition]reduction{}

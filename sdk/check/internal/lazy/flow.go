@@ -254,6 +254,25 @@ func (e *evaluator) simplifyCondition(test condition) condition {
 	return test
 }
 
+// newSimplifier returns simplifyCondition for a long sequence of like conditions. It searches ever more rarely while that has no effect.
+func (e *evaluator) newSimplifier() func(condition) condition {
+	const toleratedCount = 8
+	futileCount := 0
+	return func(test condition) condition {
+		if test = e.applyFacts(test); test == always || test == never {
+			return test
+		}
+		if futileCount++; futileCount > toleratedCount && futileCount&(futileCount-1) != 0 && !e.searchesInFull {
+			return test
+		}
+		simplified := e.simplifyCondition(test)
+		if simplified != test {
+			futileCount = 0
+		}
+		return simplified
+	}
+}
+
 // simplifyBoolean applies simplifyCondition to a lazy boolean. That is much easier in a branch than after the join.
 func (e *evaluator) simplifyBoolean(v value) value {
 	if selected, isChoice := v.(*choice); isChoice && len(selected.cases) == 2 {

@@ -129,7 +129,7 @@ func (e *evaluator) openFile(node fsview.Node) *file {
 	if opened == nil {
 		sectors, cells := e.call.View.FileSystem.OpenFile(node), map[int64]*cell{}
 		thresholds, failed := e.ListThresholds(sectors.Key, sectors.GetSize)
-		opened = &file{failed: failed, cells: cells, source: source{sectors.SectorSize, func(index int64) *cell {
+		opened = &file{failed: failed, cells: cells, source: source{cellLength: sectors.SectorSize, getCell: func(index int64) *cell {
 			if cells[index] == nil {
 				cells[index] = e.loadCell(sectors, index)
 			}

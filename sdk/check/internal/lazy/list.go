@@ -117,8 +117,9 @@ func (l *list) isDense() bool {
 // simplifyEntries returns the entries that can be present in the flow, without the conditions that it implies.
 func (e *evaluator) simplifyEntries(entries []guarded) (simplified []guarded) {
 	e.chargeWork(len(entries))
+	simplifyPresence := e.newSimplifier()
 	for _, entry := range entries {
-		if entry.condition = e.simplifyCondition(entry.condition); entry.condition != never {
+		if entry.condition = simplifyPresence(entry.condition); entry.condition != never {
 			simplified = append(simplified, entry)
 		}
 	}
@@ -150,13 +151,14 @@ func (e *evaluator) locateEntry(entries []guarded, position int64) (locations []
 		rank, getIndex = int(-position-1), func(step int) int { return len(entries) - 1 - step }
 	}
 	counter, isInRange := e.newCounter(), never
+	simplifyPresence, simplifyRange := e.newSimplifier(), e.newSimplifier()
 	for step := 0; step < len(entries) && isInRange != always; step++ {
 		e.chargeWork(2)
-		isPresent := e.simplifyCondition(entries[getIndex(step)].condition)
+		isPresent := simplifyPresence(entries[getIndex(step)].condition)
 		counter.appendCondition(isPresent, 1)
 		if isSelected := e.And(isPresent, counter.testAtLeast(step, rank), isInRange.Not()); isSelected != never {
 			locations = append(locations, location{getIndex(step), isSelected})
-			isInRange = e.simplifyCondition(counter.testAtLeast(step+1, rank+1))
+			isInRange = simplifyRange(counter.testAtLeast(step+1, rank+1))
 		}
 	}
 	if isInRange != always {

@@ -111,6 +111,13 @@ func (e *evaluator) uniteVariants(c *cell, groups [][]int) []condition {
 type source struct {
 	cellLength int64
 	getCell    func(index int64) *cell
+	// literal is the content of a source that newLiteral has made.
+	literal string
+}
+
+// locateByte returns the cell that holds the byte at offset, and its offset there.
+func (s *source) locateByte(offset int64) (*cell, int64) {
+	return s.getCell(offset / s.cellLength), offset % s.cellLength
 }
 
 // span is the bytes of a text from start to end. They lie at offset in source.
@@ -151,7 +158,7 @@ func asString(v value) (content string, isBytes, isValid bool) {
 
 func newLiteral(content string, isBytes bool) *text {
 	length, only := int64(len(content)), &cell{variants: []string{content}, conditions: alwaysList}
-	literal := &source{length, func(int64) *cell { return only }}
+	literal := &source{cellLength: length, getCell: func(int64) *cell { return only }, literal: content}
 	return &text{isBytes: isBytes, spans: []span{{source: literal, end: length}}, length: newConstant(length)}
 }
 
@@ -169,9 +176,9 @@ func (t *text) findSpan(position int64) int {
 
 // locateByte returns the cell that holds the byte at position, its offset there, and how many bytes from it on the cell supplies.
 func (t *text) locateByte(position int64) (c *cell, offset, length int64) {
-	current := t.spans[t.findSpan(position)]
-	offset, cellLength := current.offset+position-current.start, current.source.cellLength
-	return current.source.getCell(offset / cellLength), offset % cellLength, min(cellLength-offset%cellLength, current.end-position)
+	start, length := t.locateInSource(position)
+	c, offset = start.source.locateByte(start.offset)
+	return c, offset, min(start.source.cellLength-offset, length)
 }
 
 // piece is a cell at a position in a text.
@@ -280,33 +287,6 @@ func (e *evaluator) getTextElement(t *text, position int64) value {
 	return e.forkOnNumber(t.length, func(length int64) value {
 		return e.simplifyText(t.getSubtext(max(0, length+position), newConstant(1)))
 	})
-}
-
-// testEqualRanges returns the condition that length bytes of a from startA equal those of b from startB, whatever their lengths.
-func (e *evaluator) testEqualRanges(a *text, startA int64, b *text, startB, length int64) condition {
-	var conjuncts []condition
-	for done := int64(0); done < length; {
-		cellA, offsetA, lengthA := a.locateByte(startA + done)
-		cellB, offsetB, lengthB := b.locateByte(startB + done)
-		step := min(lengthA, lengthB, length-done)
-		done += step
-		if cellA == cellB && offsetA == offsetB {
-			continue
-		}
-		cellA, cellB = e.projectCell(cellA, offsetA, offsetA+step), e.projectCell(cellB, offsetB, offsetB+step)
-		e.chargeWork(4 + len(cellA.variants)*len(cellB.variants)/4)
-		var matches []condition
-		for indexA, content := range cellA.variants {
-			if indexB := slices.Index(cellB.variants, content); indexB >= 0 {
-				matches = append(matches, e.And(cellA.conditions[indexA], cellB.conditions[indexB]))
-			}
-		}
-		if len(matches) == 0 {
-			return never
-		}
-		conjuncts = append(conjuncts, e.Unite(matches...))
-	}
-	return e.And(conjuncts...)
 }
 
 // testSubstringAt returns the condition that t has substring at position.

@@ -17,7 +17,7 @@ func newZeros(length int64) *text {
 	zeros := &text{isBytes: true, length: newConstant(length)}
 	if length > 0 {
 		only := &cell{variants: zeroVariants, conditions: alwaysList}
-		zeros.spans = []span{{source: &source{zeroCellLength, func(int64) *cell { return only }}, end: length}}
+		zeros.spans = []span{{source: &source{cellLength: zeroCellLength, getCell: func(int64) *cell { return only }}, end: length}}
 	}
 	return zeros
 }
