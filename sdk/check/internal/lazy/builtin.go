@@ -48,6 +48,11 @@ func (e *evaluator) callBuiltin(builtin *starlark.Builtin, positional []value, k
 			return e.applyFormat(name, []value{starlark.None, argument}, func(stock []value) (value, error) { return call(stock[1:]) })
 		})
 	default:
+		if name == "int" && len(positional) == 1 {
+			if result := e.parseIntegers(positional[0]); result != nil {
+				return result
+			}
+		}
 		return e.forkOnValues(positional, func(arguments []value) value {
 			if !areStock(arguments) {
 				if result := e.callUniversal(name, arguments); result != nil {
@@ -126,6 +131,8 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 		}
 	case "list":
 		return e.forkOnEntries(first, func(entries []guarded) value { return e.newList(entries) })
+	case "reversed":
+		return e.forkOnEntries(first, func(entries []guarded) value { return e.newList(reverseEntries(entries)) })
 	case "tuple":
 		return e.enumerateCases(func() value {
 			return e.forkOnElements(first, func(elements []value) value { return starlark.Tuple(elements) })

@@ -174,6 +174,11 @@ func getStockAttribute(receiver value, name string) (value, error) {
 }
 
 func (e *evaluator) getAttribute(receiver value, name string) value {
+	if asciiClasses[name] != nil && needsFork(receiver) && !slices.ContainsFunc(listCases(receiver), func(current guarded) bool {
+		return e.getSample(current.value).Type() != "string"
+	}) {
+		return &method{receiver: receiver, name: name}
+	}
 	return e.forkOnChoice(receiver, func(receiver value) value {
 		if delayed, isThunk := receiver.(*thunk); isThunk && delayed.encoded == nil {
 			return e.getAttribute(delayed.compute(), name)
@@ -191,6 +196,14 @@ func (e *evaluator) getAttribute(receiver value, name string) value {
 
 // callMethod calls a method that receiver has.
 func (e *evaluator) callMethod(receiver value, name string, positional []value, keywords []starlark.Tuple) (result value) {
+	if len(positional)+len(keywords) == 0 && !isStock(receiver) {
+		if result = e.callClassMethod(receiver, name); result != nil {
+			return result
+		}
+	}
+	if _, isChoice := receiver.(*choice); isChoice {
+		return e.forkOnChoice(receiver, func(selected value) value { return e.callMethod(selected, name, positional, keywords) })
+	}
 	if decoded, isThunk := receiver.(*thunk); isThunk {
 		return e.callDecodedMethod(decoded, name, positional, keywords)
 	}

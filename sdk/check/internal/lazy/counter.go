@@ -187,6 +187,19 @@ func (e *evaluator) mergeCounters(cases []guarded) value {
 	}) {
 		return nil
 	}
+	return e.mergeNumbers(cases)
+}
+
+// encodeWideChoice returns v as a number if it is a choice of many integers, and otherwise v.
+func (e *evaluator) encodeWideChoice(v value) value {
+	if selected, isChoice := v.(*choice); isChoice && len(selected.cases) > e.eagerLimit/2 && e.encodeCounter(selected, 1) != nil {
+		return selected.encoded
+	}
+	return v
+}
+
+// mergeNumbers merges cases into a counter. It returns nil unless they are integers.
+func (e *evaluator) mergeNumbers(cases []guarded) value {
 	var numbers []number
 	var conditions []condition
 	for _, outer := range cases {

@@ -159,6 +159,7 @@ type evaluator struct {
 	listings       map[string]listing
 	subjects       map[subjectKey]*subject
 	claims         []claim
+	searches       map[searchKey]occurrenceList
 	comparisons    map[comparisonKey]condition
 	scans          map[scanKey]scanResult
 	overlongClaims map[storedSum]*overlongClaim
@@ -200,12 +201,12 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 		workLimit:         symbolic.GetSolverWork() + min(budget, shareFactor*share)*workPerRun,
 		enumerationBudget: share * enumerationWorkPerRun, overflowCounts: map[syntax.Position]int{},
 		files: map[string]*file{}, listings: map[string]listing{}, subjects: map[subjectKey]*subject{},
-		scans: map[scanKey]scanResult{}, comparisons: map[comparisonKey]condition{},
+		scans: map[scanKey]scanResult{}, comparisons: map[comparisonKey]condition{}, searches: map[searchKey]occurrenceList{},
 		overlongClaims: map[storedSum]*overlongClaim{}, storedFields: map[storedFieldKey]map[int64]*storedField{},
 	}
 	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]*stack{}, map[condition]reduction{}
 	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
-	e.increments = map[condition]increment{}
+	e.increments, e.futileCounts = map[condition]increment{}, map[forkSite]int{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

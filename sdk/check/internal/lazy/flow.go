@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -22,6 +23,12 @@ type fact struct {
 type reduction struct {
 	path      *stack
 	condition condition
+}
+
+// forkSite identifies the forks that are alike.
+type forkSite struct {
+	position syntax.Position
+	depth    int
 }
 
 // flowState describes the current flow.
@@ -53,6 +60,8 @@ type flowState struct {
 	possibleOn map[condition]*stack
 	// reduced has the latest result of reduceInFlow for a condition.
 	reduced map[condition]reduction
+	// futileCounts has the number of calls of reduceUnlessFutile since the last that had an effect.
+	futileCounts map[forkSite]int
 	// selectorStacks has a stack for each result of getSelector. Their conditions differ only in states that have failed.
 	selectorStacks map[condition]*stack
 	// decisionLists has the latest list of which a condition is a range of exits.
@@ -314,12 +323,32 @@ func (e *evaluator) reduceInFlow(test condition) condition {
 		return reduced
 	}
 	if latest, exists := e.reduced[test]; !exists || latest.path != e.path.stack {
-		result := e.ReduceCondition(e.getSolverPath(), test)
+		result := e.reduceUnlessFutile(test)
 		for _, known := range []condition{test, result} {
 			e.reduced[known], e.reduced[known.Not()] = reduction{e.path.stack, result}, reduction{e.path.stack, result.Not()}
 		}
 	}
 	return e.reduced[test].condition
+}
+
+// futileReductionWork is the work from which a reduction without an effect counts against its position.
+const futileReductionWork = 512
+
+// reduceUnlessFutile is ReduceCondition, but ever more rarely at a position where that takes long and has no effect.
+func (e *evaluator) reduceUnlessFutile(test condition) condition {
+	site := forkSite{e.position, e.forkDepth}
+	if count := e.futileCounts[site]; count&(count-1) != 0 {
+		e.futileCounts[site]++
+		return test
+	}
+	earlierWork := e.GetSolverWork()
+	reduced := e.ReduceCondition(e.getSolverPath(), test)
+	if reduced != test {
+		delete(e.futileCounts, site)
+	} else if e.GetSolverWork()-earlierWork >= futileReductionWork {
+		e.futileCounts[site]++
+	}
+	return reduced
 }
 
 func (e *evaluator) runBranches(partition []condition, possible []int32, body func(index int) value) value {

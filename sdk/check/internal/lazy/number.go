@@ -236,6 +236,17 @@ func (e *evaluator) getMinimum(a, b number) number {
 	return smaller.clampRange(values[0], min(a.maximum, b.maximum))
 }
 
+// getMaximum returns the larger of a and b, which are not constant. It is a counter, because a loop may apply this in each iteration.
+func (e *evaluator) getMaximum(a, b number) number {
+	values := uniteValues(a.listValues(), b.listValues())
+	e.chargeWork(len(values))
+	larger := newNumber(values, func(index int) condition { return e.Or(a.testAtLeast(values[index]), b.testAtLeast(values[index])) })
+	if larger.source.isCounter, larger.source.lowerBound = true, &a; a.source.lowerBound == nil && b.source.lowerBound != nil {
+		larger.source.lowerBound = &b
+	}
+	return larger
+}
+
 // mapNumber applies a nondecreasing function.
 func (e *evaluator) mapNumber(n number, function func(int64) int64) number {
 	e.chargeWork(n.countValues())

@@ -1,6 +1,7 @@
 package lazy
 
 import (
+	"cmp"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -48,9 +49,15 @@ func (e *evaluator) callOrderingBuiltin(builtin *starlark.Builtin, positional []
 		}
 	}
 	if len(positional) == 2 && getKey == nil {
+		positional = []value{e.encodeWideChoice(positional[0]), e.encodeWideChoice(positional[1])}
 		isNumber := func(argument value) bool {
 			_, result := argument.(*number)
 			return result
+		}
+		for index, argument := range positional {
+			if selected, isChoice := argument.(*choice); isChoice && isNumber(positional[1-index]) {
+				positional[index] = cmp.Or(e.mergeNumbers(selected.cases), argument)
+			}
 		}
 		if slices.ContainsFunc(positional, isNumber) && slices.ContainsFunc(positional, needsFork) {
 			return e.forkOnValues(positional, func(selected []value) value { return e.callOrderingBuiltin(builtin, selected, keywords) })
@@ -65,6 +72,8 @@ func (e *evaluator) callOrderingBuiltin(builtin *starlark.Builtin, positional []
 			return second.clampRange(first.minimum, magnitudeLimit).toValue()
 		case second.isConstant():
 			return first.clampRange(second.minimum, magnitudeLimit).toValue()
+		default:
+			return e.getMaximum(first, second).toValue()
 		}
 	}
 	return e.forkOnValue(iterable, func(iterable value) value {

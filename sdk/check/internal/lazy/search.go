@@ -162,8 +162,14 @@ func (e *evaluator) findLastMember(t *text, isMember func(byte) bool) number {
 		previous = length
 	}
 	slices.Sort(positions)
-	return e.selectLast(-1, positions, func(position int64) condition {
-		return e.And(t.length.testAtLeast(position+1), e.testByte(t, position, isMember))
+	return newNumber(append([]int64{-1}, positions...), func(index int) condition {
+		var occurrences []condition
+		for position, isThere := positions[index-1], never; position < t.length.maximum && isThere != always; position++ {
+			e.chargeWork(conditionWork)
+			isThere = e.testByte(t, position, isMember)
+			occurrences = append(occurrences, e.And(t.length.testAtLeast(position+1), isThere))
+		}
+		return e.Or(occurrences...)
 	})
 }
 
@@ -258,15 +264,50 @@ func (l occurrenceList) findLast() number {
 	return newNumber(l.listBounds(newConstant(-1)), func(index int) condition { return l.uniteRange(index-1, len(l.positions)) })
 }
 
+// searchKey identifies a search in a text with one span.
+type searchKey struct {
+	span      span
+	length    number
+	substring string
+}
+
+// forkOnNextSubstring is forkOnSubstring for the first occurrence from start on. The calls of a loop over t share one search.
+func (e *evaluator) forkOnNextSubstring(t *text, substring string, start int64, onFound func(number) value, onAbsent func() value) value {
+	key := searchKey{t.spans[0], t.length, substring}
+	occurrences, isKnown := e.searches[key]
+	if !isKnown {
+		occurrences = e.indexOccurrences(e.findOccurrences(t, substring, false))
+		e.searches[key] = occurrences
+	}
+	return e.forkOnCondition(occurrences.testRange(start, t.length.maximum), func() value {
+		first, _ := slices.BinarySearch(occurrences.positions, start)
+		positions := occurrences.positions[first:]
+		return onFound(occurrences.findFirst(start, newConstant(positions[len(positions)-1]), positions))
+	}, onAbsent)
+}
+
 // narrowSearch returns a prefix of t that has the first occurrence of substring in the flow, if there is one.
 func (e *evaluator) narrowSearch(t *text, substring string) *text {
-	if t.mayBeOverlong() {
-		prefix := t.getRegularPrefix()
-		if e.simplifyCondition(e.indexOccurrences(e.findOccurrences(prefix, substring, true)).testAny()) == always {
+	hasOccurrence := func(prefix *text) condition {
+		return e.indexOccurrences(e.findOccurrences(prefix, substring, true)).testAny()
+	}
+	if t.mayBeOverlong() && e.simplifyCondition(hasOccurrence(t.getRegularPrefix())) == always {
+		return t.getRegularPrefix()
+	}
+	if !t.mayBeOverlong() {
+		t = e.narrowText(t)
+	}
+	// A text that has passed the position of its separator usually has the zeros of a lost write there.
+	if length := max(t.overlongLength, t.length.minimum+1); substring == "\x00" && length < t.length.maximum {
+		prefix := t.getSubtext(0, t.length.clampRange(0, length))
+		if e.simplifyCondition(e.And(t.length.testAtLeast(length), hasOccurrence(prefix).Not())) == never {
 			return prefix
 		}
 	}
-	return e.narrowText(t)
+	if t.mayBeOverlong() {
+		return e.narrowText(t)
+	}
+	return t
 }
 
 // testSubstring returns the condition, in the flow, that t contains substring, which is not empty.

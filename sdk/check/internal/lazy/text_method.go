@@ -69,6 +69,13 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 	if len(arguments) == 1 && (name == "startswith" || name == "endswith") {
 		return e.testAffix(t, name == "endswith", arguments[0])
 	}
+	if len(arguments) == 2 && (name == "find" || name == "index") && len(t.spans) == 1 && t.terminator == "" && !e.hasFewContents(t) {
+		substring, _ := arguments[0].(starlark.String)
+		start, isIndex := asIndex(arguments[1])
+		if isIndex && start > 0 && substring != "" && !strings.Contains(string(substring), "\x00") {
+			return e.forkOnNextSubstring(t, string(substring), start, number.toValue, func() value { return e.reportAbsence(name) })
+		}
+	}
 	if t.mayBeOverlong() && !e.hasFewContents(t) {
 		if result := e.splitOffLastField(t, name, arguments); result != nil {
 			return result
@@ -201,12 +208,15 @@ func (e *evaluator) findSubstring(t *text, name, substring string, start, end in
 	searched := t.getSubtext(start, t.length.clampRange(0, end).addConstant(-start))
 	return e.forkOnSubstring(searched, substring, name[0] == 'r', func(position number) value {
 		return position.addConstant(start).toValue()
-	}, func() value {
-		if strings.HasSuffix(name, "index") {
-			return e.failFlow(name + ": substring not found")
-		}
-		return starlark.MakeInt(-1)
-	})
+	}, func() value { return e.reportAbsence(name) })
+}
+
+// reportAbsence returns the result of a method of findSubstring that has found nothing.
+func (e *evaluator) reportAbsence(name string) value {
+	if strings.HasSuffix(name, "index") {
+		return e.failFlow(name + ": substring not found")
+	}
+	return starlark.MakeInt(-1)
 }
 
 // splitFewTimes implements split and rsplit with a maxsplit. fields holds those that were split off so far.

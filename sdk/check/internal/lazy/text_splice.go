@@ -66,7 +66,7 @@ func (r *cellRun) appendCell(spans []span, added *cell, position int64) []span {
 	if r.cells == nil || (*r.cells)[0].getLength() != added.getLength() {
 		cells := new([]*cell)
 		getCell := func(index int64) *cell { return (*cells)[index] }
-		r.cells, spans = cells, append(spans, span{source: &source{added.getLength(), getCell}, start: position})
+		r.cells, spans = cells, append(spans, span{source: &source{cellLength: added.getLength(), getCell: getCell}, start: position})
 	}
 	*r.cells, spans[len(spans)-1].end = append(*r.cells, added), position+added.getLength()
 	return spans

@@ -43,7 +43,7 @@ func getEncodedString(v value) *text {
 // callDecodedMethod calls a method of a result of str, without deciding the replacements if there may be many.
 func (e *evaluator) callDecodedMethod(receiver *thunk, name string, positional []value, keywords []starlark.Tuple) value {
 	hasIndexes := len(positional) > 1 && slices.Contains(rangeMethodNames, name)
-	if t := getEncodedString(receiver); len(keywords) == 0 && !hasIndexes && slices.Contains(searchMethodNames, name) &&
+	if t := getEncodedString(receiver); t != nil && len(keywords) == 0 && !hasIndexes && slices.Contains(searchMethodNames, name) &&
 		isSearchable(starlark.Tuple(positional)) && (t.mayBeOverlong() || e.hasManyInvalidRanges(t)) {
 		return e.decodeResult(e.callMethod(t, name, positional, nil))
 	}
