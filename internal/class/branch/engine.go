@@ -74,7 +74,7 @@ type Engine struct {
 	digest         uint64
 	isRepeating    bool
 	conditions     []guard.Guard
-	firstDecision  firstDecision
+	wideDecision   wideDecision
 	transaction
 }
 
@@ -246,8 +246,8 @@ func (e *Engine) pushDecision(p *partition) {
 	case count > 0 && !e.assumeDeferred(&e.decisions[count-1]):
 	case e.search != e.outermost && count < unprunedDepth && len(p.guards) == 2 && e.Table.IsLarge(p.guards[0]):
 		e.alternatives = append(e.alternatives, 0, 1)
-	case e.random != nil && count == 0:
-		e.alternatives = append(e.alternatives, e.listFirstAlternatives(p)...)
+	case e.random != nil && len(p.guards) >= wideDecisionLength:
+		e.alternatives = append(e.alternatives, e.listWideAlternatives(p)...)
 	default:
 		e.alternatives = e.solver.AppendPossible(e.alternatives, p.guards, pruningStepBudget)
 	}

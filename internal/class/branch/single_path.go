@@ -77,18 +77,22 @@ func (e *Engine) RunRandomPath(random *rand.Rand, condition guard.Guard, run fun
 	return probe
 }
 
-// firstDecision is the first decision of the latest random path, which the next one under the same condition usually repeats.
-type firstDecision struct {
-	condition    guard.Guard
+// wideDecisionLength is the number of guards from which random paths share the search for the possible ones.
+const wideDecisionLength = 64
+
+// wideDecision is the latest such decision of a random path, which the next one usually repeats.
+type wideDecision struct {
+	// path includes the condition of the random path.
+	path         guard.Guard
 	partitionID  int32
 	alternatives []int32
 }
 
-func (e *Engine) listFirstAlternatives(p *partition) []int32 {
-	if e.firstDecision.partitionID != p.id || e.firstDecision.condition != e.randomCondition {
-		e.firstDecision = firstDecision{e.randomCondition, p.id, e.solver.AppendPossible(nil, p.guards, pruningStepBudget)}
+func (e *Engine) listWideAlternatives(p *partition) []int32 {
+	if path := e.Table.And(e.randomCondition, e.GetPathGuard()); e.wideDecision.partitionID != p.id || e.wideDecision.path != path {
+		e.wideDecision = wideDecision{path, p.id, e.solver.AppendPossible(nil, p.guards, pruningStepBudget)}
 	}
-	return e.firstDecision.alternatives
+	return e.wideDecision.alternatives
 }
 
 // maximumPathCount exceeds every budget. A random run that reaches it ends with a panic, which run must recover.

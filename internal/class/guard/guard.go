@@ -60,6 +60,7 @@ type Table struct {
 	scratch      []Guard
 	bdds         *bddTable
 	bisector     bisector
+	contexts     contextTree
 	restrictor   *Solver
 	cdclSolver   *cdclSolver
 	unions       map[[2]Guard]Guard
@@ -80,6 +81,7 @@ func NewTable(graph *persistence.Graph) *Table {
 		graph:    graph,
 		terms:    []term{{node: noNode}},
 		literals: make([]Guard, graph.GetNodeCount()),
+		contexts: contextTree{halves: map[Guard]contextHalves{}},
 		unions:   map[[2]Guard]Guard{},
 	}
 }

@@ -30,7 +30,7 @@ func (t *Table) Intersect(context, path Guard) Guard {
 		if !t.restrictor.Assume(path) {
 			return False
 		}
-		context = t.restrictor.Restrict(context)
+		context = t.restrictor.Restrict(t.narrowContext(t.restrictor, context))
 	}
 	return t.Simplify(t.And(context, path))
 }
