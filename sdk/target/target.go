@@ -121,10 +121,20 @@ func (s *service) buildProgram(contract string) (err error) {
 }
 
 func (s *service) Explore(options explore.Options) (explore.ExportedResult, error) {
-	table := guard.NewTable(s.graph)
-	result, err := explore.FindClasses(table, s.program, options)
+	if len(options.Ranks) > 0 {
+		result, err := lifecycle.ExploreRankGroup(s.graph, s.program, options)
+		if err == nil && !options.IsOracleValid && !result.HasDependentRanks {
+			err = s.validateOracle(false)
+		}
+		return result, err
+	}
+	table, program := guard.NewTable(s.graph), s.program
+	if options.OmitsRankGroups {
+		program = lifecycle.OmitRankGroups(program)
+	}
+	result, err := explore.FindClasses(table, program, options)
 	if err == nil && !options.IsOracleValid {
-		err = s.validateOracle(options.IsWhole() && len(result.Parts) == 0)
+		err = s.validateOracle(options.IsWhole() && len(result.Parts) == 0 && !options.OmitsRankGroups)
 	}
 	return result.Export(table), err
 }

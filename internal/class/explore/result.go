@@ -20,6 +20,9 @@ type Options struct {
 	WorkBudget Work
 	// Part, unless nil, restricts the exploration to an element of Result.Parts. It replaces the shard and the run budget.
 	Part *Part
+	// Ranks, unless empty, makes a target explore that task.RankGroup, and OmitsRankGroups all that no group has.
+	Ranks           []int
+	OmitsRankGroups bool
 	// IsOracleValid is set if the oracle has failed on another trace, so that task.Phase.Validate need not run.
 	IsOracleValid bool
 	// SkipsLossSearch leaves all paths past the run budget unexplored, also those on which few operations are lost.
@@ -74,6 +77,9 @@ type ExportedResult struct {
 	SuspectPairs []persistence.Set
 	// Parts is Result.Parts.
 	Parts []Part
+	// With Options.Ranks, Classification is the result of the group's classifier. HasDependentRanks voids the results of all groups.
+	Classification    *ExportedResult
+	HasDependentRanks bool
 }
 
 // ExportedLeaf is what a task returns in one class. Exactly one of Failure and Limit is set.

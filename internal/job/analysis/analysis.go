@@ -47,6 +47,7 @@ func getThreadTime() time.Duration {
 func listHandlers() []job.Handler {
 	return []job.Handler{
 		newClassHandler(shardKind, (*classUnit).executeShard),
+		newClassHandler(rankGroupKind, (*classUnit).executeRankGroup),
 		newClassHandler(partsKind, (*classUnit).executeParts),
 		newClassHandler(version3PartKind, (*classUnit).executeVersion3Part),
 		newClassHandler(replaysKind, (*classUnit).executeReplays),

@@ -150,6 +150,9 @@ func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 	}
 	// The hashes of equal results differ between processes, so they do not give a reproducible order.
 	slices.SortFunc(results, func(a, b shardResult) int { return cmp.Compare(a.Shard.Index, b.Shard.Index) })
+	if slices.ContainsFunc(results, hasDependentRanks) {
+		return u.repeatWithoutRankGroups(results, precount)
+	}
 	return u.joinShards(results, precount)
 }
 
@@ -172,8 +175,8 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	var samples []sample
 	for _, explored := range shards {
 		explorations, samples = append(explorations, explored.Exploration), append(samples, explored.Samples...)
-		u.passingLifecycle = cmp.Or(u.passingLifecycle, explored.PassingLifecycle)
 	}
+	u.passingLifecycle = cmp.Or(u.passingLifecycle, mergeLifecycleProgress(shards))
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, explorations...)
 	if err != nil {

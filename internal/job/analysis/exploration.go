@@ -36,7 +36,9 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 		return u.startContinuation(stored)
 	}
 	var result job.Result
-	if shardCount := countInitialShards(u.graph); shardCount > 1 || audit.MeasureImage(u.graph) > parallelImageSize {
+	if groups := u.listRankGroupUnits(); groups != nil {
+		result.Children = groups
+	} else if shardCount := countInitialShards(u.graph); shardCount > 1 || audit.MeasureImage(u.graph) > parallelImageSize {
 		for index := range shardCount {
 			result.Children = append(result.Children, shardKind.NewUnit(wholeShard.getSubshard(index, shardCount)))
 		}

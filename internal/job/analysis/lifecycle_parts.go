@@ -114,10 +114,10 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 	slices.SortFunc(outputs, func(a, b restartOutput) int { return slices.Compare(a.Path, b.Path) })
 	u.summary.Findings = suspended.ConfirmedFindings
 	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
-	hasDependentRanks := slices.ContainsFunc(outputs, func(output restartOutput) bool { return output.Result.HasDependentRanks })
+	needsFallback := slices.ContainsFunc(outputs, func(output restartOutput) bool { return output.Result.HasDependentRanks })
 	var fallback *protocol.LifecycleRequest
 	for _, output := range outputs {
-		if fallback = cmp.Or(fallback, output.Result.Fallback); hasDependentRanks && len(output.Path) > 0 {
+		if fallback = cmp.Or(fallback, output.Result.Fallback); needsFallback && len(output.Path) > 0 {
 			continue
 		}
 		u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...)
@@ -130,7 +130,7 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 			return job.Result{}, err
 		}
 	}
-	if hasDependentRanks {
+	if needsFallback {
 		if err := u.searchFallback(explanation, fallback); err != nil {
 			return job.Result{}, err
 		}

@@ -78,7 +78,8 @@ func (u *classUnit) searchPassingLifecycle(samples []sample) (job.Result, error)
 	if err := u.startAuditor(); err != nil {
 		return job.Result{}, err
 	}
-	searched, err := u.auditor.SearchLifecycle(protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, MaySplit: true})
+	request := protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, MaySplit: true, DefersClassSearch: u.listRankGroups() != nil}
+	searched, err := u.auditor.SearchLifecycle(request)
 	// After an error of the target, the join repeats as much of the search as its findings leave.
 	if _, isTargetError := errors.AsType[*protocol.TargetError](err); err != nil && !isTargetError {
 		return job.Result{}, err

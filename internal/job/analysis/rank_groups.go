@@ -1,0 +1,110 @@
+package analysis
+
+import (
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/count/tally"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/ownership"
+	"lakemoor.example/crashcut/sdk/script"
+)
+
+// rankGroupKind explores the restart and the check of some ranks, or without ranks all other phases. A restart is one task,
+// which every shard would repeat for all ranks.
+const rankGroupKind job.Kind[rankGroup] = "ranks"
+
+type rankGroup struct {
+	Shard shard
+	Ranks []int
+}
+
+// rankGroupSize is the sum of ownership.Table.MeasureRanks that takes about 0.3 s. It is a variable so that a test can lower it.
+var rankGroupSize int64 = 6000
+
+// Each unit loads the whole trace, so there are about rankGroupLimit groups at most.
+const rankGroupLimit = 16
+
+// listRankGroups returns nil unless the execution is worth several groups.
+func (u *classUnit) listRankGroups() [][]int {
+	t := u.graph.Trace
+	if u.spec.Target.IsZero() || t.HasCheckerProgram() || !script.MayRestartByRank(t.Workload) {
+		return nil
+	}
+	owners := ownership.NewTable(t)
+	if owners == nil {
+		return nil
+	}
+	sizes, total := owners.MeasureRanks(t), int64(0)
+	for _, size := range sizes {
+		total += size
+	}
+	if groups := ownership.GroupRanks(sizes, max(rankGroupSize, total/rankGroupLimit)); len(groups) > 1 {
+		return groups
+	}
+	return nil
+}
+
+// listRankGroupUnits returns the units that replace the shards, or nil.
+func (u *classUnit) listRankGroupUnits() (units []job.Unit) {
+	groups := u.listRankGroups()
+	if groups == nil {
+		return nil
+	}
+	for index, ranks := range slices.Insert(groups, 0, nil) {
+		units = append(units, rankGroupKind.NewUnit(rankGroup{wholeShard.getSubshard(index, len(groups)+1), ranks}))
+	}
+	return units
+}
+
+func (u *classUnit) executeRankGroup(group rankGroup) (job.Result, error) {
+	_, runBudget, err := u.loadExploration()
+	if err != nil {
+		return job.Result{}, err
+	}
+	u.hasReplaysUnit = true
+	options := explore.Options{RunBudget: runBudget, Ranks: group.Ranks, OmitsRankGroups: len(group.Ranks) == 0}
+	explored, err := u.exploreWithOptions(group.Shard, options)
+	if err != nil {
+		return job.Result{}, err
+	}
+	return u.scheduleParts(explored, group.Shard)
+}
+
+func hasDependentRanks(explored shardResult) bool { return explored.Exploration.HasDependentRanks }
+
+// repeatWithoutRankGroups returns the result that explores the whole program, and joins it with what does not come from the groups.
+func (u *classUnit) repeatWithoutRankGroups(results []shardResult, precount tally.Precount) (job.Result, error) {
+	kept := shardResult{Shard: shard{Index: -1}}
+	for _, explored := range results {
+		kept.Samples, kept.PassingLifecycle = append(kept.Samples, explored.Samples...), cmp.Or(kept.PassingLifecycle, explored.PassingLifecycle)
+	}
+	kept.PassingLifecycle = cmp.Or(kept.PassingLifecycle, &protocol.LifecycleResult{IsDeferred: true})
+	kept.PassingLifecycle.Progress.HasDependentRanks = true
+	var hashes []digest.Hash
+	for _, output := range []shardResult{kept, {Precount: &precount}} {
+		stored, err := u.storeOutput(output)
+		if err != nil {
+			return job.Result{}, err
+		}
+		hashes = append(hashes, stored.Outputs...)
+	}
+	return job.Result{Children: []job.Unit{shardKind.NewUnit(wholeShard)}, Join: new(joinKind.NewUnit(struct{}{}, hashes...))}, nil
+}
+
+// mergeLifecycleProgress returns the speculative search of the life cycle, or nil, with the classifications of the rank groups.
+func mergeLifecycleProgress(results []shardResult) (merged *protocol.LifecycleResult) {
+	for _, explored := range results {
+		merged = cmp.Or(merged, explored.PassingLifecycle)
+	}
+	for _, explored := range results {
+		if classification := explored.Exploration.Classification; classification != nil {
+			merged = cmp.Or(merged, &protocol.LifecycleResult{IsDeferred: true})
+			merged.Progress.Classifications = append(merged.Progress.Classifications, *classification)
+		}
+	}
+	return merged
+}
