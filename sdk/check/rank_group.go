@@ -110,9 +110,6 @@ func (g *RankGroup) confinePhase(whole task.Phase) task.Phase {
 		if g.owner = g.getTaskOwner(key); !g.hasOwner(g.owner) {
 			g.owner = ownership.Shared
 		}
-		if g.isDependent {
-			return nil
-		}
 		return whole.Run(context, key)
 	}
 	phase.RunReference = func(context task.Context, key string) (int64, error) {

@@ -22,8 +22,8 @@ type rankGroup struct {
 	Ranks []int
 }
 
-// rankGroupSize is the sum of ownership.Table.MeasureRanks that takes about 0.3 s. It is a variable so that a test can lower it.
-var rankGroupSize int64 = 6000
+// rankGroupSize is the sum of ownership.Table.MeasureRanks that takes about 0.3 s.
+const rankGroupSize = 6000
 
 // Each unit loads the whole trace, so there are about rankGroupLimit groups at most.
 const rankGroupLimit = 16
