@@ -1,7 +1,6 @@
 package target
 
 import (
-	"cmp"
 	"context"
 	"os"
 
@@ -33,19 +32,21 @@ func measureSize(recorded *Trace) int {
 	return len(recorded.Events) + byteCount/trace.PageSize
 }
 
-func (d Definition) newExploration(first *Trace) *selection.Exploration {
+func getWorkBudget(first *Trace) explore.Work {
+	return explore.DefaultWorkBudget + recordingWork*explore.Work(measureSize(first))
+}
+
+func (d Definition) getOracle() selection.Oracle {
 	buildProgram := func(t trace.Indexed) (task.Program, error) {
 		contract, _ := d.selectContract("") // The default is valid.
 		return d.BuildProgram(t, contract)
 	}
-	return selection.NewExploration(selection.Oracle{BuildProgram: buildProgram, BuildClientPhases: d.BuildClientPhases}, first)
+	return selection.Oracle{BuildProgram: buildProgram, BuildClientPhases: d.BuildClientPhases}
 }
 
 // NewSelector is a record.Job.NewSelector. It needs BuildClientPhases.
 func (d Definition) NewSelector(first *Trace) record.Selector {
-	exploration := d.newExploration(first)
-	exploration.ExplorePart(nil, 0)
-	return exploration.NewSelector()
+	return selection.New(d.getOracle(), first, getWorkBudget(first))
 }
 
 // NewRecordingContext returns the context for record.RecordExecutions in the target's record command. If a job has started
@@ -71,7 +72,7 @@ func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Co
 // newCheapSelector is NewSelector, but returns nil where that would take long.
 func (d Definition) newCheapSelector(first *Trace) record.Selector {
 	if measureSize(first) < deferredSize {
-		if exploration := d.newExploration(first); exploration.ExplorePart(nil, explore.DefaultWorkBudget) {
+		if exploration := selection.NewExploration(d.getOracle(), first); exploration.ExplorePart(nil, getWorkBudget(first)) {
 			return exploration.NewSelector()
 		}
 	}
@@ -83,18 +84,16 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (result pr
 		return result, errCannotRecord
 	}
 	var exploration *selection.Exploration
-	var importErr error
 	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {
-		workBudget := request.WorkBudget + recordingWork*explore.Work(measureSize(first))
-		if exploration = s.definition.newExploration(first); len(request.Explorations) > 0 {
-			importErr = exploration.ImportClasses(request.Explorations)
-		} else if !exploration.ExplorePart(request.Part, workBudget) || request.Part != nil {
+		if exploration = selection.NewExploration(s.definition.getOracle(), first); len(request.Explorations) > 0 {
+			exploration.ImportClasses(request.Explorations)
+		} else if !exploration.ExplorePart(request.Part, getWorkBudget(first)) || request.Part != nil {
 			return nil
 		}
 		return exploration.NewSelector()
 	}})
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
-	switch err = cmp.Or(importErr, err); {
+	switch {
 	case exploration == nil && err != nil:
 		return protocol.SelectionResult{ExecutionCount: 1, FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
 	case exploration == nil || err != nil:

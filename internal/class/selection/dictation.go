@@ -6,9 +6,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/class/relaxed"
-	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -22,81 +20,6 @@ type suspect struct {
 	triedCount int
 	// domainIndex is the first element of Selector.domains that may have another cube.
 	domainIndex int
-}
-
-// ConfirmFailures implements record.Selector.
-func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
-	g, err := s.getGraph(recorded)
-	if err != nil {
-		return true
-	}
-	search := failureSearch{graph: g}
-	for _, current := range s.suspects {
-		if current.key.isChange() {
-			search.needsChanges = true
-		} else if search.needsFailures = true; recorded == s.first {
-			cube, _ := s.getCube(current, 0)
-			search.guesses = append(search.guesses, guess{current.key, s.graph.FindSimilarCrash(g, cube)})
-		}
-	}
-	search.runOracle(s.oracle)
-	count := len(s.suspects)
-	s.suspects = slices.DeleteFunc(s.suspects, func(current *suspect) bool { return slices.Contains(search.keys, current.key) })
-	return len(s.suspects) < count || !search.isDecided
-}
-
-// failureSearch looks for the suspects in a recorded execution.
-type failureSearch struct {
-	graph                       *persistence.Graph
-	needsFailures, needsChanges bool
-	// guesses is empty, or has an element for each failure. If all are right, they save the exploration.
-	guesses []guess
-
-	keys      []failureKey
-	isDecided bool
-}
-
-// guess is a crash that probably breaks an assertion.
-type guess struct {
-	key  failureKey
-	pair persistence.Set
-}
-
-// runOracle runs the recovery and the client phases.
-func (f *failureSearch) runOracle(oracle Oracle) {
-	g := f.graph
-	program, err := oracle.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
-	if err != nil {
-		return
-	}
-	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
-		return !isClientPhase(phase) && (!phase.AllowsWrites || !phase.IsPrerequisite) // Clients read what such a phase writes.
-	})
-	getBuilder := sync.OnceValue(func() *image.Builder { return image.NewBuilder(g) })
-	isWrong := func(current guess) bool {
-		hasExecuted := func(event int32) bool { return current.pair.Contains(g.GetEventNode(event)) }
-		failures, _ := task.RunProgram(program, getBuilder().Build(current.pair).GetDisks(), hasExecuted)
-		for index := range failures {
-			f.keys = append(f.keys, getFailureKey(&failures[index]))
-		}
-		return !slices.Contains(f.keys, current.key)
-	}
-	if f.isDecided = true; f.needsFailures && (len(f.guesses) == 0 || slices.ContainsFunc(f.guesses, isWrong)) {
-		f.exploreProgram(program)
-	}
-	for _, scenario := range program.Scenarios {
-		if f.needsChanges && scenario.BuildClassifier != nil {
-			f.exploreProgram(task.Program{Recovery: program.Recovery, Oracle: append(scenario.BuildClassifier(changePhase.Name), changePhase)})
-		}
-	}
-}
-
-func (f *failureSearch) exploreProgram(program task.Program) {
-	failures, isExplored := findFailures(guard.NewTable(f.graph), program)
-	f.isDecided = f.isDecided && isExplored
-	for _, failure := range failures {
-		f.keys = append(f.keys, failure.key)
-	}
 }
 
 // DictateSchedule implements record.Selector. It takes the suspects in turn.
@@ -180,10 +103,4 @@ func (s *Selector) hasAtMostOneCause() bool {
 		})
 	}
 	return slices.ContainsFunc(s.graph.ListSyncDomains(cube.Out), removesFailures)
-}
-
-func (s *Selector) searchRetainedExecutions() {
-	for ; len(s.suspects) > 0 && len(s.unexplored) > 0; s.unexplored = s.unexplored[1:] {
-		s.ConfirmFailures(s.unexplored[0])
-	}
 }

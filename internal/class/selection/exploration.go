@@ -1,6 +1,8 @@
 package selection
 
 import (
+	"slices"
+
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/relaxed"
 	"lakemoor.example/crashcut/sdk/task"
@@ -14,7 +16,7 @@ type Exploration struct {
 	// graph is nil if first has no relaxed graph.
 	graph   *relaxed.Graph
 	program task.Program
-	// isComplete is whether program has every phase, and has not ended with an error.
+	// isComplete is whether program has every phase, and classes every part.
 	isComplete bool
 	classes    explore.Result
 }
@@ -51,10 +53,32 @@ func (x *Exploration) ExportClasses() explore.ExportedResult {
 	return explore.Result{Leaves: x.classes.Leaves, Parts: x.classes.Parts}.Export(x.graph.Table)
 }
 
-// ImportClasses replaces ExplorePart with the results of ExportClasses for the whole and for all parts.
-func (x *Exploration) ImportClasses(results []explore.ExportedResult) (err error) {
+// ImportClasses replaces ExplorePart with the results of ExportClasses for the whole and for all parts, in preorder.
+func (x *Exploration) ImportClasses(results []explore.ExportedResult) {
 	if x.graph != nil {
+		var err error
 		x.classes, err = explore.ImportShards(x.graph.Table, results...)
+		x.isComplete = x.isComplete && err == nil
 	}
-	return err
+}
+
+// New explores all parts in turn. It builds the same formulas as separate processes do, and so dictates the same schedules.
+func New(oracle Oracle, first *trace.Trace, workBudget explore.Work) *Selector {
+	whole := NewExploration(oracle, first)
+	if whole.ExplorePart(nil, workBudget) {
+		return whole.NewSelector()
+	}
+	results := []explore.ExportedResult{whole.ExportClasses()}
+	for index := 0; index < len(results); index++ {
+		parts := results[index].Parts
+		results[index].Parts = nil
+		for position := range parts {
+			exploration := NewExploration(oracle, first)
+			exploration.ExplorePart(&parts[position], workBudget)
+			results = slices.Insert(results, index+1+position, exploration.ExportClasses())
+		}
+	}
+	joined := NewExploration(oracle, first)
+	joined.ImportClasses(results)
+	return joined.NewSelector()
 }

@@ -95,7 +95,7 @@ func executeSelectionUnit(
 func (a selectionArguments) readRequest(
 	ctx context.Context, environment job.Environment, blobs []digest.Hash,
 ) (protocol.SelectionRequest, error) {
-	request, outputs := protocol.SelectionRequest{WorkBudget: workBudget}, make([]relaxedOutput, len(blobs))
+	request, outputs := protocol.SelectionRequest{}, make([]relaxedOutput, len(blobs))
 	for index, hash := range blobs {
 		data, err := job.ReadBlob(ctx, environment, hash)
 		if err == nil {

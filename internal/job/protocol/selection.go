@@ -14,8 +14,7 @@ type SelectionRequest struct {
 	// OutputPath receives all executions, unless the first stays the only one.
 	RecordRequest
 	// Part, unless nil, asks only for that part of the exploration of the relaxed graph.
-	Part       *explore.Part
-	WorkBudget explore.Work
+	Part *explore.Part
 	// Explorations is empty, or has the result of that exploration and of all its parts.
 	Explorations []explore.ExportedResult
 }

@@ -1,0 +1,100 @@
+package selection
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// ConfirmFailures implements record.Selector.
+func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
+	count := len(s.suspects)
+	s.searchExecution(recorded, s.runSimilarCrashes)
+	if len(s.suspects) < count {
+		return true
+	}
+	isDecided := s.searchExecution(recorded, s.exploreCrashes)
+	return len(s.suspects) < count || !isDecided
+}
+
+// searchRetainedExecutions removes the suspects that s.unexplored has. Single images save the exploration of most.
+func (s *Selector) searchRetainedExecutions() {
+	for _, search := range []searchFunction{s.runSimilarCrashes, s.exploreCrashes} {
+		for _, recorded := range s.unexplored {
+			s.searchExecution(recorded, search)
+		}
+	}
+	s.unexplored = nil
+}
+
+// searchFunction removes suspects that program has on g: those that are changes if findsChanges, or else the others.
+// It reports whether g is known to lack the rest.
+type searchFunction func(g *persistence.Graph, program task.Program, findsChanges bool) (isDecided bool)
+
+// searchExecution applies search to the client phases and to the classifiers of restarts, where suspects need that.
+func (s *Selector) searchExecution(recorded *trace.Trace, search searchFunction) (isDecided bool) {
+	if len(s.suspects) == 0 {
+		return true
+	}
+	g, err := s.getGraph(recorded)
+	if err != nil {
+		return false
+	}
+	program, err := s.oracle.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
+	if err != nil {
+		return false
+	}
+	hasSuspect := func(isChange bool) bool {
+		return slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.isChange() == isChange })
+	}
+	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
+		return !isClientPhase(phase) && (!phase.AllowsWrites || !phase.IsPrerequisite) // Clients read what such a phase writes.
+	})
+	isDecided = !hasSuspect(false) || search(g, program, false)
+	for _, scenario := range program.Scenarios {
+		if hasSuspect(true) && scenario.BuildClassifier != nil {
+			classifier := task.Program{Recovery: program.Recovery, Oracle: append(scenario.BuildClassifier(changePhase.Name), changePhase)}
+			isDecided = search(g, classifier, true) && isDecided
+		}
+	}
+	return isDecided
+}
+
+func (s *Selector) removeSuspect(key failureKey) {
+	s.suspects = slices.DeleteFunc(s.suspects, func(current *suspect) bool { return current.key == key })
+}
+
+// runSimilarCrashes is a searchFunction that runs one image per suspect, for its latest cube.
+// It finds no changes, which have other keys on an image.
+func (s *Selector) runSimilarCrashes(g *persistence.Graph, program task.Program, findsChanges bool) bool {
+	if findsChanges || !hasSameCalls(s.first, g.Trace) {
+		return false
+	}
+	builder := image.NewBuilder(g)
+	for _, current := range slices.Clone(s.suspects) {
+		if current.key.isChange() || !slices.Contains(s.suspects, current) {
+			continue
+		}
+		cube, _ := s.getCube(current, max(0, current.triedCount-1))
+		pair := s.graph.FindSimilarCrash(g, cube)
+		hasExecuted := func(event int32) bool { return pair.Contains(g.GetEventNode(event)) }
+		failures, _ := task.RunProgram(program, builder.Build(pair).GetDisks(), hasExecuted)
+		for index := range failures {
+			s.removeSuspect(getFailureKey(&failures[index]))
+		}
+	}
+	return false
+}
+
+// exploreCrashes is a searchFunction.
+func (s *Selector) exploreCrashes(g *persistence.Graph, program task.Program, _ bool) bool {
+	failures, isExplored := findFailures(guard.NewTable(g), program)
+	for _, failure := range failures {
+		s.removeSuspect(failure.key)
+	}
+	return isExplored
+}
