@@ -33,7 +33,7 @@ func TestBisectionAgreesWithClauseLearning(t *testing.T) {
 			clauses = append(clauses, table.Or(terms...))
 		}
 		actual := (&bisector{table: table, solver: table.NewSolver()}).solveBisected(nil, clauses, partStepBudget)
-		if expected := NewCDCLSolver(table)(clauses, 1<<30, nil); actual != expected && actual != Unknown {
+		if expected := NewCDCLSolver(table, false)(clauses, 1<<30, nil); actual != expected && actual != Unknown {
 			t.Fatalf("seed %d: bisection answers %d, and clause learning %d", seed, actual, expected)
 		}
 		answerCounts[actual]++

@@ -1,6 +1,10 @@
 package guard
 
-import "lakemoor.example/crashcut/internal/model/persistence"
+import (
+	"math"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
 
 // cdclSolver decides large formulas by conflict-driven clause learning on the terms themselves. Each term is a variable, and
 // each Guard a literal. Nothing is encoded: the solver visits only the terms that the assumptions require, which are all
@@ -31,6 +35,8 @@ type cdclSolver struct {
 
 	clauseStore
 	conflictAnalysis
+	deferral
+	strategy
 
 	remainingSteps int
 	// needsModel means that a formula is justified even if its windows show that it holds.
@@ -41,7 +47,7 @@ type variable struct {
 	// level is the highest level among the antecedents, or that of the decision.
 	level  int32
 	reason Guard
-	// watched holds two disjuncts, or False in their place, and cursor is the index at which the search for another starts.
+	// watched holds two disjuncts, False in their place, or True before its first use. The search for another starts at cursor.
 	watched [2]Guard
 	cursor  int32
 	// selectedIndex is the operand that has justified the disjunction last.
@@ -49,6 +55,8 @@ type variable struct {
 	// firstWatches starts, for each sign, the list of the watches to visit when that literal becomes true.
 	firstWatches [2]int32
 	reasonKind   reasonKind
+	// idleCount is the number of decisions on the disjunction since it has taken part in a conflict, up to idleDecisionCount.
+	idleCount uint8
 	// shareCount is 0 outside compressLearnedClause.
 	shareCount                      uint8
 	isRequired, isJustified, isSeen bool
@@ -58,7 +66,7 @@ type variable struct {
 type reasonKind uint8
 
 const (
-	// byDecision has no reason.
+	// byDecision has the goal, or True for an assumption.
 	byDecision reasonKind = iota
 	// byConjunction has a true conjunction with this operand.
 	byConjunction
@@ -76,29 +84,35 @@ type goal struct {
 	next        int32
 }
 
-// goalHeads starts the two lists of goals. The postponed ones have many literals to choose from.
-type goalHeads struct{ ordinary, postponed int32 }
+// goalHeads starts the lists of goals, by falling priority. A wide goal has many literals to choose from. See also idleCount.
+type goalHeads struct{ ordinary, wide, idle int32 }
 
 // decisionLevel is the state of the solver before an assumption or a decision.
 type decisionLevel struct {
 	// assumption is False for a decision.
 	assumption                                                      Guard
 	trailCount, classMark, requiredCount, justifiedCount, goalCount int32
+	deferredCount                                                   int32
+	firstExcluded                                                   persistence.Node
 	goalHeads                                                       goalHeads
 }
 
-func newCDCLSolver(table *Table) *cdclSolver {
+func newCDCLSolver(table *Table, isDeferring bool) *cdclSolver {
 	return &cdclSolver{
 		table: table, isTrue: []bool{true, false}, class: table.graph.NewExplainedClass(), goals: make([]goal, 1),
-		clauseStore: clauseStore{watches: make([]watch, 1)},
+		clauseStore: clauseStore{watches: make([]watch, 1)}, deferral: deferral{isDeferring: isDeferring, firstExcluded: math.MaxInt32},
 	}
 }
 
-func (t *Table) getCDCLSolver() *cdclSolver {
-	if t.cdclSolver == nil || len(t.cdclSolver.clauses) > clauseLimit {
-		t.cdclSolver = newCDCLSolver(t)
+func (t *Table) getCDCLSolver(isDeferring bool) *cdclSolver {
+	solver := &t.cdclSolver
+	if isDeferring {
+		solver = &t.deferringSolver
 	}
-	return t.cdclSolver
+	if *solver == nil || len((*solver).clauses) > clauseLimit {
+		*solver = newCDCLSolver(t, isDeferring)
+	}
+	return *solver
 }
 
 // addVariables makes room for each new term of the table.
@@ -120,6 +134,7 @@ func (p *cdclSolver) pushLevel(assumption Guard, heads goalHeads) {
 	p.levels = append(p.levels, decisionLevel{
 		assumption: assumption, trailCount: int32(len(p.trail)), classMark: int32(p.class.GetMark()),
 		requiredCount: int32(len(p.required)), justifiedCount: int32(len(p.justified)), goalCount: int32(len(p.goals)), goalHeads: heads,
+		deferredCount: int32(len(p.deferred)), firstExcluded: p.firstExcluded,
 	})
 }
 
@@ -151,6 +166,7 @@ func (p *cdclSolver) truncateLevels(levelCount int) {
 	p.trail, p.propagatedCount, p.levels = kept, min(p.propagatedCount, int(first.trailCount)), p.levels[:levelCount]
 	p.required, p.justified, p.unwatched = p.required[:first.requiredCount], p.justified[:first.justifiedCount], p.unwatched[:0]
 	p.goals, p.goalHeads = p.goals[:first.goalCount], first.goalHeads
+	p.deferred, p.firstExcluded = p.deferred[:first.deferredCount], first.firstExcluded
 	p.class.Undo(int(first.classMark))
 }
 

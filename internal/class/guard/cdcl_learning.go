@@ -62,7 +62,11 @@ func (p *cdclSolver) resolveConflict() (conflictLevel int, implied Guard) {
 			impliedLevel, p.learned[1], p.learned[index] = other, p.learned[index], p.learned[1]
 		}
 	}
-	p.truncateLevels(int(level) - 1)
+	keptCount := int(level) - 1
+	for p.backjumps && keptCount > int(impliedLevel) && p.levels[keptCount-1].assumption == False {
+		keptCount--
+	}
+	p.truncateLevels(keptCount)
 	implied = p.learned[0].Not()
 	p.assignLiteral(implied, impliedLevel, byClause, Guard(p.addClause(p.learned)))
 	return int(level), implied
@@ -77,6 +81,9 @@ func (p *cdclSolver) deriveLearnedClause(level int32) {
 		p.remainingSteps -= 1 + len(literals)/4
 		for _, literal := range literals {
 			if assigned := p.getVariable(literal); !assigned.isSeen && assigned.level > 0 {
+				if assigned.idleCount = 0; assigned.reasonKind == byDecision && assigned.reason != True {
+					p.getVariable(assigned.reason).idleCount = 0
+				}
 				if assigned.isSeen = true; assigned.level == level {
 					pendingCount++
 				} else {

@@ -23,7 +23,7 @@ type watch struct {
 const (
 	clauseHeaderSize = 2
 	// idleVisitLimit is the number of visits after which a learned clause that no conflict has used loses its watches.
-	idleVisitLimit = 128
+	idleVisitLimit = 512
 	// clauseLimit is the number of clause elements at which the next query starts with a new solver.
 	clauseLimit = 1 << 22
 	// scansPerStep is the number of reads of isTrue that take as long as one step.
@@ -36,7 +36,7 @@ func (p *cdclSolver) requireFormula(f Guard) bool {
 		return true
 	}
 	required := p.getVariable(f)
-	if required.isRequired {
+	if required.isRequired || p.isDeferring && p.tryDeferring(f) {
 		return true
 	}
 	required.isRequired, p.required = true, append(p.required, f)
@@ -81,7 +81,7 @@ func (p *cdclSolver) getWindowLiterals(f Guard) (literals [2]Guard) {
 	if p.table.terms[f>>1].size < minWindowedSize {
 		return literals
 	}
-	bounds, _ := p.table.getWindows(f)
+	bounds := p.table.getWindow(f)
 	if bounds.start != noNode {
 		literals[0] = p.newLiteral(bounds.start)
 	}
@@ -162,6 +162,9 @@ func (p *cdclSolver) propagateLiterals() bool {
 		p.remainingSteps -= end - start
 		for _, literal := range p.trail[start:end] {
 			node, isIn, isLiteral := p.table.GetLiteral(literal)
+			if isLiteral && !isIn {
+				p.firstExcluded = min(p.firstExcluded, node)
+			}
 			if isLiteral && p.getVariable(literal).reasonKind != byDerivation && !p.class.Constrain(node, isIn) {
 				cause := p.findCause(node, p.class.GetClass().GetValue(node))
 				return p.setConflict(p.generalizeCause(literal, p.table.terms[cause>>1].node), cause)
@@ -187,7 +190,9 @@ func (p *cdclSolver) propagateLiterals() bool {
 // watchDisjunction watches two disjuncts of f that are not false, or propagates the only one.
 func (p *cdclSolver) watchDisjunction(f Guard) bool {
 	watched := &p.getVariable(f).watched
-	p.remainingSteps--
+	if p.remainingSteps--; watched[0] == True {
+		*watched = [2]Guard{False, False}
+	}
 	for slot := range watched {
 		other := watched[1-slot]
 		if p.isTrue[other] || !p.isFalse(watched[slot]) {

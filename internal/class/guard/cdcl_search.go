@@ -1,9 +1,13 @@
 package guard
 
+import "cmp"
+
 // query is the input of cdclSolver.solveQuery.
 type query struct {
 	assumptions []Guard
 	stepBudget  int
+	// firstRoundStepCount is the number of steps before the first restart. Each round is a quarter longer than the one before.
+	firstRoundStepCount int
 	// ignoredCount is the number of initial assumptions whose disjunctions only propagate. Satisfiable then proves nothing.
 	ignoredCount int
 	// model, if not nil, receives a cube that implies the assumptions. isPreferred, if not nil, selects the disjuncts to try first.
@@ -11,8 +15,19 @@ type query struct {
 	isPreferred func(Guard) bool
 }
 
-// maxUrgentWidth is the size of the widest disjunction in which the solver selects a literal before it has justified all others.
-const maxUrgentWidth = 8
+// strategy selects heuristics. Each of the four is ten times faster than another on some formulas, so a long search takes them in turn.
+type strategy struct {
+	// backjumps undoes all decisions that a learned clause does not depend on, instead of one.
+	backjumps, postponesIdleGoals bool
+}
+
+const (
+	// maxUrgentWidth is the size of the widest disjunction in which the solver selects a literal before it has justified the others.
+	maxUrgentWidth    = 8
+	idleDecisionCount = 3
+	// defaultRoundStepCount is the default of query.firstRoundStepCount.
+	defaultRoundStepCount = 50_000
+)
 
 // solveQuery decides the conjunction of the assumptions.
 func (p *cdclSolver) solveQuery(q query) Answer {
@@ -26,9 +41,17 @@ func (p *cdclSolver) solveQuery(q query) Answer {
 		sharedCount = 0 // The kept levels may have selected other disjuncts than this query prefers.
 	}
 	p.truncateLevels(sharedCount)
-	p.remainingSteps, p.needsModel = q.stepBudget, q.model != nil
-	answer := p.searchModel(&q)
-	p.table.values.stepCount += q.stepBudget - p.remainingSteps
+	p.needsModel = q.model != nil
+	answer, stepLimit := Unknown, p.table.values.stepCount+q.stepBudget
+	for round, length := 0, cmp.Or(q.firstRoundStepCount, defaultRoundStepCount); answer == Unknown && p.table.values.stepCount < stepLimit; round++ {
+		if round > 0 {
+			p.truncateLevels(len(q.assumptions))
+		}
+		stepCount := min(length, stepLimit-p.table.values.stepCount)
+		p.remainingSteps, p.strategy = stepCount, strategy{backjumps: round&2 != 0, postponesIdleGoals: round&1 != 0}
+		answer = p.searchModel(&q)
+		p.table.values.stepCount, length = p.table.values.stepCount+stepCount-p.remainingSteps, length+length/4
+	}
 	if answer == Satisfiable && q.model != nil {
 		p.table.values.startEpoch(len(p.table.terms))
 		p.table.storeCube(p.appendImplicant(nil, q.assumptions, True), q.model)
@@ -58,20 +81,27 @@ func (p *cdclSolver) searchModel(q *query) Answer {
 			}
 			isConsistent = p.requireFormula(assumption)
 		default:
-			head := p.selectGoalList(q)
-			if *head == 0 {
+			if head := p.selectGoalList(q); *head != 0 {
+				isConsistent = p.justifyGoal(head, q)
+				continue
+			}
+			requiredCount := len(p.required)
+			if isConsistent = p.resumeDeferred(); len(p.required) == requiredCount && p.remainingSteps > 0 {
 				return Satisfiable
 			}
-			isConsistent = p.justifyGoal(head, q)
 		}
 	}
 }
 
 func (p *cdclSolver) selectGoalList(q *query) *int32 {
-	if p.goalHeads.ordinary == 0 || q.ignoredCount > 0 && p.goalHeads.ordinary < p.levels[q.ignoredCount].goalCount {
-		return &p.goalHeads.postponed
+	switch heads := &p.goalHeads; {
+	case heads.ordinary >= p.levels[q.ignoredCount].goalCount:
+		return &heads.ordinary
+	case heads.wide != 0:
+		return &heads.wide
+	default:
+		return &heads.idle
 	}
-	return &p.goalHeads.ordinary
 }
 
 // justifyGoal takes the first goal of the list at head, and postpones it or requires one of its disjuncts.
@@ -79,6 +109,10 @@ func (p *cdclSolver) justifyGoal(head *int32, q *query) bool {
 	heads, f := p.goalHeads, p.goals[*head].disjunction
 	current := p.getVariable(f)
 	if *head = p.goals[*head].next; current.isJustified {
+		return true
+	}
+	if p.postponesIdleGoals && current.idleCount == idleDecisionCount && head == &p.goalHeads.ordinary {
+		p.pushGoal(&p.goalHeads.idle, f)
 		return true
 	}
 	if p.isEntailed(f) {
@@ -93,11 +127,12 @@ func (p *cdclSolver) justifyGoal(head *int32, q *query) bool {
 	disjunct := operands[index].Not()
 	if current.selectedIndex = int32(index); !p.isTrue[disjunct] {
 		if len(operands) > maxUrgentWidth && head == &p.goalHeads.ordinary && p.table.terms[disjunct>>1].node != noNode {
-			p.pushGoal(&p.goalHeads.postponed, f)
+			p.pushGoal(&p.goalHeads.wide, f)
 			return true
 		}
 		p.pushLevel(False, heads)
-		p.assignLiteral(disjunct, int32(len(p.levels)), byDecision, True)
+		p.assignLiteral(disjunct, int32(len(p.levels)), byDecision, f)
+		current.idleCount = min(current.idleCount+1, idleDecisionCount)
 	}
 	current.isJustified, p.justified = true, append(p.justified, f)
 	return p.requireFormula(disjunct)

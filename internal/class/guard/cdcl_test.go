@@ -14,7 +14,7 @@ import (
 func TestCDCLSolverAgreesWithEnumeration(t *testing.T) {
 	graphtest.RunOnVectors(t, 600, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
 		g := &generator{guard.NewTable(graph), graph, pairs, rand.New(rand.NewPCG(uint64(index), 2))}
-		solve := guard.NewCDCLSolver(g.table)
+		solve := guard.NewCDCLSolver(g.table, false)
 		for range 30 {
 			var assumptions []guard.Guard
 			expected := slices.Repeat([]bool{true}, len(pairs))

@@ -8,7 +8,7 @@ func (t *Table) IntersectInTime(context, path Guard) Guard {
 	}
 	restrictor := t.getRestrictor()
 	defer restrictor.Undo(restrictor.GetMark())
-	bounds, _ := t.getWindows(path)
+	bounds := t.getWindow(path)
 	if !restrictor.Assume(path) || bounds.deadline != noNode && !restrictor.Assume(t.NewLiteral(bounds.deadline).Not()) {
 		return False
 	}

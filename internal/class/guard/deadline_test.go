@@ -38,7 +38,7 @@ func TestIntersectInTimeEqualsAnd(t *testing.T) {
 		for range 8 {
 			context = table.Or(context, table.And(drawClause(), drawClause().Not()))
 		}
-		if bounds, _ := table.getWindows(path); bounds.deadline != noNode {
+		if table.getWindow(path).deadline != noNode {
 			deadlineCount++
 		}
 		actual, expected := table.IntersectInTime(context, path), table.And(context, path)

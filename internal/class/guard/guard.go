@@ -52,21 +52,21 @@ type term struct {
 
 // Table owns formulas over one graph. It is not safe for concurrent use.
 type Table struct {
-	graph        *persistence.Graph
-	terms        []term
-	operands     []Guard
-	literals     []Guard // By node; True if there is none yet.
-	overflow     overflowIndex
-	scratch      []Guard
-	bdds         *bddTable
-	bisector     bisector
-	contexts     contextTree
-	restrictor   *Solver
-	cdclSolver   *cdclSolver
-	unions       map[[2]Guard]Guard
-	values       valueCache
-	restrictions restrictionCache
-	windows      pagedArray[[2]window]
+	graph                       *persistence.Graph
+	terms                       []term
+	operands                    []Guard
+	literals                    []Guard // By node; True if there is none yet.
+	overflow                    overflowIndex
+	scratch                     []Guard
+	bdds                        *bddTable
+	bisector                    bisector
+	contexts                    contextTree
+	restrictor                  *Solver
+	cdclSolver, deferringSolver *cdclSolver
+	unions                      map[[2]Guard]Guard
+	values                      valueCache
+	restrictions                restrictionCache
+	summaries                   pagedArray[termSummary]
 	// serialCount is the number of literals that solvers have assumed.
 	serialCount uint64
 	evaluator   Evaluator

@@ -63,3 +63,41 @@ func TestRewritingUnderAssumptionsKeepsTheMeaning(t *testing.T) {
 		}
 	})
 }
+
+// The formulas share terms, and random clauses bring the conjunction to the boundary of satisfiability, where conflicts are deep.
+func TestIncrementalSolversAgreeWithEnumeration(t *testing.T) {
+	runOnGenerators(t, func(t *testing.T, g *generator) {
+		solve, solveDeferring := guard.NewCDCLSolver(g.table, false), guard.NewCDCLSolver(g.table, true)
+		var pool, path []guard.Guard
+		drawShared := func() guard.Guard { return pool[g.random.IntN(len(pool))] ^ guard.Guard(g.random.IntN(2)) }
+		for index := range 60 {
+			if pool = append(pool, g.drawFormula(index%4).guard); index > 20 {
+				pool = append(pool, g.table.And(drawShared(), g.table.Or(drawShared(), drawShared())))
+			}
+		}
+		for range 150 {
+			disjuncts := []guard.Guard{drawShared()}
+			for range []int{1, 1, 2, 10}[g.random.IntN(4)] {
+				disjuncts = append(disjuncts, g.table.And(drawShared(), drawShared(), drawShared()))
+			}
+			path = append(path, g.table.Or(disjuncts...))
+			values := g.getValues(g.table, g.table.And(path...))
+			isSatisfiable := slices.Contains(values, true)
+			for _, stepBudget := range []int{g.random.IntN(60), 1 << 30} {
+				for _, answer := range []guard.Answer{solve(path, stepBudget, nil), solveDeferring(path, stepBudget, nil)} {
+					if answer == guard.Unknown && stepBudget == 1<<30 || answer != guard.Unknown && (answer == guard.Satisfiable) != isSatisfiable {
+						t.Fatalf("stepBudget %d: the answer is %v, but isSatisfiable is %v", stepBudget, answer, isSatisfiable)
+					}
+				}
+			}
+			if g.random.IntN(5) == 0 {
+				var cube guard.Cube
+				answer := solve(path, 1<<30, &cube)
+				checkAnswer(t, answer, cube, g.pairs, values)
+			}
+			if !isSatisfiable {
+				path = path[:max(0, len(path)-1-g.random.IntN(8)/2)]
+			}
+		}
+	})
+}

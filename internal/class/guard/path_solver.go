@@ -1,6 +1,10 @@
 package guard
 
+import "slices"
+
 const (
+	// deferringStepBudget bounds the first search, which is fast for a branch that needs no early loss, and slow at proofs.
+	deferringStepBudget = 600
 	// recentCount bounds the final conditions of a path whose disjunctions a local search satisfies.
 	recentCount = 3
 	// A search is local first if the other disjunctions have contextFactor times as many literals, and at least minContextSize.
@@ -13,8 +17,8 @@ const (
 
 // PathSolver decides which branches are possible on the paths of a symbolic execution. Consecutive paths share a prefix.
 //
-// A local search, which only propagates the older disjunctions of the path, may rule a branch out. Only then the whole path is
-// searched, and ever more rarely at a site where that rules nothing out.
+// A short search with deferral decides most branches. Then a local search, which only propagates the older disjunctions of the
+// path, may rule a branch out. Only then the whole path is searched, and ever more rarely at a site where that rules nothing out.
 type PathSolver struct {
 	// HasSkippedSearch means that a guard was kept without a search of the whole path since Reset.
 	HasSkippedSearch bool
@@ -130,6 +134,11 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 }
 
 func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
+	p.path = slices.Grow(p.path, 1)
+	trial := query{assumptions: append(p.path, f), stepBudget: deferringStepBudget}
+	if answer := p.table.getCDCLSolver(true).solveQuery(trial); answer != Unknown {
+		return answer
+	}
 	oldCount, oldSize, sizeLimit := len(p.path), p.clauseSize, max(minContextSize, contextFactor*p.getBoundedSize(f))
 	for oldCount > max(0, len(p.path)-recentCount) && p.clauseSize-p.marks[oldCount-1].clauseSize <= sizeLimit/2 {
 		oldCount--

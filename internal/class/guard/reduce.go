@@ -70,10 +70,15 @@ func (r reducer) reduceTerm(f Guard, depth int) Guard {
 			clauses = append(clauses, conjunct)
 			return conjunct != False
 		}
+		start := len(literals)
 		for _, operand := range operands {
 			if !addConjunct(operand) {
 				return false
 			}
+		}
+		// Flat copies of the k prefixes of a log would have k² literals.
+		if len(literals)-start > pairwiseLimit && !r.table.getSummary(conjunct).hasDisjunction {
+			literals = append(literals[:start], conjunct)
 		}
 		return true
 	}

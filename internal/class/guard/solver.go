@@ -178,7 +178,7 @@ func (s *Solver) solveLarge(f Guard, stepBudget int, q query) Answer {
 	learnClauses := func(stepCount int) Answer {
 		s.assumptions = slices.Grow(s.assumptions, 1)
 		q.assumptions, q.stepBudget = append(s.assumptions, f), stepCount
-		return t.getCDCLSolver().solveQuery(q)
+		return t.getCDCLSolver(false).solveQuery(q)
 	}
 	remainingSteps, earlierStepCount := min(stepBudget, cdclStepLimit/cdclStepsPerStep)*cdclStepsPerStep, t.values.stepCount
 	if trialStepCount := max(minTrialStepCount, b.trialStepCount); s != b.solver && trialStepCount < remainingSteps {

@@ -12,36 +12,53 @@ type window struct{ start, deadline persistence.Node }
 // minWindowedSize is the number of literals from which the windows of a term are stored and tested.
 const minWindowedSize = 12
 
-// getWindows returns the windows of f and of its complement.
-func (t *Table) getWindows(f Guard) (own, complement window) {
-	var windows [2]window
-	switch entry := &t.terms[f>>1]; {
-	case entry.node != noNode:
-		windows = [2]window{{entry.node, noNode}, {noNode, entry.node}}
-	case entry.size < minWindowedSize && !entry.isAtom:
-		windows = t.computeWindows(f)
-	default:
-		stored := t.windows.getElement(f)
-		if !entry.hasWindows {
-			*stored, entry.hasWindows = t.computeWindows(f), true
-		}
-		windows = *stored
-	}
-	return windows[f&1], windows[f&1^1]
+// termSummary is what is known about a term without a traversal.
+type termSummary struct {
+	// windows has that of the term and that of its complement.
+	windows  [2]window
+	lastNode persistence.Node
+	// holdsIfAllIn is the value of the term on the pairs that contain all its nodes.
+	holdsIfAllIn, hasDisjunction, isComputed bool
 }
 
-func (t *Table) computeWindows(f Guard) [2]window {
-	all, notAll := window{noNode, noNode}, window{noNode, noNode}
-	operands := t.getTermOperands(int32(f >> 1))
+// getSummary returns that of the term of f.
+func (t *Table) getSummary(f Guard) termSummary {
+	entry := &t.terms[f>>1]
+	if entry.node != noNode {
+		return termSummary{windows: [2]window{{entry.node, noNode}, {noNode, entry.node}}, lastNode: entry.node, holdsIfAllIn: true}
+	}
+	if entry.size < minWindowedSize && !entry.isAtom {
+		return t.computeSummary(f)
+	}
+	return *t.getStoredSummary(f)
+}
+
+func (t *Table) getStoredSummary(f Guard) *termSummary {
+	stored := t.summaries.getElement(f)
+	if !stored.isComputed {
+		*stored = t.computeSummary(f)
+	}
+	return stored
+}
+
+func (t *Table) getWindow(f Guard) window { return t.getSummary(f).windows[f&1] }
+
+func (t *Table) computeSummary(f Guard) termSummary {
+	summary := termSummary{windows: [2]window{{noNode, noNode}, {noNode, noNode}}, holdsIfAllIn: true, isComputed: true}
+	all, notAll, operands := &summary.windows[0], &summary.windows[1], t.getTermOperands(int32(f>>1))
 	for index := len(operands) - 1; index >= 0; index-- {
-		own, complement := t.getWindows(operands[index])
-		all = window{max(all.start, own.start), t.selectEarlierDeadline(all.deadline, own.deadline)}
+		operand := operands[index]
+		part := t.getSummary(operand)
+		own, complement := part.windows[operand&1], part.windows[operand&1^1]
+		*all = window{max(all.start, own.start), t.selectEarlierDeadline(all.deadline, own.deadline)}
 		if index < len(operands)-1 {
 			complement = window{t.findCommonStart(notAll.start, complement.start), t.findCommonDeadline(notAll.deadline, complement.deadline)}
 		}
-		notAll = complement
+		*notAll, summary.lastNode = complement, max(summary.lastNode, part.lastNode)
+		summary.holdsIfAllIn = summary.holdsIfAllIn && part.holdsIfAllIn != operand.isNegated()
+		summary.hasDisjunction = summary.hasDisjunction || part.hasDisjunction || operand.isNegated() && t.terms[operand>>1].node == noNode
 	}
-	return [2]window{all, notAll}
+	return summary
 }
 
 // selectEarlierDeadline returns the node that a sync forces first.
@@ -99,10 +116,10 @@ func (t *Table) evaluateWindows(f Guard, class *persistence.Class) truth {
 	if t.terms[f>>1].size < minWindowedSize {
 		return truthUnknown
 	}
-	switch own, complement := t.getWindows(f); {
-	case own.isExcludedBy(class):
+	switch windows := &t.getStoredSummary(f).windows; {
+	case windows[f&1].isExcludedBy(class):
 		return truthFalse
-	case complement.isExcludedBy(class):
+	case windows[f&1^1].isExcludedBy(class):
 		return truthTrue
 	}
 	return truthUnknown
