@@ -57,3 +57,10 @@ Trials ran one after another: three rounds for two findings, and one more for ea
 missing trial of a growing set succeeds, and that of a deletion fails, and requests all that it meets. In the search's tests, two
 findings take one round instead of three, and a third that they hide two instead of six. A deletion is first tried on one execution,
 since one failure shows that the statement is needed; only a pass is repeated in full.
+
+## A second reading
+
+For 120 random scripts with races, polling and restarts, all 133 tested fixes were applied and checked again with two seeds. None left its
+finding or added one. Reading and single scripts found three faults of the advice. For a script with a `restart` it recommended a temporary
+file although the restart was at fault. It said that no tried set works when none had been tried. And a fix stayed "tested" when the
+trial of all fixes together still had its finding, which another finding had hidden. See failing-job-chain.md for when trials start.

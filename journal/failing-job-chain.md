@@ -1,0 +1,47 @@
+# The chain of a failing job
+
+## Problem
+
+A broken job ended most nights. Its steps ran in one chain: explore, explain, search the life cycle, confirm, audit, wait for all
+executions and second crashes, record the fix, evaluate it, and two joins. The "join" that held the second to fifth step took up to 2.8 s,
+and was first taken for the cost of explaining. A profile of 52 failing jobs (194 core-s) gave explanation 3.2 core-s. The rest of
+the join was the target: opening the trace, and three to six whole images.
+
+All figures are processor seconds of single runs from traces, on a loaded machine, with cold processes.
+
+## Options
+
+| option | result |
+| --- | --- |
+| explain in parallel, by cause or by shard | not built: the join takes 0.02 to 0.2 s once it only explains |
+| start trials from the first failing shard | not built: shards end at about the same time, and each would start its own copy of a trial |
+| run the whole fix search early | rejected: it would take the findings of later executions for new ones, and try to repair them |
+| **start its first round early, as a cache for the fix unit** | chosen: the advice stays a function of the job's final findings |
+| start the tally before the life cycle ends | not built: a finding of the life cycle changes the categories, and a count would publish an unconfirmed finding |
+| a trial without the file system's oracle or its scenarios | rejected: a fix can reveal a bug there, and "tested" promises that none appears |
+| always confirm, audit and search in three units | rejected: each opens the trace again. Only executions with costly images do |
+
+## What each change gains
+
+| change | job | before | after |
+| --- | --- | --- | --- |
+| the join only explains, and starts the trials: time from the join's start to the trial's | 2701-023 | 1.79 | 0.10 |
+| the same, where the trial also waited for second crashes | 7103-055 | 2.19 | 0.02 |
+| one unit per costly sample: longest unit on whole images before the join | 2701-023 | 1.77 | 0.58 |
+| a trial has the audit budget of a further execution: its replay unit, undivided | 2701-023 | 2.07 | 1.08 |
+| past a skipped failure, only the tasks that failed run again: the search in the target | 2701-023 | about 1.1 | 0.64 |
+| the fix unit receives the trials' results itself | all | 3 units around a trial | 1 |
+
+A script was also parsed again for each ID and each ordering, which took 0.4 of those 3.2 core-s.
+
+## What remains
+
+On 75 jobs of one night, from traces, whole images and application replays took 12% of the work, the cross-check 8%, and explanation 0.6%.
+The audit's budgets stay, because they are what catches a false pass. A whole image of the largest JSON workloads takes 0.5 to 1 s, mostly
+in the stock interpreter, which is the audit's reference.
+
+## Fixes inside restart
+
+The second trace is not stored, so the fix unit asks the target for the calls of the witness's restart, and places syncs among them as
+it does in `run`. Where both share the faulty code, the early trial has removed both findings, and no further trial runs. Otherwise the
+job gains a trial after its second crashes: the path of 7102-005 grew from 1.4 to 2.1 s.
