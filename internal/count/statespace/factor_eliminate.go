@@ -71,7 +71,7 @@ func (s *factorSearch) getBucketSum(f *factorFrame, variable diagram.Variable) *
 	for _, index := range bucket {
 		key, size = key.addKey(f.residuals[index].key), size+f.residuals[index].size
 	}
-	if size > maxBucketSize {
+	if size > maxBucketSize || s.budget.isExhausted() {
 		return nil
 	}
 	s.budget.addWork(cacheLookupCost, 1, len(bucket))

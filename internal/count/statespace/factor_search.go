@@ -83,16 +83,17 @@ func (g *factorGraph) searchSum(budget *WorkBudget) *big.Int {
 	}
 	var total product
 	total.clearFactors()
-	isPossible := true
-	start := g.table.Work
 	for _, f := range g.factors {
+		start := g.table.Work
 		parts := s.decomposeNode(f.Node)
-		if isPossible = isPossible && f.Weight != 0 && s.applyDecomposition(parts, &total); parts.residual != nil {
+		switch budget.Work += g.table.Work - start; {
+		case budget.isExhausted():
+			return nil
+		case f.Weight == 0 || !s.applyDecomposition(parts, &total):
+			return zero
+		case parts.residual != nil:
 			whole.residuals = append(whole.residuals, parts.residual)
 		}
-	}
-	if budget.Work += g.table.Work - start; !isPossible {
-		return zero
 	}
 	count := s.countBranch(whole, 0)
 	if count == nil {

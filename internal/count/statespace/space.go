@@ -128,29 +128,6 @@ func (s *Space) Count(selection Selection, budget *WorkBudget) *big.Int {
 	return s.countWithStrategy(selection, maximizeGain, budget)
 }
 
-// Method is a way to count. Each is over 100 times faster than the others on some traces. Stored units hold its values.
-type Method int
-
-const (
-	// SearchPoset branches on elements, with several heuristics in turn. It is the method of Count and of a Batch.
-	SearchPoset Method = iota
-	// BisectSupport is SearchPoset with one heuristic, which decides the chains that several roots share.
-	BisectSupport
-	// SearchFactors sums out what is private to each file, and searches the positions in the chains that files share.
-	SearchFactors
-	// CompileDiagram builds one decision diagram of all states. It suits a check that compares all ranks.
-	CompileDiagram
-)
-
-// CountByMethod is Count with another method.
-func (s *Space) CountByMethod(selection Selection, method Method, budget *WorkBudget) *big.Int {
-	solver := s.newSolver(budget)
-	if solver.method = method; method == BisectSupport {
-		solver.strategy = bisectSupport
-	}
-	return s.countWithSolver(selection, solver)
-}
-
 func (s *Space) countWithStrategy(selection Selection, first strategy, budget *WorkBudget) *big.Int {
 	solver := s.newSolver(budget)
 	solver.strategy = first

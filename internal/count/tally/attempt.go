@@ -8,9 +8,9 @@ import (
 )
 
 // attemptTask tries to finish the counts of the categories in one unit. No method suits all traces, and one that does
-// rarely needs a second, so a job first tries two briefly, then all side by side, and only then splits its counts.
+// rarely needs a second, so a job first tries the most likely one, then the others side by side, and only then splits its counts.
 type attemptTask struct {
-	// IsFirst is whether the unit makes the brief attempts, instead of one with Method.
+	// IsFirst is whether the unit selects its own method, and starts the other attempts if that fails.
 	IsFirst bool              `json:"first,omitempty"`
 	Method  statespace.Method `json:"method,omitempty"`
 	// CountedTerms is the number of terms of the categories that have their counts.
@@ -20,7 +20,7 @@ type attemptTask struct {
 }
 
 var attemptMethods = []statespace.Method{
-	statespace.SearchPoset, statespace.SearchFactors, statespace.CompileDiagram, statespace.BisectSupport,
+	statespace.SearchPoset, statespace.SearchFactors, statespace.CompileDiagram, statespace.BisectSupport, statespace.SplitCubes,
 }
 
 // listUncounted returns the numbers of terms above countedTerms at which a category ends.
@@ -33,18 +33,9 @@ func (u *unitRun) runAttempt(t *tallier, task attemptTask, classesHash digest.Ha
 	switch {
 	case task.IsFirst:
 		output.StartedLayout = &t.layout
-		u.tryMethod(t, &task, statespace.SearchPoset, u.policy.inlineWork, &output)
-		u.tryMethod(t, &task, statespace.SearchFactors, u.policy.sliceWork, &output)
-		if task.Budget -= u.workBudget.Work; task.CountedTerms < t.getTermCount() && task.Budget > 0 {
-			task.IsFirst, task.Budget = false, task.Budget/int64(len(attemptMethods))
-			for _, task.Method = range attemptMethods {
-				u.addClassesUnit(payload{Attempt: &task, Classes: classesHash})
-			}
-		}
+		u.startAttempts(t, task, classesHash, &output)
 	case task.Method == statespace.SearchPoset:
 		err = u.startBatch(t, task, &output)
-	case task.Method == statespace.CompileDiagram:
-		u.tryMethod(t, &task, task.Method, u.policy.compileWork, &output)
 	default:
 		u.tryMethod(t, &task, task.Method, u.policy.attemptWork, &output)
 	}
@@ -53,6 +44,24 @@ func (u *unitRun) runAttempt(t *tallier, task attemptTask, classesHash digest.Ha
 	}
 	output.Spent = u.workBudget.Work
 	return u.storeProgress(output)
+}
+
+// startAttempts tries the most likely method, and adds a child for each other one if that fails.
+func (u *unitRun) startAttempts(t *tallier, task attemptTask, classesHash digest.Hash, output *progress) {
+	likely := t.space.SelectMethod()
+	if likely != statespace.SearchPoset {
+		u.tryMethod(t, &task, statespace.SearchPoset, u.policy.inlineWork, output)
+	}
+	u.tryMethod(t, &task, likely, u.policy.getFirstAttemptWork(likely), output)
+	if task.IsFirst, task.Budget = false, task.Budget-u.workBudget.Work; task.CountedTerms == t.getTermCount() || task.Budget <= 0 {
+		return
+	}
+	task.Budget /= int64(len(attemptMethods) - 1)
+	for _, task.Method = range attemptMethods {
+		if task.Method != likely || likely == statespace.SearchPoset { // Its unit also splits the count.
+			u.addClassesUnit(payload{Attempt: &task, Classes: classesHash})
+		}
+	}
 }
 
 // tryMethod adds the counts that method finishes within workLimit to output, and advances task past them.
@@ -70,7 +79,7 @@ func (u *unitRun) tryMethod(t *tallier, task *attemptTask, method statespace.Met
 // startBatch counts for a slice, and leaves the parts of the rest to the join unit.
 func (u *unitRun) startBatch(t *tallier, task attemptTask, output *progress) (err error) {
 	batch := t.newBatch(task.CountedTerms)
-	u.workBudget.Limit = max(1, min(task.Budget, 2*u.policy.sliceWork))
+	u.workBudget.Limit = max(1, min(task.Budget, u.policy.sliceWork*4/3))
 	output.Equations = batch.Count(&u.workBudget)
 	output.Waiting, err = u.storeSplit(splitBatch(batch, maxChildCount, u.policy, &u.workBudget, &output.Equations))
 	for index := range output.Waiting {

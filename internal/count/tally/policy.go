@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
 )
 
 // DefaultBudget is the default of job.Options.TallyBudget. One unit of budget is workPerBudgetUnit of
 // logical work, which takes about a millisecond of one core.
-const DefaultBudget = 20_000
+const DefaultBudget = 32_000
 
 const (
 	workPerBudgetUnit = 1_000_000
@@ -18,7 +19,7 @@ const (
 	// maxRewriteWork is the part of loading that may go into simplifying the guards.
 	maxRewriteWork = 2000 * workPerBudgetUnit
 	// noFindingFactor multiplies the default budget of a job without a finding, whose counts are its only result.
-	noFindingFactor = 48
+	noFindingFactor = 30
 )
 
 // policy holds the amounts of logical work that shape the tree of units. Tests use small ones.
@@ -29,9 +30,8 @@ type policy struct {
 	sliceWork, splitWork int64
 	// probeWork is the work within which a region counts as easy, and prefixWork is the most that a hard one gets.
 	probeWork, prefixWork int64
-	// attemptWork is the work of a unit that tries one method. compileWork replaces it for statespace.CompileDiagram, which
-	// stops early unless it is likely to finish.
-	attemptWork, compileWork int64
+	// attemptWork is the work of a unit that tries a method after the most likely one has failed.
+	attemptWork int64
 	// serialWork is the further work of a unit whose counts do not split.
 	serialWork int64
 }
@@ -39,7 +39,7 @@ type policy struct {
 var defaultPolicy = policy{
 	inlineWork: 40 * workPerBudgetUnit, sliceWork: 300 * workPerBudgetUnit, splitWork: 60 * workPerBudgetUnit,
 	probeWork: 30 * workPerBudgetUnit, prefixWork: 600 * workPerBudgetUnit, serialWork: 400 * workPerBudgetUnit,
-	attemptWork: 750 * workPerBudgetUnit, compileWork: 2000 * workPerBudgetUnit,
+	attemptWork: 500 * workPerBudgetUnit,
 }
 
 const (
@@ -61,6 +61,18 @@ func (p policy) scaleToBudget(budget int64) policy {
 		p.sliceWork, p.splitWork = p.sliceWork*5/3, 3*p.splitWork
 	}
 	return p
+}
+
+// getFirstAttemptWork returns the work of the most likely method.
+func (p policy) getFirstAttemptWork(method statespace.Method) int64 {
+	switch method {
+	case statespace.SearchFactors:
+		return p.attemptWork * 3 / 2
+	case statespace.CompileDiagram: // It stops early unless it is likely to finish.
+		return p.attemptWork * 4
+	default: // Each branch rewrites a large formula, and each part of a split would repeat that work.
+		return p.attemptWork * 3
+	}
 }
 
 // getBudget returns the budget of a job as logical work.

@@ -212,7 +212,7 @@ func encodeSummary(t *testing.T, summary report.Summary) string {
 }
 
 var smallPolicy = policy{
-	inlineWork: 4_000, sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000, attemptWork: 40_000, compileWork: 40_000,
+	inlineWork: 4_000, sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000, attemptWork: 40_000,
 }
 
 func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {

@@ -1,0 +1,53 @@
+package statespace
+
+import "math/big"
+
+// Method is a way to count. Each is over 100 times faster than the others on some traces. Stored units hold its values.
+type Method int
+
+const (
+	// SearchPoset branches on elements, with several heuristics in turn. It is the method of Count and of a Batch.
+	SearchPoset Method = iota
+	// BisectSupport is SearchPoset with one heuristic, which decides the chains that several roots share.
+	BisectSupport
+	// SplitCubes is SearchPoset with inclusion and exclusion on the cubes that span several servers.
+	SplitCubes
+	// SearchFactors sums out what is private to each file, and searches the positions in the chains that files share.
+	SearchFactors
+	// CompileDiagram builds one decision diagram of all states. It suits a check that compares all ranks.
+	CompileDiagram
+)
+
+// CountByMethod is Count with another method.
+func (s *Space) CountByMethod(selection Selection, method Method, budget *WorkBudget) *big.Int {
+	solver := s.newSolver(budget)
+	solver.method, solver.strategy = method, map[Method]strategy{BisectSupport: bisectSupport, SplitCubes: splitCubes}[method]
+	return s.countWithSolver(selection, solver)
+}
+
+// minCompiledSharing is the mean number of parents of a term from which the roots are taken to compare all ranks.
+const minCompiledSharing = 5
+
+// SelectMethod returns the method that is most likely to finish a hard count of all terms.
+func (s *Space) SelectMethod() Method {
+	depths, maxDepth, linkCount := make([]int, len(s.base.terms)), 0, 0
+	for index, t := range s.base.terms {
+		for _, child := range t.children {
+			depths[index] = max(depths[index], depths[child]+1)
+		}
+		maxDepth, linkCount = max(maxDepth, depths[index]), linkCount+len(t.children)
+	}
+	hasLargeRoots := len(s.base.terms) > maxFactorTermCount*len(s.base.roots)
+	switch {
+	case hasLargeRoots && maxDepth >= minScanDepth: // A count of pages shares its terms too, but has its own heuristic.
+		return SearchPoset
+	case linkCount >= minCompiledSharing*len(s.base.terms):
+		return CompileDiagram
+	case hasLargeRoots:
+		return SearchPoset
+	}
+	return SearchFactors
+}
+
+// maxFactorTermCount is the mean number of terms per root up to which the diagrams of the roots are usually small.
+const maxFactorTermCount = 400
