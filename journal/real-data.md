@@ -26,4 +26,4 @@ The earlier file of this case is the new one shifted by four bytes. With unrelat
 
 ## What is left
 Each of three schedules runs the checker several times, writes its image and explores 600 MB. The checker alone takes 12 core-seconds.
-Schedules that differ only in files which the checker never opens could share their runs.
+Schedules that differ only in files which the checker never opens could share their runs. `cost-per-byte.md` has later figures.

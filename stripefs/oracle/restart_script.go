@@ -85,8 +85,8 @@ func (h *history) buildScriptScenario(
 		Name: workload.RestartName, Layer: task.Application, Run: run, KeepsFirstCut: true,
 		BuildClassifier: func(changePhase string) []task.Phase { return buildPhases(changePhase)[:2] },
 		BuildOracle: func(second *trace.Trace, _ task.Restart) ([]task.Phase, error) {
-			// A first trace without checksums may be from a build that did not record them.
-			if len(h.trace.Checksums) > 0 {
+			// A first trace of an earlier version lacks the checksums of setup and run.
+			if !h.trace.IsVersion1 && !h.trace.IsVersion2 {
 				application.AddComputedSums(second.Checksums)
 			}
 			return oracle, nil

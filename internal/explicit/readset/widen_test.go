@@ -33,3 +33,20 @@ func TestWidenedReadsKeepTheClassesOfExactOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAuditKeepsItsVerdictsOnceReadsAreWidened(t *testing.T) {
+	setup := []trace.Event{{Op: trace.Create, Path: "/f"}, {Op: trace.Write, Path: "/f", Data: bytes.Repeat([]byte("o"), 5000)}}
+	const program = "#!/bin/sh\ncd \"$1\"/* && dd if=f ibs=1 of=$TMPDIR/copy && test -s $TMPDIR/copy\n"
+	g := buildGraph(t, trace.DefaultModel, program, setup, []trace.Event{{Op: trace.Truncate, Path: "/f"}})
+	runner, pair := NewRunner(g, nil, job.Spec{}, newEnvironment(t)), g.NewSet()
+	defer runner.Close()
+	for _, isTruncated := range []bool{false, true} {
+		failure, err := runner.CheckImage(t.Context(), pair, image.NewBuilder(g).Build(pair))
+		if err != nil || (failure != nil) != isTruncated || !runner.checker.HasWidenedReads {
+			t.Fatalf("isTruncated is %t: the failure is %v, the error %v and HasWidenedReads %t",
+				isTruncated, failure, err, runner.checker.HasWidenedReads)
+		}
+		pair.Add(0)
+		pair.Add(1)
+	}
+}

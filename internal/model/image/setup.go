@@ -2,6 +2,7 @@ package image
 
 import (
 	"path"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -18,6 +19,13 @@ func (i *Image) GetServerName(server int) string { return i.disks[server].name }
 // one. They share their data with the image. An image does not tell written zeros from holes;
 // fillsHoles selects which of the two the calls make.
 func (i *Image) AppendSetup(events []trace.Event, server int, fillsHoles bool) []trace.Event {
+	// A caller appends every server, so the first call makes room for all.
+	const eventsPerInode = 4
+	eventCount := 0
+	for _, n := range i.inodes[1:] {
+		eventCount += len(n.sectors) + eventsPerInode*len(n.entries)
+	}
+	events = slices.Grow(events, max(0, eventCount-len(events)))
 	w := setupWriter{disk: &i.disks[server], server: int32(server), events: events, firstPaths: map[persistence.Inode]string{}}
 	w.fillsHoles = fillsHoles
 	w.addContent("/", w.disk.getInode(w.disk.root))
