@@ -145,6 +145,7 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	if x.domain = x.recovered; err == nil {
 		err = x.runPhases(0, x.countNeededPhases())
 	}
+	x.result.Work = x.getWork()
 	x.result.Coverage, x.result.Parts = x.coverage.values, x.buildParts()
 	return x.result, err
 }

@@ -62,6 +62,8 @@ type Result struct {
 	Coverage []task.Coverage
 	// SuspectPairs are pairs on which task.Phase.RunReference contradicts the leaves. Only a whole image can confirm that.
 	SuspectPairs []persistence.Set
+	// Work is what the exploration has taken.
+	Work Work
 	// Parts is the work that is left. The result is complete only together with those of all parts, and of their parts.
 	Parts []Part
 }

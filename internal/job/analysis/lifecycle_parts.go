@@ -33,8 +33,10 @@ type suspendedExplanation struct {
 
 // restartOutput is the output of a unit of restartKind, lifecycleKind or confirmKind. Only the first has a Path.
 type restartOutput struct {
-	Path              []int
-	Result            protocol.LifecycleResult
+	Path   []int
+	Result protocol.LifecycleResult
+	// Context is the only field of an output that the first part passes on.
+	Context           *protocol.PartContext
 	ConfirmedFindings report.Findings
 }
 
@@ -52,11 +54,19 @@ func (u *classUnit) decodeBlob(hash digest.Hash, decoded any) error {
 // listRestartUnits returns a unit for each of u.lifecycleParts.
 func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err error) {
 	for index, part := range u.lifecycleParts {
-		hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(part))
-		if err != nil {
-			return nil, err
+		context := part.Context
+		part.Context = nil
+		values := []any{part}
+		if context != nil {
+			values = append(values, restartOutput{Context: context})
 		}
-		units = append(units, restartKind.NewUnit(append(slices.Clip(parentPath), index), hash))
+		hashes := make([]digest.Hash, len(values))
+		for position, value := range values {
+			if hashes[position], err = u.encodeBlob(value); err != nil {
+				return nil, err
+			}
+		}
+		units = append(units, restartKind.NewUnit(append(slices.Clip(parentPath), index), hashes...))
 	}
 	return units, nil
 }
@@ -83,13 +93,15 @@ func (u *classUnit) executeRestart(path []int) (result job.Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	return u.storeLifecycleResult(path, searched)
+	result, err = u.storeLifecycleResult(path, searched)
+	result.Outputs = append(result.Outputs, u.blobs[1:]...)
+	return result, err
 }
 
 // storeLifecycleResult passes searched to the join, and starts u.lifecycleParts.
 func (u *classUnit) storeLifecycleResult(path []int, searched protocol.LifecycleResult) (result job.Result, err error) {
 	result.Children, err = u.listRestartUnits(path)
-	if err != nil || len(searched.Findings)+len(searched.Limits) == 0 && searched.Fallback == nil && !searched.HasDependentRanks {
+	if err != nil || len(searched.Findings)+len(searched.Limits)+len(searched.ClassLimits) == 0 && !searched.HasDependentRanks {
 		return result, err
 	}
 	searched.Parts = nil
@@ -114,26 +126,8 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 	slices.SortFunc(outputs, func(a, b restartOutput) int { return slices.Compare(a.Path, b.Path) })
 	u.summary.Findings = suspended.ConfirmedFindings
 	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
-	needsFallback := slices.ContainsFunc(outputs, func(output restartOutput) bool { return output.Result.HasDependentRanks })
-	var fallback *protocol.LifecycleRequest
-	for _, output := range outputs {
-		if fallback = cmp.Or(fallback, output.Result.Fallback); needsFallback && len(output.Path) > 0 {
-			continue
-		}
-		u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...)
-		for index := 0; index < len(output.Result.Findings) && len(output.Path) > 0; index++ {
-			if err := u.shrinkFirstCrash(explanation, &output.Result.Findings[index]); err != nil {
-				return job.Result{}, err
-			}
-		}
-		if err := u.addLifecycleResult(explanation, output.Result); err != nil {
-			return job.Result{}, err
-		}
-	}
-	if needsFallback {
-		if err := u.searchFallback(explanation, fallback); err != nil {
-			return job.Result{}, err
-		}
+	if err := u.addRestartOutputs(explanation, outputs); err != nil {
+		return job.Result{}, err
 	}
 	if err := u.confirmFindings(explanation.Categories); err != nil {
 		return job.Result{}, err
@@ -142,6 +136,53 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 		return u.suspendExplanation(explanation, suspended.Precount)
 	}
 	return u.countExplanation(explanation, suspended.Precount)
+}
+
+func (u *classUnit) addRestartOutputs(explanation *explain.Explanation, outputs []restartOutput) error {
+	context, needsFallback := new(protocol.PartContext), false
+	var parts []protocol.LifecycleResult
+	for _, output := range outputs {
+		context, needsFallback = cmp.Or(output.Context, context), needsFallback || output.Result.HasDependentRanks
+		if u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...); len(output.Path) > 0 {
+			parts = append(parts, output.Result)
+		} else if err := u.addLifecycleResult(explanation, output.Result); err != nil {
+			return err
+		}
+	}
+	if needsFallback {
+		return u.searchFallback(explanation, context.Fallback)
+	}
+	var merged protocol.LifecycleResult
+	for _, part := range parts {
+		merged.Findings, merged.FinalIDs = append(merged.Findings, part.Findings...), append(merged.FinalIDs, part.FinalIDs...)
+		for _, limit := range part.ClassLimits {
+			if limit.ClassIndex < 0 || limit.ClassIndex >= len(context.Classes.Roots) {
+				return &protocol.TargetError{Message: fmt.Sprintf("the target returned a limit for the unknown class %d", limit.ClassIndex)}
+			}
+			if !slices.Contains(merged.ClassLimits, limit) {
+				merged.ClassLimits, merged.Limits = append(merged.ClassLimits, limit), append(merged.Limits, limit.Limit)
+				merged.LimitGuards.Roots = append(merged.LimitGuards.Roots, context.Classes.Roots[limit.ClassIndex])
+			}
+		}
+		part.Findings = nil
+		if err := u.addLifecycleResult(explanation, part); err != nil {
+			return err
+		}
+	}
+	// Of the findings with one ID, that with the fewest losses in its first crash is reported.
+	countLosses := func(found report.Finding) int { return len(cmp.Or(found.Crash, new(report.Crash)).Lost) }
+	slices.SortStableFunc(merged.Findings, func(a, b report.Finding) int { return cmp.Or(cmp.Compare(a.ID, b.ID), countLosses(a)-countLosses(b)) })
+	merged.Findings = slices.CompactFunc(merged.Findings, func(a, b report.Finding) bool { return a.ID == b.ID })
+	for index, found := range merged.Findings {
+		if slices.Contains(merged.FinalIDs, found.ID) {
+			continue
+		}
+		if err := u.shrinkFirstCrash(explanation, &merged.Findings[index]); err != nil {
+			return err
+		}
+	}
+	merged.LimitGuards.Terms = context.Classes.Terms
+	return u.addLifecycleResult(explanation, merged)
 }
 
 // searchFallback adds the result of the request that replaces the parts.
@@ -159,7 +200,7 @@ func (u *classUnit) searchFallback(explanation *explain.Explanation, request *pr
 // shrinkFirstCrash replaces a part's finding of a second crash, unless explanation has it already, by one whose
 // first crash needs fewer servers to lose power.
 func (u *classUnit) shrinkFirstCrash(explanation *explain.Explanation, found *report.Finding) error {
-	part := protocol.LifecyclePart{Classes: guard.NewTable(u.graph).Export([]guard.Guard{guard.False}), LayerLimit: task.LayerCount}
+	part := protocol.LifecyclePart{ClassIndexes: []int{0}, LayerLimit: task.LayerCount}
 	for _, category := range explanation.Categories {
 		if category.Finding != nil {
 			part.KnownIDs = append(part.KnownIDs, category.Finding.ID)

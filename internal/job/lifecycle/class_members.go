@@ -31,7 +31,9 @@ type changeClass struct {
 // classMember is a crash in a class.
 type classMember struct {
 	crash persistence.Set
-	class guard.Guard
+	// A part has only classIndex, because a formula may take longer to import than its members to search.
+	class      guard.Guard
+	classIndex int
 	// ranks, unless nil, are the only ones that restart.
 	ranks []int
 }

@@ -24,6 +24,8 @@ const (
 	baseCostPerRun, nodesPerCost = 1000, 8
 	// furtherMemberCost is the cost up to which the search of the first execution goes on to the members at all other cuts.
 	furtherMemberCost = 60_000
+	// workPerCost converts explore.Work.
+	workPerCost, solverStepsPerCost = 1000, 16
 	// pointCost is that of seeking the members of one class at one cut.
 	pointCost = 30
 	// smallMemberSize is the largest size of a member whose image is hashed, and interpreted once more for its cost.
@@ -250,18 +252,24 @@ func (c *classSearch) searchMembers(members []classMember) {
 		remainingSize += c.getMemberSize(member)
 	}
 	// With an unexplorable state the job cannot pass, and most members would spend a whole run budget on the same limit.
-	hasLimit := func() bool { return c.hasUnexploredCrash || len(c.limits) > 0 }
-	if c.maySplit && !hasLimit() && c.splitCost == partCost && c.err == nil && remainingSize > partCost/2 {
+	hasLimit := func() bool { return c.hasUnexploredCrash || len(c.limits)+len(c.result.ClassLimits) > 0 }
+	if c.maySplit && !hasLimit() && !c.isPart && c.err == nil && remainingSize > partCost/3 {
 		c.addParts(members, costPerSize*remainingSize)
 		return
 	}
+	startCost := c.explorationCost
 	for index, member := range members {
+		if c.result.HasDependentRanks {
+			return
+		}
 		if c.cost > c.budget || hasLimit() && c.cost > partCost {
-			c.addLimit(task.LimitError{Reason: budgetReason, Source: c.scenario.Name}, member.class)
+			c.addClassLimit(task.LimitError{Reason: budgetReason, Source: c.scenario.Name}, member)
 			continue
 		}
-		if c.cost > partCost/8 && c.maySplit && !hasLimit() && c.err == nil && !c.hasRecoveryLimit {
-			if remainingCost := c.cost * remainingSize / searchedSize; c.cost+remainingCost > c.splitCost {
+		spent := max(c.cost, c.cost/2+c.explorationCost-startCost)
+		if spent > partCost/8 && c.maySplit && !hasLimit() && c.err == nil && !c.hasRecoveryLimit {
+			remainingCost := spent * remainingSize / searchedSize
+			if !c.isPart && spent+remainingCost > partCost || remainingCost > partSplitCost && index+1 < len(members) {
 				c.addParts(members[index:], remainingCost)
 				return
 			}
@@ -308,5 +316,5 @@ func (c *classSearch) searchMember(member classMember) {
 		}
 	}
 	graphCost := 2*second.graph.GetNodeCount() + 3*len(second.graph.Trace.Setup)
-	c.cost += fixedMemberSize + c.interpretationCost + int64(graphCost) + second.solverStepCount/16
+	c.cost += fixedMemberSize + c.interpretationCost + int64(graphCost) + second.solverStepCount/solverStepsPerCost
 }

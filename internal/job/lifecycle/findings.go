@@ -109,6 +109,9 @@ func (s *search) addScenarioFinding(crash persistence.Set, scenario *scenarioVie
 	s.addFinding(found)
 }
 
+// shrinkingCost is the Runner.explorationCost after which shrinkFirstCrash makes no further attempt.
+const shrinkingCost = 200_000
+
 // shrinkFirstCrash replaces the power loss of each server in the first crash by a kill, if a second crash still fails.
 func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*secondTrace, report.Finding) {
 	// A lower layer has one finding, whose ID may change with the first crash.
@@ -117,7 +120,8 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 			(second.scenario.BuildClassifier == nil || other.Finding.ID == found.ID)
 	}
 	// Each attempt explores a second trace, so the first tries all servers at once.
-	for server := int32(trace.None); int(server) < len(s.graph.Trace.Servers); server++ {
+	costLimit := s.explorationCost + shrinkingCost
+	for server := int32(trace.None); int(server) < len(s.graph.Trace.Servers) && s.explorationCost < costLimit; server++ {
 		crash := s.graph.EncodeCrash(second.firstCrash)
 		lostCount := len(crash.Lost)
 		crash.Lost = slices.DeleteFunc(
@@ -172,7 +176,9 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 		return
 	}
 	// Many parts may have the same finding. A last request, which may not split, shrinks the one that is reported.
-	if isParallelPart := s.maySplit && s.splitCost == partSplitCost; !isParallelPart {
+	if second.scenario.BuildClassifier != nil && second.explorationCost > shrinkingCost/2 {
+		s.result.FinalIDs = append(s.result.FinalIDs, found.ID)
+	} else if !s.maySplit || !s.isPart {
 		second, found = s.shrinkFirstCrash(second, found)
 	}
 	s.attributeToRecovery(second, &found)

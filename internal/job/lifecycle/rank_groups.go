@@ -130,4 +130,6 @@ func (c *classSearch) divideByRank(members []classMember) (divided []classMember
 	return divided
 }
 
-func mayChangeFiles(call trace.Call) bool { return !slices.Contains([]string{"open", "close", "read"}, call.Name) }
+func mayChangeFiles(call trace.Call) bool {
+	return !slices.Contains([]string{"open", "close", "read"}, call.Name)
+}

@@ -22,6 +22,8 @@ type Runner struct {
 	graph   *persistence.Graph
 	program task.Program
 	builder *image.Builder
+	// explorationCost is the explore.Work of all second explorations and their explanations, in the unit of partCost.
+	explorationCost int64
 	// preimageLevels is indexed by rank. The key ownership.Shared stands for all ranks.
 	preimageLevels map[int]preimageLevel
 }

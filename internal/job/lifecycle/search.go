@@ -51,10 +51,9 @@ type search struct {
 	hasRecoveryLimit bool
 	runBudget        int64
 	table            *guard.Table
-	// With maySplit, required members whose cost exceeds splitCost become parts. knownIDs is that of the request's part.
-	maySplit  bool
-	splitCost int64
-	knownIDs  []string
+	// With maySplit, costly required members become parts. knownIDs is that of the request's part, if isPart is set.
+	maySplit, isPart bool
+	knownIDs         []string
 	// isSpeculative means that the first crashes have not been judged yet.
 	isSpeculative bool
 	// hasUnexploredCrash means that some first crash is known to be unexplorable.
@@ -77,7 +76,7 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	s := &search{
 		Runner: r, features: features, layerLimit: task.LayerCount, runBudget: request.RunBudget, table: guard.NewTable(r.graph),
 		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
-		maySplit: request.MaySplit, splitCost: partCost, initialSize: measureInitialSize(r.graph.Trace),
+		maySplit: request.MaySplit, initialSize: measureInitialSize(r.graph.Trace),
 	}
 	rejected, err := s.table.Import(request.Rejected)
 	if err != nil {
@@ -94,11 +93,9 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 		}
 		s.searchMaskedFailures(request.Findings)
 	}
-	if request.Part != nil {
-		s.result.Fallback = request.Part.Fallback
-	} else if len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
+	if !s.isPart && len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
 		fallback := s.buildFallback(request)
-		fallback.Findings, fallback.Progress.Coverage, s.result.Parts[0].Fallback = nil, nil, &fallback
+		fallback.Findings, fallback.Progress.Coverage, s.result.Parts[0].Context.Fallback = nil, nil, &fallback
 	}
 	if !s.isSpeculative {
 		s.result.Progress = protocol.LifecycleProgress{}
@@ -250,6 +247,15 @@ func (s *search) addLimit(limit task.LimitError, class guard.Guard) {
 	s.limits[limit] = append(s.limits[limit], class)
 }
 
+// addClassLimit is addLimit for the class of member.
+func (s *search) addClassLimit(limit task.LimitError, member classMember) {
+	if added := (protocol.ClassLimit{Limit: limit, ClassIndex: member.classIndex}); !s.isPart {
+		s.addLimit(limit, member.class)
+	} else if !slices.Contains(s.result.ClassLimits, added) {
+		s.result.ClassLimits = append(s.result.ClassLimits, added)
+	}
+}
+
 func (s *search) isEnded(scenario task.Scenario) bool {
 	return scenario.Layer.GetIndex() >= s.layerLimit && scenario.BuildClassifier == nil
 }
@@ -334,7 +340,8 @@ func (s *search) evaluateRestart(member classMember, scenario *scenarioView, sec
 		return 0
 	}
 	if second == nil {
-		s.addLimit(result.Limits[0], s.table.Or(class, s.table.NewSingleton(crash)))
+		s.addLimit(result.Limits[0], s.table.NewSingleton(crash))
+		s.addClassLimit(result.Limits[0], member)
 		return task.MaximumDiskCalls
 	}
 	var categories []explain.Category
@@ -353,7 +360,7 @@ func (s *search) evaluateRestart(member classMember, scenario *scenarioView, sec
 		case category.Finding != nil:
 			s.addSecondCrashFinding(second, *category.Finding)
 		case class != guard.False:
-			s.addLimit(task.LimitError{Reason: "after a second crash, " + category.Limit.Reason, Source: category.Limit.Source}, class)
+			s.addClassLimit(task.LimitError{Reason: "after a second crash, " + category.Limit.Reason, Source: category.Limit.Source}, member)
 		default:
 			s.addSkippedScenario("restarts that exceeded a limit, so that not all their second crashes were evaluated", 1, scenario.Scenario)
 		}

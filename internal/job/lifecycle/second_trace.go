@@ -46,8 +46,8 @@ type secondTrace struct {
 	beginEvent, startedEvent int32
 	// recoveryEnd is the first event after the recovery.
 	recoveryEnd int32
-	// solverStepCount is that of the latest exploration.
-	solverStepCount int64
+	// solverStepCount and explorationCost are those of the latest exploration.
+	solverStepCount, explorationCost int64
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
 	hasExecuted func(event int32) bool
 }
@@ -396,6 +396,10 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 	options := explore.Options{RunBudget: runBudget, SkipsLossSearch: s.scenario.BuildClassifier != nil}
 	classes, err := explore.FindClassesWithin(table, s.program, options, domain)
 	s.solverStepCount = table.GetSolverStepCount()
+	defer func() {
+		s.explorationCost = classes.Work/workPerCost + (table.GetSolverStepCount()-s.solverStepCount)/solverStepsPerCost
+		s.runner.explorationCost += s.explorationCost
+	}()
 	if !s.scenario.isIndependent() {
 		return []explain.Category{{Limit: &task.LimitError{Reason: dependentRanksReason}}}, classes.RunCount, err
 	}

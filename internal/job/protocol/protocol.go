@@ -131,16 +131,29 @@ type LifecyclePart struct {
 	Crashes  []persistence.Set
 	// Ranks has for each crash the ranks that restart, or none for all.
 	Ranks [][]int
-	// Classes has one root per crash, which becomes unexplorable if Budget ends the search before that crash.
-	Classes guard.Exported
-	Budget  int64
+	// ClassIndexes has for each crash its root in PartContext.Classes, which becomes unexplorable if Budget ends the search before it.
+	ClassIndexes []int
+	Budget       int64
 	// LayerLimit is the index of the lowest layer with a finding, and KnownIDs are the findings of restarts so far.
 	LayerLimit int
 	KnownIDs   []string
 	// RunsClassifier makes the part explore the classifier first, from which the oracle learns the preimages of checksums.
 	RunsClassifier bool
-	// Fallback is set in one part of a search with ranks, which returns it.
+	// Context is set in the first part of a search. The target does not need it back.
+	Context *PartContext
+}
+
+// PartContext is what the results of the parts of one search refer to.
+type PartContext struct {
+	Classes guard.Exported
+	// Fallback is set if the parts have ranks.
 	Fallback *LifecycleRequest
+}
+
+// ClassLimit leaves a root of PartContext.Classes without a verdict.
+type ClassLimit struct {
+	Limit      task.LimitError
+	ClassIndex int
 }
 
 // LifecycleResult holds findings whose only known state is that of their witness.
@@ -153,10 +166,11 @@ type LifecycleResult struct {
 	LimitGuards guard.Exported
 	Coverage    []report.CoverageEntry
 	RunCount    int64
-	// HasDependentRanks voids the results of all parts. The search must be repeated with Fallback.
+	// HasDependentRanks voids the results of all parts. The search must be repeated with PartContext.Fallback.
 	HasDependentRanks bool
-	// Fallback is that of the part.
-	Fallback *LifecycleRequest
+	// ClassLimits and FinalIDs are set only by a part. The latter are the findings whose first crash costs too much to shrink.
+	ClassLimits []ClassLimit
+	FinalIDs    []string
 	// Progress is set by a request without rejected pairs. IsDeferred is that request's DefersClassSearch.
 	Progress   LifecycleProgress
 	IsDeferred bool
