@@ -59,7 +59,9 @@ func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 		return errCannotRecord
 	}
 	ctx := context.Background()
-	if request.MayDefer {
+	if request.MustDefer {
+		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: deferSelection})
+	} else if request.MayDefer {
 		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: s.definition.newCheapSelector})
 	}
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)

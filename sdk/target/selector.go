@@ -56,10 +56,12 @@ func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
 	case protocol.MayDefer:
 		return d.addStage(ctx, record.Stage{NewSelector: d.newCheapSelector, SizeLimit: sizeLimit})
 	case protocol.MustDefer:
-		return d.addStage(ctx, record.Stage{NewSelector: func(*Trace) record.Selector { return nil }})
+		return d.addStage(ctx, record.Stage{NewSelector: deferSelection})
 	}
 	return ctx
 }
+
+func deferSelection(*Trace) record.Selector { return nil }
 
 // addStage returns ctx if the target cannot answer SelectExecutions.
 func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Context {

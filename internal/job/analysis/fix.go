@@ -32,6 +32,8 @@ type fixSearch struct {
 	Trials []repair.Trial
 	// NeedsFurtherExecutions is whether a finding occurs only in one. Its trials then record them all again.
 	NeedsFurtherExecutions bool
+	// HasSlowRecording is the result of hasSlowRecording.
+	HasSlowRecording bool
 }
 
 // fixUnit is one execution of a unit that advances a fixSearch.
@@ -58,7 +60,7 @@ func markPendingFixes(spec job.Spec, findings report.Findings) {
 // always all findings of the job, so the unit of job.FixKind then finds the trials that it needs among its inputs.
 func (u *classUnit) startEarlyTrials(findings report.Findings) (trials []job.Subtree) {
 	markPendingFixes(u.spec, findings)
-	search := newFixSearch(findings)
+	search := newFixSearch(findings, u.graph.Trace)
 	if len(search.Untested) == 0 || u.spec.Execution > 0 || u.spec.Options.SkipCounting || u.spec.Options.Suite != "" {
 		return nil
 	}
@@ -77,8 +79,8 @@ func (u *classUnit) startEarlyTrials(findings report.Findings) (trials []job.Sub
 }
 
 // newFixSearch returns a search whose first trial lacks its defects.
-func newFixSearch(findings report.Findings) fixSearch {
-	search := fixSearch{Untested: map[string]report.Advice{}, Trials: make([]repair.Trial, 1)}
+func newFixSearch(findings report.Findings, original *trace.Trace) fixSearch {
+	search := fixSearch{Untested: map[string]report.Advice{}, Trials: make([]repair.Trial, 1), HasSlowRecording: hasSlowRecording(original)}
 	for _, found := range findings {
 		if found.IsFixPending {
 			search.Untested[found.ID] = report.Advice{Fix: found.Fix}
@@ -96,7 +98,7 @@ func (s fixSearch) planRound() (final map[string]report.Advice, trials []job.Sub
 		maps.Copy(final, advice)
 	}
 	for _, request := range requests {
-		request.TestsOnlyApplication = !s.NeedsFurtherExecutions
+		request.TestsOnlyApplication, request.SelectsConcurrently = !s.NeedsFurtherExecutions, s.HasSlowRecording && !request.HasOneExecution
 		trials = append(trials, newTrialSubtree(request))
 	}
 	return final, trials
@@ -129,7 +131,7 @@ func (u *fixUnit) readExecution(hash digest.Hash, execution int) (*trace.Trace, 
 }
 
 func (u *fixUnit) startSearch(findings report.Findings, unit job.Unit) (result job.Result, err error) {
-	search := newFixSearch(findings)
+	search := newFixSearch(findings, u.original)
 	if u.source.FormatReachableCode("run") == "" {
 		return job.Result{Advice: search.Untested}, nil
 	}
@@ -239,7 +241,7 @@ func (u *fixUnit) recordScript(trial repair.Request) (digest.Hash, error) {
 		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(client.GetDirectory(), "fix.trace"),
 	}
 	request.Workload.Files, request.Workload.TestsOnlyApplication = u.source.ApplyInsertions(trial.Insertions), trial.TestsOnlyApplication
-	if request.MayDefer = true; trial.HasOneExecution {
+	if request.MayDefer, request.MustDefer = true, trial.SelectsConcurrently; trial.HasOneExecution {
 		request.Workload.ExecutionLimit = 1
 	}
 	if err := client.RecordWorkload(request); err != nil {

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -28,13 +29,29 @@ const (
 	version3JoinKind job.Kind[digest.Hash] = "fix-join"
 )
 
+// slowRecordingSize is the number of events and written pages that a target records in its own process in about 0.15 s.
+const slowRecordingSize = 24_000
+
+// hasSlowRecording reports whether a trial of the workload of recorded should select its further executions in another unit.
+// The target of an older trace may be unable to.
+func hasSlowRecording(recorded *trace.Trace) bool {
+	return (recorded.Execution.IsDeferred() || len(recorded.Events)+countWrittenBytes(recorded)/trace.PageSize >= slowRecordingSize) &&
+		len(recorded.Processes) > len(recorded.Servers)+1 && recorded.Workload.ExecutionLimit != 1 && !recorded.IsVersion1 && !recorded.IsVersion2
+}
+
 func newTrialSubtree(request repair.Request) job.Subtree {
 	join := trialJoinKind.NewUnit(request)
 	join.Nested = &job.NestedJob{}
-	return job.Subtree{Children: []job.Unit{trialRecordKind.NewUnit(request)}, Join: &join}
+	children := []job.Unit{trialRecordKind.NewUnit(request)}
+	if request.SelectsConcurrently {
+		arguments := selectionArguments{Insertions: request.Insertions, TestsOnlyApplication: request.TestsOnlyApplication}
+		children = append(children, trialUnit{}.wrapUnit(selectionKind.NewUnit(arguments)))
+	}
+	return job.Subtree{Children: children, Join: &join}
 }
 
 type trialUnit struct {
+	// Trace is zero in a unit of selectionKind that starts with its trial, and in the descendants of that.
 	Trace   digest.Hash
 	Payload []byte
 }
@@ -57,7 +74,15 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	} else if err != nil {
 		return result, err
 	}
-	changed, err := u.readExecution(hash, 0)
+	tracePath, err := u.environment.GetBlobPath(u.ctx, hash)
+	if err != nil {
+		return result, err
+	}
+	header, err := trace.ReadHeader(tracePath)
+	if err != nil {
+		return result, err
+	}
+	changed, err := trace.ReadExecution(tracePath, 0)
 	if err != nil {
 		return result, err
 	}
@@ -65,7 +90,12 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 		return job.Result{Error: "the insertions change what the script writes"}, nil
 	}
 	result.Summary.Recording = &report.Recording{Trace: hash}
-	if result.Children = []job.Unit{{}}; changed.Execution.IsDeferred() {
+	switch {
+	case !changed.Execution.IsDeferred():
+		result.Children = listExecutionUnits(digest.Hash{}, header.ExecutionCount)
+	case request.SelectsConcurrently:
+		result.Children = listExecutionUnits(hash, 1)
+	default:
 		result.Children = listDeferredUnits(selectionArguments{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication})
 	}
 	return result.WrapUnits(trialUnit{Trace: hash}.wrapUnit), nil
@@ -76,7 +106,7 @@ func executeTrialUnit(ctx context.Context, spec job.Spec, unit job.Unit, environ
 		spec.Options.RunBudget = 0 // The report of an explicit job does not depend on this option.
 	}
 	// The default engine evaluates all states, which the explicit engine does only for a small trace.
-	spec.Trace, spec.Options.Engine, spec.Options.SkipCounting = trial.Trace, "", true
+	spec.Trace, spec.Options.Engine, spec.Options.SkipCounting = cmp.Or(trial.Trace, spec.Trace), "", true
 	result, err := dispatchUnit(ctx, spec, unit.Unwrap(trial.Payload, trial.Trace), environment)
 	return result.WrapUnits(trial.wrapUnit), err
 }

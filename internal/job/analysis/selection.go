@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -9,9 +10,11 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/recording"
+	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -22,8 +25,10 @@ import (
 const selectionKind job.Kind[selectionArguments] = "selection"
 
 type selectionArguments struct {
-	// Trace has the script and the servers.
+	// Trace has the script and the servers. Zero stands for the trace of the job.
 	Trace digest.Hash
+	// Insertions change the script.
+	Insertions repair.Change
 	// PartPath is empty unless the unit explores a part. It has the index of that in the unit's blob, after those of its ancestors.
 	PartPath []int
 	// TestsOnlyApplication is that of trace.Workload.
@@ -48,7 +53,7 @@ func executeSelectionUnit(
 	if err != nil {
 		return result, err
 	}
-	tracePath, err := environment.GetBlobPath(ctx, arguments.Trace)
+	tracePath, err := environment.GetBlobPath(ctx, cmp.Or(arguments.Trace, spec.Trace))
 	if err != nil {
 		return result, err
 	}
@@ -66,6 +71,9 @@ func executeSelectionUnit(
 	}()
 	request.Workload, request.Servers, request.OutputPath = source.Workload, source.Servers, filepath.Join(client.GetDirectory(), "all.trace")
 	request.Workload.TestsOnlyApplication = arguments.TestsOnlyApplication
+	if len(arguments.Insertions) > 0 {
+		request.Workload.Files = script.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
+	}
 	selected, err := client.SelectExecutions(request)
 	switch targetError, isFinal := errors.AsType[*protocol.TargetError](err); {
 	case isFinal:

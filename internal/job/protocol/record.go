@@ -9,7 +9,8 @@ type RecordRequest struct {
 	// OutputPath receives the trace file.
 	OutputPath string
 	// MayDefer lets the target write only a first execution, and leave the others to SelectExecutions.
-	MayDefer bool
+	// MustDefer asks for that even if the selection is cheap.
+	MayDefer, MustDefer bool
 }
 
 // RecordWorkload needs no opened trace. An error of the script is a *TargetError.
