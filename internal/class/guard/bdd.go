@@ -1,10 +1,16 @@
 package guard
 
-import "lakemoor.example/crashcut/internal/model/persistence"
+import (
+	"math/bits"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
 
 // bdd is a binary decision diagram that is canonical on down-closed sets: two formulas that agree on
 // all of them have the same diagram. The latest node is tested first. Where it is in, so is every
 // node that precedes it, so the "in" branch tests none of those.
+//
+// Like a Guard, it is twice the index of a decision, plus 1 for the complement. No "out" branch is complemented.
 type bdd int32
 
 const (
@@ -17,23 +23,8 @@ type decision struct {
 	out, in bdd
 }
 
-type operationKind int32
-
-const (
-	operationAnd operationKind = iota
-	operationNot
-	operationInclude
-)
-
-type operation struct {
-	kind          operationKind
-	first, second int32
-}
-
-type cachedOperation struct {
-	operation
-	result bdd
-}
+// operation is a cached result of conjoinBDDs, or of includeNode for the bitwise complement of second.
+type operation struct{ first, second, result bdd }
 
 func hashTriple(a, b, c int32) int {
 	hash := (uint64(a)<<32 | uint64(uint32(b))) * 0x9e3779b97f4a7c15
@@ -45,26 +36,31 @@ func hashTriple(a, b, c int32) int {
 type bddTable struct {
 	table     *Table
 	decisions []decision
-	// unique is an open-addressing index of decisions. results is a direct-mapped cache of the same
-	// length; no operation has the operand 0, so its zero value is an empty entry.
-	unique         []bdd
-	results        []cachedOperation
-	byGuard        map[Guard]bdd
-	formulas       map[bdd]Guard
+	// unique is an open-addressing index of decisions. results is a direct-mapped cache; no operation has the
+	// operand 0, so its zero value is an empty entry.
+	unique  []bdd
+	results []operation
+	// byTerm has the diagram of each term, and formulas the guard of each diagram. Both hold the bitwise complement, or 0 for none.
+	byTerm         pagedArray[bdd]
+	formulas       pagedArray[[2]Guard]
 	remainingSteps int
 	// retriesIntractable is set during Minimize.
 	retriesIntractable bool
 }
 
 func newBDDTable(table *Table) *bddTable {
-	return &bddTable{
-		table:     table,
-		decisions: []decision{{node: noNode}, {node: noNode}},
-		unique:    make([]bdd, 1024),
-		results:   make([]cachedOperation, 1024),
-		byGuard:   map[Guard]bdd{True: bddTrue, False: bddFalse},
-		formulas:  map[bdd]Guard{bddTrue: True, bddFalse: False},
-	}
+	d := &bddTable{table: table, decisions: []decision{{node: noNode}}, unique: make([]bdd, 512), results: make([]operation, 512)}
+	*d.byTerm.getElement(True), *d.formulas.getElement(Guard(bddFalse)) = ^bddTrue, [2]Guard{^False, ^True}
+	return d
+}
+
+// maxResultCount keeps bddTable.results in the processor's cache.
+const maxResultCount = 1 << 15
+
+// getDecision returns the top decision of f, with the sign of f on its branches.
+func (d *bddTable) getDecision(f bdd) decision {
+	top := d.decisions[f>>1]
+	return decision{top.node, top.out ^ f&1, top.in ^ f&1}
 }
 
 func (d *bddTable) makeDecision(node persistence.Node, out, in bdd) bdd {
@@ -72,114 +68,107 @@ func (d *bddTable) makeDecision(node persistence.Node, out, in bdd) bdd {
 		return out
 	}
 	if 2*len(d.decisions) > len(d.unique) {
-		d.unique, d.results = make([]bdd, 4*len(d.unique)), make([]cachedOperation, 4*len(d.unique))
-		for index := bddTrue + 1; int(index) < len(d.decisions); index++ {
-			*d.findSlot(d.decisions[index]) = index
+		d.unique = make([]bdd, 4*len(d.unique))
+		for index := 1; index < len(d.decisions); index++ {
+			*d.findSlot(d.decisions[index]) = bdd(2 * index)
 		}
 	}
-	slot := d.findSlot(decision{node, out, in})
+	sign := out & 1
+	key := decision{node, out ^ sign, in ^ sign}
+	slot := d.findSlot(key)
 	if *slot == 0 {
-		*slot, d.decisions = bdd(len(d.decisions)), append(d.decisions, decision{node, out, in})
+		*slot, d.decisions = bdd(2*len(d.decisions)), append(reserveCapacity(d.decisions, 1), key)
 	}
-	return *slot
+	return *slot ^ sign
 }
 
 func (d *bddTable) findSlot(key decision) *bdd {
 	for hash := hashTriple(int32(key.node), int32(key.out), int32(key.in)); ; hash++ {
-		if slot := &d.unique[hash&(len(d.unique)-1)]; *slot == 0 || d.decisions[*slot] == key {
+		if slot := &d.unique[hash&(len(d.unique)-1)]; *slot == 0 || d.decisions[*slot>>1] == key {
 			return slot
 		}
 	}
 }
 
-func (d *bddTable) memoizeOperation(key operation, compute func() bdd) (result bdd) {
-	hash := hashTriple(int32(key.kind), key.first, key.second)
-	if cached := d.results[hash&(len(d.results)-1)]; cached.operation == key {
-		return cached.result
+// findResult returns the entry of d.results for an operation. If that has to be computed, it charges a step.
+func (d *bddTable) findResult(first, second bdd) (entry *operation, needsComputation bool) {
+	entry = &d.results[hashTriple(int32(first), int32(second), 0)&(len(d.results)-1)]
+	if entry.first == first && entry.second == second {
+		return entry, false
 	}
-	if d.remainingSteps--; d.remainingSteps >= 0 {
-		result = compute()
-	}
-	if d.remainingSteps >= 0 {
-		d.results[hash&(len(d.results)-1)] = cachedOperation{key, result}
-	}
-	return result
+	d.remainingSteps--
+	return entry, d.remainingSteps >= 0
 }
 
 // includeNode restricts f to the sets that contain node, which is later than every node of f.
 func (d *bddTable) includeNode(f bdd, node persistence.Node) bdd {
-	for f > bddTrue && d.table.graph.Precedes(d.decisions[f].node, node) {
-		f = d.decisions[f].in
+	for f > bddTrue && d.table.graph.Precedes(d.decisions[f>>1].node, node) {
+		f = d.getDecision(f).in
 	}
-	if f <= bddTrue {
+	if f <= bddTrue || d.remainingSteps < 0 {
 		return f
 	}
-	return d.memoizeOperation(operation{operationInclude, int32(f), int32(node)}, func() bdd {
-		top := d.decisions[f]
-		out, in := d.includeNode(top.out, node), d.includeNode(top.in, node)
-		if out == top.out && in == top.in {
-			return f
-		}
-		return d.makeDecision(top.node, out, in)
-	})
-}
-
-func (d *bddTable) negateBDD(f bdd) bdd {
-	if f <= bddTrue {
-		return f ^ 1
+	sign, result := f&1, f&^1
+	entry, needsComputation := d.findResult(result, ^bdd(node))
+	if !needsComputation {
+		return entry.result ^ sign
 	}
-	return d.memoizeOperation(operation{operationNot, int32(f), 0}, func() bdd {
-		top := d.decisions[f]
-		return d.makeDecision(top.node, d.negateBDD(top.out), d.negateBDD(top.in))
-	})
+	top := d.decisions[f>>1]
+	if out, in := d.includeNode(top.out, node), d.includeNode(top.in, node); out != top.out || in != top.in {
+		result = d.makeDecision(top.node, out, in)
+	}
+	if d.remainingSteps >= 0 {
+		*entry = operation{f &^ 1, ^bdd(node), result}
+	}
+	return result ^ sign
 }
 
 func (d *bddTable) conjoinBDDs(f, g bdd) bdd {
 	f, g = min(f, g), max(f, g)
 	switch f {
-	case bddFalse:
-		return f
+	case bddFalse, g ^ 1:
+		return bddFalse
 	case bddTrue, g:
 		return g
 	}
-	return d.memoizeOperation(operation{operationAnd, int32(f), int32(g)}, func() bdd {
-		node := max(d.decisions[f].node, d.decisions[g].node)
-		splitBDD := func(h bdd) (out, in bdd) {
-			if top := d.decisions[h]; top.node == node {
-				return top.out, top.in
-			}
-			return h, d.includeNode(h, node)
-		}
-		fOut, fIn := splitBDD(f)
-		gOut, gIn := splitBDD(g)
-		return d.makeDecision(node, d.conjoinBDDs(fOut, gOut), d.conjoinBDDs(fIn, gIn))
-	})
+	entry, needsComputation := d.findResult(f, g)
+	if !needsComputation {
+		return entry.result
+	}
+	first, second := d.getDecision(f), d.getDecision(g)
+	if first.node < second.node {
+		first = decision{second.node, f, d.includeNode(f, second.node)}
+	} else if second.node < first.node {
+		second = decision{first.node, g, d.includeNode(g, first.node)}
+	}
+	result := d.makeDecision(first.node, d.conjoinBDDs(first.out, second.out), d.conjoinBDDs(first.in, second.in))
+	if d.remainingSteps >= 0 {
+		*entry = operation{f, g, result}
+	}
+	return result
 }
 
 func (d *bddTable) convertGuard(f Guard) bdd {
-	result, found := d.byGuard[f]
-	if found {
-		return result
+	known := d.byTerm.getElement(f)
+	if *known != 0 {
+		return ^*known ^ bdd(f&1)
 	}
-	if node, _, isLiteral := d.table.GetLiteral(f); f.isNegated() {
-		result = d.negateBDD(d.convertGuard(f.Not()))
-	} else if isLiteral {
-		result = d.makeDecision(node, bddFalse, bddTrue)
+	var result bdd
+	if entry := &d.table.terms[f>>1]; entry.node != noNode {
+		result = d.makeDecision(entry.node, bddFalse, bddTrue)
 	} else {
-		entry := &d.table.terms[f>>1]
 		if entry.isIntractable && !d.retriesIntractable {
 			d.remainingSteps = -1
 		}
-		operands, _ := d.table.GetOperands(f)
 		available := d.remainingSteps
-		result = d.convertConjunction(operands)
+		result = d.convertConjunction(d.table.getTermOperands(int32(f >> 1)))
 		// A term is marked only if at least half of its own step budget was available.
 		entry.isIntractable = entry.isIntractable || d.remainingSteps < 0 && available >= entry.getStepBudget()/2
 	}
 	if d.remainingSteps >= 0 {
-		d.byGuard[f] = result
+		*known = ^result
 	}
-	return result
+	return result ^ bdd(f&1)
 }
 
 // convertConjunction joins operands as a balanced tree, which is near-linear for intervals of a chain.
@@ -198,11 +187,14 @@ func (d *bddTable) convertConjunction(operands []Guard) bdd {
 }
 
 func (d *bddTable) convertBDD(f bdd) Guard {
-	result, found := d.formulas[f]
-	if found || d.remainingSteps < 0 {
-		return result
+	known := &d.formulas.getElement(Guard(f))[f&1]
+	if d.remainingSteps < 0 {
+		return True
+	} else if *known != 0 {
+		return ^*known
 	}
-	t, top := d.table, d.decisions[f]
+	var result Guard
+	t, top := d.table, d.getDecision(f)
 	literal, out, in := t.NewLiteral(top.node), d.convertBDD(top.out), d.convertBDD(top.in)
 	// Where one branch contains the other, the literal is needed only once.
 	restricted := d.includeNode(top.out, top.node)
@@ -215,7 +207,24 @@ func (d *bddTable) convertBDD(f bdd) Guard {
 		result = t.Or(t.And(literal, in), t.And(literal.Not(), out))
 	}
 	if d.remainingSteps >= 0 {
-		d.formulas[f], d.byGuard[result] = result, f
+		*known, *d.byTerm.getElement(result) = ^result, ^(f ^ bdd(result&1))
+	}
+	return result
+}
+
+// simplifyWithin returns the formula of the diagram of f, or f if that is no smaller or takes more than stepBudget.
+func (t *Table) simplifyWithin(f Guard, stepBudget int, retriesIntractable bool) Guard {
+	if t.bdds == nil || len(t.bdds.decisions) > bddCacheLimit {
+		t.bdds = newBDDTable(t)
+	}
+	d := t.bdds
+	if count := min(maxResultCount, max(len(d.unique), 1<<bits.Len(uint(stepBudget/4)))); count > len(d.results) {
+		d.results = make([]operation, count)
+	}
+	d.remainingSteps, d.retriesIntractable = stepBudget, retriesIntractable
+	result := d.convertBDD(d.convertGuard(f))
+	if d.remainingSteps < 0 || t.terms[result>>1].size >= t.terms[f>>1].size {
+		return f
 	}
 	return result
 }

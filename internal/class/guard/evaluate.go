@@ -1,6 +1,10 @@
 package guard
 
-import "lakemoor.example/crashcut/internal/model/persistence"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
 
 // valueCache remembers the values of conjunctions during one evaluation.
 type valueCache struct {
@@ -100,23 +104,34 @@ func (t *Table) VisitLiterals(f Guard, visit func(node persistence.Node, isIn bo
 // NewSubstitution returns a function that replaces each literal "node is in" of a formula by
 // replace(node). The function caches its results.
 func (t *Table) NewSubstitution(replace func(persistence.Node) Guard) func(Guard) Guard {
-	cache := map[Guard]Guard{True: True}
+	var cache pagedArray[Guard] // It holds the bitwise complement of each result, or 0 for none.
 	var substitute func(f Guard) Guard
 	substitute = func(f Guard) Guard {
 		if node, _, isLiteral := t.GetLiteral(f); isLiteral {
 			return replace(node).copySign(f)
 		}
-		result, found := cache[f&^1]
-		if !found {
-			operands, _ := t.GetOperands(f)
-			replaced := make([]Guard, len(operands))
-			for index, operand := range operands {
-				replaced[index] = substitute(operand)
-			}
-			result = t.And(replaced...)
-			cache[f&^1] = result
+		cached := cache.getElement(f)
+		if *cached == 0 {
+			*cached = ^t.mapOperands(f, substitute)
 		}
-		return result.copySign(f)
+		return (^*cached).copySign(f)
 	}
 	return substitute
+}
+
+// mapOperands returns the conjunction of the replacements of the operands of f. It stops at one that is False.
+func (t *Table) mapOperands(f Guard, replace func(Guard) Guard) Guard {
+	operands, stack := t.getTermOperands(int32(f>>1)), &t.restrictions.stack
+	start := len(*stack)
+	for _, operand := range operands {
+		replacement := replace(operand)
+		if *stack = append(*stack, replacement); replacement == False {
+			break
+		}
+	}
+	replacements := (*stack)[start:]
+	if *stack = (*stack)[:start]; slices.Equal(replacements, operands) {
+		return f &^ 1
+	}
+	return t.And(replacements...)
 }

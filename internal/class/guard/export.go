@@ -2,6 +2,7 @@ package guard
 
 import (
 	"errors"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
@@ -17,26 +18,26 @@ type Exported struct {
 // Export returns the terms that roots need.
 func (t *Table) Export(roots []Guard) Exported {
 	var exported Exported
-	renumbered := map[Guard]Guard{True: True}
+	// The renumbered terms are cached as the results of a restriction are.
+	t.startRestriction(restrictionMode{}, 0)
+	c, next := &t.restrictions, Guard(2)
+	c.entries[0] = restriction{c.epoch, True}
 	var exportTerm func(f Guard) Guard
 	exportTerm = func(f Guard) Guard {
-		result, found := renumbered[f&^1]
-		if found {
-			return result.copySign(f)
+		if c.entries[f>>1].epoch == c.epoch {
+			return c.entries[f>>1].result.copySign(f)
 		}
-		if node, _, isLiteral := t.GetLiteral(f); isLiteral {
-			exported.Terms = append(exported.Terms, int32(node))
-		} else {
-			operands, _ := t.GetOperands(f)
-			encoded := []int32{-int32(len(operands))}
-			for _, operand := range operands {
-				encoded = append(encoded, int32(exportTerm(operand)))
-			}
-			exported.Terms = append(exported.Terms, encoded...)
+		operands, head := t.getTermOperands(int32(f>>1)), int32(t.terms[f>>1].node)
+		for _, operand := range operands {
+			exportTerm(operand)
+			head = -int32(len(operands))
 		}
-		result = Guard(2 * len(renumbered))
-		renumbered[f&^1] = result
-		return result.copySign(f)
+		exported.Terms = append(reserveCapacity(exported.Terms, 1+len(operands)), head)
+		for _, operand := range operands {
+			exported.Terms = append(exported.Terms, int32(c.entries[operand>>1].result.copySign(operand)))
+		}
+		c.entries[f>>1], next = restriction{c.epoch, next}, next+2
+		return c.entries[f>>1].result.copySign(f)
 	}
 	for _, root := range roots {
 		exported.Roots = append(exported.Roots, exportTerm(root))
@@ -49,6 +50,7 @@ var errMalformed = errors.New("the exported guards are malformed, or belong to a
 // Import adds exported formulas to the table and returns their roots.
 func (t *Table) Import(exported Exported) ([]Guard, error) {
 	terms := []Guard{True}
+	var operands []Guard
 	var err error
 	resolve := func(f Guard) Guard {
 		if f < 0 || int(f>>1) >= len(terms) {
@@ -66,7 +68,7 @@ func (t *Table) Import(exported Exported) ([]Guard, error) {
 			terms = append(terms, t.NewLiteral(persistence.Node(head)))
 			continue
 		}
-		operands := make([]Guard, -head)
+		operands = slices.Grow(operands[:0], -head)[:-head]
 		for index := range operands {
 			operands[index] = resolve(Guard(rest[index]))
 		}

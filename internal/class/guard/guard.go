@@ -70,6 +70,9 @@ type Table struct {
 	// serialCount is the number of literals that solvers have assumed.
 	serialCount uint64
 	evaluator   Evaluator
+	// expansionSerial counts the calls of Solver.assumeFormula, and expansionSerials has the latest that has expanded a term.
+	expansionSerial  uint64
+	expansionSerials pagedArray[uint64]
 	atomTable
 	// strongestIndexes is the storage of markChainImplications, by chain and sign.
 	strongestIndexes [][2]int32

@@ -42,12 +42,21 @@ func (t *Table) projectFormula(f Guard, cache map[Guard]Guard) Guard {
 
 // fixEvents replaces the event literals that isFixed selects by value.
 func (t *Table) fixEvents(f, value Guard, isFixed func(persistence.Node) bool) Guard {
-	return t.NewSubstitution(func(node persistence.Node) Guard {
-		if !t.graph.IsPersist(node) && isFixed(node) {
-			return value
+	t.startRestriction(restrictionMode{}, 0)
+	c := &t.restrictions
+	var fixTerm func(f Guard) Guard
+	fixTerm = func(f Guard) Guard {
+		switch entry := t.terms[f>>1]; {
+		case !entry.hasEvents || entry.node != noNode && !isFixed(entry.node):
+			return f
+		case entry.node != noNode:
+			return value.copySign(f)
+		case c.entries[f>>1].epoch != c.epoch:
+			c.entries[f>>1] = restriction{c.epoch, t.mapOperands(f, fixTerm)}
 		}
-		return t.NewLiteral(node)
-	})(f)
+		return c.entries[f>>1].result.copySign(f)
+	}
+	return fixTerm(f)
 }
 
 // findConflictingEvent returns an event that one operand needs in while another needs it, or an

@@ -123,14 +123,5 @@ func (t *Table) Minimize(f Guard) Guard {
 	if entry.size <= max(flattenLimit, entry.count) || entry.size > simplifySizeLimit {
 		return t.Simplify(f)
 	}
-	if t.bdds == nil || len(t.bdds.decisions) > bddCacheLimit {
-		t.bdds = newBDDTable(t)
-	}
-	t.bdds.remainingSteps, t.bdds.retriesIntractable = minimizeStepFactor*entry.getStepBudget(), true
-	result := t.bdds.convertBDD(t.bdds.convertGuard(f))
-	t.bdds.retriesIntractable = false
-	if t.bdds.remainingSteps < 0 || t.terms[result>>1].size >= entry.size {
-		return f
-	}
-	return result
+	return t.simplifyWithin(f, minimizeStepFactor*entry.getStepBudget(), true)
 }

@@ -14,7 +14,7 @@ const (
 	smallSize = 96
 	fewChains = 20
 	// bddCacheLimit is the number of decisions at which all diagrams are discarded.
-	bddCacheLimit = 1<<20 - 1<<18
+	bddCacheLimit = 1<<18 - 1<<14
 )
 
 func (entry *term) getStepBudget() int {
@@ -45,15 +45,7 @@ func (t *Table) Simplify(f Guard) Guard {
 	if entry.isIntractable || entry.size > smallSize && bits.OnesCount32(entry.chains) > fewChains {
 		return f
 	}
-	if t.bdds == nil || len(t.bdds.decisions) > bddCacheLimit {
-		t.bdds = newBDDTable(t)
-	}
-	t.bdds.remainingSteps = entry.getStepBudget()
-	result := t.bdds.convertBDD(t.bdds.convertGuard(f))
-	if t.bdds.remainingSteps < 0 || t.terms[result>>1].size >= entry.size {
-		return f
-	}
-	return result
+	return t.simplifyWithin(f, entry.getStepBudget(), false)
 }
 
 // Union returns the simplified disjunction of f and g, with their common conjuncts factored out.

@@ -48,7 +48,6 @@ type Solver struct {
 	omitsLargeClauses, hasOmittedClause bool
 	// futileCounts has an element for small guards and one for large ones.
 	futileCounts [2]int
-	expanded     map[Guard]bool
 	// serials holds a unique number for each element of literals.
 	serials []uint64
 	// abstractTerms holds the assumed terms with isAtom or isInAtom, if abstractsAtoms is set.
@@ -103,7 +102,7 @@ func (s *Solver) Assume(f Guard) bool {
 }
 
 func (s *Solver) assumeFormula(f Guard, depth int32) bool {
-	s.expanded = nil
+	s.table.expansionSerial++
 	return s.assumeTerm(f, depth)
 }
 
@@ -112,10 +111,8 @@ func (s *Solver) markExpanded(f Guard) (wasExpanded bool) {
 	if !s.table.IsLarge(f) {
 		return false
 	}
-	if s.expanded == nil {
-		s.expanded = map[Guard]bool{}
-	}
-	wasExpanded, s.expanded[f] = s.expanded[f], true
+	serial := s.table.expansionSerials.getElement(f)
+	wasExpanded, *serial = *serial == s.table.expansionSerial, s.table.expansionSerial
 	return wasExpanded
 }
 
@@ -148,8 +145,8 @@ func (s *Solver) assumeTerm(f Guard, depth int32) bool {
 		return true
 	}
 	first := len(s.cells)
-	for _, operand := range slices.Backward(operands) {
-		if !s.assumeTerm(operand, depth) {
+	for index := len(operands) - 1; index >= 0; index-- {
+		if !s.assumeTerm(operands[index], depth) {
 			return false
 		}
 	}
