@@ -33,7 +33,7 @@ func (w *workspace) importWrappedChecker() {
 }
 
 func (w *workspace) writeValidator(script string) {
-	w.requireSuccess(durable.WriteExecutable(w.getPath("tools/validate"), func(content io.Writer) error {
+	w.requireSuccess(durable.WriteExecutable(w.getPath("tools/validate"), func(content *os.File) error {
 		_, err := io.WriteString(content, "#!/bin/sh\n"+script+"\n")
 		return err
 	}))

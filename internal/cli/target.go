@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,7 @@ func downloadExecutable(ctx context.Context, command *cobra.Command, hash digest
 	if err != nil {
 		return err
 	}
-	return durable.WriteExecutable(path, func(file io.Writer) error {
+	return durable.WriteExecutable(path, func(file *os.File) error {
 		_, err := file.Write(content)
 		return err
 	})

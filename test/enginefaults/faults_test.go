@@ -1,7 +1,6 @@
 package enginefaults
 
 import (
-	"io"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -44,7 +43,7 @@ func combineFaults(t *testing.T, mainPackage string) func(*testing.T, Fault) (pa
 		if executable == nil {
 			t.Fatal("the edit changes more than the body of a function")
 		}
-		if err := durable.WriteExecutable(path, func(file io.Writer) error { _, err := file.Write(executable); return err }); err != nil {
+		if err := durable.WriteExecutable(path, func(file *os.File) error { _, err := file.Write(executable); return err }); err != nil {
 			t.Fatal(err)
 		}
 		return path

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,7 +56,7 @@ func buildMutant(t *testing.T, name string) string {
 		t.Log("building the mutant by itself")
 		err = mutant.BuildTarget(t.Context(), targetPath)
 	} else {
-		err = durable.WriteExecutable(targetPath, func(file io.Writer) error { _, err := file.Write(executable); return err })
+		err = durable.WriteExecutable(targetPath, func(file *os.File) error { _, err := file.Write(executable); return err })
 	}
 	if err != nil {
 		t.Fatal(err)

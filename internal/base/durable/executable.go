@@ -2,13 +2,12 @@ package durable
 
 import (
 	"errors"
-	"io"
 	"os"
 	"syscall"
 )
 
 // WriteExecutable atomically creates a read-only, executable file at path, without syncing it.
-func WriteExecutable(path string, write func(io.Writer) error) error {
+func WriteExecutable(path string, write func(*os.File) error) error {
 	return ReplaceFile(path, func(file *os.File) error {
 		return errors.Join(write(file), file.Chmod(0o555), closeEveryDescriptor(file))
 	})

@@ -3,7 +3,6 @@ package blobstore
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -116,14 +115,14 @@ func (c *Cache) Acquire(ctx context.Context, hash digest.Hash) (path string, rel
 // AcquireContent is Acquire for a blob whose content the caller has.
 func (c *Cache) AcquireContent(ctx context.Context, hash digest.Hash, data []byte) (path string, release func(), err error) {
 	return c.acquireFile(ctx, hash, func(*relay) error {
-		return c.writeContent(hash, func(content io.Writer) error {
+		return c.writeContent(hash, func(content *os.File) error {
 			_, err := content.Write(data)
 			return err
 		})
 	})
 }
 
-func (c *Cache) writeContent(hash digest.Hash, write func(io.Writer) error) error {
+func (c *Cache) writeContent(hash digest.Hash, write func(*os.File) error) error {
 	err := durable.WriteExecutable(c.getPath(hash), write)
 	if isDiskFull(err) { // The next attempt then has space.
 		c.mutex.Lock()
@@ -207,8 +206,7 @@ func (c *Cache) finishLoading(hash digest.Hash, entry *cacheEntry, err error) {
 		c.removeLocked(hash)
 		return
 	}
-	encodedByteCount, _ := entry.encoded.getProgress()
-	entry.byteCount, entry.usedAt, entry.verifiedAt = entry.info.Size()+encodedByteCount, time.Now(), time.Now()
+	entry.byteCount, entry.usedAt, entry.verifiedAt = entry.info.Size()+entry.encoded.getOwnBytes(), time.Now(), time.Now()
 	c.byteCount += entry.byteCount
 	c.evictLocked()
 }

@@ -65,7 +65,7 @@ type Client struct {
 func NewClient(credential *credentials.Credential) *Client {
 	client := &Client{
 		UsesDeltas:   !credential.GetIdentity().Role.IsNode(),
-		httpClient:   credential.NewHTTPClient(credentials.Coordinator),
+		httpClient:   credential.NewUploadClient(credentials.Coordinator),
 		coordinators: credential.Coordinators,
 		uploadSlots:  semaphore.NewWeighted(maximumConcurrentBlobs),
 		bases:        baseSet{installedPaths: listInstalledPrograms()},

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"os"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -29,7 +30,7 @@ func (c *Client) DownloadBytes(ctx context.Context, hash digest.Hash) ([]byte, e
 // DownloadFile atomically creates an executable file at path with the verified content of a blob.
 func (c *Client) DownloadFile(ctx context.Context, hash digest.Hash, path string) error {
 	return c.downloadBlob(ctx, hash, func(encoded io.Reader) error {
-		return durable.WriteExecutable(path, func(content io.Writer) error { return decodeBlob(content, encoded, hash, c.getBase) })
+		return durable.WriteExecutable(path, func(content *os.File) error { return decodeBlob(content, encoded, hash, c.getBase) })
 	})
 }
 

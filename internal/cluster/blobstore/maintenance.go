@@ -20,6 +20,8 @@ const (
 	scrubTimeShare = 50
 )
 
+var errIncoming = errors.New("the copy is still being received")
+
 // Run repairs, scrubs and collects this node's copies until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer s.client.Close()
@@ -106,6 +108,10 @@ func (s *Service) repairCopies(ctx context.Context, isLive map[digest.Hash]bool)
 	group.SetLimit(maximumConcurrentBlobs)
 	for index, hash := range missing {
 		group.Go(func() error {
+			if s.store.isIncoming(hash) { // A second transfer would only slow the first.
+				failures[index] = errIncoming
+				return nil
+			}
 			if !s.store.hasCopy(hash) {
 				if err := s.fetchCopy(ctx, hash); err != nil {
 					failures[index] = err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 
@@ -45,18 +46,16 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 	return c.client.downloadOrRedirect(ctx, hash, "", receiveFromStorage)
 }
 
-// writeFiles stores the blob in body decoded for units and, unless encoded is nil, as it was received for
-// other workers.
+// writeFiles stores the blob in body for units and, unless encoded is nil, for other workers.
 func (c *Cache) writeFiles(hash digest.Hash, encoded *relay, body io.Reader, receivedBytes prometheus.Counter) (err error) {
 	received := &boundedReader{reader: body}
-	decode := func(source io.Reader) error {
-		return c.writeContent(hash, func(content io.Writer) error { return decodeBlob(content, source, hash, c.client.getBase) })
-	}
-	if encoded == nil {
-		err = decode(received)
-	} else {
-		err = encoded.recordStream(received, decode)
-	}
+	decode := func(content io.Writer, source io.Reader) error { return decodeBlob(content, source, hash, c.client.getBase) }
+	err = c.writeContent(hash, func(content *os.File) error {
+		if encoded == nil {
+			return decode(content, received)
+		}
+		return encoded.recordStream(content, received, decode)
+	})
 	receivedBytes.Add(float64(received.byteCount))
 	return err
 }

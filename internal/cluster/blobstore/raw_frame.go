@@ -56,9 +56,40 @@ func (f rawFrame) readPart(buffer []byte, offset int64) (int, error) {
 		position -= blockHeaderBytes
 		return f.content.ReadAt(buffer[:min(int64(len(buffer)), length-position)], start+position)
 	}
+	return copy(buffer, encodeBlockHeader(int(length), start+length == f.content.Size())[position:]), nil
+}
+
+func encodeBlockHeader(length int, isLast bool) []byte {
 	header := length << 3
-	if start+length == f.content.Size() {
-		header |= 1 // The last block.
+	if isLast {
+		header |= 1
 	}
-	return copy(buffer, []byte{byte(header), byte(header >> 8), byte(header >> 16)}[position:]), nil
+	return []byte{byte(header), byte(header >> 8), byte(header >> 16)}
+}
+
+// rawFrameWriter writes a frame whose length is not known in advance.
+type rawFrameWriter struct {
+	destination io.Writer
+	// block is nil until the first write.
+	block []byte
+}
+
+// Write makes one block of data, which has at most rawBlockBytes.
+func (w *rawFrameWriter) Write(data []byte) (int, error) {
+	prefix := w.block[:0]
+	if prefix == nil {
+		prefix = []byte(rawFrameHeader)
+	}
+	w.block = append(append(prefix, encodeBlockHeader(len(data), false)...), data...)
+	if _, err := w.destination.Write(w.block); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// finish ends the frame, if it has begun.
+func (w *rawFrameWriter) finish() {
+	if w.block != nil {
+		_, _ = w.destination.Write(encodeBlockHeader(0, true)) // The receiver detects a truncated frame.
+	}
 }

@@ -43,6 +43,8 @@ type store struct {
 	// copies has an entry only for files whose content and name are synced, or in the journal.
 	copies    map[digest.Hash]*copyState
 	byteCount int64
+	// incomingCounts has the number of calls of putCopy in progress for each blob.
+	incomingCounts map[digest.Hash]int
 }
 
 // copyState is volatile and uses the monotonic clock: neither a restart nor a clock jump can shorten
@@ -57,7 +59,7 @@ type copyState struct {
 }
 
 func openStore(directory string, getBase baseGetter) (*store, error) {
-	s := &store{directory: directory, getBase: getBase, copies: map[digest.Hash]*copyState{}}
+	s := &store{directory: directory, getBase: getBase, copies: map[digest.Hash]*copyState{}, incomingCounts: map[digest.Hash]int{}}
 	copyDirectory, temporaryDirectory := filepath.Join(directory, copyDirectoryName), filepath.Join(directory, temporaryDirectoryName)
 	s.directorySyncs = coalesce.NewQueue(math.MaxInt, func(waiters []struct{}) ([]struct{}, error) {
 		return waiters, durable.SyncDirectory(copyDirectory)
@@ -112,7 +114,9 @@ func isDiskFull(err error) bool {
 
 // putCopy verifies an encoded blob and stores it durably.
 func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
+	s.addIncomingCount(hash, 1)
 	defer func() {
+		s.addIncomingCount(hash, -1)
 		if isDiskFull(err) {
 			err = fmt.Errorf("%w: %w", ErrDiskFull, err)
 		}
@@ -143,6 +147,20 @@ func (s *store) putCopy(hash digest.Hash, encoded io.Reader) (err error) {
 	}
 	s.registerCopy(hash, written.byteCount, base)
 	return nil
+}
+
+func (s *store) addIncomingCount(hash digest.Hash, count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.incomingCounts[hash] += count; s.incomingCounts[hash] == 0 {
+		delete(s.incomingCounts, hash)
+	}
+}
+
+func (s *store) isIncoming(hash digest.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.incomingCounts[hash] > 0
 }
 
 // registerCopy records a copy that has become durable.

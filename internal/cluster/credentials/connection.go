@@ -48,7 +48,11 @@ func (c *Credential) NewHTTPClient(serverRole Role) *http.Client {
 // NewHTTPClient returns a client with one HTTP/2 connection of its own per peer. It ignores the proxy
 // settings of the environment.
 func (t Timeouts) NewHTTPClient(tlsConfig *tls.Config) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: t.newTransport(tlsConfig)}
+}
+
+func (t Timeouts) newTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: t.Dial}).DialContext,
 		TLSClientConfig:     tlsConfig.Clone(),
 		TLSHandshakeTimeout: handshakeTimeout,
@@ -57,8 +61,8 @@ func (t Timeouts) NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 		// Without a limit each attempt on a slow peer starts another handshake, which slows it further.
 		MaxConnsPerHost: 1,
 		IdleConnTimeout: t.Idle,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: t.ReadIdle, PingTimeout: t.Ping},
-	}}
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: t.ReadIdle, PingTimeout: t.Ping, MaxReadFrameSize: transferBufferBytes},
+	}
 }
 
 // NewHTTPServer returns a server with mutual TLS. Start it with ServeTLS(listener, "", "").

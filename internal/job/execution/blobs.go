@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -69,7 +68,7 @@ func (b *LocalBlobs) Acquire(_ context.Context, hash digest.Hash) (path string, 
 // Put implements Blobs.
 func (b *LocalBlobs) Put(_ context.Context, data []byte) (digest.Hash, error) {
 	path := filepath.Join(b.directory, digest.HashBytes(data).String())
-	err := durable.WriteExecutable(path, func(content io.Writer) error {
+	err := durable.WriteExecutable(path, func(content *os.File) error {
 		_, err := content.Write(data)
 		return err
 	})
