@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -111,14 +112,19 @@ func (b *benchmark) runBatch(
 		m.slotCount += worker.SlotCount
 	}
 	submissions := make([]*submission, len(plan))
+	var preparations errgroup.Group
+	preparations.SetLimit(runtime.GOMAXPROCS(0))
 	for index, jobs := range plan {
-		owner, err := b.createDeveloper(index)
-		if err == nil {
-			submissions[index], err = b.prepareSubmission(owner, jobs, flags)
-		}
-		if err != nil {
-			return nil, err
-		}
+		preparations.Go(func() error {
+			owner, err := b.createDeveloper(index)
+			if err == nil {
+				submissions[index], err = b.prepareSubmission(owner, jobs, flags)
+			}
+			return err
+		})
+	}
+	if err := preparations.Wait(); err != nil {
+		return nil, err
 	}
 	if m.workersBefore, err = b.scrapeWorkers(ctx); err != nil {
 		return nil, err

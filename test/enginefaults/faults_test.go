@@ -1,6 +1,7 @@
 package enginefaults
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
