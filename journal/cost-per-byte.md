@@ -49,6 +49,7 @@ Sharing only the first decision of random paths left most of their cost: the wid
 
 - The correct PnetCDF case takes 43 core-s, of which the checker and its observer take 20; the same machine gave 58 before. Each of its three
   executions runs the checker on the same few images at the same time, so a shared table would not help. The broken case, with 300 MB
-  unsynced, did not finish in 430 core-s.
+  unsynced, did not finish in 430 core-s: each of its runs is repeated with every read observed.
+- `x10_status_unsynced` takes 42 to 46 core-s, of which the tally takes over half and the targets 11.
 - `checkpoint_2000` has 600,000 nodes. Its recordings and the selection of executions take 21 of its 29 core-s, and each unit takes
   about 0.5 s to open it.

@@ -71,7 +71,7 @@ func (c *restartedCluster) addContent(client *stripefs.Client, filePath string) 
 	content, err := c.recentContents.readPages(client, file, int(size))
 	c.contents[filePath] = new(fileContent)
 	c.contents[filePath].writeRange(0, content)
-	c.snapshot.calls = append(c.snapshot.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Data: content})
+	c.calls = append(c.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Data: content})
 	return err == nil
 }
 
