@@ -63,4 +63,6 @@ since one failure shows that the statement is needed; only a pass is repeated in
 For 120 random scripts with races, polling and restarts, all 133 tested fixes were applied and checked again with two seeds. None left its
 finding or added one. Reading and single scripts found three faults of the advice. For a script with a `restart` it recommended a temporary
 file although the restart was at fault. It said that no tried set works when none had been tried. And a fix stayed "tested" when the
-trial of all fixes together still had its finding, which another finding had hidden. See failing-job-chain.md for when trials start.
+trial of all fixes together still had its finding, which another finding had hidden.
+The comparison of a trial's effects had read both traces without their data, so a barrier that made a rank copy other bytes of the same
+length was "tested". It now reads the data, except above 16 MiB in a trial that inserts only syncs. See failing-job-chain.md for when trials start.

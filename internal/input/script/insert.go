@@ -17,9 +17,12 @@ type Insertion struct {
 	Edit report.SourceEdit
 	// Description is the instruction for a developer.
 	Description string
-	// Precedence orders the insertions at one position, the highest first.
+	// Precedence orders the insertions at one position, the highest first. It is even for a barrier.
 	Precedence int
 }
+
+// IsBarrier reports whether the statement is a call of barrier.
+func (i Insertion) IsBarrier() bool { return i.Precedence%2 == 0 }
 
 // InsertBefore returns the insertion of the simple statement code before s.
 func (s Statement) InsertBefore(code string) Insertion {

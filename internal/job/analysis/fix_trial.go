@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -86,7 +87,11 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	if err != nil {
 		return result, err
 	}
-	if !repair.HaveSameEffects(u.original, changed) {
+	isUnchanged, err := u.compareEffects(request.Insertions, changed, tracePath)
+	if err != nil {
+		return result, err
+	}
+	if !isUnchanged {
 		return job.Result{Error: "the insertions change what the script writes"}, nil
 	}
 	result.Summary.Recording = &report.Recording{Trace: hash}
@@ -99,6 +104,26 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 		result.Children = listDeferredUnits(selectionArguments{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication})
 	}
 	return result.WrapUnits(trialUnit{Trace: hash}.wrapUnit), nil
+}
+
+// comparedByteLimit is the size up to which the data of a trial that inserts only syncs is compared. Above it only the lengths
+// are, because the arguments of a sync provably have no side effect. A barrier can also change the result of a read.
+const comparedByteLimit = 16 << 20
+
+// compareEffects is repair.HaveSameEffects for changed, which is the first execution at changedPath without its data.
+func (u *fixUnit) compareEffects(insertions repair.Change, changed *trace.Trace, changedPath string) (isUnchanged bool, err error) {
+	if countWrittenBytes(changed) > comparedByteLimit && !slices.ContainsFunc(insertions, script.Insertion.IsBarrier) {
+		return repair.HaveSameEffects(u.original, changed), nil
+	}
+	originalPath, err := u.environment.GetBlobPath(u.ctx, u.spec.Trace)
+	if err != nil {
+		return false, err
+	}
+	original, err := trace.ReadExecutionWithData(originalPath, 0)
+	if err == nil {
+		changed, err = trace.ReadExecutionWithData(changedPath, 0)
+	}
+	return err == nil && repair.HaveSameEffects(original, changed), err
 }
 
 func executeTrialUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, trial trialUnit) (job.Result, error) {
