@@ -49,6 +49,8 @@ type Check struct {
 	hasRestart    bool
 	// loop is nil, or replaces the function check.
 	loop *loopTasks
+	// sliced is nil, or can replace it.
+	sliced *slicedLoop
 	// accumulatingFunctions is the result of findAccumulatingFunctions.
 	accumulatingFunctions map[string]bool
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
@@ -61,12 +63,14 @@ type Check struct {
 // New returns the check of loaded. The marks of recorded answer io.reached.
 func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem) *Check {
 	loop := divideLoop(loaded)
+	var sliced *slicedLoop
 	if loop != nil {
-		loaded = new(*loaded)
-		loaded.Modules = slices.Insert(slices.Clone(loaded.Modules), 0, loop.module)
+		loaded = addModule(loaded, loop.module)
+	} else if sliced = sliceLastLoop(loaded); sliced != nil {
+		loaded = addModule(loaded, sliced.module)
 	}
 	c := &Check{
-		loop:   loop,
+		loop: loop, sliced: sliced,
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
 		accumulatingFunctions: findAccumulatingFunctions(loaded),
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),
@@ -79,6 +83,13 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 
 // AddComputedSums adds the checksums of a further trace on which the phases run.
 func (c *Check) AddComputedSums(checksums []trace.Checksum) { c.program.AddComputedSums(checksums) }
+
+// addModule returns a copy of loaded with module.
+func addModule(loaded *script.Script, module script.Module) *script.Script {
+	loaded = new(*loaded)
+	loaded.Modules = slices.Insert(slices.Clone(loaded.Modules), 0, module)
+	return loaded
+}
 
 // GetPhases returns the oracle phase of the check, or none if the script does not define one.
 func (c *Check) GetPhases() []task.Phase {

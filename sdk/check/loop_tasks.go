@@ -35,29 +35,57 @@ type loopTasks struct {
 
 // divideLoop returns nil unless the check of loaded is a loop with independent iterations over constant, immutable items.
 func divideLoop(loaded *script.Script) *loopTasks {
-	function, main := loaded.GetFunction(script.CheckName), loaded.Modules[len(loaded.Modules)-1]
-	index := slices.IndexFunc(main.Syntax.Stmts, func(statement syntax.Stmt) bool {
-		definition, isDefinition := statement.(*syntax.DefStmt)
-		return function != nil && isDefinition && definition.Def.String() == function.Position().String() &&
-			isIndependentLoop(definition)
-	})
-	if index < 0 {
+	tree, definition := copyCheck(loaded, isIndependentLoop)
+	if tree == nil {
 		return nil
 	}
-	// A syntax tree can be resolved only once.
-	tree, err := main.Syntax.Options.Parse(main.Syntax.Path, strings.TrimPrefix(string(loaded.Source.Files[main.Syntax.Path]), "\uFEFF"), 0)
-	if err != nil {
-		return nil
-	}
-	definition := tree.Stmts[index].(*syntax.DefStmt)
 	iterable, loop := findIterable(definition)
 	position := syntax.Start(*iterable)
 	newItems := func() *syntax.Ident { return &syntax.Ident{NamePos: position, Name: loopItemsName} }
 	tree.Stmts = []syntax.Stmt{&syntax.AssignStmt{OpPos: position, Op: syntax.EQ, LHS: newItems(), RHS: *iterable}, definition}
-	definition.Name.Name, definition.Params, *iterable = loopFunctionName, append(definition.Params, newItems()), newItems()
-	definition.Def.Col++ // The position identifies a function.
-	predeclared := maps.Clone(function.Module().Predeclared())
-	maps.Copy(predeclared, main.Globals)
+	definition.Params, *iterable = append(definition.Params, newItems()), newItems()
+	globals := runCopy(loaded, tree)
+	sequence, isSequence := globals[loopItemsName].(starlark.Sequence)
+	if !isSequence || sequence.Len() < 2 || sequence.Len() > stepLimit/loopTaskLimit {
+		return nil
+	}
+	items := starlark.Tuple(slices.Collect(starlark.Elements(sequence)))
+	if _, err := items.Hash(); err != nil || validatePlainData(items, nestingLimit) != nil {
+		return nil
+	}
+	return &loopTasks{
+		script.Module{Syntax: tree, Globals: globals}, globals[loopFunctionName].(*starlark.Function),
+		slices.Collect(slices.Chunk(items, (len(items)-1)/loopTaskLimit+1)), loop == nil,
+	}
+}
+
+// copyCheck returns an unresolved copy of the main file of loaded, in which check is named loopFunctionName. It returns nil unless
+// isEligible accepts the resolved original of check.
+func copyCheck(loaded *script.Script, isEligible func(*syntax.DefStmt) bool) (tree *syntax.File, check *syntax.DefStmt) {
+	function, main := loaded.GetFunction(script.CheckName), loaded.Modules[len(loaded.Modules)-1]
+	index := slices.IndexFunc(main.Syntax.Stmts, func(statement syntax.Stmt) bool {
+		definition, isDefinition := statement.(*syntax.DefStmt)
+		return function != nil && isDefinition && definition.Def.String() == function.Position().String() && isEligible(definition)
+	})
+	if index < 0 {
+		return nil, nil
+	}
+	// A syntax tree can be resolved only once.
+	tree, err := main.Syntax.Options.Parse(main.Syntax.Path, strings.TrimPrefix(string(loaded.Source.Files[main.Syntax.Path]), "\uFEFF"), 0)
+	if err != nil {
+		return nil, nil
+	}
+	check = tree.Stmts[index].(*syntax.DefStmt)
+	check.Name.Name = loopFunctionName
+	check.Def.Col++ // The position identifies a function.
+	return tree, check
+}
+
+// runCopy runs the top level of a result of copyCheck, and returns its frozen globals, or nil after an error.
+func runCopy(loaded *script.Script, tree *syntax.File) starlark.StringDict {
+	predeclared := maps.Clone(loaded.GetFunction(script.CheckName).Module().Predeclared())
+	maps.Copy(predeclared, loaded.Modules[len(loaded.Modules)-1].Globals)
+	predeclared[listFunctionName] = starlark.Universe["list"]
 	program, err := starlark.FileProgram(tree, predeclared.Has)
 	if err != nil {
 		return nil
@@ -67,19 +95,11 @@ func divideLoop(loaded *script.Script) *loopTasks {
 	thread.Print = func(*starlark.Thread, string) {}
 	thread.SetMaxExecutionSteps(stepLimit / loopTaskLimit)
 	globals, err := program.Init(thread, predeclared)
-	sequence, isSequence := globals[loopItemsName].(starlark.Sequence)
-	if err != nil || !isSequence || sequence.Len() < 2 || sequence.Len() > stepLimit/loopTaskLimit {
-		return nil
-	}
-	items := starlark.Tuple(slices.Collect(starlark.Elements(sequence)))
-	if _, err := items.Hash(); err != nil || validatePlainData(items, nestingLimit) != nil {
+	if err != nil {
 		return nil
 	}
 	globals.Freeze()
-	return &loopTasks{
-		script.Module{Syntax: tree, Globals: globals}, globals[loopFunctionName].(*starlark.Function),
-		slices.Collect(slices.Chunk(items, (len(items)-1)/loopTaskLimit+1)), loop == nil,
-	}
+	return globals
 }
 
 // findIterable returns the items of the last statement of definition, if that is loop or a call of for_each with a named function.

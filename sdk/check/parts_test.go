@@ -67,3 +67,15 @@ func TestOneLazyTaskSpreadsOverRangesOfCuts(t *testing.T) {
 	source = strings.Replace(source, "offset += len(line)", "offset += len(line)\n        if step % 3 == 2: io.fsync(file)", 1)
 	newFixture(t, source, workload.Options{SectorSize: 512}).requireSameFailuresInParts(500_000)
 }
+
+func TestLastLoopOfACheckSpreadsOverParts(t *testing.T) {
+	newFixture(t, fmt.Sprintf(appendingWorkload, 9, `"d" * 4095`, `
+    offsets, size = [4096 * step for step in range(COUNT)], io.size("/log")
+    if size == 4096:
+        fail("one page")
+    elif size > 8192:
+        for offset in offsets:
+            squares = [index * index for index in range(2000)]
+            if io.read_file("/log", offset, 1) == b"\x00" and size == offset + 4096:
+                fail("lost")`), workload.Options{}).requireSameFailuresInParts(2_000_000)
+}

@@ -21,6 +21,7 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		host, outcome := lazyHost{c, view.Context, call.depth}, getRestartOutcome(view.Context)
 		result := c.program.EvaluateCall(symbolic, lazy.Call{
 			Function: call.function, Arguments: arguments, View: view, Host: host, Overlay: outcome.overlay, Filter: outcome.group.getFilter(),
+			ObserveLoop: c.newLoopObserver(symbolic, call),
 		})
 		if !outcome.group.admitResult(key, result) {
 			return

@@ -35,6 +35,44 @@ func (s *Script) listReachableStatements(name string) (reachable []syntax.Stmt) 
 	return reachable
 }
 
+// ListReachableStatements returns the top-level statements that define functions which node may call without receiving them.
+func (s *Script) ListReachableStatements(node syntax.Node) (reachable []syntax.Stmt) {
+	// Any statement but a def may store a function under another name.
+	pending, definitions := []syntax.Node{node}, map[string][]syntax.Stmt{}
+	for _, module := range s.Modules {
+		for _, statement := range module.Syntax.Stmts {
+			if definition, isDefinition := statement.(*syntax.DefStmt); isDefinition {
+				definitions[definition.Name.Name] = append(definitions[definition.Name.Name], statement)
+				continue
+			}
+			pending = append(pending, statement)
+			if definesFunction(statement) {
+				reachable = append(reachable, statement)
+			}
+		}
+	}
+	for ; len(pending) > 0; pending = pending[1:] {
+		visitIdentifiers(pending[0], func(identifier *syntax.Ident) {
+			for _, statement := range definitions[identifier.Name] {
+				pending, reachable = append(pending, statement), append(reachable, statement)
+			}
+			delete(definitions, identifier.Name)
+		})
+	}
+	return reachable
+}
+
+func definesFunction(statement syntax.Stmt) (hasFunction bool) {
+	syntax.Walk(statement, func(node syntax.Node) bool {
+		switch node.(type) {
+		case *syntax.DefStmt, *syntax.LambdaExpr:
+			hasFunction = true
+		}
+		return true
+	})
+	return hasFunction
+}
+
 // MayUseName reports whether the global functionName, or one that it refers to by name, has one of names as an identifier.
 func (s *Script) MayUseName(functionName string, names ...string) (isUsed bool) {
 	for _, statement := range s.listReachableStatements(functionName) {

@@ -87,6 +87,9 @@ type Symbolic interface {
 	GetSolverWork() int64
 	// ChargeWork is SymbolicContext.ChargeWork. It may end the task with a panic, and other workers then run the task again.
 	ChargeWork(nanoseconds int64)
+	// BeginIteration precedes each of count independent iterations with which the task ends. The tasks that getSliceKey returns,
+	// for ranges that partition the iterations, can together replace the current one.
+	BeginIteration(index, count int, getSliceKey func(first, end int) string)
 	// GetRunBudget returns the runs that a task may take, and the part of them that remains if its siblings need theirs too.
 	GetRunBudget() (budget, share int64)
 

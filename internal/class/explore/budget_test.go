@@ -33,7 +33,10 @@ func exploreAndImport(t *testing.T, table *guard.Table, program task.Program, op
 }
 
 func continueExploration(t *testing.T, table *guard.Table, program task.Program, earlier explore.Result, workBudget int64) explore.Result {
-	remainder, final := explore.PlanContinuation(table, earlier, 0)
+	remainder, final, err := explore.PlanContinuation(table, earlier, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
 	if remainder == nil {
 		return final
 	}

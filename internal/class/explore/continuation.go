@@ -14,6 +14,8 @@ type Origin struct {
 	PhaseIndex int
 	// Task is what must run again for the class. If it is nil, the whole program must.
 	Task *Task
+	// FallbackClass is nil unless a fallback has exceeded the budget. It has the pairs that the fallback ran on.
+	FallbackClass *guard.Exported
 }
 
 // getTask returns the zero value if o or its task is nil.
@@ -26,9 +28,10 @@ func (o *Origin) getTask() (t Task) {
 
 // getOrigin returns the origin of the current function. That of a fallback is its symbolic task, which a higher budget may complete.
 func (x *explorer) getOrigin() *Origin {
-	origin := &Origin{x.rules.PhaseIndex, x.exportFunction()}
+	origin := &Origin{PhaseIndex: x.rules.PhaseIndex, Task: x.exportFunction()}
 	if t := origin.Task; t != nil && !t.isLoop() && x.isFallback(t.Key) {
 		t.Key, t.Round, t.FinishedEffectCount = strings.TrimPrefix(t.Key, x.getPhase().FallbackPrefix), max(0, t.Round-1), 0
+		origin.FallbackClass = new(x.table.Export([]guard.Guard{x.condition}))
 	}
 	return origin
 }
@@ -40,24 +43,40 @@ func (x *explorer) isFallback(key string) bool {
 
 // PlanContinuation returns the part that explores, with runBudget, the leaves of earlier that are over its run budget, or nil if
 // there are none. It also returns the rest of earlier, which is final.
-func PlanContinuation(table *guard.Table, earlier Result, runBudget int64) (remainder *Part, final Result) {
+func PlanContinuation(table *guard.Table, earlier Result, runBudget int64) (remainder *Part, final Result, err error) {
+	// A symbolic task takes over all pairs of its fallback. Excluding the finished paths would cost more than evaluating them.
 	var items []deferredWork
-	indexes := map[Task]int{}
+	indexes, replaced := map[Task]int{}, map[Position][]guard.Guard{}
 	for _, leaf := range earlier.Leaves {
 		if leaf.Origin == nil {
-			final.Leaves = append(final.Leaves, leaf)
-		} else if index, isKnown := indexes[leaf.Origin.getTask()]; isKnown {
-			items[index].class = table.Or(items[index].class, leaf.Guard)
-		} else {
-			indexes[leaf.Origin.getTask()] = len(items)
-			items = append(items, deferredWork{task: leaf.Origin.Task, class: leaf.Guard})
+			continue
 		}
+		classes := []guard.Guard{leaf.Guard}
+		if leaf.Origin.FallbackClass != nil {
+			if classes, err = table.Import(*leaf.Origin.FallbackClass); err != nil {
+				return nil, final, err
+			}
+			replaced[leaf.Position] = append(replaced[leaf.Position], classes...)
+		}
+		index, isKnown := indexes[leaf.Origin.getTask()]
+		if !isKnown {
+			index, items = len(items), append(items, deferredWork{task: leaf.Origin.Task, class: guard.False})
+			indexes[leaf.Origin.getTask()] = index
+		}
+		items[index].class = table.Or(items[index].class, table.Or(classes...))
 	}
+	solver := table.NewSolver()
+	final.Leaves = slices.DeleteFunc(slices.Clone(earlier.Leaves), func(leaf Leaf) bool {
+		classes := replaced[leaf.Position]
+		return leaf.Origin != nil ||
+			classes != nil && solver.Solve(table.And(leaf.Guard, table.Or(classes...).Not()), pruningStepBudget, nil) == guard.Unsatisfiable
+	})
 	final.Coverage = slices.DeleteFunc(slices.Clone(earlier.Coverage), func(coverage task.Coverage) bool {
 		return slices.ContainsFunc(levelCoverage[:], func(level task.Coverage) bool { return level.Kind == coverage.Kind })
 	})
 	if len(items) > 0 {
 		remainder = new(buildPart(table, items, guard.True, runBudget))
+		remainder.IsContinuation = true
 	}
-	return remainder, final
+	return remainder, final, nil
 }

@@ -26,6 +26,8 @@ type deferral struct {
 	restrictsQueries bool
 	// finishedEffectCount is a lower bound of Task.FinishedEffectCount.
 	finishedEffectCount int
+	// replacedKey is empty, or that of the task which this one replaces together with others.
+	replacedKey string
 }
 
 // newDeferredLimit returns a limit that ends a task as any other does. addLeaf converts its leaves to deferred work.
@@ -80,7 +82,7 @@ func (x *explorer) buildParts() (parts []Part) {
 		}
 		part := buildPart(x.table, items, domain, runBudget)
 		if part.Depth = 1; x.options.Part != nil {
-			part.Depth += x.options.Part.Depth
+			part.Depth, part.IsContinuation = 1+x.options.Part.Depth, x.options.Part.IsContinuation
 		}
 		parts = append(parts, part)
 	}

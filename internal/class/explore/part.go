@@ -20,6 +20,8 @@ type Part struct {
 	RunBudget int64
 	// Depth is the number of explorations that have led to the part.
 	Depth int
+	// IsContinuation marks the result of PlanContinuation, and its parts.
+	IsContinuation bool
 }
 
 func (p *Part) hasTasks() bool { return p != nil && len(p.Tasks) > 0 }

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -62,7 +63,7 @@ func (p *prober) indexTasks(assigned []pendingTask) {
 	}
 	for _, item := range p.deferred {
 		if item.task != nil && item.task.PhaseIndex == p.rules.PhaseIndex {
-			key := strings.TrimPrefix(item.task.Key, p.getPhase().FallbackPrefix)
+			key := strings.TrimPrefix(cmp.Or(item.replacedKey, item.task.Key), p.getPhase().FallbackPrefix)
 			p.deferredClasses[key] = append(p.deferredClasses[key], item.class)
 		}
 	}

@@ -113,6 +113,8 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 		position Position
 		leafKey
 		origin Task
+		// fallbackClass differs for each leaf that has one, because it covers only that leaf.
+		fallbackClass *guard.Exported
 		// ordinal tells apart the leaves of one shard that are otherwise alike.
 		ordinal int
 	}
@@ -131,6 +133,9 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 			}
 			imported := Leaf{roots[index], leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin, leaf.Position}
 			key := identity{position: leaf.Position, leafKey: newLeafKey(imported, true), origin: leaf.Origin.getTask()}
+			if leaf.Origin != nil {
+				key.fallbackClass = leaf.Origin.FallbackClass
+			}
 			counts[key]++
 			key.ordinal = counts[key]
 			if _, isKnown := indexes[key]; !isKnown {

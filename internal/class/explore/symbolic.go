@@ -32,6 +32,9 @@ type symbolicRun struct {
 	// firstInput is the length of explorer.lazyInputs before the run.
 	firstInput     int
 	hasTriedRanges bool
+	// getSliceKey is nil unless the run is in a loop that can be sliced. loop counts only the work outside queries.
+	getSliceKey func(first, end int) string
+	loop        forecast
 	// nextDecisionWork is the work of the run at which it may be deferred next.
 	nextDecisionWork Work
 }
@@ -208,7 +211,8 @@ func (r *symbolicRun) HasSkippedSearch() bool { return r.x.symbolicSolver.HasSki
 func (r *symbolicRun) GetSolverWork() int64 { return r.solverWork }
 
 func (r *symbolicRun) GetRunBudget() (budget, share int64) {
-	if r.x.options.Part != nil { // The fallback, whose paths spread over parts, uses the rest of a higher budget.
+	// The fallback, whose paths spread over parts, uses the rest of a continuation's budget.
+	if part := r.x.options.Part; part != nil && part.IsContinuation {
 		return r.x.runBudget, min(r.x.getRunShare(), DefaultRunBudget)
 	}
 	return r.x.runBudget, r.x.getRunShare()

@@ -15,10 +15,45 @@ func (r *symbolicRun) ChargeWork(nanoseconds int64) {
 	// Queries do not count, because they also serve later tasks.
 	if work := r.x.getWork() - r.x.queryWork - r.startWork; work >= r.nextDecisionWork {
 		r.nextDecisionWork = work + r.x.getSampleWork()
-		if r.x.exportFunction() != nil && (r.deferWithSiblings(work) || r.deferCutRanges(work)) {
+		if r.x.exportFunction() != nil && (r.deferSlices() || r.deferWithSiblings(work) || r.deferCutRanges(work)) {
 			panic(errRunComplete)
 		}
 	}
+}
+
+// repeatedInputLimit is the number of inputs before a loop from which its slices would repeat too much.
+const repeatedInputLimit = 256
+
+func (r *symbolicRun) BeginIteration(index, count int, getSliceKey func(first, end int) string) {
+	x := r.x
+	if work := x.getWork() - x.queryWork; index == 0 {
+		r.getSliceKey, r.loop.startWork = nil, work
+		if work-r.startWork <= x.getSampleWork() && len(x.lazyInputs)-r.firstInput < repeatedInputLimit {
+			r.getSliceKey = getSliceKey
+		}
+	}
+	r.loop.doneCount, r.loop.remainingCount = index, count-index
+}
+
+// deferSlices replaces the task by slices of its loop, if that is costly. It reports whether it has.
+func (r *symbolicRun) deferSlices() bool {
+	x, count := r.x, r.loop.doneCount+r.loop.remainingCount
+	spent := x.getWork() - x.queryWork - r.loop.startWork
+	total := 2 * spent * Work(count) / Work(2*r.loop.doneCount+1)
+	if r.getSliceKey == nil || r.loop.remainingCount < 2 || spent < x.getSampleWork()/2 || total < 3*spent || !x.isWorthDeferring(total-spent) {
+		return false
+	}
+	sliceCount := min(count, x.getMaximumPartCount())
+	if r.loop.doneCount == 0 { // total is only a lower bound.
+		total = max(total, Work(sliceCount)*x.getPartWork())
+	}
+	sliceCount = min(sliceCount, int(2*total/x.getPartWork()+1))
+	for index := range sliceCount {
+		key := r.getSliceKey(count*index/sliceCount, count*(index+1)/sliceCount)
+		slice := x.exportTask(pendingTask{key: key, siblingCount: multiplySiblings(x.task.siblingCount, sliceCount)})
+		x.deferred = append(x.deferred, deferredWork{slice, r.assumed[0], deferral{work: total / Work(sliceCount), replacedKey: x.task.key}})
+	}
+	return true
 }
 
 // deferWithSiblings defers a run that has taken work so far, if other tasks should not wait for its end. It reports whether it has.

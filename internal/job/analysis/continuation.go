@@ -93,7 +93,10 @@ func (u *classUnit) startContinuation(stored *storedExploration) (job.Result, er
 	if err != nil {
 		return job.Result{}, &protocol.TargetError{Message: err.Error()}
 	}
-	remainder, final := explore.PlanContinuation(table, classes, u.spec.Options.RunBudget)
+	remainder, final, err := explore.PlanContinuation(table, classes, u.spec.Options.RunBudget)
+	if err != nil {
+		return job.Result{}, &protocol.TargetError{Message: err.Error()}
+	}
 	if remainder != nil {
 		final.Parts = []explore.Part{*remainder}
 	}

@@ -126,6 +126,8 @@ type Call struct {
 	Overlay *Overlay
 	// Filter may be nil.
 	Filter Filter
+	// ObserveLoop, unless nil, precedes each iteration of the loops of Function that have a known count.
+	ObserveLoop func(loop *syntax.ForStmt, index, count int)
 }
 
 // evaluator is one pass over a call.

@@ -72,10 +72,10 @@ func (e *evaluator) exitUnless(test condition, exit *junction) value {
 func (e *evaluator) executeFor(loop *syntax.ForStmt) value {
 	iterable := e.evaluateExpression(loop.X)
 	e.position = loop.For
-	return e.iterateValue(iterable, func(element value, exit *junction) value {
+	return e.iterateValue(iterable, e.observeLoop(loop, iterable, func(element value, exit *junction) value {
 		e.assignValue(loop.For, loop.Vars, element)
 		return e.executeLoopBody(loop.Body, exit)
-	})
+	}))
 }
 
 func (e *evaluator) executeWhile(loop *syntax.WhileStmt) value {
