@@ -65,7 +65,18 @@ func TestOneLazyTaskSpreadsOverRangesOfCuts(t *testing.T) {
                 fail("a line is missing")
             last = int(number)`)
 	source = strings.Replace(source, "offset += len(line)", "offset += len(line)\n        if step % 3 == 2: io.fsync(file)", 1)
-	newFixture(t, source, workload.Options{SectorSize: 512}).requireSameFailuresInParts(500_000)
+	f := newFixture(t, source, workload.Options{SectorSize: 512})
+	f.requireSameFailuresInParts(500_000)
+
+	// The same loop as a restart, whose ranges take the check along.
+	source = strings.NewReplacer("check(io)", "restart(io, rank)", `fail("a line is missing")`, `return io.mkdir("/gap")`).Replace(source)
+	restarted := newFixture(t, source+"def check(io):\n    if io.exists('/gap'): fail('gap')", workload.Options{SectorSize: 512})
+	divided, partCount := restarted.exploreParts(explore.Options{WorkBudget: 500_000})
+	divided.failed = testutil.RequireValue(f.table.Import(restarted.table.Export([]guard.Guard{divided.failed})))(t)[0]
+	expected := f.findClasses(true, 0).failed
+	if partCount < 4 || f.isPossible(divided.failed, expected.Not()) || f.isPossible(divided.failed.Not(), expected) {
+		t.Errorf("the %d parts of the restart do not have the failures of the check", partCount)
+	}
 }
 
 func TestLastLoopOfACheckSpreadsOverParts(t *testing.T) {

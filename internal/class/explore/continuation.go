@@ -60,7 +60,7 @@ func PlanContinuation(table *guard.Table, earlier Result, runBudget int64) (rema
 		}
 		index, isKnown := indexes[leaf.Origin.getTask()]
 		if !isKnown {
-			index, items = len(items), append(items, deferredWork{task: leaf.Origin.Task, class: guard.False})
+			index, items = len(items), append(items, deferredWork{leaf.Origin.Task, guard.False, deferral{phaseIndex: leaf.Origin.PhaseIndex}})
 			indexes[leaf.Origin.getTask()] = index
 		}
 		items[index].class = table.Or(items[index].class, table.Or(classes...))

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -26,6 +27,8 @@ type deferral struct {
 	restrictsQueries bool
 	// finishedEffectCount is a lower bound of Task.FinishedEffectCount.
 	finishedEffectCount int
+	// phaseIndex is that of the task that has deferred the whole program.
+	phaseIndex int
 	// replacedKey is empty, or that of the task which this one replaces together with others.
 	replacedKey string
 }
@@ -52,6 +55,7 @@ func (x *explorer) deferFunction(class guard.Guard, d deferral) {
 	if exported != nil && !exported.isLoop() {
 		exported.FinishedEffectCount = max(exported.FinishedEffectCount, d.finishedEffectCount)
 	}
+	d.phaseIndex = x.rules.PhaseIndex
 	x.deferred = append(x.deferred, deferredWork{exported, class, d})
 }
 
@@ -128,10 +132,18 @@ func uniteClasses(table *guard.Table, items []deferredWork) guard.Guard {
 
 // buildPart returns the part that runs items. domain contains their classes.
 func buildPart(table *guard.Table, items []deferredWork, domain guard.Guard, runBudget int64) Part {
+	part := Part{RunBudget: runBudget}
 	if slices.ContainsFunc(items, func(item deferredWork) bool { return item.task == nil }) {
+		part.FirstPhaseIndex = math.MaxInt
+		for _, item := range items {
+			if item.task != nil {
+				item.phaseIndex = item.task.PhaseIndex
+			}
+			part.FirstPhaseIndex = min(part.FirstPhaseIndex, item.phaseIndex)
+		}
 		domain, items = uniteClasses(table, items), nil
 	}
-	part, roots := Part{RunBudget: runBudget}, []guard.Guard{domain}
+	roots := []guard.Guard{domain}
 	for _, item := range items {
 		part.Tasks, roots = append(part.Tasks, *item.task), append(roots, item.class)
 	}

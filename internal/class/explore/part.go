@@ -12,8 +12,9 @@ import (
 
 // Part is work that an exploration has left to another. It is independent of any guard.Table and of the target's memory.
 type Part struct {
-	// Tasks is empty if the part is the whole program.
-	Tasks []Task
+	// Tasks is empty if the part is the whole program from the phase FirstPhaseIndex on.
+	Tasks           []Task
+	FirstPhaseIndex int
 	// Classes has the pairs on which the program and its queries run, and then those of each task.
 	Classes guard.Exported
 	// RunBudget replaces Options.RunBudget.
@@ -24,7 +25,10 @@ type Part struct {
 	IsContinuation bool
 }
 
-func (p *Part) hasTasks() bool { return p != nil && len(p.Tasks) > 0 }
+// omitsPhase reports whether p evaluates nothing of a phase but its Tasks.
+func (p *Part) omitsPhase(index int) bool {
+	return p != nil && (len(p.Tasks) > 0 || index < p.FirstPhaseIndex)
+}
 
 // Position identifies a task in the order of its program.
 type Position struct {

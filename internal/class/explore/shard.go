@@ -9,7 +9,7 @@ import "github.com/zeebo/xxh3"
 func (x *explorer) listOwnedKeys() (keys []string) {
 	phase := x.getPhase()
 	switch {
-	case phase.IsIndependent && x.options.Part.hasTasks():
+	case phase.IsIndependent && x.options.Part.omitsPhase(x.rules.PhaseIndex):
 		return nil
 	case !phase.IsIndependent || x.options.ShardCount <= 1:
 		return phase.Keys
@@ -25,10 +25,10 @@ func (x *explorer) ownsTask(s spawn) bool {
 	if x.rules.IsIndependent || !x.phases[s.phaseIndex].IsIndependent {
 		return true
 	}
-	return !x.options.Part.hasTasks() && xxh3.HashString(s.key)%uint64(max(1, x.options.ShardCount)) == uint64(x.options.Shard)
+	return !x.options.Part.omitsPhase(s.phaseIndex) && xxh3.HashString(s.key)%uint64(max(1, x.options.ShardCount)) == uint64(x.options.Shard)
 }
 
 // isRepeatingPhase reports whether another exploration evaluates the current task, which runs here only for its writes and spawns.
 func (x *explorer) isRepeatingPhase() bool {
-	return !x.rules.IsIndependent && x.task.assigned == nil && (x.options.Shard > 0 || x.options.Part.hasTasks())
+	return !x.rules.IsIndependent && x.task.assigned == nil && (x.options.Shard > 0 || x.options.Part.omitsPhase(x.rules.PhaseIndex))
 }

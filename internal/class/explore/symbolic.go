@@ -53,7 +53,7 @@ func (x *explorer) RunSymbolically(function func(task.Symbolic)) {
 	if !run.assumePath(nil) {
 		return
 	}
-	if run.startWork, run.nextDecisionWork = x.getWork()-x.queryWork, math.MaxInt64; x.mayDeferTasks() {
+	if run.startWork, run.nextDecisionWork = x.getWork()-x.queryWork, math.MaxInt64; x.mayDefer() && !x.isRepeatingPhase() {
 		run.nextDecisionWork = x.getSampleWork()
 	}
 	run.firstInput = len(x.lazyInputs)

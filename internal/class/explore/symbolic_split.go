@@ -15,7 +15,10 @@ func (r *symbolicRun) ChargeWork(nanoseconds int64) {
 	// Queries do not count, because they also serve later tasks.
 	if work := r.x.getWork() - r.x.queryWork - r.startWork; work >= r.nextDecisionWork {
 		r.nextDecisionWork = work + r.x.getSampleWork()
-		if r.x.exportFunction() != nil && (r.deferSlices() || r.deferWithSiblings(work) || r.deferCutRanges(work)) {
+		isPortable := r.x.exportFunction() != nil
+		// The ranges of any other task take all later phases along, also those of other shards.
+		if isPortable && (r.deferSlices() || r.deferWithSiblings(work)) ||
+			(isPortable || r.x.isBlockingPhase(r.x.rules.PhaseIndex) && r.x.options.ShardCount <= 1) && r.deferCutRanges(work) {
 			panic(errRunComplete)
 		}
 	}
@@ -86,14 +89,17 @@ func (r *symbolicRun) deferCutRanges(work Work) bool {
 }
 
 // predictInputNodes returns the micro-operations on the content of the local files that the run has read or probably will.
+// Without a reference, those are all files.
 func (r *symbolicRun) predictInputNodes() (nodes []persistence.Node) {
 	x := r.x
 	graph, isRead := x.table.GetGraph(), map[persistence.Inode]bool{}
-	for node := range x.listContentNodes(append(x.probeInputs(r.assumed[0]), x.lazyInputs[r.firstInput:]...)).GetNodes() {
+	probed := x.probeInputs(r.assumed[0])
+	for node := range x.listContentNodes(append(probed, x.lazyInputs[r.firstInput:]...)).GetNodes() {
 		isRead[graph.GetEffects(node)[0].Inode] = true
 	}
 	for node := range persistence.Node(graph.GetNodeCount()) {
-		if graph.IsPersist(node) && isRead[graph.GetEffects(node)[0].Inode] {
+		effects := graph.GetEffects(node)
+		if len(effects) > 0 && (isRead[effects[0].Inode] || probed == nil && effects[0].Kind == persistence.SetSector) {
 			nodes = append(nodes, node)
 		}
 	}
