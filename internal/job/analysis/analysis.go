@@ -31,6 +31,9 @@ func ExecuteUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment 
 	defer runtime.UnlockOSThread()
 	start := getThreadTime()
 	result, err := dispatchJobUnit(ctx, spec, unit, environment)
+	if err == nil {
+		planFirstUnit(ctx, spec, environment, &result)
+	}
 	result.Summary.Statistics.CPUSeconds += (getThreadTime() - start).Seconds()
 	result.Summary.Statistics.UnitCount = 1
 	markPendingFixes(spec, result.Summary.Findings)
@@ -98,6 +101,9 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	engine, err := SelectEngine(header, spec)
 	if err != nil {
 		return describeInputError(err)
+	}
+	if isPlanning(ctx) && (engine != ClassEngine || header.HasChecker || header.ExecutionCount > 1 || !isWorthPlanning(header, tracePath)) {
+		return job.Result{}, errNeedsOwnUnit
 	}
 	if header.ExecutionCount > 1 {
 		return job.Result{Children: listExecutionUnits(digest.Hash{}, header.ExecutionCount)}, nil

@@ -42,6 +42,8 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 		for index := range shardCount {
 			result.Children = append(result.Children, shardKind.NewUnit(wholeShard.getSubshard(index, shardCount)))
 		}
+	} else if isPlanning(u.ctx) {
+		return job.Result{}, errNeedsOwnUnit
 	} else if explored, err := u.exploreShard(wholeShard); err != nil {
 		return job.Result{}, err
 	} else if len(explored.Exploration.Parts) == 0 {
@@ -79,7 +81,7 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	}
 	budget := u.getAuditBudget()
 	request.CrossCheckBudget = budget.CrossCheck / audit.Cost(min(s.Count, explore.CrossCheckShareCount))
-	request.WorkBudget, request.IsOracleValid = workBudget, u.spec.Options.SkipCounting
+	request.WorkBudget, request.IsOracleValid = explore.DefaultWorkBudget, u.spec.Options.SkipCounting
 	exploration, err := client.Explore(request)
 	if s.Count == 1 && len(exploration.Parts) == 0 {
 		client.PreventReuse()

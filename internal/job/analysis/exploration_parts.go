@@ -15,9 +15,6 @@ const (
 	version3PartKind job.Kind[int] = "part"
 )
 
-// workBudget is a variable so that a test can lower it.
-var workBudget = explore.DefaultWorkBudget
-
 type partArguments struct {
 	Index int
 	// Output identifies the outputs of the unit and its descendants, and Audit is their share of the audit.
