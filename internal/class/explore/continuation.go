@@ -78,5 +78,10 @@ func PlanContinuation(table *guard.Table, earlier Result, runBudget int64) (rema
 		remainder = new(buildPart(table, items, guard.True, runBudget))
 		remainder.IsContinuation = true
 	}
+	// The rest of a program runs on all pairs for the same reason.
+	if remainder != nil && len(remainder.Tasks) == 0 {
+		remainder.Classes = table.Export([]guard.Guard{guard.True})
+		final.Leaves = slices.DeleteFunc(final.Leaves, func(leaf Leaf) bool { return leaf.Position.PhaseIndex >= remainder.FirstPhaseIndex })
+	}
 	return remainder, final, nil
 }
