@@ -29,13 +29,14 @@ type chainVariable struct {
 // factorBuilder translates a closure that has events among its elements.
 type factorBuilder struct {
 	*closure
-	graph      *factorGraph
-	budget     *WorkBudget
-	isEvent    indexSet
-	covers     adjacency
-	cubes      []cube // One per term.
-	thresholds []elementThresholds
-	functions  []diagram.Function // By term.
+	graph        *factorGraph
+	budget       *WorkBudget
+	isEvent      indexSet
+	covers       adjacency
+	cubes        []cube // One per term.
+	parentCounts []int  // By term.
+	thresholds   []elementThresholds
+	functions    []diagram.Function // By term.
 	// products holds the partial conjunctions of children, which long terms share.
 	products map[[2]diagram.Function]diagram.Function
 }
@@ -84,7 +85,7 @@ func (p *problem) buildFactorGraph(order variableOrder, budget *WorkBudget) *fac
 			b.isEvent.Add(index)
 		}
 	}
-	b.listCubes()
+	b.indexTerms()
 	b.addVariables(b.sortChains(b.listChains(), order))
 	if !b.graph.runWithin(budget, budget.getShare(1), b.addEdgeFactors) {
 		return nil
@@ -138,9 +139,14 @@ func (b *closure) selectEvents() []bool {
 	return isRetained
 }
 
-func (b *factorBuilder) listCubes() {
+// indexTerms sets cubes and parentCounts.
+func (b *factorBuilder) indexTerms() {
 	t := b.poset.newTerm()
+	b.parentCounts = make([]int, len(b.terms))
 	for _, source := range b.terms {
+		for _, child := range source.children {
+			b.parentCounts[child]++
+		}
 		clear(t.full)
 		clear(t.empty)
 		copy(t.full, b.termSets[source.full])
@@ -202,7 +208,11 @@ func (b *factorBuilder) translateTerm(index int) bool {
 	table := b.graph.table
 	runStep := func(run func()) bool { return b.graph.runWithin(b.budget, b.budget.getShare(stepShareCount), run) }
 	conjunction := diagram.One
-	for _, child := range b.terms[index].children {
+	// Long terms differ in a few children, so with the common ones first they share most of their products.
+	children := slices.Clone(b.terms[index].children)
+	slices.SortStableFunc(children, func(x, y int32) int { return b.parentCounts[y] - b.parentCounts[x] })
+	b.budget.addWork(visitFormulaCost, len(children), 0)
+	for _, child := range children {
 		operands := [2]diagram.Function{conjunction, b.functions[child]}
 		var exists bool
 		if conjunction, exists = b.products[operands]; !exists {

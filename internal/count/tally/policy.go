@@ -65,14 +65,10 @@ func (p policy) scaleToBudget(budget int64) policy {
 
 // getFirstAttemptWork returns the work of the most likely method.
 func (p policy) getFirstAttemptWork(method statespace.Method) int64 {
-	switch method {
-	case statespace.SearchFactors:
+	if method == statespace.SearchFactors {
 		return p.attemptWork * 3 / 2
-	case statespace.CompileDiagram: // It stops early unless it is likely to finish.
-		return p.attemptWork * 4
-	default: // Each branch rewrites a large formula, and each part of a split would repeat that work.
-		return p.attemptWork * 3
 	}
+	return p.attemptWork * 3 // The formulas are large, and each part of a split would repeat the work on them.
 }
 
 // getBudget returns the budget of a job as logical work.
