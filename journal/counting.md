@@ -242,6 +242,71 @@ states are uncounted, against 0.13 and 0.26. Keeping the progress of every unfin
 Still over the budget: a check that compares the line counts of twelve logs, whose formula does not fold to one term per rank, and the
 causal contract in executions that order all ranks.
 
+# Fourth round: a factor graph of chains
+
+**Problem.** Six of 2,400 night jobs exceeded the budget, at 14 to 49 core-seconds each, and so did a check that compares twelve logs.
+A ring of 18 pages with 204 elements took over 1.5 s. The search on elements did not see structure of small width.
+
+Figures are single runs on a shared machine with a load of 10 to 60, in seconds of work unless they say CPU. The corpus is those jobs
+and the 287 broken workloads of seeds 3001 to 3030 that have at least 8 ranks and no barrier, with one execution each.
+
+## What couples the ranks
+
+About 22 chains do: the names and attributes in each server's journal, and each server's syncs. All else belongs to one file.
+With a variable per chain, a count is a sum over some 22 shared positions of a product with one factor per file.
+
+- **An event is an element with the weights 1, -1 and 1** for empty, partial and full. That is inclusion and exclusion on "all below
+  is full, or all above is empty". It replaces a biclique by a star, so factors stay small. A term may require the event to be full.
+- **A factor is an edge-valued decision diagram**, normalized by the greatest common divisor. Factors that differ by a constant are
+  one node, which is the scaling that the second round tried by hand. A variable that separates is visible in the structure.
+- **Private variables are summed out**, with prefix sums, as soon as the result is small. Shared ones are bisected.
+
+It is polynomial in the ranks, but the exponent is the number of servers that one condition spans. With conditions on all ten, it
+is Klee's measure problem in ten dimensions: about (n/10)^10 boxes for n ranks whose orders on the servers are independent.
+
+| | search on elements | factor graph |
+| --- | --- | --- |
+| scrub, 18 pages | over 1.5 | 0.03 CPU |
+| record log without a sync/64 | over the budget | 0.3 CPU |
+| record log without a checksum/64, 2 stripes | over the budget | 0.61 |
+| trailer/32 | over 1.5 | 0.26 CPU |
+| rollback 3004-005 | 0.90 | 0.11 |
+| record count/16 | 0.24 | 1.14 |
+| total of append_log/64 | 2.8 | over 3 |
+
+| change | its own gain |
+| --- | --- |
+| eliminating during the search, with at most 100 edges, instead of before it with 1,000 | record logs 0.81 to 0.08, 0.71 to 0.16, and two from over 1 to 0.27, with diagrams then charged less than half as much work |
+| bisecting the variable with the most neighbors and residuals, instead of an elimination order | record log/64 over 1.5 to 0.89. Staying on one variable until it is decided is 3 times worse |
+| caching the halves of a bisected variable too | 0.73 to 0.41 |
+| trimming the values of events whose weights cancel, with a dynamic order | trailer 0.35 to 0.09, checksummed log 0.92 to 0.03 |
+
+## One diagram for a check of all ranks
+
+The roots of `tally_rank_logs` and of the causal contract each span the whole trace, so nothing separates. Their product has only
+48,000 and 57,000 edges if the variables of each server are adjacent. In time order, or in the order of first mention, it explodes.
+Multiplying the most shared children of a term first, with a memo, took the twelve logs from 1.55 to 0.09, and 24 logs from 0.95 to 0.19.
+Forty steps take 0.31. `causal_shared_header` takes 0.72. A step that takes a sixteenth of the budget ends the attempt.
+
+## Units
+
+One unit tries the method that the shape of the terms suggests. Only then do the others run side by side, and only then is the count
+split. The total runs beside them, and no longer repeats its first slice. Slices fell from 0.4 to 0.3, and a region's from 1 to 0.6.
+A budget of 20 s instead of 32 lost two counts that split well, so it was restored.
+
+## What failed
+
+- **Branching on bicliques** in the search on elements: totals moved by under 2 times, in both directions.
+- **The factor graph for totals**, also with the metadata server first: 5 times faster on one of eight, equal on two, and slower on five.
+  The wrong guess was that all order between storage servers passes through the metadata server. Much passes through ranks alone.
+- **A variable per large term**, with the weights of an event: one of eleven hard jobs finished, and two others no longer did.
+- **Probing 6 to 18 pivots by propagation**: up to 1.8 times faster on conditions over ten servers, and over 3 times slower on a log.
+- **Separators for a ring of pages**: no gain. Each window of syncs is a product of 48 matrices, and there are hundreds of windows.
+- **Splitting the factor search over units** was not built. Of ten jobs that took over 1, eight also took over 8.
+
+Still over the budget: page scrubs of 12 to 64 ranks on ten servers, record counts of 24 ranks, record logs whose records span
+several servers, journals of 16 pages, and `sw4_station_series`, whose guard names the first bad file of 96.
+
 # Continuations
 
 The number of parts followed the ratio of the two budgets, up to 1,024 whatever the work. A unit now explores for one default budget

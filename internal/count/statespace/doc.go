@@ -42,6 +42,8 @@ The prefix of a file names its stage.
     multiplied, and one that is too large for a bit matrix is split on a vertex.
   - dense: a component becomes the transitive closure of its order, as bit matrices. Terms that are implications become
     edges. The search runs here, and merges elements again as a subproblem shrinks.
+  - factor: the alternative to dense for a component with terms; see [Method]. Each chain becomes a variable, and each root or
+    edge a decision diagram. The search sums out private variables and bisects shared ones. Or all factors become one diagram.
   - batch: once the [WorkBudget] is exhausted, the open subproblems become variables in equations, and any process can
     continue any range of them.
   - index: unranking. An [Index] follows the recursion of the count to find the state with a given number.
@@ -62,6 +64,10 @@ The prefix of a file names its stage.
   - pivot: the literal that the search branches on, the decision variable of DPLL.
   - separator: a chain whose values split a subproblem into components, taken from a greedy elimination order.
   - turn: the amount of work for which one heuristic selects pivots. Up to six alternate, as in a portfolio solver with restarts.
+  - chain: modules of one server, or events of one process, in a total order. Its variable is the length of its prefix in a state.
+    It is shared if it has many neighbors, as a server's journal does, and otherwise private, as the sizes of one file are.
+  - residual: what remains of a factor once the domains of its variables have narrowed.
+  - bucket: the residuals that have one variable.
   - region: the states in which some vertices have given values.
   - deferred count: a subproblem that has a variable in place of its count.
 */

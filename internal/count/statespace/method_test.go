@@ -2,6 +2,7 @@ package statespace
 
 import (
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -56,5 +57,35 @@ func TestFactorMethodsMatchAFrontierSweep(t *testing.T) {
 		if expected := countByFrontier(g, terms); actual == nil || actual.Cmp(expected) != 0 {
 			t.Errorf("seed %d: count is %v, expected %v", seed, actual, expected)
 		}
+	}
+}
+
+func TestComparisonOfAllLogLengthsIsCompiled(t *testing.T) {
+	t.Parallel()
+	const logCount, lineCount = 12, 20
+	g := newTestGraph()
+	var hasLine [lineCount][]guard.Guard // By line, and then by log.
+	for log := range int32(logCount) {
+		var data, size []persistence.Node
+		for line := range lineCount {
+			data, size = []persistence.Node{g.addNode(log%10, data...)}, []persistence.Node{g.addNode(log%10, size...)}
+			hasLine[line] = append(hasLine[line], g.newAnd(g.newLiteral(data[0]), g.newLiteral(size[0])))
+		}
+	}
+	// countWithin returns the number of states in which each log has from low to high lines.
+	countWithin := func(low, high int64) *big.Int {
+		stateCount := (lineCount+1-low)*(lineCount+1-low) - (lineCount-high)*(lineCount-high)
+		return new(big.Int).Exp(big.NewInt(stateCount), big.NewInt(logCount), nil)
+	}
+	var terms []guard.Guard
+	expected := countWithin(0, 1)
+	for line := int64(1); line < lineCount; line++ {
+		terms = append(terms, g.newAnd(g.newOr(hasLine[line]...), g.newAnd(hasLine[line-1]...).Not()))
+		expected.Add(expected, countWithin(line, line+1)).Sub(expected, countWithin(line, line))
+	}
+	space := NewSpace(g, g, []guard.Guard{g.newOr(terms...)})
+	actual := space.CountByMethod(Selection{TermCount: space.GetTermCount(1)}, CompileDiagram, &WorkBudget{Limit: 1_500_000_000})
+	if actual == nil || actual.Cmp(expected) != 0 {
+		t.Errorf("the lengths differ by at most 1 in %v states, expected %v", actual, expected)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // attemptTask tries to finish the counts of the categories in one unit. No method suits all traces, and one that does
-// rarely needs a second, so a job first tries the most likely one, then the others side by side, and only then splits its counts.
+// rarely needs a second. So a job first tries the most likely one, then the others side by side, and only then splits its counts.
 type attemptTask struct {
 	// IsFirst is whether the unit selects its own method, and starts the other attempts if that fails.
 	IsFirst bool              `json:"first,omitempty"`

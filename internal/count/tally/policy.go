@@ -45,7 +45,7 @@ var defaultPolicy = policy{
 const (
 	// maxChildCount is the number of units among which one splits its counts.
 	maxChildCount = 8
-	// secondChildCount is the number of tasks that each child of the root unit splits into.
+	// secondChildCount is the number of tasks that each task of the first round splits into.
 	secondChildCount = 6
 	// maxRegionCount is the number of hard regions at which the split of a job that is over its budget stops.
 	maxRegionCount = 6
