@@ -248,7 +248,7 @@ causal contract in executions that order all ranks.
 A ring of 18 pages with 204 elements took over 1.5 s. The search on elements did not see structure of small width.
 
 Figures are single runs on a shared machine with a load of 10 to 60, in seconds of work unless they say CPU. The corpus is those jobs
-and the 287 broken workloads of seeds 3001 to 3030 that have at least 8 ranks and no barrier, with one execution each.
+and the 288 broken workloads of seeds 3001 to 3030 that have at least 8 ranks and no barrier, with one execution each.
 
 ## What couples the ranks
 
@@ -302,7 +302,7 @@ A budget of 20 s instead of 32 lost two counts that split well, so it was restor
 - **A variable per large term**, with the weights of an event: one of eleven hard jobs finished, and two others no longer did.
 - **Probing 6 to 18 pivots by propagation**: up to 1.8 times faster on conditions over ten servers, and over 3 times slower on a log.
 - **Separators for a ring of pages**: no gain. Each window of syncs is a product of 48 matrices, and there are hundreds of windows.
-- **Splitting the factor search over units** was not built. Of ten jobs that took over 1, eight also took over 8.
+- **Splitting the factor search over units** was not built. Of twelve jobs that took over 1, eight also took over 8.
 
 Still over the budget: page scrubs of 12 to 64 ranks on ten servers, record counts of 24 ranks, record logs whose records span
 several servers, journals of 16 pages, and `sw4_station_series`, whose guard names the first bad file of 96.
