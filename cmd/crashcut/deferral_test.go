@@ -11,8 +11,14 @@ import (
 func TestLargeScriptIsRecordedInSeveralUnitsAndCanBeContinued(t *testing.T) {
 	w := newWorkspace(t)
 	w.startCluster()
-	// The two creations do not commute, so the job retains its further executions.
-	w.writeFile("large.star", strings.Replace(opaqueCheck, "def run(io, rank):\n   ", `    [io.exists("/f") for _ in range(10000)]
+	continueLargeScript(t, w, 1)
+	continueLargeScript(t, w, 2)
+}
+
+func continueLargeScript(t *testing.T, w *workspace, rankCount int) {
+	t.Helper()
+	// The creations of two ranks do not commute, so their job retains its further executions.
+	w.writeFile("large.star", fmt.Sprint("ranks = ", rankCount)+strings.Replace(opaqueCheck, "def run(io, rank):\n   ", `    [io.exists("/f") for _ in range(10000)]
     print("prepared")
 
 def run(io, rank):

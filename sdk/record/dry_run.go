@@ -27,9 +27,25 @@ func runDry(ctx context.Context, job Job) error {
 	}
 	r := newRecorder(endpoints, job, plan{}, payloadPool{})
 	r.isDryRun = true
-	err = r.runJob(ctx, job, plan{})
-	if _, isRankError := errors.AsType[rankError](err); isRankError && r.isLong(dryRunFactor) {
+	if err := r.markLateError(r.runJob(ctx, job, plan{})); IsLateError(err) {
 		return err
 	}
 	return nil
+}
+
+type lateError struct{ error }
+
+func (e lateError) Unwrap() error { return e.error }
+
+// IsLateError reports whether err has ended an execution that is so long that its server processes need not reach it.
+func IsLateError(err error) bool {
+	_, isLate := errors.AsType[lateError](err)
+	return isLate
+}
+
+func (r *recorder) markLateError(err error) error {
+	if _, isRankError := errors.AsType[rankError](err); isRankError && r.isLong(dryRunFactor) {
+		return lateError{err}
+	}
+	return err
 }

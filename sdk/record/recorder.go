@@ -24,6 +24,10 @@ type Endpoint struct {
 	inProcess *tracedServer
 }
 
+func hasServerProcess(endpoints []Endpoint) bool {
+	return slices.ContainsFunc(endpoints, func(endpoint Endpoint) bool { return endpoint.inProcess == nil })
+}
+
 // Job is a parallel program.
 type Job struct {
 	// Setup, if not nil, runs first as a job of one rank. Its disk calls make the initial disks, so
@@ -38,8 +42,9 @@ type Job struct {
 	Placement Placement
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
-	// sizeLimit is that of Stage.
-	sizeLimit int
+	// sizeLimit and skipsDryRun are those of Stage.
+	sizeLimit   int
+	skipsDryRun bool
 	// Workload becomes that of the traces.
 	Workload trace.Workload
 	// NewSelector, if not nil, lets RecordExecutions add executions that fail and omit redundant ones.
@@ -86,11 +91,11 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 		return nil, nil, err
 	}
 	r := newRecorder(endpoints, job, selected, payloads)
-	if job.startServers != nil && slices.ContainsFunc(endpoints, func(endpoint Endpoint) bool { return endpoint.inProcess == nil }) {
+	if job.startServers != nil && !job.skipsDryRun && hasServerProcess(endpoints) {
 		r.runDry = func() error { return runDry(ctx, job) }
 	}
 	if err := r.runJob(ctx, job, selected); err != nil {
-		return nil, nil, err
+		return nil, nil, r.markLateError(err)
 	}
 	r.profile.calls, r.profile.sites, r.profile.failedCalls, r.trace.Workload = r.trace.Calls, r.trace.Sites, r.failedCalls, job.Workload
 	r.removeFailedCalls()

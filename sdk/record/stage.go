@@ -12,9 +12,11 @@ import (
 type Stage struct {
 	// NewSelector replaces Job.NewSelector. If it returns nil, the result is the first execution, for which IsDeferred holds.
 	NewSelector func(first *Trace) Selector
-	// SizeLimit, unless 0, stops a first execution of several ranks at that many requests and written pages. The result is
+	// SizeLimit, unless 0, stops a first execution at that many requests and, with several ranks, written pages. The result is
 	// then a trace without calls, for which IsUnrecorded holds.
 	SizeLimit int
+	// SkipsDryRun means that another process records the first execution too, and reports an error for which IsLateError holds.
+	SkipsDryRun bool
 }
 
 // errSizeLimit ends an execution at Stage.SizeLimit.
@@ -30,14 +32,18 @@ func WithStage(ctx context.Context, stage Stage) context.Context {
 // applyStage changes j for the Stage of ctx, if there is one. limit is that of RecordExecutions.
 func (j *Job) applyStage(ctx context.Context, limit int) {
 	if stage, isStaged := ctx.Value(stageKey{}).(Stage); isStaged {
-		if j.NewSelector = stage.NewSelector; j.RankCount > 1 && limit != 1 {
+		if j.NewSelector, j.skipsDryRun = stage.NewSelector, stage.SkipsDryRun; limit != 1 {
 			j.sizeLimit = stage.SizeLimit
 		}
 	}
 }
 
 func (r *recorder) exceedsSizeLimit() bool {
-	return r.sizeLimit > 0 && r.taskCount+r.declaredBytes/trace.PageSize > r.sizeLimit
+	size := r.taskCount
+	if rankCount := len(r.trace.Processes) - len(r.endpoints); rankCount > 1 { // One rank rarely has further executions.
+		size += r.declaredBytes / trace.PageSize
+	}
+	return r.sizeLimit > 0 && size > r.sizeLimit
 }
 
 func newUnrecordedTrace(endpoints []Endpoint, job Job) *Trace {

@@ -2,16 +2,26 @@ package record
 
 import (
 	"os"
+	"strings"
 	"sync"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/recordbatch"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // ExecutablePath names the running build, even if a newer one has replaced its file.
 const ExecutablePath = "/proc/self/exe"
 
-var hashExecutable = sync.OnceValues(func() (digest.Hash, error) { return digest.HashFile(ExecutablePath) })
+var hashExecutable = sync.OnceValues(func() (digest.Hash, error) {
+	hash, path, _ := strings.Cut(os.Getenv(recordbatch.TargetVariable), " ")
+	started, startedErr := os.Stat(path)
+	running, runningErr := os.Stat(ExecutablePath)
+	if startedErr == nil && runningErr == nil && os.SameFile(started, running) {
+		return digest.ParseHash(hash)
+	}
+	return digest.HashFile(ExecutablePath)
+})
 
 // WriteTrace writes a trace file that names the running executable as its target, unless a rank has called DeclareTarget.
 func WriteTrace(path string, recorded *Trace, furtherExecutions ...*Trace) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 
+	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/selection"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -56,7 +57,7 @@ func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
 	case protocol.MayDefer:
 		return d.addStage(ctx, record.Stage{NewSelector: d.newCheapSelector, SizeLimit: sizeLimit})
 	case protocol.MustDefer:
-		return d.addStage(ctx, record.Stage{NewSelector: deferSelection})
+		return d.addStage(ctx, record.Stage{NewSelector: deferSelection, SkipsDryRun: true})
 	}
 	return ctx
 }
@@ -85,6 +86,7 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (result pr
 	if s.definition.RecordWorkload == nil {
 		return result, errCannotRecord
 	}
+	heap.PreferCollections()
 	var exploration *selection.Exploration
 	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {
 		if exploration = selection.NewExploration(s.definition.getOracle(), first); len(request.Explorations) > 0 {
@@ -96,7 +98,7 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (result pr
 	}})
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
 	switch {
-	case exploration == nil && err != nil:
+	case exploration == nil && err != nil && !record.IsLateError(err):
 		return protocol.SelectionResult{ExecutionCount: 1, FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
 	case exploration == nil || err != nil:
 		return protocol.SelectionResult{ExecutionCount: 1}, err

@@ -13,6 +13,8 @@ import (
 const (
 	// Variable is the environment variable that enables the protocol.
 	Variable = "CRASHCUT_RECORD_BATCH"
+	// TargetVariable holds the hash of the started file, a space and its path, so that a short command need not hash itself.
+	TargetVariable = "CRASHCUT_RECORD_TARGET"
 	// Acknowledgement differs from all that a script prints, which is escaped.
 	Acknowledgement = "\x00recorded\n"
 )

@@ -1,6 +1,6 @@
 package relaxed
 
-import "path"
+import "strings"
 
 // location is a path, the existence of a file, or its size.
 type location struct {
@@ -57,7 +57,7 @@ func (d *conflictDetector) addCall(c *call) {
 }
 
 func (d *conflictDetector) addPath(c *call, name string, isChange bool) {
-	for ; len(name) > 1; name, isChange = path.Dir(name), false {
+	for ; len(name) > 1; name, isChange = name[:max(0, strings.LastIndexByte(name, '/'))], false {
 		d.addAccess(c, location{path: name}, isChange)
 	}
 }

@@ -121,6 +121,9 @@ func (f *featureFinder) visitCall(index int32) {
 		if previous, exists := f.lastCalls[id]; exists && previous != index {
 			f.addUnordered(previous, index)
 			f.addInterruption(previous, index)
+			if call.Name == "write" && f.Trace.Calls[previous].Name == "write" { // The one that returns later may also begin later.
+				f.addInterruption(index, previous)
+			}
 		}
 		f.lastCalls[id] = index
 	}

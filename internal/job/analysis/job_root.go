@@ -18,7 +18,9 @@ func recordFirstExecution(
 ) (job.Result, error) {
 	spec.Trace = script
 	result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MustDefer)
-	result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)
+	if result.Children = listFirstUnits(stored); stored.First.IsDeferred() {
+		result.Children = listExecutionUnits(stored.Hash, 1)
+	}
 	return result, err
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/crashdump"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/recordbatch"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/sandbox"
@@ -44,8 +45,9 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	arguments := source.Disks.ListArguments(source.Seed, filepath.Join(directory, traceName))
 	command := environment.NewCommand(ctx, targetPath, append(arguments, filepath.Join(ScriptDirectory, source.Main))...)
 	command.Stdout, command.Stderr = &output, &output
+	command.Env = append(command.Environ(), fmt.Sprintf("%s=%s %s", recordbatch.TargetVariable, spec.Target, targetPath))
 	if !NeedsAllExecutions(spec) {
-		command.Env = append(command.Environ(), protocol.DeferralVariable+"="+deferral)
+		command.Env = append(command.Env, protocol.DeferralVariable+"="+deferral)
 	}
 	stopMonitor := job.MonitorScratchSpace(directory)
 	err = command.Run()
