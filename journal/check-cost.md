@@ -42,8 +42,7 @@ A skipped search can keep an impossible branch. If a pass then abandons states, 
   and 6.6 with that of the tested guard; 300 steps per full search 4.8; no reduction of large guards 4.8; no restriction of large contexts 4.0;
   a local search first for large guards 3.6, which is within the noise. The solver is 28% of the target's samples.
 
-Handing the open branches of one task to other units was not built. Branches merge after each statement, so the parts would each repeat
-nearly all reading and parsing, and the longest remaining task of the measured night jobs takes 1.6 s.
+Handing the work of one task to other units came later; see work-splitting.md.
 
 ## Result
 

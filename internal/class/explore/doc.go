@@ -17,7 +17,8 @@
 //   - A leaf is a class in which a task returns a failure or exceeds a limit. A pair passes if no leaf covers it.
 //   - A query is a read-only function that is explored once, without its caller's path. Its runs are merged by
 //     result, so the caller makes one decision. An element is a query with an index, such as a sector's read.
-//   - A shard is a part of the independent tasks and of the indexes of ForEach. Every shard repeats the rest.
+//   - A shard is a fixed fraction of the independent tasks. A part is work that an exploration has left to another: tasks,
+//     indexes of a ForEach, or classes of one function. Both repeat the phases that are not independent.
 //
 // # Stages
 //
@@ -31,6 +32,8 @@
 //  5. A function with more paths than its budget gives up the rest, which become a leaf with a limit (budget.go).
 //     It first runs those on which few operations are lost (loss_search.go). A later exploration with a higher
 //     budget can take up such a leaf (continuation.go).
+//  6. An exploration extrapolates its work (work.go), and defers what exceeds its budget to parts (deferral.go, part.go):
+//     tasks (round.go), indexes (for_each.go), open branches (path_split.go) or a symbolic run (symbolic_split.go).
 //
 // [ImageJudge] runs the same code on one concrete image, where only the cut is left to decide. The explicit
 // engine uses it.
