@@ -61,6 +61,9 @@ evaluator takes over all states of its fallback, and a limit in a phase that oth
 
 - Dropping the initial shards of a check that parses: the exploration of 918-083 ended after 2.2 s instead of 1.0 s, at the same total.
 - Eight equal ranges within two sync periods: the first three took 1.1, 4.4 and 8.7 s, because all earlier unsynced writes stay open.
+- Exploring the sectors only within a range saved a quarter of the time, but hid the preimage of a checksum whose data is written after
+  the range, and `two_slots_synced` became unexplorable. The results above still have that restriction. With a later build, the first and
+  third row take 1.4 and 4.5 s in total with it, and 1.9 and 5.6 s without, with chains of 0.65 and 1.5 s.
 
 ## Open
 

@@ -114,7 +114,8 @@ func findBindings(statement syntax.Stmt) map[string]bool {
 		case *syntax.AssignStmt:
 			// An augmented assignment keeps the value, or makes a new one. Before any other, it changes an outer variable.
 			variable, isVariable := node.LHS.(*syntax.Ident)
-			bindTarget(node.LHS, node.Op == syntax.EQ && isNewValue(node.RHS) || node.Op != syntax.EQ && isVariable && isOwned[variable.Name])
+			isKept := node.Op != syntax.EQ && isVariable && isOwned[variable.Name]
+			bindTarget(node.LHS, isKept || node.Op == syntax.EQ && isNewValue(node.RHS))
 		case *syntax.ForStmt:
 			bindTarget(node.Vars, false)
 		case *syntax.ForClause:

@@ -53,7 +53,8 @@ func (c *Check) importTask(key, state string) (err error) {
 	}
 	if exported.Item != "" {
 		constants := starlark.StringDict{"inf": starlark.Float(math.Inf(1)), "nan": starlark.Float(math.NaN())}
-		if call.item, err = starlark.EvalOptions(&syntax.FileOptions{Set: true}, new(starlark.Thread), "item", exported.Item, constants); err != nil {
+		call.item, err = starlark.EvalOptions(&syntax.FileOptions{Set: true}, new(starlark.Thread), "item", exported.Item, constants)
+		if err != nil {
 			return err
 		}
 	}

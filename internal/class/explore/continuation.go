@@ -60,7 +60,8 @@ func PlanContinuation(table *guard.Table, earlier Result, runBudget int64) (rema
 		}
 		index, isKnown := indexes[leaf.Origin.getTask()]
 		if !isKnown {
-			index, items = len(items), append(items, deferredWork{leaf.Origin.Task, guard.False, deferral{phaseIndex: leaf.Origin.PhaseIndex}})
+			index = len(items)
+			items = append(items, deferredWork{leaf.Origin.Task, guard.False, deferral{phaseIndex: leaf.Origin.PhaseIndex}})
 			indexes[leaf.Origin.getTask()] = index
 		}
 		items[index].class = table.Or(items[index].class, table.Or(classes...))
@@ -81,7 +82,9 @@ func PlanContinuation(table *guard.Table, earlier Result, runBudget int64) (rema
 	// The rest of a program runs on all pairs for the same reason.
 	if remainder != nil && len(remainder.Tasks) == 0 {
 		remainder.Classes = table.Export([]guard.Guard{guard.True})
-		final.Leaves = slices.DeleteFunc(final.Leaves, func(leaf Leaf) bool { return leaf.Position.PhaseIndex >= remainder.FirstPhaseIndex })
+		final.Leaves = slices.DeleteFunc(final.Leaves, func(leaf Leaf) bool {
+			return leaf.Position.PhaseIndex >= remainder.FirstPhaseIndex
+		})
 	}
 	return remainder, final, nil
 }

@@ -25,6 +25,8 @@ type deferral struct {
 	runBudget int64
 	// restrictsQueries means that the work is that of a query, which the part must explore only on its own pairs.
 	restrictsQueries bool
+	// restrictsProgram means the same for the phases that the part repeats.
+	restrictsProgram bool
 	// finishedEffectCount is a lower bound of Task.FinishedEffectCount.
 	finishedEffectCount int
 	// phaseIndex is that of the task that has deferred the whole program.
@@ -70,21 +72,24 @@ func (x *explorer) findDeferral(leaf Leaf) (d deferral, isDeferred bool) {
 // buildParts returns the parts that hold all deferred work.
 func (x *explorer) buildParts() (parts []Part) {
 	groups := make([][]deferredWork, 1+len(x.deferrals))
+	restrictsQueries := x.queryCondition != guard.True
 	for _, item := range x.deferred {
+		restrictsQueries = restrictsQueries || item.restrictsQueries
 		groups[item.group] = append(groups[item.group], item)
 	}
 	for _, items := range slices.Concat(groups[1:], x.packWork(groups[0])) {
 		if len(items) == 0 {
 			continue
 		}
-		domain, runBudget := x.queryCondition, x.runBudget
+		domain, runBudget := x.domain, x.runBudget
 		if items[0].group > 0 {
 			runBudget = items[0].runBudget
 		}
-		if items[0].restrictsQueries || x.recovered != x.domain {
+		if items[0].restrictsQueries || items[0].restrictsProgram || x.recovered != x.domain {
 			domain = uniteClasses(x.table, items)
 		}
 		part := buildPart(x.table, items, domain, runBudget)
+		part.RestrictsQueries = restrictsQueries
 		if part.Depth = 1; x.options.Part != nil {
 			part.Depth, part.IsContinuation = 1+x.options.Part.Depth, x.options.Part.IsContinuation
 		}

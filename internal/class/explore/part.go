@@ -15,8 +15,11 @@ type Part struct {
 	// Tasks is empty if the part is the whole program from the phase FirstPhaseIndex on.
 	Tasks           []Task
 	FirstPhaseIndex int
-	// Classes has the pairs on which the program and its queries run, and then those of each task.
+	// Classes has the pairs on which the program runs, and then those of each task.
 	Classes guard.Exported
+	// RestrictsQueries explores queries only on the pairs of the program. That hides the other contents of a file, among which the
+	// preimage of a stored checksum may be, so it is set only to divide a query.
+	RestrictsQueries bool
 	// RunBudget replaces Options.RunBudget.
 	RunBudget int64
 	// Depth is the number of explorations that have led to the part.
@@ -69,7 +72,10 @@ func (x *explorer) importPart() error {
 		return errors.New("the part of an exploration belongs to another trace or another target")
 	}
 	x.options.Shard, x.options.ShardCount = 0, 0
-	x.recovered, x.queryCondition, x.runBudget = x.table.And(x.recovered, classes[0]), classes[0], normalizeRunBudget(part.RunBudget)
+	x.recovered, x.runBudget = x.table.And(x.recovered, classes[0]), normalizeRunBudget(part.RunBudget)
+	if part.RestrictsQueries {
+		x.queryCondition = classes[0]
+	}
 	for index := range part.Tasks {
 		assigned := &part.Tasks[index]
 		if phase := &x.phases[assigned.PhaseIndex]; phase.ImportTask != nil {

@@ -30,7 +30,8 @@ func TestPartsHaveTheLeavesOfTheWholeOnEveryPair(t *testing.T) {
 		for _, pair := range pairs {
 			expected, _ := classifyPair(table, whole.Leaves, pair)
 			if damages, isUnexplored := classifyPair(table, divided.Leaves, pair); isUnexplored || !slices.Equal(damages, expected) {
-				t.Fatalf("crash %v (unexplored: %v): the parts report %v, expected %v", graph.EncodeCrash(pair), isUnexplored, damages, expected)
+				t.Fatalf("crash %v (unexplored: %v): the parts report %v, expected %v",
+					graph.EncodeCrash(pair), isUnexplored, damages, expected)
 			}
 		}
 	})
@@ -133,7 +134,9 @@ func requireEquivalentLeaves(t *testing.T, table *guard.Table, actual, expected 
 func TestQueryBeyondTheDefaultRunBudgetSpreadsOverParts(t *testing.T) {
 	const sectorCount = 17
 	run := func(context task.Context, _ string) error {
-		_, err := context.Evaluate("letters", func(context task.Context) (string, error) { return "", readLetters(context, 0, sectorCount, 50_000) })
+		_, err := context.Evaluate("letters", func(context task.Context) (string, error) {
+			return "", readLetters(context, 0, sectorCount, 50_000)
+		})
 		return err
 	}
 	table := guard.NewTable(graphtest.BuildOverwriteGraph(t, sectorCount))

@@ -25,7 +25,8 @@ func (x *explorer) ownsTask(s spawn) bool {
 	if x.rules.IsIndependent || !x.phases[s.phaseIndex].IsIndependent {
 		return true
 	}
-	return !x.options.Part.omitsPhase(s.phaseIndex) && xxh3.HashString(s.key)%uint64(max(1, x.options.ShardCount)) == uint64(x.options.Shard)
+	return !x.options.Part.omitsPhase(s.phaseIndex) &&
+		xxh3.HashString(s.key)%uint64(max(1, x.options.ShardCount)) == uint64(x.options.Shard)
 }
 
 // isRepeatingPhase reports whether another exploration evaluates the current task, which runs here only for its writes and spawns.

@@ -43,7 +43,8 @@ func (r *symbolicRun) deferSlices() bool {
 	x, count := r.x, r.loop.doneCount+r.loop.remainingCount
 	spent := x.getWork() - x.queryWork - r.loop.startWork
 	total := 2 * spent * Work(count) / Work(2*r.loop.doneCount+1)
-	if r.getSliceKey == nil || r.loop.remainingCount < 2 || spent < x.getSampleWork()/2 || total < 3*spent || !x.isWorthDeferring(total-spent) {
+	if r.getSliceKey == nil || r.loop.remainingCount < 2 || spent < x.getSampleWork()/2 || total < 3*spent ||
+		!x.isWorthDeferring(total-spent) {
 		return false
 	}
 	sliceCount := min(count, x.getMaximumPartCount())
@@ -54,7 +55,8 @@ func (r *symbolicRun) deferSlices() bool {
 	for index := range sliceCount {
 		key := r.getSliceKey(count*index/sliceCount, count*(index+1)/sliceCount)
 		slice := x.exportTask(pendingTask{key: key, siblingCount: multiplySiblings(x.task.siblingCount, sliceCount)})
-		x.deferred = append(x.deferred, deferredWork{slice, r.assumed[0], deferral{work: total / Work(sliceCount), replacedKey: x.task.key}})
+		d := deferral{work: total / Work(sliceCount), replacedKey: x.task.key}
+		x.deferred = append(x.deferred, deferredWork{slice, r.assumed[0], d})
 	}
 	return true
 }
@@ -83,7 +85,7 @@ func (r *symbolicRun) deferCutRanges(work Work) bool {
 	r.hasTriedRanges = true
 	ranges := divideCuts(x.table, r.assumed[0], r.predictInputNodes())
 	for _, class := range ranges {
-		r.ReturnError([]task.Condition{task.Condition(class)}, x.newGroupLimit(deferral{runBudget: x.runBudget, restrictsQueries: true}))
+		r.ReturnError([]task.Condition{task.Condition(class)}, x.newGroupLimit(deferral{runBudget: x.runBudget, restrictsProgram: true}))
 	}
 	return ranges != nil
 }
