@@ -30,6 +30,8 @@ All figures are processor seconds of single runs from traces, on a loaded machin
 | one unit per costly sample: longest unit on whole images before the join | 2701-023 | 1.77 | 0.58 |
 | a trial has the audit budget of a further execution: its replay unit, undivided | 2701-023 | 2.07 | 1.08 |
 | past a skipped failure, only the tasks that failed run again: the search | 2701-023 | 1.28, with about 0.2 of set-up | 0.64 without it |
+| a large trial selects its further executions beside its recording: the selection's delay | 2701-023 | 1.12 | 0 |
+| a read of a file that no other rank changes is no race, so the trial records no further schedule: its selection | 7104-037 | 1.73 | 0.44 |
 | the fix unit receives the trials' results itself | all | 3 units around a trial | 1 |
 
 A script was also parsed again for each ID and each ordering, which took 0.4 of those 3.2 core-s.

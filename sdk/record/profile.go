@@ -99,11 +99,12 @@ func (p *profile) sharesServerInPhaseOf(isSelected func(*segment) bool) bool {
 }
 
 // hasRacingRead reports whether a rank reads, or has a call refused, in a phase in which another uses a disk.
-// Its later calls may then depend on the schedule.
+// Its later calls may then depend on the schedule. The read of a file that only its own rank changes does not count.
 func (p *profile) hasRacingRead() bool {
 	const severalRanks = -1
-	writers := map[int]int{}
+	writers, changes := map[int]int{}, changeIndex{}
 	for _, current := range p.segments {
+		changes.addCall(current.rank, p.getCall(current)) // A server with a cache changes a file without a disk call.
 		if rank, exists := writers[current.phase]; current.usesDisk && exists && rank != current.rank {
 			writers[current.phase] = severalRanks
 		} else if current.usesDisk {
@@ -112,6 +113,7 @@ func (p *profile) hasRacingRead() bool {
 	}
 	return slices.ContainsFunc(p.segments, func(current *segment) bool {
 		rank, exists := writers[current.phase]
-		return exists && rank != current.rank && (current.call == trace.None || p.getCall(current).Name == "read" || p.failedCalls[current.call])
+		isSharedRead := p.getCall(current).Name == "read" && !changes.isPrivateRead(current.rank, p.getCall(current))
+		return exists && rank != current.rank && (current.call == trace.None || isSharedRead || p.failedCalls[current.call])
 	})
 }
