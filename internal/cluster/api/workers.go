@@ -54,6 +54,8 @@ type WorkerState struct {
 	AddedBlobs   []digest.Hash `json:"added_blobs,omitempty"`
 	RemovedBlobs []digest.Hash `json:"removed_blobs,omitempty"`
 	IsInventory  bool          `json:"is_inventory,omitempty"`
+	// LargeBlobs has the sizes of the large blobs that the worker has used recently. Only a lease request sets it.
+	LargeBlobs map[digest.Hash]int64 `json:"large_blobs,omitempty"`
 }
 
 // LeaseRequest asks for units. A worker has at most one in flight, and takes Running after it has

@@ -168,6 +168,20 @@ func (c *Cache) ListBlobs() map[digest.Hash]bool {
 	return hashes
 }
 
+// ListLargeBlobs returns the cached bytes of each blob that is slow to download and was used in the last minute.
+func (c *Cache) ListLargeBlobs() map[digest.Hash]int64 {
+	const minimumLargeBytes = 24 << 20 // A build of stripefs is smaller.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sizes := map[digest.Hash]int64{}
+	for hash, entry := range c.entries {
+		if entry.byteCount >= minimumLargeBytes && time.Since(entry.usedAt) < time.Minute {
+			sizes[hash] = entry.byteCount
+		}
+	}
+	return sizes
+}
+
 // acquireEntry waits for the entry of hash, which it creates with load if there is none.
 func (c *Cache) acquireEntry(ctx context.Context, hash digest.Hash, load func(*relay) error) (*cacheEntry, error) {
 	c.mutex.Lock()

@@ -49,7 +49,9 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 // writeFiles stores the blob in body for units and, unless encoded is nil, for other workers.
 func (c *Cache) writeFiles(hash digest.Hash, encoded *relay, body io.Reader, receivedBytes prometheus.Counter) (err error) {
 	received := &boundedReader{reader: body}
-	decode := func(content io.Writer, source io.Reader) error { return decodeBlob(content, source, hash, c.client.getBase) }
+	decode := func(content io.Writer, source io.Reader) error {
+		return decodeBlob(content, source, hash, c.client.getBase)
+	}
 	err = c.writeContent(hash, func(content *os.File) error {
 		if encoded == nil {
 			return decode(content, received)

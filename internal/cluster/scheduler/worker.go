@@ -159,6 +159,7 @@ func (s *Scheduler) removeHolder(hash digest.Hash, w *worker) {
 	delete(w.blobs, hash)
 	if s.holders[hash] = removeElement(s.holders[hash], w); len(s.holders[hash]) == 0 {
 		delete(s.holders, hash)
+		delete(s.fetchDurations, hash)
 	}
 }
 

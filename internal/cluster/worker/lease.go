@@ -40,6 +40,7 @@ func (w *worker) getState() (state api.WorkerState, freeSlotCount int) {
 func (w *worker) leaseUnits(ctx, lifetime context.Context) {
 	for usesQueue := false; ctx.Err() == nil; {
 		state, freeSlotCount := w.getState()
+		state.LargeBlobs = w.cache.ListLargeBlobs()
 		request := api.LeaseRequest{
 			Worker: state, UnitCount: max(freeSlotCount, 0), QueueCount: w.config.SlotCount + min(freeSlotCount, 0), Wait: leaseWait,
 		}
