@@ -9,11 +9,18 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
 
-const maximumConcurrentBlobs = 8
+const (
+	maximumConcurrentBlobs = 8
+	// maximumConcurrentCopies bounds the large copies in transit to one node. More connections congest the link
+	// until the coordinators miss heartbeats.
+	maximumConcurrentCopies = 2
+)
 
 // EnsureDurable returns nil once each blob is synced on enough storage nodes to survive the loss of
 // any one, and is safe from garbage collection for the grace period. It ignores zero hashes.
@@ -67,8 +74,11 @@ func (s *Service) fetchCopy(ctx context.Context, hash digest.Hash) error {
 }
 
 // replicateBlob sends the local copy to the blob's other owners, and to the next node in rendezvous order
-// for each owner that fails or is unresponsive. It returns when the blob is durable; the remaining transfer continues.
+// for each owner that fails or is unresponsive. It returns when the blob is durable; a transfer that has
+// begun then continues, and one that is still queued is left to the owner's repair.
 func (s *Service) replicateBlob(ctx context.Context, hash digest.Hash) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	nodes, err := s.client.rankNodes(ctx, hash)
 	if err != nil {
 		return err
@@ -86,7 +96,7 @@ func (s *Service) replicateBlob(ctx context.Context, hash digest.Hash) error {
 		for ; pendingCount < pendingLimit && len(candidates) > 0 && missingCount > 0; pendingCount++ {
 			node := candidates[0]
 			candidates = candidates[1:]
-			go func() { results <- s.sendCopy(context.WithoutCancel(ctx), node, hash) }()
+			go func() { results <- s.sendCopy(ctx, node, hash) }()
 		}
 		if missingCount == 0 {
 			return nil
@@ -110,7 +120,17 @@ func (s *Service) replicateBlob(ctx context.Context, hash digest.Hash) error {
 	}
 }
 
+// sendCopy observes ctx only until the transfer begins.
 func (s *Service) sendCopy(ctx context.Context, node string, hash digest.Hash) error {
+	if s.store.getCopySize(hash) >= credentials.MinimumBulkBytes {
+		stored, _ := s.copySlots.LoadOrStore(node, semaphore.NewWeighted(maximumConcurrentCopies))
+		slots := stored.(*semaphore.Weighted)
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer slots.Release(1)
+	}
+	ctx = context.WithoutCancel(ctx)
 	file, size, err := s.store.openCopy(hash)
 	if err != nil {
 		return err

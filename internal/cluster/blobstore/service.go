@@ -73,6 +73,8 @@ type Service struct {
 	restorations singleflight.Group
 	// scrubOffset is the position in the live blobs at which the next round of scrubbing starts.
 	scrubOffset int
+	// copySlots maps the address of a node to the *semaphore.Weighted of the large copies for it.
+	copySlots sync.Map
 }
 
 // NewService opens the store in config.Directory.

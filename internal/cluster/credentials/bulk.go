@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// minimumBulkBytes is the flow-control window of an HTTP/2 server, which all requests of a connection share.
-	minimumBulkBytes = 1 << 20
+	// MinimumBulkBytes is the flow-control window of an HTTP/2 server, which all requests of a connection share.
+	MinimumBulkBytes = 1 << 20
 	// bulkIdleTimeout is short, because no ping detects a dead peer on such a connection.
 	bulkIdleTimeout = time.Second
 	// transferBufferBytes is the size of HTTP/2 frames and of write buffers.
@@ -29,7 +29,7 @@ func (c *Credential) NewUploadClient(serverRole Role) *http.Client {
 
 // RoundTrip implements http.RoundTripper.
 func (r bulkRouter) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.ContentLength >= minimumBulkBytes {
+	if request.ContentLength >= MinimumBulkBytes {
 		return r.bulk.RoundTrip(request)
 	}
 	return r.shared.RoundTrip(request)
