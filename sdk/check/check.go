@@ -56,6 +56,8 @@ type Check struct {
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
+	// restartLoop is the result of divideRestart.
+	restartLoop *loopTasks
 	// getOwners returns the table for a RankGroup.
 	getOwners func() *ownership.Table
 }
@@ -69,8 +71,12 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 	} else if sliced = sliceLastLoop(loaded); sliced != nil {
 		loaded = addModule(loaded, sliced.module)
 	}
+	restartLoop := divideRestart(loaded, len(recorded.Processes)-len(recorded.Servers))
+	if restartLoop != nil {
+		loaded = addModule(loaded, restartLoop.module)
+	}
 	c := &Check{
-		loop: loop, sliced: sliced,
+		loop: loop, sliced: sliced, restartLoop: restartLoop,
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
 		accumulatingFunctions: findAccumulatingFunctions(loaded),
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),

@@ -36,6 +36,11 @@ type loopTasks struct {
 // divideLoop returns nil unless the check of loaded is a loop with independent iterations over constant, immutable items.
 func divideLoop(loaded *script.Script) *loopTasks {
 	tree, definition := copyCheck(loaded, isIndependentLoop)
+	return divideCopy(loaded, tree, definition)
+}
+
+// divideCopy is divideLoop for a result of copyFunction.
+func divideCopy(loaded *script.Script, tree *syntax.File, definition *syntax.DefStmt) *loopTasks {
 	if tree == nil {
 		return nil
 	}
@@ -54,7 +59,7 @@ func divideLoop(loaded *script.Script) *loopTasks {
 		return nil
 	}
 	return &loopTasks{
-		script.Module{Syntax: tree, Globals: globals}, globals[loopFunctionName].(*starlark.Function),
+		script.Module{Syntax: tree, Globals: globals}, globals[definition.Name.Name].(*starlark.Function),
 		slices.Collect(slices.Chunk(items, (len(items)-1)/loopTaskLimit+1)), loop == nil,
 	}
 }
@@ -62,7 +67,15 @@ func divideLoop(loaded *script.Script) *loopTasks {
 // copyCheck returns an unresolved copy of the main file of loaded, in which check is named loopFunctionName. It returns nil unless
 // isEligible accepts the resolved original of check.
 func copyCheck(loaded *script.Script, isEligible func(*syntax.DefStmt) bool) (tree *syntax.File, check *syntax.DefStmt) {
-	function, main := loaded.GetFunction(script.CheckName), loaded.Modules[len(loaded.Modules)-1]
+	if tree, check = copyFunction(loaded, script.CheckName, isEligible); tree != nil {
+		check.Name.Name = loopFunctionName
+	}
+	return tree, check
+}
+
+// copyFunction is copyCheck for any function, which keeps its name.
+func copyFunction(loaded *script.Script, name string, isEligible func(*syntax.DefStmt) bool) (*syntax.File, *syntax.DefStmt) {
+	function, main := loaded.GetFunction(name), loaded.Modules[len(loaded.Modules)-1]
 	index := slices.IndexFunc(main.Syntax.Stmts, func(statement syntax.Stmt) bool {
 		definition, isDefinition := statement.(*syntax.DefStmt)
 		return function != nil && isDefinition && definition.Def.String() == function.Position().String() && isEligible(definition)
@@ -75,10 +88,9 @@ func copyCheck(loaded *script.Script, isEligible func(*syntax.DefStmt) bool) (tr
 	if err != nil {
 		return nil, nil
 	}
-	check = tree.Stmts[index].(*syntax.DefStmt)
-	check.Name.Name = loopFunctionName
-	check.Def.Col++ // The position identifies a function.
-	return tree, check
+	definition := tree.Stmts[index].(*syntax.DefStmt)
+	definition.Def.Col++ // The position identifies a function.
+	return tree, definition
 }
 
 // runCopy runs the top level of a result of copyCheck, and returns its frozen globals, or nil after an error.

@@ -3,8 +3,11 @@ package check
 import (
 	"slices"
 
+	"go.starlark.net/starlark"
+
 	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/sdk/check/internal/lazy"
+	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -24,6 +27,29 @@ type RankGroup struct {
 	// taskOwners holds the owners of the tasks that have one, by their key.
 	taskOwners  map[string]int
 	isDependent bool
+}
+
+// divideRestart returns nil unless the restart of loaded is a loop with one independent iteration for each of rankCount ranks.
+func divideRestart(loaded *script.Script, rankCount int) *loopTasks {
+	if loaded.GetFunction(script.CheckName) == nil {
+		return nil
+	}
+	tree, definition := copyFunction(loaded, script.RestartName, isIndependentLoop)
+	if loop := divideCopy(loaded, tree, definition); loop != nil && !loop.isForEach && len(loop.items) == rankCount {
+		return loop
+	}
+	return nil
+}
+
+// DivideRestart returns a restart that equals whole, and has one call per rank if whole is a loop over the ranks.
+func (c *Check) DivideRestart(whole Restart) Restart {
+	if c.restartLoop != nil {
+		whole.Function, whole.ArgumentLists = c.restartLoop.function, nil
+		for _, items := range c.restartLoop.items {
+			whole.ArgumentLists = append(whole.ArgumentLists, starlark.Tuple{items})
+		}
+	}
+	return whole
 }
 
 // NewRankGroup returns the group of ranks, which are ascending.

@@ -3,6 +3,7 @@ package oracle
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -17,15 +18,16 @@ import (
 
 // describeRestart returns the script's restart function. See check.Restart for changePhase.
 func (h *history) describeRestart(loaded *workload.Script, changePhase string) check.Restart {
+	function, argumentLists := loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments()
 	interpret := func(view fsview.View) error {
 		var rank record.Rank = h.newLocalRank(view.Context)
 		if changePhase != "" {
 			rank = &classifyingRank{Rank: rank, spawnChange: func(key string) { view.Context.Spawn(changePhase, key) }}
 		}
-		return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), &view, nil, nil))
+		return describeRestartError(workload.RunRestart(function, argumentLists, stripefs.NewSession(rank), &view, nil))
 	}
 	return check.Restart{
-		Function: loaded.GetFunction(workload.RestartName), ArgumentLists: loaded.ListRestartArguments(),
+		Function: function, ArgumentLists: argumentLists,
 		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, ChangePhase: changePhase,
 	}
 }
@@ -65,16 +67,30 @@ func describeRestartError(err error) error {
 func (h *history) buildScriptScenario(
 	loaded *workload.Script, application *check.Check, group *check.RankGroup, ranks []int,
 ) ([]task.Phase, task.Scenario) {
-	buildPhases := func(changePhase string) []task.Phase {
+	describeGroup := func(changePhase string) check.Restart {
 		restart := h.describeRestart(loaded, changePhase)
-		restart.Group = group
-		return append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(restart)...)
+		if restart.Group = group; group != nil {
+			return application.DivideRestart(restart)
+		}
+		return restart
+	}
+	buildPhases := func(changePhase string) []task.Phase {
+		return append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(describeGroup(changePhase))...)
+	}
+	restart := describeGroup("")
+	if all := restart.ArgumentLists; group != nil {
+		restart.ArgumentLists = nil
+		for rank, arguments := range all {
+			if slices.Contains(ranks, rank) {
+				restart.ArgumentLists = append(restart.ArgumentLists, arguments)
+			}
+		}
 	}
 	oracle := buildPhases("")
 	run := func(recovered task.Restart) (*trace.Trace, error) {
 		var checksums []trace.Checksum
 		t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
-			return describeRestartError(loaded.RunRestart(stripefs.NewSession(rank), nil, &checksums, ranks))
+			return describeRestartError(workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums))
 		}})
 		if err == nil {
 			t.Workload, t.Checksums = h.trace.Workload, checksums

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"syscall"
 
 	"go.starlark.net/starlark"
@@ -19,15 +18,17 @@ import (
 )
 
 // RestartName is the name of the function that runs after recovery and before check, and may write.
-const RestartName = "restart"
+const RestartName = script.RestartName
 
 // restartStepLimit bounds the interpreter steps of one run of restart. A call of an io method adds restartStepsPerCall.
 const restartStepLimit, restartStepsPerCall = 20_000_000, 100
 
-// RunRestart calls the script's restart function. It returns a *task.LimitError if that exceeds its step limit.
+// RunRestart calls function, the script's restart, with each of argumentLists. It returns a *task.LimitError past the step limit.
 // In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
-// See script.NewChecksumMethods for checksums. If ranks is not nil, only those restart.
-func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum, ranks []int) error {
+// See script.NewChecksumMethods for checksums.
+func RunRestart(
+	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
+) error {
 	state := new(jobState)
 	live := liveReader{session.GetClient()}
 	var reader restartReader = live
@@ -62,11 +63,8 @@ func (s *Script) RunRestart(session *stripefs.Session, view *fsview.View, checks
 		limit = &task.LimitError{Reason: reason, Source: script.FormatSource(thread.CallFrame(0).Pos)}
 		thread.Cancel(reason)
 	}
-	for rank, arguments := range s.ListRestartArguments() {
-		if ranks != nil && !slices.Contains(ranks, rank) {
-			continue
-		}
-		_, err := starlark.Call(thread, s.GetFunction(RestartName), append(starlark.Tuple{io}, arguments...), nil)
+	for _, arguments := range argumentLists {
+		_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
 		if limit != nil {
 			return limit
 		}

@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/ownership"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/script"
 )
 
@@ -31,7 +33,7 @@ const rankGroupLimit = 16
 // listRankGroups returns nil unless the execution is worth several groups.
 func (u *classUnit) listRankGroups() [][]int {
 	t := u.graph.Trace
-	if u.spec.Target.IsZero() || t.HasCheckerProgram() || !script.MayRestartByRank(t.Workload) {
+	if _, mayRunByRank := script.DescribeRestart(t.Workload); !mayRunByRank || u.spec.Target.IsZero() || t.HasCheckerProgram() {
 		return nil
 	}
 	owners := ownership.NewTable(t)
@@ -48,10 +50,20 @@ func (u *classUnit) listRankGroups() [][]int {
 	return nil
 }
 
+// A restart and a check that parse an image of costlyRestartSize take about half a second with the classifier.
+const costlyRestartSize = 10_000
+
+func isRestartCostly(graph *persistence.Graph) bool {
+	return audit.MeasureImage(graph) > costlyRestartSize && script.MayParseFiles(graph.Trace.Workload)
+}
+
 // listRankGroupUnits returns the units that replace the shards, or nil.
 func (u *classUnit) listRankGroupUnits() (units []job.Unit) {
 	groups := u.listRankGroups()
 	if groups == nil {
+		if hasRestart, _ := script.DescribeRestart(u.graph.Trace.Workload); hasRestart && isRestartCostly(u.graph) {
+			return []job.Unit{shardKind.NewUnit(wholeShard)} // The search for second crashes starts beside it.
+		}
 		return nil
 	}
 	for index, ranks := range slices.Insert(groups, 0, nil) {

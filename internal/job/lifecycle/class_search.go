@@ -253,8 +253,12 @@ func (c *classSearch) searchMembers(members []classMember) {
 	}
 	// With an unexplorable state the job cannot pass, and most members would spend a whole run budget on the same limit.
 	hasLimit := func() bool { return c.hasUnexploredCrash || len(c.limits)+len(c.result.ClassLimits) > 0 }
-	if c.maySplit && !hasLimit() && !c.isPart && c.err == nil && remainingSize > partCost/3 {
-		c.addParts(members, costPerSize*remainingSize)
+	estimatedCost := costPerSize * remainingSize
+	if c.needsPreimages && c.ranks == nil {
+		estimatedCost *= hashingCostFactor
+	}
+	if c.maySplit && !hasLimit() && !c.isPart && c.err == nil && estimatedCost > 4*partCost/3 {
+		c.addParts(members, estimatedCost)
 		return
 	}
 	startCost := c.explorationCost

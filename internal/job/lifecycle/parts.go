@@ -17,6 +17,8 @@ const (
 	fixedMemberSize = 2000
 	// costPerSize estimates the cost of members before any has been searched.
 	costPerSize = 4
+	// hashingCostFactor applies to a restart that computes the SHA-256 of whole images.
+	hashingCostFactor = 3
 	// loadCostPerNode is what each part pays for the trace and its graph.
 	loadCostPerNode = 3
 	// unreadImageDivisor reduces the size of an image of which only some ranks read their files.

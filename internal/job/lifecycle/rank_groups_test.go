@@ -132,3 +132,13 @@ func TestSearchRestartsDependentRanksTogether(t *testing.T) {
 		t.Error("expected a finding")
 	}
 }
+
+func TestLoopOverRanksIsSearchedByRank(t *testing.T) {
+	for condition, expected := range map[string]bool{"False": false, "rank == 1": true} {
+		source := strings.Replace(fmt.Sprintf(redoSource, 3, 3, condition), "def restart(", "def restart_rank(", 1) +
+			"def restart(io):\n    for rank in range(ranks):\n        restart_rank(io, rank)\n"
+		if hasFinding := searchAndReplay(t, scriptPrelude+source, true); hasFinding != expected {
+			t.Errorf("the sync is skipped if %s: hasFinding = %t", condition, hasFinding)
+		}
+	}
+}
