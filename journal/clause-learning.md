@@ -1,5 +1,7 @@
 # Clause learning behind the guard solver
 
+The clause encoding described here was later replaced; see demand-driven-solver.md.
+
 ## Problem
 
 The class engine asks the solver whether a branch is reachable, and whether a failing class is empty.

@@ -155,7 +155,8 @@ func (p *cdclSolver) findAnchor(literal Guard) Guard {
 		return assigned.reason
 	case byDerivation:
 		for ; assigned.reasonKind == byDerivation; assigned = p.getVariable(literal) {
-			if entry := &p.table.terms[literal>>1]; entry.node != noNode && entry.hasEvents && !p.table.terms[assigned.reason>>1].hasEvents {
+			entry := &p.table.terms[literal>>1]
+			if entry.node != noNode && entry.hasEvents && !p.table.terms[assigned.reason>>1].hasEvents {
 				break // This is the result of generalizeCause.
 			}
 			literal = assigned.reason

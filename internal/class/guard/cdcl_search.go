@@ -43,7 +43,8 @@ func (p *cdclSolver) solveQuery(q query) Answer {
 	p.truncateLevels(sharedCount)
 	p.needsModel = q.model != nil
 	answer, stepLimit := Unknown, p.table.values.stepCount+q.stepBudget
-	for round, length := 0, cmp.Or(q.firstRoundStepCount, defaultRoundStepCount); answer == Unknown && p.table.values.stepCount < stepLimit; round++ {
+	length := cmp.Or(q.firstRoundStepCount, defaultRoundStepCount)
+	for round := 0; answer == Unknown && p.table.values.stepCount < stepLimit; round++ {
 		if round > 0 {
 			p.truncateLevels(len(q.assumptions))
 		}

@@ -13,6 +13,7 @@
 //   - A term is the stored form of a literal or a conjunction. A disjunction is a negated conjunction of negations.
 //   - A chain is a totally ordered sequence of nodes. The graph assigns each node to one, and a pair contains a
 //     prefix of each.
+//   - The window of a formula is a node that all its pairs contain, and one that none does.
 //
 // A formula has a meaning only on pairs, so every operation may use the order: if a precedes b, then
 // "a and b" is "b", and "b and not a" is False.

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"math"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -14,10 +15,13 @@ type valueCache struct {
 	stepCount int
 	// abstractsAtoms means that the solver decides the atoms in this epoch without their operands.
 	abstractsAtoms bool
+	// stepLimit is the stepCount from which conjunctions are truthUnknown in this epoch.
+	stepLimit int
 }
 
 func (c *valueCache) startEpoch(termCount int) {
-	if c.epoch, c.abstractsAtoms = c.epoch+1, false; len(c.entries) < termCount || c.epoch == 1<<30 {
+	c.epoch, c.abstractsAtoms, c.stepLimit = c.epoch+1, false, math.MaxInt
+	if len(c.entries) < termCount || c.epoch == 1<<30 {
 		c.entries, c.epoch = make([]uint32, 2*termCount), 1 // Those of earlier epochs are void.
 	}
 }
@@ -59,7 +63,9 @@ func (s *Solver) computeValue(f Guard) truth {
 	}
 	value := truthTrue
 	for _, operand := range t.operands[entry.start : entry.start+entry.count] {
-		t.values.stepCount++
+		if t.values.stepCount++; t.values.stepCount > t.values.stepLimit {
+			return truthUnknown
+		}
 		if operandValue := s.evaluateTerm(operand); operandValue != truthTrue {
 			if value = operandValue; value == truthFalse {
 				break

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"math/bits"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -46,8 +47,6 @@ type term struct {
 	isIntractable bool
 	// isAtom marks an atom, and isInAtom an operand of the definition of one.
 	isAtom, isInAtom bool
-	// hasWindows means that Table.windows has those of the term.
-	hasWindows bool
 }
 
 // Table owns formulas over one graph. It is not safe for concurrent use.
@@ -150,13 +149,17 @@ func (t *Table) conjoinOperands(operands []Guard, sign Guard) Guard {
 		return operands[0].copySign(sign)
 	}
 	list := t.scratch[:0]
+	var widest []Guard
 	for _, operand := range operands {
 		operand = operand.copySign(sign)
 		if operand == False {
 			return False
 		}
 		if entry := &t.terms[operand>>1]; entry.node == noNode && !operand.isNegated() && entry.count <= flattenLimit && !entry.isAtom {
-			list = append(list, t.operands[entry.start:entry.start+entry.count]...)
+			inner := t.operands[entry.start : entry.start+entry.count]
+			if list = append(list, inner...); len(inner) > len(widest) {
+				widest = inner
+			}
 		} else {
 			list = append(list, operand)
 		}
@@ -173,7 +176,7 @@ func (t *Table) conjoinOperands(operands []Guard, sign Guard) Guard {
 		t.markChainImplications(list)
 		list = slices.DeleteFunc(list, isTrue)
 	}
-	if len(list) <= pairwiseLimit && !t.markImplications(list) {
+	if len(list) <= pairwiseLimit && !t.markImplications(list, widest) {
 		return False
 	}
 	return t.internConjunction(slices.DeleteFunc(list, isTrue))
@@ -182,25 +185,31 @@ func (t *Table) conjoinOperands(operands []Guard, sign Guard) Guard {
 func isTrue(f Guard) bool { return f == True }
 
 // markImplications replaces by True each literal that another implies. It returns false on a contradiction.
-func (t *Table) markImplications(list []Guard) bool {
-	for i := range list {
-		for j := 0; j < i && t.terms[list[i]>>1].node != noNode; j++ {
-			early, late := &list[j], &list[i]
-			earlyNode, lateNode := t.terms[*early>>1].node, t.terms[*late>>1].node
-			if earlyNode == noNode {
-				continue
+// unrelated is a subsequence of list, whose literals were compared with each other before.
+func (t *Table) markImplications(list, unrelated []Guard) bool {
+	var nodes [pairwiseLimit]persistence.Node
+	var remainingMask, addedMask uint32 // Each has a bit per index of list.
+	for index, operand := range list {
+		otherMask := remainingMask
+		if len(unrelated) > 0 && unrelated[0] == operand {
+			unrelated, otherMask = unrelated[1:], remainingMask&addedMask
+		} else {
+			addedMask |= 1 << index
+		}
+		if nodes[index] = t.terms[operand>>1].node; nodes[index] == noNode {
+			continue
+		}
+		for remainingMask |= 1 << index; otherMask != 0 && list[index] != True; otherMask &= otherMask - 1 {
+			early, late := bits.TrailingZeros32(otherMask), index
+			if nodes[early] > nodes[late] {
+				early, late = late, early
 			}
-			if earlyNode > lateNode {
-				early, late, earlyNode, lateNode = late, early, lateNode, earlyNode
-			}
-			if !early.isNegated() && late.isNegated() || !t.graph.Precedes(earlyNode, lateNode) {
-				continue
-			}
-			switch {
-			case !early.isNegated():
-				*early = True
-			case late.isNegated():
-				*late = True
+			switch isEarlyIn, isLateIn := !list[early].isNegated(), !list[late].isNegated(); {
+			case isEarlyIn && !isLateIn || !t.graph.Precedes(nodes[early], nodes[late]):
+			case isEarlyIn:
+				list[early], remainingMask = True, remainingMask&^(1<<early)
+			case !isLateIn:
+				list[late], remainingMask = True, remainingMask&^(1<<late)
 			default:
 				return false
 			}

@@ -85,7 +85,8 @@ func TestIncrementalSolversAgreeWithEnumeration(t *testing.T) {
 			isSatisfiable := slices.Contains(values, true)
 			for _, stepBudget := range []int{g.random.IntN(60), 1 << 30} {
 				for _, answer := range []guard.Answer{solve(path, stepBudget, nil), solveDeferring(path, stepBudget, nil)} {
-					if answer == guard.Unknown && stepBudget == 1<<30 || answer != guard.Unknown && (answer == guard.Satisfiable) != isSatisfiable {
+					if answer == guard.Unknown && stepBudget == 1<<30 ||
+						answer != guard.Unknown && (answer == guard.Satisfiable) != isSatisfiable {
 						t.Fatalf("stepBudget %d: the answer is %v, but isSatisfiable is %v", stepBudget, answer, isSatisfiable)
 					}
 				}

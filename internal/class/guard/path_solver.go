@@ -1,7 +1,5 @@
 package guard
 
-import "slices"
-
 const (
 	// deferringStepBudget bounds the first search, which is fast for a branch that needs no early loss, and slow at proofs.
 	deferringStepBudget = 600
@@ -134,9 +132,7 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 }
 
 func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
-	p.path = slices.Grow(p.path, 1)
-	trial := query{assumptions: append(p.path, f), stepBudget: deferringStepBudget}
-	if answer := p.table.getCDCLSolver(true).solveQuery(trial); answer != Unknown {
+	if answer := p.solver.runQuery(p.table.getCDCLSolver(true), f, query{stepBudget: deferringStepBudget}); answer != Unknown {
 		return answer
 	}
 	oldCount, oldSize, sizeLimit := len(p.path), p.clauseSize, max(minContextSize, contextFactor*p.getBoundedSize(f))

@@ -22,7 +22,9 @@ var futileSearchCredits = [2]int{4, futileSearchLimit}
 // search that rules nothing out doubles the number of guards that are kept without one.
 func (s *Solver) AppendPossible(indexes []int32, guards []Guard, stepBudget int) []int32 {
 	start := len(indexes)
-	s.startEvaluation()
+	if s.startEvaluation(); len(s.literals) == 0 && len(s.abstractTerms) == 0 {
+		s.table.values.stepLimit = 0 // Only constants have a value.
+	}
 	for index, f := range guards {
 		switch s.evaluateTerm(f) {
 		case truthTrue:

@@ -5,7 +5,8 @@ import "math"
 // restrictSizeLimit is the size above which Restrict leaves a formula unchanged.
 const restrictSizeLimit = 1 << 14
 
-// restrictionCache holds the results of substituteLiterals under one set of assumed literals.
+// restrictionCache holds the results of substituteLiterals under one set of assumed literals, or those of another
+// traversal that maps terms to guards.
 type restrictionCache struct {
 	restrictionMode
 	epoch   uint32

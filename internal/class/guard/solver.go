@@ -173,9 +173,8 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 func (s *Solver) solveLarge(f Guard, stepBudget int, q query) Answer {
 	t, b := s.table, &s.table.bisector
 	learnClauses := func(stepCount int) Answer {
-		s.assumptions = slices.Grow(s.assumptions, 1)
-		q.assumptions, q.stepBudget = append(s.assumptions, f), stepCount
-		return t.getCDCLSolver(false).solveQuery(q)
+		q.stepBudget = stepCount
+		return s.runQuery(t.getCDCLSolver(false), f, q)
 	}
 	remainingSteps, earlierStepCount := min(stepBudget, cdclStepLimit/cdclStepsPerStep)*cdclStepsPerStep, t.values.stepCount
 	if trialStepCount := max(minTrialStepCount, b.trialStepCount); s != b.solver && trialStepCount < remainingSteps {
@@ -192,6 +191,13 @@ func (s *Solver) solveLarge(f Guard, stepBudget int, q query) Answer {
 		remainingSteps -= trialStepCount
 	}
 	return learnClauses(remainingSteps)
+}
+
+// runQuery passes q to solver, with f and the assumptions of s.
+func (s *Solver) runQuery(solver *cdclSolver, f Guard, q query) Answer {
+	s.assumptions = append(s.assumptions, f)
+	q.assumptions, s.assumptions = s.assumptions, s.assumptions[:len(s.assumptions)-1]
+	return solver.solveQuery(q)
 }
 
 const (
@@ -244,6 +250,10 @@ func (s *Solver) satisfyPendingClauses(depth int32) Answer {
 			s.candidates = s.candidates[:start]
 			continue
 		}
+		if s.remainingSteps < 0 && s.model == nil {
+			s.candidates = s.candidates[:start]
+			return Unknown
+		}
 		answer := Unsatisfiable
 		if len(s.candidates) == start+1 {
 			only := s.candidates[start]
@@ -272,6 +282,9 @@ func (s *Solver) satisfyPendingClauses(depth int32) Answer {
 func (s *Solver) appendCandidates(clause Guard) bool {
 	operands, _ := s.table.GetOperands(clause)
 	s.startEvaluation()
+	if s.model == nil {
+		s.table.values.stepLimit = s.table.values.stepCount + s.remainingSteps
+	}
 	defer func(before int) { s.remainingSteps -= s.table.values.stepCount - before }(s.table.values.stepCount)
 	for _, operand := range operands {
 		switch s.evaluateTerm(operand.Not()) {

@@ -52,7 +52,8 @@ func (t *Table) computeSummary(f Guard) termSummary {
 		own, complement := part.windows[operand&1], part.windows[operand&1^1]
 		*all = window{max(all.start, own.start), t.selectEarlierDeadline(all.deadline, own.deadline)}
 		if index < len(operands)-1 {
-			complement = window{t.findCommonStart(notAll.start, complement.start), t.findCommonDeadline(notAll.deadline, complement.deadline)}
+			complement.start = t.findCommonStart(notAll.start, complement.start)
+			complement.deadline = t.findCommonDeadline(notAll.deadline, complement.deadline)
 		}
 		*notAll, summary.lastNode = complement, max(summary.lastNode, part.lastNode)
 		summary.holdsIfAllIn = summary.holdsIfAllIn && part.holdsIfAllIn != operand.isNegated()
