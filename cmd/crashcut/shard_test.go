@@ -76,14 +76,15 @@ func TestMediumTraceIsExploredOnceEvenIfItExhaustsTheRunBudget(t *testing.T) {
 `)
 	w.runCommand(0, "record", "compare.star", "checksum.star", "--sector-size", "512", "--executions", "1", "--output-directory", "traces")
 	output := w.runCommand(3, "check", "traces", "--run-budget", "10000", "--json").stdout
-	// The root explores, and one more unit counts the unexplorable states. An exploration in shards has at least five.
-	expectedUnitCounts := map[string]int64{"compare": 1, "checksum": 2}
+	// The root alone explores compare. One exploration of checksum takes 172,000 runs, and its parts read some sectors again.
+	const runLimit = 280_000
 	for _, actual := range w.parseReports(output, 2) {
 		isChecksum := actual.Name == "checksum"
-		if actual.Statistics.UnitCount != expectedUnitCounts[actual.Name] || actual.States.Unexplorable.IsZero() == isChecksum ||
+		isRepeated := actual.Statistics.RunCount > runLimit || !isChecksum && actual.Statistics.UnitCount != 1
+		if isRepeated || actual.States.Unexplorable.IsZero() == isChecksum ||
 			actual.Coverage.HasKind(report.SearchLevel) != isChecksum {
-			t.Errorf("%s: %d units, %.20s unexplorable states and the coverage %+v",
-				actual.Name, actual.Statistics.UnitCount, actual.States.Unexplorable, actual.Coverage)
+			t.Errorf("%s: %+v, %.20s unexplorable states and the coverage %+v",
+				actual.Name, actual.Statistics, actual.States.Unexplorable, actual.Coverage)
 		}
 	}
 }
