@@ -3,6 +3,7 @@ package lazy
 import (
 	"slices"
 	"strings"
+	"unsafe"
 
 	"go.starlark.net/starlark"
 
@@ -33,6 +34,8 @@ type aligner struct {
 	alignment
 	// alternatives holds the contents that may replace a range of the preimage.
 	alternatives map[preimageRange][]string
+	// isPrefix memoizes compareCandidate. The cases of a string that may end at any later quote share most of their sectors.
+	isPrefix map[candidateKey]bool
 	// ignoresContent is set while a part that the preimage lacks is aligned by its length alone.
 	ignoresContent bool
 	// toleratesMismatch means that the value never equals the preimage. Entries that are always present may then differ from it.
@@ -44,14 +47,33 @@ type aligner struct {
 // preimageRange is the first length bytes of the last restLength.
 type preimageRange struct{ restLength, length int }
 
+// candidateKey identifies a candidate for a range by its memory.
+type candidateKey struct {
+	preimageRange
+	data *byte
+}
+
+// compareCandidate reports whether candidate starts the rest, and otherwise records it as an alternative.
+func (a *aligner) compareCandidate(candidate string) bool {
+	key := candidateKey{preimageRange{len(a.rest), len(candidate)}, unsafe.StringData(candidate)}
+	isPrefix, isKnown := a.isPrefix[key]
+	if isKnown {
+		return isPrefix
+	}
+	isPrefix = strings.HasPrefix(a.rest, candidate)
+	a.isPrefix[key] = isPrefix
+	if !isPrefix && !slices.Contains(a.alternatives[key.preimageRange], candidate) {
+		a.alternatives[key.preimageRange] = append(a.alternatives[key.preimageRange], candidate)
+	}
+	return isPrefix
+}
+
 // appendPiece consumes the longest of candidates that starts the rest, and reports whether there is one.
 func (a *aligner) appendPiece(candidates ...string) bool {
 	length := -1
 	for _, candidate := range candidates {
-		if strings.HasPrefix(a.rest, candidate) {
+		if a.compareCandidate(candidate) {
 			length = max(length, len(candidate))
-		} else if key := (preimageRange{len(a.rest), len(candidate)}); !slices.Contains(a.alternatives[key], candidate) {
-			a.alternatives[key] = append(a.alternatives[key], candidate)
 		}
 	}
 	if length < 0 && a.ignoresContent && len(candidates) > 0 && len(candidates[0]) <= len(a.rest) {
@@ -238,7 +260,7 @@ func (e *evaluator) listEncodedCollisions(
 	}
 	a := &aligner{
 		evaluator: e, encoding: encoded, alignment: alignment{rest: preimage},
-		alternatives: map[preimageRange][]string{}, toleratesMismatch: !isPossible,
+		alternatives: map[preimageRange][]string{}, isPrefix: map[candidateKey]bool{}, toleratesMismatch: !isPossible,
 		hasEscapes: encoded.isJSON && strings.Contains(preimage, `\`),
 	}
 	if !a.alignValue(encoded.operand) || a.rest != "" {
