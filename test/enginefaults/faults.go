@@ -91,9 +91,9 @@ var Faults = []Fault{
 		"if len(names) > 16 { names = names[:len(names)-1] }"), "Scripts/many_names", ""},
 	{"lazy-third-variant", insertBefore(lazyPackage+"io.go", "loadCell", "return loaded",
 		"if len(loaded.variants) > 2 { loaded.variants[2] = loaded.variants[0] }"), "Scripts/long_history/ordered", "log_beside_bulk_data"},
-	{"lazy-range-16th-piece", insertBefore(lazyPackage+"text.go", "testEqualRanges", "var matches",
+	{"lazy-range-16th-piece", insertBefore(lazyPackage+"equal_range.go", "testEqualCells", "isEqual := never",
 		"if done == 16*4096 && done < length { continue }"), "Scripts/long_file", ""},
-	{"lazy-range-last-piece", insertBefore(lazyPackage+"text.go", "testEqualRanges", "var matches",
+	{"lazy-range-last-piece", insertBefore(lazyPackage+"equal_range.go", "testEqualCells", "isEqual := never",
 		"if done == length && len(conjuncts) >= 8 { break }"), "Scripts/long_file", ""},
 
 	{"count-last-term", insertBefore(countPackage+"space.go", "NewSpaceWithin", "space.guardEnds =",
