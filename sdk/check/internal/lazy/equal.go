@@ -104,7 +104,7 @@ func (e *evaluator) testEqualCases(cases []guarded, other value, depth int) cond
 		return e.getTruth(e.mergeCases(results))
 	}
 	if len(undecided) < len(cases)/2 {
-		results = append(undecided, guarded{e.Or(listConditions(undecided)...).Not(), starlark.False})
+		results = append(slices.Clip(undecided), guarded{e.Or(listConditions(undecided)...).Not(), starlark.False})
 	}
 	return e.getTruth(e.forkFlow(listConditions(results), func(index int) value { return newBoolean(e.getTruth(results[index].value)) }))
 }
