@@ -122,7 +122,7 @@ func (u *classUnit) verifyExplanation(explanation *explain.Explanation, samples 
 	if err := u.confirmFindings(explanation.Categories); err != nil || isEntryPointFaulty {
 		return err
 	}
-	return a.auditVerdicts(samples)
+	return a.auditVerdicts(samples, wholeShard)
 }
 
 // explanationAudit compares an explanation with replays. Only a whole image can fail it, with a *protocol.TargetError.
@@ -148,12 +148,19 @@ func (a *explanationAudit) auditProjection() error {
 	return nil
 }
 
-func (a *explanationAudit) auditVerdicts(samples []sample) error {
-	boundarySamples, err := a.replaySamples(a.explanation.ListBoundarySamples())
+// auditVerdicts compares samples and the boundary samples in part with their classes. The first part also runs auditApplication.
+func (a *explanationAudit) auditVerdicts(samples []sample, part shard) error {
+	var pairs []persistence.Set
+	for index, pair := range a.explanation.ListBoundarySamples() {
+		if index%part.Count == part.Index {
+			pairs = append(pairs, pair)
+		}
+	}
+	boundarySamples, err := a.replaySamples(pairs)
 	if err != nil {
 		return err
 	}
-	if err := a.compareSamples(slices.Concat(samples, boundarySamples)); err != nil {
+	if err := a.compareSamples(slices.Concat(samples, boundarySamples)); err != nil || part.Index > 0 {
 		return err
 	}
 	return a.auditApplication()
@@ -211,7 +218,8 @@ func (a *explanationAudit) findMessage(pair persistence.Set) string {
 
 // isReportedSample reports whether failure is one that the classes only sample, and a finding has its damage.
 func (u *classUnit) isReportedSample(failure task.Failure) bool {
-	return failure.IsSampled && slices.ContainsFunc(u.summary.Findings, func(found report.Finding) bool { return found.Damage == failure.Damage })
+	return failure.IsSampled &&
+		slices.ContainsFunc(u.summary.Findings, func(found report.Finding) bool { return found.Damage == failure.Damage })
 }
 
 // findFailure returns the failure that best confirms expected, or nil if none is in its layer.

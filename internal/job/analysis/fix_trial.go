@@ -37,7 +37,8 @@ const slowRecordingSize = 24_000
 // The target of an older trace may be unable to.
 func hasSlowRecording(recorded *trace.Trace) bool {
 	return (recorded.Execution.IsDeferred() || len(recorded.Events)+countWrittenBytes(recorded)/trace.PageSize >= slowRecordingSize) &&
-		len(recorded.Processes) > len(recorded.Servers)+1 && recorded.Workload.ExecutionLimit != 1 && !recorded.IsVersion1 && !recorded.IsVersion2
+		len(recorded.Processes) > len(recorded.Servers)+1 && recorded.Workload.ExecutionLimit != 1 &&
+		!recorded.IsVersion1 && !recorded.IsVersion2
 }
 
 func newTrialSubtree(request repair.Request) job.Subtree {
@@ -126,7 +127,9 @@ func (u *fixUnit) compareEffects(insertions repair.Change, changed *trace.Trace,
 	return err == nil && repair.HaveSameEffects(original, changed), err
 }
 
-func executeTrialUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, trial trialUnit) (job.Result, error) {
+func executeTrialUnit(
+	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, trial trialUnit,
+) (job.Result, error) {
 	if spec.Options.Engine == ExplicitEngine {
 		spec.Options.RunBudget = 0 // The report of an explicit job does not depend on this option.
 	}

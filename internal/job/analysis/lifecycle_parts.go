@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -71,13 +72,13 @@ func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err er
 	return units, nil
 }
 
-// suspendExplanation returns the result that searches u.lifecycleParts. Its join reports the findings, because
-// one unit must describe all those of an execution.
+// suspendExplanation returns the result that searches u.lifecycleParts. Only its join reports the findings that
+// must be grouped with all others of the execution.
 func (u *classUnit) suspendExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
 	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(suspendedExplanation{
 		explanation.Guards, explanation.Categories, precount, u.summary.Findings,
 	}))
-	if u.summary.Findings = nil; err != nil {
+	if u.summary.Findings = slices.DeleteFunc(u.summary.Findings, finding.HasScheduleDependentID); err != nil {
 		return job.Result{}, err
 	}
 	children, err := u.listRestartUnits(nil)

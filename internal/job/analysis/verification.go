@@ -17,19 +17,23 @@ import (
 // costly, the steps of verifyExplanation run concurrently, and a unit of restartJoinKind waits for all but the audit.
 const (
 	// verifyKind runs finishExplanation.
-	verifyKind job.Kind[verificationBlobs] = "verify"
+	verifyKind job.Kind[verificationArguments] = "verify"
 	// confirmKind replays the witnesses of the categories in its blob.
 	confirmKind job.Kind[struct{}] = "confirm"
 	// lifecycleKind searches the life cycle, and auditKind audits the explanation.
-	lifecycleKind job.Kind[verificationBlobs] = "lifecycle"
-	auditKind     job.Kind[verificationBlobs] = "audit"
+	lifecycleKind job.Kind[verificationArguments] = "lifecycle"
+	auditKind     job.Kind[verificationArguments] = "audit"
 )
 
-// confirmUnitLimit is the largest number of units of confirmKind in one execution.
+// confirmUnitLimit is the largest number of units of confirmKind, and of auditKind, in one execution.
 const confirmUnitLimit = 8
 
-// verificationBlobs names a suspendedExplanation and its verificationInput.
-type verificationBlobs struct{ Explanation, Input digest.Hash }
+// verificationArguments names a suspendedExplanation and its verificationInput.
+type verificationArguments struct {
+	Explanation, Input digest.Hash
+	// Audit selects the boundary samples of a unit of auditKind.
+	Audit shard
+}
 
 // verificationInput is what the tally does not need of an explanation.
 type verificationInput struct {
@@ -45,7 +49,7 @@ func (u *classUnit) encodeBlob(value any) (digest.Hash, error) {
 
 // scheduleVerification returns the units that replace finishExplanation.
 func (u *classUnit) scheduleVerification(explanation *explain.Explanation, samples []sample, precount tally.Precount) (job.Result, error) {
-	var blobs verificationBlobs
+	var blobs verificationArguments
 	var err error
 	suspended := suspendedExplanation{Guards: explanation.Guards, Categories: explanation.Categories, Precount: precount}
 	if blobs.Explanation, err = u.encodeBlob(suspended); err != nil {
@@ -59,7 +63,11 @@ func (u *classUnit) scheduleVerification(explanation *explain.Explanation, sampl
 	}
 	result := job.Result{Join: new(restartJoinKind.NewUnit(blobs.Explanation, blobs.Explanation))}
 	findingCount := len(explanation.ListFindings())
-	for categories := range slices.Chunk(explanation.Categories[:findingCount], (findingCount-1)/confirmUnitLimit+1) {
+	groups := slices.Collect(slices.Chunk(explanation.Categories[:findingCount], (findingCount-1)/confirmUnitLimit+1))
+	var audits []job.Unit
+	for index, categories := range groups {
+		arguments := verificationArguments{blobs.Explanation, blobs.Input, shard{Index: index, Count: len(groups)}}
+		audits = append(audits, auditKind.NewUnit(arguments, blobs.Explanation, blobs.Input))
 		hash, err := u.encodeBlob(categories)
 		if err != nil {
 			return job.Result{}, err
@@ -67,20 +75,23 @@ func (u *classUnit) scheduleVerification(explanation *explain.Explanation, sampl
 		result.Children = append(result.Children, confirmKind.NewUnit(struct{}{}, hash))
 	}
 	result.Children = append(result.Children, lifecycleKind.NewUnit(blobs, blobs.Explanation, blobs.Input))
-	result.AddIndependentSubtrees(job.Subtree{Children: []job.Unit{auditKind.NewUnit(blobs, blobs.Explanation, blobs.Input)}})
+	result.AddIndependentSubtrees(job.Subtree{Children: audits})
 	return result, nil
 }
 
-// loadedExplanation holds the arguments of scheduleVerification.
+// loadedExplanation holds the arguments of scheduleVerification, and verificationArguments.Audit.
 type loadedExplanation struct {
 	explanation *explain.Explanation
 	samples     []sample
 	precount    tally.Precount
+	audit       shard
 }
 
 // newVerificationHandler returns the handler that loads an explanation for execute.
-func newVerificationHandler(kind job.Kind[verificationBlobs], execute func(*classUnit, loadedExplanation) (job.Result, error)) job.Handler {
-	return newClassHandler(kind, func(u *classUnit, blobs verificationBlobs) (job.Result, error) {
+func newVerificationHandler(
+	kind job.Kind[verificationArguments], execute func(*classUnit, loadedExplanation) (job.Result, error),
+) job.Handler {
+	return newClassHandler(kind, func(u *classUnit, blobs verificationArguments) (job.Result, error) {
 		loaded, err := u.loadExplanation(blobs)
 		if err != nil {
 			return job.Result{}, err
@@ -89,7 +100,7 @@ func newVerificationHandler(kind job.Kind[verificationBlobs], execute func(*clas
 	})
 }
 
-func (u *classUnit) loadExplanation(blobs verificationBlobs) (loaded loadedExplanation, err error) {
+func (u *classUnit) loadExplanation(blobs verificationArguments) (loaded loadedExplanation, err error) {
 	var suspended suspendedExplanation
 	var input verificationInput
 	if err := u.decodeBlob(blobs.Explanation, &suspended); err != nil {
@@ -100,7 +111,7 @@ func (u *classUnit) loadExplanation(blobs verificationBlobs) (loaded loadedExpla
 	}
 	u.passingLifecycle = input.PassingLifecycle
 	explanation := explain.RestoreExplanation(guard.NewTable(u.graph), suspended.Guards, suspended.Categories)
-	return loadedExplanation{explanation, input.Samples, suspended.Precount}, explanation.ImportRejected(input.Rejected)
+	return loadedExplanation{explanation, input.Samples, suspended.Precount, blobs.Audit}, explanation.ImportRejected(input.Rejected)
 }
 
 func (u *classUnit) executeVerify(loaded loadedExplanation) (job.Result, error) {
@@ -131,8 +142,11 @@ func (u *classUnit) executeLifecycle(loaded loadedExplanation) (job.Result, erro
 
 func (u *classUnit) executeAudit(loaded loadedExplanation) (_ job.Result, err error) {
 	a := u.newAudit(loaded.explanation)
-	if err = a.auditProjection(); err == nil {
-		err = a.auditVerdicts(loaded.samples)
+	if loaded.audit.Index == 0 {
+		err = a.auditProjection()
+	}
+	if err == nil {
+		err = a.auditVerdicts(loaded.samples, loaded.audit)
 	}
 	if isTargetError(err) { // A finding of the life cycle may explain the disagreement. Another unit reports it.
 		if err = u.verifyExplanation(loaded.explanation, loaded.samples); err == nil {
