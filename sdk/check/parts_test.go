@@ -90,36 +90,3 @@ func TestLastLoopOfACheckSpreadsOverParts(t *testing.T) {
             if io.read_file("/log", offset, 1) == b"\x00" and size == offset + 4096:
                 fail("lost")`), workload.Options{}).requireSameFailuresInParts(2_000_000)
 }
-
-func TestRangesOfCutsKnowThePreimagesOfLaterWrites(t *testing.T) {
-	f := newFixture(t, `
-ranks = 3
-def write_slot(io, rank, step):
-    payload = io.pattern("%d %d" % (rank, step), 200000)
-    file = io.create("/slot%d.%d" % (step % 2, rank))
-    io.write(file, 0, io.sha256(payload))
-    io.fsync(file)
-    io.write(file, 64, payload)
-    io.fsync(file)
-def setup(io):
-    for index in range(2 * ranks):
-        write_slot(io, index // 2, index % 2)
-def run(io, rank):
-    for step in range(2, 8):
-        write_slot(io, rank, step)
-        io.barrier()
-def is_slot_valid(io, slot):
-    for rank in range(ranks):
-        data = io.read_file("/slot%d.%d" % (slot, rank))
-        if bytes(io.sha256(data[64:])) != data[:64]:
-            return False
-    return True
-def check(io):
-    if not is_slot_valid(io, 0) and not is_slot_valid(io, 1):
-        fail("neither slot is valid")
-`, workload.Options{})
-	divided, partCount := f.exploreParts(explore.Options{WorkBudget: 500_000})
-	if partCount < 3 || f.isPossible(f.table.Or(divided.failed, divided.unexplored)) {
-		t.Errorf("%d parts leave %d classes, expected at least 3 parts in which all crashes pass", partCount, len(divided.Leaves))
-	}
-}

@@ -8,9 +8,12 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/test/exploretest"
 	"lakemoor.example/crashcut/test/graphtest"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const millisecond = 1_000_000
@@ -146,4 +149,34 @@ func TestQueryBeyondTheDefaultRunBudgetSpreadsOverParts(t *testing.T) {
 		t.Errorf("%d parts took %d runs, expected at least 4 and about %d", partCount, divided.RunCount, 1<<sectorCount)
 	}
 	requireEquivalentLeaves(t, table, divided.Leaves, exploreAndImport(t, table, program, explore.Options{RunBudget: 1 << 20}).Leaves)
+}
+
+// The preimage of a stored checksum may be a content that only another range has.
+func TestEachRangeOfCutsListsAllContentsOfASector(t *testing.T) {
+	const letters = "abcdefgh"
+	var events []trace.Event
+	for _, letter := range []byte(letters) {
+		events = append(events, trace.Event{Op: trace.Write, Path: "/a", Data: []byte{letter}}, trace.Event{Op: trace.Fsync, Path: "/a"})
+	}
+	recorded := tracetest.NewSingleServer("ext4-ordered", []trace.Event{{Op: trace.Create, Path: "/a"}, events[0]}, events[2:])
+	element := task.Element{Key: "letter", Read: func(context task.Context, _ int64) (string, error) {
+		buffer := make([]byte, 1)
+		_, err := context.GetDisk(0).ReadAt("/a", buffer, 0)
+		return string(buffer), err
+	}}
+	run := func(context task.Context, _ string) error {
+		context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
+			cases, _ := symbolic.ListElementCases(element)
+			if len(cases) != len(letters) {
+				t.Errorf("the sector has the contents %v, expected %q", cases, letters)
+			}
+			symbolic.ChargeWork(0)
+		})
+		return nil
+	}
+	program := task.Program{Oracle: []task.Phase{{Name: "check", IsIndependent: true, Keys: []string{""}, Run: run}}}
+	table := guard.NewTable(testutil.RequireValue(persistence.Build(recorded))(t))
+	if result, partCount := exploreParts(t, table, program, explore.Options{WorkBudget: 100}); partCount < 4 || len(result.Leaves) > 0 {
+		t.Errorf("%d parts have the leaves %v, expected at least 4 without any", partCount, result.Leaves)
+	}
 }
