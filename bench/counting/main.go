@@ -32,6 +32,7 @@ var (
 	budget      = flag.Int64("budget", 0, "the tally budget, or 0 for the default")
 	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of units that run at once")
 	printsUnits = flag.Bool("units", false, "print a line for every unit, and not only for those of the critical path")
+	timeout     = flag.Duration("timeout", time.Hour, "end after this time for one job, and name its running units")
 	printsJSON  = flag.Bool("json", false, "print each job's report with its units as a line of JSON")
 )
 
@@ -74,6 +75,7 @@ func measureSource(source input.Source, targets *input.Finder) *measurement {
 		spec:   prepared.Spec, slots: make(chan struct{}, *workerCount), tree: job.NewTree(),
 		runner: execution.Runner{Executor: analysis.ExecuteUnit, Blobs: blobs, ScratchRoot: directory},
 	}
+	defer time.AfterFunc(*timeout, func() { m.exitUnfinished(directory) }).Stop()
 	m.runUnit(prepared.Spec, job.Unit{}, &unitTiming{Path: job.RootPath})
 	m.group.Wait()
 	for unit := m.findLastUnit(job.RootPath); unit != nil; unit = unit.predecessor {

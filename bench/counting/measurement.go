@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"log"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +35,8 @@ type measurement struct {
 	runner execution.Runner
 	slots  chan struct{}
 	group  sync.WaitGroup
+	// startTimes maps the *unitTiming of each running unit to its time.Time.
+	startTimes sync.Map
 
 	mutex  sync.Mutex
 	tree   job.Tree
@@ -44,11 +49,14 @@ type measurement struct {
 func (m *measurement) runUnit(spec job.Spec, unit job.Unit, timing *unitTiming) {
 	m.slots <- struct{}{}
 	start := time.Now()
+	timing.Kind = unit.DescribeKind()
+	m.startTimes.Store(timing, start)
 	result, err := m.runner.Execute(context.Background(), spec, unit)
 	timing.WallSeconds = time.Since(start).Seconds()
+	m.startTimes.Delete(timing)
 	<-m.slots
 	exitOnError(err)
-	timing.Kind, timing.Seconds, timing.ChildCount = unit.DescribeKind(), result.Summary.Statistics.CPUSeconds, len(result.Children)
+	timing.Seconds, timing.ChildCount = result.Summary.Statistics.CPUSeconds, len(result.Children)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.Report.Status.IsFinal() {
@@ -79,4 +87,29 @@ func (m *measurement) findLastUnit(rootPath string) (last *unitTiming) {
 		}
 	}
 	return last
+}
+
+// exitUnfinished removes directory, and ends the program with the running units and the cost of the finished ones.
+func (m *measurement) exitUnfinished(directory string) {
+	m.mutex.Lock()
+	finishedSeconds, runningSeconds := map[string]float64{}, map[string]float64{}
+	for _, unit := range m.Units {
+		finishedSeconds[unit.Kind] += unit.Seconds
+	}
+	for timing, start := range m.startTimes.Range {
+		runningSeconds[timing.(*unitTiming).Kind] += time.Since(start.(time.Time)).Seconds()
+	}
+	_ = os.RemoveAll(directory) // The running units may still write there.
+	log.Fatalf("unfinished; seconds of running units:%s; of %d finished:%s",
+		formatSeconds(runningSeconds), len(m.Units), formatSeconds(finishedSeconds))
+}
+
+// formatSeconds omits the kinds below one second.
+func formatSeconds(secondsByKind map[string]float64) (text string) {
+	for kind, seconds := range secondsByKind {
+		if seconds >= 1 {
+			text += fmt.Sprintf(" %s %.0f", kind, seconds)
+		}
+	}
+	return text
 }
