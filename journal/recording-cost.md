@@ -6,7 +6,7 @@ Copying 4 GiB a dozen times and two context switches per request would take abou
 
 ## Result
 36b1068 against 6ca6ceb on 32 idle AMD EPYC cores: median and range of three alternating runs, in core-seconds. The night has the unseen
-seed 5150. The new figures include the selection of executions, which the old recorder did not do. The goal of one half is not met.
+seed 5150. The new figures include the selection of executions, which the old recorder did not do. The goal of one half was met only with [recording-stages.md](recording-stages.md).
 
 | workload | before | after |
 | --- | --- | --- |

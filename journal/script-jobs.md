@@ -21,4 +21,4 @@ A recorder's exit status is a script error only if the scratch space never ran l
 An unrecorded script has the cost of a large job, so large jobs are found early and start at once, while small ones fill the gaps. Other values were not tried.
 
 ## What is left
-A recording is one serial unit. On the loaded machine its median was 0.2 s, but two of the 75 took 5 and 7 s, mostly in the script's own code, which runs again for each execution.
+A recording was one serial unit, and two of those 75 took 5 and 7 s. [recording-stages.md](recording-stages.md) divides it.

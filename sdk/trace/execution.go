@@ -29,7 +29,10 @@ type ScheduleCoverage struct {
 const RedundantExecutions = "redundant_executions"
 
 // DeferredExecutions and UnrecordedExecutions are the ScheduleCoverage.Kind for which IsDeferred and IsUnrecorded hold.
-const DeferredExecutions, UnrecordedExecutions = "deferred_executions", "unrecorded_executions"
+const (
+	DeferredExecutions   = "deferred_executions"
+	UnrecordedExecutions = "unrecorded_executions"
+)
 
 // IsDeferred reports whether e is a first execution whose further ones a job must still select and record.
 func (e Execution) IsDeferred() bool { return e.hasOnlyCoverage(DeferredExecutions) }

@@ -24,10 +24,14 @@ func MarshalMessage(value any) ([]byte, error) {
 }
 
 // UnmarshalMessage is Unmarshal, and faster for the result of MarshalMessage.
-func UnmarshalMessage(data []byte, value any) error { return unmarshalMessage(data, value, bytes.Clone) }
+func UnmarshalMessage(data []byte, value any) error {
+	return unmarshalMessage(data, value, bytes.Clone)
+}
 
 // UnmarshalInPlace is UnmarshalMessage, but the byte slices of value may alias data.
-func UnmarshalInPlace(data []byte, value any) error { return unmarshalMessage(data, value, slices.Clip) }
+func UnmarshalInPlace(data []byte, value any) error {
+	return unmarshalMessage(data, value, slices.Clip)
+}
 
 // retainFunction returns what a decoded value stores for a slice of its message.
 type retainFunction = func([]byte) []byte

@@ -7,7 +7,11 @@ import (
 
 // DeferralVariable is set in the environment of a record command that a job starts. With MayDefer, the target leaves a costly
 // selection to SelectExecutions, and a large first execution to another command with MustDefer.
-const DeferralVariable, MayDefer, MustDefer = "CRASHCUT_DEFERRAL", "may", "must"
+const (
+	DeferralVariable = "CRASHCUT_DEFERRAL"
+	MayDefer         = "may"
+	MustDefer        = "must"
+)
 
 // SelectionRequest asks for the further executions of a script. The target records the first again, in its own process.
 type SelectionRequest struct {
