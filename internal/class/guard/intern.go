@@ -12,10 +12,16 @@ const parentListLimit = 8
 // maxTermSize is the value at which term.size saturates.
 const maxTermSize = math.MaxInt32 / 2
 
-// overflowIndex is an open-addressing set of term indexes, in which 0 is an empty slot.
+// overflowIndex is an open-addressing set of terms.
 type overflowIndex struct {
-	slots []int32
+	slots []overflowSlot
 	count int
+}
+
+// overflowSlot is empty if index is 0. With hash, a probe does not have to load the operands of other terms.
+type overflowSlot struct {
+	index int32
+	hash  uint32
 }
 
 // internConjunction returns the term for list, which is sorted.
@@ -42,11 +48,11 @@ func (t *Table) internConjunction(list []Guard) Guard {
 		t.growOverflow()
 	}
 	slot := t.findSlot(list)
-	if *slot == 0 {
-		*slot = t.addConjunction(list)
+	if slot.index == 0 {
+		slot.index = t.addConjunction(list)
 		t.overflow.count++
 	}
-	return Guard(2 * *slot)
+	return Guard(2 * slot.index)
 }
 
 func (t *Table) getTermOperands(index int32) []Guard {
@@ -78,23 +84,30 @@ func reserveCapacity[T any](elements []T, count int) []T {
 
 func (t *Table) growOverflow() {
 	previous := t.overflow.slots
-	t.overflow.slots = make([]int32, max(64, 4*len(previous)))
-	for _, index := range previous {
-		if index != 0 {
-			*t.findSlot(t.getTermOperands(index)) = index
+	slots := make([]overflowSlot, max(64, 2*len(previous)))
+	for _, slot := range previous {
+		for position := int(slot.hash); slot.index != 0; position++ {
+			if target := &slots[position&(len(slots)-1)]; target.index == 0 {
+				*target = slot
+				break
+			}
 		}
 	}
+	t.overflow.slots = slots
 }
 
-// findSlot returns the slot that holds the conjunction of list, or the empty slot where it belongs.
-func (t *Table) findSlot(list []Guard) *int32 {
-	var hash uint64
+// findSlot returns the slot that holds the conjunction of list, or the empty slot where it belongs, with its hash.
+func (t *Table) findSlot(list []Guard) *overflowSlot {
+	var state uint64
 	for _, operand := range list {
-		hash = (hash ^ uint64(operand)) * 0x9e3779b97f4a7c15
-		hash ^= hash >> 29
+		state = (state ^ uint64(operand)) * 0x9e3779b97f4a7c15
+		state ^= state >> 29
 	}
-	for slots := t.overflow.slots; ; hash++ {
-		if slot := &slots[hash&uint64(len(slots)-1)]; *slot == 0 || slices.Equal(t.getTermOperands(*slot), list) {
+	hash, slots := uint32(state), t.overflow.slots
+	for position := int(hash); ; position++ {
+		slot := &slots[position&(len(slots)-1)]
+		if slot.index == 0 || slot.hash == hash && slices.Equal(t.getTermOperands(slot.index), list) {
+			slot.hash = hash
 			return slot
 		}
 	}
