@@ -38,6 +38,9 @@ A script was also parsed again for each ID and each ordering, which took 0.4 of 
 
 ## What remains
 
+Together with the other changes of the time, the critical paths of 2701-023, 7103-055, 7101-104 and 7103-000 fell from 11.9, 7.1, 6.1
+and 5.2 s to 2.5, 2.2, 2.4 and 1.8 s. That of 2703-001 is 5.2 s, of which the selection of its trial's further executions takes 3.3.
+
 On 75 jobs of one night, from traces, whole images and application replays took 12% of the work, the cross-check 8%, and explanation 0.6%.
 The audit's budgets stay, because they are what catches a false pass. A whole image of the largest JSON workloads takes 0.5 to 1 s, mostly
 in the stock interpreter, which is the audit's reference.
