@@ -22,6 +22,11 @@ func compareCursors(a, b cursor) int {
 	return cmp.Or(cmp.Compare(a.piece, b.piece), cmp.Compare(a.offset, b.offset), cmp.Compare(a.variant, b.variant))
 }
 
+// excludesCursor reports whether c and other lie in different variants of one piece.
+func (c cursor) excludesCursor(other cursor) bool {
+	return c.piece == other.piece && c.variant != other.variant && c.variant != undecidedVariant && other.variant != undecidedVariant
+}
+
 // parse is one way to continue from a cursor: under condition, the bytes up to end have the given value.
 type parse struct {
 	guarded

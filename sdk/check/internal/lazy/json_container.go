@@ -81,6 +81,8 @@ type containerParser struct {
 	closer byte
 	// starts holds the states that precede an element and have not been continued, and ends those after the closer.
 	starts, ends []*parserState
+	// keyEnds has the cursor after the key of each entry of an object.
+	keyEnds []cursor
 }
 
 // mergeElement returns the value of an element with the given parses, or nil if neither a comma nor the closer follows any.
@@ -125,7 +127,14 @@ func (p *containerParser) parseMember(object *table, start *parserState) (duplic
 		if member == nil {
 			continue
 		}
-		isNew := p.storeEntry(object, hasKey, key.value, member)
+		// Each of the n versions of a rewritten sector has the same keys, and no state has two versions.
+		locations := slices.DeleteFunc(p.locateKey(object, key.value), func(found location) bool {
+			return p.keyEnds[found.index].excludesCursor(key.end)
+		})
+		isNew := p.storeAtLocations(object, locations, hasKey, key.value, member)
+		if len(p.keyEnds) < len(object.keys) {
+			p.keyEnds = append(p.keyEnds, key.end)
+		}
 		p.continueAfter(parses, transition{start, hasKey, isNew})
 		if isNew != always {
 			duplicateCount++

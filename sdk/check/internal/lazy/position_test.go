@@ -15,3 +15,8 @@ func TestJSONKeywordEndsAtTheLengthOfTheText(t *testing.T) {
 func TestMergeKeepsTheSignOfZero(t *testing.T) {
 	textFamily{listStrings("ab", 1), 1}.requireSameResults(t, "select(s)\ndef select(s):\n x = 0.0\n if s: x = -0.0\n return x")
 }
+
+func TestDuplicateKeysInAllVariantsMatchStockInterpreter(t *testing.T) {
+	requireSameResults(t, `json.decode(s, 0) ¦ len(json.decode(s))`,
+		textFamily{[]string{`{"a":1,`, `{"a":2,`, `{"b":3,`, `"a":4, `, `"b":5, `, `"a":6} `, `"b":7} `, `    "a"`, `:8}    `}, 3})
+}

@@ -161,7 +161,12 @@ func (e *evaluator) lookUpKey(t *table, v, fallback value) value {
 
 // storeEntry sets the value of key, a result of forkOnKey, where isWritten holds. It returns the condition that key was absent.
 func (e *evaluator) storeEntry(t *table, isWritten condition, key, stored value) condition {
-	locations := slices.DeleteFunc(e.locateKey(t, key), func(found location) bool { return e.And(isWritten, found.condition) == never })
+	return e.storeAtLocations(t, e.locateKey(t, key), isWritten, key, stored)
+}
+
+// storeAtLocations is storeEntry, given the results of locateKey that may be present where isWritten holds.
+func (e *evaluator) storeAtLocations(t *table, locations []location, isWritten condition, key, stored value) condition {
+	locations = slices.DeleteFunc(locations, func(found location) bool { return e.And(isWritten, found.condition) == never })
 	for _, found := range locations {
 		isReplaced := isWritten
 		if !isStock(key) || !isStock(t.keys[found.index].value) {
