@@ -67,3 +67,13 @@ otherwise be blamed on the application.
 
 The solver's budget for a member at one cut first counted as "no member", so a required representative could be dropped from a job that passed.
 Such a class is now unexplorable. None of 46,000 such queries, in 136 jobs with a restart, exceeded the budget.
+
+## A skipped sync
+
+Only changes had classes, keyed by the call before them. `write; fsync; fsync_dir; unlink` and the same without its `fsync` therefore had
+the same classes, and a restart that skipped the `fsync` in step 14 of 30 passed. Syncs now have classes too.
+
+The first and last member of a class were sought at only ten calls of a line. All calls are now filtered by a three-valued evaluation
+of the formulas, 64 cuts per pass. The solver still tries at most ten of the cuts that this leaves open.
+
+[rank-groups.md](rank-groups.md) continues the work on cost.

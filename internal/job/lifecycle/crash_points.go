@@ -109,8 +109,10 @@ func newCutStates(graph *persistence.Graph, required []persistence.Node) *cutSta
 	}
 	graph.CloseDownward(states.forced)
 	for event := range int32(len(graph.Trace.Events)) {
-		node, end := graph.GetPersistNodes(event)
-		for isExecuted := states.forced.Contains(node - 1); isExecuted && node < end; node++ {
+		if !states.forced.Contains(graph.GetEventNode(event)) {
+			continue
+		}
+		for node, end := graph.GetPersistNodes(event); node < end; node++ {
 			if !states.forced.Contains(node) {
 				states.unsynced = append(states.unsynced, node)
 			}

@@ -14,7 +14,8 @@
 //
 // A scenario that belongs to the workload, such as a script's restart, replaces steps 1 and 2. The class engine finds
 // the first crashes after which it makes each change, and members of these classes are its representatives
-// (class_search.go). A class that a budget leaves out is unexplorable.
+// (class_search.go). A class that a budget leaves out is unexplorable. Where the ranks are independent, each state of a rank
+// is searched once (rank_groups.go), and their first crashes are explored in groups too (rank_exploration.go).
 //
 // The package also continues a check past its known failures, to find those that they hide (masked.go).
 package lifecycle

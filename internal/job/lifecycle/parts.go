@@ -86,6 +86,10 @@ func (c *classSearch) addParts(members []classMember, estimatedCost int64) {
 }
 
 func (s *search) searchPart(part *protocol.LifecyclePart) {
+	if s.isPart = true; len(part.MaskingFindings) > 0 {
+		s.searchMaskedFailures(part.MaskingFindings)
+		return
+	}
 	index := slices.IndexFunc(s.program.Scenarios, func(scenario task.Scenario) bool { return scenario.Name == part.Scenario })
 	if index < 0 || len(part.ClassIndexes) != len(part.Crashes) {
 		s.err = fmt.Errorf("the part of the scenario %q does not belong to this trace", part.Scenario)
@@ -98,7 +102,7 @@ func (s *search) searchPart(part *protocol.LifecyclePart) {
 			members[position].ranks = part.Ranks[position]
 		}
 	}
-	s.layerLimit, s.knownIDs, s.isPart = part.LayerLimit, part.KnownIDs, true
+	s.layerLimit, s.knownIDs = part.LayerLimit, part.KnownIDs
 	c := s.newClassSearch(&s.program.Scenarios[index], part.Budget)
 	if c.needsPreimages = part.RunsClassifier; len(members) > 0 && members[0].ranks != nil {
 		c.ranks = newRankIndex(s.graph)

@@ -91,7 +91,11 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 		if s.searchScenarios(request); s.result.HasDependentRanks && s.err == nil {
 			return r.Search(s.buildFallback(request), Features{})
 		}
-		s.searchMaskedFailures(request.Findings)
+		if len(s.result.Parts) > 0 && len(request.Findings) > 0 {
+			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{MaskingFindings: request.Findings})
+		} else {
+			s.searchMaskedFailures(request.Findings)
+		}
 	}
 	if !s.isPart && len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
 		fallback := s.buildFallback(request)

@@ -139,6 +139,8 @@ type LifecyclePart struct {
 	KnownIDs   []string
 	// RunsClassifier makes the part explore the classifier first, from which the oracle learns the preimages of checksums.
 	RunsClassifier bool
+	// MaskingFindings, unless empty, replaces the crashes. The part searches for the failures that these findings hide.
+	MaskingFindings []report.Finding
 	// Context is set in the first part of a search. The target does not need it back.
 	Context *PartContext
 }

@@ -137,7 +137,9 @@ func (s templates) getOwner(name string) int {
 }
 
 // GetPathOwner returns a rank of the trace, or Shared.
-func (t *Table) GetPathOwner(name string) int { return t.limitOwner(t.paths.getOwner(path.Clean(name))) }
+func (t *Table) GetPathOwner(name string) int {
+	return t.limitOwner(t.paths.getOwner(path.Clean(name)))
+}
 
 // GetLabelOwner returns a rank of the trace, or Shared.
 func (t *Table) GetLabelOwner(label string) int { return t.limitOwner(t.labels.getOwner(label)) }
