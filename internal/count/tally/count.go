@@ -145,7 +145,7 @@ func (u *unitRun) runCountTask(task countTask) error {
 }
 
 // unfinishedFactor estimates the work that remains of a task, as a multiple of the work that did not finish it.
-const unfinishedFactor = 2
+const unfinishedFactor = 4
 
 // sampleTasks runs the median of tasks, which are those of s, for at most workLimit. It returns the tasks that remain, with
 // that work as their estimate.
