@@ -248,7 +248,7 @@ causal contract in executions that order all ranks.
 A ring of 18 pages with 204 elements took over 1.5 s. The search on elements did not see structure of small width.
 
 Figures are single runs on a shared machine with a load of 10 to 60, in seconds of work unless they say CPU. The corpus is those jobs
-and the 288 broken workloads of seeds 3001 to 3030 that have at least 8 ranks and no barrier, with one execution each.
+and the 290 broken workloads of seeds 3001 to 3030 that have at least 8 ranks and no barrier, with one execution each.
 
 ## What couples the ranks
 
@@ -286,13 +286,18 @@ is Klee's measure problem in ten dimensions: about (n/10)^10 boxes for n ranks w
 The roots of `tally_rank_logs` and of the causal contract each span the whole trace, so nothing separates. Their product has only
 48,000 and 57,000 edges if the variables of each server are adjacent. In time order, or in the order of first mention, it explodes.
 Multiplying the most shared children of a term first, with a memo, took the twelve logs from 1.55 to 0.09, and 24 logs from 0.95 to 0.19.
-Forty steps take 0.31. `causal_shared_header` takes 0.72. A step that takes a sixteenth of the budget ends the attempt.
+Multiplying the roots in a balanced tree took the executions of `causal_shared_header` from 0.8, 0.9, 1.5 and twice over 4.6 to 0.6, 0.5,
+0.8, 3.0 and 2.7, of which a stored complement per node gave under a tenth. Those two units exceed the usual limit, because failing costs
+40 core-seconds each. A step that takes a sixteenth of the budget ends the attempt.
 
 ## Units
 
 One unit tries the method that the shape of the terms suggests. Only then do the others run side by side, and only then is the count
 split. The total runs beside them, and no longer repeats its first slice. Slices fell from 0.4 to 0.3, and a region's from 1 to 0.6.
-A budget of 20 s instead of 32 lost two counts that split well, so it was restored.
+A budget of 20 s instead of 32 lost two counts that split well, so it was restored. Instead two unfinished samples now end a count:
+none of the five that finished in parts had two, and a hopeless one fell from 25 core-seconds to 9.
+
+Of the 2,400 jobs 4 remain over the budget, and 8 of the 9,000 of seeds 3001 to 3030. Each costs 9 to 26 core-seconds, in a chain of 2.7 to 6 s.
 
 ## What failed
 
@@ -304,7 +309,7 @@ A budget of 20 s instead of 32 lost two counts that split well, so it was restor
 - **Separators for a ring of pages**: no gain. Each window of syncs is a product of 48 matrices, and there are hundreds of windows.
 - **Splitting the factor search over units** was not built. Of twelve jobs that took over 1, eight also took over 8.
 
-Still over the budget: page scrubs of 12 to 64 ranks on ten servers, record counts of 24 ranks, record logs whose records span
+What remains: page scrubs of 12 to 64 ranks on ten servers, record counts of 24 ranks, record logs whose records span
 several servers, journals of 16 pages, and `sw4_station_series`, whose guard names the first bad file of 96.
 
 # Continuations

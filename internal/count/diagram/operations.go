@@ -10,7 +10,6 @@ type operator int32
 const (
 	multiplication operator = iota + 1
 	addition
-	complement
 	summation
 	clamping
 )
@@ -64,7 +63,7 @@ func (t *Table) MultiplyFunctions(f, g Function) Function {
 	if f.Node > g.Node {
 		f, g = g, f
 	}
-	if f.Node == Terminal {
+	if f.Node == Terminal || f.Node == g.Node && t.nodes[f.Node].isBoolean {
 		return t.ScaleFunction(g, f.Weight)
 	}
 	return t.ScaleFunction(t.applyBinary(operation{1, 1, f.Node, g.Node, multiplication}), t.multiplyWeights(f.Weight, g.Weight))
@@ -138,11 +137,12 @@ func (t *Table) ComplementFunction(f Function) Function {
 	if f.Node == Terminal {
 		return Function{Weight: 1 - f.Weight}
 	}
-	o := operation{operator: complement, first: f.Node}
-	if result, exists := t.getResult(o); exists {
-		return result
+	if t.Work += edgeWork; t.nodes[f.Node].complement == Terminal && !t.IsExhausted() {
+		if result := t.mapEdges(f.Node, t.ComplementFunction); !t.IsExhausted() {
+			t.nodes[f.Node].complement, t.nodes[result.Node].complement = result.Node, f.Node
+		}
 	}
-	return t.putResult(o, t.mapEdges(f.Node, t.ComplementFunction))
+	return Function{1, t.nodes[f.Node].complement}
 }
 
 // SumOutVariable returns the sum, over the values of variable, of f times the value's weight. prefixSums[i] is the sum of the

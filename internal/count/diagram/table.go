@@ -45,6 +45,8 @@ type nodeEntry struct {
 	variable           Variable
 	firstEdge, edgeEnd int32
 	visitStamp         int32
+	complement         Node // Terminal until ComplementFunction has computed it.
+	isBoolean          bool // Whether all values are 0 or 1.
 }
 
 // slot is unused if its node is Terminal.
@@ -82,7 +84,7 @@ type Table struct {
 // NewTable returns a table without a limit.
 func NewTable() *Table {
 	return &Table{
-		Limit: math.MaxInt64, nodes: []nodeEntry{{variable: math.MaxInt32}},
+		Limit: math.MaxInt64, nodes: []nodeEntry{{variable: math.MaxInt32, isBoolean: true}},
 		slots: make([]slot, 256), results: make([]cachedResult, 256), largeWeights: map[string]Weight{},
 	}
 }
@@ -145,7 +147,9 @@ func (t *Table) internNode(variable Variable, edges []Edge, hash uint32) Node {
 		}
 	}
 	node := Node(len(t.nodes))
-	t.nodes = append(t.nodes, nodeEntry{variable: variable, firstEdge: int32(len(t.edges)), edgeEnd: int32(len(t.edges) + len(edges))})
+	entry := nodeEntry{variable: variable, firstEdge: int32(len(t.edges)), edgeEnd: int32(len(t.edges) + len(edges))}
+	entry.isBoolean = !slices.ContainsFunc(edges, func(e Edge) bool { return e.Weight&^1 != 0 || !t.nodes[e.Node].isBoolean })
+	t.nodes = append(t.nodes, entry)
 	t.slots[index], t.edges = slot{node, hash}, append(t.edges, edges...)
 	if 2*len(t.nodes) > len(t.slots) {
 		t.growTables()

@@ -7,18 +7,30 @@ import (
 	"lakemoor.example/crashcut/internal/count/diagram"
 )
 
-// maxStepRatio is how many times its even share of the remaining budget a multiplication may take.
-const maxStepRatio = 4
+// multiplyFactors multiplies in a balanced tree, so that few steps traverse a large diagram. The last step may take
+// 1/shareCount of the remaining budget.
+func (g *factorGraph) multiplyFactors(factors []diagram.Function, shareCount int, budget *WorkBudget) (diagram.Function, bool) {
+	if len(factors) == 1 {
+		return factors[0], true
+	}
+	result := diagram.One
+	for half := range slices.Chunk(factors, (len(factors)+1)/2) {
+		part, isFinished := g.multiplyFactors(half, min(2*shareCount, stepShareCount), budget)
+		if !isFinished || !g.runWithin(budget, budget.getShare(shareCount), func() { result = g.table.MultiplyFunctions(result, part) }) {
+			return result, false
+		}
+	}
+	return result, true
+}
 
 // compileSum multiplies all factors into one diagram and sums that, or returns nil once that grows too fast. It suits a
 // check that compares all ranks, whose roots each span all variables but have few distinct cofactors.
 func (g *factorGraph) compileSum(budget *WorkBudget) *big.Int {
-	table, whole := g.table, diagram.One
 	g.sortFunctions(g.factors)
-	for index, f := range g.factors {
-		if !g.runWithin(budget, budget.getShare((len(g.factors)-index)/maxStepRatio), func() { whole = table.MultiplyFunctions(whole, f) }) {
-			return nil
-		}
+	table := g.table
+	whole, isFinished := g.multiplyFactors(append(g.factors, diagram.One), 1, budget)
+	if !isFinished {
+		return nil
 	}
 	sums := map[diagram.Node]*big.Int{diagram.Terminal: one}
 	// sumFrom returns the sum of weight times node over the variables from first on.

@@ -144,8 +144,13 @@ func (u *unitRun) runCountTask(task countTask) error {
 	return u.storeProgress(output)
 }
 
-// unfinishedFactor estimates the work that remains of a task, as a multiple of the work that did not finish it.
-const unfinishedFactor = 4
+const (
+	// unfinishedFactor estimates the work that remains of a task, as a multiple of the work that did not finish it.
+	unfinishedFactor = 2
+	// unfinishedSampleFactor estimates the work of each sibling of a sample that did not finish, likewise. With the default
+	// budget of a job that has a finding, two such samples end the count; see journal/counting.md.
+	unfinishedSampleFactor = 8
+)
 
 // sampleTasks runs the median of tasks, which are those of s, for at most workLimit. It returns the tasks that remain, with
 // that work as their estimate.
@@ -156,7 +161,7 @@ func (u *unitRun) sampleTasks(s split, tasks []countTask, workLimit int64, outpu
 		return nil, err
 	}
 	u.workBudget.Limit = start + workLimit
-	equations, estimatedWork := sample.Count(&u.workBudget), (1+unfinishedFactor)*workLimit
+	equations, estimatedWork := sample.Count(&u.workBudget), unfinishedSampleFactor*workLimit
 	if sample.IsFinished() {
 		tasks, estimatedWork = slices.Delete(tasks, median, median+1), u.workBudget.Work-start
 		output.Equations = append(output.Equations, equations...)

@@ -65,10 +65,14 @@ func (p policy) scaleToBudget(budget int64) policy {
 
 // getFirstAttemptWork returns the work of the most likely method.
 func (p policy) getFirstAttemptWork(method statespace.Method) int64 {
-	if method == statespace.SearchFactors {
+	switch method {
+	case statespace.SearchFactors:
 		return p.attemptWork * 3 / 2
+	case statespace.CompileDiagram: // It stops early if it grows exponentially, and no other method finishes where it is likely.
+		return p.attemptWork * 8
+	default: // Each branch rewrites a large formula, and each part of a split would repeat that work.
+		return p.attemptWork * 3
 	}
-	return p.attemptWork * 3 // The formulas are large, and each part of a split would repeat the work on them.
 }
 
 // getBudget returns the budget of a job as logical work.
