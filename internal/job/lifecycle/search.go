@@ -99,7 +99,7 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	}
 	if !s.isPart && len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
 		fallback := s.buildFallback(request)
-		fallback.Findings, fallback.Progress.Coverage, s.result.Parts[0].Context.Fallback = nil, nil, &fallback
+		fallback.Progress.Coverage, s.result.Parts[0].Context.Fallback = nil, &fallback
 	}
 	if !s.isSpeculative {
 		s.result.Progress = protocol.LifecycleProgress{}

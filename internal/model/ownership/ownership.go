@@ -166,8 +166,8 @@ const callSize = 24
 func (t *Table) MeasureRanks(recorded *trace.Trace) []int64 {
 	sizes := make([]int64, t.RankCount)
 	for index := range recorded.Calls {
-		if call := &recorded.Calls[index]; t.GetCallOwner(call) != Shared {
-			sizes[t.GetCallOwner(call)] += callSize + int64(len(call.Data))/trace.PageSize
+		if owner := t.GetCallOwner(&recorded.Calls[index]); owner != Shared {
+			sizes[owner] += callSize + int64(len(recorded.Calls[index].Data))/trace.PageSize
 		}
 	}
 	return sizes

@@ -57,7 +57,7 @@ func initializeRestartModule() {
 		"rename": {[]string{"old", "new"}, 2, (*evaluator).callRename}, "open": {[]string{"path"}, 1, (*evaluator).callOpen},
 		"create": {[]string{"path", "stripe_count?", "stripe_size?"}, 1, (*evaluator).callCreate},
 		"fsync":  {[]string{"handle"}, 1, (*evaluator).callFsync}, "close": {[]string{"handle"}, 1, (*evaluator).callClose},
-		"write":    {[]string{"handle", "offset", "data"}, 2, (*evaluator).callWrite},
+		"write":    {[]string{"handle", "offset", "data"}, 1, (*evaluator).callWrite},
 		"read":     {[]string{"handle", "offset", "length"}, 3, (*evaluator).callRead},
 		"truncate": {[]string{"handle", "size"}, 1, (*evaluator).callTruncate},
 		"for_each": {[]string{"items", "function"}, 0, (*evaluator).callForEachInOrder},
@@ -148,13 +148,7 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 		if index == method.stockCount {
 			return method.call(e, arguments)
 		}
-		callWith := func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) }
-		return e.forkOnValue(arguments[index], func(selected value) value {
-			if n, isNumber := selected.(*number); isNumber {
-				return e.forkOnNumber(*n, func(constant int64) value { return callWith(starlark.MakeInt64(constant)) })
-			}
-			return e.forkOnStock(selected, callWith)
-		})
+		return e.forkOnArgument(arguments[index], func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) })
 	}
 	e.restart.precedingCall = e.restart.getLatestCall()
 	if name == "write" {
@@ -163,6 +157,16 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 		}
 	}
 	return forkFrom(0, arguments)
+}
+
+// forkOnArgument calls body for each stock value of argument.
+func (e *evaluator) forkOnArgument(argument value, body func(stock value) value) value {
+	return e.forkOnValue(argument, func(selected value) value {
+		if n, isNumber := selected.(*number); isNumber {
+			return e.forkOnNumber(*n, func(constant int64) value { return body(starlark.MakeInt64(constant)) })
+		}
+		return e.forkOnStock(selected, body)
+	})
 }
 
 // callForEachInOrder is io.for_each in restart, where each call sees the writes of the earlier ones.

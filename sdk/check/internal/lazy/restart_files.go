@@ -63,8 +63,14 @@ func (e *evaluator) callRead(arguments []value) value {
 	})
 }
 
+// callWrite records one call for all offsets, so that its class is not a union over them.
 func (e *evaluator) callWrite(arguments []value) value {
-	handle, offset := e.requireHandle(arguments[0], true), e.requireOffset(arguments[1]).minimum
+	handle := e.requireHandle(arguments[0], true)
+	e.forkOnArgument(arguments[1], func(offset value) value { return e.writeFile(handle, e.requireOffset(offset).minimum, arguments[2]) })
+	return e.recordCall("write", handle.path, true)
+}
+
+func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) value {
 	versions := e.call.Overlay.listVersions(handle.file)
 	writeData := func(argument value) value {
 		data, isText := asText(argument)
@@ -79,13 +85,12 @@ func (e *evaluator) callWrite(arguments []value) value {
 			return starlark.None
 		}, returnNone)
 	}
-	e.forkOnValue(arguments[2], func(data value) value {
+	return e.forkOnValue(written, func(data value) value {
 		if _, isDigest := data.(*digest); isDigest {
 			return e.forkOnStock(data, writeData)
 		}
 		return writeData(data)
 	})
-	return e.recordCall("write", handle.path, true)
 }
 
 func (e *evaluator) callTruncate(arguments []value) value {
