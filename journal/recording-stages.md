@@ -13,6 +13,8 @@ otherwise, figures are core-seconds of single runs on a loaded machine, and a jo
 | core-seconds | 260, 237, 239 | 128, 109, 109 |
 | seconds | 14.8, 14.0, 13.9 | 7.2, 5.6, 5.3 |
 
+On a loaded machine, 30 scripts of the plain seed 2702 with `--real-data` took 41 and 39 core-seconds before, and 10 and 10 after.
+
 The roofline of [recording-cost.md](recording-cost.md) is about 20 core-seconds. It omits the first touch of memory, which takes up to 4.5 s per GiB in a new
 virtual machine: 256 MiB cost 2.3 s for the script's data and the servers' files alone.
 
