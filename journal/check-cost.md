@@ -55,6 +55,5 @@ tally budget of 100. All had the verdict of the manifest, and none exceeded the 
 
 ## Open
 
-- A log of 200 lines of 9 KB, with 100 unsynced, takes 6 s if each line is stripped and decoded, 8 s if it is split into fields, and
-  over 20 s with `isdigit` and `int` on the last part of `rpartition`. These still work on each possible end of each line.
+- scan-cost.md has the later changes, and the parsers that remain slow.
 - The explanation of 5012-023 spends its whole solver budget twice, 2 s, in proving that there is no further cause.

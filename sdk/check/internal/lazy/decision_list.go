@@ -196,7 +196,8 @@ func (e *evaluator) uniteExits(d *decisionList, cases []exitCase) condition {
 		if e.And(upperBound, current.condition) != upperBound {
 			union = e.And(hasPassed, union)
 		}
-		union, upperBound, start = e.Or(e.And(hasPassed.Not(), current.condition), union), e.Or(upperBound, current.condition), current.start
+		union = e.Or(e.And(hasPassed.Not(), current.condition), union)
+		upperBound, start = e.Or(upperBound, current.condition), current.start
 	}
 	union = e.And(e.testPassed(d, exitRange{0, start}), union)
 	d.hulls[union] = hull

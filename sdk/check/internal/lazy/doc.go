@@ -14,7 +14,8 @@
 // A flow is the set of states that execute the current statement. A condition that the solver finds to
 // go both ways forks the flow, and the flows merge again where the syntax joins them. Local variables
 // are copied at a fork and merged at the join; a write to a list, table or captured variable is guarded by
-// its flow. Nothing runs twice, so n independent conditions cost n forks and not 2^n runs.
+// its flow. Nothing runs twice, so n independent conditions cost n forks and not 2^n runs. The flows that leave a loop
+// merge as a decisionList, so a function of the result of a scan has a condition of linear size.
 //
 // Every operation has a general form, which forks until its operands are concrete and calls the stock
 // implementation. The lazy forms of the common operations only avoid those forks. A flow that needs too

@@ -54,7 +54,8 @@ func (e *evaluator) decodeJSON(t *text, fallback value) value {
 		if rest := p.getRest(start.end); rest != "" && strings.IndexByte(scalarBytes, rest[0]) >= 0 {
 			// The length of t may cut a number or a keyword to a valid one, if it excludes the first byte of another kind.
 			if other := strings.TrimLeft(rest, scalarBytes+jsonWhitespace); other != "" {
-				start.condition = e.And(start.condition, t.length.testAtLeast(p.getPosition(start.end)+int64(len(rest)-len(other))+1).Not())
+				position := p.getPosition(start.end) + int64(len(rest)-len(other))
+				start.condition = e.And(start.condition, t.length.testAtLeast(position+1).Not())
 			}
 			scalars = append(scalars, start.condition)
 			continue

@@ -106,7 +106,7 @@ func (e *evaluator) mapBinary(operator syntax.Token, left, right value, operatio
 		return !isInteger
 	}
 	if !needsFork(left) && !needsFork(right) ||
-		operator == syntax.STAR && (slices.ContainsFunc(listCases(left), hasOtherType) || slices.ContainsFunc(listCases(right), hasOtherType)) {
+		operator == syntax.STAR && slices.ContainsFunc(slices.Concat(listCases(left), listCases(right)), hasOtherType) {
 		return nil
 	}
 	return e.mapCases([]value{left, right}, operation)

@@ -86,7 +86,8 @@ func (e *evaluator) callClassMethod(receiver value, name string) value {
 	var matches, undecided []condition
 	for _, current := range e.listTextCases(receiver) {
 		hasOnlyMembers, isUndecided := e.testClass(current.value.(*text), asciiClasses[name])
-		matches, undecided = append(matches, e.And(current.condition, hasOnlyMembers)), append(undecided, e.And(current.condition, isUndecided))
+		matches = append(matches, e.And(current.condition, hasOnlyMembers))
+		undecided = append(undecided, e.And(current.condition, isUndecided))
 	}
 	if matches == nil || e.simplifyCondition(e.Or(undecided...)) != never {
 		return nil

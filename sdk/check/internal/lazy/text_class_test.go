@@ -33,7 +33,8 @@ func TestLongRangesMatchStockInterpreter(t *testing.T) {
 		for _, bounds := range [][3]int64{{0, 0, length}, {0, 0, length - 1}, {5, 5, 3 * cellLength}, {cellLength, 0, 3 * cellLength}} {
 			isEqual := e.testEqualRanges(stored, bounds[0], newLiteral(content, false), bounds[1], bounds[2])
 			for state, other := range contents {
-				if expected := other[bounds[0]:][:bounds[2]] == content[bounds[1]:][:bounds[2]]; tables.hasState(isEqual, state) != expected {
+				expected := other[bounds[0]:][:bounds[2]] == content[bounds[1]:][:bounds[2]]
+				if tables.hasState(isEqual, state) != expected {
 					t.Fatalf("the comparison of the ranges %v in state %d is not %t", bounds, state, expected)
 				}
 			}
