@@ -24,8 +24,9 @@ var memberSolverBudget = pointSolverBudget
 // changeClass is the first crashes after which a scenario makes one kind of change.
 type changeClass struct {
 	guard guard.Guard
-	// example implies guard.
-	example guard.Cube
+	// guard is the union of alternatives, and example implies it.
+	alternatives []guard.Guard
+	example      guard.Cube
 }
 
 // classMember is a crash in a class.
@@ -53,9 +54,10 @@ type memberSelector struct {
 	undecidedClasses []guard.Guard
 }
 
+// newMemberSelector finds the examples of classes, and omits those that have none.
 func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelector {
 	m := &memberSelector{
-		graph: table.GetGraph(), table: table, solver: table.NewSolver(), evaluator: table.NewEvaluator(), classes: classes,
+		graph: table.GetGraph(), table: table, solver: table.NewSolver(), evaluator: table.NewEvaluator(),
 		families: listCallFamilies(table.GetGraph()), cuts: map[crashPoint]*cutMembers{},
 	}
 	var guards []guard.Guard
@@ -67,7 +69,53 @@ func newMemberSelector(table *guard.Table, classes []changeClass) *memberSelecto
 		ends = append(ends, family.ends...)
 	}
 	m.filter = newCutFilter(table, guards, ends)
+	slices.Sort(ends)
+	for _, class := range classes {
+		switch m.findExample(&class, ends) {
+		case guard.Satisfiable:
+			m.classes = append(m.classes, class)
+		case guard.Unknown:
+			m.undecidedClasses = append(m.undecidedClasses, class.guard)
+		case guard.Unsatisfiable:
+		}
+	}
 	return m
+}
+
+// findExample sets class.example. Before a long search it tries the kill and the power loss after each of ends.
+func (m *memberSelector) findExample(class *changeClass, ends []persistence.Node) guard.Answer {
+	if m.solver.Solve(class.alternatives[0], pointSolverBudget, &class.example) == guard.Satisfiable {
+		return guard.Satisfiable
+	}
+	for _, end := range ends {
+		if m.filter.testCut(class.guard, end) != guard.Satisfiable {
+			continue
+		}
+		states := newCutStates(m.graph, []persistence.Node{end})
+		for _, mode := range []lossMode{loseAll, loseNone} {
+			if m.evaluator.SetPair(states.completeCube(guard.Cube{}, mode).Contains); !m.evaluator.EvaluateFormula(class.guard) {
+				continue
+			}
+			class.example = guard.Cube{In: []persistence.Node{end}}
+			m.evaluator.VisitImplicant(class.guard, func(node persistence.Node, isIn bool) {
+				if isIn {
+					class.example.In = append(class.example.In, node)
+				} else {
+					class.example.Out = append(class.example.Out, node)
+				}
+			})
+			return guard.Satisfiable
+		}
+	}
+	result := guard.Unsatisfiable
+	for _, alternative := range class.alternatives {
+		if answer := m.solver.Solve(alternative, classSolverBudget, &class.example); answer == guard.Satisfiable {
+			return answer
+		} else if answer == guard.Unknown {
+			result = answer
+		}
+	}
+	return result
 }
 
 // cutMembers holds the members that have one cut.

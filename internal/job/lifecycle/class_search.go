@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/task"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 // Costs are logical, in units of about 1 µs. See journal/second-crash-classes.md.
@@ -57,7 +58,8 @@ type classSearch struct {
 	cost, budget int64
 	// interpretationCost estimates what the oracle of one member costs apart from its disk calls.
 	interpretationCost int64
-	// needsPreimages means that the classifier has compared SHA-256 sums. Unlike a CRC, one cannot be decided without its preimage.
+	// needsPreimages means that the classifier has compared SHA-256 sums, and that the files may hold some.
+	// Unlike a CRC, one cannot be decided without its preimage.
 	needsPreimages bool
 	persistNodes   persistence.Set
 	markNodes      []persistence.Node
@@ -101,14 +103,17 @@ func (s *search) searchClasses(scenario *task.Scenario) {
 }
 
 func (c *classSearch) searchSelectedMembers(selector *memberSelector, allCrashes []persistence.Set) {
-	if c.isFurtherExecution() {
-		c.divideByRank([]classMember{{crash: c.graph.NewSet()}}) // The first execution has this crash too.
-		c.searchMembers(c.removeDuplicates(selector.listExamples()))
-		return
+	var required []classMember
+	if !c.isFurtherExecution() {
+		required = selector.listBoundaryMembers()
 	}
-	required := append(selector.listBoundaryMembers(), selector.listExamples()...)
 	for _, class := range slices.Compact(selector.undecidedClasses) {
 		c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, class)
+	}
+	if required = append(required, selector.listExamples()...); c.isFurtherExecution() {
+		c.divideByRank([]classMember{{crash: c.graph.NewSet()}}) // The first execution has this crash too.
+		c.searchMembers(c.removeDuplicates(required))
+		return
 	}
 	if c.ranks != nil {
 		allCrashes = []persistence.Set{c.graph.NewSet()}
@@ -183,13 +188,15 @@ func exportClassification(table *guard.Table, leaves []explore.Leaf, explored ex
 	return explore.Result{Leaves: leaves, Coverage: explored.Coverage}.Export(table)
 }
 
-// findClasses returns the classes of the scenario without the first crashes that do not pass.
+// findClasses returns the classes of the scenario without the first crashes that do not pass. Some may be empty.
 func (c *classSearch) findClasses() (classes []changeClass) {
 	solver, alternatives := c.table.NewSolver(), map[string][]guard.Guard{}
 	var leaves []explore.Leaf
 	for _, result := range c.listClassifications() {
 		leaves, c.needsPreimages = append(leaves, result.Leaves...), c.needsPreimages || comparesChecksums(result, checksum.SHA256)
 	}
+	isSHA256 := func(computed sdktrace.Checksum) bool { return checksum.Algorithm(computed.Algorithm) == checksum.SHA256 }
+	c.needsPreimages = c.needsPreimages && slices.ContainsFunc(c.graph.Trace.Checksums, isSHA256)
 	for _, leaf := range leaves {
 		switch {
 		case leaf.Limit != nil:
@@ -201,17 +208,11 @@ func (c *classSearch) findClasses() (classes []changeClass) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(alternatives)) {
-		class, isUndecided := changeClass{guard: c.table.And(c.table.Or(alternatives[key]...), c.passing)}, false
-		hasExample := slices.ContainsFunc(alternatives[key], func(alternative guard.Guard) bool {
-			answer := solver.Solve(c.table.And(alternative, c.passing), classSolverBudget, &class.example)
-			isUndecided = isUndecided || answer == guard.Unknown
-			return answer == guard.Satisfiable
-		})
-		if hasExample {
-			classes = append(classes, class)
-		} else if isUndecided {
-			c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, class.guard)
+		class := changeClass{guard: c.table.And(c.table.Or(alternatives[key]...), c.passing)}
+		for _, alternative := range alternatives[key] {
+			class.alternatives = append(class.alternatives, c.table.And(alternative, c.passing))
 		}
+		classes = append(classes, class)
 	}
 	return classes
 }
