@@ -71,6 +71,8 @@ func (e *evaluator) countEntries(entries []guarded) number {
 	if !slices.ContainsFunc(entries, func(entry guarded) bool { return e.applyFacts(entry.condition) != always }) {
 		return newConstant(int64(len(entries)))
 	}
+	unmerged := entries
+	entries = e.mergeMovedNames(entries)
 	// The entries that were parsed from one variant of a sector have one condition, which counts once with a weight.
 	var conditions []condition
 	weights := map[condition]int{}
@@ -91,6 +93,9 @@ func (e *evaluator) countEntries(entries []guarded) number {
 	count := newNumber(values, func(index int) condition { return counter.testAtLeast(len(conditions), int(values[index])) })
 	if count.source != nil {
 		count.source.counted = new(e.newUnionTree(listConditions(entries)))
+		if len(e.listedDirectories) > 0 {
+			count.source.entries = slices.Clone(unmerged)
+		}
 	}
 	return count
 }

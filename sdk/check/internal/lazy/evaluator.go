@@ -165,6 +165,9 @@ type evaluator struct {
 	comparisons    map[comparisonKey]condition
 	scans          map[scanKey]scanResult
 	overlongClaims map[storedSum]*overlongClaim
+	pureResults    map[pureCall]pureResult
+	// listedDirectories has the directory of each entry of listings.
+	listedDirectories map[listedName]fsview.Node
 	// storedFields has the fields of each split by their offset in the file.
 	storedFields map[storedFieldKey]map[int64]*storedField
 	// needsExactMatch holds the checksums that an earlier pass has found to lack a preimage.
@@ -209,6 +212,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]*stack{}, map[condition]reduction{}
 	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
 	e.increments, e.futileCounts = map[condition]increment{}, map[forkSite]int{}
+	e.pureResults, e.listedDirectories = map[pureCall]pureResult{}, map[listedName]fsview.Node{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

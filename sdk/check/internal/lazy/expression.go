@@ -83,12 +83,7 @@ func (e *evaluator) evaluateExpression(expression syntax.Expr) value {
 	case *syntax.DictExpr:
 		return e.evaluateDict(expression)
 	case *syntax.Comprehension:
-		var result value = e.newList(nil)
-		if expression.Curly {
-			result = e.newTable(false)
-		}
-		e.evaluateClauses(expression, expression.Clauses, result)
-		return result
+		return e.evaluateComprehension(expression)
 	case *syntax.LambdaExpr:
 		return e.newClosure(expression.Function.(*resolve.Function))
 	}
@@ -182,16 +177,42 @@ func (e *evaluator) evaluateClauses(comprehension *syntax.Comprehension, clauses
 		}
 		return starlark.None
 	}
-	evaluateRest := func() value { return e.evaluateClauses(comprehension, clauses[1:], result) }
 	if filter, isFilter := clauses[0].(*syntax.IfClause); isFilter {
+		evaluateRest := func() value { return e.evaluateClauses(comprehension, clauses[1:], result) }
 		return e.forkOnCondition(e.evaluateCondition(filter.Cond), evaluateRest, returnNone)
 	}
+	return e.iterateClause(comprehension, clauses, e.evaluateExpression(clauses[0].(*syntax.ForClause).X), result)
+}
+
+// evaluateComprehension makes one list for each of several lazy lists. An index into their concatenation would count the entries of all.
+func (e *evaluator) evaluateComprehension(comprehension *syntax.Comprehension) value {
+	collectElements := func(iterable value) value {
+		var result value = e.newList(nil)
+		if comprehension.Curly {
+			result = e.newTable(false)
+		}
+		e.iterateClause(comprehension, comprehension.Clauses, iterable, result)
+		return result
+	}
+	iterable, lazyCount := e.evaluateExpression(comprehension.Clauses[0].(*syntax.ForClause).X), 0
+	for _, current := range listCases(iterable) {
+		if l, isList := current.value.(*list); isList && !l.isDense() {
+			lazyCount++
+		}
+	}
+	if lazyCount > 1 && !comprehension.Curly {
+		return e.forkOnValue(iterable, collectElements)
+	}
+	return collectElements(iterable)
+}
+
+// iterateClause is evaluateClauses for a first clause that loops over iterable.
+func (e *evaluator) iterateClause(comprehension *syntax.Comprehension, clauses []syntax.Node, iterable, result value) value {
 	loop := clauses[0].(*syntax.ForClause)
-	iterable := e.evaluateExpression(loop.X)
 	e.position = loop.For
 	return requireFlow(e.iterateValue(iterable, func(element value, _ *junction) value {
 		e.assignValue(loop.For, loop.Vars, element)
-		return evaluateRest()
+		return e.evaluateClauses(comprehension, clauses[1:], result)
 	}))
 }
 

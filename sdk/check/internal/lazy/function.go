@@ -20,6 +20,8 @@ type closure struct {
 	// defaults has one element per named parameter, which is nil if the parameter is required.
 	defaults []value
 	captured []*capturedVariable
+	// isFrozen means that a top level has made the function.
+	isFrozen bool
 }
 
 // capturedVariable is a local variable that an inner function uses.
@@ -143,7 +145,7 @@ func (e *evaluator) importFunction(stock *starlark.Function) *closure {
 	if known := e.closures[stock]; known != nil {
 		return known
 	}
-	function := &closure{definition: e.definitions[stock.Position().String()], module: stock.Module()}
+	function := &closure{definition: e.definitions[stock.Position().String()], module: stock.Module(), isFrozen: true}
 	for _, parameter := range function.definition.Params {
 		if _, isVariadic := parameter.(*syntax.UnaryExpr); !isVariadic {
 			function.defaults = append(function.defaults, e.importFrozen(stock.ParamDefault(len(function.defaults))))
@@ -157,7 +159,7 @@ func (e *evaluator) importFunction(stock *starlark.Function) *closure {
 	return function
 }
 
-func (e *evaluator) callClosure(function *closure, positional []value, keywords []starlark.Tuple) value {
+func (e *evaluator) runClosure(function *closure, positional []value, keywords []starlark.Tuple) value {
 	caller, position := e.frame, e.position
 	if caller.depth == frameLimit {
 		return e.abandonFlow()

@@ -143,6 +143,11 @@ func (e *evaluator) applyLazyBinary(operator syntax.Token, left, right value) va
 
 // applyArithmetic returns nil if the operator has no lazy form. At least one operand is not constant.
 func (e *evaluator) applyArithmetic(operator syntax.Token, left, right number) value {
+	if operator == syntax.PLUS {
+		if sum := e.addCounts(left, right); sum != nil {
+			return sum
+		}
+	}
 	switch {
 	case !left.isConstant() && !right.isConstant() && left.countValues() < right.countValues() && operator != syntax.MINUS:
 		return e.forkOnNumber(left, func(constant int64) value { return e.applyBinary(operator, starlark.MakeInt64(constant), &right) })

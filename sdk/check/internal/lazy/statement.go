@@ -89,6 +89,9 @@ func (e *evaluator) executeWhile(loop *syntax.WhileStmt) value {
 			}
 			return e.executeLoopBody(loop.Body, exit)
 		}
+		if e.alignPointer(loop, exit, runBody) == nil {
+			return nil
+		}
 		for monitor := (progressMonitor{loop: loop}); e.runIteration(exit, runBody) != nil; {
 			if monitor.isStuck(e) {
 				return e.abandonFlow()
@@ -119,6 +122,12 @@ func (e *evaluator) assignValue(position syntax.Position, target syntax.Expr, as
 
 func (e *evaluator) assignSequence(position syntax.Position, targets []syntax.Expr, sequence value) {
 	e.position = position
+	if tuple, isTuple := sequence.(starlark.Tuple); isTuple && len(tuple) == len(targets) {
+		for index, target := range targets {
+			e.assignValue(position, target, tuple[index])
+		}
+		return
+	}
 	e.forkOnEntries(sequence, func(entries []guarded) value {
 		message := fmt.Sprintf("the sequence does not have %d values to unpack", len(targets))
 		e.failWhere(e.testEqualNumber(e.countEntries(entries), int64(len(targets))).Not(), message)
