@@ -143,7 +143,7 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	x.recovered, x.hasExecuted = domain.Condition, domain.HasExecuted
 	err := x.importPart()
 	if x.domain = x.recovered; err == nil {
-		err = x.runPhases(0, x.countNeededPhases())
+		err = x.runWithinWorkLimit(x.countNeededPhases())
 	}
 	x.result.Work = x.getWork()
 	x.result.Coverage, x.result.Parts = x.coverage.values, x.buildParts()

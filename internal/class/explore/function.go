@@ -59,6 +59,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 		if initial.kind == taskrules.Task {
 			x.queries.writeCount = 0
 		}
+		x.enforceWorkLimit()
 		err = callProtected(function)
 	}
 	keepRun := func() {
@@ -138,6 +139,8 @@ func callProtected(function func() error) (err error) {
 	defer func() {
 		switch value := recover().(type) {
 		case nil:
+		case workExhaustion:
+			panic(value)
 		case abort:
 			err = value
 		default:

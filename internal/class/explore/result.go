@@ -18,6 +18,8 @@ type Options struct {
 	Shard, ShardCount int
 	// WorkBudget, unless 0, lets an exploration that would take more than about that much work leave its rest to Result.Parts.
 	WorkBudget Work
+	// WorkLimit, unless 0, ends an exploration with ErrWorkLimit after that much work.
+	WorkLimit Work
 	// Part, unless nil, restricts the exploration to an element of Result.Parts. It replaces the shard and the run budget.
 	Part *Part
 	// Ranks, unless empty, makes a target explore that task.RankGroup, and OmitsRankGroups all that no group has.

@@ -11,6 +11,7 @@ import (
 
 // ChargeWork ends the run with a panic if parts would finish it, or its siblings, sooner.
 func (r *symbolicRun) ChargeWork(nanoseconds int64) {
+	r.x.enforceWorkLimit()
 	r.x.chargedWork, r.chargedWork = r.x.chargedWork+nanoseconds, r.chargedWork+nanoseconds
 	// Queries do not count, because they also serve later tasks.
 	if work := r.x.getWork() - r.x.queryWork - r.startWork; work >= r.nextDecisionWork {

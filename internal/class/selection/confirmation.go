@@ -92,9 +92,13 @@ func (s *Selector) runSimilarCrashes(g *persistence.Graph, program task.Program,
 
 // exploreCrashes is a searchFunction.
 func (s *Selector) exploreCrashes(g *persistence.Graph, program task.Program, _ bool) bool {
+	if s.hasUndecidedExecution {
+		return false
+	}
 	failures, isExplored := findFailures(guard.NewTable(g), program)
 	for _, failure := range failures {
 		s.removeSuspect(failure.key)
 	}
+	s.hasUndecidedExecution = !isExplored
 	return isExplored
 }

@@ -9,6 +9,16 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
+// A check can cost far more on the relaxed graph than on any execution. Past these limits the job retains all executions, and
+// only the failures found so far dictate schedules. See journal/recording-stages.md.
+const (
+	// wholeWorkMargin and partWorkMargin are the work by which an exploration may exceed its budget. One that cannot be divided
+	// gets more, because its check is probably as costly in each execution that the limit would retain.
+	wholeWorkMargin, partWorkMargin = 16 * explore.DefaultWorkBudget, 4 * explore.DefaultWorkBudget
+	// partQuota is the explore.Part.Quota of the whole. A part with less than minimumQuota is not divided.
+	partQuota, minimumQuota = 64, 8
+)
+
 // Exploration runs the application's oracle on the relaxed graph of a first execution. Several processes may share that.
 type Exploration struct {
 	oracle Oracle
@@ -34,13 +44,27 @@ func NewExploration(oracle Oracle, first *trace.Trace) *Exploration {
 // ExplorePart explores part, or everything if it is nil, and reports whether that has ended without leaving further parts.
 // It leaves none if workBudget is 0.
 func (x *Exploration) ExplorePart(part *explore.Part, workBudget explore.Work) (isFinished bool) {
-	if x.graph != nil {
-		var err error
-		options := explore.Options{RunBudget: runBudget, Part: part, WorkBudget: workBudget}
-		if x.classes, err = explore.FindClasses(x.graph.Table, x.program, options); err != nil {
-			x.classes.Parts = nil
-			x.classes.Leaves = append(x.classes.Leaves, explore.Leaf{Limit: &task.LimitError{Reason: err.Error()}})
-		}
+	if x.graph == nil {
+		return true
+	}
+	var err error
+	options, quota := explore.Options{RunBudget: runBudget, Part: part, WorkBudget: workBudget}, partQuota
+	if options.WorkLimit = workBudget + wholeWorkMargin; part != nil {
+		quota, options.WorkLimit = part.Quota, workBudget+partWorkMargin
+	}
+	if quota < minimumQuota {
+		options.WorkBudget = 0
+	}
+	x.classes, err = explore.FindClasses(x.graph.Table, x.program, options)
+	if err == nil && len(x.classes.Parts) > quota {
+		err = explore.ErrWorkLimit
+	}
+	if err != nil {
+		x.classes.Parts = nil
+		x.classes.Leaves = append(x.classes.Leaves, explore.Leaf{Limit: &task.LimitError{Reason: err.Error()}})
+	}
+	for index := range x.classes.Parts {
+		x.classes.Parts[index].Quota = quota / len(x.classes.Parts)
 	}
 	return len(x.classes.Parts) == 0
 }

@@ -61,6 +61,8 @@ type Selector struct {
 	// retained executions that have not been searched for them.
 	suspects   []*suspect
 	unexplored []*trace.Trace
+	// hasUndecidedExecution is whether an exploration of one has reached a limit, as those of the others probably would.
+	hasUndecidedExecution bool
 	// features are those of the retained executions, apart from unprofiled.
 	features   featureSet
 	unprofiled []*trace.Trace
@@ -147,7 +149,7 @@ func getFailureKey(failure *task.Failure) failureKey {
 
 // findFailures returns the assertions of program that some crash breaks, and whether all other crashes are known to pass.
 func findFailures(table *guard.Table, program task.Program) (failures []*suspect, isExplored bool) {
-	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget})
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, WorkLimit: wholeWorkMargin})
 	failures, isExplored = groupFailures(table, result.Leaves)
 	return failures, isExplored && err == nil
 }
