@@ -195,7 +195,9 @@ func (c *classSearch) findClasses() (classes []changeClass) {
 	for _, result := range c.listClassifications() {
 		leaves, c.needsPreimages = append(leaves, result.Leaves...), c.needsPreimages || comparesChecksums(result, checksum.SHA256)
 	}
-	isSHA256 := func(computed sdktrace.Checksum) bool { return checksum.Algorithm(computed.Algorithm) == checksum.SHA256 }
+	isSHA256 := func(computed sdktrace.Checksum) bool {
+		return checksum.Algorithm(computed.Algorithm) == checksum.SHA256
+	}
 	c.needsPreimages = c.needsPreimages && slices.ContainsFunc(c.graph.Trace.Checksums, isSHA256)
 	for _, leaf := range leaves {
 		switch {
@@ -290,11 +292,6 @@ func (c *classSearch) searchMember(member classMember) {
 		return
 	}
 	scenario := c.selectRanks(c.scenario, member.ranks)
-	if c.needsPreimages && c.getPreimageLevel(scenario) == noPreimages {
-		if c.err = c.learnPreimages(scenario, c.runBudget); c.err != nil {
-			return
-		}
-	}
 	c.cost += c.getMemberSize(member) / imageCostDivisor
 	recovered := c.builder.Build(member.crash)
 	recovery, result := traceRecovery(recovered.GetDisks(), c.program.Recover)
@@ -311,6 +308,11 @@ func (c *classSearch) searchMember(member classMember) {
 	if second != nil && member.ranks != nil && !slices.ContainsFunc(second.recorded.Calls, mayChangeFiles) {
 		c.cost += fixedMemberSize + c.getMemberSize(member)/imageCostDivisor
 		return // Only other ranks make it a member of its class.
+	}
+	if c.needsPreimages && c.getPreimageLevel(scenario) == noPreimages {
+		if c.err = c.learnPreimages(scenario, c.runBudget); c.err != nil {
+			return
+		}
 	}
 	if c.cost += 2 * c.evaluateRestart(member, scenario, second, result); second == nil || second.graph == nil {
 		return
