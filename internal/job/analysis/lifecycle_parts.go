@@ -172,7 +172,9 @@ func (u *classUnit) addRestartOutputs(explanation *explain.Explanation, outputs 
 	}
 	// Of the findings with one ID, that with the fewest losses in its first crash is reported.
 	countLosses := func(found report.Finding) int { return len(cmp.Or(found.Crash, new(report.Crash)).Lost) }
-	slices.SortStableFunc(merged.Findings, func(a, b report.Finding) int { return cmp.Or(cmp.Compare(a.ID, b.ID), countLosses(a)-countLosses(b)) })
+	slices.SortStableFunc(merged.Findings, func(a, b report.Finding) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), countLosses(a)-countLosses(b))
+	})
 	merged.Findings = slices.CompactFunc(merged.Findings, func(a, b report.Finding) bool { return a.ID == b.ID })
 	for index, found := range merged.Findings {
 		if slices.Contains(merged.FinalIDs, found.ID) {

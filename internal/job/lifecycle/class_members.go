@@ -205,7 +205,8 @@ func (m *memberSelector) listExamples() (members []classMember) {
 		first := len(members)
 		for _, class := range m.classes {
 			if !slices.ContainsFunc(members[first:], func(other classMember) bool { return m.table.Evaluate(class.guard, other.crash) }) {
-				members = append(members, classMember{crash: newCutStates(m.graph, class.example.In).completeCube(class.example, mode), class: class.guard})
+				crash := newCutStates(m.graph, class.example.In).completeCube(class.example, mode)
+				members = append(members, classMember{crash: crash, class: class.guard})
 			}
 		}
 	}

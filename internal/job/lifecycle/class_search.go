@@ -119,7 +119,8 @@ func (c *classSearch) searchSelectedMembers(selector *memberSelector, allCrashes
 		allCrashes = []persistence.Set{c.graph.NewSet()}
 	}
 	for _, crash := range allCrashes {
-		if index := slices.IndexFunc(selector.classes, func(class changeClass) bool { return c.table.Evaluate(class.guard, crash) }); index >= 0 {
+		hasCrash := func(class changeClass) bool { return c.table.Evaluate(class.guard, crash) }
+		if index := slices.IndexFunc(selector.classes, hasCrash); index >= 0 {
 			required = append(required, classMember{crash: crash, class: selector.classes[index].guard})
 		}
 	}

@@ -183,7 +183,9 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	}
 	s.attributeToRecovery(second, &found)
 	crash := s.graph.EncodeCrash(second.firstCrash)
-	crash.Restart = &report.Restart{Scenario: second.scenario.Name, Ranks: second.scenario.ranks, Crash: found.Crash, TraceDigest: second.getDigest()}
+	crash.Restart = &report.Restart{
+		Scenario: second.scenario.Name, Ranks: second.scenario.ranks, Crash: found.Crash, TraceDigest: second.getDigest(),
+	}
 	stage := "after a restart"
 	if operator := len(found.Crash.Cut) - 1; found.Crash.Cut[operator] <= second.graph.Order.GetPosition(second.startedEvent) {
 		stage = "during recovery or start-up"

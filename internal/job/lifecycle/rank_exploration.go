@@ -50,7 +50,8 @@ func ExploreRankGroup(graph *persistence.Graph, program task.Program, options ex
 	table := guard.NewTable(graph)
 	options.WorkBudget = 0 // A part would not know the rank of the task that has spawned its own.
 	explored, err := explore.FindClasses(table, program, options)
-	if err != nil || !group.IsIndependent() || slices.ContainsFunc(explored.Leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil }) {
+	hasLimit := func(leaf explore.Leaf) bool { return leaf.Limit != nil }
+	if err != nil || !group.IsIndependent() || slices.ContainsFunc(explored.Leaves, hasLimit) {
 		return explore.ExportedResult{HasDependentRanks: true}, err
 	}
 	count := len(explored.Leaves)

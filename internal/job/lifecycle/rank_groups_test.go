@@ -53,7 +53,8 @@ func TestRankGroupsGiveTheWholeVerdictOrAreDependent(t *testing.T) {
 		{`io.truncate(io.open("/shared"), 1)`, "pass", false}, {`io.rename(own, "/moved")`, "pass", false},
 		{`io.attempt(io.rename, "/shared", own)`, "pass", false}, {`io.list_dir("/")`, "pass", false}, {`fail("stop")`, "pass", false},
 		{`io.attempt(io.unlink, "relative")`, "pass", false},
-		{"pass", "io.size(other)", false}, {"pass", `io.expect(other, 0, "new")`, false}, {"pass", `io.holds(other, 0, io.read_file("/shared"))`, false},
+		{"pass", "io.size(other)", false}, {"pass", `io.expect(other, 0, "new")`, false},
+		{"pass", `io.holds(other, 0, io.read_file("/shared"))`, false},
 		{"pass", `io.reached("saved/0")`, false}, {"pass", "io.for_each([other], check_path)", false},
 		{"pass", `io.list_dir("/")`, false}, {"pass", `io.for_each_name("/", check_path)`, false},
 	} {
@@ -61,7 +62,8 @@ func TestRankGroupsGiveTheWholeVerdictOrAreDependent(t *testing.T) {
 		table := guard.NewTable(graph)
 		findFailedClass := func(oracle []task.Phase) (failed guard.Guard) {
 			failed = guard.False
-			result := testutil.RequireValue(explore.FindClasses(table, task.Program{Recovery: program.Recovery, Oracle: oracle}, explore.Options{}))(t)
+			explored := task.Program{Recovery: program.Recovery, Oracle: oracle}
+			result := testutil.RequireValue(explore.FindClasses(table, explored, explore.Options{}))(t)
 			for _, leaf := range result.Leaves {
 				failed = table.Or(failed, leaf.Guard)
 			}
@@ -89,7 +91,8 @@ func searchAndReplay(t *testing.T, source string, expectsRanks bool) bool {
 	result := testutil.RequireValue(runner.Search(protocol.LifecycleRequest{}, Features{}))(t)
 	for _, found := range result.Findings {
 		request := protocol.ReplayRequest{Set: testutil.RequireValue(graph.DecodeCrash(*found.Crash))(t), Restart: found.Crash.Restart}
-		if replayed := testutil.RequireValue(runner.Replay(request))(t); len(replayed.Failures) == 0 || (request.Restart.Ranks != nil) != expectsRanks {
+		replayed := testutil.RequireValue(runner.Replay(request))(t)
+		if len(replayed.Failures) == 0 || (request.Restart.Ranks != nil) != expectsRanks {
 			t.Errorf("the witness with the ranks %v gives %+v for:\n%s", request.Restart.Ranks, replayed, source)
 		}
 	}
@@ -117,7 +120,8 @@ def setup(io):
         for path in list_paths(rank)[:2]:
             store_file(io, path, "0", False)
 def check(io):
-    if (repr([load_file(io, path) for path in list_paths(1)]), len([step for step in range(%d) if io.reached("1step%%d" %% step)])) in [%s]:
+    files = repr([load_file(io, path) for path in list_paths(1)])
+    if (files, len([step for step in range(%d) if io.reached("1step%%d" %% step)])) in [%s]:
         fail("forbidden files")
 `, strings.Count(run, "io.mark"), strings.Join(outcomes, ", "))
 		if hasFinding := searchAndReplay(t, source, true); hasFinding != (len(outcomes) > 0) {
