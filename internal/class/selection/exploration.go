@@ -14,7 +14,7 @@ import (
 const (
 	// wholeWorkMargin and partWorkMargin are the work by which an exploration may exceed its budget. One that cannot be divided
 	// gets more, because its check is probably as costly in each execution that the limit would retain.
-	wholeWorkMargin, partWorkMargin = 16 * explore.DefaultWorkBudget, 4 * explore.DefaultWorkBudget
+	wholeWorkMargin, partWorkMargin = 16 * explore.DefaultWorkBudget, 8 * explore.DefaultWorkBudget
 	// partQuota is the explore.Part.Quota of the whole. A part with less than minimumQuota is not divided.
 	partQuota, minimumQuota = 64, 8
 )
