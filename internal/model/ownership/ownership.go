@@ -45,13 +45,8 @@ func NewTable(t *trace.Trace) *Table {
 			table.paths.addUse(call.NewPath, int(call.Rank))
 		}
 	}
-	if table.labels.selectPositions(); !table.paths.selectPositions() {
+	if table.labels.selectPositions(); !table.paths.selectPositions() || table.hasOwnerChange(t.Calls) {
 		return nil
-	}
-	for index := range t.Calls {
-		if call := &t.Calls[index]; call.NewPath != "" && table.GetPathOwner(call.Path) != table.GetPathOwner(call.NewPath) {
-			return nil
-		}
 	}
 	return table
 }
