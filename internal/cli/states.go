@@ -222,7 +222,7 @@ func (c *statesCommand) listJob(current api.Job) error {
 		if err := listed.RepeatTally(c.Context()); err != nil {
 			return err
 		}
-		if fmt.Sprint(listed.Summary.States) != fmt.Sprint(current.Report.Summary.States) {
+		if fmt.Sprint(listed.Summary.States) != fmt.Sprint(current.Report.States) {
 			fmt.Fprintln(c.ErrOrStderr(), "crashcut: the job exceeded the tally budget of another build; the list has the counts of this build")
 		}
 	}
