@@ -41,6 +41,19 @@ The first column includes the cost of the query log. The lazy evaluator began to
 neighboring figures compare. Change 3 also shrank the exported classes of 7102-024 from 523,000 words to 47,000. Change 6 took
 `Simplify` over 21 jobs from 2.4 to 1.0 s. With everything, 7101-237 takes 1.0 s (2.8M), 7102-159 0.5 (0.9M) and 7102-024 0.6 (7.5M).
 
+On an idle machine, in three alternating runs of `bench/stages`, change 1 alone took the exploration of 7101-237 from 3.5 s (2.9 to 3.7)
+to 1.7 s (1.5 to 1.9). Two small changes followed: hashes in the index of conjunctions (6.8 to 5.8 s on one shape under `strict`), and no
+second comparison of the literals of a nested conjunction (not measured alone).
+
+| core-seconds in package `guard`, whole job, with the callers' changes | before | after |
+| --- | --- | --- |
+| 7102-024 | over 145 | 2.0 |
+| 7105-036 | over 355 | 6.2 |
+| 1201-064 | 17.4 | 1.4 |
+| 2703-001 | 6.9 | 2.8 |
+| 918-083; 3001-011 | 9.1; 9.5 | 3.9; 3.7 |
+| 2702-032; 2701-023 | 1.2; 1.2 | 0.4; 0.7 |
+
 | M steps for four captured queries | a | b | c | d |
 | --- | --- | --- | --- | --- |
 | undo one decision per conflict | 5.3 | 1.8 | 42 | 4.3 |
@@ -56,6 +69,7 @@ neighboring figures compare. Change 3 also shrank the exported classes of 7102-0
 - **A cache of eight models** saved 38% of the steps on one job of nine, 12% on another, and cost up to 11% on the rest. Deferral gives the same gain.
 - **Wide conjunctions as trees with content-defined chunks** were slower on all long logs, 6.2 to 9.2 s on 7102-024.
 - **Smaller budgets after futile pruning searches** finished no further shape under `causal`.
+- **Dropping a learned clause after 48 idle visits instead of 512** saves about 14% of the time in guards on two parsers, and doubles one long proof.
 - A wrong guess: unit propagation on required disjunctions changes exploration by only about 15%, in either direction, and by 40% for the
   worse on one log. It stays because some single proofs take a tenth of the steps with it.
 
@@ -64,4 +78,4 @@ neighboring figures compare. Change 3 also shrank the exported classes of 7102-0
 - `rewrite_synced` repeats one proof for each of 277 sectors, and is no faster (2.3 s before, 2.6 after).
 - A location with k versions has a guard nested k deep, which each read evaluates. Of 12 generated shapes of 2,000 calls under `causal`,
   six still take over 12 s to explore, and one of 12 under `strict` as long with its explanation.
-- Guards are now 7 to 14% of the slow jobs that were profiled, 4% of the quick suite and 0.2% of `deep_directories`.
+- Guards are now 2 to 14% of those jobs, apart from 41% of 7102-024. They are 4% of the quick suite and 0.2% of `deep_directories`.
