@@ -103,6 +103,9 @@ func (u *unitRun) advanceJob(state jobState) error {
 	if state.HasRegions && state.Layout.countUntallied(state.Parts, total).Cmp(state.Layout.countUntallied(u.parts, total)) < 0 {
 		u.parts = state.Parts
 	}
+	if err := state.Layout.auditParts(u.parts, total); err != nil {
+		return inputError{err}
+	}
 	u.result.Summary.Merge(state.Layout.summarizeParts(u.parts, total))
 	return nil
 }
