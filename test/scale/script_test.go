@@ -52,6 +52,7 @@ func TestScriptsHaveTheFailuresOfTheirImages(t *testing.T) {
 		{"log_lines", "ext4-ordered", "commit", 512, 1, 3},
 		{"long_history", "ext4-ordered", "close", 512, 1, 3},
 		{"long_history", "ext4-journal", "commit", 512, 1, 3},
+		{"repeated_values", "ext4-ordered", "commit", 4096, 1, 1},
 		{"shared_file", "ext4-ordered", "close", 512, 3, 5},
 		{"shared_file", "btrfs", "strict", 4096, 1, 1},
 		{"shared_file", "ext4-writeback", "commit", 4096, 1, 1},
