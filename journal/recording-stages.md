@@ -36,7 +36,7 @@ would then differ from its recorded trace. The record command therefore explores
 again, so the work budget grows with its size, and the largest jobs are not divided.
 
 A check that falls back to the interpreter on the relaxed graph took over 350 core-seconds there, and 2 on its executions. The
-exploration now ends after about 8 s of logical work, or 4.5 s in one of at most 64 parts; the job then retains all executions. With 2.5 s for the
+exploration now ends after about 8 s of logical work, or a share of about 24 s beyond its budget in one of at most 64 parts; the job then retains all executions. With 2.5 s for the
 whole, a linked list of checksums that is as costly on every execution lost its omission: 83 core-seconds and a path of 31 s. Checksum collisions are
 not charged as work, so the limits can take several times as long.
 

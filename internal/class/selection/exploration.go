@@ -12,9 +12,9 @@ import (
 // A check can cost far more on the relaxed graph than on any execution. Past these limits the job retains all executions, and
 // only the failures found so far dictate schedules. See journal/recording-stages.md.
 const (
-	// wholeWorkMargin and partWorkMargin are the work by which an exploration may exceed its budget. One that cannot be divided
-	// gets more, because its check is probably as costly in each execution that the limit would retain.
-	wholeWorkMargin, partWorkMargin = 16 * explore.DefaultWorkBudget, 8 * explore.DefaultWorkBudget
+	// wholeWorkMargin is the work by which the whole may exceed its budget. It is high because a check that cannot be divided is
+	// probably as costly in each execution that the limit would retain. A part gets quotaWorkMargin for itself and each unit of its quota.
+	wholeWorkMargin, quotaWorkMargin = 16 * explore.DefaultWorkBudget, explore.DefaultWorkBudget * 3 / 4
 	// partQuota is the explore.Part.Quota of the whole. A part with less than minimumQuota is not divided.
 	partQuota, minimumQuota = 64, 8
 )
@@ -50,7 +50,7 @@ func (x *Exploration) ExplorePart(part *explore.Part, workBudget explore.Work) (
 	var err error
 	options, quota := explore.Options{RunBudget: runBudget, Part: part, WorkBudget: workBudget}, partQuota
 	if options.WorkLimit = workBudget + wholeWorkMargin; part != nil {
-		quota, options.WorkLimit = part.Quota, workBudget+partWorkMargin
+		quota, options.WorkLimit = part.Quota, workBudget+min(wholeWorkMargin, quotaWorkMargin*explore.Work(part.Quota+1))
 	}
 	if quota < minimumQuota {
 		options.WorkBudget = 0
