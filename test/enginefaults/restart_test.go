@@ -50,7 +50,7 @@ var restartFaults = []struct {
 	{"restart-write", `io.write(file, 4, "e")`, `io.size("/file") == 5`,
 		replaceText(lazyPackage+"text_splice.go", "writeText", "return e.Or(wasReached, isReached)", "return wasReached")},
 	{"restart-copy", `io.write(file, 0, io.read_file("/data"))`, `io.holds("/file", 0, io.read_file("/data"))`,
-		insertBefore(lazyPackage+"restart_files.go", "callWrite", "e.changeContent", "narrowed = newZeros(narrowed.length.maximum)")},
+		insertBefore(lazyPackage+"restart_files.go", "writeFile", "e.changeContent", "narrowed = newZeros(narrowed.length.maximum)")},
 	{"restart-truncate", `io.truncate(file, 2)`, `io.size("/file") == 2`,
 		insertBefore(lazyPackage+"text_splice.go", "truncateText", "var extensions", "isTruncated = never")},
 	{"restart-hole", `io.truncate(file, 2); io.truncate(file, 4)`, `io.holds("/file", 2, "\x00")`,
