@@ -176,6 +176,9 @@ func (s *snapshot) copyValue(v value, depth int) (copied, sample value) {
 	if s.isUnsupported = s.isUnsupported || depth > 4*nestingLimit; s.isUnsupported {
 		return v, starlark.None
 	}
+	if isListThunk(v) {
+		v = v.(*thunk).compute()
+	}
 	if getContainer(v) != nil {
 		if known := s.copies[v]; known != nil {
 			return known, s.getSample(v)

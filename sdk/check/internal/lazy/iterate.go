@@ -91,9 +91,13 @@ func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loo
 		return e.iterateChain(entries, body, exit)
 	}
 	var unions unionTree
-	missCount := 0
+	missCount, simplifyGap := 0, e.newSimplifier()
 	for index, entry := range entries {
 		if order.uncut != nil && e.simplifyCondition(order.uncut[index]) == always {
+			if order.successors != nil && e.applyFacts(entry.condition) != always &&
+				simplifyGap(e.And(entry.condition, order.successors[index].Not())) == never {
+				entry.condition = order.successors[index]
+			}
 			if e.runOnUncutEntry(entry, body, exit) == nil {
 				return nil
 			}

@@ -28,6 +28,8 @@ type entryOrder struct {
 	isChain bool
 	// uncut, if not nil, has for each entry of a slice the condition that it is present or beyond the end, as all later ones then are.
 	uncut []condition
+	// successors, for a slice without the last element, has the condition of the entry after each, which then is not the last.
+	successors []condition
 }
 
 func (e *evaluator) newContainer() container { return container{creator: e.selector.stack} }
@@ -224,10 +226,14 @@ func (e *evaluator) sliceEntries(entries []guarded, start, end int) *list {
 		if bound == 0 || bound >= len(entries) {
 			return newCondition(bound == 0)
 		}
-		switch bound {
-		case 1:
+		switch {
+		case bound == 1 && index > 0 && entries[index-1].condition == entries[index].condition:
+			return always
+		case bound == -1 && index+1 < len(entries) && entries[index+1].condition == entries[index].condition:
+			return never
+		case bound == 1:
 			return unions.uniteRange(0, index)
-		case -1:
+		case bound == -1:
 			return unions.uniteRange(index+1, len(entries)).Not()
 		}
 		direction, ordered := 0, entries
@@ -252,6 +258,9 @@ func (e *evaluator) sliceEntries(entries []guarded, start, end int) *list {
 		isFromStart := e.And(entry.condition, testFrom(index, start))
 		if entry.condition = e.And(isFromStart, testFrom(index, end).Not()); entry.condition != never {
 			sliced.entries, sliced.uncut = append(sliced.entries, entry), append(sliced.uncut, isFromStart)
+			if end == -1 {
+				sliced.successors = append(sliced.successors, entries[index+1].condition)
+			}
 		}
 	}
 	return sliced

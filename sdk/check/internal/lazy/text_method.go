@@ -80,6 +80,9 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 		if result := e.splitOffLastField(t, name, arguments); result != nil {
 			return result
 		}
+		if result := e.splitOverlongLine(t, name, arguments); result != nil {
+			return result
+		}
 		if t.length.minimum < t.overlongLength && strings.HasSuffix(name, "strip") {
 			callAgain := func(t *text) value { return e.callMethod(e.simplifyText(t), name, arguments, nil) }
 			return e.forkOnOverlong(t, callAgain, callAgain)
@@ -152,15 +155,20 @@ func (e *evaluator) callNullaryMethod(t *text, name string) value {
 	case strings.HasSuffix(name, "strip") && e.hasOnlyASCIISpaces(t):
 		return e.stripText(t, name, isSpace)
 	case strings.HasSuffix(name, "split") && e.hasOnlyASCIISpaces(t):
-		starts := e.findRunBounds(t, func(character byte) bool { return !isSpace(character) }, false)
-		for index, start := range starts {
-			if start.position > 0 {
-				starts[index].condition = e.And(start.condition, e.testByte(t, start.position-1, isSpace))
-			}
-		}
-		return e.listFields(t, starts, e.findRunBounds(t, isSpace, false), t.terminator, 0)
+		return e.splitAtSpaces(t)
 	}
 	return nil
+}
+
+// splitAtSpaces implements split without a separator, for a text whose white space is ASCII.
+func (e *evaluator) splitAtSpaces(t *text) value {
+	starts := e.findRunBounds(t, func(character byte) bool { return !isSpace(character) }, false)
+	for index, start := range starts {
+		if start.position > 0 {
+			starts[index].condition = e.And(start.condition, e.testByte(t, start.position-1, isSpace))
+		}
+	}
+	return e.listFields(t, starts, e.findRunBounds(t, isSpace, false), t.terminator, 0)
 }
 
 func (e *evaluator) callSubstringMethod(t *text, name, substring string) value {
@@ -245,7 +253,7 @@ func (e *evaluator) splitFewTimes(t *text, separator string, isFromEnd bool, rem
 // splitText returns the fields between separators, each with the first keptLength bytes of the separator
 // after it. It returns nil if two occurrences may overlap.
 func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, keptLength int64) value {
-	width, ends := int64(len(separator)), e.findOccurrences(t, separator, false)
+	firstByte, width, ends := separator[0], int64(len(separator)), e.findOccurrences(t, separator, false)
 	starts := []occurrence{{0, always}}
 	for index, end := range ends {
 		for earlier := index - 1; earlier >= 0 && starts[earlier+1].position > end.position; earlier-- {
@@ -265,11 +273,20 @@ func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, ke
 	if keptLength > 0 || width > 1 {
 		separator = t.terminator
 	}
-	return e.listFields(t, starts, ends, separator, keptLength)
+	fields := e.listFields(t, starts, ends, separator, keptLength)
+	for index := 1; index < len(ends) && width == 1; index++ {
+		if ends[index].condition != ends[index-1].condition {
+			continue
+		}
+		if content := e.findOnlyContent(t, starts[index].position, ends[index].position, firstByte); content != nil {
+			fields.entries[index] = guarded{ends[index].condition, content}
+		}
+	}
+	return fields
 }
 
 // listFields returns the list of the texts that run from each of starts to the next of ends, or to the end of t.
-func (e *evaluator) listFields(t *text, starts, ends []occurrence, terminator string, minimumLength int64) value {
+func (e *evaluator) listFields(t *text, starts, ends []occurrence, terminator string, minimumLength int64) *list {
 	fields, indexedEnds := e.newList(), e.indexOccurrences(ends)
 	bounds := indexedEnds.listBounds(t.length)
 	for _, start := range starts {

@@ -77,6 +77,9 @@ func (e *evaluator) decodeResult(v value) value {
 	case *text:
 		return e.newTranscodedThunk(v)
 	case *thunk:
+		if isListThunk(v) {
+			return e.newListThunk(func() value { return e.decodeResult(v.compute()) })
+		}
 		return &thunk{sample: v.sample, compute: func() value { return e.decodeResult(v.compute()) }}
 	case *choice:
 		return e.mergeCases(decodeAll(v.cases))
