@@ -91,13 +91,9 @@ func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loo
 		return e.iterateChain(entries, body, exit)
 	}
 	var unions unionTree
-	missCount, simplifyGap := 0, e.newSimplifier()
+	missCount := 0
 	for index, entry := range entries {
 		if order.uncut != nil && e.simplifyCondition(order.uncut[index]) == always {
-			if order.successors != nil && e.applyFacts(entry.condition) != always &&
-				simplifyGap(e.And(entry.condition, order.successors[index].Not())) == never {
-				entry.condition = order.successors[index]
-			}
 			if e.runOnUncutEntry(entry, body, exit) == nil {
 				return nil
 			}
@@ -121,8 +117,8 @@ func (e *evaluator) iterateEntries(entries []guarded, order entryOrder, body loo
 	return starlark.None
 }
 
-// runOnUncutEntry is runOnEntry for an entry of a slice that is absent only beyond its end. The condition of the entry has
-// those of all later ones, so the flow forks without a search.
+// runOnUncutEntry is runOnEntry for a field that is absent only beyond the end of its list. Its condition has those of many
+// other fields, so the flow forks without a search.
 func (e *evaluator) runOnUncutEntry(entry guarded, body loopBody, exit *junction) value {
 	return e.runIteration(exit, func() value {
 		switch isPresent := e.applyFacts(entry.condition); isPresent {
@@ -145,6 +141,12 @@ func (e *evaluator) runOnUncutEntry(entry guarded, body loopBody, exit *junction
 func (e *evaluator) iterateChain(entries []guarded, body loopBody, exit *junction) value {
 	previous := always
 	for _, entry := range entries {
+		if e.selectorStacks[entry.condition] == nil { // It is a field of a split.
+			if e.runOnUncutEntry(entry, body, exit) == nil {
+				return nil
+			}
+			continue
+		}
 		runBody := func(element value, exit *junction) value {
 			e.addFact(entry.condition)
 			return body(element, exit)

@@ -19,6 +19,8 @@ type container struct {
 	denseCount int
 	// getLength, if not nil, returns the number of present entries with smaller conditions than counting them gives.
 	getLength func() number
+	// completeValues, if not nil, has for each entry but the last the value that it has where the next is present.
+	completeValues []value
 	entryOrder
 }
 
@@ -28,8 +30,6 @@ type entryOrder struct {
 	isChain bool
 	// uncut, if not nil, has for each entry of a slice the condition that it is present or beyond the end, as all later ones then are.
 	uncut []condition
-	// successors, for a slice without the last element, has the condition of the entry after each, which then is not the last.
-	successors []condition
 }
 
 func (e *evaluator) newContainer() container { return container{creator: e.selector.stack} }
@@ -47,7 +47,7 @@ func getContainer(v value) *container {
 
 // beginWrite returns the condition that guards a write to c, or fails the flow if c cannot change.
 func (e *evaluator) beginWrite(c *container) condition {
-	c.getLength, c.entryOrder = nil, entryOrder{}
+	c.getLength, c.completeValues, c.entryOrder = nil, nil, entryOrder{}
 	switch {
 	case c.frozenOriginal != nil:
 		e.failFlow("cannot change a frozen " + c.frozenOriginal.Type())
@@ -258,9 +258,6 @@ func (e *evaluator) sliceEntries(entries []guarded, start, end int) *list {
 		isFromStart := e.And(entry.condition, testFrom(index, start))
 		if entry.condition = e.And(isFromStart, testFrom(index, end).Not()); entry.condition != never {
 			sliced.entries, sliced.uncut = append(sliced.entries, entry), append(sliced.uncut, isFromStart)
-			if end == -1 {
-				sliced.successors = append(sliced.successors, entries[index+1].condition)
-			}
 		}
 	}
 	return sliced

@@ -159,6 +159,10 @@ func (e *evaluator) narrowNumber(n number) number {
 	if n.isConstant() {
 		return n
 	}
+	hasMaximum := e.simplifyCondition(n.testAtLeast(n.maximum))
+	if hasMaximum == always {
+		return newConstant(n.maximum)
+	}
 	inner := n.getInnerValues()
 	getValue := func(index int) int64 {
 		switch {
@@ -182,7 +186,7 @@ func (e *evaluator) narrowNumber(n number) number {
 	}
 	low := findLast(0, func(isAtLeast condition) bool { return isAtLeast == always })
 	high := len(inner) + 1
-	if e.simplifyCondition(n.testAtLeast(n.maximum)) == never {
+	if hasMaximum == never {
 		high = findLast(low, func(isAtLeast condition) bool { return isAtLeast != never })
 	}
 	return n.clampRange(getValue(low), getValue(high))

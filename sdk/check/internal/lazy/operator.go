@@ -297,6 +297,8 @@ func (e *evaluator) sliceValue(operands []value) value {
 			return e.sliceText(t, start, *lazyEnd)
 		case isText:
 			return e.sliceText(t, start, newConstant(end))
+		case isList && l.isChain && start >= 0:
+			return e.sliceChain(l, int(start), int(end))
 		case isList:
 			return e.sliceEntries(l.entries, int(start), int(end))
 		}

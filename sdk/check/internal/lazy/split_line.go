@@ -1,20 +1,25 @@
 package lazy
 
-import "go.starlark.net/starlark"
+import (
+	"slices"
 
-// findOnlyContent returns the field of t from start to end as a stock value if the separator before it determines its bytes, as that
-// of a line in the middle of a write does. Otherwise it returns nil.
-func (e *evaluator) findOnlyContent(t *text, start, end int64, separator byte) (content value) {
-	c, offset, length := t.locateByte(start - 1)
-	if length <= end-start {
+	"go.starlark.net/starlark"
+)
+
+// findOnlyContent returns the field of t from start to end as a stock value if an adjacent separator at position determines its bytes,
+// as that of a line in the middle of a write does. Otherwise it returns nil.
+func (e *evaluator) findOnlyContent(t *text, start, end, position int64, separator byte) (content value) {
+	first := min(start, position)
+	c, offset, length := t.locateByte(first)
+	if first+length < max(end, position+1) {
 		return nil
 	}
 	e.chargeWork(len(c.variants))
 	for _, variant := range c.variants {
-		if variant[offset] != separator {
+		if variant[offset+position-first] != separator {
 			continue
 		}
-		field := newString(variant[offset+1:][:end-start], t.isBytes)
+		field := newString(variant[offset+start-first:][:end-start], t.isBytes)
 		if content != nil && content != field {
 			return nil
 		}
@@ -64,4 +69,42 @@ func (e *evaluator) splitOverlongLine(t *text, name string, arguments []value) v
 		}
 		return e.newListThunk(func() value { return splitFields(t) })
 	})
+}
+
+// mayLoseSeparator reports whether t may include position with a byte other than separator there.
+func (t *text) mayLoseSeparator(position int64, separator byte) bool {
+	c, offset, _ := t.locateByte(position)
+	return slices.ContainsFunc(c.variants, func(variant string) bool {
+		return variant[offset] != separator && variant[offset:offset+1] != t.terminator
+	})
+}
+
+// markChain shortens the fields of a split of t that cannot lose a separator.
+func (e *evaluator) markChain(fields *list, t *text, starts, ends []occurrence, separator byte) {
+	fields.isChain = true
+	for index, end := range ends {
+		start, field := starts[index].position, fields.entries[index].value.(*text)
+		field = field.getSubtext(0, field.length.clampRange(0, end.position-start))
+		fields.entries[index].value, field.overlongLength = field, 0
+		complete := e.findOnlyContent(t, start, end.position, starts[index+1].position-1, separator)
+		if complete == nil {
+			complete = field.getSubtext(0, newConstant(end.position-start))
+		}
+		fields.completeValues = append(fields.completeValues, complete)
+	}
+}
+
+// sliceChain is sliceEntries for entries of which each implies its predecessor, and a start that is not negative.
+func (e *evaluator) sliceChain(l *list, start, end int) *list {
+	sliced, omittedCount := e.newList(), max(0, -end)
+	for index := start; index < len(l.entries)-omittedCount && (end < 0 || index < end); index++ {
+		entry := guarded{l.entries[index+omittedCount].condition, l.entries[index].value}
+		if omittedCount > 0 && l.completeValues != nil {
+			entry.value = l.completeValues[index]
+		}
+		sliced.entries = append(sliced.entries, entry)
+	}
+	e.chargeWork(len(sliced.entries))
+	sliced.isChain = true
+	return sliced
 }

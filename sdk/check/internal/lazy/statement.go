@@ -174,6 +174,8 @@ func (e *evaluator) applyInPlace(operator syntax.Token, left, right value) value
 		switch container := current.value.(type) {
 		case *list:
 			hasContainer = hasContainer || operator == syntax.PLUS
+		case *thunk:
+			hasContainer = hasContainer || operator == syntax.PLUS && isListThunk(container)
 		case *table:
 			hasContainer = hasContainer || operator == syntax.PIPE && !container.isSet
 		}

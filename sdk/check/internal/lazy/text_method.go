@@ -274,11 +274,15 @@ func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, ke
 		separator = t.terminator
 	}
 	fields := e.listFields(t, starts, ends, separator, keptLength)
+	if width == 1 && !slices.ContainsFunc(starts[1:], func(next occurrence) bool { return t.mayLoseSeparator(next.position-1, firstByte) }) {
+		e.markChain(fields, t, starts, ends, firstByte)
+	}
 	for index := 1; index < len(ends) && width == 1; index++ {
 		if ends[index].condition != ends[index-1].condition {
 			continue
 		}
-		if content := e.findOnlyContent(t, starts[index].position, ends[index].position, firstByte); content != nil {
+		start := starts[index].position
+		if content := e.findOnlyContent(t, start, ends[index].position, start-1, firstByte); content != nil {
 			fields.entries[index] = guarded{ends[index].condition, content}
 		}
 	}

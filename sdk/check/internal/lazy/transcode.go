@@ -85,6 +85,9 @@ func (e *evaluator) decodeResult(v value) value {
 		return e.mergeCases(decodeAll(v.cases))
 	case *list: // The method has made it, so nothing else refers to it.
 		v.entries = decodeAll(v.entries)
+		for index, complete := range v.completeValues {
+			v.completeValues[index] = e.decodeResult(complete)
+		}
 	case starlark.Tuple:
 		decoded := make(starlark.Tuple, len(v))
 		for index, element := range v {
