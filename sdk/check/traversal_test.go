@@ -40,6 +40,7 @@ def check(io):
 		requireStockFailures(t, fmt.Sprintf(source, move, "len(a) + len(b) + len(c) != 2"), move != rename)
 		for _, test := range []string{
 			"len(a + c) == 1", "len(a) + 1 + (len(b) - 3) >= 0", "len(a) + len(a) + len(b) == 3", "min(len(a), 1) + len(b) == 2",
+			"len(a) < len(c)", "len(a) + 1 == len(b)", "2 - len(a) - len(c) == 1", "len(a) + 3 - (len(c) + 2) > 1", "len(b) != 2 - len(a)",
 		} {
 			requireStockFailures(t, fmt.Sprintf(source, move, test), true)
 		}

@@ -234,10 +234,8 @@ func (m *Mixtures) hashVersions(sum Sum) {
 			continue
 		}
 		// The first two and the last ones are complete. Most others lie in the middle of an unaligned rewrite.
-		base := m.indexedCount
-		if base > 1 {
-			base = len(m.baseVersions) + 1 - base
-		}
+		// The second precedes the first, which has lost all data and rarely has a stored checksum.
+		base := (len(m.baseVersions) + 1 - m.indexedCount) % len(m.baseVersions)
 		variants := m.baseVersions[base]
 		m.addPrefixVersions(base, func(pieceCounts []int) (sums []Sum) {
 			state, hashedCount := m.algorithm.newHash(), 0

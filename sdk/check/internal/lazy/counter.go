@@ -93,7 +93,7 @@ func (e *evaluator) countEntries(entries []guarded) number {
 	count := newNumber(values, func(index int) condition { return counter.testAtLeast(len(conditions), int(values[index])) })
 	if count.source != nil {
 		count.source.counted = new(e.newUnionTree(listConditions(entries)))
-		if len(e.listedDirectories) > 0 {
+		if len(e.listedDirectories) > 0 && slices.ContainsFunc(unmerged, e.isListed) {
 			count.source.entries = slices.Clone(unmerged)
 		}
 	}

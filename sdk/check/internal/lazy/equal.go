@@ -116,6 +116,9 @@ func (e *evaluator) testEqualLazily(a, b value, depth int) (result condition, is
 		return e.testEqualDigest(a, b), true
 	case *number:
 		other, isNumber := asNumber(b)
+		if result := e.combineCounts(syntax.EQL, *a, other); isNumber && result != nil {
+			return e.getTruth(result), true
+		}
 		if isNumber && other.countValues() <= a.countValues() {
 			return e.getTruth(e.forkOnNumber(other, func(constant int64) value {
 				return newBoolean(e.testEqualNumber(*a, constant))

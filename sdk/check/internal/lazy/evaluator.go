@@ -166,7 +166,7 @@ type evaluator struct {
 	scans          map[scanKey]scanResult
 	overlongClaims map[storedSum]*overlongClaim
 	pureResults    map[pureCall]pureResult
-	// listedDirectories has the directory of each entry of listings.
+	// listedDirectories has the directory of each entry of listings, and of its complement.
 	listedDirectories map[listedName]fsview.Node
 	// storedFields has the fields of each split by their offset in the file.
 	storedFields map[storedFieldKey]map[int64]*storedField

@@ -240,6 +240,7 @@ func (e *evaluator) listStoredNames(directory fsview.Node) []guarded {
 		for _, name := range names {
 			result.names = append(result.names, guarded{name.Condition, starlark.String(name.Value)})
 			e.listedDirectories[listedName{name.Condition, name.Value}] = directory
+			e.listedDirectories[listedName{name.Condition.Not(), name.Value}] = directory
 		}
 		e.listings[directory.Handle] = result
 	}

@@ -20,7 +20,7 @@ type orderEncoding struct {
 	exact []condition
 	// counted is set if the integer is the number of its conditions that hold.
 	counted *unionTree
-	// entries is the argument of countEntries, if that has set counted and a directory was listed.
+	// entries is the argument of countEntries, if that has set counted and some are from a listing.
 	entries []guarded
 	// isCounter marks a variable that is incremented under conditions. lowerBound is nil or a number that never exceeds it.
 	isCounter  bool

@@ -143,10 +143,8 @@ func (e *evaluator) applyLazyBinary(operator syntax.Token, left, right value) va
 
 // applyArithmetic returns nil if the operator has no lazy form. At least one operand is not constant.
 func (e *evaluator) applyArithmetic(operator syntax.Token, left, right number) value {
-	if operator == syntax.PLUS {
-		if sum := e.addCounts(left, right); sum != nil {
-			return sum
-		}
+	if result := e.combineCounts(operator, left, right); result != nil {
+		return result
 	}
 	switch {
 	case !left.isConstant() && !right.isConstant() && left.countValues() < right.countValues() && operator != syntax.MINUS:
