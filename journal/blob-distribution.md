@@ -156,3 +156,28 @@ These were measured together with the changes in `scheduling.md`. About 8% of a 
 
 `BenchmarkSmallCopies` stores 40 kB copies from 32 goroutines. Three alternating runs on a loaded machine took 1.06, 1.12 and 1.34 ms a
 copy with a sync each, and 0.22, 0.32 and 0.57 ms with the journal, without the later checkpoint.
+
+## A night of real data
+
+Plain seed 2702 with `--real-data` has 3.1 GiB of traces, the largest of 256 MiB. One pair of these machines carries 222 MiB/s. With all
+links of a night in use, the three coordinators together sent only 605 MiB/s of plain TCP. They must send the data three times, as two
+copies and one download, so the links need about 16 s. A one-core worker that also relays received 27 MiB/s.
+
+Each row is one run on 60 workers.
+
+| change | all submitted | last report | waiting for blobs | between workers |
+| --- | --- | --- | --- | --- |
+| none | 65 s | 87 s | 388 slot-seconds | 7.1 GB |
+| a connection per large upload; no repair of an arriving copy; one file per blob on a worker; and a faster engine | 24 s | 44 s | 494 | 8.6 GB |
+| a unit waits for a worker that has its large trace | 42 s | 55 s | 263 | 3.4 GB |
+
+- In the first row each coordinator received 7 to 9 GB to store 3.7, and an HTTP/2 server gives a connection a window of 1 MiB. The three
+  changes of the second row were not timed separately.
+- Unbounded connections were a mistake. The coordinators lost their leader in both later runs, while a probe showed no sync over 0.4 s, so
+  the cause was the congested link. That also explains the slower submission of the third row. A node now has two large copies in transit to
+  each peer. `docs/performance.md` has the result.
+- With the last change, the job of 256 MiB took 14 s after its submission instead of 20, and 13 slot-seconds instead of 76. A unit waits only
+  if the queue before it is shorter than a fetch, and at most for one fetch.
+
+Not built: forwarding a copy while it arrives, and fetching only the ranges of a trace that a unit reads. A tally unit that builds the graph
+still fetches the whole trace.
