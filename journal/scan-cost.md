@@ -28,6 +28,9 @@ Rows with several changes were not measured apart.
 | `reversed` is lazy | 50 JSON lines of 9 KB | over 5 | 1.1 |
 | each sector is compared with a preimage once | 2703-001 | 2.4 | 1.8 |
 | JSON members in different variants of a sector are no duplicates | `json_slots`, 90 steps | 2.9 | 0.3 |
+| an overlong line is split when its fields are used; a line inside one write is a stock string | a CSV file of 13,176 rows per rank | over 8 | 2.4 |
+| lines before the first zero form a chain, which needs no search | an index of 229 lines, whole job | over 100 | 77 |
+| the relaxed graph reads a sector with k appends in k runs, not k² | the same | 43, after other changes | 7.3 |
 
 ## What failed
 
@@ -40,6 +43,7 @@ Rows with several changes were not measured apart.
 
 - A parser that can accept a line which has lost its newline has n² pairs of a start and an end. With 200 unsynced lines of 9 KB,
   splitting each into fields, or `json.decode` of each, takes over 4; 50 lines take 0.4 to 2.8.
+- Splitting 400 unsynced lines of 100 bytes into fields takes 1.5 to 3.8 if the parser does not first reject zeros.
 - Counting the valid ones among 400 unsynced lines, without a `break`, needs a counter of size n².
 - A JSON array of many strings that each span sectors has n² parses: 60 strings take 2.
 - The CRC of a line whose characters span several sectors enumerates the replacements: 40 such lines take over 5.

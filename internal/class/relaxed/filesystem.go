@@ -92,7 +92,12 @@ func (r fileReader) ReadPiece(context task.Context, offset, length int64) (strin
 	if len(extents) == 0 {
 		return zeroPage[:length], nil
 	}
-	end := r.limitToSize(context, offset, offset+length)
+	// The bytes beyond all extents are zeros, whatever the size is.
+	writtenEnd := offset + 1
+	for _, e := range extents {
+		writtenEnd = max(writtenEnd, e.end)
+	}
+	end := r.limitToSize(context, offset, min(writtenEnd, offset+length))
 	if only := extents[0]; len(extents) == 1 && only.data != nil && only.start <= offset && offset+length <= min(end, only.end) {
 		return unsafe.String(&only.data[offset-only.start], length), nil // The data of a trace is immutable.
 	}
@@ -121,7 +126,7 @@ func (r fileReader) listVisibleExtents(context task.Context, start, end int64) (
 	// A sector that holds one write holds all that precede it in every schedule.
 	var tested []*call
 	run := &r.file.runs[runIndex]
-	for _, e := range slices.Backward(run.extents[:run.findLastPersisted(context, r.Table)+1]) {
+	for _, e := range slices.Backward(run.extents[:r.countRelevantExtents(context, run)]) {
 		if !run.isSerialized && !slices.ContainsFunc(tested, e.call.precedesCall) {
 			if len(tested) > 0 && !branchOn(context, e.getGuard(r.Table)) {
 				continue
@@ -133,6 +138,23 @@ func (r fileReader) listVisibleExtents(context task.Context, start, end int64) (
 		}
 	}
 	return extents
+}
+
+// countRelevantExtents returns a number of leading extents of run after which none is visible. Of k appends, it omits those beyond
+// the size too, so that the sector takes k runs and not one for each pair of a last append and a size.
+func (r fileReader) countRelevantExtents(context task.Context, run *sectorRun) int {
+	areAppends := len(run.extents) > 2
+	for index := 1; areAppends && index < len(run.extents); index++ {
+		previous, next := run.extents[index-1], run.extents[index]
+		areAppends = previous.start < next.start && previous.call.precedesCall(next.call)
+	}
+	if !areAppends {
+		return run.findLastPersisted(context, r.Table) + 1
+	}
+	suffixes := run.getSuffixes(r.Table)
+	return sort.Search(len(run.extents), func(index int) bool {
+		return !branchOn(context, r.Table.And(suffixes[index], r.file.size.getThreshold(r.Table, uint64(run.extents[index].start+1))))
+	})
 }
 
 // limitToSize returns the size of the file, limited to the range from start to end.
