@@ -54,7 +54,9 @@ func (u *classUnit) executeParts(arguments partArguments) (job.Result, error) {
 		return job.Result{}, err
 	}
 	u.hasReplaysUnit = true // A continuation has the samples of the earlier job instead.
-	explored, err := u.exploreWithOptions(arguments.Audit, explore.Options{Part: &parts[arguments.Index]})
+	part := &parts[arguments.Index]
+	// A target of an earlier release ignores Part, and explores the whole trace with RunBudget.
+	explored, err := u.exploreWithOptions(arguments.Audit, explore.Options{Part: part, RunBudget: part.RunBudget})
 	if err != nil {
 		return job.Result{}, err
 	}
