@@ -27,6 +27,7 @@ func ExploreParts(t *testing.T, table *guard.Table, buildProgram func() task.Pro
 		for index := range decoded.Parts {
 			pending = append(pending, &decoded.Parts[index])
 		}
+		decoded.Parts = nil
 		results = append(results, decoded)
 	}
 	return testutil.RequireValue(explore.ImportShards(table, results...))(t), len(results) - 1

@@ -113,6 +113,23 @@ func TestEachKindOfWorkSpreadsOverPartsWithoutRepetition(t *testing.T) {
 	}
 }
 
+func TestPartsRequireAWorkBudgetAndCannotBeDropped(t *testing.T) {
+	const sectorCount = 200
+	run := func(context task.Context, _ string) error {
+		context.ForEach(sectorCount, func(context task.Context, index int) error { return readLetters(context, index, index+1, 10*millisecond) })
+		return nil
+	}
+	program := task.Program{Oracle: []task.Phase{{Name: "check", IsIndependent: true, Keys: []string{""}, Run: run}}}
+	table := guard.NewTable(graphtest.BuildOverwriteGraph(t, sectorCount))
+	for _, workBudget := range []explore.Work{0, explore.DefaultWorkBudget} {
+		result := testutil.RequireValue(explore.FindClasses(table, program, explore.Options{WorkBudget: workBudget}))(t)
+		_, err := explore.ImportShards(table, result.Export(table))
+		if expectsParts := workBudget > 0; (len(result.Parts) > 0) != expectsParts || (err != nil) != expectsParts {
+			t.Errorf("WorkBudget = %d: %d parts and the import error %v, expected both only above 0", workBudget, len(result.Parts), err)
+		}
+	}
+}
+
 func requireEquivalentLeaves(t *testing.T, table *guard.Table, actual, expected []explore.Leaf) {
 	t.Helper()
 	classes := map[string][2][]guard.Guard{}

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/audit"
@@ -110,6 +111,7 @@ func (r Result) Export(table *guard.Table) ExportedResult {
 }
 
 // ImportShards returns the union of the results of shards and parts. It joins the leaves that one exploration would have joined.
+// The caller must clear ExportedResult.Parts once it has scheduled them.
 func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) {
 	type identity struct {
 		position Position
@@ -124,6 +126,9 @@ func ImportShards(table *guard.Table, shards ...ExportedResult) (Result, error) 
 	var classes [][]guard.Guard
 	indexes := map[identity]int{}
 	for _, shard := range shards {
+		if len(shard.Parts) > 0 {
+			return result, fmt.Errorf("the exploration has %d unscheduled parts", len(shard.Parts))
+		}
 		roots, err := table.Import(shard.Guards)
 		if err != nil {
 			return result, err

@@ -93,8 +93,9 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	if len(exploration.Parts) > 0 && len(exploration.SuspectPairs) == 0 {
 		return shardResult{Shard: s, Exploration: exploration}, nil // The parts replay the samples.
 	}
-	table := guard.NewTable(u.graph)
-	classes, err := explore.ImportShards(table, exploration)
+	table, finished := guard.NewTable(u.graph), exploration
+	finished.Parts = nil
+	classes, err := explore.ImportShards(table, finished)
 	if err != nil {
 		return shardResult{}, &protocol.TargetError{Message: err.Error()}
 	}
