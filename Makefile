@@ -4,17 +4,25 @@ VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 # Without the commit's ID in it, a target's hash changes only with its code.
 BUILD = CGO_ENABLED=0 $(GO) build -trimpath -buildvcs=false -ldflags='-s -w'
 ARCHIVE = crashcut-$(VERSION)-linux-$(shell $(GO) env GOARCH)
+# `make lint` runs go vet.
+TEST = $(GO) test -count=1 -vet=off -timeout 30m
+# go test starts packages in this order, so those that take longest are first.
+PACKAGES = ./test/fault ./test/differential ./test/enginefaults ./test/designs ./test/mutants ./sdk/check ./...
 
-.PHONY: build test race lint demo dist clean
+.PHONY: build test test-all race lint demo dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
 
+# The skipped scenario injects its faults one at a time, which takes minutes on any machine.
 test:
-	$(GO) test -count=1 -timeout 30m ./...
+	$(TEST) -skip '^TestPromisesHoldUnderFaults$$' $(PACKAGES)
+
+test-all:
+	$(TEST) $(PACKAGES)
 
 race:
-	$(GO) test -count=1 -race -short -timeout 30m ./...
+	$(TEST) -race -short $(PACKAGES)
 
 lint:
 	$(GO) vet ./...

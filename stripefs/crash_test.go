@@ -117,6 +117,7 @@ func newRacingProgram(seed uint64) stripefstest.Program {
 }
 
 func TestRacingCallsKeepTheContract(t *testing.T) {
+	t.Parallel()
 	models := persistence.GetModelNames()
 	for _, model := range models {
 		t.Run(model, func(t *testing.T) {
@@ -138,6 +139,7 @@ func TestRacingCallsKeepTheContract(t *testing.T) {
 // TestNarrowCrashWindows runs the short sequences whose failing states a random workload rarely
 // reaches. In the tree of setUpTree, /a and /c are on one metadata server and /b on the other.
 func TestNarrowCrashWindows(t *testing.T) {
+	t.Parallel()
 	for name, run := range map[string]func(*stripefs.Session) error{
 		"a new entry replaces a durable one": func(s *stripefs.Session) error {
 			_, err := s.Create("/a/new", stripefs.GetDefaultLayout())

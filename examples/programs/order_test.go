@@ -10,6 +10,7 @@ import (
 )
 
 func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "python3", "tee")
 	programPath, err := filepath.Abs("testdata/order.py")
 	if err != nil {
@@ -58,6 +59,7 @@ func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
 }
 
 func TestMissingBarrierShowsWithAnOpenMPIFileBehindAWrapper(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "mpiexec", "cc")
 	launcherPath, _ := exec.LookPath("mpiexec")
 	prefix, programPath := filepath.Dir(filepath.Dir(launcherPath)), filepath.Join(t.TempDir(), "barrier")

@@ -69,6 +69,7 @@ func checkInput(t *testing.T, expected []string, arguments ...string) report.Rep
 }
 
 func TestTracedPrograms(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		program, example, variant string
 		traceFlags, checkFlags    []string
@@ -134,6 +135,7 @@ func TestImportedEventsAreJudgedByTheChecker(t *testing.T) {
 }
 
 func TestFindingsOccurOnRealExt4(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "mkfs.ext4", "sqlite3", "git")
 	if _, err := os.Stat("/dev/loop-control"); err != nil || exec.Command("unshare", "--mount", "true").Run() != nil {
 		t.Skip("the test needs loop devices and the privilege to mount them")

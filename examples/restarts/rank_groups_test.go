@@ -62,6 +62,7 @@ func checkRankSource(t *testing.T, statements ...any) (report rankReport) {
 }
 
 func TestDependentRanksGetTheReportOfIndependentOnes(t *testing.T) {
+	t.Parallel()
 	const sync, skippedSync, dependence = "io.fsync(file)", "rank == 1 or io.fsync(file)", `io.list_dir("/")`
 	for _, test := range []struct{ runSync, restartSync, expectedTitle string }{
 		{sync, sync, ""}, {skippedSync, sync, "check failed"}, {sync, skippedSync, "second crash"},

@@ -27,6 +27,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestVerdictsMatchFileNames(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob("*.star")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("Glob(*.star) = %v, %v; expected at least one workload", paths, err)

@@ -23,6 +23,7 @@ def check(io):
 `
 
 func TestContinuationRunsTheSpawnsOfAnEvaluationThatNowCompletes(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, enumeratedWorkload, workload.Options{SectorSize: 512})
 	limited := f.findClasses(false, 8)
 	if f.isPossible(limited.failed) || !f.isPossible(limited.unexplored) {
@@ -38,6 +39,7 @@ func TestContinuationRunsTheSpawnsOfAnEvaluationThatNowCompletes(t *testing.T) {
 }
 
 func TestContinuationCoversTheFallbacksOfAllParts(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, enumeratedWorkload, workload.Options{SectorSize: 512})
 	whole, _, err := explore.PlanContinuation(f.table, f.findClasses(false, 8).Result, 8)
 	if err != nil {

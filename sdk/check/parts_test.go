@@ -45,6 +45,7 @@ func (f fixture) requireSameFailuresInParts(workBudget explore.Work) {
 }
 
 func TestItemsOfAllTypesReachOtherProcesses(t *testing.T) {
+	t.Parallel()
 	newFixture(t, fmt.Sprintf(appendingWorkload, 12, `"d" * 4095`, `
     if io.exists("/log"):
         io.for_each(enumerate(ITEMS), check_sector)
@@ -56,6 +57,7 @@ def check_sector(io, item):
 }
 
 func TestOneLazyTaskSpreadsOverRangesOfCuts(t *testing.T) {
+	t.Parallel()
 	source := fmt.Sprintf(appendingWorkload, 24, `"d" * 700 + " %d" % step`, `
     last = -1
     for line in str(io.read_file("/log")).splitlines():
@@ -80,6 +82,7 @@ func TestOneLazyTaskSpreadsOverRangesOfCuts(t *testing.T) {
 }
 
 func TestLastLoopOfACheckSpreadsOverParts(t *testing.T) {
+	t.Parallel()
 	newFixture(t, fmt.Sprintf(appendingWorkload, 9, `"d" * 4095`, `
     offsets, size = [4096 * step for step in range(COUNT)], io.size("/log")
     if size == 4096:

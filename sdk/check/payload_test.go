@@ -14,6 +14,7 @@ import (
 const appendSealed = `write_all(io, file, seal(io, get_data(io, "new")))`
 
 func TestTrailerAfterLongRealDataPasses(t *testing.T) {
+	t.Parallel()
 	for _, isValid := range trailerTests {
 		for name, steps := range map[string][2]string{
 			"append":    {`b""`, appendSealed},
@@ -30,6 +31,7 @@ func TestTrailerAfterLongRealDataPasses(t *testing.T) {
 }
 
 func TestTrailerThatReaderInvertsPasses(t *testing.T) {
+	t.Parallel()
 	source := fmt.Sprintf(trailerWorkload, `b""`, appendSealed, "io.crc32(data[:-4]) == decode(data[-4:]) ^ 0xffffffff") + `
 def decode(field):
     number = 0
@@ -41,6 +43,7 @@ def decode(field):
 }
 
 func TestTrailerFormatsAfterRealDataPass(t *testing.T) {
+	t.Parallel()
 	const source = `
 def encode(number):
     return bytes([number >> shift & 255 for shift in (24, 16, 8, 0)])
@@ -76,6 +79,7 @@ def check(io):
 
 // The outer trailer makes the inner CRC a part of checksummed data.
 func TestCRCOfTornPrefixInsideChecksummedDataNeverPasses(t *testing.T) {
+	t.Parallel()
 	const run = `data = get_data(io, "new", 60 * 4096)
     def sum_with_holes(is_hole):
         mixed = b""
@@ -113,6 +117,7 @@ func TestCRCOfTornPrefixInsideChecksummedDataNeverPasses(t *testing.T) {
 }
 
 func TestTrailerAfterRealDataAgreesWithInterpreter(t *testing.T) {
+	t.Parallel()
 	for _, isValid := range trailerTests {
 		source := strings.NewReplacer("60 * 4096", "8 * 512", "20480", "1025", "not in", "in").Replace(
 			fmt.Sprintf(trailerWorkload, `b""`, appendSealed, isValid))

@@ -3,10 +3,7 @@ package check_test
 import (
 	"fmt"
 	"hash/crc32"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/check"
@@ -30,21 +27,11 @@ func requireLazyVerdict(t *testing.T, source string, isFailureExpected bool) cla
 	return result
 }
 
-// The verdicts in the file names are model-labelled.
 func TestReadersGetTheirVerdicts(t *testing.T) {
-	paths, err := filepath.Glob("testdata/readers/*.star")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("found the scripts %q with the error %v", paths, err)
-	}
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			source, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			requireLazyVerdict(t, string(source), strings.HasSuffix(path, ".fail.star"))
-		})
-	}
+	t.Parallel()
+	runOnScripts(t, "testdata/readers", func(t *testing.T, source string, isFailureExpected bool) {
+		requireLazyVerdict(t, source, isFailureExpected)
+	})
 }
 
 func TestLogParsersNeedNoEnumeration(t *testing.T) {

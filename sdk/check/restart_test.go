@@ -150,6 +150,7 @@ func (f *restartFixture) compareRestarts(t *testing.T, prologue string, conditio
 }
 
 func TestRestartChangesDataAsTheStockInterpreterDoes(t *testing.T) {
+	t.Parallel()
 	newRestartFixture(t, `
 def setup(io):
     io.write(io.create("/a"), 0, "ab")
@@ -172,6 +173,7 @@ def run(io, rank):
 }
 
 func TestRestartChangesNamesAsTheStockInterpreterDoes(t *testing.T) {
+	t.Parallel()
 	var operations []string
 	for _, call := range []string{
 		`io.unlink, "/a"`, `io.unlink, "/dir/b"`, `io.unlink, "/dir"`, `io.rmdir, "/dir"`, `io.rmdir, "/a"`, `io.mkdir, "/dir"`,

@@ -35,6 +35,7 @@ func requireNoPass(t *testing.T, source string) {
 }
 
 func TestIntactCRCThatResemblesTornOneNeverPasses(t *testing.T) {
+	t.Parallel()
 	var mixture []byte
 	for index := range 20 {
 		mixture = append(mixture, pattern.Generate(fmt.Sprintf("%d/%d", index*index/3%2, index), 4096)...)
@@ -49,6 +50,7 @@ func TestIntactCRCThatResemblesTornOneNeverPasses(t *testing.T) {
 
 // "plumless" and "buckeroo" have the same CRC-32.
 func TestReencodedValuesCollideStructurally(t *testing.T) {
+	t.Parallel()
 	const source = `
 def get_fields(word):
     return [word + str(index) * %d + (word[0] if index == 5 else "") for index in range(6)]
@@ -81,6 +83,7 @@ def check(io):
 
 // The first line, with its last sector lost, has the CRC 0 and so does not change the CRC of the second.
 func TestLineWithoutSeparatorCollidesStructurally(t *testing.T) {
+	t.Parallel()
 	var head string
 	for attempt := 0; head == ""; attempt++ {
 		prefix := fmt.Appendf(nil, "%s%08d%s", strings.Repeat("a", 4*4096-8), attempt, make([]byte, 4096))
@@ -132,6 +135,7 @@ def check(io):
 var trailerTests = []string{"encode(io.crc32(data[:-4])) == data[-4:]", "io.crc32(data) == 0x2144df1c"}
 
 func TestTrailerAfterPatternOrShortRealDataIsDecided(t *testing.T) {
+	t.Parallel()
 	for _, isValid := range trailerTests {
 		for name, steps := range map[string][2]string{
 			"append":   {`b""`, `write_all(io, file, seal(io, get_data(io, "new")))`},
@@ -148,6 +152,7 @@ func TestTrailerAfterPatternOrShortRealDataIsDecided(t *testing.T) {
 }
 
 func TestTrailerOfDataWithHolesAtInterruptedLengthNeverPasses(t *testing.T) {
+	t.Parallel()
 	const run = `data, mixed = get_data(io, "new", 60 * 4096), b""
     for page in range(60):
         mixed += b"\x00" * 4096 if page * page // 3 % 2 else data[page * 4096:(page + 1) * 4096]
@@ -159,6 +164,7 @@ func TestTrailerOfDataWithHolesAtInterruptedLengthNeverPasses(t *testing.T) {
 }
 
 func TestTrailerOfUnknownMixtureIsNoPayload(t *testing.T) {
+	t.Parallel()
 	const run = `old, new, mixed = get_data(io, "old"), get_data(io, "new"), b""
     for page in range(60):
         mixed += (old, new)[page * page // 3 % 2][page * 4096:(page + 1) * 4096]
@@ -170,6 +176,7 @@ func TestTrailerOfUnknownMixtureIsNoPayload(t *testing.T) {
 }
 
 func TestCRCThatEqualsDataAtAnotherLengthNeverPasses(t *testing.T) {
+	t.Parallel()
 	const pageCount = 100
 	for _, step := range []int{1, -1} {
 		mixture := pattern.Generate("data", pageCount*4096)
@@ -201,6 +208,7 @@ func formatTrailer(prefix []byte, stored uint32) string {
 }
 
 func TestResidueWithTrailerThatResemblesTornOneNeverPasses(t *testing.T) {
+	t.Parallel()
 	mixture := pattern.Generate("data", 20*4096+100)
 	for _, page := range []int{1, 3, 4, 8, 11, 12, 17} {
 		clear(mixture[page*4096:][:4096])
@@ -217,6 +225,7 @@ def check(io):
 }
 
 func TestResidueWithTrailerThatEqualsDataAtAnotherLengthNeverPasses(t *testing.T) {
+	t.Parallel()
 	mixture := pattern.Generate("data", 100*4096)
 	stored := binary.LittleEndian.Uint32(mixture[50*4096:])
 	for _, page := range []int{3, 20, 21, 70} {

@@ -10,33 +10,43 @@ import (
 	"lakemoor.example/crashcut/stripefs/workload"
 )
 
-// The verdicts in the file names are model-labelled.
-func TestSmallCasesFailInTheStatesOfTheStockInterpreter(t *testing.T) {
-	paths, err := filepath.Glob("testdata/verdicts/*.star")
+// runOnScripts runs test in parallel on each script in directory. The verdicts in the file names are model-labelled.
+func runOnScripts(t *testing.T, directory string, test func(t *testing.T, source string, isFailureExpected bool)) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "*.star"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found the scripts %q with the error %v", paths, err)
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			source, err := os.ReadFile(path)
 			if err != nil {
 				t.Fatal(err)
 			}
-			f := newFixture(t, string(source), workload.Options{})
-			lazyResult, stockResult := f.findClasses(false, 0), f.findClasses(true, 0)
-			f.requireSameFailures(lazyResult, stockResult)
-			if f.isPossible(f.table.Or(lazyResult.unexplored, stockResult.unexplored)) {
-				t.Error("some crashes are unexplored")
-			}
-			if hasFailure := f.isPossible(lazyResult.failed); hasFailure != strings.HasSuffix(path, ".fail.star") {
-				t.Errorf("some crash fails: %t, expected the opposite", hasFailure)
-			}
+			test(t, string(source), strings.HasSuffix(path, ".fail.star"))
 		})
 	}
 }
 
+func TestSmallCasesFailInTheStatesOfTheStockInterpreter(t *testing.T) {
+	t.Parallel()
+	runOnScripts(t, "testdata/verdicts", func(t *testing.T, source string, isFailureExpected bool) {
+		f := newFixture(t, source, workload.Options{})
+		lazyResult, stockResult := f.findClasses(false, 0), f.findClasses(true, 0)
+		f.requireSameFailures(lazyResult, stockResult)
+		if f.isPossible(f.table.Or(lazyResult.unexplored, stockResult.unexplored)) {
+			t.Error("some crashes are unexplored")
+		}
+		if hasFailure := f.isPossible(lazyResult.failed); hasFailure != isFailureExpected {
+			t.Errorf("some crash fails: %t, expected the opposite", hasFailure)
+		}
+	})
+}
+
 // These logs have too many mixtures to be solved exactly.
 func TestStructuralCollisionsOfLongLogsNeverPass(t *testing.T) {
+	t.Parallel()
 	const source = `
 def encode(number):
     return bytes([number >> shift & 255 for shift in (0, 8, 16, 24)])
@@ -84,6 +94,7 @@ def check(io):
 
 // The content that the stored checksum was computed from is one that no process kill leaves, and that the check never computes.
 func TestChecksumOfUnknownMixtureNeverPasses(t *testing.T) {
+	t.Parallel()
 	const source = `
 def encode(number):
     return bytes([number >> shift & 255 for shift in (0, 8, 16, 24)])

@@ -39,6 +39,7 @@ func TestMutantsMatchReference(t *testing.T) {
 			continue
 		}
 		t.Run(mutant.Name, func(t *testing.T) {
+			t.Parallel()
 			overlayPath, err := overlay.WriteFile(root, mutant.Edits, t.TempDir())
 			if err != nil {
 				t.Fatal(err)

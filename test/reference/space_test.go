@@ -20,6 +20,7 @@ const vectorDirectory = "../../testdata/vectors"
 
 // The vectors have expected counts only for their own models, and use calls that stripefs does not.
 func TestStateCountsMatchStatespaceInEveryModel(t *testing.T) {
+	t.Parallel()
 	for _, model := range persistence.GetModelNames() {
 		checkedCount := 0
 		for index := range 200 {
@@ -50,6 +51,7 @@ func TestStateCountsMatchStatespaceInEveryModel(t *testing.T) {
 }
 
 func TestStateCountsMatchVectors(t *testing.T) {
+	t.Parallel()
 	content, err := os.ReadFile(filepath.Join(vectorDirectory, "expected.json"))
 	if err != nil {
 		t.Fatal(err)

@@ -37,7 +37,9 @@ func BuildPrograms(patterns ...string) (directory string) {
 	if err != nil {
 		panic(err)
 	}
-	if output, err := exec.Command("go", append([]string{"build", "-o", directory}, patterns...)...).CombinedOutput(); err != nil {
+	// Debug information slows the link, and each job hashes and copies its target.
+	command := exec.Command("go", append([]string{"build", "-ldflags=-s -w", "-o", directory}, patterns...)...)
+	if output, err := command.CombinedOutput(); err != nil {
 		_ = os.RemoveAll(directory) // The build error is the one to report.
 		panic(fmt.Sprintf("go build %v: %v\n%s", patterns, err, output))
 	}

@@ -1,0 +1,9 @@
+package night
+
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestMain(m *testing.M) { testutil.RunWithBallast(m) }

@@ -1,0 +1,9 @@
+package checkpoint_test
+
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestMain(m *testing.M) { testutil.RunWithBallast(m) }

@@ -1,0 +1,9 @@
+package scale
+
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestMain(m *testing.M) { testutil.RunWithBallast(m) }
