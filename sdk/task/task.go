@@ -45,6 +45,9 @@ type Phase struct {
 	// IsIndependent marks an oracle phase whose tasks write nothing, not even to scratch tables, and
 	// spawn only into this phase. The class engine spreads its tasks over several workers.
 	IsIndependent bool
+	// SharesQueries means that each index of a Context.ForEach depends on most cached queries of the earlier ones. Each worker would
+	// repeat those, so the class engine divides such a loop only if they are a small part of its work. It affects no verdict.
+	SharesQueries bool
 	// AllowsWrites lets the tasks of an oracle phase write to the disks. They may not call HasExecutedAny.
 	AllowsWrites bool
 	// Keys are the tasks that run without being spawned.

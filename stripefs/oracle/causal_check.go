@@ -9,7 +9,7 @@ import (
 
 func (h *history) buildCausalPhase() task.Phase {
 	c := h.buildCausalHistory()
-	return task.Phase{Name: causalPhase, Layer: task.Filesystem, Keys: []string{""}, Run: func(context task.Context, _ string) error {
+	run := func(context task.Context, _ string) error {
 		// A call depends on later ones, so this order keeps the queries from nesting deeply.
 		context.ForEach(len(c.calls), func(context task.Context, index int) error {
 			return causalJudge{c, context}.checkCall(c.calls[len(c.calls)-1-index])
@@ -23,7 +23,8 @@ func (h *history) buildCausalPhase() task.Phase {
 			})
 		}
 		return nil
-	}}
+	}
+	return task.Phase{Name: causalPhase, Layer: task.Filesystem, SharesQueries: true, Keys: []string{""}, Run: run}
 }
 
 // checkCall requires that a call which must be durable is intact.

@@ -75,6 +75,7 @@ type Engine struct {
 	isRepeating    bool
 	conditions     []guard.Guard
 	wideDecision   wideDecision
+	pruningResults map[pruningKey][]int32
 	transaction
 }
 
@@ -249,7 +250,7 @@ func (e *Engine) pushDecision(p *partition) {
 	case e.random != nil && len(p.guards) >= wideDecisionLength:
 		e.alternatives = append(e.alternatives, e.listWideAlternatives(p)...)
 	default:
-		e.alternatives = e.solver.AppendPossible(e.alternatives, p.guards, pruningStepBudget)
+		e.appendAlternatives(p)
 	}
 	d := decision{p, e.digest, e.solver.GetMark(), first, first, len(e.alternatives), guard.False, guard.True}
 	if d.end == first {

@@ -15,9 +15,18 @@ type Version struct {
 // ReadSet is the state that a computation has read, on any of its paths. nil is the empty set.
 type ReadSet struct {
 	versions []*Version
+	// subsets holds the large sets that it includes. Copying them would take quadratic time for a chain of dependent results.
+	subsets []*ReadSet
+	// unwrittenSerial is the latest versionLog.writeSerial at which the current run had written no element.
+	unwrittenSerial int64
+	// collectionSerial is versionLog.collectionSerial when the set was last appended to versionLog.subsets.
+	collectionSerial int64
 	// epoch is the latest versionLog.epoch at which no element had changed since the computation.
 	epoch int32
 }
+
+// maxCopiedVersionCount is the length of the largest ReadSet that RecordReadSet copies.
+const maxCopiedVersionCount = 64
 
 type versionLog struct {
 	// epoch counts the commits that wrote anything.
@@ -26,6 +35,11 @@ type versionLog struct {
 	// reads[firstRead:] belongs to the innermost of collectionDepth calls of CollectReads.
 	reads                      []*Version
 	firstRead, collectionDepth int
+	// subsets is like reads, for the sets that are not copied.
+	subsets []*ReadSet
+	// writeSerial counts the elements that were added to runVersions, and collectionSerial changes whenever
+	// the innermost call of CollectReads does, or subsets is truncated.
+	writeSerial, collectionSerial int64
 	// latestSet is usually equal to the next, because consecutive sectors read the same entries and file.
 	latestSet *ReadSet
 }
@@ -39,7 +53,13 @@ func (l *versionLog) RecordRead(version *Version) {
 
 // RecordReadSet is RecordRead for each element of set. It accompanies each use of a cached result.
 func (l *versionLog) RecordReadSet(set *ReadSet) {
-	if set != nil && l.collectionDepth > 0 {
+	switch {
+	case set == nil || l.collectionDepth == 0:
+	case len(set.versions) > maxCopiedVersionCount || len(set.subsets) > 0:
+		if set.collectionSerial != l.collectionSerial {
+			set.collectionSerial, l.subsets = l.collectionSerial, append(l.subsets, set)
+		}
+	default:
 		for _, version := range set.versions {
 			l.RecordRead(version)
 		}
@@ -50,15 +70,17 @@ func (l *versionLog) RecordReadSet(set *ReadSet) {
 func (l *versionLog) RecordWrite(version *Version) {
 	if !version.isWrittenByRun {
 		version.isWrittenByRun, l.runVersions = true, append(l.runVersions, version)
+		l.writeSerial++
 	}
 }
 
 // CollectReads calls compute, which must not panic, and returns what it read. The reads do not count
 // for an enclosing call until they are passed to RecordReadSet.
 func (l *versionLog) CollectReads(compute func()) *ReadSet {
-	outerFirst := l.firstRead
+	outerFirst, firstSubset := l.firstRead, len(l.subsets)
 	l.firstRead = len(l.reads)
 	l.collectionDepth++
+	l.collectionSerial++
 	compute()
 	// Nested calls overwrite readIndex, and so leave duplicates. Recording all reads again removes them.
 	recorded := l.reads[l.firstRead:]
@@ -66,9 +88,18 @@ func (l *versionLog) CollectReads(compute func()) *ReadSet {
 	for _, version := range recorded {
 		l.RecordRead(version)
 	}
-	if versions := l.reads[l.firstRead:]; l.latestSet == nil || l.latestSet.epoch != l.epoch || !slices.Equal(l.latestSet.versions, versions) {
-		l.latestSet = &ReadSet{slices.Clone(versions), l.epoch}
+	recordedSets := l.subsets[firstSubset:]
+	l.subsets = l.subsets[:firstSubset]
+	l.collectionSerial++
+	for _, set := range recordedSets {
+		l.RecordReadSet(set)
 	}
+	versions, subsets := l.reads[l.firstRead:], l.subsets[firstSubset:]
+	if set := l.latestSet; set == nil || set.epoch != l.epoch || !slices.Equal(set.versions, versions) || !slices.Equal(set.subsets, subsets) {
+		l.latestSet = &ReadSet{versions: slices.Clone(versions), subsets: slices.Clone(subsets), epoch: l.epoch}
+	}
+	l.subsets = l.subsets[:firstSubset]
+	l.collectionSerial++
 	l.collectionDepth--
 	l.reads, l.firstRead = l.reads[:l.firstRead], outerFirst
 	return l.latestSet
@@ -79,7 +110,8 @@ func (l *versionLog) IsStale(set *ReadSet) bool {
 	if set == nil || set.epoch == l.epoch {
 		return false
 	}
-	if slices.ContainsFunc(set.versions, func(version *Version) bool { return version.changeEpoch > set.epoch }) {
+	if slices.ContainsFunc(set.versions, func(version *Version) bool { return version.changeEpoch > set.epoch }) ||
+		slices.ContainsFunc(set.subsets, l.IsStale) {
 		return true
 	}
 	set.epoch = l.epoch
@@ -88,8 +120,15 @@ func (l *versionLog) IsStale(set *ReadSet) bool {
 
 // HasWrittenAny reports whether the current run has written an element of set.
 func (l *versionLog) HasWrittenAny(set *ReadSet) bool {
-	return set != nil && len(l.runVersions) > 0 &&
-		slices.ContainsFunc(set.versions, func(version *Version) bool { return version.isWrittenByRun })
+	if set == nil || len(l.runVersions) == 0 || set.unwrittenSerial == l.writeSerial {
+		return false
+	}
+	if slices.ContainsFunc(set.versions, func(version *Version) bool { return version.isWrittenByRun }) ||
+		slices.ContainsFunc(set.subsets, l.HasWrittenAny) {
+		return true
+	}
+	set.unwrittenSerial = l.writeSerial
+	return false
 }
 
 func (l *versionLog) endRunVersions() {

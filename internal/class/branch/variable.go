@@ -13,6 +13,8 @@ type partition struct {
 	isOpaque bool
 	// isImplication marks the guards of an Implication, which are no partition.
 	isImplication bool
+	// hasPruningResult means that Engine.pruningResults may have a key with id.
+	hasPruningResult bool
 }
 
 // Variable is an immutable value that depends on the (cut, state) pair.

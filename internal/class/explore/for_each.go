@@ -49,8 +49,13 @@ func (x *explorer) deferIndexes(f *forecast, first, end int) bool {
 	if indexWork == 0 || f.remainingCount == 1 && len(x.deferred) == 0 {
 		return false
 	}
+	sharedWork, isDivisible := x.estimateSharedWork(f)
+	if !isDivisible {
+		return false
+	}
 	exported := x.exportIndexes(first, end)
 	if exported != nil {
+		x.repeatedWork += sharedWork
 		x.deferred = append(x.deferred, deferredWork{exported, x.condition, deferral{work: indexWork * Work(end-first)}})
 	}
 	return exported != nil
@@ -93,7 +98,7 @@ func (x *explorer) exploreIndexes(first, end, count int, check func(task.Context
 	initial := scope{source: x.scope.source, kind: taskrules.Query, siblingCount: multiplySiblings(max(1, x.scope.siblingCount), count)}
 	initial.template, initial.onSuccess = &loop.recorded, func(int) { loop.recorded.endRun() }
 	initial.isOutermost = outerIndex == noIndex
-	progress := forecast{startWork: x.getWork()}
+	progress := x.newForecast()
 	for index = first; index < end; index++ {
 		if initial.isOutermost && index > first && x.deferIndexes(&progress, index, end) {
 			break

@@ -13,11 +13,11 @@ import (
 // runRound runs or defers the tasks of the current round, after which the phase has had taskCount.
 func (x *explorer) runRound(tasks []pendingTask, taskCount int) error {
 	isShuffled, firstLeaf := false, len(x.result.Leaves)
-	x.roundForecast = forecast{startWork: x.getWork()}
+	x.roundForecast = x.newForecast()
 	for len(tasks) > 0 && x.phaseLimit == nil {
 		x.task, tasks = tasks[0], tasks[1:]
 		x.condition = x.table.And(x.table.Simplify(x.task.condition), x.getAssumedClass())
-		x.roundForecast.remainingCount, x.taskForecast = len(tasks), forecast{startWork: x.getWork()}
+		x.roundForecast.remainingCount, x.taskForecast = len(tasks), x.newForecast()
 		if !taskrules.ExceedsPhaseLimit(x.round, taskCount) {
 			x.runTask(x.task.key)
 		} else {
@@ -39,7 +39,7 @@ func (x *explorer) runRound(tasks []pendingTask, taskCount int) error {
 		if isFairSample {
 			tasks = x.deferTasks(tasks, taskWork)
 		}
-		isShuffled, x.roundForecast = true, forecast{startWork: x.getWork()}
+		isShuffled, x.roundForecast = true, x.newForecast()
 	}
 	if isShuffled {
 		sortLeaves(x.result.Leaves[firstLeaf:])

@@ -53,9 +53,28 @@ func (x *explorer) isWorthDeferring(remaining Work) bool {
 
 // forecast extrapolates the work of the tasks of a round, or of the indexes of a loop.
 type forecast struct {
-	// startWork is getWork before the doneCount finished elements.
-	startWork                 Work
+	// startWork is getWork before the doneCount finished elements, and startQueryWork is explorer.queryWork at that time.
+	startWork, startQueryWork Work
 	doneCount, remainingCount int
+}
+
+func (x *explorer) newForecast() forecast {
+	return forecast{startWork: x.getWork(), startQueryWork: x.queryWork}
+}
+
+// minDivisibleWorkRatio is the ratio of divisible to shared work from which two parts each have 1.5 times their setup; see getPartWork.
+const minDivisibleWorkRatio = 3
+
+// estimateSharedWork returns the work of the queries that each part of the loop of f would repeat, and whether the other
+// remaining work justifies that.
+func (x *explorer) estimateSharedWork(f *forecast) (sharedWork Work, isDivisible bool) {
+	if !x.getPhase().SharesQueries {
+		return 0, true
+	}
+	extrapolateWork := func(spent Work) Work { return spent / Work(f.doneCount) * Work(f.remainingCount) }
+	loopQueryWork := x.queryWork - f.startQueryWork
+	sharedWork = x.queryWork - x.taskForecast.startQueryWork + extrapolateWork(loopQueryWork)
+	return sharedWork, extrapolateWork(x.getWork()-f.startWork-loopQueryWork) >= minDivisibleWorkRatio*sharedWork
 }
 
 // finishElement follows an element of f. It returns the expected work of each remaining one if they should be deferred, or else 0.

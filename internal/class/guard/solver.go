@@ -81,6 +81,9 @@ func (s *Solver) getValue(node persistence.Node) truth { return truthByValue[s.c
 
 var truthByValue = [...]truth{persistence.Undecided: truthUnknown, persistence.In: truthTrue, persistence.Out: truthFalse}
 
+// GetAssumptions returns the arguments of Assume that have not been undone. The caller must not modify them.
+func (s *Solver) GetAssumptions() []Guard { return s.assumptions }
+
 // GetMark returns the current position.
 func (s *Solver) GetMark() Mark {
 	return Mark{s.class.GetMark(), len(s.literals), len(s.cells), len(s.abstractTerms), len(s.assumptions), s.pendingClauses}

@@ -1,0 +1,45 @@
+package explore_test
+
+import (
+	"strconv"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/test/graphtest"
+)
+
+func TestLoopWithSharedQueriesIsDividedOnlyIfTheyAreCheap(t *testing.T) {
+	const sectorCount = 100
+	for _, test := range []struct {
+		queryWork, indexWork int64
+		isDivided            bool
+	}{{40 * millisecond, millisecond, false}, {millisecond, 40 * millisecond, true}} {
+		var evaluatePrefix func(task.Context, int) (string, error)
+		evaluatePrefix = func(context task.Context, index int) (string, error) {
+			return context.Evaluate(strconv.Itoa(index), func(context task.Context) (string, error) {
+				if context.(task.SymbolicContext).ChargeWork(test.queryWork); index == 0 {
+					return "", nil
+				}
+				return evaluatePrefix(context, index-1)
+			})
+		}
+		run := func(context task.Context, _ string) error {
+			context.ForEach(sectorCount, func(context task.Context, index int) error {
+				if _, err := evaluatePrefix(context, index); err != nil {
+					return err
+				}
+				return readLetters(context, index, index+1, test.indexWork)
+			})
+			return nil
+		}
+		program := task.Program{Oracle: []task.Phase{{Name: "check", SharesQueries: true, Keys: []string{""}, Run: run}}}
+		table := guard.NewTable(graphtest.BuildOverwriteGraph(t, sectorCount))
+		divided, partCount := exploreParts(t, table, program, explore.Options{WorkBudget: explore.DefaultWorkBudget})
+		if (partCount > 1) != test.isDivided {
+			t.Errorf("queryWork %d, indexWork %d: %d parts, expected several: %v", test.queryWork, test.indexWork, partCount, test.isDivided)
+		}
+		requireEquivalentLeaves(t, table, divided.Leaves, exploreAndImport(t, table, program, explore.Options{}).Leaves)
+	}
+}
