@@ -1,9 +1,6 @@
 package lazy
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // This file builds the content of a file from its writes. Each operation shares the cells that it does not change.
 
@@ -32,32 +29,6 @@ func cutRange(t *text, start, end int64) *text {
 	return stored
 }
 
-// selectCell returns the cell that is then where test holds, and otherwise elsewhere.
-func (e *evaluator) selectCell(test condition, then, otherwise *cell) *cell {
-	if then == otherwise {
-		return then
-	}
-	e.chargeWork(forkWork * (len(then.variants) + len(otherwise.variants)))
-	selected := &cell{variants: slices.Clone(otherwise.variants)}
-	for _, isSelected := range otherwise.conditions {
-		selected.conditions = append(selected.conditions, e.And(test.Not(), isSelected))
-	}
-	for variant, content := range then.variants {
-		isSelected := e.And(test, then.conditions[variant])
-		if index := slices.Index(selected.variants, content); index < 0 {
-			selected.variants, selected.conditions = append(selected.variants, content), append(selected.conditions, isSelected)
-		} else if isSelected == test {
-			selected.conditions[index] = e.Or(test, otherwise.conditions[index])
-		} else {
-			selected.conditions[index] = e.Or(isSelected, selected.conditions[index])
-		}
-	}
-	if len(selected.variants) == 1 {
-		selected.conditions = alwaysList
-	}
-	return selected
-}
-
 // cellRun puts consecutive cells of one length in one span, because each later write copies all spans of the file.
 type cellRun struct{ cells *[]*cell }
 
@@ -77,11 +48,11 @@ func (e *evaluator) spliceTexts(first, second *text) *text {
 	spliced, start := cutRange(first, 0, first.length.minimum), first.length.minimum
 	var run cellRun
 	for _, end := range first.length.listValues()[1:] {
-		isFirst := first.length.testAtLeast(end)
+		selector := cellSelector{evaluator: e, test: first.length.testAtLeast(end)}
 		for outer := range e.iteratePieces(first, start, end) {
 			for inner := range e.iteratePieces(second, outer.position, outer.position+outer.getLength()) {
 				offset, length := inner.position-outer.position, inner.getLength()
-				selected := e.selectCell(isFirst, e.projectCell(outer.cell, offset, offset+length), inner.cell)
+				selected := selector.selectCell(e.projectCell(outer.cell, offset, offset+length), inner.cell)
 				spliced.spans = run.appendCell(spliced.spans, selected, inner.position)
 			}
 		}
