@@ -49,9 +49,14 @@ A failure of `restart`, a limit and the stock interpreter all count as a violati
 | the search starts beside a costly restart, with smaller parts | 7104-280, critical path | 3.5 | 2.1 |
 | parts learn SHA-256 preimages in advance only if `run` computed some | a download directory of 32 ranks, all parts | 59 | 18 |
 | an example comes from a kill or a power loss after a short search | 7102-117, join | 1.6 | 1.4 |
+| a guarded write reuses each condition that equals the previous cell's | 7108-101, all units | 78 | 61 |
+| the last join decodes one finding per ID, and the classes only after a limit | 7108-027; 7108-101, last join | 1.5; 0.8 | 1.2; 0.6 |
 
 One class for all offsets of a write gained nothing measurable. Reusing the speculative search in a failing job, and a part of
 its own for masked failures, were not timed alone.
+
+Caching the whole list of a cell's conditions gained almost nothing (7108-101: 79 to 74). Of up to 21 conditions, the two of the
+stored sector differ in every cell, so the cache has one entry per index.
 
 ## Open
 
@@ -60,3 +65,6 @@ its own for masked failures, were not timed alone.
 - Writes after an append at an undecided size take sizes times sectors (7108-101).
 - A restart that lists a shared directory is not divided, and each of its representatives reads all files sector by sector.
 - The built-in scenarios take about 0.1 per job, with a flat profile.
+- The tally waits for the last join of the second crashes: 1.1 to 1.9 s on the critical paths of 7108-027, 7108-101 and 7105-234.
+- The selection of representatives is serial, and mostly solver time: 2.2 s in 7108-027, and 1.1 s in 7108-101.
+- A truncate loads every sector of its file, which is a third of the search in the parts of 7108-027.

@@ -1,7 +1,6 @@
 package analysis
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,8 +35,11 @@ type suspendedExplanation struct {
 type restartOutput struct {
 	Path   []int
 	Result protocol.LifecycleResult
-	// Context is the only field of an output that the first part passes on.
-	Context           *protocol.PartContext
+	// PartFindings replaces Result.Findings in an output with a Path.
+	PartFindings []encodedFinding
+	// EncodedContext is a protocol.PartContext, whose formulas the join needs only after a limit or for the fallback.
+	// It is the only field of an output that the first part passes on.
+	EncodedContext    []byte
 	ConfirmedFindings report.Findings
 }
 
@@ -59,7 +61,7 @@ func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err er
 		part.Context = nil
 		values := []any{part}
 		if context != nil {
-			values = append(values, restartOutput{Context: context})
+			values = append(values, restartOutput{EncodedContext: codec.MustMarshal(context)})
 		}
 		hashes := make([]digest.Hash, len(values))
 		for position, value := range values {
@@ -106,7 +108,11 @@ func (u *classUnit) storeLifecycleResult(path []int, searched protocol.Lifecycle
 		return result, err
 	}
 	searched.Parts = nil
-	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(restartOutput{Path: path, Result: searched}))
+	output := restartOutput{Path: path, Result: searched}
+	if len(path) > 0 {
+		output.PartFindings, output.Result.Findings = encodeFindings(searched.Findings), nil
+	}
+	hash, err := u.encodeBlob(output)
 	result.Outputs = []digest.Hash{hash}
 	return result, err
 }
@@ -140,22 +146,37 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 }
 
 func (u *classUnit) addRestartOutputs(explanation *explain.Explanation, outputs []restartOutput) error {
-	context, needsFallback := new(protocol.PartContext), false
+	var encodedContext []byte
+	var needsFallback, hasClassLimit bool
 	var parts []protocol.LifecycleResult
+	var partFindings []encodedFinding
 	for _, output := range outputs {
-		context, needsFallback = cmp.Or(output.Context, context), needsFallback || output.Result.HasDependentRanks
+		if output.EncodedContext != nil {
+			encodedContext = output.EncodedContext
+		}
+		needsFallback, hasClassLimit = needsFallback || output.Result.HasDependentRanks, hasClassLimit || len(output.Result.ClassLimits) > 0
 		if u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...); len(output.Path) > 0 {
-			parts = append(parts, output.Result)
+			parts, partFindings = append(parts, output.Result), append(partFindings, output.PartFindings...)
 		} else if err := u.addLifecycleResult(explanation, output.Result); err != nil {
 			return err
+		}
+	}
+	var context protocol.PartContext
+	if encodedContext != nil && (needsFallback || hasClassLimit) {
+		if err := codec.Unmarshal(encodedContext, &context); err != nil {
+			return fmt.Errorf("decode the context of the restart parts: %w", err)
 		}
 	}
 	if needsFallback {
 		return u.searchFallback(explanation, context.Fallback)
 	}
-	var merged protocol.LifecycleResult
+	findings, err := decodeSmallestFindings(partFindings)
+	if err != nil {
+		return err
+	}
+	merged := protocol.LifecycleResult{Findings: findings}
 	for _, part := range parts {
-		merged.Findings, merged.FinalIDs = append(merged.Findings, part.Findings...), append(merged.FinalIDs, part.FinalIDs...)
+		merged.FinalIDs = append(merged.FinalIDs, part.FinalIDs...)
 		for _, limit := range part.ClassLimits {
 			if limit.ClassIndex < 0 || limit.ClassIndex >= len(context.Classes.Roots) {
 				return &protocol.TargetError{Message: fmt.Sprintf("the target returned a limit for the unknown class %d", limit.ClassIndex)}
@@ -165,17 +186,10 @@ func (u *classUnit) addRestartOutputs(explanation *explain.Explanation, outputs 
 				merged.LimitGuards.Roots = append(merged.LimitGuards.Roots, context.Classes.Roots[limit.ClassIndex])
 			}
 		}
-		part.Findings = nil
 		if err := u.addLifecycleResult(explanation, part); err != nil {
 			return err
 		}
 	}
-	// Of the findings with one ID, that with the fewest losses in its first crash is reported.
-	countLosses := func(found report.Finding) int { return len(cmp.Or(found.Crash, new(report.Crash)).Lost) }
-	slices.SortStableFunc(merged.Findings, func(a, b report.Finding) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), countLosses(a)-countLosses(b))
-	})
-	merged.Findings = slices.CompactFunc(merged.Findings, func(a, b report.Finding) bool { return a.ID == b.ID })
 	for index, found := range merged.Findings {
 		if slices.Contains(merged.FinalIDs, found.ID) {
 			continue
