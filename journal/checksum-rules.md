@@ -86,7 +86,8 @@ The first version counted the two pieces of a sector that a length cuts as two h
 ## Open
 
 - An unknown CRC can still equal pattern bytes by chance, by estimate 4e-8 per length and at most about 1e-6.
-- A literal CRC of an irregular mixture of more than 14 sectors passes if it follows its own data inside checksummed data. Its trace is that of a correct writer.
+- A CRC of an irregular mixture of more than 14 sectors passes if it follows its own data inside checksummed data, and results from the script's own
+  arithmetic. Its trace is that of a correct writer. A literal is recognized in the source and solved exactly, except for the 0.8% that resemble sizes.
 - Lengths of rank 14 or less are solved exactly, so about 1 file in 100,000 has a real chance collision that is reported.
 - Go programs and traced programs record no checksums, because they may use any library. Their trailer in a growing file is unexplorable beyond
   about 38 unsynced sectors of data other than `io.pattern`. So is that of a script whose checksummed range starts relative to the file's end.

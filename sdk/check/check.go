@@ -84,6 +84,7 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 	c.usage.isExcused, c.usage.isMisspelled = map[string]bool{}, c.newSpellingTest(recorded.Trace)
 	c.getOwners = sync.OnceValue(func() *ownership.Table { return ownership.NewTable(recorded.Trace) })
 	c.AddComputedSums(recorded.Checksums)
+	c.AddComputedSums(listLiteralSums(loaded))
 	return c
 }
 

@@ -78,6 +78,7 @@ def check(io):
 		"f = s.pop|for i in range(2): f()":                          false,
 		"f = s.append|for i in range(2): max([1], key = f)":         false,
 		"f = s.append|for i in range(2): sorted([1], f)":            false,
+		"f = s.append|for i in range(2): sorted(*[[1], f])":         false,
 		"for i in s: ALIAS(i)\nALIAS = hidden":                      false,
 		"for i in s: late(i)\nif True:| def late(x): x.pop()":       false,
 	} {

@@ -60,7 +60,7 @@ func mayMutateOuterValue(statement syntax.Stmt) (mayMutate bool) {
 func isDirectCall(call *syntax.CallExpr) bool {
 	return isNamedFunction(call.Fn) && !slices.ContainsFunc(call.Args, func(argument syntax.Expr) bool {
 		if unpacked, isUnary := argument.(*syntax.UnaryExpr); isUnary {
-			return unpacked.Op == syntax.STARSTAR
+			return unpacked.Op == syntax.STARSTAR || unpacked.Op == syntax.STAR && isBuiltin(call.Fn, "sorted")
 		}
 		keyword, isBinary := argument.(*syntax.BinaryExpr)
 		if isBinary && keyword.Op == syntax.EQ {

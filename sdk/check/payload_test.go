@@ -92,27 +92,31 @@ func TestCRCOfTornPrefixInsideChecksummedDataNeverPasses(t *testing.T) {
 	formatWorkload := func(stored, isValid string) string {
 		return fmt.Sprintf(trailerWorkload, `b""`, fmt.Sprintf(run, stored), "len(data) < 61 * 4096 and "+isValid)
 	}
-	formatLiteral := func(pages ...int) string {
+	computeSum := func(pages ...int) uint32 {
 		mixture := pattern.Generate("new", 60*4096)
 		slices.Reverse(mixture)
 		for _, page := range pages {
 			clear(mixture[page*4096:][:4096])
 		}
-		return fmt.Sprint(crc32.ChecksumIEEE(mixture))
+		return crc32.ChecksumIEEE(mixture)
 	}
+	formatExpression := func(sum uint32) string { return fmt.Sprintf("%d << 16 | %d", sum>>16, sum&0xffff) }
+	irregularSum := computeSum(2, 3, 8, 9, 10, 14, 23, 31, 40, 57)
 	for name, stored := range map[string]string{
-		"computed":          `sum_with_holes(lambda page: page * page // 3 % 2)`,
-		"exclusive or":      `sum_with_holes(lambda page: page % 7 == 1) ^ sum_with_holes(lambda page: page % 5 == 1) ^ io.crc32(data)`,
-		"literal, pair":     formatLiteral(7, 41),
-		"literal, run":      formatLiteral(30, 31, 32, 33, 34),
-		"literal, periodic": formatLiteral(2, 3, 14, 15, 26, 27, 38, 39, 50, 51),
+		"computed":             `sum_with_holes(lambda page: page * page // 3 % 2)`,
+		"exclusive or":         `sum_with_holes(lambda page: page % 7 == 1) ^ sum_with_holes(lambda page: page % 5 == 1) ^ io.crc32(data)`,
+		"arithmetic, pair":     formatExpression(computeSum(7, 41)),
+		"arithmetic, run":      formatExpression(computeSum(30, 31, 32, 33, 34)),
+		"arithmetic, periodic": formatExpression(computeSum(2, 3, 14, 15, 26, 27, 38, 39, 50, 51)),
+		"integer literal":      fmt.Sprint(irregularSum),
+		"string literal":       fmt.Sprintf(`int("%08x", 16)`, irregularSum),
 	} {
 		for _, isValid := range trailerTests {
 			t.Run(name, func(t *testing.T) { requireNoPass(t, formatWorkload(stored, isValid)) })
 		}
 	}
 	for _, isValid := range trailerTests {
-		requireLazyVerdict(t, formatWorkload("0x12345678", isValid), false)
+		requireLazyVerdict(t, formatWorkload(formatExpression(0x12345678), isValid), false)
 	}
 }
 

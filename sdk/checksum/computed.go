@@ -9,11 +9,16 @@ import (
 // longContentLength is the length above which the sectors of a content can exceed exactRank.
 const longContentLength = exactRank * trace.MinSectorSize
 
+// UnknownLength is the trace.Checksum.Length of a value that may be the checksum of any content, such as a literal.
+const UnknownLength = -1
+
 // computedSums holds the checksums that the writers of the data have computed, without their preimages.
 type computedSums struct {
 	lengthsByPrefix  map[uint32][]int
 	prefixesByLength map[int][]uint32
-	// count counts all of them, and longCount those of more than longContentLength bytes.
+	// literals has the prefixes of those with UnknownLength.
+	literals []uint32
+	// count counts all others, and longCount those of more than longContentLength bytes.
 	count, longCount int
 }
 
@@ -27,6 +32,10 @@ func (r *Registry) AddComputedSums(checksums []trace.Checksum) {
 	c := &r.computed
 	for _, added := range checksums {
 		if Algorithm(added.Algorithm) != r.algorithm || slices.Contains(c.lengthsByPrefix[added.Prefix], added.Length) {
+			continue
+		}
+		if added.Length == UnknownLength {
+			c.literals = append(c.literals, added.Prefix)
 			continue
 		}
 		if c.count == 0 {

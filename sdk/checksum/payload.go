@@ -9,8 +9,9 @@ import (
 // Those bytes were computed from no content, unless the writer has stored a checksum in its payload. They are therefore an artifact
 // at one length of the data if:
 //   - they lie next to that length, inside a version whose checksum the writer has computed;
-//   - the writer has not computed their value from data that a mixture of that length can equal or collide with; and
-//   - no simple mixture of that length has their value, which may be a literal or the result of the program's own arithmetic.
+//   - the writer has not computed their value from data that a mixture of that length can equal or collide with;
+//   - their value is no literal of the program; and
+//   - no simple mixture of that length has their value, which may be the result of the program's own arithmetic.
 
 const (
 	// payloadMargin bounds the distance from the end of the data to the start of its checksum field.
@@ -203,6 +204,9 @@ func (x *payloadIndex) mayHavePreimage(stored Sum, length int, sum Sum, pieceCou
 	}
 	if pieceCount <= x.simple.exactCount {
 		return false
+	}
+	if slices.Contains(x.computed.literals, stored.GetCRC()) {
+		return true
 	}
 	isComputed := slices.ContainsFunc(x.computed.lengthsByPrefix[stored.GetCRC()], func(computedLength int) bool {
 		return computedLength == length || x.preservesSum(stored, min(computedLength, length), max(computedLength, length))
