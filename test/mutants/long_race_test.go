@@ -1,10 +1,12 @@
 package mutants
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -92,5 +94,18 @@ def run(io, rank):
 		if coverage := runCheck(t, exitFailed, "--contract", "causal", input)[0].Coverage; coverage.HasKind("redundant_executions") {
 			t.Errorf("%s: the coverage under the contract causal is %+v", input, coverage)
 		}
+	}
+	// Trailing bytes give an equivalent build with another hash.
+	otherTarget := filepath.Join(t.TempDir(), "stripefs")
+	if err := durable.WriteExecutable(otherTarget, func(file *os.File) error {
+		_, err := file.WriteString(readFile(t, filepath.Join(binaryDirectory, "stripefs")) + "\x00")
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	arguments := []string{strings.TrimSuffix(path, "star") + "trace", "--target", otherTarget}
+	runCheck(t, exitPassed, arguments...)
+	if message := runCheck(t, exitError, append(arguments, "--contract", "causal")...)[0].Error; !strings.Contains(message, "--executions") {
+		t.Errorf("the error of another build is %q, expected advice to record with --executions", message)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // firstRecordingKind records the first execution of a large script beside a unit of selectionKind. The argument is the script.
@@ -56,7 +57,9 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 			}
 		}
 	}
-	return dispatchUnit(ctx, spec, unit, environment)
+	result, err := dispatchUnit(ctx, spec, unit, environment)
+	result.Summary.Merge(report.Summary{DeferredError: recording.DescribeMissingExecutions(spec, tracePath)})
+	return result, err
 }
 
 // listFirstUnits returns the children of the unit that has stored the job's trace.
