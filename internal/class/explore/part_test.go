@@ -116,7 +116,9 @@ func TestEachKindOfWorkSpreadsOverPartsWithoutRepetition(t *testing.T) {
 func TestPartsRequireAWorkBudgetAndCannotBeDropped(t *testing.T) {
 	const sectorCount = 200
 	run := func(context task.Context, _ string) error {
-		context.ForEach(sectorCount, func(context task.Context, index int) error { return readLetters(context, index, index+1, 10*millisecond) })
+		context.ForEach(sectorCount, func(context task.Context, index int) error {
+			return readLetters(context, index, index+1, 10*millisecond)
+		})
 		return nil
 	}
 	program := task.Program{Oracle: []task.Phase{{Name: "check", IsIndependent: true, Keys: []string{""}, Run: run}}}
