@@ -141,7 +141,7 @@ func (r Result) ListBlobs() []digest.Hash {
 		hashes = append(hashes, unit.Blobs...)
 	}
 	for _, subtree := range r.Subtrees {
-		hashes = append(hashes, subtree.toResult().ListBlobs()...)
+		hashes = append(hashes, subtree.convertToResult().ListBlobs()...)
 	}
 	slices.SortFunc(hashes, func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)

@@ -23,12 +23,12 @@ func (r *Result) AddIndependentSubtrees(subtrees ...Subtree) {
 	r.Subtrees = slices.Concat(r.Subtrees, subtrees)
 }
 
-func (s Subtree) toResult() Result {
+func (s Subtree) convertToResult() Result {
 	return Result{Children: s.Children, Subtrees: s.Subtrees, Join: s.Join, Outputs: s.Outputs}
 }
 
-// Advance replaces the pending unit at path with the units of its result, and returns the paths that become pending.
-func (t *Tree) Advance(path string, result Result) (addedPaths []string) {
+// CompleteUnit replaces the pending unit at path with the units of its result, and returns the paths that become pending.
+func (t *Tree) CompleteUnit(path string, result Result) (addedPaths []string) {
 	if len(result.Subtrees) == 0 {
 		return t.replaceUnit(path, result)
 	}
@@ -37,7 +37,7 @@ func (t *Tree) Advance(path string, result Result) (addedPaths []string) {
 	paths := t.replaceUnit(path, result)
 	addedPaths = slices.Clip(paths[:childCount])
 	for index, subtree := range result.Subtrees {
-		addedPaths = append(addedPaths, t.Advance(paths[childCount+index], subtree.toResult())...)
+		addedPaths = append(addedPaths, t.CompleteUnit(paths[childCount+index], subtree.convertToResult())...)
 	}
 	return addedPaths
 }

@@ -14,7 +14,7 @@ func TestJoinDoesNotWaitForIndependentSubtree(t *testing.T) {
 	if blobs := result.ListBlobs(); !slices.Equal(blobs, []digest.Hash{{1}, {2}}) {
 		t.Errorf("the result names the blobs %v, expected those of both subtrees", blobs)
 	}
-	added := append(tree.Advance(RootPath, result), tree.Advance("/0/0", Result{})...)
+	added := append(tree.CompleteUnit(RootPath, result), tree.CompleteUnit("/0/0", Result{})...)
 	if expected := []string{"/0/0", "/1/0", "/0/j"}; !slices.Equal(added, expected) || len(tree.Pending["/0/j"].Blobs) != 1 {
 		t.Errorf("%q became pending as %v, expected %q with one output for the join", added, tree.Pending, expected)
 	}

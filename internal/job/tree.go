@@ -79,7 +79,7 @@ func (t *Tree) modifyJoin(path string, modify func(*waitingJoin)) {
 	t.Joins[path] = join
 }
 
-// replaceUnit is Advance for a result without Subtrees.
+// replaceUnit is CompleteUnit for a result without Subtrees.
 func (t *Tree) replaceUnit(path string, result Result) (addedPaths []string) {
 	delete(t.Pending, path)
 	addedPaths = t.addChildren(path, result.Children)
@@ -173,7 +173,7 @@ type Transition struct {
 	Error string
 }
 
-// ApplyResult is Advance that also adds result to summary, or to the nested job that path is in.
+// ApplyResult is CompleteUnit that also adds result to summary, or to the nested job that path is in.
 func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) Transition {
 	if nestedPath, isNested := t.findJoin(path, true); isNested {
 		summary.Statistics, result.Summary.Statistics = summary.Statistics.Add(result.Summary.Statistics), report.Statistics{}
@@ -188,7 +188,7 @@ func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) 
 			return Transition{Status: report.Error, Error: result.Error}
 		}
 	}
-	addedPaths := t.Advance(path, result)
+	addedPaths := t.CompleteUnit(path, result)
 	if t.needsFixUnit(summary.Findings) {
 		fixPath := detachedFixPath
 		if len(t.Pending) == 0 {

@@ -83,9 +83,9 @@ func TestEachGroupJoinsItsOwnOutputs(t *testing.T) {
 
 func TestJoinDoesNotWaitForOtherSubtrees(t *testing.T) {
 	tree := NewTree()
-	tree.Advance(RootPath, Result{Children: make([]Unit, 2)})
-	tree.Advance("/0", Result{Children: make([]Unit, 1), Join: &Unit{}})
-	if added := tree.Advance("/0/0", Result{}); !slices.Equal(added, []string{"/0/j"}) {
+	tree.CompleteUnit(RootPath, Result{Children: make([]Unit, 2)})
+	tree.CompleteUnit("/0", Result{Children: make([]Unit, 1), Join: &Unit{}})
+	if added := tree.CompleteUnit("/0/0", Result{}); !slices.Equal(added, []string{"/0/j"}) {
 		t.Errorf("%q became pending, expected the join", added)
 	}
 }

@@ -39,7 +39,7 @@ func (r Result) WrapUnits(wrap func(Unit) Unit) Result {
 	r.Subtrees = slices.Clone(r.Subtrees)
 	for index, subtree := range r.Subtrees {
 		if subtree.Join == nil || !subtree.Join.IsFixInput {
-			wrapped := subtree.toResult().WrapUnits(wrap)
+			wrapped := subtree.convertToResult().WrapUnits(wrap)
 			r.Subtrees[index] = Subtree{wrapped.Children, wrapped.Subtrees, wrapped.Join, wrapped.Outputs}
 		}
 	}

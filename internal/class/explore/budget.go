@@ -31,14 +31,14 @@ const (
 	conclusiveProbeCount = 24
 	// maximumBudgetShift limits how far the share of a source line shrinks.
 	maximumBudgetShift = 8
-	// maximumExhaustions is how often a function may exhaust its budget before all its remaining paths are given up.
+	// maximumExhaustions is how often a function may exhaust its budget before all its remaining paths are abandoned.
 	maximumExhaustions = 8
 )
 
 // runBudgetReason is the task.LimitError.Reason of the paths that a budget gives up.
 const runBudgetReason = "one task has too many distinct results (run budget)"
 
-// isOverBudget reports whether leaf holds paths that the run budget has given up.
+// isOverBudget reports whether leaf holds paths that the run budget has abandoned.
 func (x *explorer) isOverBudget(leaf Leaf) bool {
 	return leaf.Limit != nil && x.isBudgetLimit[*leaf.Limit]
 }

@@ -38,7 +38,7 @@ type explorer struct {
 	lazyDisks []*lazydisk.Disk
 	options   Options
 	runBudget int64
-	// isBudgetLimit holds the limits of the paths that the run budget has given up.
+	// isBudgetLimit holds the limits of the paths that the run budget has abandoned.
 	isBudgetLimit map[task.LimitError]bool
 	// idleEvaluator is nil or the storage of an earlier lossSearch.
 	idleEvaluator *guard.Evaluator
@@ -321,7 +321,7 @@ func (x *explorer) addLeaf(leaf Leaf) {
 	}
 	if d, isDeferred := x.findDeferral(leaf); isDeferred {
 		x.deferFunction(leaf.Guard, d)
-	} else if leaf.Limit != nil || !x.isRepeatingPhase() { // Two explorations may give up different paths.
+	} else if leaf.Limit != nil || !x.isRepeatingPhase() { // Two explorations may abandon different paths.
 		if leaf.Position = x.getPosition(x.task.key); x.isOverBudget(leaf) {
 			leaf.Origin = x.getOrigin()
 		}

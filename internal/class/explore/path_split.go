@@ -30,7 +30,7 @@ type openClass struct {
 	probe branch.Probe
 }
 
-// splitPaths follows a run. If the remaining paths of the function are worth deferring, it divides them into classes of about
+// splitPaths follows a run. If the remaining paths of the function should be deferred, it divides them into classes of about
 // equal size, ends the search, and calls onError with the limit that defers each.
 func (x *explorer) splitPaths(run func(), onError func(runIndex int, path branch.Path, err error)) {
 	runWork := x.measureRunWork()
@@ -174,7 +174,7 @@ func (x *explorer) planPathParts(pathCount float64, runWork Work) (partCount int
 		return partCount, x.runBudget / int64(max(1, partCount))
 	}
 	work := Work(min(pathCount*float64(runWork), 1<<60))
-	if !x.isWorthDeferring(work) {
+	if !x.shouldDeferWork(work) {
 		return 0, 0
 	}
 	partCount = int(min(work/x.getPartWork()+1, Work(x.getMaximumPartCount())))

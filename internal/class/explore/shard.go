@@ -3,7 +3,7 @@ package explore
 import "github.com/zeebo/xxh3"
 
 // Shards divide an exploration before it starts. They share the tasks with which each independent phase begins, and shard 0
-// has the other phases. Ownership depends on keys alone, never on what a shard has pruned or given up.
+// has the other phases. Ownership depends on keys alone, never on what a shard has pruned or abandoned.
 
 // listOwnedKeys returns the keys of the current phase that this exploration runs.
 func (x *explorer) listOwnedKeys() (keys []string) {

@@ -7,7 +7,7 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// A symbolic run merges its branches, so it has no open ones to hand over. It is given up instead, and parts start it again.
+// A symbolic run merges its branches, so it has no open ones to defer. It is abandoned instead, and parts start it again.
 
 // ChargeWork ends the run with a panic if parts would finish it, or its siblings, sooner.
 func (r *symbolicRun) ChargeWork(nanoseconds int64) {
@@ -45,7 +45,7 @@ func (r *symbolicRun) deferSlices() bool {
 	spent := x.getWork() - x.queryWork - r.loop.startWork
 	total := 2 * spent * Work(count) / Work(2*r.loop.doneCount+1)
 	if r.getSliceKey == nil || r.loop.remainingCount < 2 || spent < x.getSampleWork()/2 || total < 3*spent ||
-		!x.isWorthDeferring(total-spent) {
+		!x.shouldDeferWork(total-spent) {
 		return false
 	}
 	sliceCount := min(count, x.getMaximumPartCount())
@@ -68,7 +68,7 @@ func (r *symbolicRun) deferWithSiblings(work Work) bool {
 	f := &x.roundForecast
 	// A run is as likely as not to be half complete.
 	siblingWork := (x.getWork() - f.startWork + work) / Work(f.doneCount+1) * Work(f.remainingCount)
-	if r.hasTriedRanges || len(x.deferred) == 0 && (siblingWork < 2*work || !x.isWorthDeferring(work+siblingWork)) {
+	if r.hasTriedRanges || len(x.deferred) == 0 && (siblingWork < 2*work || !x.shouldDeferWork(work+siblingWork)) {
 		return false
 	}
 	f.startWork -= 2 * work
@@ -80,7 +80,7 @@ func (r *symbolicRun) deferWithSiblings(work Work) bool {
 func (r *symbolicRun) deferCutRanges(work Work) bool {
 	x := r.x
 	// Each range repeats the work on concrete values. Only that on conditions is divided.
-	if r.hasTriedRanges || !x.isWorthDeferring(work) || 3*r.chargedWork > 2*work {
+	if r.hasTriedRanges || !x.shouldDeferWork(work) || 3*r.chargedWork > 2*work {
 		return false
 	}
 	r.hasTriedRanges = true

@@ -43,8 +43,8 @@ func (x *explorer) getMaximumPartCount() int {
 	return int(min(max(8*x.options.WorkBudget/x.getSetupWork(), 8), 64))
 }
 
-// isWorthDeferring reports whether parts would finish the given work sooner than this exploration.
-func (x *explorer) isWorthDeferring(remaining Work) bool {
+// shouldDeferWork reports whether parts would finish the given work sooner than this exploration.
+func (x *explorer) shouldDeferWork(remaining Work) bool {
 	if len(x.deferred) > 0 { // Those parts start only when this exploration has ended.
 		return remaining > x.getSampleWork()
 	}
@@ -84,7 +84,7 @@ func (x *explorer) finishElement(f *forecast) Work {
 		return 0
 	}
 	spent := x.getWork() - f.startWork
-	if mean := spent/Work(f.doneCount) + 1; spent >= x.getSampleWork() && x.isWorthDeferring(mean*Work(f.remainingCount)) {
+	if mean := spent/Work(f.doneCount) + 1; spent >= x.getSampleWork() && x.shouldDeferWork(mean*Work(f.remainingCount)) {
 		return mean
 	}
 	return 0

@@ -165,7 +165,7 @@ func (p *cdclSolver) propagateLiterals() bool {
 			if isLiteral && !isIn {
 				p.firstExcluded = min(p.firstExcluded, node)
 			}
-			if isLiteral && p.getVariable(literal).reasonKind != byDerivation && !p.class.Constrain(node, isIn) {
+			if isLiteral && p.getVariable(literal).reasonKind != byDerivation && !p.class.ConstrainNode(node, isIn) {
 				cause := p.findCause(node, p.class.GetClass().GetValue(node))
 				return p.setConflict(p.generalizeCause(literal, p.table.terms[cause>>1].node), cause)
 			}

@@ -22,9 +22,9 @@ type strategy struct {
 }
 
 const (
-	// maxUrgentWidth is the size of the widest disjunction in which the solver selects a literal before it has justified the others.
-	maxUrgentWidth    = 8
-	idleDecisionCount = 3
+	// maxOrdinaryGoalWidth is the size of the widest disjunction in which the solver selects a literal before it has justified the others.
+	maxOrdinaryGoalWidth = 8
+	idleDecisionCount    = 3
 	// defaultRoundStepCount is the default of query.firstRoundStepCount.
 	defaultRoundStepCount = 50_000
 )
@@ -127,7 +127,7 @@ func (p *cdclSolver) justifyGoal(head *int32, q *query) bool {
 	}
 	disjunct := operands[index].Not()
 	if current.selectedIndex = int32(index); !p.isTrue[disjunct] {
-		if len(operands) > maxUrgentWidth && head == &p.goalHeads.ordinary && p.table.terms[disjunct>>1].node != noNode {
+		if len(operands) > maxOrdinaryGoalWidth && head == &p.goalHeads.ordinary && p.table.terms[disjunct>>1].node != noNode {
 			p.pushGoal(&p.goalHeads.wide, f)
 			return true
 		}

@@ -1,5 +1,7 @@
 package guard
 
+import "lakemoor.example/crashcut/internal/base/backoff"
+
 const (
 	// deferringStepBudget bounds the first search, which is fast for a branch that needs no early loss, and slow at proofs.
 	deferringStepBudget = 600
@@ -33,8 +35,8 @@ type PathSolver struct {
 
 // siteHistory describes the full searches at one site that have followed a local search.
 type siteHistory struct {
-	// futileCount is the number of calls since a full search was worth its steps.
-	futileCount int
+	// ineffectiveCount is the number of calls since a full search excluded a branch within excessStepLimit.
+	ineffectiveCount int
 	// excessStepCount is the steps of all, less stepsPerBranch for each that has ruled a branch out.
 	excessStepCount int64
 }
@@ -148,7 +150,7 @@ func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
 	}
 	history := p.histories[site]
 	defer func() { p.histories[site] = history }()
-	if history.futileCount++; history.futileCount > toleratedSearchCount && history.futileCount&(history.futileCount-1) != 0 {
+	if history.ineffectiveCount++; backoff.ShouldSkipCall(history.ineffectiveCount, toleratedSearchCount) {
 		p.HasSkippedSearch = true
 		return Unknown
 	}
@@ -156,7 +158,7 @@ func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
 	answer := p.solver.solveLarge(f, stepBudget, query{})
 	if history.excessStepCount += p.table.GetSolverStepCount() - earlierStepCount; answer == Unsatisfiable {
 		if history.excessStepCount -= stepsPerBranch; history.excessStepCount < excessStepLimit {
-			history.futileCount = 0
+			history.ineffectiveCount = 0
 		}
 	}
 	return answer

@@ -7,13 +7,13 @@ const (
 	wideGuardCount = 16
 	// relaxedSizeLimit is the size of the largest disjunction that solveRelaxed satisfies.
 	relaxedSizeLimit = 64
-	// After futileSearchLimit full searches that ruled nothing out, one in futileSearchInterval is decided in full.
-	futileSearchLimit    = 64
-	futileSearchInterval = 61
+	// After ineffectiveSearchLimit full searches that ruled nothing out, one in ineffectiveSearchInterval is decided in full.
+	ineffectiveSearchLimit    = 64
+	ineffectiveSearchInterval = 61
 )
 
-// futileSearchCredits holds the number of further full searches that one pays for if it rules out a small or a large guard.
-var futileSearchCredits = [2]int{4, futileSearchLimit}
+// ineffectiveSearchCredits holds the number of further full searches that one pays for if it rules out a small or a large guard.
+var ineffectiveSearchCredits = [2]int{4, ineffectiveSearchLimit}
 
 // AppendPossible appends the indexes of the guards that the assumptions may permit, given that the
 // guards partition all sets. An index is omitted only on proof, within stepBudget steps each.
@@ -78,13 +78,13 @@ func (s *Solver) solveAlternative(f Guard, stepBudget int, isWide bool) Answer {
 		return s.Solve(f, stepBudget, nil) // Such a guard is the length of a sector or its zeros, which usually is impossible.
 	}
 	sizeClass := min(1, size/restrictSizeLimit)
-	futileCount := &s.futileCounts[sizeClass]
-	if *futileCount++; *futileCount > futileSearchLimit && *futileCount%futileSearchInterval != 0 {
+	ineffectiveCount := &s.ineffectiveCounts[sizeClass]
+	if *ineffectiveCount++; *ineffectiveCount > ineffectiveSearchLimit && *ineffectiveCount%ineffectiveSearchInterval != 0 {
 		return Unknown
 	}
 	answer := s.Solve(f, stepBudget, nil)
 	if answer == Unsatisfiable {
-		*futileCount = max(0, min(*futileCount, futileSearchLimit)-futileSearchCredits[sizeClass])
+		*ineffectiveCount = max(0, min(*ineffectiveCount, ineffectiveSearchLimit)-ineffectiveSearchCredits[sizeClass])
 	}
 	return answer
 }

@@ -46,8 +46,8 @@ type Solver struct {
 
 	// The state of solveRelaxed and solveAlternative.
 	omitsLargeClauses, hasOmittedClause bool
-	// futileCounts has an element for small guards and one for large ones.
-	futileCounts [2]int
+	// ineffectiveCounts has an element for small guards and one for large ones.
+	ineffectiveCounts [2]int
 	// serials holds a unique number for each element of literals.
 	serials []uint64
 	// abstractTerms holds the assumed terms with isAtom or isInAtom, if abstractsAtoms is set.

@@ -87,8 +87,8 @@ func (w *rawFrameWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// finish ends the frame, if it has begun.
-func (w *rawFrameWriter) finish() {
+// endFrame ends the frame, if it has begun.
+func (w *rawFrameWriter) endFrame() {
 	if w.block != nil {
 		_, _ = w.destination.Write(encodeBlockHeader(0, true)) // The receiver detects a truncated frame.
 	}

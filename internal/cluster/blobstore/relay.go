@@ -89,7 +89,7 @@ func (r *relay) getOwnBytes() int64 {
 // It returns the number of the file's bytes sent. The receiver detects a failure as a corrupt blob.
 func (r *relay) sendStream(ctx context.Context, destination io.Writer, flush func() error, finished <-chan struct{}) (sentCount int64) {
 	frame, buffer := &rawFrameWriter{destination: destination}, make([]byte, rawBlockBytes)
-	defer frame.finish()
+	defer frame.endFrame()
 	for isFinished := false; ctx.Err() == nil; {
 		byteCount, grown := r.getProgress()
 		if r.holdsContent.Load() {

@@ -87,7 +87,7 @@ func (p *problem) buildFactorGraph(order variableOrder, budget *WorkBudget) *fac
 	}
 	b.indexTerms()
 	b.addVariables(b.sortChains(b.listChains(), order))
-	if !b.graph.runWithin(budget, budget.getShare(1), b.addEdgeFactors) {
+	if !b.graph.runWithinBudget(budget, budget.getShare(1), b.addEdgeFactors) {
 		return nil
 	}
 	for index := range b.terms {
@@ -95,7 +95,7 @@ func (p *problem) buildFactorGraph(order variableOrder, budget *WorkBudget) *fac
 			return nil
 		}
 	}
-	if !b.graph.runWithin(budget, budget.getShare(1), b.addRootFactors) {
+	if !b.graph.runWithinBudget(budget, budget.getShare(1), b.addRootFactors) {
 		return nil
 	}
 	return b.graph
@@ -104,8 +104,8 @@ func (p *problem) buildFactorGraph(order variableOrder, budget *WorkBudget) *fac
 // One step of a term may take 1/stepShareCount of the remaining budget, so a diagram that grows exponentially ends early.
 const stepShareCount = 16
 
-// runWithin charges the work of run to budget, and reports whether it stayed within both workLimit and budget.
-func (g *factorGraph) runWithin(budget *WorkBudget, workLimit int64, run func()) bool {
+// runWithinBudget charges the work of run to budget, and reports whether it stayed within both workLimit and budget.
+func (g *factorGraph) runWithinBudget(budget *WorkBudget, workLimit int64, run func()) bool {
 	start := g.table.Work
 	g.table.Limit = start + min(workLimit, budget.getShare(1))
 	run()
@@ -206,7 +206,9 @@ func (b *factorBuilder) addRootFactors() {
 // translateTerm appends the function of the next term, and reports whether the budget sufficed.
 func (b *factorBuilder) translateTerm(index int) bool {
 	table := b.graph.table
-	runStep := func(run func()) bool { return b.graph.runWithin(b.budget, b.budget.getShare(stepShareCount), run) }
+	runStep := func(run func()) bool {
+		return b.graph.runWithinBudget(b.budget, b.budget.getShare(stepShareCount), run)
+	}
 	conjunction := diagram.One
 	// Long terms differ in a few children, so with the common ones first they share most of their products.
 	children := slices.Clone(b.terms[index].children)

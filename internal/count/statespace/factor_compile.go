@@ -16,7 +16,7 @@ func (g *factorGraph) multiplyFactors(factors []diagram.Function, shareCount int
 	result := diagram.One
 	for half := range slices.Chunk(factors, (len(factors)+1)/2) {
 		part, isFinished := g.multiplyFactors(half, min(2*shareCount, stepShareCount), budget)
-		if !isFinished || !g.runWithin(budget, budget.getShare(shareCount), func() { result = g.table.MultiplyFunctions(result, part) }) {
+		if !isFinished || !g.runWithinBudget(budget, budget.getShare(shareCount), func() { result = g.table.MultiplyFunctions(result, part) }) {
 			return result, false
 		}
 	}

@@ -91,7 +91,7 @@ func (s *factorSearch) getBucketSum(f *factorFrame, variable diagram.Variable) *
 
 func (s *factorSearch) sumBucket(f *factorFrame, variable diagram.Variable, size int) *transition {
 	table, d, sum, resultSize := s.table, &s.domains[variable], diagram.One, 0
-	isFinished := s.runWithin(s.budget, int64(eliminationWorkPerEdge*(size+maxGrowthSize)), func() {
+	isFinished := s.runWithinBudget(s.budget, int64(eliminationWorkPerEdge*(size+maxGrowthSize)), func() {
 		sum = table.NewThreshold(variable, d.high+1, diagram.One, diagram.Function{})
 		if d.low > 0 {
 			sum = table.MultiplyFunctions(sum, table.NewThreshold(variable, d.low, diagram.Function{}, diagram.One))

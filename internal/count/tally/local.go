@@ -44,7 +44,7 @@ func (t *tallier) runLocally(ctx context.Context, graph *persistence.Graph, clas
 	for err == nil {
 		var addedPaths []string
 		for index, run := range runs {
-			addedPaths = append(addedPaths, tree.Advance(paths[index], run.result)...)
+			addedPaths = append(addedPaths, tree.CompleteUnit(paths[index], run.result)...)
 		}
 		if paths = addedPaths; len(paths) == 0 {
 			return runs[0].parts, nil

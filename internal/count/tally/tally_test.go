@@ -92,7 +92,7 @@ func runJob(t *testing.T, seed uint64, root job.Result, execute func(job.Unit) (
 			t.Fatal(result.Error)
 		}
 		summary.Merge(result.Summary)
-		if pending = append(pending, tree.Advance(path, result)...); len(pending) == 0 {
+		if pending = append(pending, tree.CompleteUnit(path, result)...); len(pending) == 0 {
 			return summary, payloads
 		}
 		index := random.IntN(len(pending))

@@ -102,7 +102,8 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 	if err != nil {
 		return describeInputError(err)
 	}
-	if isPlanning(ctx) && (engine != ClassEngine || header.HasChecker || header.ExecutionCount > 1 || !isWorthPlanning(header, tracePath)) {
+	if isPlanning(ctx) && (engine != ClassEngine || header.HasChecker || header.ExecutionCount > 1 ||
+		!shouldPlanExecution(header, tracePath)) {
 		return job.Result{}, errNeedsOwnUnit
 	}
 	if header.ExecutionCount > 1 {

@@ -25,8 +25,8 @@ type planningKey struct{}
 
 func isPlanning(ctx context.Context) bool { return ctx.Value(planningKey{}) != nil }
 
-// isWorthPlanning reports whether the execution at tracePath is likely enough to be large to build its graph.
-func isWorthPlanning(header trace.Header, tracePath string) bool {
+// shouldPlanExecution reports whether the execution at tracePath is likely enough to be large to build its graph.
+func shouldPlanExecution(header trace.Header, tracePath string) bool {
 	filePath, _ := trace.SplitPath(tracePath)
 	file, err := os.Stat(filePath)
 	return header.EventCount >= plannedEventCount || err == nil && file.Size() >= plannedFileSize

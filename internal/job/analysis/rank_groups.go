@@ -30,7 +30,7 @@ const rankGroupSize = 6000
 // Each unit loads the whole trace, so there are about rankGroupLimit groups at most.
 const rankGroupLimit = 16
 
-// listRankGroups returns nil unless the execution is worth several groups.
+// listRankGroups returns nil unless the execution is large enough for several groups.
 func (u *classUnit) listRankGroups() [][]int {
 	t := u.graph.Trace
 	if _, mayRunByRank := script.DescribeRestart(t.Workload); !mayRunByRank || u.spec.Target.IsZero() || t.HasCheckerProgram() {

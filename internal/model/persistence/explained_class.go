@@ -32,8 +32,8 @@ func (e *ExplainedClass) GetMark() int { return len(e.links) }
 // GetClass returns the class, which the caller must not change.
 func (e *ExplainedClass) GetClass() *Class { return e.class }
 
-// Constrain is Class.Include if isIn, and otherwise Class.Exclude.
-func (e *ExplainedClass) Constrain(node Node, isIn bool) bool {
+// ConstrainNode is Class.Include if isIn, and otherwise Class.Exclude.
+func (e *ExplainedClass) ConstrainNode(node Node, isIn bool) bool {
 	c, mark, side := e.class, len(e.links), 1
 	if isIn && !c.Include(node) || !isIn && !c.Exclude(node) {
 		return false
@@ -69,7 +69,7 @@ func (e *ExplainedClass) Undo(mark int) {
 	e.class.Undo(mark)
 }
 
-// FindCause returns an early argument of Constrain that gives node its value, which must not be Undecided.
+// FindCause returns an early argument of ConstrainNode that gives node its value, which must not be Undecided.
 func (e *ExplainedClass) FindCause(node Node, value Value) Node {
 	search := causeSearch{ExplainedClass: e, earliest: trailLink{causeMark: never}}
 	if record := &e.class.graph.nodes[node]; value == In {

@@ -30,7 +30,7 @@ func TestCauseIsAConstrainedNodeThatDecidesTheNode(t *testing.T) {
 				constraints, marks = constraints[:count], marks[:count]
 			}
 			added, mark := constraint{persistence.Node(random.IntN(graph.GetNodeCount())), random.IntN(3) > 0}, class.GetMark()
-			if class.Constrain(added.node, added.isIn) {
+			if class.ConstrainNode(added.node, added.isIn) {
 				constraints, marks = append(constraints, added), append(marks, mark)
 			}
 			for node := range persistence.Node(graph.GetNodeCount()) {
