@@ -176,6 +176,8 @@ func (e *evaluator) runIteration(exit *junction, body func() value) value {
 	}
 	if jumpCount > 0 {
 		e.selector.pushCondition(path)
+	}
+	if jumpCount > 0 && replaced != nil { // An exit whose condition reduces to never leaves the selector empty.
 		for _, known := range replaced.suffixes {
 			if known.start == 0 {
 				e.selectorStacks[known.condition] = e.selector.stack
