@@ -53,6 +53,8 @@ type ServiceConfig struct {
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// bodyTimeout, unless 0, replaces slowTimeout as the limit for each read of a request body.
+	bodyTimeout time.Duration
 }
 
 // Service is one storage node. It is an http.Handler for PathPrefix.
@@ -111,6 +113,10 @@ func NewService(config ServiceConfig) (*Service, error) {
 }
 
 func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.ProtoMajor == 1 {
+		request = request.Clone(request.Context()) // The server examines the original body after the handler.
+		request.Body = deadlineBody{request.Body, http.NewResponseController(writer), cmp.Or(s.config.bodyTimeout, slowTimeout)}
+	}
 	s.mux.ServeHTTP(writer, request)
 }
 
