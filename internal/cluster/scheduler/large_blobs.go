@@ -76,6 +76,11 @@ func (u *unit) isWaitingForHolder() bool {
 	return !u.isRemoved && u.readyElement == nil && len(u.leases)+u.failureCount+u.faultCount == 0
 }
 
+// hasLostAllHolders reports whether u waits for a blob that no available worker has.
+func (s *Scheduler) hasLostAllHolders(u *unit) bool {
+	return !u.awaitedBlob.IsZero() && u.isWaitingForHolder() && !slices.ContainsFunc(s.holders[u.awaitedBlob], s.isAvailable)
+}
+
 // resumeWaitingUnits makes up to unitCount units ready that wait for a blob of w.
 func (s *Scheduler) resumeWaitingUnits(w *worker, unitCount int) {
 	for _, u := range s.delayed {

@@ -33,3 +33,16 @@ func TestUnitsWaitForTheHolderOfALargeTraceWhileThatIsSooner(t *testing.T) {
 	l.advanceTime(700 * time.Millisecond)
 	l.requireGrants("third", getChild("/2"))
 }
+
+func TestUnitStopsWaitingForASilentHolder(t *testing.T) {
+	l := newTestLeader(t)
+	root := l.submitJob("ada", "night", 1)
+	l.requireGrants("holder", root)
+	l.workers["holder"].LargeBlobs = map[digest.Hash]int64{{1}: 1 << 30}
+	l.pollUnits("holder", 0)
+	l.applyCommand(ledger.Command{Complete: &api.CompleteRequest{ID: root, Result: job.Result{Children: make([]job.Unit, 1)}}})
+	l.requireGrants("other")
+	delete(l.workers, "holder")
+	l.advanceTime(2 * time.Second)
+	l.requireGrants("other", api.UnitID{JobID: root.JobID, Path: "/0"})
+}
