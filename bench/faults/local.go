@@ -29,7 +29,8 @@ const (
 // nightOptions select the workloads of a night.
 type nightOptions struct {
 	night.Options
-	coreCount int
+	coreCount          int
+	hasStagedWorkloads bool
 	// releaseDirectory, unless empty, has the programs to use instead of those of this module.
 	releaseDirectory string
 	// releaseCommit is the commit of those programs.
@@ -41,6 +42,7 @@ func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the night, and of the order and the victims of the faults")
 	flags.IntVar(&o.Count, "count", 300, "number of workloads for the class engine")
 	flags.IntVar(&o.coreCount, "cores", min(runtime.GOMAXPROCS(0), 8), "number of cores to use, and of workers")
+	flags.BoolVar(&o.hasStagedWorkloads, "staged", false, "replace the hard workloads by ones with many kinds of units and a large trace")
 	flags.StringVar(&o.releaseCommit, "release", release.Commits[len(release.Commits)-1], "`COMMIT` of the earlier release")
 	flags.StringVar(&o.releaseDirectory, "programs", "",
 		"use the crashcut and stripefs in `DIR`, such as an earlier release's, instead of building them")
@@ -49,6 +51,9 @@ func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
 func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*load.Night, error) {
 	classWorkloads, nightError := night.Generate(o.Options)
 	hardWorkloads, hardError := fault.GenerateHardWorkloads(32, 40, 48)
+	if o.hasStagedWorkloads {
+		hardWorkloads, hardError = fault.GenerateStagedWorkloads()
+	}
 	forms, formError := fault.SelectExplicitForms("")
 	if err := errors.Join(nightError, hardError, formError); err != nil {
 		return nil, err
@@ -62,6 +67,9 @@ func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*loa
 	var explicitWorkloads []night.Workload
 	for chunk := range slices.Chunk(forms, explicitInterval) {
 		explicitWorkloads = append(explicitWorkloads, chunk[o.Seed%uint64(len(chunk))])
+	}
+	if o.hasStagedWorkloads {
+		explicitWorkloads = explicitWorkloads[:1]
 	}
 	var err error
 	if programDirectory := filepath.Join(directory, "bin"); o.releaseDirectory == "" {
@@ -131,7 +139,7 @@ func newLocalCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if len(scenario.FaultNames) == 0 {
+			if scenario.HasStagedWorkloads = options.hasStagedWorkloads; len(scenario.FaultNames) == 0 {
 				scenario.FaultNames = scenario.ListFaults()
 			}
 			scenario.Seed, scenario.WorkerCount, scenario.ConcurrentJobCount = options.Seed, options.coreCount, len(scenario.Night.References)

@@ -58,6 +58,8 @@ type Scenario struct {
 	// WaitsForFaultyJobs lets the jobs with faulty targets end by themselves, which takes three unit
 	// timeouts. Otherwise their developer stops them after the last fault.
 	WaitsForFaultyJobs bool
+	// HasStagedWorkloads means that the night has those of GenerateStagedWorkloads.
+	HasStagedWorkloads bool
 	// WorkerFlags are passed to each worker.
 	WorkerFlags []string
 	// Directory exists, and receives the logs.

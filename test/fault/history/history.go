@@ -163,6 +163,8 @@ type Execution struct {
 	RequestedAt time.Time `json:"requested_at"`
 	// Outcome is that of crashcut_worker_unit_seconds. It is empty if the worker died first.
 	Outcome string `json:"outcome,omitempty"`
+	// Kind is the result of job.Unit.DescribeKind. It is empty if Outcome is.
+	Kind string `json:"kind,omitempty"`
 	// Seconds is the duration without the wait for the commit.
 	Seconds float64 `json:"seconds"`
 }

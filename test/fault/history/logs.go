@@ -31,6 +31,7 @@ func (h *History) AddWorkerLog(path string) error {
 			Unit        string    `json:"unit"`
 			RequestedAt time.Time `json:"requested_at"`
 			Outcome     string    `json:"outcome"`
+			Kind        string    `json:"kind"`
 			Seconds     float64   `json:"seconds"`
 		}
 		if json.Unmarshal([]byte(line), &record) != nil {
@@ -47,7 +48,7 @@ func (h *History) AddWorkerLog(path string) error {
 				Execution{Interval: Interval{Start: record.Time}, Worker: worker, Unit: record.Unit, RequestedAt: record.RequestedAt})
 		case record.Message == "unit ended" && isRunning:
 			execution := &h.Executions[index]
-			execution.End, execution.Outcome, execution.Seconds = record.Time, record.Outcome, record.Seconds
+			execution.End, execution.Outcome, execution.Kind, execution.Seconds = record.Time, record.Outcome, record.Kind, record.Seconds
 			delete(indexesByUnit, record.Unit)
 		}
 	}

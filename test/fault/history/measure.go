@@ -3,7 +3,9 @@ package history
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -165,9 +167,31 @@ func PrintSummary(output io.Writer, h History) {
 	}
 	fmt.Fprintf(output, "executions: %d; late results discarded: %d\n", len(h.Executions), f.LateResultCount)
 	fmt.Fprintf(output, "committed units run again: %d\n", f.RepeatedUnitCount)
+	fmt.Fprintf(output, "committed and interrupted executions by kind: %s\n", formatKinds(h))
 	fmt.Fprintf(output, "pause after leader loss: %s\n", formatSeconds(f.PauseSeconds))
 	fmt.Fprintf(output, "work lost per worker death: %s\n", formatSeconds(f.LostSeconds))
 	fmt.Fprintf(output, "duration of a committed unit: %s\n", formatSeconds(f.UnitSeconds))
+}
+
+// formatKinds counts the executions of each kind that were committed, and those that a worker's death ended.
+func formatKinds(h History) string {
+	kindsByUnit, committedCounts, interruptedCounts := map[string]string{}, map[string]int{}, map[string]int{}
+	for _, execution := range h.Executions {
+		if execution.Outcome == committedOutcome {
+			kindsByUnit[execution.Unit] = execution.Kind
+			committedCounts[execution.Kind]++
+		}
+	}
+	for _, execution := range h.Executions {
+		if execution.Outcome == "" {
+			interruptedCounts[kindsByUnit[execution.Unit]]++
+		}
+	}
+	var descriptions []string
+	for _, kind := range slices.Sorted(maps.Keys(committedCounts)) {
+		descriptions = append(descriptions, fmt.Sprintf("%s %d+%d", kind, committedCounts[kind], interruptedCounts[kind]))
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 func formatSeconds(sorted []float64) string {

@@ -41,9 +41,9 @@ type Night struct {
 }
 
 type workload struct {
-	name, tracePath string
-	options         job.Options
-	cost            int64
+	name, tracePath  string
+	options          job.Options
+	cost, traceBytes int64
 	// statistics is from the undisturbed check.
 	statistics report.Statistics
 	// isScript means that the result of getScript is submitted instead of the trace.
@@ -204,7 +204,11 @@ func (n *Night) readWorkloads(engine string) error {
 		if err != nil {
 			return err
 		}
-		w.cost, w.statistics = int64(header.EventCount), result.Statistics
+		info, err := os.Stat(w.tracePath)
+		if err != nil {
+			return err
+		}
+		w.cost, w.traceBytes, w.statistics = int64(header.EventCount), info.Size(), result.Statistics
 		n.References[w.name], n.workloads = result, append(n.workloads, w)
 	}
 	return nil
