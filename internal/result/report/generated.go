@@ -23,6 +23,9 @@ func (f Finding) GetRestartCount() int {
 func (s Summary) ListBlobs() (hashes []digest.Hash) {
 	if s.Recording != nil && !s.HasInvalidScript() {
 		hashes = append(hashes, s.Recording.Trace)
+		if !s.Recording.ReplacedTrace.IsZero() {
+			hashes = append(hashes, s.Recording.ReplacedTrace)
+		}
 	}
 	for _, text := range s.Artifacts {
 		if hash, err := digest.ParseHash(text); err == nil {

@@ -17,6 +17,8 @@ type Recording struct {
 	Output string `json:"output,omitempty"`
 	// Revision is higher in a recording that replaces an earlier one of the job.
 	Revision int `json:"revision,omitempty"`
+	// ReplacedTrace is the Trace of the earlier revision. It is retained, because clients and granted units may still read it.
+	ReplacedTrace digest.Hash `json:"replaced_trace,omitzero"`
 	// FirstDigest identifies the events of the first execution. IsInconsistent means that it differs between two revisions.
 	FirstDigest    digest.Hash `json:"first_digest,omitzero"`
 	IsInconsistent bool        `json:"is_inconsistent,omitempty"`
@@ -27,9 +29,12 @@ func mergeRecordings(a, b *Recording) *Recording {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	merged := *a
+	merged, replaced := *a, b
 	if b.Trace.IsZero() || !a.Trace.IsZero() && b.Revision > a.Revision {
-		merged = *b
+		merged, replaced = *b, a
+	}
+	if !merged.Trace.IsZero() && replaced.Revision < merged.Revision {
+		merged.ReplacedTrace = replaced.Trace
 	}
 	merged.Output, merged.IsInconsistent = cmp.Or(a.Output, b.Output), a.IsInconsistent || b.IsInconsistent
 	if !a.FirstDigest.IsZero() && !b.FirstDigest.IsZero() && a.FirstDigest != b.FirstDigest {
