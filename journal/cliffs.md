@@ -37,6 +37,7 @@ dual-Horn where the calls on one value form an interval order, so the greatest f
   damage `earlier call lost`.
 - With the shared header, two of five executions are over the tally budget. Their formulas are twelve to fifteen times as large.
 - Most generated shapes of 2,000 calls still take over 30 s under this contract, in the search for witnesses or in the solver.
+  See shared-queries.md.
 
 ## Generated shapes
 `go run ./bench/shapes DIR` found these in 120 seeds:
