@@ -22,20 +22,6 @@ type subject struct {
 	mixtures *checksum.Mixtures
 }
 
-// claim is a comparison that was decided by the assumption, from the preimageCount preimages known then.
-type claim struct {
-	*digest
-	stored value
-	// decoded holds checksums that the format maps to stored, and alternatives all of them.
-	decoded       storedSum
-	alternatives  []storedSum
-	preimageCount int
-	// hasOtherLength means that stored equals bytes next to an end of the subject, which may end elsewhere in the flow.
-	hasOtherLength bool
-	// payloadSource is the line of the comparison if stored is payload at every length that the subject has in the flow, or else empty.
-	payloadSource string
-}
-
 // AddComputedSums adds the checksums of a trace whose files the calls read.
 func (p *Program) AddComputedSums(checksums []trace.Checksum) {
 	p.mutex.Lock()
@@ -200,13 +186,6 @@ func (e *evaluator) testEqualDigests(a, b *digest) condition {
 	return e.testEqualTexts(first, &converted)
 }
 
-func (e *evaluator) addClaim(c claim) {
-	if e.selectSample == nil {
-		e.claims = append(e.claims, c)
-		e.addCoverage(c.subject.algorithm)
-	}
-}
-
 func (e *evaluator) addCoverage(algorithm checksum.Algorithm) {
 	e.addCoverageEntry(algorithm.GetCoverage(e.getSource()))
 }
@@ -240,16 +219,6 @@ func (e *evaluator) listFittingPreimages(c claim) []checksum.Content {
 		}
 		return !c.subject.mixtures.HasLength(preimage.GetLength())
 	})
-}
-
-// newClaim returns the claim about d, whose format is injective, and the stock value stored. It lacks decoded.
-func newClaim(d *digest, stored value) claim {
-	c := claim{digest: d, stored: stored}
-	sums, mask := d.format.DecodeValue(stored)
-	for _, sum := range sums {
-		c.alternatives = append(c.alternatives, storedSum{d.subject.algorithm, sum, mask})
-	}
-	return c
 }
 
 // testStoredValue returns the condition that d, whose format is injective, equals the stock value stored.
@@ -359,89 +328,4 @@ func (e *evaluator) testProducts(s *subject, products []checksum.Product) condit
 		matches = append(matches, e.And(conjuncts...))
 	}
 	return e.Or(matches...)
-}
-
-// confirmClaims reports whether the claims of the pass stand, now that all its preimages are known. If not, another
-// pass is needed, which decides exactly where a stored value has no preimage and is no artifact of the crash.
-func (e *evaluator) confirmClaims() bool {
-	areConfirmed := true
-	var unknown []claim
-	for _, c := range e.claims {
-		if e.hasPreimage(c) {
-			e.isFieldFormat[c.format.Signature] = true
-			areConfirmed = areConfirmed && len(e.listFittingPreimages(c)) == c.preimageCount
-		} else {
-			unknown = append(unknown, c)
-		}
-	}
-	isArtifact := map[storedSum]bool{}
-	for _, c := range unknown {
-		isArtifact[c.decoded] = isArtifact[c.decoded] || e.isArtifact(c)
-	}
-	for _, c := range unknown {
-		switch {
-		case isArtifact[c.decoded]:
-		case c.payloadSource != "":
-			e.addCoverageEntry(c.subject.algorithm.GetPayloadCoverage(c.payloadSource))
-		default:
-			e.needsExactMatch[c.decoded], areConfirmed = true, false
-		}
-	}
-	return e.confirmOverlongClaims() && areConfirmed
-}
-
-// mayHaveOtherLength returns claim.hasOtherLength. t is the subject of c.
-func (e *evaluator) mayHaveOtherLength(c claim, t *text) bool {
-	if e.selectSample != nil || e.hasPreimage(c) {
-		return false
-	}
-	lengths := c.subject.mixtures.ListArtifactLengths(c.decoded.sum, e.listEncoders(c))
-	return len(lengths) > 0 && !e.impliesLength(t, lengths)
-}
-
-// isPayload reports whether c gets a payloadSource. t is the subject of c.
-func (e *evaluator) isPayload(c claim, t *text) bool {
-	if e.selectSample != nil || e.hasPreimage(c) {
-		return false
-	}
-	sum, mixtures, encoders := c.decoded.sum, c.subject.mixtures, e.listEncoders(c)
-	// A trace has only the first four bytes of a checksum.
-	if ^c.decoded.mask.GetCRC() != 0 || !c.hasOtherLength && checksum.IsFillerOrPattern(sum, mixtures, encoders) {
-		return false
-	}
-	if c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
-		encoders = append(encoders, listFieldEncoders(c.format)...)
-	}
-	lengths := e.registries[c.subject.algorithm].ListPayloadLengths(sum, mixtures, encoders)
-	return len(lengths) > 0 && e.impliesLength(t, lengths)
-}
-
-// impliesLength reports whether the flow implies that the length of t lies in one of ranges.
-func (e *evaluator) impliesLength(t *text, ranges []checksum.LengthRange) bool {
-	var areNear []condition
-	for _, lengths := range ranges {
-		areNear = append(areNear, e.And(t.length.testAtLeast(int64(lengths.Minimum)), t.length.testAtLeast(int64(lengths.Maximum)+1).Not()))
-	}
-	defer func(searchesInFull bool) { e.searchesInFull = searchesInFull }(e.searchesInFull)
-	e.searchesInFull = true // A skipped search would require an exact match in all later passes.
-	return e.simplifyCondition(e.Or(areNear...).Not()) == never
-}
-
-// listEncoders returns the ways in which a file may hold the stored value of c.
-func (e *evaluator) listEncoders(c claim) []checksum.Encoder {
-	encoders := c.subject.algorithm.ListEncoders()
-	// In "crc ^ stored == 0" the field is a part of the format, and the 0 says nothing about it.
-	if e.isFieldFormat[c.format.Signature] && c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
-		encoders = append(encoders, listFieldEncoders(c.format)...)
-	}
-	return encoders
-}
-
-// isArtifact reports whether the stored value of c is what a crash has made of a checksum field.
-func (e *evaluator) isArtifact(c claim) bool {
-	sum, mixtures, encoders := c.decoded.sum, c.subject.mixtures, e.listEncoders(c)
-	if c.hasOtherLength {
-		mixtures = nil
-	}
-	return e.registries[c.subject.algorithm].IsCrashDamage(sum, mixtures, encoders, e.occursAtTear)
 }

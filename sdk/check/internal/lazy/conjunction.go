@@ -3,6 +3,7 @@ package lazy
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/backoff"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -70,7 +71,7 @@ func (l *stack) getSuffix(symbolic task.Symbolic, start int) suffix {
 	earlier := l.parent.getSuffix(symbolic, start)
 	result := suffix{start, symbolic.And(earlier.condition, l.condition), earlier.growthCount + 1}
 	// Intersect takes time linear in the size of earlier, and has an effect only after a sync. So its intervals double until it has one.
-	if count := result.growthCount; count < 4 || count&(count-1) == 0 {
+	if !backoff.ShouldSkipCall(int(result.growthCount), 4) {
 		if reduced := symbolic.Intersect(earlier.condition, l.condition); reduced != result.condition {
 			result.condition, result.growthCount = reduced, 0
 		}

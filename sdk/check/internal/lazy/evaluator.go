@@ -211,7 +211,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 	}
 	e.isKnown, e.possibleOn, e.reduced = map[condition]bool{always: true}, map[condition]*stack{}, map[condition]reduction{}
 	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
-	e.increments, e.futileCounts = map[condition]increment{}, map[forkSite]int{}
+	e.increments, e.ineffectiveCounts = map[condition]increment{}, map[forkSite]int{}
 	e.pureResults, e.listedDirectories = map[pureCall]pureResult{}, map[listedName]fsview.Node{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}

@@ -60,8 +60,8 @@ type flowState struct {
 	possibleOn map[condition]*stack
 	// reduced has the latest result of reduceInFlow for a condition.
 	reduced map[condition]reduction
-	// futileCounts has the number of calls of reduceUnlessFutile since the last that had an effect.
-	futileCounts map[forkSite]int
+	// ineffectiveCounts has the number of calls of reduceWithBackoff since the last that had an effect.
+	ineffectiveCounts map[forkSite]int
 	// selectorStacks has a stack for each result of getSelector. Their conditions differ only in states that have failed.
 	selectorStacks map[condition]*stack
 	// decisionLists has the latest list of which a condition is a range of exits.
@@ -239,59 +239,6 @@ func (e *evaluator) solvePartition(partition []condition) []int32 {
 	return possible
 }
 
-// applyFacts is simplifyCondition without the solver.
-func (e *evaluator) applyFacts(test condition) condition {
-	switch {
-	case test == always || test == never:
-		return test
-	case e.isKnown[test]:
-		return always
-	case e.isKnown[test.Not()]:
-		return never
-	}
-	return test
-}
-
-// simplifyCondition returns always or never if test has one value in the flow, and otherwise test.
-func (e *evaluator) simplifyCondition(test condition) condition {
-	if test = e.applyFacts(test); test == always || test == never {
-		return test
-	}
-	if possible := e.listPossible([]condition{test, test.Not()}); len(possible) == 1 {
-		return []condition{always, never}[possible[0]]
-	}
-	return test
-}
-
-// newSimplifier returns simplifyCondition for a long sequence of like conditions. It searches ever more rarely while that has no effect.
-func (e *evaluator) newSimplifier() func(condition) condition {
-	const toleratedCount = 8
-	futileCount := 0
-	return func(test condition) condition {
-		if test = e.applyFacts(test); test == always || test == never {
-			return test
-		}
-		if futileCount++; futileCount > toleratedCount && futileCount&(futileCount-1) != 0 && !e.searchesInFull {
-			return test
-		}
-		simplified := e.simplifyCondition(test)
-		if simplified != test {
-			futileCount = 0
-		}
-		return simplified
-	}
-}
-
-// simplifyBoolean applies simplifyCondition to a lazy boolean. That is much easier in a branch than after the join.
-func (e *evaluator) simplifyBoolean(v value) value {
-	if selected, isChoice := v.(*choice); isChoice && len(selected.cases) == 2 {
-		if first, second := selected.cases[0], selected.cases[1]; first.value == starlark.True && second.value == starlark.False {
-			return newBoolean(e.simplifyCondition(first.condition))
-		}
-	}
-	return v
-}
-
 // forkOnCondition is forkFlow for a condition and its complement.
 func (e *evaluator) forkOnCondition(test condition, then, otherwise func() value) value {
 	switch e.simplifyCondition(test) {
@@ -314,41 +261,6 @@ func (e *evaluator) forkFlow(partition []condition, body func(index int) value) 
 		return body(int(possible[0]))
 	}
 	return e.runBranches(partition, possible, body)
-}
-
-// reduceInFlow is ReduceCondition, but idempotent. Values that derive from one choice then keep equal conditions, so
-// a fork on one of them decides the others without the solver.
-func (e *evaluator) reduceInFlow(test condition) condition {
-	if reduced := e.omitPassedTests(test); reduced != test || e.decisionLists[test] != nil {
-		return reduced
-	}
-	if latest, exists := e.reduced[test]; !exists || latest.path != e.path.stack {
-		result := e.reduceUnlessFutile(test)
-		for _, known := range []condition{test, result} {
-			e.reduced[known], e.reduced[known.Not()] = reduction{e.path.stack, result}, reduction{e.path.stack, result.Not()}
-		}
-	}
-	return e.reduced[test].condition
-}
-
-// futileReductionWork is the work from which a reduction without an effect counts against its position.
-const futileReductionWork = 512
-
-// reduceUnlessFutile is ReduceCondition, but ever more rarely at a position where that takes long and has no effect.
-func (e *evaluator) reduceUnlessFutile(test condition) condition {
-	site := forkSite{e.position, e.forkDepth}
-	if count := e.futileCounts[site]; count&(count-1) != 0 {
-		e.futileCounts[site]++
-		return test
-	}
-	earlierWork := e.GetSolverWork()
-	reduced := e.ReduceCondition(e.getSolverPath(), test)
-	if reduced != test {
-		delete(e.futileCounts, site)
-	} else if e.GetSolverWork()-earlierWork >= futileReductionWork {
-		e.futileCounts[site]++
-	}
-	return reduced
 }
 
 func (e *evaluator) runBranches(partition []condition, possible []int32, body func(index int) value) value {
@@ -400,53 +312,6 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 	e.narrowFlow(always, e.And(selectorClauses...))
 	e.position = position
 	return e.resumeFlow(e.selectArrival(survivors, selectors))
-}
-
-// enumerationOverflow is the panic that unwinds an enumeration beyond its budget.
-type enumerationOverflow struct{}
-
-// limitEnumeration returns the result of body, which jumps to no outer junction, or nil if that takes more than budget.
-func (e *evaluator) limitEnumeration(budget int64, body func() value) (result value) {
-	outerLimit := e.enumerationLimit
-	if outerLimit > 0 && outerLimit <= e.getWork()+budget {
-		return body()
-	}
-	e.enumerationLimit = e.getWork() + budget
-	mark, frame, position, earlier := e.getMark(), e.frame, e.position, e.result
-	defer func() {
-		e.enumerationLimit = outerLimit
-		if result != nil {
-			return
-		}
-		if recovered := recover(); recovered != (enumerationOverflow{}) {
-			panic(recovered)
-		}
-		e.restoreMark(mark)
-		e.frame, e.position, e.waitingCount, e.result = frame, position, mark.waitingCount, earlier
-	}()
-	return body()
-}
-
-// enumerateCases returns the result of body, whose forks may be exponential, or abandons the whole flow.
-func (e *evaluator) enumerateCases(body func() value) value {
-	result := e.limitEnumeration(e.enumerationBudget>>(2*min(e.overflowCounts[e.position], 4)), body)
-	if result == nil {
-		e.overflowCounts[e.position]++
-		return e.abandonFlow()
-	}
-	return result
-}
-
-// runOnSample runs body in one state of the flow, for at most budget. It leaves the flow and the result as they were.
-func (e *evaluator) runOnSample(selectSample func([]condition) int32, budget int64, body func() value) {
-	mark, position, lastPath, earlier := e.getMark(), e.position, e.lastPath, e.result
-	e.runFlow(func() value {
-		e.selectSample = selectSample
-		defer func() { e.selectSample = nil }()
-		return e.limitEnumeration(budget, body)
-	})
-	e.restoreMark(mark)
-	e.position, e.lastPath, e.result = position, lastPath, earlier
 }
 
 // testWhere returns the condition that isRelevant and the result of test hold. test runs only where isRelevant does.
