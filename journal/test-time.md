@@ -31,6 +31,20 @@ Their load takes all the processor time that it gets, and a fault ends only when
 Less load or fewer faults would check less, so nothing was cut. The small scenarios now run at the same time, so that
 their timeouts overlap; that gain was not measured by itself.
 
+## On 32 cores
+`make test` took about 6 minutes. `test/fault` took 323 to 415 s of them, and `go test` started it among the last packages.
+
+| change | result |
+| --- | --- |
+| start the longest packages first | not measured by itself |
+| only `make test-all`, which CI runs, has `TestPromisesHoldUnderFaults` | its faults run in turn, for over 3 minutes; the other scenarios took 134 s |
+| a 64 MiB ballast in the 18 test binaries that run engines themselves | 412 to 240 core-seconds with `-short`, at a load average of 30 to 85 |
+| `GOGC=1600` instead | a similar gain, but rejected: the coordinators and workers under test would inherit it |
+| more parallel tests; programs without debug information; no second `go vet` | not measured by themselves |
+
+The tests of `sdk/check` and `lifecycle` that change a package's limits stay sequential. `test/mutants`, `cmd/crashcut` and
+`test/designs` take 500 to 650 core-seconds each, with their child processes.
+
 ## What the slow runs found
 On two cores, the explicit engine reported a false finding for two mutants with hidden state. It confirmed a witness in
 the process that held that state, and rejected the target only by chance. A witness now replays in a new process.
