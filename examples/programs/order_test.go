@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "python3", "tee")
+	testutil.RequirePrograms(t, "python3", "tee")
 	programPath, err := filepath.Abs("testdata/order.py")
 	if err != nil {
 		t.Fatal(err)
@@ -60,7 +62,7 @@ func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
 
 func TestMissingBarrierShowsWithAnOpenMPIFileBehindAWrapper(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "mpiexec", "cc")
+	testutil.RequirePrograms(t, "mpiexec", "cc")
 	launcherPath, _ := exec.LookPath("mpiexec")
 	prefix, programPath := filepath.Dir(filepath.Dir(launcherPath)), filepath.Join(t.TempDir(), "barrier")
 	if _, err := os.Stat(prefix + "/include/mpi.h"); err != nil {

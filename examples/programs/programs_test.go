@@ -25,15 +25,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requirePrograms(t *testing.T, names ...string) {
-	t.Helper()
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("the test needs the program %s", name)
-		}
-	}
-}
-
 // runCommand returns the standard output of a command that must end with expectedStatus.
 func runCommand(t *testing.T, expectedStatus int, name string, arguments ...string) []byte {
 	t.Helper()
@@ -85,7 +76,7 @@ func TestTracedPrograms(t *testing.T) {
 	} {
 		t.Run(test.example+"-"+test.variant, func(t *testing.T) {
 			t.Parallel()
-			requirePrograms(t, "strace", test.program)
+			testutil.RequirePrograms(t, "strace", test.program)
 			tracePath := filepath.Join(t.TempDir(), "example.trace")
 			runCommand(t, 0, "./record.sh", append([]string{test.example, test.variant, tracePath}, test.traceFlags...)...)
 			checkInput(t, test.expected, append(test.checkFlags, tracePath)...)
@@ -95,7 +86,7 @@ func TestTracedPrograms(t *testing.T) {
 
 func TestStripefsUnderStraceAgreesWithTheSDK(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "strace")
+	testutil.RequirePrograms(t, "strace")
 	const workload = "stripefs/replace.star"
 	tracePath, expected := filepath.Join(t.TempDir(), "strace.trace"), []string{"order write rename"}
 	runCommand(t, 0, "stripefs/record.sh", workload, tracePath)
@@ -136,7 +127,7 @@ func TestImportedEventsAreJudgedByTheChecker(t *testing.T) {
 
 func TestFindingsOccurOnRealExt4(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "mkfs.ext4", "sqlite3", "git")
+	testutil.RequirePrograms(t, "mkfs.ext4", "sqlite3", "git")
 	if _, err := os.Stat("/dev/loop-control"); err != nil || exec.Command("unshare", "--mount", "true").Run() != nil {
 		t.Skip("the test needs loop devices and the privilege to mount them")
 	}

@@ -80,26 +80,25 @@ func newCancelCommand() *cobra.Command {
 	return c.Command
 }
 
-func newReportCommand() *cobra.Command {
-	c := newJobCommand("report JOB...", "Report jobs as they are now", false, func(c *jobCommand, cluster *connection, output *reporter) error {
+// newReportAction returns the action that reports the selected jobs, after their end if shouldWait.
+func newReportAction(shouldWait bool) func(*jobCommand, *connection, *reporter) error {
+	return func(c *jobCommand, cluster *connection, output *reporter) error {
 		list, err := cluster.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection})
 		if err != nil {
 			return err
 		}
-		return c.reportList(cluster, output, list, false)
-	})
+		return c.reportList(cluster, output, list, shouldWait)
+	}
+}
+
+func newReportCommand() *cobra.Command {
+	c := newJobCommand("report JOB...", "Report jobs as they are now", false, newReportAction(false))
 	c.reporting.addFlags(c.Command)
 	return c.Command
 }
 
 func newWaitCommand() *cobra.Command {
-	c := newJobCommand("wait JOB...", "Follow jobs until they end, and report them", false, func(c *jobCommand, cluster *connection, output *reporter) error {
-		list, err := cluster.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection})
-		if err != nil {
-			return err
-		}
-		return c.reportList(cluster, output, list, true)
-	})
+	c := newJobCommand("wait JOB...", "Follow jobs until they end, and report them", false, newReportAction(true))
 	c.reporting.addFlags(c.Command)
 	c.reporting.addWaitingFlags(c.Command)
 	return c.Command

@@ -45,3 +45,13 @@ func BuildPrograms(patterns ...string) (directory string) {
 	}
 	return directory
 }
+
+// RequirePrograms skips the test unless each of names is on PATH.
+func RequirePrograms(t *testing.T, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skipf("the test needs the program %s", name)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // scenarioArgument makes the test binary run scenarios[os.Args[2]] instead of the tests.
@@ -38,15 +39,6 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-func requirePrograms(t *testing.T, names ...string) {
-	t.Helper()
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("the test needs the program %s", name)
-		}
-	}
-}
-
 func getScenarioCommand(name string) []string {
 	return []string{requireValue(os.Executable()), scenarioArgument, name}
 }
@@ -54,7 +46,7 @@ func getScenarioCommand(name string) []string {
 // recordCommand traces command with the servers a and b, after the shell commands in setup.
 func recordCommand(t *testing.T, setup string, command []string, exclusions ...string) (*trace.Trace, error) {
 	t.Helper()
-	requirePrograms(t, "strace")
+	testutil.RequirePrograms(t, "strace")
 	directory := filepath.Join(t.TempDir(), "é > dir")
 	requireSuccess(os.Mkdir(directory, 0o755))
 	prepare := exec.Command("sh", "-ec", "mkdir a b; "+setup)

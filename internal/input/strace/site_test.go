@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestStackNamesTheCallerOfTheLibrary(t *testing.T) {
-	requirePrograms(t, "cc", "strace")
+	testutil.RequirePrograms(t, "cc", "strace")
 	if exec.Command("strace", "-k", "-e", "trace=none", "true").Run() != nil {
 		t.Skip("the test needs an strace that can print stacks")
 	}

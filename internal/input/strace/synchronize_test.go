@@ -5,10 +5,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSynchronizationOrdersProcesses(t *testing.T) {
-	requirePrograms(t, "cc")
+	testutil.RequirePrograms(t, "cc")
 	programPath := filepath.Join(t.TempDir(), "synchronize")
 	if output, err := exec.Command("cc", "-w", "-o", programPath, "testdata/synchronize.c", "-lutil").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)

@@ -15,8 +15,6 @@ const (
 	NoCheck CoverageKind = "no_check"
 	// UnmarkedLabels lists in Items the labels that the check asked for and the workload never marked.
 	UnmarkedLabels CoverageKind = "unmarked_labels"
-	// ChecksumAssumption means that checksums were assumed not to collide by chance.
-	ChecksumAssumption CoverageKind = "checksum_assumption"
 	// SearchLevel gives in Level the number of lost operations up to which the search past a budget is complete.
 	SearchLevel CoverageKind = "search_level"
 	// Executions gives in Count the number of schedules and placements that were recorded.
