@@ -77,7 +77,7 @@ func (i *injector) crashRepeatedly(ctx context.Context) error {
 	return nil
 }
 
-// waitForFile returns one of nodes that has a file of minimumBytes, which it is still receiving if isIncoming is set.
+// waitForFile returns one of nodes that has a new file of minimumBytes, which it is still receiving if isIncoming is set.
 // Jobs with new large traces run meanwhile.
 func (i *injector) waitForFile(ctx context.Context, nodes []*cluster.Node, isIncoming bool, minimumBytes int64) (*cluster.Node, error) {
 	defer i.load.StartLargeJobs()()
@@ -85,7 +85,8 @@ func (i *injector) waitForFile(ctx context.Context, nodes []*cluster.Node, isInc
 		for _, node := range nodes {
 			isFound := false
 			_ = filepath.Walk(node.Disk.Path, func(path string, info fs.FileInfo, err error) error { // The node removes files meanwhile.
-				isFound = isFound || err == nil && info.Size() >= minimumBytes && strings.Contains(path, "incoming") == isIncoming
+				isFound = isFound || err == nil && info.Size() >= minimumBytes && info.ModTime().After(i.record.Start) &&
+					strings.Contains(path, "incoming") == isIncoming
 				return nil
 			})
 			if isFound {
