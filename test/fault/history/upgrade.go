@@ -90,6 +90,17 @@ func (c *checker) selectStableFields(jobID string, findings json.RawMessage, use
 	return findings
 }
 
+// matchesNextRelease reports whether a job that was unfinished at the upgrade has the stable fields of NextReferences.
+// The files of an application's finding follow from its cause, which the two releases may assign differently.
+func (c *checker) matchesNextRelease(actual Result, workload string) bool {
+	if !c.HasUpgrade || c.isCompleteBeforeUpgrade[actual.JobID] {
+		return false
+	}
+	usesFormerIDs := hasFormerIDs(actual.Findings)
+	return bytes.Equal(c.selectStableFields(actual.JobID, actual.Findings, usesFormerIDs),
+		c.selectStableFields(actual.JobID, c.NextReferences[workload].Findings, usesFormerIDs))
+}
+
 // differsOnlyInBudget reports whether two results have the same total and findings, and counts that one set of
 // verdicts can explain. Two releases may leave different states of a hard job unexplorable.
 func differsOnlyInBudget(a, b Result) bool {
