@@ -83,11 +83,26 @@ is no exclusive or of such values, and belongs to no simple mixture. A trace wit
 On a loaded machine, the jobs 077, 115 and 182 pass in under 2 core-s each with their recording, and 042 fell from 590 to 17.
 The first version counted the two pieces of a sector that a length cuts as two holes, and took an old version's residue for a match of a new trailer.
 
+## The payload rule and the script's source
+
+A table-driven CRC in the script passed, as did literals that resemble sizes, are masked, or are part of a longer string or list.
+`payload_source_test.go` has the cases. `mayComputeCRC` now disables the rule for a script, and `hasLiteralField` for one value.
+
+| option | result |
+| --- | --- |
+| disable the rule for any shift or XOR in a loop | rejected on paper: integer encoders and decoders shift in a loop, and masks use XOR |
+| disable it for a CRC polynomial, or a repeated XOR of two variables | chosen: a CRC whose every XOR has a constant operand needs the polynomial |
+| solve every value that equals a literal exactly | rejected on paper: a torn field is often a small integer, and repeated literals are common data |
+| solve it if the data holds it intact, and not in the 512 bytes before | chosen |
+
 ## Open
 
 - An unknown CRC can still equal pattern bytes by chance, by estimate 4e-8 per length and at most about 1e-6.
-- A CRC of an irregular mixture of more than 14 sectors passes if it follows its own data inside checksummed data, and results from the script's own
-  arithmetic. Its trace is that of a correct writer. A literal is recognized in the source and solved exactly, except for the 0.8% that resemble sizes.
+- A CRC of an irregular mixture of more than 14 sectors still passes if it follows its own data inside checksummed data, `io` did not compute it, and it is
+  assembled from several literals, decoded from another notation, or computed with neither a constant polynomial nor a repeated XOR of variables. So does a
+  literal that also occurs in the 512 bytes before it, unless it is an unmasked integer of at least 2^24 and no multiple of 256. The trace is that of a correct writer.
+- A correct script with a repeated XOR of variables, or with a single literal at an interrupted length, gets the exact solver: beyond about 30 unsynced
+  sectors it may report a real chance collision, or be unexplorable.
 - Lengths of rank 14 or less are solved exactly, so about 1 file in 100,000 has a real chance collision that is reported.
 - Go programs and traced programs record no checksums, because they may use any library. Their trailer in a growing file is unexplorable beyond
   about 38 unsynced sectors of data other than `io.pattern`. So is that of a script whose checksummed range starts relative to the file's end.

@@ -15,9 +15,13 @@ import (
 )
 
 // minimumLiteralSum excludes sizes and counts, which are common in payload. So does the exclusion of multiples of 256.
+// indexLiteralWords has those values, which count only where the data holds them intact.
 const minimumLiteralSum = 1 << 24
 
-var hexadecimalRun = regexp.MustCompile(`[[:xdigit:]]{8,}`)
+var (
+	hexadecimalRun = regexp.MustCompile(`[[:xdigit:]]{8,}`)
+	numeralsByBase = map[int]*regexp.Regexp{10: regexp.MustCompile(`\d+`), 16: regexp.MustCompile(`[[:xdigit:]]+`)}
+)
 
 // listLiteralSums returns the literals of loaded that may be checksums which were computed outside the script.
 func listLiteralSums(loaded *script.Script) (sums []trace.Checksum) {
@@ -59,4 +63,46 @@ func decodeLiteral(literal *syntax.Literal) (values []int64) {
 		values = append(values, int64(binary.BigEndian.Uint32([]byte(text))), int64(binary.LittleEndian.Uint32([]byte(text))))
 	}
 	return values
+}
+
+// indexLiteralWords returns every 32-bit value in the literals and integer globals of loaded: integers and their negations, numerals in
+// strings, and four consecutive bytes of a string, a long integer, or a list or tuple of integers.
+func indexLiteralWords(loaded *script.Script) checksum.LiteralWords {
+	words := checksum.LiteralWords{}
+	for _, module := range loaded.Modules {
+		addElements := func(elements []syntax.Expr) {
+			var content []byte
+			for _, element := range elements {
+				if integer := getIntegerConstant(module, element); integer != nil && integer.BitLen() <= 8 {
+					content = append(content, byte(integer.Int64()))
+				}
+			}
+			words.AddBytes(string(content))
+		}
+		syntax.Walk(module.Syntax, func(node syntax.Node) bool {
+			expression, _ := node.(syntax.Expr)
+			if integer := getIntegerConstant(module, expression); integer != nil {
+				words[uint32(integer.Int64())], words[uint32(-integer.Int64())] = true, true
+				words.AddBytes(string(integer.Bytes()))
+			}
+			switch node := node.(type) {
+			case *syntax.ListExpr:
+				addElements(node.List)
+			case *syntax.TupleExpr:
+				addElements(node.List)
+			case *syntax.Literal:
+				text, _ := node.Value.(string)
+				words.AddBytes(text)
+				for base, numeral := range numeralsByBase {
+					for _, digits := range numeral.FindAllString(text, -1) {
+						if value, err := strconv.ParseUint(digits, base, 32); err == nil {
+							words[uint32(value)] = true
+						}
+					}
+				}
+			}
+			return true
+		})
+	}
+	return words
 }

@@ -76,7 +76,9 @@ func (a Algorithm) extendSum(sum Sum, data string) Sum {
 
 // GetPayloadCoverage is GetCoverage for a verdict that also rests on payload being no checksum.
 func (a Algorithm) GetPayloadCoverage(source string) task.Coverage {
-	text := "checksummed data is assumed not to hold the " + a.String() + " of its own torn prefix, unless io." + a.String() + " computed it"
+	text := "checksummed data is assumed not to hold the " + a.String() + " of its own torn prefix, unless io." + a.String() +
+		" computed it, or it is a single literal that the preceding 512 bytes do not repeat;" +
+		" the script has no CRC polynomial and no repeated XOR of variables, and other arithmetic is assumed to yield no checksum"
 	return task.Coverage{Kind: "checksum_assumption", Text: text, Item: source}
 }
 

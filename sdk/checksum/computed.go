@@ -20,6 +20,7 @@ type computedSums struct {
 	literals []uint32
 	// count counts all others, and longCount those of more than longContentLength bytes.
 	count, longCount int
+	words            LiteralWords
 }
 
 // DescribeSum returns the entry of a trace for sum, which was computed from length bytes.

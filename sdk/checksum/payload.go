@@ -132,7 +132,7 @@ func (r *Registry) ListPayloadLengths(sum Sum, m *Mixtures, encoders []Encoder) 
 	for _, pieceCount := range slices.Compact(pieceCounts) {
 		length := m.ends[pieceCount]
 		isPayload := func(encode Encoder) bool { return x.hasField(sum, encode, length-crcLength, length+payloadMargin) }
-		if !slices.ContainsFunc(encoders, isPayload) || x.mayHavePreimage(sum, length, sum, pieceCount) {
+		if !slices.ContainsFunc(encoders, isPayload) || x.mayHavePreimage(sum, encoders, length, sum, pieceCount) {
 			continue
 		}
 		index := sort.SearchInts(m.pieceCounts, pieceCount)
@@ -151,7 +151,7 @@ func (r *Registry) isPayloadTrailer(stored Sum, encode Encoder, m *Mixtures, pie
 		return false
 	}
 	x, length := r.indexPayload(m), m.ends[pieceCount]-crcLength
-	return x.hasField(stored, encode, length, length) && !x.mayHavePreimage(stored, length, residue, pieceCount)
+	return x.hasField(stored, encode, length, length) && !x.mayHavePreimage(stored, []Encoder{encode}, length, residue, pieceCount)
 }
 
 // hasField reports whether the field of sum can start inside a checksummed content, at a position from first to last.
@@ -198,14 +198,17 @@ func (x *payloadIndex) getByte(content checksummedContent, encode Encoder, posit
 
 // mayHavePreimage reports whether stored may be the checksum of a mixture of length bytes that MatchKnownSum does not find.
 // The first pieceCount pieces then have the checksum sum.
-func (x *payloadIndex) mayHavePreimage(stored Sum, length int, sum Sum, pieceCount int) bool {
+func (x *payloadIndex) mayHavePreimage(stored Sum, encoders []Encoder, length int, sum Sum, pieceCount int) bool {
 	if x.simple == nil {
 		x.simple = x.indexSimpleMixtures()
 	}
 	if pieceCount <= x.simple.exactCount {
 		return false
 	}
-	if slices.Contains(x.computed.literals, stored.GetCRC()) {
+	isLiteral := func(encode Encoder) bool {
+		return x.hasLiteralField(stored, encode, length-crcLength, length+payloadMargin)
+	}
+	if slices.Contains(x.computed.literals, stored.GetCRC()) || slices.ContainsFunc(encoders, isLiteral) {
 		return true
 	}
 	isComputed := slices.ContainsFunc(x.computed.lengthsByPrefix[stored.GetCRC()], func(computedLength int) bool {

@@ -31,6 +31,15 @@ func (p *Program) AddComputedSums(checksums []trace.Checksum) {
 	}
 }
 
+// SetLiteralWords sets the literals of the script that wrote the files.
+func (p *Program) SetLiteralWords(words checksum.LiteralWords) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, registry := range p.registries {
+		registry.SetLiteralWords(words)
+	}
+}
+
 // computeChecksum implements the checksum methods of io.
 func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) value {
 	switch data := data.(type) {
