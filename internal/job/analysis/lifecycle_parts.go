@@ -156,7 +156,10 @@ func (u *classUnit) addRestartOutputs(explanation *explain.Explanation, outputs 
 		}
 		needsFallback, hasClassLimit = needsFallback || output.Result.HasDependentRanks, hasClassLimit || len(output.Result.ClassLimits) > 0
 		if u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...); len(output.Path) > 0 {
-			parts, partFindings = append(parts, output.Result), append(partFindings, output.PartFindings...)
+			// A blob that was stored before an upgrade may have its findings in Result.Findings.
+			partFindings = append(append(partFindings, output.PartFindings...), encodeFindings(output.Result.Findings)...)
+			output.Result.Findings = nil
+			parts = append(parts, output.Result)
 		} else if err := u.addLifecycleResult(explanation, output.Result); err != nil {
 			return err
 		}
