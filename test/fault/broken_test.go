@@ -51,6 +51,8 @@ func testBrokenBuilds(t *testing.T) {
 			}
 			scenario := newScenario(t, broken.faultName, broken.faultName, broken.faultName)
 			scenario.Night, scenario.Program = scenario.Night.Select(quickWorkloads), filepath.Join(t.TempDir(), "crashcut")
+			// A stale read can first show a resumed job as cancelled. The run must still violate one of broken.expected.
+			scenario.NonfatalPromise = history.Resumption
 			if err := overlay.Build(t.Context(), "./cmd/crashcut", broken.edits, scenario.Program); err != nil {
 				t.Fatal(err)
 			}

@@ -60,6 +60,8 @@ type Scenario struct {
 	WaitsForFaultyJobs bool
 	// HasStagedWorkloads means that the night has those of GenerateStagedWorkloads.
 	HasStagedWorkloads bool
+	// NonfatalPromise, unless empty, is a promise whose violation does not stop the run. history.Check still reports it.
+	NonfatalPromise history.Promise
 	// WorkerFlags are passed to each worker.
 	WorkerFlags []string
 	// Directory exists, and receives the logs.
@@ -123,7 +125,7 @@ func Run(ctx context.Context, scenario Scenario) (h history.History, err error) 
 		return h, err
 	}
 	var watcher sync.WaitGroup
-	watcher.Go(func() { watchHistory(ctx, developers, abort) })
+	watcher.Go(func() { watchHistory(ctx, developers, scenario.NonfatalPromise, abort) })
 	i := &injector{cluster: nodes, load: developers, random: random, scenario: scenario}
 	err = i.runSchedule(ctx, schedule)
 	if errors.Is(context.Cause(ctx), errViolation) {
@@ -141,10 +143,11 @@ func Run(ctx context.Context, scenario Scenario) (h history.History, err error) 
 }
 
 // watchHistory aborts a run that has a violation, since its jobs may never finish.
-func watchHistory(ctx context.Context, developers *load.Load, abort context.CancelCauseFunc) {
+func watchHistory(ctx context.Context, developers *load.Load, nonfatalPromise history.Promise, abort context.CancelCauseFunc) {
+	isFatal := func(violation history.Violation) bool { return violation.Promise != nonfatalPromise }
 	for delay := checkInterval; load.Sleep(ctx, delay); {
 		startedAt := time.Now()
-		if h, _ := developers.GetHistory(); len(history.Check(h)) > 0 {
+		if h, _ := developers.GetHistory(); slices.ContainsFunc(history.Check(h), isFatal) {
 			abort(errViolation)
 		}
 		delay = checkInterval + 20*time.Since(startedAt)

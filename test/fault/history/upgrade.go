@@ -90,15 +90,26 @@ func (c *checker) selectStableFields(jobID string, findings json.RawMessage, use
 	return findings
 }
 
-// matchesNextRelease reports whether a job that was unfinished at the upgrade has the stable fields of NextReferences.
-// The files of an application's finding follow from its cause, which the two releases may assign differently.
-func (c *checker) matchesNextRelease(actual Result, workload string) bool {
+// differsOnlyInReleaseFiles reports whether a job that was unfinished at the upgrade has the stable fields of References
+// except for the files, which two releases may select differently. It must list each file that both list, and none that neither does.
+func (c *checker) differsOnlyInReleaseFiles(actual Result, workload string) bool {
 	if !c.HasUpgrade || c.isCompleteBeforeUpgrade[actual.JobID] {
 		return false
 	}
 	usesFormerIDs := hasFormerIDs(actual.Findings)
-	return bytes.Equal(c.selectStableFields(actual.JobID, actual.Findings, usesFormerIDs),
-		c.selectStableFields(actual.JobID, c.NextReferences[workload].Findings, usesFormerIDs))
+	findings, actualError := decodeStableFindings(actual.Findings, true, usesFormerIDs)
+	previous, previousError := decodeStableFindings(c.References[workload].Findings, true, usesFormerIDs)
+	next, nextError := decodeStableFindings(c.NextReferences[workload].Findings, true, usesFormerIDs)
+	return errors.Join(actualError, previousError, nextError) == nil &&
+		slices.EqualFunc(findings, previous, func(found, expected report.Finding) bool {
+			index := slices.IndexFunc(next, func(other report.Finding) bool { return other.ID == expected.ID })
+			return index >= 0 && found.ID == expected.ID && found.Layer == expected.Layer &&
+				found.FailedStates.String() == expected.FailedStates.String() &&
+				!slices.ContainsFunc(slices.Concat(found.Files, expected.Files), func(file string) bool {
+					isListed := slices.Contains(found.Files, file)
+					return isListed != slices.Contains(expected.Files, file) && isListed != slices.Contains(next[index].Files, file)
+				})
+		})
 }
 
 // differsOnlyInBudget reports whether two results have the same total and findings, and counts that one set of
