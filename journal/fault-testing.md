@@ -183,3 +183,46 @@ has no check of the documented 5 s for a fair share, or 2 s for a silent worker'
 | The two sharded workloads were unedited, but had one shard. | **Weaker**. They have six and two again, and a test compares one with its unsharded form. |
 | The contract comparison ignores `space not reclaimed`. | It does so only for a skipped recovery phase and a state without a violation, so it hides no false pass. |
 | A trailer after real data is decided for 20 sectors instead of 60. | Required: the rule that decided 60 gave false passes. |
+
+## Review of the changes since `2c58cf3`
+
+A reader who wrote none of them checked the promises. The load of `go test` has no restart and no real data. `faults local --staged` has both,
+and seven more faults: repeated crashes, and kills, pauses and a wiped disk during transfers of a 32 MiB trace. A run's summary now counts the
+committed and the interrupted executions of each kind. Worker deaths interrupted `record-first`, `selection`, `explore`, `ranks`, `restart`,
+`tally` and fix trials.
+
+| found by | violation | fix |
+| --- | --- | --- |
+| reading, then a test | A stalled sender of a large blob blocked its repair without limit. HTTP/1.1 has no pings, and repair skips a blob that is being received. | A request body fails after 30 s without a byte. |
+| reading, then a test | A unit waited for a dead holder of its trace for the whole estimated fetch, 32 s per GiB. | It becomes ready when no holder is available. |
+| `wipe-copy-receiver` | The trace of a first execution was not repaired once the selection had replaced it, although clients had its hash. | The job retains both, which stores that execution's real data twice. |
+
+| mistake of the test | correction |
+| --- | --- |
+| The build with stale reads first broke `resumption`, which stopped the run before the expected violation. | The run continues, and must reach that violation. |
+| Three upgrade runs required the earlier release's `files` of an application's finding. The releases select different ones without any fault. | A job lists each file that both releases list, and none that neither does. `98d7790` lacks this for a job that was over the earlier release's budget. |
+
+The machine's load average was 1 to 126. The three histories with different `files` pass the corrected checker.
+
+| commit | run | faults | jobs | result |
+| --- | --- | --- | --- | --- |
+| before the fixes | `--staged` | 6 of 11 | 457 | the unrepaired trace |
+| `bc3443a` | the same | 11 | 156 | no violation |
+| shortly before `bc3443a` | upgrade from `0a65bac`; 38 jobs resumed | 3 | 700 | no violation |
+| `bc3443a` | upgrade from `36b1068` | 1 of 3 | 197 | `files` |
+| `aade2fe` | `--staged`, two storage nodes, with `lose-bases` | 11 | 193 | no violation |
+| `d9205d6` | upgrade from `36b1068` | 1 of 3 | 110 | `files`, of both releases in one job |
+| `d9205d6` | `go test ./test/fault`, without the defective builds | 46 | 885 | no violation; the test of stale reads failed |
+| `98d7790` | the same | 46 | 823 | passes |
+| `98d7790` | `--staged`, two storage nodes | 10 | 240 | no violation |
+| `98d7790` | upgrade from `36b1068`, twice; 26 and 27 jobs resumed | 3, 3 | 341, 343 | no violation |
+| `98d7790` | upgrade from `0a65bac`, twice; 7 jobs resumed | 3, 3 | 266, 266 | `files`; no violation with the corrected checker |
+
+The runs with storage nodes had two more scripts, whose selections have parts. The upgrades omit the hard `auto_fox` workloads, except for the
+smallest in the first. From `d9205d6` on they also omit `directory_rotation`, and have two explicit workloads.
+
+`continue` was checked with a script outside the harness. Four jobs with `--run-budget 6` were continued, twice under 84 kills and pauses at `bc3443a`
+and once under 37 at `98d7790`. States and findings equalled those of an undisturbed continuation, and counts and IDs those of `check`.
+
+Not covered: power loss, slow links, and traces over 32 MiB. No history shows whether a download was relayed, a copy was queued, a delta lost its base
+in transit, or a snapshot held `FixInputs`; the faults only make those likely.
