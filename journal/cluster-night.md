@@ -32,8 +32,28 @@ workers are no faster than 500.
   that night's 1,950 core-seconds. Three correct ones exceeded the run budget, one of them with a finding, and a fourth was unfinished after 130 s.
   This is the case of the deleted payload rule in `checksum-rules.md`.
 
+## After the units were divided
+
+`bench/counting` ran every script of several nights, each on one core, and ranked the critical paths. That list chose the work.
+The seeds differ between the rows, and `work-splitting.md`, `recording-stages.md`, `rank-groups.md` and `demand-driven-solver.md` have the parts.
+
+| commit | jobs | unfinished after 60 or 100 s | other paths over 5 s | units over 3 s |
+| --- | --- | --- | --- | --- |
+| e8512a5 | 2,700 | 9 | 61 | 67 |
+| 88bc16e | 2,700 | 4 | 18 | 26 |
+| 66179b1 | 3,300 | 1 | 10 | 19 |
+
+A night of a second author's generator then had eight jobs of 20 s or more on their path or unfinished, mostly from causes that
+`bench/night` lacks (`check-outliers.md`). One generator is too little to find cliffs. Seven fresh nights had no path over 9 s, and yet the
+ten measured nights had a job of 29 s, so seven nights are too few as well.
+
+Ten nights are 3,400 core-seconds and 4,500 slot-seconds, or 9 s on 500 workers, and 99% of the jobs end after 10 to 11 s. One
+`download_resume` job, 8010-071, sets the end. On 1,000 workers the wait for blobs grows tenfold and submission takes 8 to 12 s, so nothing
+is gained; the coordinators' links are the likely cause, which was not isolated. In those runs 5% of half of the workers' units took
+over 1 s of wall time, and the longest 15 s.
+
 ## Not built
 
-- One task of a check cannot hand its open branches to other units, and a recording is one unit.
-- A fix trial starts only after its finding is confirmed and the search for second crashes has ended.
-- `log_truncation` or `download_resume` was the slowest job in nine of ten nights with restarts.
+- Choosing the representatives of second crashes is one unit, and the tally waits for that search.
+- Further executions and dictated schedules are recorded in one unit.
+- A count that ends over its budget still takes 3 to 10 s of rounds. Such jobs ended the nights 8001 and 8003.
