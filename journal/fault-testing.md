@@ -202,7 +202,8 @@ committed and the interrupted executions of each kind. Worker deaths interrupted
 | The build with stale reads first broke `resumption`, which stopped the run before the expected violation. | The run continues, and must reach that violation. |
 | Three upgrade runs required the earlier release's `files` of an application's finding. The releases select different ones without any fault. | A job lists each file that both releases list, and none that neither does. `98d7790` lacks this for a job that was over the earlier release's budget. |
 
-The machine's load average was 1 to 126. The three histories with different `files` pass the corrected checker.
+The machine's load average was 1 to 126. The three histories with different `files` pass the corrected checker. A second reading then
+restricted it to nonempty files of application findings, in jobs submitted before the upgrade. Those histories were not checked again.
 
 | commit | run | faults | jobs | result |
 | --- | --- | --- | --- | --- |

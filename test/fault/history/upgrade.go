@@ -91,9 +91,10 @@ func (c *checker) selectStableFields(jobID string, findings json.RawMessage, use
 }
 
 // differsOnlyInReleaseFiles reports whether a job that was unfinished at the upgrade has the stable fields of References
-// except for the files, which two releases may select differently. It must list each file that both list, and none that neither does.
-func (c *checker) differsOnlyInReleaseFiles(actual Result, workload string) bool {
-	if !c.HasUpgrade || c.isCompleteBeforeUpgrade[actual.JobID] {
+// except for the files of application findings, which two releases may select differently. It must list at least one,
+// each that both releases list, and none that neither does.
+func (c *checker) differsOnlyInReleaseFiles(actual Result, workload string, submittedAt time.Time) bool {
+	if !submittedAt.Before(c.getUpgradeTime()) || c.isCompleteBeforeUpgrade[actual.JobID] {
 		return false
 	}
 	usesFormerIDs := hasFormerIDs(actual.Findings)
@@ -103,8 +104,9 @@ func (c *checker) differsOnlyInReleaseFiles(actual Result, workload string) bool
 	return errors.Join(actualError, previousError, nextError) == nil &&
 		slices.EqualFunc(findings, previous, func(found, expected report.Finding) bool {
 			index := slices.IndexFunc(next, func(other report.Finding) bool { return other.ID == expected.ID })
-			return index >= 0 && found.ID == expected.ID && found.Layer == expected.Layer &&
-				found.FailedStates.String() == expected.FailedStates.String() &&
+			mayDiffer := found.Layer == string(task.Application) && len(found.Files) > 0
+			return index >= 0 && (mayDiffer || slices.Equal(found.Files, expected.Files)) && found.ID == expected.ID &&
+				found.Layer == expected.Layer && found.FailedStates.String() == expected.FailedStates.String() &&
 				!slices.ContainsFunc(slices.Concat(found.Files, expected.Files), func(file string) bool {
 					isListed := slices.Contains(found.Files, file)
 					return isListed != slices.Contains(expected.Files, file) && isListed != slices.Contains(next[index].Files, file)
