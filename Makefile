@@ -9,7 +9,7 @@ TEST = $(GO) test -count=1 -vet=off -timeout 30m
 # go test starts packages in this order, so those that take longest are first.
 PACKAGES = ./test/fault ./test/differential ./test/enginefaults ./test/designs ./test/mutants ./sdk/check ./...
 
-.PHONY: build test test-all race lint demo dist clean
+.PHONY: build test test-all test-cases race lint demo dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
@@ -20,6 +20,9 @@ test:
 
 test-all:
 	$(TEST) $(PACKAGES)
+
+test-cases:
+	$(TEST) ./test/cases -cases -parallel 12
 
 race:
 	$(TEST) -race -short $(PACKAGES)

@@ -1,0 +1,81 @@
+package cases
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+const caseTimeout = 10 * time.Minute
+
+var (
+	shouldRunCases   = flag.Bool("cases", false, "run the cases, which take minutes")
+	directivePattern = regexp.MustCompile(`(?m)^# (requires|exclusive|known-bug)(?:: (.*))?$`)
+)
+
+func TestCases(t *testing.T) {
+	if !*shouldRunCases {
+		t.Skip("the cases run only with -cases")
+	}
+	programDirectory := testutil.BuildPrograms("-trimpath", "-buildvcs=false", "../../cmd/...")
+	t.Cleanup(func() { os.RemoveAll(programDirectory) })
+	environment := append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "PYTHONDONTWRITEBYTECODE=1",
+		"SOURCE_DIRECTORY="+testutil.RequireValue(filepath.Abs("../.."))(t))
+	for _, scriptPath := range testutil.RequireValue(filepath.Glob("testdata/*/*/run.sh"))(t) {
+		t.Run(strings.TrimPrefix(filepath.Dir(scriptPath), "testdata/"), func(t *testing.T) { runCase(t, scriptPath, environment) })
+	}
+}
+
+func runCase(t *testing.T, scriptPath string, environment []string) {
+	directives := map[string][]string{}
+	for _, match := range directivePattern.FindAllStringSubmatch(string(testutil.RequireValue(os.ReadFile(scriptPath))(t)), -1) {
+		directives[match[1]] = strings.Fields(match[2])
+	}
+	for _, requirement := range directives["requires"] {
+		if requirement != "root" {
+			testutil.RequirePrograms(t, requirement)
+		} else if os.Geteuid() != 0 {
+			t.Skip("the case needs user ID 0")
+		}
+	}
+	if _, isExclusive := directives["exclusive"]; !isExclusive {
+		t.Parallel()
+	}
+	violation := runScript(t, scriptPath, environment)
+	options, isKnownBug := directives["known-bug"]
+	if isKnownBug && (violation != nil || !slices.Contains(options, "timing")) {
+		testutil.ExpectKnownBug(t, t.Name(), violation)
+	}
+	if violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+// runScript returns an error with the script's output if it shows its bug, and ends the test if its set-up fails.
+func runScript(t *testing.T, scriptPath string, environment []string) (violation error) {
+	ctx, cancel := context.WithTimeout(t.Context(), caseTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, testutil.RequireValue(filepath.Abs(scriptPath))(t))
+	command.Env, command.WaitDelay = environment, 10*time.Second
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	output, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() == 1 {
+		return fmt.Errorf("%s shows its bug:\n%s", scriptPath, output)
+	}
+	if err != nil {
+		t.Fatalf("the set-up of %s failed: %v\n%s", scriptPath, err, output)
+	}
+	return nil
+}

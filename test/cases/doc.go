@@ -1,0 +1,13 @@
+// Package cases runs end-to-end reproductions of bugs against the programs of this checkout:
+//
+//	go test ./test/cases -cases -run 'TestCases/AREA/NAME' -v
+//
+// A case is testdata/AREA/NAME/run.sh with its inputs. It finds crashcut and stripefs on PATH, and the checkout in
+// SOURCE_DIRECTORY. It exits with 0 if the product is right, 1 if the bug shows, and any other status if its set-up
+// fails. These comment lines in run.sh configure it:
+//
+//	# requires: strace root    the case is skipped without these programs; "root" stands for user ID 0
+//	# exclusive                no other case runs beside it
+//	# known-bug                status 1 is expected, and status 0 fails the test, so that the fix removes the line
+//	# known-bug: timing        the bug does not show in every run, so both statuses are accepted
+package cases
