@@ -106,3 +106,25 @@ func TestResubmissionReplacesAJobOfItsBatch(t *testing.T) {
 	w.requireText(w.runCommand(0, "report", "--batch", "night").stderr, replaced.JobID+" of broken is omitted")
 	w.runCommand(1, "report", replaced.JobID)
 }
+
+func TestReplacementDependsOnNeitherSpellingNorTiming(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	w.runCommand(0, "nodes", "drain", "worker-1", "worker-2")
+	w.writeFile("save.star", w.readFile("in/save.star"))
+	w.writeFile("broken.star", w.readFile("in/broken.star")+"# Another checkout.\n")
+	var latestID string
+	for _, arguments := range [][]string{
+		{"in/broken.star"}, {"broken.star", "--contract=commit"}, {"in/broken.star", "--model=ext4-ordered"}, {"broken.star", "--executions=2"},
+	} {
+		latestID = strings.TrimSpace(w.runCommand(0, append([]string{"submit", "--batch", "night", "--detach"}, arguments...)...).stdout)
+		if id := w.parseReports(w.runCommand(3, "report", "--batch", "night", "--json").stdout, 1)[0].JobID; id != latestID {
+			t.Errorf("after %q the batch has job %s, expected %s", arguments, id, latestID)
+		}
+	}
+	if ids := strings.Fields(w.runCommand(0, "continue", "--batch", "night", "--detach").stdout); !slices.Equal(ids, []string{latestID}) {
+		t.Errorf("continue selects the jobs %v, expected %s", ids, latestID)
+	}
+	w.requireText(w.runCommand(0, "status", "--batch", "night").stdout, "queued,replaced")
+	w.requireText(w.runCommand(0, "status", "--batch", "night", "--json").stdout, `"replaced_by":"`+latestID)
+}

@@ -34,6 +34,7 @@ func newContinueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		list.Jobs = omitReplacedJobs(output, list.Jobs, c.selection.JobIDs)
 		for index, earlier := range c.orderJobs(list) {
 			switch r := earlier.Report; {
 			case r.Status != report.Complete:

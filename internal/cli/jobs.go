@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/render"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // runWithCluster calls run with the command's cluster and reporter, and closes both.
@@ -142,20 +144,28 @@ func (c *jobCommand) reportList(cluster *connection, output *reporter, list api.
 	return cluster.reportJobs(c.Context(), output, isWaiting)
 }
 
+type jsonStatus struct {
+	report.Report
+	ReplacedBy string `json:"replaced_by,omitempty"`
+}
+
 func printStatuses(output io.Writer, jobs []api.Job, isJSON bool) error {
 	if isJSON {
-		var batch render.Batch
+		var failures error
 		for _, current := range jobs {
-			batch.Reports = append(batch.Reports, current.Report)
+			failures = errors.Join(failures, json.NewEncoder(output).Encode(jsonStatus{current.Report, current.ReplacedBy}))
 		}
-		return writeJSON(output, batch)
+		return failures
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "JOB\tNAME\tBATCH\tSTATUS\tAGE\tSTATES\tPROCESSED\tFINDINGS")
 	for _, current := range jobs {
-		states := current.Report.States
+		states, status := current.Report.States, string(current.Report.Status)
+		if current.ReplacedBy != "" {
+			status += ",replaced"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", current.Report.JobID, render.EscapeText(current.Report.Name), render.EscapeText(current.Batch),
-			current.Report.Status, time.Since(current.SubmittedAt).Round(time.Second), render.FormatCount(states.Total), render.FormatShare(current.Report.GetProgress()), current.FindingCount)
+			status, time.Since(current.SubmittedAt).Round(time.Second), render.FormatCount(states.Total), render.FormatShare(current.Report.GetProgress()), current.FindingCount)
 	}
 	return table.Flush()
 }

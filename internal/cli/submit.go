@@ -150,7 +150,7 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 // submitJob uploads the files of prepared under uploadContext, and submits it.
 func (s *sourceSubmitter) submitJob(uploadContext context.Context, source input.Source, prepared input.Job) (api.Job, error) {
 	name := source.Name
-	identity, err := s.identifyInput(source)
+	identity, err := s.identifyInput(uploadContext, source, prepared)
 	if err != nil {
 		return api.Job{}, err
 	}
@@ -168,11 +168,13 @@ func (s *sourceSubmitter) submitJob(uploadContext context.Context, source input.
 }
 
 // identifyInput returns the zero Input without a batch, in which alone a job can be replaced.
-func (s *sourceSubmitter) identifyInput(source input.Source) (api.Input, error) {
+func (s *sourceSubmitter) identifyInput(ctx context.Context, source input.Source, prepared input.Job) (api.Input, error) {
 	if s.batch == "" {
 		return api.Input{}, nil
 	}
 	path, pathError := filepath.Abs(source.Path)
-	settings, err := s.preparer.HashSettings(source)
-	return api.Input{Path: digest.HashBytes([]byte(path)), Settings: settings}, cmp.Or(pathError, err)
+	identity, err := s.preparer.IdentifySource(ctx, source, prepared.Spec)
+	return api.Input{
+		Path: digest.HashBytes([]byte(path)), Settings: identity.Settings, FormerSettings: identity.FormerSettings, CheckHash: identity.CheckHash,
+	}, cmp.Or(pathError, err)
 }

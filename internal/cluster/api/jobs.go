@@ -56,6 +56,10 @@ type Input struct {
 	Path digest.Hash `json:"path"`
 	// Settings is the hash of the flags that select the states and their verdicts, such as the seed and the models.
 	Settings digest.Hash `json:"settings"`
+	// FormerSettings is the Settings that a job of ledger version 3 has for the same flags.
+	FormerSettings digest.Hash `json:"former_settings,omitzero"`
+	// CheckHash is the report.Configuration.CheckHash that the job will have.
+	CheckHash string `json:"check_hash,omitempty"`
 }
 
 // SubmitResponse has one result per submission, in order.

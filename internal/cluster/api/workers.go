@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 )
@@ -82,8 +83,16 @@ type Grant struct {
 	ID   UnitID   `json:"id"`
 	Spec job.Spec `json:"spec"`
 	Unit job.Unit `json:"unit"`
+	// InputHash is HashInputs of Spec.Trace and Unit.
+	InputHash digest.Hash `json:"input_hash"`
 	// InlineBlobs has those of Unit.Blobs that are on no storage node.
 	InlineBlobs InlineBlobs `json:"inline_blobs,omitempty"`
+}
+
+// HashInputs identifies what a unit's result is computed from. A UnitID does not: after the restore of a backup, a job
+// may be divided differently.
+func HashInputs(trace digest.Hash, unit job.Unit) digest.Hash {
+	return digest.HashBytes(codec.MustMarshal([]any{trace, unit}))
 }
 
 // HeartbeatResponse carries the leader's instructions to a worker.
@@ -104,6 +113,8 @@ type CompleteRequest struct {
 	WorkerName string     `json:"worker_name"`
 	ID         UnitID     `json:"id"`
 	Result     job.Result `json:"result"`
+	// InputHash is that of the grant. The result is discarded if the pending unit has another one.
+	InputHash digest.Hash `json:"input_hash,omitzero"`
 	// InlineBlobs has new blobs that the result names, other than those of its summary.
 	InlineBlobs InlineBlobs `json:"inline_blobs,omitempty"`
 	// Build is the hash of the worker's program.

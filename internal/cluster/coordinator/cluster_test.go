@@ -276,8 +276,9 @@ func (w *testWorker) runUnits(ctx context.Context, beforeUnit func(api.Grant)) {
 			if beforeUnit != nil {
 				beforeUnit(grant)
 			}
-			_, _ = w.client.CompleteUnit(ctx,
-				api.CompleteRequest{WorkerName: w.getState().Name, ID: grant.ID, Result: executeSyntheticUnit(grant.Spec, grant.Unit)})
+			_, _ = w.client.CompleteUnit(ctx, api.CompleteRequest{
+				WorkerName: w.getState().Name, ID: grant.ID, InputHash: grant.InputHash, Result: executeSyntheticUnit(grant.Spec, grant.Unit),
+			})
 			w.setRunning()
 		}
 	}

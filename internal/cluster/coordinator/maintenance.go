@@ -14,9 +14,11 @@ import (
 
 const (
 	schedulerInterval = 100 * time.Millisecond
+	// The ages of the jobs advance agingStepCount times per retention, and at least once per retentionInterval.
+	agingStepCount    = 10
 	retentionInterval = time.Minute
-	// pressureRetention replaces a longer retention while the ledger holds nine tenths of its limit.
-	pressureRetention = 24 * time.Hour
+	// maximumAgingStep bounds the effect of a monotonic clock that jumps.
+	maximumAgingStep = 2 * retentionInterval
 )
 
 // runMaintenance does the periodic work until ctx ends.
@@ -39,7 +41,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 		})
 	}
 	repeat(schedulerInterval, s.advanceScheduler)
-	repeat(min(retentionInterval, s.config.Retention), s.expireJobs)
+	repeat(min(retentionInterval, max(s.config.Retention/agingStepCount, schedulerInterval)), s.expireJobs)
 	repeat(warningInterval, s.logUnreachablePeers)
 	repeat(multiplex.SilenceTimeout/2, s.keepPeersConnected)
 	repeat(healthInterval, s.checkLeaderHealth)
@@ -71,25 +73,25 @@ func (s *Server) advanceScheduler(ctx context.Context, elapsed time.Duration) {
 	}
 }
 
-// expireJobs removes the jobs that are past retention. Each storage node then collects their blobs.
+// ledgerObservation is a log index, and a monotonic time at which it had been applied.
+type ledgerObservation struct {
+	revision   uint64
+	observedAt time.Time
+}
+
+// expireJobs counts the time since its previous call, and removes the jobs that are past retention. Each storage node
+// then collects their blobs. It runs on one goroutine.
 func (s *Server) expireJobs(ctx context.Context, _ time.Duration) {
-	limit := readLedger(s.machine, func(state *ledger.Ledger) *time.Time {
-		retention := s.config.Retention
-		if len(state.Jobs) >= s.config.Limits.RetainedJobCount*9/10 {
-			retention = min(retention, pressureRetention)
+	if previous := s.agingStart; !previous.observedAt.IsZero() && readLedger(s.machine, (*ledger.Ledger).HasFinalJobs) {
+		aging := ledger.Aging{
+			Revision: previous.revision, Elapsed: min(time.Since(previous.observedAt), maximumAgingStep), Retention: s.config.Retention,
 		}
-		if limit := time.Now().Add(-retention); state.HasExpiredJobs(limit) {
-			return &limit
+		// A follower's proposal fails. The time of a failed one is not counted.
+		if effect, _ := s.proposeCommand(ctx, ledger.Command{Aging: &aging}); effect.ExpiredJobCount > 0 {
+			s.config.Logger.Info("removed the jobs past retention", "job_count", effect.ExpiredJobCount)
 		}
-		return nil
-	})
-	if limit == nil {
-		return
 	}
-	// A follower's proposal fails, and a failed one is repeated in the next period.
-	if _, err := s.proposeCommand(ctx, ledger.Command{Expire: limit}); err == nil {
-		s.config.Logger.Info("removed the jobs past retention", "finished_before", *limit)
-	}
+	s.agingStart = readLedger(s.machine, func(state *ledger.Ledger) ledgerObservation { return ledgerObservation{state.Revision, time.Now()} })
 }
 
 // logUnreachablePeers tells the operator which coordinators this one waits for.

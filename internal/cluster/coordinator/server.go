@@ -78,6 +78,9 @@ type Server struct {
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
 	hasSynchronized atomic.Bool
 
+	// agingStart is the beginning of the time that the next call of expireJobs counts.
+	agingStart ledgerObservation
+
 	workerContacts contactSet
 	// isolationCount is the number of consecutive calls of checkLeaderHealth that found a better follower.
 	isolationCount int

@@ -227,13 +227,14 @@ func TestDrainAndMetrics(t *testing.T) {
 func TestLateResultWithCollectedBlobIsRejected(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, nil)
-	id := api.UnitID{JobID: c.submitJobs(c.operator, "night", c.newSubmissions(1, 5))[0]}
+	submissions := c.newSubmissions(1, 5)
+	id, inputHash := api.UnitID{JobID: c.submitJobs(c.operator, "night", submissions)[0]}, api.HashInputs(submissions[0].Spec.Trace, job.Unit{})
 	worker, collected := c.newClient(c.issueCredential(credentials.Worker, "worker")), []digest.Hash{digest.HashBytes([]byte("collected"))}
 	for _, result := range []job.Result{
 		{Children: []job.Unit{{Blobs: collected}}}, {Join: &job.Unit{Blobs: collected}}, {Outputs: collected},
 		{Summary: report.Summary{Artifacts: map[string]string{"classes": collected[0].String()}}},
 	} {
-		_, err := worker.CompleteUnit(c.ctx, api.CompleteRequest{ID: id, Result: result})
+		_, err := worker.CompleteUnit(c.ctx, api.CompleteRequest{ID: id, InputHash: inputHash, Result: result})
 		requireCode(t, err, api.MissingBlob)
 	}
 	c.startWorkers(1, nil)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
@@ -28,7 +29,7 @@ func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.
 	}
 	select {
 	case response := <-answers:
-		return response, nil
+		return addInputHashes(response), nil
 	case <-ctx.Done():
 	case <-time.After(min(request.Wait, api.MaximumWait)):
 	}
@@ -37,7 +38,15 @@ func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.
 		current.CancelRequest(pending)
 		return nil
 	})
-	return <-answers, nil
+	return addInputHashes(<-answers), nil
+}
+
+// addInputHashes runs outside the scheduler's lock, because a join can be large.
+func addInputHashes(response api.LeaseResponse) api.LeaseResponse {
+	for index, grant := range response.Grants {
+		response.Grants[index].InputHash = api.HashInputs(grant.Spec.Trace, grant.Unit)
+	}
+	return response
 }
 
 func (s *Server) recordHeartbeat(_ context.Context, state api.WorkerState) (response api.HeartbeatResponse, err error) {
@@ -51,15 +60,40 @@ func (s *Server) recordHeartbeat(_ context.Context, state api.WorkerState) (resp
 }
 
 func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) (api.CompleteResponse, error) {
+	pending, err := s.findPendingUnit(ctx, request.ID)
+	if err != nil {
+		return api.CompleteResponse{}, err
+	}
+	// Within one log a path names one unit, so this test holds until the commit. It is not part of the ledger, whose
+	// replay must not depend on how a later release encodes a unit.
+	if pending == nil || !pending.HasInputs(request.InputHash) {
+		s.metrics.discardedResults.Inc()
+		return api.CompleteResponse{}, nil
+	}
+	if version.IsOlderEngine(pending.EngineVersion) {
+		request.Result.Summary.MarkOlderEngine()
+	}
 	if err := s.ensureResultBlobs(ctx, request); err != nil {
 		return api.CompleteResponse{}, err
 	}
-	// Even a result that looks obsolete goes through the log: a deposed leader cannot tell.
 	effect, err := s.proposeCommand(ctx, ledger.Command{Complete: &request})
 	if err == nil && effect.Committed == nil {
 		s.metrics.discardedResults.Inc()
 	}
 	return api.CompleteResponse{IsApplied: effect.Committed != nil}, err
+}
+
+// findPendingUnit returns nil only on the word of an up-to-date ledger, which a follower or a deposed leader may lack.
+func (s *Server) findPendingUnit(ctx context.Context, id api.UnitID) (*ledger.PendingUnit, error) {
+	findUnit := func(state *ledger.Ledger) *ledger.PendingUnit { return state.FindPendingUnit(id) }
+	if err := s.requireLeadership(); err != nil {
+		return nil, err
+	}
+	if pending := readLedger(s.machine, findUnit); pending != nil {
+		return pending, nil
+	}
+	err := s.synchronizeLedger(ctx)
+	return readLedger(s.machine, findUnit), err
 }
 
 // ensureResultBlobs keeps the ledger from naming a blob that is gone. Until a result is committed, its

@@ -40,15 +40,24 @@ func addOccurrence(history api.CauseHistory, finding *report.Finding, occurrence
 	return history
 }
 
-// expireJobs removes the final jobs that finished before limit, and keeps the histories of their findings.
+// expireJobs removes the final jobs that finished before limit.
 func (l *Ledger) expireJobs(limit time.Time) {
+	l.removeJobs(
+		func(record *Job) bool { return record.Status.IsFinal() && record.FinishedAt.Before(limit) },
+		func(_ string, submittedAt time.Time) bool { return limit.Sub(submittedAt) > causeRetention },
+	)
+}
+
+// removeJobs removes the expired jobs, and keeps the histories of their findings. isCauseExpired is asked about the causes
+// that no retained job has.
+func (l *Ledger) removeJobs(isExpired func(*Job) bool, isCauseExpired func(id string, lastSubmittedAt time.Time) bool) {
 	// A captured state shares the previous map.
 	causes := map[string]api.CauseHistory{}
 	maps.Copy(causes, l.ExpiredCauses)
 	isRetained := map[string]bool{}
 	l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool {
 		occurrence := record.getOccurrence()
-		occurrence.IsExpired = record.isExpired(limit)
+		occurrence.IsExpired = isExpired(record)
 		for _, finding := range record.listCauses() {
 			if occurrence.IsExpired {
 				causes[finding.GetCauseID()] = addOccurrence(causes[finding.GetCauseID()], finding, occurrence)
@@ -59,7 +68,7 @@ func (l *Ledger) expireJobs(limit time.Time) {
 		return occurrence.IsExpired
 	})
 	maps.DeleteFunc(causes, func(id string, history api.CauseHistory) bool {
-		return !isRetained[id] && limit.Sub(history.Last.SubmittedAt) > causeRetention
+		return !isRetained[id] && isCauseExpired(id, history.Last.SubmittedAt)
 	})
 	l.ExpiredCauses = causes
 	l.buildIndexes()

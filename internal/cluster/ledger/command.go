@@ -12,7 +12,7 @@ import (
 // later, does no harm.
 type Command struct {
 	Version int `json:"version"`
-	// Time is the proposer's clock. It affects only the times that are displayed, and retention.
+	// Time is the proposer's clock. It affects only the times that are displayed.
 	Time time.Time `json:"time"`
 
 	Submit *Submit `json:"submit,omitempty"`
@@ -21,7 +21,8 @@ type Command struct {
 	Complete *api.CompleteRequest `json:"complete,omitempty"`
 	Abandon  *Abandon             `json:"abandon,omitempty"`
 	Control  *Control             `json:"control,omitempty"`
-	// Expire removes the final jobs that finished before it.
+	Aging    *Aging               `json:"aging,omitempty"`
+	// Expire removes the final jobs that finished before it. Only logs up to version3 have it.
 	Expire *time.Time         `json:"expire,omitempty"`
 	Drain  *api.DrainRequest  `json:"drain,omitempty"`
 	Revoke *api.RevokeRequest `json:"revoke,omitempty"`
@@ -29,7 +30,7 @@ type Command struct {
 
 // Effect is the effect of a command.
 type Effect struct {
-	// Error is set if the command was rejected as a whole.
+	// Error is set if the command was rejected as a whole, or if only a part of a batch was resumed.
 	Error *api.Error
 	// Submitted answers Command.Submit, and Selected answers Command.Control.
 	Submitted []api.SubmitResult
@@ -42,6 +43,8 @@ type Effect struct {
 	Children  []string
 	// Finished has the jobs that became final.
 	Finished []*Job
+	// ExpiredJobCount is the number of jobs that Command.Aging removed.
+	ExpiredJobCount int
 }
 
 // Encode returns the command's form in the log.
@@ -63,17 +66,20 @@ func (l *Ledger) Apply(revision uint64, command Command) Effect {
 	l.Revision = revision
 	switch {
 	case command.Submit != nil:
-		return l.submitJobs(*command.Submit, command.Time)
+		return l.submitJobs(*command.Submit, command.Time, command.Version)
 	case command.Start != nil:
 		l.startJobs(command.Start, command.Time)
 	case command.Complete != nil:
-		return l.completeUnit(*command.Complete, command.Time)
+		return l.completeUnit(*command.Complete, command.Time, command.Version)
 	case command.Abandon != nil:
 		return l.abandonJob(*command.Abandon, command.Time)
 	case command.Control != nil:
-		return l.controlJobs(*command.Control, command.Time)
+		return l.controlJobs(*command.Control, command.Time, command.Version)
+	case command.Aging != nil:
+		return l.ageJobs(*command.Aging)
 	case command.Expire != nil:
 		l.expireJobs(*command.Expire)
+		l.deriveReplacements(l.Jobs)
 	case command.Drain != nil && command.Drain.IsDraining:
 		l.Draining[command.Drain.WorkerName] = true
 	case command.Drain != nil:
@@ -84,8 +90,4 @@ func (l *Ledger) Apply(revision uint64, command Command) Effect {
 		}
 	}
 	return Effect{}
-}
-
-func (j *Job) isExpired(limit time.Time) bool {
-	return j.Status.IsFinal() && j.FinishedAt.Before(limit)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 // controlKeyCount is the number of Control commands whose duplicates are recognized.
 const controlKeyCount = 1024
 
-// Control stops or resumes jobs: all of the selection that it applies to, or none.
+// Control stops or resumes jobs: all of the selection that it applies to, or none. A batch can exceed
+// the admission limits, so as many of its current jobs are resumed as they admit.
 type Control struct {
 	Request api.ControlRequest `json:"request"`
 	// Status is Cancelled or Incomplete to stop the jobs that are not final, or Running to resume the
@@ -23,13 +25,16 @@ type Control struct {
 	Limits     Limits `json:"limits"`
 }
 
-func (l *Ledger) controlJobs(control Control, now time.Time) (effect Effect) {
+func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effect Effect) {
 	selected, failure := l.selectJobs(control.Request.JobSelection, control.Developer)
 	if failure != nil {
 		return Effect{Error: failure}
 	}
 	var affected []*Job
-	countsByDeveloper := map[string]int{}
+	countsByDeveloper, isNamed := map[string]int{}, map[string]bool{}
+	for _, id := range control.Request.JobIDs {
+		isNamed[id] = true
+	}
 	for _, record := range selected {
 		if record.Developer != control.Developer && !control.IsOperator {
 			return Effect{
@@ -42,12 +47,20 @@ func (l *Ledger) controlJobs(control Control, now time.Time) (effect Effect) {
 		if control.Status != report.Running && !record.Status.IsFinal() {
 			affected = append(affected, record)
 		} else if control.Status == report.Running && (record.Status == report.Cancelled || record.Status == report.Incomplete) {
+			isSelectedByBatch := version > version3 && !isNamed[record.ID]
+			if isSelectedByBatch && record.ReplacedBy != "" {
+				continue
+			}
 			affected = append(affected, record)
 			countsByDeveloper[record.Developer]++
 			limits := control.Limits
 			limits.ActiveJobCount -= len(affected) - countsByDeveloper[record.Developer]
 			if refusal := l.admitWork(record.Developer, countsByDeveloper[record.Developer], limits); refusal != nil {
-				return Effect{Error: refusal}
+				if !isSelectedByBatch {
+					return Effect{Error: refusal}
+				}
+				affected, effect.Error = affected[:len(affected)-1], refusal
+				countsByDeveloper[record.Developer]--
 			}
 		}
 	}
@@ -64,6 +77,11 @@ func (l *Ledger) controlJobs(control Control, now time.Time) (effect Effect) {
 		effect.Activated = affected
 	} else {
 		effect.Finished = affected
+	}
+	if effect.Error != nil {
+		// The key is not recorded, because a retry must not be answered with a success.
+		effect.Error.Message = fmt.Sprintf("%d jobs were resumed; repeat the command for the others: %s", len(affected), effect.Error.Message)
+		return effect
 	}
 	l.ControlKeys = append(l.ControlKeys[max(0, len(l.ControlKeys)+1-controlKeyCount):], control.Request.RequestKey)
 	effect.Selected = l.listJobs(selected, api.JobQuery{})

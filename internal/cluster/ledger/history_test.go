@@ -14,6 +14,7 @@ import (
 
 // submitVersion submits the job "restart" to the batch "night" in a new session, and completes it.
 func (l *testLedger) submitVersion(trace byte, input api.Input, summary report.Summary) string {
+	input.CheckHash = summary.Configuration.CheckHash
 	submission := api.Submission{Name: "restart", Spec: job.Spec{Trace: digest.Hash{trace}, Target: digest.Hash{trace}}, Input: input}
 	request := api.SubmitRequest{Batch: "night", Session: fmt.Sprint(l.Revision), Submissions: []api.Submission{submission}}
 	id := l.applyCommand(Command{Submit: &Submit{Developer: "ada", Request: request, Limits: testLimits}}).Submitted[0].JobID

@@ -17,7 +17,10 @@ import (
 
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks
 // decode as zero, so its log replays to the same state, and no later submission reuses its results.
-const formatVersion, oldestFormatVersion = 3, 1
+const formatVersion, oldestFormatVersion = 4, 1
+
+// version3 is the last version whose commands derive replacements, and resume all jobs of a batch or none.
+const version3 = 3
 
 func checkFormatVersion(kind string, version int) error {
 	if version < oldestFormatVersion || version > formatVersion {
@@ -46,8 +49,16 @@ type Job struct {
 	FinishedAt  time.Time `json:"finished_at"`
 	ReusedFrom  string    `json:"reused_from,omitempty"`
 	Input       api.Input `json:"input,omitzero"`
-	// SubmissionRevision is the log index of the submission that made the job the current one of its input.
+	// SubmissionRevision is the log index of the submission that made the job the current one of its input, up to version3.
 	SubmissionRevision uint64 `json:"submission_revision,omitempty"`
+	// LaterSessions has the latest sessions other than Session that have submitted the job. It is replaced, never modified.
+	LaterSessions []string `json:"later_sessions,omitempty"`
+	// ReplacedBy is api.Job.ReplacedBy. That job may have expired.
+	ReplacedBy string `json:"replaced_by,omitempty"`
+	// EngineVersion is that of the request that created the job. It is empty up to version3.
+	EngineVersion string `json:"engine_version,omitempty"`
+	// Age is a lower bound of the time since the job became final or was last submitted.
+	Age time.Duration `json:"age,omitempty"`
 	// Build is the hash of the program that computed all committed units. It is zero if they come from
 	// several builds, or if Spec is not hermetic.
 	Build digest.Hash `json:"build,omitzero"`
@@ -75,6 +86,11 @@ type state struct {
 	Draining map[string]bool `json:"draining"`
 	// ControlKeys has the request keys of the latest Control commands.
 	ControlKeys []string `json:"control_keys"`
+	// AgingRevision is the log index of the latest Aging that had an effect.
+	AgingRevision uint64 `json:"aging_revision,omitempty"`
+	// Uptime is the sum of the counted times. CauseUptimes has the latest one at which a job had each cause, or none for 0.
+	Uptime       time.Duration            `json:"uptime,omitempty"`
+	CauseUptimes map[string]time.Duration `json:"cause_uptimes,omitempty"`
 	// ExpiredCauses maps a finding ID to its history in the jobs past retention. It is replaced, never modified.
 	ExpiredCauses map[string]api.CauseHistory `json:"expired_causes,omitempty"`
 }
@@ -111,8 +127,10 @@ func Restore(snapshot []byte) (*Ledger, error) {
 	if err := checkFormatVersion("snapshot", l.Version); err != nil {
 		return nil, err
 	}
+	if l.buildIndexes(); l.Version <= version3 {
+		l.deriveReplacements(l.Jobs)
+	}
 	l.Version = formatVersion
-	l.buildIndexes()
 	return l, nil
 }
 
@@ -163,7 +181,7 @@ func (l *Ledger) indexJob(record *Job, sign int) {
 func (l *Ledger) modifyJob(record *Job, now time.Time, change func()) {
 	l.indexJob(record, -1)
 	change()
-	record.Revision, record.FinishedAt = l.Revision, time.Time{}
+	record.Revision, record.FinishedAt, record.Age = l.Revision, time.Time{}, 0
 	if record.Status.IsFinal() {
 		record.FinishedAt = now
 	}

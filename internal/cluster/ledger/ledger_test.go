@@ -191,7 +191,7 @@ func TestRetentionKeepsBlobsOfRetainedJobs(t *testing.T) {
 	_ = l.controlJob("ada", "1", report.Cancelled, cancelled)
 
 	l.applyCommand(Command{Expire: &limit})
-	if l.jobsByID[expired] != nil || l.jobsByID[source] != nil || l.jobsByID[running] == nil || l.HasExpiredJobs(limit) {
+	if l.jobsByID[expired] != nil || l.jobsByID[source] != nil || l.jobsByID[running] == nil || len(l.Jobs) != 3 {
 		t.Fatalf("the retained jobs are %v", l.jobsByID)
 	}
 	live := slices.SortedFunc(slices.Values(l.ListLiveBlobs()), func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })

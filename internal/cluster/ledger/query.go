@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -40,7 +39,7 @@ func (l *Ledger) selectJobs(selection api.JobSelection, caller string) ([]*Job, 
 	owner, isFound := cmp.Or(selection.Developer, caller), false
 	for _, record := range l.Jobs {
 		if (selection.Batch == "" || record.Batch == selection.Batch) && (owner == api.AllDevelopers || record.Developer == owner) {
-			isFound = true
+			isFound = isFound || record.ReplacedBy == "" // A replaced job can outlast the rest of its batch.
 			if !isSelected[record] {
 				selected = append(selected, record)
 			}
@@ -61,14 +60,16 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 		if record.Revision <= query.ChangedAfter {
 			continue
 		}
+		summary := record.Summary
+		summary.MergeFormerFindings()
 		view := api.Job{
 			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
-				ReusedFrom: record.ReusedFrom, Summary: record.Summary},
+				ReusedFrom: record.ReusedFrom, Summary: summary},
 			Spec: record.GetSpec(), Developer: record.Developer, Batch: record.Batch,
 			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
-			FindingCount: len(record.Summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
+			FindingCount: len(summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
 		}
-		view.ReplacedBy = l.findReplacement(record)
+		view.ReplacedBy = record.ReplacedBy
 		if query.OmitFindings {
 			view.Report.Findings = nil
 		}
@@ -89,7 +90,7 @@ func (l *Ledger) ListBatches() []api.Batch {
 			batches = append(batches,
 				api.Batch{Name: record.Batch, Developer: record.Developer, SubmittedAt: record.SubmittedAt, JobCounts: map[report.Status]int{}})
 		}
-		if l.findReplacement(record) != "" {
+		if record.ReplacedBy != "" {
 			continue
 		}
 		batches[index].JobCounts[record.Status]++
@@ -118,11 +119,6 @@ func (l *Ledger) ListLiveBlobs() []digest.Hash {
 	}
 	delete(live, digest.Hash{})
 	return slices.Collect(maps.Keys(live))
-}
-
-// HasExpiredJobs reports whether Command.Expire with limit would remove a job.
-func (l *Ledger) HasExpiredJobs(limit time.Time) bool {
-	return slices.ContainsFunc(l.Jobs, func(record *Job) bool { return record.isExpired(limit) })
 }
 
 // ListRevoked returns the sorted keys of the revoked credentials.

@@ -56,16 +56,16 @@ func (s Submit) getJobID(index int) string {
 	return digest.HashBytes(identity).String()[:jobIDLength]
 }
 
-func (l *Ledger) submitJobs(submit Submit, now time.Time) (effect Effect) {
+func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect Effect) {
 	effect.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
 	for index, submission := range submit.Request.Submissions {
 		id := submit.getJobID(index)
-		rejection := submit.Rejections[index]
-		if existing := l.jobsByID[id]; existing != nil {
+		rejection, existing := submit.Rejections[index], l.jobsByID[id]
+		if existing != nil {
 			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
 			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
 				rejection = api.NewError(api.Invalid, "job ID %s of %q collides with another job; use another batch name", id, submission.Name)
-			} else if existing.Session != submit.Request.Session && l.findReplacement(existing) != "" {
+			} else if version <= version3 && existing.Session != submit.Request.Session && existing.ReplacedBy != "" {
 				existing.SubmissionRevision, existing.Revision = l.Revision, l.Revision // The developer has reverted the input.
 			}
 		} else if rejection == nil {
@@ -78,8 +78,18 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time) (effect Effect) {
 				effect.Activated = append(effect.Activated, record)
 			}
 		}
-		if effect.Submitted[index].Error = rejection; rejection == nil {
-			effect.Submitted[index].JobID = id
+		if effect.Submitted[index].Error = rejection; rejection != nil {
+			continue
+		}
+		effect.Submitted[index].JobID = id
+		switch record := l.jobsByID[id]; {
+		case version <= version3:
+			l.deriveReplacements(l.jobVersions[record.getVersionKey()])
+		case existing != nil:
+			l.resubmitJob(record, submission.Input, submit.Request.Session)
+		default:
+			record.EngineVersion = submit.Request.EngineVersion
+			l.replaceJobs(record, submit.Request.Session, false)
 		}
 	}
 	return effect

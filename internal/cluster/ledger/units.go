@@ -27,6 +27,34 @@ func (l *Ledger) IsPending(id api.UnitID) bool {
 	return isPending
 }
 
+// PendingUnit describes a unit whose result would be committed.
+type PendingUnit struct {
+	// EngineVersion is that of the job.
+	EngineVersion string
+	trace         digest.Hash
+	unit          job.Unit
+	// replacedTrace is zero, or the trace with which the unit may have been granted before trace was recorded.
+	replacedTrace digest.Hash
+}
+
+// FindPendingUnit returns nil unless IsPending. The result stays valid when the ledger changes.
+func (l *Ledger) FindPendingUnit(id api.UnitID) *PendingUnit {
+	if !l.IsPending(id) {
+		return nil
+	}
+	record := l.jobsByID[id.JobID]
+	pending := &PendingUnit{EngineVersion: record.EngineVersion, trace: record.GetSpec().Trace, unit: record.Pending[id.Path]}
+	if record.Summary.Recording != nil {
+		pending.replacedTrace = record.Summary.Recording.ReplacedTrace
+	}
+	return pending
+}
+
+// HasInputs reports whether a grant of the unit can have inputHash.
+func (p *PendingUnit) HasInputs(inputHash digest.Hash) bool {
+	return inputHash == api.HashInputs(p.trace, p.unit) || inputHash == api.HashInputs(p.replacedTrace, p.unit)
+}
+
 func (l *Ledger) startJobs(jobIDs []string, now time.Time) {
 	for _, id := range jobIDs {
 		if record := l.jobsByID[id]; record != nil && record.Status == report.Queued {
@@ -37,13 +65,14 @@ func (l *Ledger) startJobs(jobIDs []string, now time.Time) {
 
 // completeUnit is the compare-and-swap that makes each state count once: if the unit is pending, it is
 // replaced by its children and its summary is added. A path never becomes pending a second time.
-func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (effect Effect) {
+func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time, version int) (effect Effect) {
 	id := request.ID
 	if !l.IsPending(id) {
 		return effect
 	}
 	effect.Committed = &id
 	record := l.jobsByID[id.JobID]
+	checkHash := record.getCheckHash()
 	l.modifyJob(record, now, func() {
 		if record.CommittedUnitCount == 0 && record.Spec.IsHermetic() {
 			record.Build = request.Build
@@ -58,6 +87,9 @@ func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time) (effec
 		}
 		record.addInlineBlobs(request.InlineBlobs)
 	})
+	if version <= version3 && record.getCheckHash() != checkHash {
+		l.deriveReplacements(l.jobVersions[record.getVersionKey()])
+	}
 	return effect
 }
 

@@ -104,7 +104,8 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 		w.endReservation()
 	}
 
-	status, request := statusObsolete, api.CompleteRequest{WorkerName: w.config.Name, ID: grant.ID, Result: result, Build: w.build}
+	status := statusObsolete
+	request := api.CompleteRequest{WorkerName: w.config.Name, ID: grant.ID, InputHash: grant.InputHash, Result: result, Build: w.build}
 	if err == nil {
 		request.InlineBlobs, err = blobs.storeOutputs(lifetime, result)
 		isWorkerFault = err != nil

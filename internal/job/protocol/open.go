@@ -70,15 +70,11 @@ func (d Declarations) RequireEngine(spec job.Spec) error {
 	return nil
 }
 
-// olderEngine is the coverage entry of a job that was submitted before an upgrade, and ran after it.
-const olderEngine report.CoverageKind = "older_engine"
-
 // SummarizeDeclarations returns the part of a job's report that comes from OpenTrace.
 func (c *Client) SummarizeDeclarations() report.Summary {
 	summary := report.Summary{Configuration: report.Configuration{EngineVersion: c.Declarations.EngineVersion}}
 	if version.IsOlderEngine(c.Declarations.EngineVersion) {
-		const text = "the target links an engine of an earlier release, which misses failures; rebuild it and submit the job again"
-		summary.AddCoverage(report.CoverageEntry{Kind: olderEngine, Text: text})
+		summary.MarkOlderEngine()
 	}
 	return summary
 }

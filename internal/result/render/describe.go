@@ -108,6 +108,9 @@ func DescribeLimits(jobReport report.Report) []Field {
 	if jobReport.Error != "" {
 		fields = append(fields, Field{"Reason", jobReport.Error})
 	}
+	if jobReport.Coverage.HasKind(report.OlderEngine) {
+		fields = append(fields, Field{"Note", "The job was submitted before an upgrade, and its engine misses failures. Submit it again."})
+	}
 	for _, entry := range jobReport.Unexplorable {
 		fields = append(fields, Field{"Unexplorable", DescribeUnexplorable(entry)})
 	}

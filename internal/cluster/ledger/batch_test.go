@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+var failedSummary = report.Summary{Findings: report.Findings{{ID: "cause"}}}
+
+// newInputSubmit returns the submission to the batch "night" of an input "save". All such inputs have one check.
+func newInputSubmit(session string, path, content byte) Command {
+	input := api.Input{Path: digest.Hash{path}, Settings: digest.Hash{1}, CheckHash: "check"}
+	submission := api.Submission{Name: "save", Spec: job.Spec{Trace: digest.Hash{content}}, Input: input}
+	request := api.SubmitRequest{Batch: "night", Session: session, Submissions: []api.Submission{submission}}
+	return Command{Submit: &Submit{Developer: "ada", Request: request, Limits: Limits{99, 99, 99, 99}}}
+}
+
+func (l *testLedger) submitInput(session string, path, content byte) string {
+	return l.applyCommand(newInputSubmit(session, path, content)).Submitted[0].JobID
+}
+
+func (l *testLedger) finishJob(id string, summary report.Summary) string {
+	l.applyCommand(Command{Complete: &api.CompleteRequest{ID: api.UnitID{JobID: id}, Result: job.Result{Summary: summary}}})
+	return id
+}
+
+// advanceHours applies an Aging with a retention of 10 hours.
+func (l *testLedger) advanceHours(hourCount time.Duration) Command {
+	command := Command{Aging: &Aging{Revision: l.Revision, Elapsed: hourCount * time.Hour, Retention: 10 * time.Hour}}
+	l.applyCommand(command)
+	return command
+}
+
+// requireBatch requires the current jobs of the batch "night". A batch without any must be unknown.
+func (l *testLedger) requireBatch(expected ...string) {
+	l.t.Helper()
+	list, err := l.GetJobs(api.JobQuery{JobSelection: api.JobSelection{Batch: "night"}}, "ada")
+	var actual []string
+	for _, listed := range list.Jobs {
+		if listed.ReplacedBy == "" {
+			actual = append(actual, listed.Report.JobID)
+		}
+	}
+	if !slices.Equal(actual, expected) || api.HasCode(err, api.NotFound) != (len(expected) == 0) {
+		l.t.Fatalf("the current jobs are %v and the error is %v, expected %v", actual, err, expected)
+	}
+}
+
+func TestResubmissionKeepsItsUnchangedSibling(t *testing.T) {
+	for _, hasEarlierSibling := range []bool{false, true} {
+		for _, order := range [][]byte{{1, 2}, {2, 1}} {
+			l := newTestLedger(t)
+			l.finishJob(l.submitInput("first", 1, 1), failedSummary)
+			if hasEarlierSibling {
+				l.submitInput("first", 2, 9)
+			}
+			ids := map[byte]string{}
+			for _, path := range order {
+				ids[path] = l.submitInput("second", path, path)
+			}
+			l.requireBatch(ids[1], ids[2])
+			l.requireBatch(ids[1], l.submitInput("third", 2, 3))
+		}
+	}
+}
+
+func TestLatestSubmissionWinsBeforeAnyJobRuns(t *testing.T) {
+	l := newTestLedger(t)
+	first := l.submitInput("first", 1, 1)
+	second := l.submitInput("second", 2, 2)
+	l.requireBatch(second)
+	l.submitInput("third", 1, 1)
+	l.submitInput("second", 2, 2) // A delayed duplicate.
+	l.finishJob(second, report.Summary{Configuration: report.Configuration{CheckHash: "check"}})
+	l.requireBatch(first)
+}
+
+func TestOnlyCountedTimeExpiresJobs(t *testing.T) {
+	l := newTestLedger(t)
+	id := l.submitInput("first", 1, 1)
+	earlier := Command{Aging: &Aging{Revision: l.Revision, Elapsed: 99 * time.Hour, Retention: time.Hour}}
+	l.finishJob(id, failedSummary)
+	l.applyCommand(earlier)
+	l.now = l.now.AddDate(10, 0, 0)
+	l.applyCommand(l.advanceHours(9))
+	l.requireBatch(id)
+	l.submitInput("second", 1, 1)
+	l.advanceHours(9)
+	l.requireBatch(id)
+	l.advanceHours(1)
+	if l.requireBatch(); len(l.GetCauses(api.CauseQuery{})) != 1 {
+		t.Error("the history of the cause has expired with its job")
+	}
+}
+
+func TestExpiryNeverMakesABatchPass(t *testing.T) {
+	l := newTestLedger(t)
+	replaced := l.submitInput("first", 1, 1)
+	failed := l.finishJob(l.submitInput("second", 1, 2), failedSummary)
+	passed := l.submitInput("second", 2, 3)
+	l.advanceHours(9)
+	l.finishJob(passed, report.Summary{})
+	l.advanceHours(9)
+	l.requireBatch(failed, passed)
+	l.finishJob(replaced, report.Summary{})
+	l.advanceHours(9)
+	l.requireBatch(failed)
+	l.advanceHours(1)
+	l.requireBatch()
+}
+
+func TestReplacedJobStaysReplacedAfterItsReplacementExpires(t *testing.T) {
+	l := newTestLedger(t)
+	l.submitInput("first", 1, 1)
+	l.finishJob(l.submitInput("second", 1, 2), report.Summary{})
+	l.advanceHours(10)
+	l.requireBatch()
+}
+
+func TestVersion3KeepsItsReplacements(t *testing.T) {
+	l := newTestLedger(t)
+	var ids []string
+	for path := range byte(2) {
+		command := newInputSubmit(fmt.Sprint(path), path, path)
+		command.Version, command.Submit.Request.Submissions[0].Input.CheckHash = version3, ""
+		ids = append(ids, l.Apply(l.Revision+1, command).Submitted[0].JobID)
+	}
+	l.requireBatch(ids...)
+	for _, id := range ids {
+		result := job.Result{Summary: report.Summary{Configuration: report.Configuration{CheckHash: "check"}}}
+		l.Apply(l.Revision+1, Command{Version: version3, Complete: &api.CompleteRequest{ID: api.UnitID{JobID: id}, Result: result}})
+	}
+	l.requireBatch(ids[1])
+	l.Version, l.Jobs[0].ReplacedBy = version3, ""
+	l.Ledger = requireValue(Restore(codec.MustMarshal(l.state)))
+	l.requireBatch(ids[1])
+}
+
+func TestBatchBeyondTheAdmissionLimitIsResumedInParts(t *testing.T) {
+	l := newTestLedger(t)
+	ids := []string{l.submitInput("first", 0, 9)}
+	for path := range byte(testLimits.DeveloperJobCount + 1) {
+		ids = append(ids, l.submitInput("second", path, path))
+	}
+	_ = l.controlJob("ada", "cancel", report.Cancelled, ids...)
+	request := api.ControlRequest{JobSelection: api.JobSelection{Batch: "night"}, RequestKey: "resume"}
+	resume := Command{Control: &Control{Request: request, Status: report.Running, Developer: "ada", Limits: testLimits}}
+	requireCode(t, l.applyCommand(resume).Error, api.Refused)
+	l.requireJob(l.finishJob(ids[1], report.Summary{}), report.Complete, "0")
+	if err := l.applyCommand(resume).Error; err != nil {
+		t.Fatal(err)
+	}
+	l.requireJob(ids[len(ids)-1], report.Running, "0")
+	l.requireJob(ids[0], report.Cancelled, "0")
+}
+
+func TestCauseThatSpansAnUpgradeIsListedOnce(t *testing.T) {
+	l := newTestLedger(t)
+	l.finishJob(l.submitInput("first", 1, 1), report.Summary{Findings: report.Findings{
+		{ID: "former", Files: []string{"a"}}, {ID: "new", CauseID: "site", FormerID: "former", Files: []string{"b"}}, {ID: "other", CauseID: "other"},
+	}})
+	findings := requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report.Findings
+	if len(findings) != 2 || findings[0].ID != "former" || !slices.Equal(findings[0].Files, []string{"a", "b"}) {
+		t.Errorf("the findings are %+v, expected former with both files, and other", findings)
+	}
+}

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// Aging adds monotonic time to the ages of the final jobs, and removes those past retention. No wall clock takes part.
+type Aging struct {
+	// Elapsed has passed since the proposer saw the ledger at the log index Revision.
+	Revision  uint64        `json:"revision"`
+	Elapsed   time.Duration `json:"elapsed"`
+	Retention time.Duration `json:"retention"`
+}
+
+// HasFinalJobs reports whether an Aging would change a job.
+func (l *Ledger) HasFinalJobs() bool { return len(l.Jobs) > l.activeJobCount }
+
+func (j *Job) hasPassed() bool {
+	summary := &j.Summary
+	return j.Status == report.Complete && len(summary.Findings)+len(summary.Unexplorable) == 0 &&
+		summary.States.Failed.IsZero() && summary.States.Unexplorable.IsZero() && !summary.Coverage.HasKind(report.OlderEngine)
+}
+
+func (l *Ledger) ageJobs(aging Aging) Effect {
+	if aging.Revision < l.AgingRevision {
+		return Effect{} // Another command may have counted the same time.
+	}
+	l.AgingRevision = l.Revision
+	isPastRetention := func(record *Job) bool { return record.Status.IsFinal() && record.Age >= aging.Retention }
+	isBatchRetained := map[[2]string]bool{}
+	for _, record := range l.Jobs {
+		if record.Status.IsFinal() && record.Revision <= aging.Revision {
+			record.Age += aging.Elapsed
+		}
+		if !isPastRetention(record) {
+			isBatchRetained[[2]string{record.Developer, record.Batch}] = true
+		}
+	}
+	// Without a current job that has not passed, the rest of its batch would pass.
+	isExpired := func(record *Job) bool {
+		decidesBatch := record.isReplaceable() && record.ReplacedBy == "" && !record.hasPassed()
+		return isPastRetention(record) && (!decidesBatch || !isBatchRetained[[2]string{record.Developer, record.Batch}])
+	}
+	l.Uptime += aging.Elapsed
+	if !slices.ContainsFunc(l.Jobs, isExpired) {
+		return Effect{}
+	}
+	jobCount := len(l.Jobs)
+	// A captured state shares the previous map.
+	uptimes := map[string]time.Duration{}
+	maps.Copy(uptimes, l.CauseUptimes)
+	for _, record := range l.Jobs {
+		for _, finding := range record.Summary.Findings {
+			uptimes[finding.GetCauseID()] = l.Uptime
+		}
+	}
+	maps.DeleteFunc(uptimes, func(_ string, uptime time.Duration) bool { return l.Uptime-uptime > causeRetention })
+	l.CauseUptimes = uptimes
+	l.removeJobs(isExpired, func(id string, _ time.Time) bool { return l.Uptime-uptimes[id] > causeRetention })
+	return Effect{ExpiredJobCount: jobCount - len(l.Jobs)}
+}
