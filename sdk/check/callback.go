@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
@@ -35,6 +36,29 @@ type invocation struct {
 	item starlark.Value
 	// depth is the number of enclosing calls of for_each and for_each_name.
 	depth int
+	// isSequential marks the task with sequentialKey.
+	isSequential bool
+}
+
+// mayMutateItem reports whether function may change a container that it receives. A task would change only its own copy, so
+// for_each calls such a function directly.
+func (c *Check) mayMutateItem(function *starlark.Function) bool {
+	if known, isKnown := c.mutatingFunctions.Load(function); isKnown {
+		return known.(bool)
+	}
+	mayMutate := slices.ContainsFunc(c.loaded.ListReachableStatements(&syntax.Ident{Name: function.Name()}), mayMutateOuterValue)
+	c.mutatingFunctions.Store(function, mayMutate)
+	return mayMutate
+}
+
+func holdsContainer(item starlark.Value) bool {
+	switch item := item.(type) {
+	case *starlark.List, *starlark.Dict, *starlark.Set:
+		return true
+	case starlark.Tuple:
+		return slices.ContainsFunc(item, holdsContainer)
+	}
+	return false
 }
 
 // addInvocation returns the key of the task that runs call.

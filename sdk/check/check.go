@@ -55,6 +55,9 @@ type Check struct {
 	sliced *slicedLoop
 	// accumulatingFunctions is the result of findAccumulatingFunctions.
 	accumulatingFunctions map[string]bool
+	// mutatingFunctions memoizes mayMutateItem.
+	mutatingFunctions sync.Map
+	errorClassifier   *script.ErrorClassifier
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
@@ -67,7 +70,7 @@ type Check struct {
 // New returns the check of loaded. The marks of recorded answer io.reached.
 func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem) *Check {
 	hasOwnCRC, literalWords := mayComputeCRC(loaded), indexLiteralWords(loaded)
-	loop := divideLoop(loaded)
+	errorClassifier, loop := script.NewErrorClassifier(loaded), divideLoop(loaded)
 	var sliced *slicedLoop
 	if loop != nil {
 		loaded = addModule(loaded, loop.module)
@@ -79,12 +82,12 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		loaded = addModule(loaded, restartLoop.module)
 	}
 	c := &Check{
-		loop: loop, sliced: sliced, restartLoop: restartLoop, hasOwnCRC: hasOwnCRC,
+		loop: loop, sliced: sliced, restartLoop: restartLoop, errorClassifier: errorClassifier, hasOwnCRC: hasOwnCRC,
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
 		accumulatingFunctions: findAccumulatingFunctions(loaded),
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),
 	}
-	c.usage.isExcused, c.usage.isMisspelled = map[string]bool{}, c.newSpellingTest(recorded.Trace)
+	c.usage.isTested, c.usage.findExcuse = map[string]bool{}, c.newSpellingTest(recorded.Trace)
 	c.getOwners = sync.OnceValue(func() *ownership.Table { return ownership.NewTable(recorded.Trace) })
 	c.AddComputedSums(recorded.Checksums)
 	c.AddComputedSums(listLiteralSums(loaded))
@@ -115,6 +118,7 @@ func (c *Check) GetPhases() []task.Phase {
 	}
 	key, _ := c.addInvocation(invocation{function: function}) // Only an item can be invalid.
 	keys := []string{key}
+	c.tasks.Store(sequentialKey, invocation{function: function, isSequential: true})
 	if c.loop != nil {
 		keys = nil
 		for _, items := range c.loop.items {
@@ -141,7 +145,7 @@ func (c *Check) runTaskWith(interpreted *run, context task.Context, key string) 
 	key, isInterpreted := strings.CutPrefix(key, interpretedPrefix)
 	stored, _ := c.tasks.Load(key[:taskKeyLength])
 	if expected, isExpectation := stored.(expectation); isExpectation {
-		return c.usage.recordError(expected.compareFile(view))
+		return expected.compareFile(view)
 	}
 	call := stored.(invocation)
 	if call.depth == 0 && c.hasRestart && hasRestartFailed(context) {
@@ -157,8 +161,8 @@ func (c *Check) runTaskWith(interpreted *run, context task.Context, key string) 
 		c.evaluateLazily(view, key, call, arguments)
 		return nil
 	}
-	interpreted.view, interpreted.depth = view, call.depth
-	return c.usage.recordError(interpreted.callFunction(call.function, arguments))
+	interpreted.view, interpreted.depth, interpreted.isSequential = view, call.depth, call.isSequential
+	return interpreted.settleError(interpreted.callFunction(call.function, arguments))
 }
 
 // expectation is a call of io.expect. It runs as a task, so that it is explored once for all branches

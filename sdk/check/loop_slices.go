@@ -91,7 +91,7 @@ func hasIndependentIterations(loaded *script.Script, definition *syntax.DefStmt,
 
 // newLoopObserver returns lazy.Call.ObserveLoop for call.
 func (c *Check) newLoopObserver(symbolic task.Symbolic, call invocation) func(*syntax.ForStmt, int, int) {
-	if c.sliced == nil || call.depth > 0 {
+	if c.sliced == nil || call.depth > 0 || call.isSequential {
 		return nil
 	}
 	return func(loop *syntax.ForStmt, doneCount, count int) {

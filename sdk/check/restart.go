@@ -69,7 +69,10 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 		if _, isFailure := errors.AsType[*task.Failure](err); isFailure {
 			context.Insert(restartPhaseName, "")
 		}
-		return c.usage.recordError(err)
+		if c.isMistake(err) {
+			c.usage.recordMistake(err)
+		}
+		return err
 	}
 	c.hasRestart = true
 	phases := c.GetPhases()
@@ -101,9 +104,12 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 			return
 		}
 		var failed []task.Condition
-		for _, failure := range result.Failures {
+		for index, failure := range result.Failures {
 			err := &task.Failure{Damage: DamageRestartFailed, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
-			symbolic.ReturnError(failure.Path, c.usage.recordError(err))
+			if c.isMistake(err) {
+				c.recordFeasibleMistake(symbolic, result.Failures[:index+1], err)
+			}
+			symbolic.ReturnError(failure.Path, err)
 			failed = append(failed, symbolic.And(failure.Path...))
 		}
 		for _, change := range result.Spawns {

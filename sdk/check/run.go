@@ -31,6 +31,8 @@ type run struct {
 	view   fsview.View
 	thread *starlark.Thread
 	depth  int
+	// isSequential is that of the invocation.
+	isSequential bool
 	// isReference marks a run of task.Phase.RunReference, and cost is its result.
 	isReference bool
 	cost        int64
@@ -44,8 +46,14 @@ type run struct {
 type interpreter struct {
 	thread starlark.Thread
 	run    *run
-	// limit is set once the run has exceeded stepLimit.
-	limit *task.LimitError
+	// cancellation is nil, or the argument of cancelRun.
+	cancellation error
+}
+
+// cancelRun ends the run with err before its next step.
+func (i *interpreter) cancelRun(err error) {
+	i.cancellation = err
+	i.thread.Cancel(err.Error())
 }
 
 const interpreterLocalName = "check.interpreter"
@@ -56,10 +64,7 @@ var interpreterPool = sync.Pool{New: func() any {
 	i.thread.Print = func(*starlark.Thread, string) {}
 	i.thread.SetLocal(interpreterLocalName, i)
 	i.thread.SetMaxExecutionSteps(stepLimit)
-	i.thread.OnMaxSteps = func(thread *starlark.Thread) {
-		i.limit = i.run.newStepLimit()
-		thread.Cancel(i.limit.Reason)
-	}
+	i.thread.OnMaxSteps = func(*starlark.Thread) { i.cancelRun(i.run.newStepLimit()) }
 	return i
 }}
 
@@ -79,8 +84,8 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	}
 	result, err := starlark.Call(r.thread, function, append(starlark.Tuple{module}, arguments...), nil)
 	r.cost += int64(i.thread.Steps / stepsPerCost)
-	if i.limit != nil {
-		return i.limit
+	if i.cancellation != nil {
+		return i.cancellation
 	}
 	i.run, r.thread = nil, nil
 	interpreterPool.Put(i)
@@ -90,6 +95,9 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	}
 	if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit {
 		return limit
+	}
+	if stop, isStop := errors.AsType[task.StopError](err); isStop {
+		return stop
 	}
 	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
 		return failure
@@ -109,9 +117,7 @@ func (r *run) newStepLimit() *task.LimitError {
 	for depth := range min(r.thread.CallStackDepth(), depthLimit) {
 		if loop := r.loaded.FindWhileLoop(r.thread.CallFrame(depth).Pos); loop.IsValid() {
 			reason := fmt.Sprintf("a while loop of check did not end within %d interpreter steps", stepLimit)
-			source := script.FormatSource(loop)
-			r.usage.recordScriptError(fmt.Errorf("%s: %s in some crash state", source, reason))
-			return &task.LimitError{Reason: reason, Source: source, EndsPhase: true}
+			return &task.LimitError{Reason: reason, Source: script.FormatSource(loop), EndsPhase: true}
 		}
 	}
 	return &task.LimitError{Reason: fmt.Sprintf("check ran more than %d interpreter steps", stepLimit), Source: r.getSource()}
@@ -168,7 +174,12 @@ func (r *run) HoldsData(path string, offset int64, expected string) (starlark.Va
 }
 
 func (r *run) ExpectData(path string, offset int64, expected string) {
-	r.beginRead(path).Context.Spawn(phaseName, r.addExpectation(expectation{r.getSource(), path, offset, r.blobs.getBlob(expected)}))
+	view, required := r.beginRead(path), expectation{r.getSource(), path, offset, r.blobs.getBlob(expected)}
+	if !r.isSequential {
+		view.Context.Spawn(phaseName, r.addExpectation(required))
+	} else if err := required.compareFile(view); err != nil {
+		r.thread.Local(interpreterLocalName).(*interpreter).cancelRun(err)
+	}
 }
 
 func (r *run) HasReached(label string) starlark.Value {
@@ -193,23 +204,48 @@ func (r *run) SpawnForEachItem(items starlark.Iterable, function *starlark.Funct
 		return err
 	}
 	for item := range starlark.Elements(items) {
-		key, err := r.addInvocation(invocation{function, item, r.depth + 1})
-		if err != nil {
-			return err
-		}
 		r.thread.Steps += stepsPerCall
 		if r.thread.Steps > stepLimit {
 			return r.newStepLimit()
 		}
-		r.view.Context.Spawn(phaseName, key)
+		if err := r.startCallback(function, item); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// startCallback spawns a callback of for_each, or calls it if it depends on the current run.
+func (r *run) startCallback(function *starlark.Function, item starlark.Value) error {
+	if r.isSequential || holdsContainer(item) && r.mayMutateItem(function) {
+		return r.callCallback(function, item)
+	}
+	key, err := r.addInvocation(invocation{function: function, item: item, depth: r.depth + 1})
+	if err == nil {
+		r.view.Context.Spawn(phaseName, key)
+	}
+	return err
+}
+
+// callCallback calls a callback of for_each or for_each_name in the current run. It has its own steps, as it has in a task.
+func (r *run) callCallback(function *starlark.Function, item starlark.Value) error {
+	inner := &run{Check: r.Check, view: r.view, depth: r.depth + 1, isSequential: r.isSequential, isReference: r.isReference}
+	err := inner.callFunction(function, starlark.Tuple{item})
+	r.cost += inner.cost
+	return err
 }
 
 func (r *run) SpawnForEachName(path string, function *starlark.Function) error {
 	view := r.beginRead(path)
 	if err := r.validateCallback(function, r.depth, r.getSource()); err != nil {
 		return err
+	}
+	if r.isSequential {
+		names, err := view.ListDirectory(path)
+		if err != nil {
+			return err
+		}
+		return r.SpawnForEachItem(script.NewStringList(names), function)
 	}
 	directory, err := view.ResolveKind(path, disk.Directory)
 	if err == nil {

@@ -21,16 +21,26 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		host, outcome := lazyHost{c, view.Context, call.depth}, getRestartOutcome(view.Context)
 		result := c.program.EvaluateCall(symbolic, lazy.Call{
 			Function: call.function, Arguments: arguments, View: view, Host: host, Overlay: outcome.overlay, Filter: outcome.group.getFilter(),
-			ObserveLoop: c.newLoopObserver(symbolic, call),
+			ObserveLoop: c.newLoopObserver(symbolic, call), IsSequential: call.isSequential,
 		})
 		if !outcome.group.admitResult(key, result) {
 			return
 		}
-		for _, failure := range result.Failures {
+		for index, failure := range result.Failures {
 			err := &task.Failure{
 				Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message,
 			}
-			symbolic.ReturnError(failure.Path, c.usage.recordError(err))
+			switch {
+			case !c.isMistake(err):
+				symbolic.ReturnError(failure.Path, err)
+			case call.isSequential:
+				c.recordFeasibleMistake(symbolic, result.Failures[:index+1], err)
+				symbolic.ReturnError(failure.Path, err)
+			case outcome.group != nil:
+				outcome.group.isDependent = true
+			default:
+				symbolic.Spawn(failure.Path, phaseName, sequentialKey)
+			}
 		}
 		for _, spawn := range result.Spawns {
 			symbolic.Spawn(spawn.Path, phaseName, spawn.Key)
@@ -56,6 +66,8 @@ type lazyHost struct {
 
 func (h lazyHost) GetBlob(data string) *fsview.Blob { return h.blobs.getBlob(data) }
 
+func (h lazyHost) MayMutateItem(function *starlark.Function) bool { return h.mayMutateItem(function) }
+
 func (h lazyHost) GetPattern(label string, length int) starlark.Bytes {
 	return starlark.Bytes(h.blobs.getPattern(label, length))
 }
@@ -80,5 +92,5 @@ func (h lazyHost) GetCallbackKey(function *starlark.Function, item starlark.Valu
 	if err := h.validateCallback(function, h.depth, source); err != nil {
 		return "", err
 	}
-	return h.addInvocation(invocation{function, item, h.depth + 1})
+	return h.addInvocation(invocation{function: function, item: item, depth: h.depth + 1})
 }

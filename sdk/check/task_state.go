@@ -25,7 +25,7 @@ type exportedInvocation struct {
 func (c *Check) exportTask(key string) (state string, isPortable bool) {
 	stored, _ := c.tasks.Load(strings.TrimPrefix(key, interpretedPrefix)[:taskKeyLength])
 	call, isInvocation := stored.(invocation)
-	if !isInvocation {
+	if !isInvocation || call.isSequential {
 		return "", false
 	}
 	exported := exportedInvocation{FunctionName: c.functionNames[call.function], Depth: call.depth}

@@ -17,13 +17,13 @@ type usageLog struct {
 	mutex sync.Mutex
 	// scriptError describes the first mistake that no other task can excuse, and labelError the first misspelled label.
 	scriptError, labelError error
-	// firstLabelError describes the first unmarked label of any kind.
+	// firstLabelError describes the first label that no schedule marks.
 	firstLabelError error
-	// isMisspelled tests an unmarked label, under mutex. If it is nil, no label is an error.
-	isMisspelled func(label string) bool
-	// isExcused holds the unmarked labels that are not misspelled.
-	isExcused                  map[string]bool
-	hasMarkedLabel, hasFailure bool
+	// findExcuse tests an unmarked label, under mutex. If it is nil, no label is an error.
+	findExcuse func(label string) labelExcuse
+	// isTested holds the arguments of findExcuse.
+	isTested       map[string]bool
+	hasMarkedLabel bool
 }
 
 // recordResult follows a call of check or of a callback that has returned result.
@@ -49,40 +49,39 @@ func (u *usageLog) recordLabel(label, source string, isMarked bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.hasMarkedLabel = u.hasMarkedLabel || isMarked
-	if isMarked || u.isMisspelled == nil || u.labelError != nil || u.isExcused[label] {
+	if isMarked || u.findExcuse == nil || u.labelError != nil || u.isTested[label] {
 		return
 	}
+	u.isTested[label] = true
 	err := fmt.Errorf("%s: io.reached(%q) is never true: the workload never marks that label", source, label)
-	u.firstLabelError = cmp.Or(u.firstLabelError, err)
-	if u.isMisspelled(label) {
-		u.labelError = err
-	} else {
-		u.isExcused[label] = true
+	switch u.findExcuse(label) {
+	case noExcuse:
+		u.labelError, u.firstLabelError = err, cmp.Or(u.firstLabelError, err)
+	case continuesSeries:
+		u.firstLabelError = cmp.Or(u.firstLabelError, err)
+	case markedInRace:
 	}
 }
 
-// recordError follows a task that has returned err, and returns it.
-func (u *usageLog) recordError(err error) error {
-	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
-		if script.IsScriptError(failure.Message) {
-			u.recordScriptError(fmt.Errorf("%s (an error in the script, whatever the files contain)", failure.Message))
-		}
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		u.hasFailure = true
+// recordMistake records an error for which Check.isMistake holds, and that a sequential run has returned in a feasible state.
+func (u *usageLog) recordMistake(err error) {
+	if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit {
+		u.recordScriptError(fmt.Errorf("%s: %s in some crash state", limit.Source, limit.Reason))
+	} else {
+		u.recordScriptError(fmt.Errorf("%s (an error in the script, whatever the files contain)", err.Error()))
 	}
-	return err
 }
 
 // validateUsage is task.Phase.Validate.
 func (u *usageLog) validateUsage() error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	switch {
-	case u.scriptError != nil || u.hasFailure:
-		return u.scriptError
-	case u.hasMarkedLabel:
-		return u.labelError
+	labelError := u.firstLabelError
+	if u.hasMarkedLabel {
+		labelError = u.labelError
 	}
-	return u.firstLabelError
+	if u.scriptError != nil || labelError == nil {
+		return u.scriptError
+	}
+	return task.VacuousCheckError{Cause: labelError}
 }

@@ -103,9 +103,17 @@ func (n Node) RequireKind(expected disk.Kind) error {
 	}
 }
 
-// ResolveKind is ResolvePath followed by Node.RequireKind.
+// ResolveKind is ResolvePath followed by Node.RequireKind. It returns ENOTDIR for a path below a file.
 func (v View) ResolveKind(name string, expected disk.Kind) (Node, error) {
 	node, err := v.ResolvePath(name)
+	if parent := path.Dir(path.Clean(name)); err == nil && node.Kind == disk.Absent && parent != "/" {
+		_, err = v.evaluateQuery(v.newQuery("fsview.parent/"+parent, func(inner View) (string, error) {
+			if _, err := inner.ResolveKind(parent, disk.Directory); !errors.Is(err, syscall.ENOENT) {
+				return "", err
+			}
+			return "", nil
+		}))
+	}
 	if err != nil {
 		return node, err
 	}

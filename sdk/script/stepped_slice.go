@@ -22,21 +22,27 @@ var SliceOperandWrapper = starlark.NewBuiltin(steppedOperandName,
 		return wrapSliceOperand(arguments[0]), nil
 	})
 
-// compileFile is starlark.FileProgram with wrapped operands. It adds their function to predeclared, and leaves no call of it in tree.
+// compileFile is starlark.FileProgram with wrapped operands. It adds their functions to predeclared, and leaves no call of those in tree.
 func compileFile(tree *syntax.File, predeclared starlark.StringDict) (*starlark.Program, error) {
-	var stepped []*syntax.SliceExpr
+	wrapperNames := map[*syntax.Expr]string{}
 	syntax.Walk(tree, func(node syntax.Node) bool {
 		if slice, isSlice := node.(*syntax.SliceExpr); isSlice && slice.Step != nil {
-			stepped = append(stepped, slice)
+			wrapperNames[&slice.X] = steppedOperandName
+		} else if product, isBinary := node.(*syntax.BinaryExpr); isBinary && findRepetitionCount(product) != nil {
+			wrapperNames[findRepetitionCount(product)] = repetitionCountName
 		}
 		return true
 	})
-	for _, slice := range stepped {
-		defer func(operand syntax.Expr) { slice.X = operand }(slice.X)
-		function := &syntax.Ident{NamePos: slice.Lbrack, Name: steppedOperandName}
-		slice.X = &syntax.CallExpr{Fn: function, Lparen: slice.Lbrack, Args: []syntax.Expr{slice.X}, Rparen: slice.Lbrack}
+	ends := map[*syntax.Expr]syntax.Position{}
+	for operand := range wrapperNames {
+		ends[operand] = syntax.End(*operand)
 	}
-	predeclared[steppedOperandName] = SliceOperandWrapper
+	for operand, name := range wrapperNames {
+		defer func(original syntax.Expr) { *operand = original }(*operand)
+		end := ends[operand]
+		*operand = &syntax.CallExpr{Fn: &syntax.Ident{NamePos: end, Name: name}, Lparen: end, Args: []syntax.Expr{*operand}, Rparen: end}
+	}
+	predeclared[steppedOperandName], predeclared[repetitionCountName] = SliceOperandWrapper, repetitionCountWrapper
 	return starlark.FileProgram(tree, predeclared.Has)
 }
 

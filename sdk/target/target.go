@@ -71,6 +71,8 @@ type service struct {
 	runner    *lifecycle.Runner
 	judge     *explore.ImageJudge
 	encodings map[explore.OutcomeAddress][]byte
+	// hasOracleFailed means that validateOracle has found a failing state.
+	hasOracleFailed bool
 }
 
 func (s *service) Describe() protocol.Declarations {
@@ -124,7 +126,7 @@ func (s *service) Explore(options explore.Options) (explore.ExportedResult, erro
 	if len(options.Ranks) > 0 {
 		result, err := lifecycle.ExploreRankGroup(s.graph, s.program, options)
 		if err == nil && !options.IsOracleValid && !result.HasDependentRanks {
-			err = s.validateOracle(false)
+			err = s.validateOracle(exploration{})
 		}
 		return result, err
 	}
@@ -134,7 +136,7 @@ func (s *service) Explore(options explore.Options) (explore.ExportedResult, erro
 	}
 	result, err := explore.FindClasses(table, program, options)
 	if err == nil && !options.IsOracleValid {
-		err = s.validateOracle(options.IsWhole() && len(result.Parts) == 0 && !options.OmitsRankGroups)
+		err = s.validateOracle(exploration{table, result, options.IsWhole() && len(result.Parts) == 0 && !options.OmitsRankGroups})
 	}
 	return result.Export(table), err
 }
@@ -154,7 +156,7 @@ func (s *service) JudgeImages(states []persistence.Set) (encodings [][]byte, err
 		}
 		encodings = append(encodings, s.encodings[address])
 	}
-	return encodings, s.validateOracle(false)
+	return encodings, s.validateOracle(exploration{})
 }
 
 func (s *service) GetCoverage() []task.Coverage {

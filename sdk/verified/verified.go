@@ -118,11 +118,14 @@ func (q rangeQuery) readRange(context task.Context) (string, error) {
 }
 
 func (q rangeQuery) matchContent(context task.Context) (content checksum.Content, isValid bool, err error) {
+	if q.length == 0 { // As in a read call, an empty range may lie beyond the size.
+		return nil, q.algorithm.ComputeSum() == q.sum, nil
+	}
 	end := q.offset + q.length
 	if isLongEnough, err := q.file.IsSizeAtLeast(context, end); !isLongEnough || err != nil {
 		return nil, false, err
 	}
-	if !hasLazyDisks(context) || q.length == 0 {
+	if !hasLazyDisks(context) {
 		data, err := readBytes(context, q.file, q.offset, q.length)
 		return checksum.Content{data}, q.algorithm.ComputeSum(data) == q.sum, err
 	}

@@ -166,3 +166,17 @@ func TestVerifiedRangeAgreesWithWholeImages(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyRangeBeyondTheSizeIsValid(t *testing.T) {
+	graph := buildLogGraph(t, nil, []trace.Event{{Op: trace.Write, Path: "/log", Data: []byte("header")}})
+	program := buildRecovery(func(context task.Context) error {
+		file := verified.OpenDiskFile(context, 0, "/log")
+		if _, isValid, err := verified.ReadRange(context, file, 4096, 0, checksum.CRC32, checksum.CRC32.ComputeSum()); !isValid {
+			return describeResults(err)
+		}
+		return nil
+	})
+	if leaves := exploreAndImport(t, guard.NewTable(graph), program, explore.Options{}).Leaves; len(leaves) > 0 {
+		t.Errorf("the range is invalid in %d classes, expected none", len(leaves))
+	}
+}

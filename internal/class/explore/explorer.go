@@ -282,7 +282,10 @@ func (x *explorer) runTask(key string) {
 	x.engine.RunWithAssumption(x.condition, func() {
 		initial := scope{checksRepeat: true, siblingCount: x.task.siblingCount, isOutermost: !x.task.assigned.isLoop()}
 		x.exploreFunction(initial, func() error { return phase.Run(x, key) }, func(runIndex int, path branch.Path, err error) {
-			if !errors.Is(err, errRunComplete) {
+			if replacement, isReplaced := errors.AsType[task.ReplacementError](err); isReplaced {
+				x.addTask(x.rules.PhaseIndex, pendingTask{key: replacement.Key, condition: x.condition, siblingCount: x.task.siblingCount})
+				x.scope.isCancelled, x.scope.checksRepeat = true, false
+			} else if !errors.Is(err, errRunComplete) {
 				x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), x.mode == classMode)
 			}
 		})

@@ -1,10 +1,13 @@
 package lazy
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // stockOperation is the stock implementation of an operation.
@@ -53,6 +56,9 @@ func listIndexes(count int) []int32 {
 // runStock runs operation on stock operands, and fails the flow if it returns an error.
 func (e *evaluator) runStock(operands []value, operation stockOperation, imported map[value]value) value {
 	result, err := operation(operands)
+	if _, isLimit := errors.AsType[*task.LimitError](err); isLimit {
+		return e.abandonFlow()
+	}
 	if err != nil {
 		return e.failFlow(err.Error())
 	}

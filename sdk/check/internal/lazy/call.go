@@ -31,8 +31,21 @@ func (e *evaluator) evaluateCall(call *syntax.CallExpr) value {
 	})
 }
 
-// evaluateFail fails the flow whatever the arguments are, and so evaluates them in only one of its states.
+// argumentsBody receives the arguments of a call.
+type argumentsBody = func(positional []value, keywords []starlark.Tuple) value
+
+// evaluateFail evaluates a call of fail. Outside io.attempt, the flow fails whatever the arguments do.
 func (e *evaluator) evaluateFail(call *syntax.CallExpr) value {
+	if e.restart == nil || e.restart.attemptFrame == nil {
+		return e.failWithSampledMessage(call, func(body argumentsBody) value { return e.forkOnArguments(call, body) })
+	}
+	return e.forkOnArguments(call, func(positional []value, keywords []starlark.Tuple) value {
+		return e.failWithSampledMessage(call, func(body argumentsBody) value { return body(positional, keywords) })
+	})
+}
+
+// failWithSampledMessage fails the flow, and calls passArguments in only one of its states.
+func (e *evaluator) failWithSampledMessage(call *syntax.CallExpr, passArguments func(argumentsBody) value) value {
 	message := "fail"
 	formatMessage := func(positional []value, keywords []starlark.Tuple) value {
 		return e.applyStock(flattenArguments(positional, keywords), func(operands []value) (value, error) {
@@ -46,7 +59,7 @@ func (e *evaluator) evaluateFail(call *syntax.CallExpr) value {
 		e.narrowFlow(partition[first], always)
 		return first
 	}
-	e.runOnSample(selectFirst, messageWork, func() value { return e.forkOnArguments(call, formatMessage) })
+	e.runOnSample(selectFirst, messageWork, func() value { return passArguments(formatMessage) })
 	e.position = call.Lparen
 	return e.failFlow(message)
 }

@@ -44,6 +44,8 @@ type Host interface {
 	// GetCallbackKey returns the key of the task that calls function with item. If item is nil, it returns
 	// a prefix that a name completes.
 	GetCallbackKey(function *starlark.Function, item starlark.Value, source string) (string, error)
+	// MayMutateItem reports whether function, a callback of for_each, may change a container that it receives.
+	MayMutateItem(function *starlark.Function) bool
 }
 
 // Result is the outcome of a call in all states. The states of no path in Failures or Abandoned pass.
@@ -62,6 +64,8 @@ type Failure struct {
 	Path          []task.Condition
 	Position      syntax.Position
 	File, Message string
+	// continuesFlow means that the states on Path have stayed in the flow.
+	continuesFlow bool
 }
 
 // Spawn is a task that the function spawns.
@@ -124,6 +128,8 @@ type Call struct {
 	Host      Host
 	// Overlay is nil, or the changes that View shows.
 	Overlay *Overlay
+	// IsSequential makes io.expect end the flow where it fails, and io.for_each and io.for_each_name plain loops. Nothing is spawned.
+	IsSequential bool
 	// Filter may be nil.
 	Filter Filter
 	// ObserveLoop, unless nil, precedes each iteration of the loops of Function that have a known count.
@@ -223,7 +229,11 @@ func (e *evaluator) callEntryFunction() value {
 	for _, argument := range e.call.Arguments {
 		arguments = append(arguments, e.importValue(argument, nil))
 	}
-	result := e.callValue(e.call.Function, arguments, nil)
+	return e.recordVerdict(e.callValue(e.call.Function, arguments, nil))
+}
+
+// recordVerdict sets Result.IgnoredVerdict from the result of check or of a callback, and returns that result.
+func (e *evaluator) recordVerdict(result value) value {
 	for _, current := range listCases(result) {
 		sample := e.getSample(current.value)
 		if _, isString := sample.(starlark.String); isString && isStock(current.value) && !bool(current.value.Truth()) {

@@ -161,7 +161,7 @@ func (e *evaluator) runFlow(body func() value) (result value) {
 // failFlow ends the flow with an error at the current position. It does not return.
 func (e *evaluator) failFlow(message string) value {
 	if e.selectSample == nil {
-		e.result.Failures = append(e.result.Failures, Failure{e.getWidePath(), e.position, e.lastPath, message})
+		e.result.Failures = append(e.result.Failures, Failure{Path: e.getWidePath(), Position: e.position, File: e.lastPath, Message: message})
 	}
 	e.endedCount++
 	panic(endOfFlow{})

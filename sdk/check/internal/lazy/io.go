@@ -1,7 +1,7 @@
 package lazy
 
 import (
-	"errors"
+	"cmp"
 	"slices"
 	"syscall"
 
@@ -34,11 +34,7 @@ func (e *evaluator) callIOMethod(builtin *starlark.Builtin, positional []value, 
 	name := builtin.Name()
 	callWith := func(positional ...value) value {
 		return e.applyStock(flattenArguments(positional, keywords), func(operands []value) (value, error) {
-			result, err := e.callStock(builtin, operands, len(positional))
-			if _, isLimit := errors.AsType[*task.LimitError](err); isLimit {
-				return e.abandonFlow(), nil
-			}
-			return result, err
+			return e.callStock(builtin, operands, len(positional))
 		})
 	}
 	if len(keywords) == 1 && keywords[0][0] == starlark.String("data") && (len(positional) == 2) == (name == "holds" || name == "expect") {
@@ -68,10 +64,32 @@ func (e *evaluator) callIOMethod(builtin *starlark.Builtin, positional []value, 
 		callWith(starlark.Tuple{}, positional[1])
 		return requireFlow(e.iterateValue(positional[0], func(item value, _ *junction) value {
 			e.chargeSteps(stepsPerCall)
-			return callWith(starlark.Tuple{item}, positional[1])
+			return e.forkOnStock(positional[1], func(function value) value {
+				callback, isFunction := function.(*starlark.Function)
+				if e.call.IsSequential || isFunction && mayHoldContainer(item) && e.call.Host.MayMutateItem(callback) {
+					return e.callCallback(function, item)
+				}
+				return callWith(starlark.Tuple{item}, function)
+			})
 		}))
 	}
 	return callWith(positional...)
+}
+
+func mayHoldContainer(v value) bool {
+	return slices.ContainsFunc(listCases(v), func(current guarded) bool {
+		tuple, _ := current.value.(starlark.Tuple)
+		return getContainer(current.value) != nil || isListThunk(current.value) || slices.ContainsFunc(tuple, mayHoldContainer)
+	})
+}
+
+// callCallback calls a callback of for_each or for_each_name in the flow. It has its own steps, as it has in a task.
+func (e *evaluator) callCallback(function, item value) value {
+	stepCount, position := e.stepCount, e.position
+	e.stepCount = 0
+	e.recordVerdict(e.callValue(function, []value{ioModule, item}, nil))
+	e.stepCount, e.position = stepCount, position
+	return starlark.None
 }
 
 func findAlgorithm(name string) (checksum.Algorithm, bool) {
@@ -217,10 +235,16 @@ func (e *evaluator) forkOnNode(path string, body func(fsview.Node) value) value 
 func (e *evaluator) forkOnKind(operation, path string, expected disk.Kind, body func(fsview.Node) value) value {
 	e.admitPath(path, expected == disk.Directory)
 	return e.forkOnNode(path, func(node fsview.Node) value {
-		if err := node.RequireKind(expected); err != nil {
+		err := node.RequireKind(expected)
+		if err == nil {
+			return body(node)
+		}
+		if e.restart == nil || e.restart.attemptFrame == nil {
 			return e.raiseError(disk.WrapError(operation, path, err))
 		}
-		return body(node)
+		return e.forkOnLink(e.requirePath(starlark.String(path)), func(_ link, parentError error) value {
+			return e.raiseError(disk.WrapError(operation, path, cmp.Or(parentError, err)))
+		})
 	})
 }
 
@@ -303,6 +327,11 @@ func (c checker) HoldsData(path string, offset int64, expected string) (value, e
 
 func (c checker) ExpectData(path string, offset int64, expected string) {
 	c.beginRead(path)
+	if c.call.IsSequential {
+		holds, _ := c.HoldsData(path, offset, expected) // It returns no error.
+		c.failWhere(c.getTruth(holds).Not(), path+": expected other data")
+		return
+	}
 	if c.isWrittenByRestart(path) {
 		c.expectWrittenData(path, offset, expected)
 		return
@@ -336,6 +365,11 @@ func (c checker) SpawnForEachName(path string, function *starlark.Function) erro
 		return err
 	}
 	c.forkOnKind("for_each_name", path, disk.Directory, func(node fsview.Node) value {
+		if c.call.IsSequential {
+			return requireFlow(c.iterateValue(c.newList(c.listNames(node)), func(name value, _ *junction) value {
+				return c.callCallback(function, name)
+			}))
+		}
 		for _, name := range c.listNames(node) {
 			c.spawnTask(keyPrefix+string(name.value.(starlark.String)), name.condition)
 		}

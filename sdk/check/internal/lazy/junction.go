@@ -192,7 +192,7 @@ func (e *evaluator) runIteration(exit *junction, body func() value) value {
 func (e *evaluator) mergeFailures(first int, hasFailed condition) {
 	failures := e.result.Failures[first:]
 	isOther := func(other Failure) bool {
-		return other.Position != failures[0].Position || other.File != failures[0].File
+		return other.continuesFlow || other.Position != failures[0].Position || other.File != failures[0].File
 	}
 	if len(failures) > 0 && !slices.ContainsFunc(failures, isOther) {
 		failures[0].Path, e.result.Failures = append(e.getWidePath(), hasFailed), e.result.Failures[:first+1]

@@ -9,6 +9,7 @@ import (
 	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // stockOperators holds the operators that package starlark does not export, as functions.
@@ -41,6 +42,10 @@ func applyStockBinary(operator syntax.Token, left, right value) (value, error) {
 	if isComparison(operator) {
 		result, err := starlark.Compare(operator, left, right)
 		return starlark.Bool(result), err
+	}
+	if operator == syntax.STAR && (left.Type() == "list" || right.Type() == "list") &&
+		(script.ExceedsRepetitionLimit(left) || script.ExceedsRepetitionLimit(right)) {
+		return nil, new(task.LimitError) // runStock leaves the state to the stock interpreter.
 	}
 	return starlark.Binary(operator, left, right)
 }

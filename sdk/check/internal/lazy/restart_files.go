@@ -156,6 +156,8 @@ func (e *evaluator) expectWrittenData(path string, offset int64, expected string
 	holds := e.applyFacts(e.getTruth(e.compareWrittenData(path, offset, expected)))
 	if holds != always && e.selectSample == nil {
 		message := fmt.Sprintf("%s: expected %s at offset %d", path, fsview.DescribeData(expected), offset)
-		e.result.Failures = append(e.result.Failures, Failure{append(e.getWidePath(), holds.Not()), e.position, path, message})
+		e.result.Failures = append(e.result.Failures, Failure{
+			Path: append(e.getWidePath(), holds.Not()), Position: e.position, File: path, Message: message, continuesFlow: true,
+		})
 	}
 }

@@ -284,7 +284,12 @@ func (e *evaluator) callTableMethod(t *table, name string, arguments []value) va
 	case name == "discard":
 		return e.removeKey(t, arguments[0])
 	case name == "update" && t.isSet:
-		return e.forkOnEntries(arguments[0], func(entries []guarded) value { return e.storeEntries(t, entries, nil) })
+		return e.forkOnValue(arguments[0], func(added value) value {
+			if getContainer(added) == &t.container {
+				e.failWhere(e.getTruth(t), "update: cannot insert into hash table during iteration")
+			}
+			return e.forkOnEntries(added, func(entries []guarded) value { return e.storeEntries(t, entries, nil) })
+		})
 	case name == "update" && isTable && !other.isSet:
 		return e.storeEntries(t, other.keys, other.values)
 	}

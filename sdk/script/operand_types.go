@@ -1,0 +1,283 @@
+package script
+
+import (
+	"slices"
+
+	"go.starlark.net/resolve"
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+)
+
+// lineAnalysis holds what the syntax of a script shows about the errors of its lines.
+type lineAnalysis struct {
+	// isConstantError holds, after its FILE:LINE, the error of each operation that fails whatever the files contain.
+	isConstantError map[string]bool
+	// unpacksArguments holds the name of the callee of each call whose arguments may vary with the files, or "" if that is a variable.
+	unpacksArguments map[string]bool
+}
+
+// A sample of an expression is a value of the type that it has in every state, or nil if the files may decide that type.
+// The sample of a constant is its value.
+var (
+	integerSample, stringSample, bytesSample = starlark.MakeInt(1), starlark.String("1"), starlark.Bytes("1")
+	// resultSamples has those of built-in functions and methods, by name.
+	resultSamples = map[string]starlark.Value{
+		"len": integerSample, "int": integerSample, "ord": integerSample, "hash": integerSample, "size": integerSample,
+		"crc32": integerSample, "crc32c": integerSample, "find": integerSample, "rfind": integerSample, "count": integerSample,
+		"str": stringSample, "repr": stringSample, "chr": stringSample, "type": stringSample, "sha256": stringSample,
+		"format": stringSample, "join": stringSample, "strip": stringSample, "lstrip": stringSample, "rstrip": stringSample,
+		"replace": stringSample, "lower": stringSample, "upper": stringSample, "encode": stringSample,
+		"bytes": bytesSample, "read_file": bytesSample, "read": bytesSample, "pattern": bytesSample,
+		"bool": starlark.True, "exists": starlark.True, "holds": starlark.True, "reached": starlark.True, "float": starlark.Float(1),
+	}
+	// elementSamples has those of the elements of their results.
+	elementSamples = map[string]starlark.Value{
+		"range": integerSample, "list_dir": stringSample, "split": stringSample, "splitlines": stringSample,
+	}
+)
+
+// sampler infers the samples of the expressions of a script. A local variable is identified by its first occurrence.
+type sampler struct {
+	globals map[string]starlark.StringDict
+	// origins has a function for each value that a variable may receive. It returns the sample of that value.
+	origins map[*syntax.Ident][]func() starlark.Value
+	// samples memoizes those of variables and expressions.
+	samples map[syntax.Expr]starlark.Value
+	// definitions has the top-level functions by their position.
+	definitions map[string]*syntax.DefStmt
+	// isCallee holds the names of functions whose arguments are in origins.
+	isCallee map[syntax.Expr]bool
+}
+
+func analyzeLines(loaded *Script) lineAnalysis {
+	s, lines := newSampler(loaded), lineAnalysis{map[string]bool{}, map[string]bool{}}
+	addError := func(position syntax.Position, err error) {
+		if err != nil {
+			lines.isConstantError[FormatSource(position)+": "+err.Error()] = true
+		}
+	}
+	for _, module := range loaded.Modules {
+		syntax.Walk(module.Syntax, func(node syntax.Node) bool {
+			switch node := node.(type) {
+			case *syntax.BinaryExpr:
+				_, err := s.applyOperator(node.Op, node.X, node.Y)
+				addError(node.OpPos, err)
+			case *syntax.AssignStmt:
+				if node.Op != syntax.EQ {
+					_, err := s.applyOperator(node.Op-syntax.PLUS_EQ+syntax.PLUS, node.LHS, node.RHS)
+					addError(node.OpPos, err)
+				}
+			case *syntax.CallExpr:
+				addError(node.Lparen, s.findCallError(node))
+				if slices.ContainsFunc(node.Args, isUnpacked) {
+					name := getCalleeName(node)
+					if function, isCallable := s.getGlobal(node.Fn).(starlark.Callable); isCallable {
+						name = function.Name()
+					}
+					lines.unpacksArguments[name] = true
+				}
+				return getCalleeName(node) != failName // The state fails with or without an error in the message.
+			}
+			return true
+		})
+	}
+	return lines
+}
+
+func isUnpacked(argument syntax.Expr) bool {
+	unary, isUnary := argument.(*syntax.UnaryExpr)
+	return isUnary && (unary.Op == syntax.STAR || unary.Op == syntax.STARSTAR)
+}
+
+// getCalleeName returns the name of the built-in function or the method that call calls, or else "".
+func getCalleeName(call *syntax.CallExpr) string {
+	if method, isMethod := call.Fn.(*syntax.DotExpr); isMethod {
+		return method.Name.Name
+	}
+	if binding := getBinding(call.Fn); binding != nil && binding.Scope == resolve.Universal {
+		return call.Fn.(*syntax.Ident).Name
+	}
+	return ""
+}
+
+func getBinding(expression syntax.Expr) (binding *resolve.Binding) {
+	if name, isName := expression.(*syntax.Ident); isName {
+		binding, _ = name.Binding.(*resolve.Binding)
+	}
+	return binding
+}
+
+// getGlobal returns nil unless expression names a global.
+func (s *sampler) getGlobal(expression syntax.Expr) starlark.Value {
+	if binding := getBinding(expression); binding != nil && binding.Scope == resolve.Global {
+		return s.globals[binding.First.NamePos.Filename()][binding.First.Name]
+	}
+	return nil
+}
+
+func (s *sampler) getSample(expression syntax.Expr) starlark.Value {
+	if global := s.getGlobal(expression); global != nil {
+		return global
+	}
+	if binding := getBinding(expression); binding != nil && binding.First != nil {
+		expression = binding.First
+	}
+	if _, isKnown := s.samples[expression]; !isKnown {
+		s.samples[expression] = nil // A cycle has no sample.
+		s.samples[expression] = s.inferSample(expression)
+	}
+	return s.samples[expression]
+}
+
+func (s *sampler) inferSample(expression syntax.Expr) starlark.Value {
+	switch expression := expression.(type) {
+	case *syntax.Literal:
+		constant, _ := starlark.EvalExprOptions(new(syntax.FileOptions), new(starlark.Thread), expression, nil) // A literal has no error.
+		return constant
+	case *syntax.Ident:
+		if binding := getBinding(expression); binding != nil && binding.Scope == resolve.Universal {
+			return starlark.Universe[expression.Name]
+		}
+		return s.inferVariable(expression)
+	case *syntax.ParenExpr:
+		return s.getSample(expression.X)
+	case *syntax.ListExpr:
+		return starlark.NewList(nil)
+	case *syntax.DictExpr:
+		return new(starlark.Dict)
+	case *syntax.SliceExpr:
+		return generalizeSample(s.getSample(expression.X))
+	case *syntax.CallExpr:
+		return resultSamples[getCalleeName(expression)]
+	case *syntax.BinaryExpr:
+		result, _ := s.applyOperator(expression.Op, expression.X, expression.Y)
+		return result
+	}
+	return nil
+}
+
+// inferVariable returns the sample that all origins of variable have in common.
+func (s *sampler) inferVariable(variable *syntax.Ident) starlark.Value {
+	var samples []starlark.Value
+	for _, getOrigin := range s.origins[variable] {
+		samples = append(samples, getOrigin())
+	}
+	return mergeSamples(samples)
+}
+
+func mergeSamples(samples []starlark.Value) starlark.Value {
+	hasOtherType := func(sample starlark.Value) bool { return sample == nil || sample.Type() != samples[0].Type() }
+	switch {
+	case len(samples) == 0 || slices.ContainsFunc(samples, hasOtherType):
+		return nil
+	case len(samples) == 1:
+		return samples[0]
+	}
+	return generalizeSample(samples[0])
+}
+
+// generalizeSample returns the sample of any value of the type of sample.
+func generalizeSample(sample starlark.Value) starlark.Value {
+	switch sample.(type) {
+	case starlark.Int:
+		return integerSample
+	case starlark.String:
+		return stringSample
+	case starlark.Bytes:
+		return bytesSample
+	}
+	return nil
+}
+
+// getElementSample returns the sample of the elements of iterable.
+func (s *sampler) getElementSample(iterable syntax.Expr) starlark.Value {
+	var samples []starlark.Value
+	if global, isIndexable := s.getGlobal(iterable).(*starlark.List); isIndexable {
+		samples = slices.Collect(global.Elements())
+	}
+	switch iterable := iterable.(type) {
+	case *syntax.CallExpr:
+		return elementSamples[getCalleeName(iterable)]
+	case *syntax.ParenExpr:
+		return s.getElementSample(iterable.X)
+	case *syntax.ListExpr:
+		samples = s.listSamples(iterable.List, nil)
+	case *syntax.TupleExpr:
+		samples = s.listSamples(iterable.List, nil)
+	}
+	return mergeSamples(samples)
+}
+
+// listSamples returns the samples of expressions, with fallback where there is none.
+func (s *sampler) listSamples(expressions []syntax.Expr, fallback starlark.Value) (samples starlark.Tuple) {
+	for _, expression := range expressions {
+		sample := s.getSample(expression)
+		if sample == nil {
+			sample = fallback
+		}
+		samples = append(samples, sample)
+	}
+	return samples
+}
+
+// getFormat returns the value of expression if that is a constant string.
+func (s *sampler) getFormat(expression syntax.Expr) (format starlark.String, isConstant bool) {
+	format, isConstant = s.getSample(expression).(starlark.String)
+	return format, isConstant && format != stringSample
+}
+
+// applyOperator returns the sample of a binary operation, or the error that it has in every state.
+func (s *sampler) applyOperator(operator syntax.Token, left, right syntax.Expr) (result starlark.Value, err error) {
+	x, y := s.getSample(left), s.getSample(right)
+	if _, isString := x.(starlark.String); isString && operator == syntax.PERCENT {
+		if enclosed, isEnclosed := right.(*syntax.ParenExpr); isEnclosed {
+			if tuple, isTuple := enclosed.X.(*syntax.TupleExpr); isTuple {
+				y = s.listSamples(tuple.List, integerSample) // Every conversion accepts an integer.
+			}
+		}
+		if format, isConstant := s.getFormat(left); isConstant && y != nil && y.Type() != "dict" {
+			_, err = starlark.Binary(operator, format, y)
+		}
+		return stringSample, err
+	}
+	switch {
+	case x == nil || y == nil || operator == syntax.AND || operator == syntax.OR:
+	case operator >= syntax.LT && operator <= syntax.NEQ:
+		_, err = starlark.Compare(operator, x, y)
+	case operator == syntax.STAR: // A repetition of constants may be large.
+		result = generalizeSample(x)
+		if x.Type() == "int" {
+			result = generalizeSample(y)
+		}
+	default:
+		result, err = starlark.Binary(operator, x, y)
+	}
+	return generalizeSample(result), err
+}
+
+// findCallError returns the error that a call of len, range or format has in every state, or nil.
+func (s *sampler) findCallError(call *syntax.CallExpr) (err error) {
+	var callee, fallback starlark.Value
+	switch name := getCalleeName(call); name {
+	case "len":
+		callee, fallback = starlark.Universe[name], stringSample
+	case "range":
+		callee, fallback = starlark.Universe[name], integerSample
+	case "format":
+		if format, isConstant := s.getFormat(call.Fn.(*syntax.DotExpr).X); isConstant {
+			callee, _ = format.Attr(name) // Every string has it.
+			fallback = integerSample
+		}
+	}
+	if callee != nil && hasOnlyPositionalArguments(call) {
+		_, err = starlark.Call(new(starlark.Thread), callee, s.listSamples(call.Args, fallback), nil)
+	}
+	return err
+}
+
+func hasOnlyPositionalArguments(call *syntax.CallExpr) bool {
+	return !slices.ContainsFunc(call.Args, func(argument syntax.Expr) bool {
+		binary, isBinary := argument.(*syntax.BinaryExpr)
+		return isUnpacked(argument) || isBinary && binary.Op == syntax.EQ
+	})
+}

@@ -1,0 +1,115 @@
+package script
+
+import (
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+)
+
+// newSampler collects the origins of the variables of loaded. A variable without any has no sample.
+func newSampler(loaded *Script) *sampler {
+	s := &sampler{
+		globals: map[string]starlark.StringDict{}, origins: map[*syntax.Ident][]func() starlark.Value{},
+		samples: map[syntax.Expr]starlark.Value{}, definitions: map[string]*syntax.DefStmt{}, isCallee: map[syntax.Expr]bool{},
+	}
+	for _, module := range loaded.Modules {
+		s.globals[module.Syntax.Path] = module.Globals
+		for _, statement := range module.Syntax.Stmts {
+			if definition, isDefinition := statement.(*syntax.DefStmt); isDefinition {
+				s.definitions[definition.Def.String()], s.isCallee[definition.Name] = definition, true
+			}
+		}
+	}
+	for _, name := range []string{"run", RestartName} {
+		s.addArguments(loaded.Globals[name], getNoSample, func() starlark.Value { return integerSample })
+	}
+	for _, module := range loaded.Modules {
+		syntax.Walk(module.Syntax, s.addOrigins)
+	}
+	return s
+}
+
+func getNoSample() starlark.Value { return nil }
+
+// addOrigins adds the values that node gives to variables. It returns true, for syntax.Walk.
+func (s *sampler) addOrigins(node syntax.Node) bool {
+	switch node := node.(type) {
+	case *syntax.AssignStmt:
+		s.addAssignment(node)
+	case *syntax.ForStmt:
+		s.addOrigin(node.Vars, func() starlark.Value { return s.getElementSample(node.X) })
+	case *syntax.ForClause:
+		s.addOrigin(node.Vars, func() starlark.Value { return s.getElementSample(node.X) })
+	case *syntax.DefStmt:
+		if s.definitions[node.Def.String()] == nil {
+			s.addOrigin(&syntax.TupleExpr{List: node.Params}, getNoSample)
+		}
+	case *syntax.LambdaExpr:
+		s.addOrigin(&syntax.TupleExpr{List: node.Params}, getNoSample)
+	case *syntax.CallExpr:
+		s.addCall(node)
+	case *syntax.Ident:
+		if !s.isCallee[node] {
+			s.addArguments(s.getGlobal(node))
+		}
+	}
+	return true
+}
+
+func (s *sampler) addAssignment(assignment *syntax.AssignStmt) {
+	s.addOrigin(assignment.LHS, func() starlark.Value {
+		if assignment.Op == syntax.SLASH_EQ {
+			return nil
+		}
+		// Any other operator preserves the type that both its operands have.
+		return s.getSample(assignment.RHS)
+	})
+}
+
+// addOrigin adds a value of target. The variables in a target that is no single variable get no sample.
+func (s *sampler) addOrigin(target syntax.Expr, getOrigin func() starlark.Value) {
+	if getBinding(target) == nil {
+		getOrigin = getNoSample
+	}
+	syntax.Walk(target, func(node syntax.Node) bool {
+		expression, _ := node.(syntax.Expr)
+		if binding := getBinding(expression); binding != nil {
+			s.origins[binding.First] = append(s.origins[binding.First], getOrigin)
+		}
+		_, isElement := node.(*syntax.IndexExpr)
+		return !isElement
+	})
+}
+
+func (s *sampler) addCall(call *syntax.CallExpr) {
+	if !hasOnlyPositionalArguments(call) {
+		return
+	}
+	callee, arguments := call.Fn, []func() starlark.Value{}
+	switch name := getCalleeName(call); {
+	case name == "for_each" && len(call.Args) == 2:
+		callee, arguments = call.Args[1], append(arguments, getNoSample, func() starlark.Value { return s.getElementSample(call.Args[0]) })
+	case name == "for_each_name" && len(call.Args) == 2:
+		callee, arguments = call.Args[1], append(arguments, getNoSample, func() starlark.Value { return stringSample })
+	default:
+		for _, argument := range call.Args {
+			arguments = append(arguments, func() starlark.Value { return s.getSample(argument) })
+		}
+	}
+	s.isCallee[callee] = true
+	s.addArguments(s.getGlobal(callee), arguments...)
+}
+
+// addArguments adds a call of callee, if that is a top-level function. The parameters after arguments get no sample.
+func (s *sampler) addArguments(callee starlark.Value, arguments ...func() starlark.Value) {
+	function, isFunction := callee.(*starlark.Function)
+	if !isFunction || s.definitions[function.Position().String()] == nil {
+		return
+	}
+	for index, parameter := range s.definitions[function.Position().String()].Params {
+		if index < len(arguments) && !function.HasVarargs() {
+			s.addOrigin(parameter, arguments[index])
+		} else {
+			s.addOrigin(parameter, getNoSample)
+		}
+	}
+}
