@@ -92,7 +92,8 @@ var incrementalCheckpoints = Design{
 			Name: "leftover-trusted", Description: "a rank skips its write if an interrupted Save has left its file",
 			Edits: []overlay.Edit{{File: saveFile, Function: "writeData", Old: `var file *stripefs.File`,
 				New: `if _, err := s.session.GetClient().Open(extent.Path); err == nil && s.step.Layout != SharedFile { return nil }
-					var file *stripefs.File`}},
+					var file *stripefs.File`},
+				{File: saveFile, Function: "prepareStep", Old: `removeInterruptedSave(s.session, directory, s.step)`, New: `error(nil)`}},
 			Workload: stepsWorkload, Expected: mutants.CheckpointFinding, Title: `second crash after a restart: .*rename.*`,
 		},
 	},

@@ -1,6 +1,10 @@
 package mutants
 
-import "lakemoor.example/crashcut/test/mutants/overlay"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/test/mutants/overlay"
+)
 
 const (
 	lifecycleFiles, lifecycleSteps = "lifecycle/files.star", "lifecycle/steps.star"
@@ -108,8 +112,12 @@ var lifecycleMutants = append([]Mutant{
 	},
 	{
 		Name: "step-mkdir-unconditional", Description: "Save fails on the directory that an interrupted Save of the step has left",
-		Edits: newEdit(saveFile, "makeDurablePath", `entry.Kind != disk.Directory`,
-			`(entry.Kind != disk.Directory || directory == s.step.getDirectory(s.options.Directory))`),
+		Edits: slices.Concat(
+			newEdit(saveFile, "prepareStep", `removeInterruptedSave(s.session, directory, s.step)`, `error(nil)`),
+			newEdit(saveFile, "makeDurablePath", `fs.ErrExist`, `fs.ErrClosed`),
+			newEdit(saveFile, "makeDurablePath", `entry.Kind != disk.Directory`,
+				`(entry.Kind != disk.Directory || directory == s.step.getDirectory(s.options.Directory))`),
+		),
 		Workload: lifecycleSteps, Expected: CheckpointFinding, Title: `save failed after a restart in checkpoint.saver.makeDurablePath`,
 	},
 	{
