@@ -78,6 +78,9 @@ func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterI
 	if err != nil {
 		return nil, err
 	}
+	if err := requireNoIntent(local); err != nil {
+		return nil, err
+	}
 	initial := membership{Server: server, IsNew: CheckFormat(local) != nil}
 	m := &member{disk: local}
 	if m.handler, err = StartServer(server, local, host, model); err != nil {

@@ -181,23 +181,8 @@ func TestServersExitWithTheRecorder(t *testing.T) {
 // startServers returns the --servers flag of a cluster below directory, and a function that kills it.
 func startServers(t *testing.T, directory string) (serversFlag string, killServers func()) {
 	t.Helper()
-	var commands []*exec.Cmd
-	var addresses []string
-	for server := range stripefs.ServerCount {
-		name := stripefs.GetServerName(server)
-		command := exec.CommandContext(t.Context(), stripefsPath, "serve", name, filepath.Join(directory, name))
-		stdout, err := command.StdoutPipe()
-		requireNoError(t, errors.Join(err, command.Start()))
-		address, err := bufio.NewReader(stdout).ReadString('\n')
-		requireNoError(t, err)
-		commands, addresses = append(commands, command), append(addresses, strings.TrimSpace(address))
-	}
-	return "--servers=" + strings.Join(addresses, ","), func() {
-		for _, command := range commands {
-			requireNoError(t, command.Process.Kill())
-			_ = command.Wait()
-		}
-	}
+	cluster := startCluster(t, directory)
+	return cluster.getServersFlag(), cluster.killServers
 }
 
 func TestServeKillRecoverAndRestart(t *testing.T) {

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"errors"
 	"testing"
 
 	"lakemoor.example/crashcut/stripefs/workload"
@@ -29,9 +30,18 @@ def run(io, rank):
 `
 
 func TestDurableRenameRequiresFileWhoseCreationRaces(t *testing.T) {
-	options := workload.Options{MetadataModel: "unordered", StorageModel: "ext4-ordered", SectorSize: 512, Seed: 698}
-	c := &testCase{script: racingCreationScript, options: options}
-	if err := c.compareCausalOracle(t, nil, &coverage{counts: map[string]int{}}); err != nil {
-		t.Error(err)
+	// In most schedules the rename precedes the creation, and fails.
+	comparedCount := 0
+	for seed := uint64(0); seed < 1000 && comparedCount < 5; seed++ {
+		options := workload.Options{MetadataModel: "unordered", StorageModel: "ext4-ordered", SectorSize: 512, Seed: seed}
+		c := &testCase{script: racingCreationScript, options: options}
+		if err := c.compareCausalOracle(t, nil, &coverage{counts: map[string]int{}}); err == nil {
+			comparedCount++
+		} else if !errors.Is(err, errUnusable) {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+	if comparedCount == 0 {
+		t.Error("no schedule has the race")
 	}
 }

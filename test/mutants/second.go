@@ -60,8 +60,8 @@ var secondMutants = []Mutant{
 	},
 	{
 		Name: "growing-truncate-not-dirty", Description: "fsync skips an inode that only a truncate has extended",
-		Edits: append(newEdit("stripefs/metadata_inode.go", "beginTruncate", "if in.Offset == out.Size {", "wasDirty := state.isDirty\nif in.Offset == out.Size {"),
-			newEdit("stripefs/metadata_inode.go", "beginTruncate", "if in.Offset < out.Size {", "state.isDirty = wasDirty || in.Offset < out.Size\nif in.Offset < out.Size {")...),
+		Edits: append(newEdit("stripefs/metadata_inode.go", "beginTruncate", "if in.Offset != out.Size {", "wasDirty := state.isDirty\nif in.Offset != out.Size {"),
+			newEdit("stripefs/metadata_inode.go", "beginTruncate", "return nil", "state.isDirty = wasDirty || in.Offset < out.Size\nreturn nil")...),
 		Workload: "second/layouts.star", Expected: FilesystemFinding, Ordering: "durability truncate/setxattr fsync",
 	},
 	{

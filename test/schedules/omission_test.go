@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,8 +10,12 @@ import (
 	"lakemoor.example/crashcut/internal/class/relaxed"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/pattern"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/stripefstest"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -122,11 +127,18 @@ def run(io, rank):
 
 func TestGraphIsPartialIfOneWriteSetsSeveralSizes(t *testing.T) {
 	t.Parallel()
-	for length, expected := range map[int]bool{1 << 20: false, 64<<20 + 4096: true} {
-		source := fmt.Sprintf("def run(io, rank): io.write(io.create('/file'), 0, io.pattern('data', %d))", length)
-		executions := recordScript(t, source, workload.Options{ExecutionLimit: 1})
-		if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); g.IsPartial != expected {
-			t.Errorf("a write of %d bytes: IsPartial is %v, expected %v", length, g.IsPartial, expected)
+	data := pattern.Generate("data", 1<<20)
+	for firstLength, expected := range map[int]bool{len(data): false, len(data) / 2: true} {
+		recorded := stripefstest.Record(t, workload.Options{}, stripefstest.Program{RankCount: 1, Run: func(session *stripefs.Session) error {
+			testutil.RequireValue(session.Create("/file", stripefs.GetDefaultLayout()))(t)
+			client := session.GetClient()
+			file := testutil.RequireValue(client.LookupPath("/file"))(t)
+			return session.TraceCall(record.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Data: data}, func(*record.Call) error {
+				return errors.Join(client.Write(file, data[:firstLength], 0), client.Write(file, data[firstLength:], int64(firstLength)))
+			})
+		}})
+		if g := testutil.RequireValue(relaxed.Build(recorded))(t); g.IsPartial != expected {
+			t.Errorf("a write that first sets the size %d: IsPartial is %v, expected %v", firstLength, g.IsPartial, expected)
 		}
 	}
 }
