@@ -25,6 +25,7 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 	l := &lease{unit: u, worker: w, grantedAt: s.now, renewedAt: s.now}
 	u.leases, w.leases = append(u.leases, l), append(w.leases, l)
 	u.job.session.addLeases(+1, 0)
+	u.job.servedAt = s.now
 	if !u.job.isStarted {
 		u.job.isStarted, s.started = true, append(s.started, u.job.record.ID)
 	}

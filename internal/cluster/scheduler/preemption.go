@@ -81,6 +81,8 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
 		for _, waiting := range child.appendReadyUnits(nil, entitlement-child.leaseCount) {
 			if victim := s.selectVictim(child, waiting, overdue, entitlement); victim != nil {
 				s.preemptLease(victim, parent.findChild(victim))
+			} else if len(waiting.job.failedWorkers) == 0 {
+				break // Every worker was eligible, so there is no victim for the other units either.
 			}
 		}
 	}
@@ -98,10 +100,11 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
 func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int) *lease {
 	parent, isEligible := claimant.parent, s.newEligibilityTest(waiting)
 	findLease := func(keptLeaseCount int, minimumAge time.Duration) (best *lease) {
-		for _, l := range overdue {
-			owner := parent.findChild(l)
-			if !l.isPreempted && owner.leaseCount-owner.preemptedCount > keptLeaseCount && s.now-l.grantedAt >= minimumAge &&
-				(best == nil || l.unit.preemptionCount < best.unit.preemptionCount) && s.isAvailable(l.worker) && isEligible(l.worker) {
+		for _, l := range s.listSurplusLeases(parent, overdue, keptLeaseCount) {
+			// The oldest unit runs twice as long after each preemption, so that some unit finishes or times out.
+			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>l.unit.preemptionCount < preemptionAge
+			if !isProtected && s.now-l.grantedAt >= minimumAge && (best == nil || l.unit.preemptionCount <= best.unit.preemptionCount) &&
+				isEligible(l.worker) {
 				best = l
 			}
 		}
@@ -115,6 +118,24 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 		return findLease(0, 3*claimant.unitDuration)
 	}
 	return victim
+}
+
+// listSurplusLeases returns the leases of overdue that may be stopped, oldest first. Each child of parent keeps
+// keptLeaseCount: those that cannot be stopped, and then its oldest, which therefore finish.
+func (s *Scheduler) listSurplusLeases(parent *share, overdue []*lease, keptLeaseCount int) (surplus []*lease) {
+	leaseCounts := map[*share]int{}
+	for _, isAvailable := range [...]bool{false, true} {
+		for _, l := range slices.Backward(overdue) {
+			if l.isPreempted || s.isAvailable(l.worker) != isAvailable {
+				continue
+			}
+			owner := parent.findChild(l)
+			if leaseCounts[owner]++; isAvailable && leaseCounts[owner] > keptLeaseCount {
+				surplus = append(surplus, l)
+			}
+		}
+	}
+	return surplus
 }
 
 // preemptLease takes the slot of l from owner. The lease lasts until its worker no longer lists the unit.

@@ -78,16 +78,22 @@ func compareJobs(a, b *activeJob) int {
 }
 
 // One of expeditedInterval slots of a session goes to its cheapest jobs once they have waited for expediteDelay.
-// The order of job.Priority alone would start them only after the first round of all others.
+// The order of job.Priority alone would start them only after the first round of all others. A job without a grant
+// for starvationTimeout precedes them, because that order alone would starve it while further jobs arrive.
 const (
 	expeditedInterval = 4
 	expediteDelay     = 2 * time.Second
+	starvationTimeout = time.Minute
 )
 
-// selectExpeditedJob returns the session's cheapest ready job of the first round if it is due a slot, or else nil.
+// selectExpeditedJob returns the session's starved job, or its cheapest ready job of the first round, if it is due a slot.
 func (s *share) selectExpeditedJob(now time.Duration) *activeJob {
 	if s.expeditedCount*expeditedInterval > s.leaseCount {
 		return nil
+	}
+	starved := slices.MinFunc(s.readyJobs, func(a, b *activeJob) int { return cmp.Compare(a.servedAt, b.servedAt) })
+	if now-starved.servedAt >= starvationTimeout {
+		return starved
 	}
 	count := sort.Search(len(s.readyJobs), func(index int) bool { return s.readyJobs[index].getPriority().CompareRounds(job.Priority{}) > 0 })
 	if count < 2 || now-s.readyJobs[count-1].addedAt < expediteDelay {

@@ -15,14 +15,17 @@ import (
 // covers a heartbeat that was sent before the grant arrived.
 const renewalTimeout = 3 * api.HeartbeatInterval
 
+// formerIncarnationCount suffices for a cluster in which all workers have one name.
+const formerIncarnationCount = 1024
+
 // worker is one process that has been heard from within workerTimeout.
 type worker struct {
 	name, address string
 	incarnation   uint64
-	// formerIncarnation is that of the process of the same name which this one has replaced, or nil.
-	formerIncarnation *uint64
-	slotCount         int
-	heardAt           time.Duration
+	// formerIncarnations has those of the latest processes of the same name before this one.
+	formerIncarnations []uint64
+	slotCount          int
+	heardAt            time.Duration
 	// isSilent means that heardAt is older than silenceTimeout.
 	isSilent bool
 
@@ -103,10 +106,11 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 	w := &worker{name: state.Name, address: state.Address, incarnation: state.Incarnation, reportedFault: state.Fault,
 		blobs: map[digest.Hash]bool{}}
 	if known != nil {
-		if known.formerIncarnation != nil && *known.formerIncarnation == state.Incarnation {
+		if slices.Contains(known.formerIncarnations, state.Incarnation) {
 			return nil, api.NewError(api.Invalid, "worker name %q is in use by another process at %s", state.Name, known.address)
 		}
-		w.formerIncarnation = &known.incarnation
+		w.formerIncarnations = known.formerIncarnations[max(0, len(known.formerIncarnations)+1-formerIncarnationCount):]
+		w.formerIncarnations = append(w.formerIncarnations, known.incarnation)
 		s.removeWorker(known, "it restarted")
 	}
 	s.workersByName[w.name], s.workers = w, append(s.workers, w)
@@ -120,7 +124,7 @@ func (s *Scheduler) removeWorker(w *worker, cause string) {
 	for len(w.leases) > 0 {
 		l := w.leases[0]
 		s.removeLease(l)
-		s.recordLoss(l.unit, "worker "+w.name+": "+cause)
+		s.recordLoss(l.unit, w.name, "worker "+w.name+": "+cause)
 	}
 	s.removeAllHolders(w)
 	delete(s.workersByName, w.name)
