@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -34,7 +35,7 @@ const (
 )
 
 // Client is safe for concurrent use. Its methods retry until a coordinator gives a definite answer,
-// the context ends, or RetryTimeout has passed since the first failure; the last is an api.Unavailable error.
+// the context ends, or RetryTimeout has passed without a working leader; the last is an api.Unavailable error.
 type Client struct {
 	// RetryTimeout may be changed before the first call.
 	RetryTimeout time.Duration
@@ -121,6 +122,9 @@ func callMethod[Request, Response any](
 	wait time.Duration,
 ) (Response, error) {
 	var firstFailureAt time.Time
+	var silence atomic.Int64
+	// A leader that answers probes may take longer than RetryTimeout for the call.
+	silenceTimeout := max(c.RetryTimeout, probeTimeout)
 	for attemptCount := 1; ; attemptCount++ {
 		c.mutex.Lock()
 		current := c.route
@@ -128,7 +132,14 @@ func callMethod[Request, Response any](
 
 		attemptContext, cancel := context.WithTimeout(ctx, wait+attemptTimeout)
 		stopAborting := context.AfterFunc(current.ctx, cancel)
-		c.probeWhileUnresponsive(attemptContext, current)
+		c.probeWhileUnresponsive(attemptContext, current, func(isUnresponsive bool) {
+			// Probes are counted instead of time, so that a pause of this process ends no call.
+			if !isUnresponsive {
+				silence.Store(0)
+			} else if time.Duration(silence.Add(int64(probeInterval))) > silenceTimeout {
+				cancel()
+			}
+		})
 		response, err := method.Call(attemptContext, c.httpClient, current.address, request)
 		stopAborting()
 		cancel()
@@ -153,8 +164,9 @@ func callMethod[Request, Response any](
 			return response, err
 		}
 		if attemptCount == 1 {
-			firstFailureAt = time.Now()
-		} else if time.Since(firstFailureAt) > c.RetryTimeout {
+			firstFailureAt = time.Now().Add(-time.Duration(silence.Load()))
+		}
+		if attemptCount > 1 && time.Since(firstFailureAt) > c.RetryTimeout || time.Duration(silence.Load()) > silenceTimeout {
 			return response, api.NewError(api.Unavailable, "no coordinator of %v served %s within %s; last error: %v",
 				c.GetCoordinators(), method.Name, c.RetryTimeout, err)
 		}

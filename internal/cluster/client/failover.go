@@ -26,20 +26,23 @@ func (c *Client) leaveRoute(failed *route, leader string) {
 }
 
 // probeWhileUnresponsive probes for another leader whenever current has been unresponsive, until attempt ends.
-func (c *Client) probeWhileUnresponsive(attempt context.Context, current *route) {
+// It calls observe once per probeInterval.
+func (c *Client) probeWhileUnresponsive(attempt context.Context, current *route, observe func(isUnresponsive bool)) {
 	time.AfterFunc(probeInterval, func() {
 		if attempt.Err() != nil {
 			return
 		}
 		c.mutex.Lock()
-		if time.Since(current.answeredAt) > leaderResponseTimeout && time.Since(c.probedAt) >= probeInterval {
+		isUnresponsive := time.Since(current.answeredAt) > leaderResponseTimeout
+		if isUnresponsive && time.Since(c.probedAt) >= probeInterval {
 			c.probedAt = time.Now()
 			for _, address := range c.addresses {
 				c.startProbe(address, current)
 			}
 		}
 		c.mutex.Unlock()
-		c.probeWhileUnresponsive(attempt, current)
+		observe(isUnresponsive)
+		c.probeWhileUnresponsive(attempt, current, observe)
 	})
 }
 

@@ -25,13 +25,27 @@ func (c *Client) WaitUntilRedundant(ctx context.Context, observePending func([]a
 	})
 }
 
-// WaitUntilDrained returns when none of the named workers runs a unit.
+// WaitUntilDrained returns when each of the named workers has been seen idle. A worker that the leader does not list may
+// still run a unit, so its absence for RetryTimeout is an error.
 func (c *Client) WaitUntilDrained(ctx context.Context, workerNames []string) error {
+	busyNames, listedAt := slices.Clone(workerNames), time.Time{}
 	_, err := c.waitForNodes(ctx, func(nodes api.NodeList, _ time.Time) bool {
-		return !slices.ContainsFunc(nodes.Workers, func(worker api.Worker) bool {
-			return len(worker.Running) > 0 && slices.Contains(workerNames, worker.Name)
-		})
+		for _, worker := range nodes.Workers {
+			if len(worker.Running) == 0 {
+				busyNames = slices.DeleteFunc(busyNames, func(name string) bool { return name == worker.Name })
+			} else if slices.Contains(busyNames, worker.Name) {
+				listedAt = time.Time{}
+			}
+		}
+		if listedAt.IsZero() {
+			listedAt = time.Now()
+		}
+		return len(busyNames) == 0 || time.Since(listedAt) > c.RetryTimeout
 	})
+	if err == nil && len(busyNames) > 0 {
+		return api.NewError(api.Unavailable, "the workers %q get no new units, but have been disconnected for %s and may still run some",
+			busyNames, c.RetryTimeout)
+	}
 	return err
 }
 

@@ -101,18 +101,27 @@ func readLedger[Result any](m *machine, read func(*ledger.Ledger) Result) Result
 	return read(m.state.Ledger)
 }
 
+// cancelRequest also works on a deposed leader. A scheduler that has been discarded has answered all its requests.
+func (m *machine) cancelRequest(request *scheduler.Request) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.state.Scheduler != nil {
+		m.state.Scheduler.CancelRequest(request)
+	}
+}
+
 // useScheduler calls use with exclusive access to the scheduler, or redirects the caller to the leader.
 func (s *Server) useScheduler(use func(*scheduler.Scheduler, *ledger.Ledger) error) error {
 	s.machine.mutex.Lock()
 	defer s.machine.mutex.Unlock()
-	if s.machine.state.Scheduler == nil {
+	if s.machine.state.Scheduler == nil || s.isDeposed() {
 		return s.newRedirection()
 	}
 	return use(s.machine.state.Scheduler, s.machine.state.Ledger)
 }
 
 func (s *Server) requireLeadership() error {
-	if !s.machine.isLeading.Load() {
+	if !s.machine.isLeading.Load() || s.isDeposed() {
 		return s.newRedirection()
 	}
 	return nil

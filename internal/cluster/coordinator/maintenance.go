@@ -45,6 +45,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 	repeat(warningInterval, s.logUnreachablePeers)
 	repeat(multiplex.SilenceTimeout/2, s.keepPeersConnected)
 	repeat(healthInterval, s.checkLeaderHealth)
+	repeat(healthInterval, s.checkDeposition)
 	repeat(api.HeartbeatInterval, s.removeDeadSources)
 }
 

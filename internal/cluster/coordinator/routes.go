@@ -106,6 +106,9 @@ func (s *Server) authorizeRequests(policy access, next http.Handler) http.Handle
 		}
 		if policy.isWorkerContact && identity.Role == credentials.Worker {
 			s.workerContacts.recordContact(request.RemoteAddr)
+			if request.URL.Path == api.GetLeader.GetPath() {
+				s.leaderQueries.recordContact(request.RemoteAddr)
+			}
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), identityKey{}, identity)))
 	})

@@ -81,9 +81,16 @@ type Server struct {
 	// agingStart is the beginning of the time that the next call of expireJobs counts.
 	agingStart ledgerObservation
 
-	workerContacts contactSet
+	// deposedTerm is 0, or a term in which checkDeposition has found that this coordinator no longer leads.
+	deposedTerm atomic.Uint64
+	leadership  leadershipMonitor
+
+	// leaderQueries has those of workerContacts that have asked who leads.
+	workerContacts, leaderQueries contactSet
 	// isolationCount is the number of consecutive calls of checkLeaderHealth that found a better follower.
 	isolationCount int
+	// minorityCount is the same for those that found that most workers do not reach this leader.
+	minorityCount int
 	// checkedIndex is the applied index at the start of the previous call of checkLeaderHealth.
 	checkedIndex atomic.Uint64
 }
@@ -213,7 +220,11 @@ func (s *Server) GetBlobPath(ctx context.Context, hash digest.Hash) (string, err
 // getStatus returns the zero Status until the coordinator knows its slot.
 func (s *Server) getStatus() replication.Status {
 	if replica := s.replica.Load(); replica != nil {
-		return replica.GetStatus()
+		status := replica.GetStatus()
+		if status.Term == s.deposedTerm.Load() {
+			status.Leader = ""
+		}
+		return status
 	}
 	return replication.Status{}
 }

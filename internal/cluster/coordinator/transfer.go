@@ -20,6 +20,8 @@ const (
 	contactWindow = api.HeartbeatInterval * 3 / 2
 	// isolationCheckCount consecutive checks must find that a follower has more workers than the leader.
 	isolationCheckCount = 2
+	// minorityCheckCount is the same for a narrow majority. These checks outlast the contacts of a former leader.
+	minorityCheckCount = int(contactWindow/healthInterval) + 1
 )
 
 var getHealth = api.Method[api.Empty, peerHealth]{Name: "get-health"}
@@ -103,18 +105,26 @@ func (s *Server) transferIfFull(ctx context.Context) bool {
 // checkLeaderHealth runs once per healthInterval, on one goroutine.
 func (s *Server) checkLeaderHealth(ctx context.Context, _ time.Duration) {
 	defer s.checkedIndex.Store(s.getStatus().AppliedIndex)
-	ownCount := s.workerContacts.countContacts()
+	ownCount, queryCount := s.workerContacts.countContacts(), s.leaderQueries.countContacts()
 	if s.requireLeadership() != nil || s.transferIfFull(ctx) {
-		s.isolationCount = 0
+		s.isolationCount, s.minorityCount = 0, 0
 		return
 	}
-	// The workers of a slow leader contact all coordinators equally, which must cause no transfer.
-	slot, followerCount := s.selectSuccessor(ctx)
-	if followerCount <= ownCount*3/2 {
-		s.isolationCount = 0
-	} else if s.isolationCount++; s.isolationCount >= isolationCheckCount {
+	if slot, followerCount := s.selectSuccessor(ctx); s.observeWorkerCounts(ownCount, queryCount, followerCount) {
 		s.transferLeadership(ctx, slot, fmt.Sprintf("%d workers reach the leader, and %d ask a follower for it", ownCount, followerCount))
 	}
+}
+
+// observeWorkerCounts reports whether a transfer is due. Of the ownCount workers that reach the leader, queryCount ask
+// who leads. Those of a slow leader ask all coordinators, which must cause no transfer.
+func (s *Server) observeWorkerCounts(ownCount, queryCount, followerCount int) bool {
+	if s.isolationCount++; followerCount <= ownCount*3/2 {
+		s.isolationCount = 0
+	}
+	if s.minorityCount++; followerCount-queryCount <= ownCount {
+		s.minorityCount = 0
+	}
+	return s.isolationCount >= isolationCheckCount || s.minorityCount >= minorityCheckCount
 }
 
 func (s *Server) transferLeadership(ctx context.Context, slot int, cause string) {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 )
 
@@ -14,6 +15,31 @@ func TestSuccessorHasARecentLog(t *testing.T) {
 	for requiredIndex, expectedSlot := range map[uint64]int{10: 1, 800: 3, 995: -1} {
 		if slot, _ := rankSuccessors(members, replies, requiredIndex); slot != expectedSlot {
 			t.Errorf("the successor for the index %d is slot %d, expected %d", requiredIndex, slot, expectedSlot)
+		}
+	}
+}
+
+func TestAnyMajorityOfUnreachedWorkersCausesATransfer(t *testing.T) {
+	for counts, expected := range map[[3]int]bool{{4, 0, 6}: true, {499, 0, 501}: true, {5, 0, 5}: false, {9, 9, 10}: false} {
+		s, isDue := &Server{}, false
+		for range minorityCheckCount {
+			isDue = s.observeWorkerCounts(counts[0], counts[1], counts[2])
+		}
+		if isDue != expected {
+			t.Errorf("for the worker counts %v, isDue is %t", counts, isDue)
+		}
+	}
+}
+
+func TestLeaderWithoutAMajorityIsDeposed(t *testing.T) {
+	own := api.Leader{Address: "a", Term: 3}
+	var monitor leadershipMonitor
+	if monitor.isDeposed(own, []api.Leader{own, own, {}}) || !monitor.isDeposed(own, []api.Leader{own, {Address: "b", Term: 4}, {}}) {
+		t.Error("expected a deposition by a later term, and none by one silent coordinator")
+	}
+	for count := 1; count <= unconfirmedCheckCount; count++ {
+		if isDeposed := monitor.isDeposed(own, []api.Leader{own, {}, {}}); isDeposed != (count == unconfirmedCheckCount) {
+			t.Errorf("after %d checks without a majority, isDeposed is %t", count, isDeposed)
 		}
 	}
 }

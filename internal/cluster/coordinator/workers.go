@@ -33,11 +33,7 @@ func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.
 	case <-ctx.Done():
 	case <-time.After(min(request.Wait, api.MaximumWait)):
 	}
-	// A scheduler that has been discarded has answered all its requests.
-	_ = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
-		current.CancelRequest(pending)
-		return nil
-	})
+	s.machine.cancelRequest(pending)
 	return addInputHashes(<-answers), nil
 }
 
