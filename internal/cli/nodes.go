@@ -95,6 +95,9 @@ share of the blobs. Run it before each step of a rolling restart or replacement.
 				return err
 			}
 			defer cluster.Close()
+			if err := cluster.repeatRevocations(command.Context()); err != nil {
+				return err
+			}
 			return waitUntilRedundant(command, cluster.Client, timeout)
 		},
 	}
@@ -169,10 +172,10 @@ func newRevokeCommand() *cobra.Command {
 	var serials []string
 	command := &cobra.Command{
 		Use:   "revoke {NAME... | --serial SERIAL}",
-		Short: "Reject a developer's credentials, or one certificate, from now on",
-		Long: `Reject all credentials of the developer or operator NAME, present and future, or the one
+		Short: "Reject the credentials of a name, or one certificate, from now on",
+		Long: `Reject all credentials that were issued to NAME in any role, present and future, or the one
 certificate with a serial number. A revocation is permanent, and leaves submitted jobs running.
-It needs an operator's credential.`,
+It needs an operator's credential, beside which it keeps a copy that 'nodes wait' repeats after a restore.`,
 		Example: "  crashcut cluster revoke alice\n  crashcut cluster revoke --serial 5f3a9c",
 		RunE: func(command *cobra.Command, names []string) error {
 			var request api.RevokeRequest
@@ -184,7 +187,7 @@ It needs an operator's credential.`,
 				request.Keys = append(request.Keys, serial.Text(16))
 			}
 			for _, name := range names {
-				request.Keys = append(request.Keys, api.GetNameKey(name))
+				request.Keys = append(request.Keys, api.GetNameKey(name), api.GetNodeNameKey(name))
 			}
 			if len(request.Keys) == 0 {
 				return errors.New("expected a NAME or --serial")
@@ -194,7 +197,7 @@ It needs an operator's credential.`,
 				return err
 			}
 			defer cluster.Close()
-			return cluster.RevokeCredentials(command.Context(), request)
+			return cluster.revokeCredentials(command.Context(), request)
 		},
 	}
 	addConfigFlag(command)

@@ -144,14 +144,21 @@ type DrainRequest struct {
 
 // RevokeRequest permanently rejects credentials.
 type RevokeRequest struct {
-	// Keys has serial numbers of certificates, and results of GetNameKey.
+	// Keys has serial numbers of certificates, and results of GetNameKey and GetNodeNameKey.
 	Keys []string `json:"keys"`
 }
 
 // GetNameKey returns the key that revokes all credentials of the developer or operator with that name.
 func GetNameKey(name string) string { return "name:" + name }
 
+// GetNodeNameKey is GetNameKey for the credentials of workers and coordinators.
+func GetNodeNameKey(name string) string { return "node:" + name }
+
 // IsRevoked reports whether one of the revoked keys applies to identity.
 func IsRevoked(revoked map[string]bool, identity credentials.Identity) bool {
-	return revoked[identity.Serial] || !identity.Role.IsNode() && revoked[GetNameKey(identity.Name)]
+	getKey := GetNameKey
+	if identity.Role.IsNode() {
+		getKey = GetNodeNameKey
+	}
+	return revoked[identity.Serial] || revoked[getKey(identity.Name)]
 }

@@ -180,6 +180,10 @@ func waitUntilReady(ctx context.Context, operator *credentials.Credential, worke
 	defer coordinators.Close()
 	for {
 		nodes, err := coordinators.ListNodes(ctx)
+		if api.HasCode(err, api.Forbidden) {
+			return fmt.Errorf("%w; replace %s in the data directory with another operator's credential from 'crashcut cluster issue'",
+				err, filepath.Join(credentialDirectoryName, credentials.ClientFileName))
+		}
 		isStarting := func(member api.Coordinator) bool {
 			return member.State == api.NodeCatchingUp && member.Blobs.Error == ""
 		}

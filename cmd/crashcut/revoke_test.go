@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+func TestRevocationsOutlastARestore(t *testing.T) {
+	w := newWorkspace(t)
+	runWithCluster := func(name string, test func(*workspace)) {
+		t.Run(name, func(t *testing.T) {
+			running := &workspace{T: t, directory: w.directory}
+			running.startCluster()
+			test(running)
+		})
+	}
+	runWithCluster("revocation", func(w *workspace) {
+		for name, role := range map[string]string{"ada": "developer", "node-7": "coordinator", "olga": "operator"} {
+			w.runCommand(0, "cluster", "issue", name, "--role", role, "--authority", "cluster/credentials/authority.json", "--output", name+".json")
+		}
+		w.runCommand(0, "cluster", "revoke", "ada", "node-7")
+		w.runCommand(0, "nodes", "wait")
+		w.requireText(w.runCommand(5, "nodes", "--config", "node-7.json").stderr, "revoked")
+	})
+	for index := range 3 {
+		w.requireSuccess(os.RemoveAll(w.getPath(fmt.Sprint("cluster/coordinator-", index+1)))) // The oldest backup is empty.
+	}
+	runWithCluster("restore", func(w *workspace) {
+		w.runCommand(0, "nodes", "wait")
+		w.requireText(w.runCommand(5, "status", "--config", "ada.json").stderr, "revoked")
+		w.runCommand(0, "cluster", "revoke", "operator", "--config", "olga.json")
+	})
+	result := w.runCommand(5, "cluster", "up", "--coordinators", "3", "--workers", "2", "--data-directory", "cluster")
+	w.requireText(result.stderr, "revoked", "credentials/client.json")
+}
