@@ -61,7 +61,9 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			continue
 		}
 		summary := record.Summary
-		summary.MergeFormerFindings()
+		if record.EngineVersion == "" {
+			summary.MergeFormerFindings()
+		}
 		view := api.Job{
 			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
 				ReusedFrom: record.ReusedFrom, Summary: summary},
