@@ -31,6 +31,8 @@ func TestRevocationsOutlastARestore(t *testing.T) {
 		w.requireText(w.runCommand(5, "status", "--config", "ada.json").stderr, "revoked")
 		w.runCommand(0, "cluster", "revoke", "operator", "--config", "olga.json")
 	})
-	result := w.runCommand(5, "cluster", "up", "--coordinators", "3", "--workers", "2", "--data-directory", "cluster")
-	w.requireText(result.stderr, "revoked", "credentials/client.json")
+	runWithCluster("start with a revoked operator", func(w *workspace) {
+		w.requireText(w.runCommand(5, "nodes").stderr, "revoked")
+		w.runCommand(0, "nodes", "--config", "olga.json")
+	})
 }

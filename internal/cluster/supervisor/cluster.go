@@ -67,13 +67,18 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	// The operator's credential may have been revoked, which must not keep the cluster from serving the others.
+	nodeCredential, err := credentials.ReadFile(filepath.Join(config.DataDirectory, credentialDirectoryName, credentials.CoordinatorFileName))
+	if err != nil {
+		return err
+	}
 	starting, abandonStart := context.WithCancelCause(ctx)
 	defer abandonStart(nil)
 	coordinators, workers := listProcesses(config, operator.Coordinators)
 	defer startProcesses(coordinators, config.Logger, abandonStart)()
 	defer startProcesses(workers, config.Logger, abandonStart)()
 
-	if err := waitUntilReady(starting, operator, config.WorkerCount); ctx.Err() == nil && err != nil {
+	if err := waitUntilReady(starting, nodeCredential, config.WorkerCount); ctx.Err() == nil && err != nil {
 		return err
 	}
 	if ctx.Err() == nil {
@@ -175,14 +180,13 @@ func startProcesses(processes []process, logger *slog.Logger, abandonStart func(
 
 // waitUntilReady returns when there is a leader that knows workerCount workers, and every coordinator has
 // caught up or has failed to.
-func waitUntilReady(ctx context.Context, operator *credentials.Credential, workerCount int) error {
-	coordinators := client.New(operator.Coordinators, operator.NewClientTLS(credentials.Coordinator))
+func waitUntilReady(ctx context.Context, credential *credentials.Credential, workerCount int) error {
+	coordinators := client.New(credential.Coordinators, credential.NewClientTLS(credentials.Coordinator))
 	defer coordinators.Close()
 	for {
 		nodes, err := coordinators.ListNodes(ctx)
 		if api.HasCode(err, api.Forbidden) {
-			return fmt.Errorf("%w; replace %s in the data directory with another operator's credential from 'crashcut cluster issue'",
-				err, filepath.Join(credentialDirectoryName, credentials.ClientFileName))
+			return err
 		}
 		isStarting := func(member api.Coordinator) bool {
 			return member.State == api.NodeCatchingUp && member.Blobs.Error == ""
