@@ -1,9 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestRevocationsOutlastARestore(t *testing.T) {
@@ -27,6 +30,13 @@ func TestRevocationsOutlastARestore(t *testing.T) {
 		w.requireSuccess(os.RemoveAll(w.getPath(fmt.Sprint("cluster/coordinator-", index+1)))) // The oldest backup is empty.
 	}
 	runWithCluster("restore", func(w *workspace) {
+		w.Run("before nodes wait", func(t *testing.T) {
+			var violation error
+			if w.newCommand("status", "--config", "ada.json").Run() == nil {
+				violation = errors.New("status exited with 0 for a revoked developer")
+			}
+			testutil.ExpectKnownBug(t, "a restore undoes later revocations until their operator runs `nodes wait`", violation)
+		})
 		w.runCommand(0, "nodes", "wait")
 		w.requireText(w.runCommand(5, "status", "--config", "ada.json").stderr, "revoked")
 		w.runCommand(0, "cluster", "revoke", "operator", "--config", "olga.json")

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestLongUnitsFinishBesideEndlessSmallJobs(t *testing.T) {
@@ -77,4 +79,22 @@ func TestJobIsNotStarvedByItsOwnSession(t *testing.T) {
 	if s.Ledger.IsPending(id) {
 		t.Errorf("a job of the second round has waited for %s", s.now)
 	}
+}
+
+func TestShareArrivesInTimeBesideMoreHangingDevelopersThanSlots(t *testing.T) {
+	s := newSlotSimulation(t, 5)
+	for index := range 15 {
+		s.submitJobs(fmt.Sprint("rival ", index), "night", 1, time.Hour)
+	}
+	id := api.UnitID{JobID: s.submitJobs("ada", "change", 1, simulationStep)}
+	for s.Ledger.IsPending(id) {
+		if s.runFor(simulationStep); s.now > 30*time.Second {
+			t.Fatalf("the job has had no turn in %s", s.now)
+		}
+	}
+	var violation error
+	if s.now > shareTimeout {
+		violation = fmt.Errorf("the job started after %s, expected at most %s", s.now, shareTimeout)
+	}
+	testutil.ExpectKnownBug(t, "with more hanging developers than slots, a turn can take longer than 5 s", violation)
 }
