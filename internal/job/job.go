@@ -39,8 +39,8 @@ func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker }
 
 // Resolve returns the spec of the same job with the trace that summary has recorded, or else s.
 func (s Spec) Resolve(summary *report.Summary) Spec {
-	if summary.Recording != nil && !summary.HasInvalidScript() {
-		s.Trace, s.IsScript = summary.Recording.Trace, false
+	if hash := summary.GetRecordedTrace(); !hash.IsZero() {
+		s.Trace, s.IsScript = hash, false
 	}
 	return s
 }
@@ -125,6 +125,9 @@ type Result struct {
 	// Error, if not empty, ends the job with the status error after Summary is added.
 	Error string `json:"error,omitempty"`
 }
+
+// HasError reports whether the result blames the job's input for an error.
+func (r Result) HasError() bool { return r.Error != "" || r.Summary.DeferredError != "" }
 
 // GetArtifactName returns the name under which a job stores an artifact of one execution.
 func GetArtifactName(name string, execution int) string {

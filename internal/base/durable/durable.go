@@ -58,6 +58,19 @@ func MakeDirectory(path string) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
+// MakeEmptyDirectory is MakeDirectory, and then removes the entries of path. An existing directory stays, because a
+// full disk could not create it again.
+func MakeEmptyDirectory(path string) error {
+	if err := MakeDirectory(path); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+	}
+	return err
+}
+
 // SyncDirectory persists the entries of the directory at path.
 func SyncDirectory(path string) error {
 	directory, err := os.Open(path)

@@ -14,6 +14,8 @@ var (
 	ListPeers = Method[Empty, PeerList]{Name: "list-peers"}
 	Drain     = Method[DrainRequest, Empty]{Name: "drain"}
 	Revoke    = Method[RevokeRequest, Empty]{Name: "revoke"}
+	// VerifyNodes is ListNodes that also has each node read all its blob copies.
+	VerifyNodes = Method[VerifyRequest, NodeList]{Name: "verify-nodes"}
 )
 
 // Leader is one coordinator's opinion of who leads. It is a routing hint, and may be stale.
@@ -23,6 +25,12 @@ type Leader struct {
 	Term    uint64 `json:"term"`
 	// Coordinators has the addresses of all members.
 	Coordinators []string `json:"coordinators"`
+}
+
+// VerifyRequest is repeated until every node has BlobStatus.IsVerified.
+type VerifyRequest struct {
+	// MaximumAge is the time within which a node must have begun to read its copies.
+	MaximumAge time.Duration `json:"maximum_age"`
 }
 
 // NodeList is the leader's view of the cluster.
@@ -70,6 +78,8 @@ type BlobStatus struct {
 	// IsComplete means that the node holds its share of the blobs that the ledger named ScanAge ago.
 	IsComplete bool          `json:"is_complete"`
 	ScanAge    time.Duration `json:"scan_age"`
+	// IsVerified means that the node has read all of its share within VerifyRequest.MaximumAge.
+	IsVerified bool `json:"is_verified,omitempty"`
 	// MissingCount is the number of copies that the node lacks. LostCount of them exist on no node, and do
 	// not prevent IsComplete.
 	MissingCount int `json:"missing_count"`
@@ -83,7 +93,7 @@ func (s BlobStatus) String() string {
 	case s.Error != "":
 		return fmt.Sprintf("%d missing: %s", s.MissingCount, s.Error)
 	case s.LostCount > 0:
-		return fmt.Sprintf("%d exist on no node; submit their jobs again", s.LostCount)
+		return fmt.Sprintf("%d exist on no node; submit their jobs again, in a new batch", s.LostCount)
 	case s.MissingCount > 0:
 		return fmt.Sprintf("%d missing", s.MissingCount)
 	case s.IsComplete:

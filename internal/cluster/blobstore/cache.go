@@ -58,11 +58,10 @@ type cacheEntry struct {
 	// encoded has the blob as it was received, unless it is smaller than minimumSharedBytes.
 	encoded *relay
 	// info describes the content file as it was written. It is nil until then.
-	info       fs.FileInfo
-	byteCount  int64
-	userCount  int
-	usedAt     time.Time
-	verifiedAt time.Time
+	info      fs.FileInfo
+	byteCount int64
+	userCount int
+	usedAt    time.Time
 }
 
 // NewCache creates an empty cache.
@@ -112,6 +111,14 @@ func (c *Cache) Acquire(ctx context.Context, hash digest.Hash) (path string, rel
 	return c.acquireFile(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
 }
 
+// PrefetchBlob downloads a blob unless it is cached. A later Acquire verifies it, or reports the failure.
+func (c *Cache) PrefetchBlob(ctx context.Context, hash digest.Hash) {
+	entry, err := c.acquireEntry(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
+	if err == nil {
+		c.releaseEntry(entry)
+	}
+}
+
 // AcquireContent is Acquire for a blob whose content the caller has.
 func (c *Cache) AcquireContent(ctx context.Context, hash digest.Hash, data []byte) (path string, release func(), err error) {
 	return c.acquireFile(ctx, hash, func(*relay) error {
@@ -123,6 +130,9 @@ func (c *Cache) AcquireContent(ctx context.Context, hash digest.Hash, data []byt
 }
 
 func (c *Cache) writeContent(hash digest.Hash, write func(*os.File) error) error {
+	if err := os.MkdirAll(c.config.Directory, 0o700); err != nil { // Another program may have removed it.
+		return err
+	}
 	err := durable.WriteExecutable(c.getPath(hash), write)
 	if isDiskFull(err) { // The next attempt then has space.
 		c.mutex.Lock()
@@ -220,26 +230,18 @@ func (c *Cache) finishLoading(hash digest.Hash, entry *cacheEntry, err error) {
 		c.removeLocked(hash)
 		return
 	}
-	entry.byteCount, entry.usedAt, entry.verifiedAt = entry.info.Size()+entry.encoded.getOwnBytes(), time.Now(), time.Now()
+	entry.byteCount, entry.usedAt = entry.info.Size()+entry.encoded.getOwnBytes(), time.Now()
 	c.byteCount += entry.byteCount
 	c.evictLocked()
 }
 
-// verifyEntry reports whether the entry's file is intact, and removes the entry if not. It reads the
-// file only if it has changed or has not been read for verificationLifetime.
+// verifyEntry reports whether the entry's file is intact, and removes the entry if not. It always reads the file, because
+// a faulty disk changes neither its size nor its time.
 func (c *Cache) verifyEntry(hash digest.Hash, entry *cacheEntry) bool {
-	c.mutex.Lock()
-	isRecent := time.Since(entry.verifiedAt) < verificationLifetime
-	c.mutex.Unlock()
-	info, err := os.Stat(c.getPath(hash))
-	if err == nil && isRecent && info.Size() == entry.info.Size() && info.ModTime().Equal(entry.info.ModTime()) {
-		return true
-	}
 	actual, err := digest.HashFile(c.getPath(hash))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err == nil && actual == hash {
-		entry.verifiedAt = time.Now()
 		return true
 	}
 	if c.entries[hash] == entry {

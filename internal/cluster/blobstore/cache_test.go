@@ -192,7 +192,6 @@ func TestCorruptCachedFileIsDownloadedAgain(t *testing.T) {
 	cache, _ := startCluster(t, 1).startCache(1 << 30)
 	hash := testutil.RequireValue(cache.Put(t.Context(), generateContent(3, 1000)))(t)
 	flipByte(t, cache.getPath(hash))
-	cache.entries[hash].verifiedAt = time.Now().Add(-verificationLifetime)
 	acquireVerified(t, cache, hash)()
 }
 

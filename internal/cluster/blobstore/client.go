@@ -103,6 +103,12 @@ func (c *Client) listNodes(ctx context.Context) ([]string, error) {
 	return c.refreshNodes(ctx)
 }
 
+func (c *Client) expireNodeList() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodesListedAt = time.Time{}
+}
+
 // refreshNodes shares one listing between concurrent callers, so the listing outlives ctx.
 func (c *Client) refreshNodes(ctx context.Context) ([]string, error) {
 	select {
@@ -163,17 +169,17 @@ func (c *Client) requestNodes(ctx context.Context, address string) (listing node
 }
 
 // ListLiveBlobs returns the blobs that the ledger names, from the first of coordinators that answers.
-func (c *Client) ListLiveBlobs(ctx context.Context, coordinators []string) ([]digest.Hash, error) {
+func (c *Client) ListLiveBlobs(ctx context.Context, coordinators []string) (LiveBlobs, error) {
 	failures := []error{ErrUnavailable}
 	for _, address := range coordinators {
-		var hashes []digest.Hash
-		err := c.getJSON(ctx, address, livePath, &hashes)
+		var live LiveBlobs
+		err := c.getJSON(ctx, address, livePath, &live)
 		if err == nil {
-			return hashes, nil
+			return live, nil
 		}
 		failures = append(failures, err)
 	}
-	return nil, errors.Join(failures...)
+	return LiveBlobs{}, errors.Join(failures...)
 }
 
 func (c *Client) getJSON(ctx context.Context, address, path string, value any) error {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -49,9 +50,28 @@ func (c *Client) downloadOrRedirect(
 	if err != nil {
 		return err
 	}
-	if owners := getOwners(nodes); owners[0] == leader && len(owners) > 1 {
-		owners[0], owners[1] = owners[1], owners[0]
+	if nodes[0] == leader && len(nodes) > 1 {
+		nodes[0], nodes[1] = nodes[1], nodes[0]
 	}
+	downloadErr := c.downloadFromNodes(ctx, hash, source, nodes, receive)
+	if !errors.Is(downloadErr, ErrNotFound) {
+		return downloadErr
+	}
+	// The copies may be on nodes that were added since the last listing.
+	c.expireNodeList()
+	current, err := c.rankNodes(ctx, hash)
+	if err != nil {
+		return err
+	}
+	if added := slices.DeleteFunc(current, func(node string) bool { return slices.Contains(nodes, node) }); len(added) > 0 {
+		return c.downloadFromNodes(ctx, hash, source, added, receive)
+	}
+	return downloadErr
+}
+
+func (c *Client) downloadFromNodes(
+	ctx context.Context, hash digest.Hash, source string, nodes []string, receive func(http.Header, io.Reader) error,
+) error {
 	var failures []error
 	for _, timeout := range []time.Duration{responseTimeout, slowTimeout} {
 		var slowNodes []string

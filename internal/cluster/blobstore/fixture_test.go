@@ -60,18 +60,23 @@ type testCluster struct {
 	nodes     []*testNode
 	liveBlobs []digest.Hash
 	liveError error
+	revision  uint64
 }
 
 // startCluster starts nodeCount storage nodes, of which the first three are coordinators.
 func startCluster(t *testing.T, nodeCount int) *testCluster {
+	return startClusterWithCoordinators(t, nodeCount, min(3, nodeCount))
+}
+
+func startClusterWithCoordinators(t *testing.T, nodeCount, coordinatorCount int) *testCluster {
 	c := &testCluster{t: t}
 	var addresses []string
 	for range nodeCount {
 		server := openTestServer(t)
 		c.nodes, addresses = append(c.nodes, &testNode{testServer: server}), append(addresses, server.address)
 	}
-	c.authority = testutil.RequireValue(credentials.NewAuthority(addresses[:min(3, nodeCount)]))(t)
-	c.authority.StorageNodes = addresses[min(3, nodeCount):]
+	c.authority = testutil.RequireValue(credentials.NewAuthority(addresses[:coordinatorCount]))(t)
+	c.authority.StorageNodes = addresses[coordinatorCount:]
 	for _, node := range c.nodes {
 		c.restartNode(node, ServiceConfig{Directory: c.createDirectory()})
 		node.serveHandler(t, node.config.Credential, node.Service)
@@ -89,7 +94,7 @@ func (c *testCluster) createDirectory() string {
 func (c *testCluster) restartNode(node *testNode, config ServiceConfig) {
 	config.Address, config.Credential = node.address, c.issueCredential(credentials.Coordinator)
 	config.GetCoordinators = func() []string { return c.authority.Coordinators }
-	config.GetLiveBlobs = func(context.Context) ([]digest.Hash, error) { return c.liveBlobs, c.liveError }
+	config.GetLiveBlobs = func(context.Context) (LiveBlobs, error) { return LiveBlobs{c.liveBlobs, c.revision}, c.liveError }
 	node.Service = testutil.RequireValue(NewService(config))(c.t)
 	node.setHandler(node.Service)
 }

@@ -34,6 +34,8 @@ const (
 type journal struct {
 	directory string
 	appends   *coalesce.Queue[probe, struct{}]
+	// replayError describes the segments that openJournal could not read or sync.
+	replayError error
 
 	mutex sync.Mutex
 	// file, unless nil, is that of the last segment.
@@ -47,8 +49,8 @@ type segment struct {
 	writtenAt time.Time
 }
 
-// openJournal passes each intact record to restoreCopy. A segment for which that fails stays until the next start.
-func openJournal(directory string, restoreCopy func(digest.Hash, []byte) error) (*journal, error) {
+// openJournal passes each intact record to restoreCopy. A segment that cannot be read stays until the next start.
+func openJournal(directory string, restoreCopy func(digest.Hash, []byte)) (*journal, error) {
 	j := &journal{directory: directory}
 	j.appends = coalesce.NewQueue(math.MaxInt, j.appendRecords)
 	if err := durable.MakeDirectory(directory); err != nil {
@@ -57,7 +59,9 @@ func openJournal(directory string, restoreCopy func(digest.Hash, []byte) error) 
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		current := &segment{path: filepath.Join(directory, entry.Name()), writtenAt: time.Now()}
-		if current.replayRecords(restoreCopy) == nil {
+		if err := current.replayRecords(restoreCopy); err != nil {
+			j.replayError = errors.Join(j.replayError, err)
+		} else {
 			j.segments = append(j.segments, current)
 		}
 	}
@@ -65,15 +69,13 @@ func openJournal(directory string, restoreCopy func(digest.Hash, []byte) error) 
 }
 
 // replayRecords stops at a torn record, which was never acknowledged.
-func (s *segment) replayRecords(restoreCopy func(digest.Hash, []byte) error) (failure error) {
+func (s *segment) replayRecords(restoreCopy func(digest.Hash, []byte)) error {
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := file.Sync(); err != nil { // The previous process may have ended before its sync.
-		return err
-	}
+	syncErr := file.Sync() // The previous process may have ended before its sync.
 	for buffer := make([]byte, recordHeaderBytes+maximumInlineBytes); ; {
 		record := buffer[:recordHeaderBytes]
 		if _, err = io.ReadFull(file, record); err == nil {
@@ -83,10 +85,11 @@ func (s *segment) replayRecords(restoreCopy func(digest.Hash, []byte) error) (fa
 		if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
 			return err
 		} else if err != nil || binary.LittleEndian.Uint64(record) != xxh3.Hash(record[lengthOffset:]) {
-			return failure
+			return syncErr
 		}
 		hash := digest.Hash(record[hashOffset:])
-		s.hashes, failure = append(s.hashes, hash), cmp.Or(failure, restoreCopy(hash, record[recordHeaderBytes:]))
+		s.hashes = append(s.hashes, hash)
+		restoreCopy(hash, record[recordHeaderBytes:])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,9 +16,9 @@ import (
 
 const (
 	// scrubPeriod is the time after which a copy is read and verified again.
-	scrubPeriod = 24 * time.Hour
+	scrubPeriod = 2 * time.Minute
 	// scrubTimeShare bounds scrubbing to this fraction of the maintenance interval.
-	scrubTimeShare = 50
+	scrubTimeShare = 20
 )
 
 var errIncoming = errors.New("the copy is still being received")
@@ -25,6 +26,9 @@ var errIncoming = errors.New("the copy is still being received")
 // Run repairs, scrubs and collects this node's copies until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer s.client.Close()
+	var membership sync.WaitGroup
+	defer membership.Wait()
+	membership.Go(func() { s.followMembership(ctx) })
 	if installed := s.listInstalledBases(); len(installed) > 0 {
 		_, _ = s.storeBase(installed[0]) // This only saves the first upload the time.
 	}
@@ -53,52 +57,66 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 	retainedBefore := scannedAt.Add(-s.config.GracePeriod)
 	listingContext, cancel := context.WithTimeout(ctx, slowTimeout)
 	defer cancel()
-	hashes, err := s.config.GetLiveBlobs(listingContext)
+	live, err := s.config.GetLiveBlobs(listingContext)
 	if err != nil {
 		return err
 	}
-	isLive := make(map[digest.Hash]bool, len(hashes))
-	for _, hash := range hashes {
+	if err := s.store.recordLiveBlobs(live); err != nil {
+		s.config.Logger.Error("the revision of the live blobs was not saved", "error", err)
+	}
+	isLive := make(map[digest.Hash]bool, len(live.Hashes))
+	for _, hash := range live.Hashes {
 		if !hash.IsZero() {
 			isLive[hash] = true
 		}
 	}
 	isNeeded := maps.Clone(isLive)
-	baseFailures, err := s.maintainBases(isNeeded)
+	maximumAge := scrubPeriod
+	if s.repair.isVerificationDue() {
+		maximumAge = 0
+	}
+	baseFailures, err := s.maintainBases(isNeeded, maximumAge)
 	if err == nil {
 		var removedCount int
-		removedCount, err = s.store.collectGarbage(isNeeded, retainedBefore)
+		removedCount, err = s.store.collectGarbage(isNeeded, live.Revision, retainedBefore)
 		s.metrics.collectedCopies.Add(float64(removedCount))
 	}
 	if err != nil {
 		s.config.Logger.Error("blob garbage collection failed", "error", err)
 	}
-	s.scrubCopies(hashes)
-	s.repair.finishRound(scannedAt, append(s.repairCopies(ctx, isLive), baseFailures...))
+	scrubFailures := s.scrubCopies(ctx, live.Hashes, maximumAge)
+	s.repair.finishRound(scannedAt, slices.Concat(s.repairCopies(ctx, isLive), baseFailures, scrubFailures))
+	if maximumAge == 0 && ctx.Err() == nil {
+		s.repair.finishVerification()
+	}
 	return nil
 }
 
-// scrubCopies verifies the next few copies that are due.
-func (s *Service) scrubCopies(hashes []digest.Hash) {
+// scrubCopies verifies the next few copies that were not read within maximumAge, or all if that is 0. It returns
+// an error for each copy that is neither intact nor removed.
+func (s *Service) scrubCopies(ctx context.Context, hashes []digest.Hash, maximumAge time.Duration) (failures []error) {
 	deadline := time.Now().Add(s.config.MaintenanceInterval / scrubTimeShare)
 	for range hashes {
 		s.scrubOffset = (s.scrubOffset + 1) % len(hashes)
-		err := s.reportCorruption(s.store.verifyCopy(hashes[s.scrubOffset], scrubPeriod))
+		err := s.reportCorruption(s.store.verifyCopy(hashes[s.scrubOffset], maximumAge))
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			s.config.Logger.Error("blob verification failed", "error", err)
+			failures = append(failures, err)
 		}
-		if time.Now().After(deadline) {
-			return
+		if maximumAge > 0 && time.Now().After(deadline) || ctx.Err() != nil {
+			break
 		}
 	}
+	return failures
 }
 
-// repairCopies fetches the live blobs that this node owns and lacks. It returns the result of each fetch.
+// repairCopies fetches the live blobs that this node owns and lacks. Nodes that do not answer own nothing, so their share goes
+// to the others. It returns the result of each fetch.
 func (s *Service) repairCopies(ctx context.Context, isLive map[digest.Hash]bool) []error {
-	nodes := s.getNodes()
+	nodes := slices.Collect(maps.Keys(s.CollectStatuses(ctx, 0)))
 	var missing []digest.Hash
 	for hash := range isLive {
-		if !s.store.hasCopy(hash) && slices.Contains(getOwners(rendezvous.RankNodes(hash, nodes)), s.config.Address) {
+		if !s.store.hasCopy(hash) && slices.Contains(s.client.getOwners(rendezvous.RankNodes(hash, nodes)), s.config.Address) {
 			missing = append(missing, hash)
 		}
 	}

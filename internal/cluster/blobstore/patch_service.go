@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -43,14 +44,14 @@ func (s *Service) storeBase(hash digest.Hash) (*delta.Base, error) {
 
 // maintainBases adds the bases that the node needs to isLive, and restores their copies. It returns
 // an error if the list may be incomplete.
-func (s *Service) maintainBases(isLive map[digest.Hash]bool) (failures []error, err error) {
-	hashes, err := s.store.listBases()
+func (s *Service) maintainBases(isLive map[digest.Hash]bool, maximumAge time.Duration) (failures []error, err error) {
+	hashes, err := s.store.listBases(isLive)
 	if installed := s.listInstalledBases(); len(installed) > 0 && s.CheckFreeSpace() == nil {
 		hashes[installed[0]] = true
 	}
 	for hash := range hashes {
 		isLive[hash] = true
-		if !s.store.isWholeCopy(hash) || s.reportCorruption(s.store.verifyCopy(hash, scrubPeriod)) != nil {
+		if !s.store.isWholeCopy(hash) || s.reportCorruption(s.store.verifyCopy(hash, maximumAge)) != nil {
 			_, err := s.storeBase(hash)
 			failures = append(failures, err)
 		}

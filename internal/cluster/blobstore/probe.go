@@ -87,11 +87,12 @@ func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool
 	defer cancel()
 	request.abandoned = ctx.Done()
 	replies, isAsked := make(chan reply[bool]), map[string]bool{}
-	pendingCount, copyCount, requiredCount := 0, 0, 0
-	askOwners := func() error {
-		nodes, err := c.rankNodes(ctx, request.Hash)
-		requiredCount = getRequiredCopyCount(nodes)
-		for _, address := range getOwners(nodes) {
+	var nodes, holders []string
+	pendingCount, requiredCount := 0, 0
+	askOwners := func() (err error) {
+		nodes, err = c.rankNodes(ctx, request.Hash)
+		requiredCount = c.getRequiredCopyCount(nodes)
+		for _, address := range c.getOwners(nodes) {
 			if isAsked[address] {
 				continue
 			}
@@ -108,9 +109,9 @@ func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool
 	}
 	// The period exceeds the time after which sendProbes demotes a node.
 	ticks, hasTicked := time.Tick(responseTimeout+responseTimeout/10), false
-	for err = askOwners(); err == nil && pendingCount > 0 && copyCount < requiredCount; {
+	for err = askOwners(); err == nil && pendingCount > 0 && !c.isDurable(holders, nodes); {
 		// A failure is an answer too: a retired node or a revoked credential must not prolong the wait.
-		if len(isAsked)-pendingCount >= requiredCount && (hasTicked || copyCount+pendingCount < requiredCount) {
+		if len(isAsked)-pendingCount >= requiredCount && (hasTicked || len(holders)+pendingCount < requiredCount) {
 			break
 		}
 		select {
@@ -120,14 +121,14 @@ func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool
 			hasTicked, err = true, askOwners()
 		case reply := <-replies:
 			if pendingCount--; reply.value {
-				copyCount++
+				holders = append(holders, reply.address)
 			}
 			if reply.err == nil {
 				responsive = append(responsive, reply.address)
 			}
 		}
 	}
-	return err == nil && copyCount >= requiredCount, responsive, err
+	return err == nil && c.isDurable(holders, nodes), responsive, err
 }
 
 // handleProbes answers false for a copy that it could not store. The upload that follows reports the cause.

@@ -23,7 +23,7 @@ const (
 )
 
 // EnsureDurable returns nil once each blob is synced on enough storage nodes to survive the loss of
-// any one, and is safe from garbage collection for the grace period. It ignores zero hashes.
+// any one, or of a minority of the coordinators, and is safe from garbage collection for the grace period. It ignores zero hashes.
 func (s *Service) EnsureDurable(ctx context.Context, hashes ...digest.Hash) error {
 	var group errgroup.Group
 	group.SetLimit(maximumConcurrentBlobs)
@@ -33,14 +33,6 @@ func (s *Service) EnsureDurable(ctx context.Context, hashes ...digest.Hash) erro
 		}
 	}
 	return group.Wait()
-}
-
-// HasNewCopy reports whether this node has stored a copy within a small part of the grace period.
-func (s *Service) HasNewCopy(hash digest.Hash) bool {
-	s.store.mutex.Lock()
-	defer s.store.mutex.Unlock()
-	state := s.store.copies[hash]
-	return state != nil && time.Since(state.storedAt) < min(s.config.GracePeriod/10, responseTimeout)
 }
 
 func (s *Service) ensureBlobDurable(ctx context.Context, hash digest.Hash) error {
@@ -83,23 +75,29 @@ func (s *Service) replicateBlob(ctx context.Context, hash digest.Hash) error {
 	if err != nil {
 		return err
 	}
-	missingCount := getRequiredCopyCount(nodes)
-	if slices.Contains(nodes, s.config.Address) {
-		missingCount--
+	isLocal := func(node string) bool { return node == s.config.Address }
+	var holders []string
+	if slices.ContainsFunc(nodes, isLocal) {
+		holders = append(holders, s.config.Address)
 	}
-	candidates := slices.DeleteFunc(nodes, func(node string) bool { return node == s.config.Address })
-	results := make(chan error, len(candidates))
-	pendingCount, pendingLimit := 0, targetCopyCount-1
+	owners := s.client.getOwners(nodes)
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(owners, node) })
+	candidates := slices.DeleteFunc(slices.Concat(owners, others), isLocal)
+	results := make(chan reply[struct{}], len(candidates))
+	pendingCount, pendingLimit := 0, len(slices.DeleteFunc(owners, isLocal))
 	hedgeDelay := responseTimeout + getTransferTime(s.store.getCopySize(hash))
 	var failures []error
 	for {
-		for ; pendingCount < pendingLimit && len(candidates) > 0 && missingCount > 0; pendingCount++ {
+		if s.client.isDurable(holders, nodes) {
+			return nil
+		}
+		if len(holders) >= s.client.getRequiredCopyCount(nodes) {
+			candidates = slices.DeleteFunc(candidates, func(node string) bool { return !s.client.isCoordinator(node) })
+		}
+		for ; pendingCount < max(pendingLimit, 1) && len(candidates) > 0; pendingCount++ {
 			node := candidates[0]
 			candidates = candidates[1:]
-			go func() { results <- s.sendCopy(ctx, node, hash) }()
-		}
-		if missingCount == 0 {
-			return nil
+			go func() { results <- reply[struct{}]{address: node, err: s.sendCopy(ctx, node, hash)} }()
 		}
 		if pendingCount == 0 {
 			return summarizeErrors(hash, failures)
@@ -109,12 +107,12 @@ func (s *Service) replicateBlob(ctx context.Context, hash digest.Hash) error {
 			return errors.Join(ErrUnavailable, ctx.Err())
 		case <-time.After(hedgeDelay):
 			pendingLimit++
-		case err := <-results:
+		case result := <-results:
 			pendingCount--
-			if err == nil {
-				missingCount--
+			if result.err == nil {
+				holders, pendingLimit = append(holders, result.address), pendingLimit-1
 			} else {
-				failures = append(failures, err)
+				failures = append(failures, result.err)
 			}
 		}
 	}

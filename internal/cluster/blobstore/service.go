@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -38,7 +37,7 @@ type ServiceConfig struct {
 	// GetCoordinators returns the addresses of the current coordinators.
 	GetCoordinators func() []string
 	// GetLiveBlobs returns every blob that the ledger names, as of a moment after the call began.
-	GetLiveBlobs func(context.Context) ([]digest.Hash, error)
+	GetLiveBlobs func(context.Context) (LiveBlobs, error)
 	// FindInlineBlob, unless nil, returns an encoded blob that is in the ledger, or nil.
 	FindInlineBlob func(digest.Hash) []byte
 	// ObserveBuild, unless nil, is called when the node has received a build.
@@ -77,6 +76,8 @@ type Service struct {
 	scrubOffset int
 	// copySlots maps the address of a node to the *semaphore.Weighted of the large copies for it.
 	copySlots sync.Map
+	// configuredNodes maps the address of a node to the Credential.StorageNodes of its latest status.
+	configuredNodes sync.Map
 }
 
 // NewService opens the store in config.Directory.
@@ -92,8 +93,12 @@ func NewService(config ServiceConfig) (*Service, error) {
 	if s.store, err = openStore(config.Directory, s.storeBase); err != nil {
 		return nil, err
 	}
+	if err := s.store.journal.replayError; err != nil {
+		config.Logger.Error("a segment of the blob journal is unreadable; its blobs are repaired from other nodes", "error", err)
+	}
 	s.listInstalledBases = sync.OnceValue(s.client.bases.hashInstalledBases)
 	s.metrics = newServiceMetrics(config.Registerer, s.store, &s.repair)
+	s.client.GetCoordinators = s.getCoordinators
 	s.client.getNodes = func(context.Context) ([]string, error) { return s.getNodes(), nil }
 
 	const blobPattern = PathPrefix + "{hash}"
@@ -126,18 +131,6 @@ func (s *Service) GetClient() *Client { return s.client }
 // CheckFreeSpace returns ErrDiskFull if this node refuses developers' uploads.
 func (s *Service) CheckFreeSpace() error { return s.store.checkFreeSpace(s.config.MinimumFreeBytes) }
 
-// getNodes returns the distinct addresses of all storage nodes.
-func (s *Service) getNodes() []string {
-	coordinators := s.config.GetCoordinators()
-	if len(coordinators) == 0 {
-		// A coordinator with an empty disk does not know the membership yet.
-		coordinators = s.config.Credential.Coordinators
-	}
-	nodes := slices.Concat(coordinators, s.config.Credential.StorageNodes)
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
-}
-
 func (s *Service) handleNodes(writer http.ResponseWriter, _ *http.Request) {
 	for _, hash := range s.listInstalledBases() {
 		writer.Header().Add(basesHeader, hash.String())
@@ -146,12 +139,12 @@ func (s *Service) handleNodes(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
-	hashes, err := s.config.GetLiveBlobs(request.Context())
+	live, err := s.config.GetLiveBlobs(request.Context())
 	if err != nil {
 		writeError(writer, errors.Join(ErrUnavailable, err))
 		return
 	}
-	_ = json.NewEncoder(writer).Encode(hashes) // The client detects a truncated response.
+	_ = json.NewEncoder(writer).Encode(live) // The client detects a truncated response.
 }
 
 func getPeerRole(request *http.Request) credentials.Role {
@@ -160,11 +153,17 @@ func getPeerRole(request *http.Request) credentials.Role {
 }
 
 func (s *Service) handleDownload(writer http.ResponseWriter, request *http.Request, hash digest.Hash) error {
+	sendBytes := func(encoded []byte) error {
+		s.metrics.sentBytes.Add(float64(sendEncoded(writer, bytes.NewReader(encoded), int64(len(encoded)))))
+		return nil
+	}
+	if encoded, exists := s.store.unrestoredCopies.Load(hash); exists {
+		return sendBytes(encoded.([]byte))
+	}
 	file, size, err := s.store.openCopy(hash)
 	if errors.Is(err, ErrNotFound) && s.config.FindInlineBlob != nil {
 		if encoded := s.config.FindInlineBlob(hash); encoded != nil {
-			s.metrics.sentBytes.Add(float64(sendEncoded(writer, bytes.NewReader(encoded), int64(len(encoded)))))
-			return nil
+			return sendBytes(encoded)
 		}
 	}
 	if err != nil {

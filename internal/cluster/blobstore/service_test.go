@@ -29,9 +29,10 @@ func requireContent(t *testing.T, client *Client, content []byte) {
 // uploadToAllOwners uploads content and waits for the copy that follows the acknowledgement.
 func (c *testCluster) uploadToAllOwners(content []byte) digest.Hash {
 	hash := testutil.RequireValue(c.newClient().UploadBytes(c.t.Context(), content))(c.t)
-	for deadline := time.Now().Add(time.Minute); c.countCopies(hash) < targetCopyCount; time.Sleep(time.Millisecond) {
+	ownerCount := len(c.nodes[0].client.getOwners(rendezvous.RankNodes(hash, c.nodes[0].getNodes())))
+	for deadline := time.Now().Add(time.Minute); c.countCopies(hash) < ownerCount; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			c.t.Fatalf("the blob has %d copies, expected %d", c.countCopies(hash), targetCopyCount)
+			c.t.Fatalf("the blob has %d copies, expected %d", c.countCopies(hash), ownerCount)
 		}
 	}
 	return hash
@@ -200,9 +201,9 @@ func TestBlobsSpreadOverAllNodesAndAnEmptyDiskIsRefilled(t *testing.T) {
 			t.Errorf("the node has %d of %d blobs after the repair, and had %d", count, len(cluster.liveBlobs), expectedCount)
 		}
 	}
-	if hashes := testutil.RequireValue(cluster.nodes[5].client.ListLiveBlobs(t.Context(), cluster.authority.Coordinators))(
+	if live := testutil.RequireValue(cluster.nodes[5].client.ListLiveBlobs(t.Context(), cluster.authority.Coordinators))(
 		t,
-	); !slices.Equal(hashes, cluster.liveBlobs) {
+	); !slices.Equal(live.Hashes, cluster.liveBlobs) {
 		t.Error("ListLiveBlobs differs from GetLiveBlobs")
 	}
 }

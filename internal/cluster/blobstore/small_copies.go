@@ -52,15 +52,23 @@ func (s *store) writeUnsyncedFile(hash digest.Hash, encoded []byte, install func
 }
 
 // restoreCopy writes a file again that a power loss has damaged. A longer file is a later, synced encoding of the blob.
-func (s *store) restoreCopy(hash digest.Hash, encoded []byte) error {
+func (s *store) restoreCopy(hash digest.Hash, encoded []byte) {
 	if actual, err := os.ReadFile(s.getPath(hash)); err == nil && (len(actual) > len(encoded) || bytes.Equal(actual, encoded)) {
-		return nil
+		return
 	}
-	return s.writeUnsyncedFile(hash, encoded, os.Rename)
+	if s.writeUnsyncedFile(hash, encoded, os.Rename) != nil { // checkpointJournal retries, and reports the error.
+		s.unrestoredCopies.Store(hash, bytes.Clone(encoded))
+	}
 }
 
 // checkpointJournal syncs the files of the copies that were journaled before limit, and frees their records.
 func (s *store) checkpointJournal(limit time.Time) error {
+	for hash, encoded := range s.unrestoredCopies.Range {
+		if err := s.putCopy(hash.(digest.Hash), bytes.NewReader(encoded.([]byte))); err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		s.unrestoredCopies.Delete(hash)
+	}
 	return s.journal.removeSegments(limit, func(hashes []digest.Hash) error {
 		var syncs errgroup.Group
 		syncs.SetLimit(maximumConcurrentBlobs)

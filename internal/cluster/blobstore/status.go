@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -18,6 +19,44 @@ type repairStatus struct {
 	status api.BlobStatus
 	// scannedAt precedes the listing of the live blobs in the last finished round.
 	scannedAt time.Time
+	// verifiedAt is the scannedAt of the last round that has read every copy. Such a round must begin after requiredAfter.
+	verifiedAt, requiredAfter time.Time
+}
+
+// verificationParameter, in the query of statusPath, has the argument maximumAge of CollectStatuses.
+const verificationParameter = "verification-age"
+
+// nodeStatus is the response of statusPath.
+type nodeStatus struct {
+	api.BlobStatus
+	// StorageNodes is that of the node's credential.
+	StorageNodes []string `json:"storage_nodes,omitempty"`
+}
+
+// requireVerification reports whether a finished round has read every copy within maximumAge, and requests one if not.
+func (r *repairStatus) requireVerification(maximumAge time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	limit := time.Now().Add(-maximumAge)
+	if limit.After(r.requiredAfter) {
+		r.requiredAfter = limit
+	}
+	return r.verifiedAt.After(limit)
+}
+
+func (r *repairStatus) isVerificationDue() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.requiredAfter.After(r.verifiedAt)
+}
+
+// finishVerification follows finishRound.
+func (r *repairStatus) finishVerification() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.status.IsComplete {
+		r.verifiedAt = r.scannedAt
+	}
 }
 
 func (r *repairStatus) getStatus() api.BlobStatus {
@@ -70,25 +109,39 @@ func (r *repairStatus) finishRound(scannedAt time.Time, failures []error) {
 	r.status, r.scannedAt = status, scannedAt
 }
 
-func (s *Service) handleStatus(writer http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(writer).Encode(s.repair.getStatus()) // The client detects a truncated response.
+func (s *Service) getStatus(maximumAge time.Duration) nodeStatus {
+	isVerified := maximumAge > 0 && s.repair.requireVerification(maximumAge)
+	status := nodeStatus{BlobStatus: s.repair.getStatus(), StorageNodes: s.config.Credential.StorageNodes}
+	status.IsVerified = isVerified
+	return status
+}
+
+func (s *Service) handleStatus(writer http.ResponseWriter, request *http.Request) {
+	maximumAge, _ := time.ParseDuration(request.URL.Query().Get(verificationParameter)) // The parameter is optional.
+	_ = json.NewEncoder(writer).Encode(s.getStatus(maximumAge))                         // The client detects a truncated response.
 }
 
 // CollectStatuses asks every storage node for its status. The result lacks the addresses that do not answer.
-func (s *Service) CollectStatuses(ctx context.Context) map[string]api.BlobStatus {
+// If maximumAge is positive, each node that has not read all its copies within that time begins to do so.
+func (s *Service) CollectStatuses(ctx context.Context, maximumAge time.Duration) map[string]api.BlobStatus {
+	return s.requestStatuses(ctx, s.getNodes(), maximumAge)
+}
+
+func (s *Service) requestStatuses(ctx context.Context, nodes []string, maximumAge time.Duration) map[string]api.BlobStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	nodes, statuses := s.getNodes(), map[string]api.BlobStatus{}
-	replies := askAll(nodes, func(address string) (status api.BlobStatus, err error) {
+	statuses := map[string]api.BlobStatus{}
+	replies := askAll(nodes, func(address string) (status nodeStatus, err error) {
 		if address == s.config.Address {
-			return s.repair.getStatus(), nil
+			return s.getStatus(maximumAge), nil
 		}
-		err = s.client.getJSON(ctx, address, statusPath, &status)
+		err = s.client.getJSON(ctx, address, statusPath+"?"+url.Values{verificationParameter: {maximumAge.String()}}.Encode(), &status)
 		return status, err
 	})
 	for range nodes {
 		if reply := <-replies; reply.err == nil {
-			statuses[reply.address] = reply.value
+			statuses[reply.address] = reply.value.BlobStatus
+			s.configuredNodes.Store(reply.address, reply.value.StorageNodes)
 		}
 	}
 	return statuses

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/coalesce"
@@ -26,6 +28,7 @@ const (
 	copyDirectoryName      = "v1"
 	temporaryDirectoryName = "incoming"
 	journalDirectoryName   = "journal"
+	revisionFileName       = "revision"
 	// verificationLifetime is how long retainCopy trusts a copy without reading it again.
 	verificationLifetime = time.Minute
 )
@@ -38,6 +41,11 @@ type store struct {
 	// directorySyncs makes the names of concurrently stored copies durable with one sync.
 	directorySyncs *coalesce.Queue[struct{}, struct{}]
 	journal        *journal
+	// unrestoredCopies maps a hash to the encoded blob of a record of the journal whose file could not be written.
+	unrestoredCopies sync.Map
+
+	// savedRevision is the content of revisionFileName. Only recordLiveBlobs changes it.
+	savedRevision uint64
 
 	mutex sync.Mutex
 	// copies has an entry only for files whose content and name are synced, or in the journal.
@@ -51,9 +59,10 @@ type store struct {
 // a grace period.
 type copyState struct {
 	size       int64
-	storedAt   time.Time
 	retainedAt time.Time
 	verifiedAt time.Time
+	// revision is that of the latest LiveBlobs that may have named the copy.
+	revision uint64
 	// base is nil until getCopyBase has read the file.
 	base *digest.Hash
 }
@@ -65,7 +74,7 @@ func openStore(directory string, getBase baseGetter) (*store, error) {
 		return waiters, durable.SyncDirectory(copyDirectory)
 	})
 	// The previous process may have ended between a rename and the sync of the directory.
-	if err := errors.Join(os.RemoveAll(temporaryDirectory), durable.MakeDirectory(temporaryDirectory),
+	if err := errors.Join(durable.MakeEmptyDirectory(temporaryDirectory),
 		durable.MakeDirectory(copyDirectory), durable.SyncDirectory(copyDirectory)); err != nil {
 		return nil, err
 	}
@@ -73,6 +82,7 @@ func openStore(directory string, getBase baseGetter) (*store, error) {
 	if s.journal, err = openJournal(filepath.Join(directory, journalDirectoryName), s.restoreCopy); err != nil {
 		return nil, err
 	}
+	s.loadRevision()
 	entries, err := os.ReadDir(copyDirectory)
 	if err != nil {
 		return nil, err
@@ -86,7 +96,7 @@ func openStore(directory string, getBase baseGetter) (*store, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.copies[hash] = &copyState{size: info.Size(), retainedAt: time.Now()}
+		s.copies[hash] = &copyState{size: info.Size(), retainedAt: time.Now(), revision: s.savedRevision}
 		s.byteCount += info.Size()
 	}
 	return s, nil
@@ -167,8 +177,12 @@ func (s *store) isIncoming(hash digest.Hash) bool {
 func (s *store) registerCopy(hash digest.Hash, size int64, base digest.Hash) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	state := &copyState{size: size, retainedAt: time.Now(), verifiedAt: time.Now(), base: &base}
+	if earlier := s.copies[hash]; earlier != nil {
+		state.revision = earlier.revision
+	}
 	s.forgetLocked(hash)
-	s.copies[hash] = &copyState{size: size, retainedAt: time.Now(), verifiedAt: time.Now(), storedAt: time.Now(), base: &base}
+	s.copies[hash] = state
 	s.byteCount += size
 }
 
@@ -178,7 +192,7 @@ func (s *store) installCopy(hash digest.Hash, path string) error {
 	s.mutex.Lock()
 	if earlier, exists := s.copies[hash]; exists {
 		defer s.mutex.Unlock()
-		s.copies[hash] = &copyState{size: earlier.size, retainedAt: time.Now()}
+		s.copies[hash] = &copyState{size: earlier.size, retainedAt: time.Now(), revision: earlier.revision}
 	} else {
 		s.mutex.Unlock() // Nothing removes a file that has no state, and a rename can wait for the disk.
 	}
@@ -239,6 +253,9 @@ func (s *store) verifyCopy(hash digest.Hash, maximumAge time.Duration) error {
 		if isRecent && size == state.size {
 			return nil
 		}
+		if maximumAge == 0 {
+			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // The page cache would hide damage on the disk.
+		}
 		err = decodeBlob(io.Discard, file, hash, s.getBase)
 	}
 	s.mutex.Lock()
@@ -294,14 +311,14 @@ func (s *store) isWholeCopy(hash digest.Hash) bool {
 	return err == nil && base.IsZero()
 }
 
-// listBases returns the bases of all copies. After an error the set may be incomplete.
-func (s *store) listBases() (bases map[digest.Hash]bool, failure error) {
+// listBases returns the bases of all copies. After an error the set may lack that of a live copy.
+func (s *store) listBases(isLive map[digest.Hash]bool) (bases map[digest.Hash]bool, failure error) {
 	s.mutex.Lock()
 	hashes := slices.Collect(maps.Keys(s.copies))
 	s.mutex.Unlock()
 	bases = map[digest.Hash]bool{}
 	for _, hash := range hashes {
-		if base, err := s.getCopyBase(hash); err != nil && !errors.Is(err, ErrNotFound) {
+		if base, err := s.getCopyBase(hash); err != nil && !errors.Is(err, ErrNotFound) && isLive[hash] {
 			failure = err
 		} else if !base.IsZero() {
 			bases[base] = true
@@ -326,19 +343,21 @@ func (s *store) getUsage() (copyCount int, byteCount int64) {
 	return len(s.copies), s.byteCount
 }
 
-// collectGarbage removes the copies that are not live and were last retained before retainedBefore.
-func (s *store) collectGarbage(isLive map[digest.Hash]bool, retainedBefore time.Time) (removedCount int, err error) {
+// collectGarbage removes the copies that are not live and were last retained before retainedBefore. It keeps those that a
+// later revision of the ledger has named.
+func (s *store) collectGarbage(isLive map[digest.Hash]bool, revision uint64, retainedBefore time.Time) (removedCount int, failure error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for hash, state := range s.copies {
-		if isLive[hash] || !state.retainedAt.Before(retainedBefore) {
+		if isLive[hash] || state.revision > revision || !state.retainedAt.Before(retainedBefore) {
 			continue
 		}
 		if err := os.Remove(s.getPath(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return removedCount, err
+			failure = err
+			continue
 		}
 		s.forgetLocked(hash)
 		removedCount++
 	}
-	return removedCount, nil
+	return removedCount, failure
 }

@@ -11,14 +11,17 @@ import (
 const nodePollInterval = 250 * time.Millisecond
 
 // WaitUntilRedundant returns when any one coordinator or storage node may lose its disk: each of them has the
-// log entries, and its share of the blobs, that were committed before the call. It passes each node that is
+// log entries, and intact copies of its share of the blobs, that were committed before the call. It passes each node that is
 // not ready to observePending.
 func (c *Client) WaitUntilRedundant(ctx context.Context, observePending func([]api.StorageNode)) (api.NodeList, error) {
 	startedAt := time.Now()
-	return c.waitForNodes(ctx, func(nodes api.NodeList, requestedAt time.Time) bool {
-		// Only durations are compared, so the machines' clocks need not agree.
+	verifyNodes := func(ctx context.Context) (api.NodeList, error) {
+		// Only a duration is sent, so the machines' clocks need not agree.
+		return callMethod(ctx, c, api.VerifyNodes, api.VerifyRequest{MaximumAge: time.Since(startedAt)}, 0)
+	}
+	return waitForNodes(ctx, verifyNodes, func(nodes api.NodeList) bool {
 		pending := slices.DeleteFunc(nodes.ListBlobNodes(), func(node api.StorageNode) bool {
-			return node.State != api.NodeUnreachable && node.State != api.NodeCatchingUp && node.Blobs.ScanAge < requestedAt.Sub(startedAt)
+			return node.State != api.NodeUnreachable && node.State != api.NodeCatchingUp && node.Blobs.IsVerified
 		})
 		observePending(pending)
 		return len(pending) == 0
@@ -29,7 +32,7 @@ func (c *Client) WaitUntilRedundant(ctx context.Context, observePending func([]a
 // still run a unit, so its absence for RetryTimeout is an error.
 func (c *Client) WaitUntilDrained(ctx context.Context, workerNames []string) error {
 	busyNames, listedAt := slices.Clone(workerNames), time.Time{}
-	_, err := c.waitForNodes(ctx, func(nodes api.NodeList, _ time.Time) bool {
+	_, err := waitForNodes(ctx, c.ListNodes, func(nodes api.NodeList) bool {
 		for _, worker := range nodes.Workers {
 			if len(worker.Running) == 0 {
 				busyNames = slices.DeleteFunc(busyNames, func(name string) bool { return name == worker.Name })
@@ -49,10 +52,11 @@ func (c *Client) WaitUntilDrained(ctx context.Context, workerNames []string) err
 	return err
 }
 
-func (c *Client) waitForNodes(ctx context.Context, isReady func(nodes api.NodeList, requestedAt time.Time) bool) (api.NodeList, error) {
+func waitForNodes(
+	ctx context.Context, listNodes func(context.Context) (api.NodeList, error), isReady func(api.NodeList) bool,
+) (api.NodeList, error) {
 	for {
-		requestedAt := time.Now()
-		if nodes, err := c.ListNodes(ctx); err != nil || isReady(nodes, requestedAt) {
+		if nodes, err := listNodes(ctx); err != nil || isReady(nodes) {
 			return nodes, err
 		}
 		time.Sleep(nodePollInterval)

@@ -61,7 +61,11 @@ func callLeader[Response any](
 	return method.Call(ctx, s.httpClient, api.ToError(err).Leader, api.Empty{})
 }
 
-func (s *Server) listLeaderNodes(ctx context.Context, _ api.Empty) (nodes api.NodeList, err error) {
+func (s *Server) listLeaderNodes(ctx context.Context, _ api.Empty) (api.NodeList, error) {
+	return s.verifyNodes(ctx, api.VerifyRequest{})
+}
+
+func (s *Server) verifyNodes(ctx context.Context, request api.VerifyRequest) (nodes api.NodeList, err error) {
 	err = s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) error {
 		nodes.Workers, nodes.LostWorkers = current.ListWorkers(), current.ListLostWorkers()
 		nodes.JobNames = committed.GetJobNames(slices.Concat(nodes.Workers, nodes.LostWorkers))
@@ -71,14 +75,14 @@ func (s *Server) listLeaderNodes(ctx context.Context, _ api.Empty) (nodes api.No
 		return nodes, err
 	}
 	// Each node answers for itself, because the replica's view may be of the node's previous process.
-	statuses := s.blobs.CollectStatuses(ctx)
+	statuses := s.blobs.CollectStatuses(ctx, request.MaximumAge)
 	for _, member := range s.getStatus().Members {
 		nodes.Coordinators = append(nodes.Coordinators, api.Coordinator{
 			StorageNode: describeNode(member.Address, api.NodeState(member.State), statuses),
 			IsLeader:    member.State == replication.Leading, LogIndex: member.LogIndex,
 		})
 	}
-	for _, address := range s.config.Credential.StorageNodes {
+	for _, address := range s.blobs.ListStorageNodes() {
 		nodes.StorageNodes = append(nodes.StorageNodes, describeNode(address, api.NodeReady, statuses))
 	}
 	return nodes, nil

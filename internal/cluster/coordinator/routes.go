@@ -57,6 +57,7 @@ func (s *Server) newHandler() http.Handler {
 	addMethod(s, mux, api.GetLeader, diagnosticAccess, s.getLeader)
 	addMethod(s, mux, api.ListPeers, clusterAccess, s.listPeers)
 	addMethod(s, mux, api.ListNodes, nodeListAccess, s.listLeaderNodes)
+	addMethod(s, mux, api.VerifyNodes, nodeListAccess, s.verifyNodes)
 	addMethod(s, mux, api.Drain, operatorAccess, s.drainWorker)
 	addMethod(s, mux, api.Revoke, operatorAccess, s.revokeCredentials)
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
@@ -163,15 +164,8 @@ func (c *Config) setDefaults() {
 }
 
 func newServer(config Config) (s *Server, err error) {
-	downloadDirectory := filepath.Join(config.DataDirectory, downloadDirectoryName)
-	if err := os.MkdirAll(downloadDirectory, 0o700); err != nil {
+	if err := durable.MakeEmptyDirectory(filepath.Join(config.DataDirectory, downloadDirectoryName)); err != nil {
 		return nil, err
-	}
-	entries, _ := os.ReadDir(downloadDirectory) // The directory itself stays: a full disk could not create it again.
-	for _, entry := range entries {
-		if err := os.RemoveAll(filepath.Join(downloadDirectory, entry.Name())); err != nil {
-			return nil, err
-		}
 	}
 	s = &Server{config: config, httpClient: config.Credential.NewHTTPClient(credentials.Coordinator)}
 	s.httpClient.Transport = multiplex.NewTransport(s.httpClient.Transport.(*http.Transport))
@@ -272,9 +266,11 @@ func (s *Server) newRedirection() error {
 	return &api.Error{Code: api.NotLeader, Message: "coordinator " + s.config.Address + " is not the leader", Leader: s.getStatus().Leader}
 }
 
-func (s *Server) getLiveBlobs(ctx context.Context) ([]digest.Hash, error) {
+func (s *Server) getLiveBlobs(ctx context.Context) (blobstore.LiveBlobs, error) {
 	if err := s.synchronizeLedger(ctx); err != nil {
-		return nil, err
+		return blobstore.LiveBlobs{}, err
 	}
-	return readLedger(s.machine, (*ledger.Ledger).ListLiveBlobs), nil
+	return readLedger(s.machine, func(state *ledger.Ledger) blobstore.LiveBlobs {
+		return blobstore.LiveBlobs{Hashes: state.ListLiveBlobs(), Revision: state.Revision}
+	}), nil
 }

@@ -95,10 +95,9 @@ func (s *Server) findPendingUnit(ctx context.Context, id api.UnitID) (*ledger.Pe
 // ensureResultBlobs keeps the ledger from naming a blob that is gone. Until a result is committed, its
 // blobs are neither repaired nor kept past the grace period, and a worker can be cut off for longer.
 func (s *Server) ensureResultBlobs(ctx context.Context, request api.CompleteRequest) error {
-	// The worker has made its outputs durable. If that was just now, no other node need be asked.
 	published := request.Result.Summary.ListBlobs()
 	hashes := slices.DeleteFunc(request.Result.ListBlobs(), func(hash digest.Hash) bool {
-		return request.InlineBlobs[hash] != nil && !slices.Contains(published, hash) || s.blobs.HasNewCopy(hash)
+		return request.InlineBlobs[hash] != nil && !slices.Contains(published, hash)
 	})
 	if len(hashes) == 0 {
 		return nil

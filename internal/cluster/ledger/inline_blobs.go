@@ -24,9 +24,19 @@ func (j *Job) addInlineBlobs(blobs api.InlineBlobs) {
 	}
 }
 
+// flattenUnits returns units without their FixInputs, followed by those.
+func flattenUnits(units []job.Unit) []job.Unit {
+	flattened := slices.Clone(units)
+	for index := 0; index < len(flattened); index++ {
+		flattened = append(flattened, flattened[index].FixInputs...)
+		flattened[index].FixInputs = nil
+	}
+	return flattened
+}
+
 // SelectInlineBlobs returns the inline blobs that units name.
 func (j *Job) SelectInlineBlobs(units ...job.Unit) (selected api.InlineBlobs) {
-	for _, unit := range units {
+	for _, unit := range flattenUnits(units) {
 		for _, hash := range unit.Blobs {
 			if encoded, isInline := j.InlineBlobs[hash]; isInline {
 				if selected == nil {

@@ -112,7 +112,7 @@ func (l *Ledger) ListLiveBlobs() []digest.Hash {
 		for _, hash := range record.Summary.ListBlobs() {
 			live[hash] = true
 		}
-		for _, unit := range record.ListUnits() {
+		for _, unit := range flattenUnits(record.ListUnits()) {
 			unit.Blobs = slices.DeleteFunc(slices.Clone(unit.Blobs), func(hash digest.Hash) bool { return record.InlineBlobs[hash] != nil })
 			for _, hash := range unit.ListBlobs() {
 				live[hash] = true

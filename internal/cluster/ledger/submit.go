@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/codec"
@@ -41,6 +42,8 @@ type Submit struct {
 	// Rejections has the leader's objections, such as a missing blob or a full disk, by index of
 	// submission. They do not apply to a job that exists.
 	Rejections map[int]*api.Error `json:"rejections,omitempty"`
+	// Recomputations has the indexes of the submissions that may reuse no result, because a blob of that is not durable.
+	Recomputations []int `json:"recomputations,omitempty"`
 }
 
 // getJobID derives the ID from what makes two submissions the same, so that a repetition finds the job.
@@ -74,7 +77,11 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 				Spec: submission.Spec, Cost: submission.Cost, Input: submission.Input,
 				SubmittedAt: now, SubmissionRevision: l.Revision, Revision: l.Revision,
 			}
-			if rejection = l.addJob(record, submit.Build, submit.Limits); rejection == nil && !record.Status.IsFinal() {
+			source := l.completeJobs[resultKey{record.Spec, submit.Build}]
+			if slices.Contains(submit.Recomputations, index) {
+				source = nil
+			}
+			if rejection = l.addJob(record, source, submit.Limits); rejection == nil && !record.Status.IsFinal() {
 				effect.Activated = append(effect.Activated, record)
 			}
 		}
@@ -95,12 +102,20 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 	return effect
 }
 
-// addJob adds a new job, or returns the refusal. A job whose result is known is complete at once.
-func (l *Ledger) addJob(record *Job, build digest.Hash, limits Limits) *api.Error {
+// ListReusedBlobs returns the blobs of the result that a new job with spec would reuse, if any.
+func (l *Ledger) ListReusedBlobs(spec job.Spec, build digest.Hash) []digest.Hash {
+	if source := l.completeJobs[resultKey{spec, build}]; source != nil {
+		return source.Summary.ListBlobs()
+	}
+	return nil
+}
+
+// addJob adds a new job, or returns the refusal. If source is not nil, the job has its result and is complete at once.
+func (l *Ledger) addJob(record, source *Job, limits Limits) *api.Error {
 	if len(l.Jobs) >= limits.RetainedJobCount {
 		return newRefusal(retentionRetryDelay, "the service retains %d jobs, limit is %d", len(l.Jobs), limits.RetainedJobCount)
 	}
-	if source := l.completeJobs[resultKey{record.Spec, build}]; source != nil {
+	if source != nil {
 		record.Status, record.FinishedAt, record.ReusedFrom = report.Complete, record.SubmittedAt, cmp.Or(source.ReusedFrom, source.ID)
 		record.Summary, record.Build = source.Summary, source.Build
 		record.Summary.Statistics = report.Statistics{}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/client"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
@@ -39,7 +38,7 @@ func Run(ctx context.Context, config Config) error {
 	service, err := blobstore.NewService(blobstore.ServiceConfig{
 		Directory: config.DataDirectory, Address: config.Address, Credential: config.Credential, Logger: config.Logger, Registerer: registry,
 		GetCoordinators: coordinators.GetCoordinators,
-		GetLiveBlobs: func(ctx context.Context) ([]digest.Hash, error) {
+		GetLiveBlobs: func(ctx context.Context) (blobstore.LiveBlobs, error) {
 			return service.GetClient().ListLiveBlobs(ctx, coordinators.GetCoordinators())
 		},
 	})

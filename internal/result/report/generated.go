@@ -21,10 +21,11 @@ func (f Finding) GetRestartCount() int {
 
 // ListBlobs returns the blobs that must be kept with the summary.
 func (s Summary) ListBlobs() (hashes []digest.Hash) {
-	if s.Recording != nil && !s.HasInvalidScript() {
-		hashes = append(hashes, s.Recording.Trace)
-		if !s.Recording.ReplacedTrace.IsZero() {
-			hashes = append(hashes, s.Recording.ReplacedTrace)
+	if s.Recording != nil {
+		for _, hash := range []digest.Hash{s.Recording.Trace, s.Recording.ReplacedTrace} {
+			if !hash.IsZero() {
+				hashes = append(hashes, hash)
+			}
 		}
 	}
 	for _, text := range s.Artifacts {

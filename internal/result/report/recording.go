@@ -36,6 +36,9 @@ func mergeRecordings(a, b *Recording) *Recording {
 	if !merged.Trace.IsZero() && replaced.Revision < merged.Revision {
 		merged.ReplacedTrace = replaced.Trace
 	}
+	if merged.Trace.IsZero() {
+		merged.ReplacedTrace = cmp.Or(replaced.Trace, replaced.ReplacedTrace, merged.ReplacedTrace)
+	}
 	merged.Output, merged.IsInconsistent = cmp.Or(a.Output, b.Output), a.IsInconsistent || b.IsInconsistent
 	if !a.FirstDigest.IsZero() && !b.FirstDigest.IsZero() && a.FirstDigest != b.FirstDigest {
 		merged.IsInconsistent = true
@@ -53,6 +56,14 @@ func (s *Summary) ValidateRecording() error {
 
 // HasInvalidScript reports whether the job has ended because its script cannot be recorded.
 func (s *Summary) HasInvalidScript() bool { return s.Recording != nil && s.Recording.Trace.IsZero() }
+
+// GetRecordedTrace returns the trace that the findings refer to, even if a later unit has found the script invalid, or zero.
+func (s *Summary) GetRecordedTrace() digest.Hash {
+	if s.Recording == nil {
+		return digest.Hash{}
+	}
+	return cmp.Or(s.Recording.Trace, s.Recording.ReplacedTrace)
+}
 
 // GetCost returns the estimated work of a job that was submitted with submittedCost.
 func (s *Summary) GetCost(submittedCost int64) int64 {

@@ -1,0 +1,192 @@
+package blobstore
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/rendezvous"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// findContent returns content of size bytes whose first targetCopyCount nodes are among owners.
+func (c *testCluster) findContent(size int, owners []*testNode) []byte {
+	var addresses []string
+	for _, node := range c.nodes {
+		addresses = append(addresses, node.address)
+	}
+	isOther := func(address string) bool {
+		return !slices.ContainsFunc(owners, func(node *testNode) bool { return node.address == address })
+	}
+	for content := generateContent(7, size); ; content = append(content, 0) {
+		if !slices.ContainsFunc(rendezvous.RankNodes(digest.HashBytes(content), addresses)[:targetCopyCount], isOther) {
+			return content
+		}
+	}
+}
+
+func TestAcknowledgedBlobSurvivesTwoOfFiveCoordinators(t *testing.T) {
+	for _, size := range []int{1000, 2 * maximumInlineBytes} {
+		cluster := startClusterWithCoordinators(t, 5, 5)
+		cluster.nodes[0].killServer()
+		hash := testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), cluster.findContent(size, cluster.nodes[:3])))(t)
+		if count := cluster.countCopies(hash); count < 3 {
+			t.Errorf("a blob of %d bytes was acknowledged with %d copies, expected 3", size, count)
+		}
+	}
+}
+
+func TestAcknowledgedBlobIsOnACoordinator(t *testing.T) {
+	for _, size := range []int{1000, 2 * maximumInlineBytes} {
+		cluster := startCluster(t, 6)
+		content := cluster.findContent(size, cluster.nodes[3:])
+		cluster.nodes[0].killServer()
+		testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), content))(t)
+		for _, node := range cluster.nodes[3:] {
+			node.killServer()
+		}
+		requireContent(t, cluster.newClient(), content)
+	}
+}
+
+func TestRepairDoesNotWaitForAnUnreachableOwner(t *testing.T) {
+	cluster := startCluster(t, 4)
+	cluster.liveBlobs = []digest.Hash{cluster.uploadToAllOwners(cluster.findContent(1000, cluster.nodes[:3]))}
+	cluster.nodes[0].killServer()
+	if cluster.runMaintenance(); !cluster.nodes[3].store.hasCopy(cluster.liveBlobs[0]) {
+		t.Error("the fourth node has no copy")
+	}
+}
+
+func TestAddedStorageNodesReachAllNodesAndClients(t *testing.T) {
+	cluster := startCluster(t, 7)
+	allStorageNodes := cluster.authority.StorageNodes
+	cluster.authority.StorageNodes = allStorageNodes[:1]
+	for _, node := range cluster.nodes[:4] {
+		cluster.restartNode(node, ServiceConfig{Directory: node.config.Directory})
+	}
+	client := cluster.newClient()
+	client.Connect(t.Context())
+	cluster.authority.StorageNodes = allStorageNodes
+	cluster.restartNode(cluster.nodes[0], ServiceConfig{Directory: cluster.nodes[0].config.Directory})
+	for _, node := range cluster.nodes {
+		for deadline := time.Now().Add(slowTimeout); len(node.getNodes()) != len(cluster.nodes); cluster.runMaintenance() {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s lists the nodes %v, expected %d", node.address, node.getNodes(), len(cluster.nodes))
+			}
+		}
+	}
+	putTestCopy(t, cluster.nodes[6].store.putSmallCopy, []byte("content"))
+	requireContent(t, client, []byte("content"))
+}
+
+func TestVerifiedNodeHasNoCorruptCopy(t *testing.T) {
+	cluster := startCluster(t, 3)
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners(generateContent(1, 1000))
+	cluster.liveBlobs = []digest.Hash{hash}
+	for range 2 { // The first verification must not count for the second request.
+		flipByte(t, node.store.getPath(hash))
+		for startedAt := time.Now(); !cluster.nodes[1].CollectStatuses(t.Context(), time.Since(startedAt))[node.address].IsVerified; {
+			if cluster.runMaintenance(); time.Since(startedAt) > slowTimeout {
+				t.Fatal("the node does not verify its copies")
+			}
+		}
+		if err := node.store.verifyCopy(hash, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestScrubRepairsACopyWithinFiveMinutes(t *testing.T) {
+	cluster := startCluster(t, 3)
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners(generateContent(1, 1000))
+	flipByte(t, node.store.getPath(hash))
+	cluster.liveBlobs, node.store.copies[hash].verifiedAt = []digest.Hash{hash}, time.Now().Add(-4*time.Minute)
+	cluster.runMaintenance()
+	if err := node.store.verifyCopy(hash, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestJournaledBlobIsServedUntilItsFileCanBeRestored(t *testing.T) {
+	cluster, content := startCluster(t, 1), []byte("content")
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners(content)
+	// A directory at the path makes the restoration fail, as a full disk does.
+	if err := errors.Join(os.Remove(node.store.getPath(hash)), os.Mkdir(node.store.getPath(hash), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	cluster.restartNode(node, ServiceConfig{Directory: node.config.Directory})
+	requireContent(t, cluster.newClient(), content)
+	if node.store.checkpointJournal(time.Now()) == nil {
+		t.Error("the checkpoint has freed the only record of a blob")
+	}
+	if err := errors.Join(os.Remove(node.store.getPath(hash)), node.store.checkpointJournal(time.Now()),
+		node.store.verifyCopy(hash, 0)); err != nil {
+		t.Error(err)
+	}
+}
+
+// A full XFS cannot create a directory, even after the removal of another.
+func TestRestartKeepsTheTemporaryDirectory(t *testing.T) {
+	s := testutil.RequireValue(openStore(t.TempDir(), rejectPatch))(t)
+	directory := testutil.RequireValue(os.OpenRoot(filepath.Join(s.directory, temporaryDirectoryName)))(t)
+	defer directory.Close()
+	for range 2 {
+		if err := directory.Mkdir("leftover", 0o700); err != nil {
+			t.Fatal(err)
+		}
+		testutil.RequireValue(openStore(s.directory, rejectPatch))(t)
+	}
+}
+
+func TestUnreadableCopyDoesNotStopGarbageCollection(t *testing.T) {
+	cluster := startCluster(t, 1)
+	node, unreadable, garbage := cluster.nodes[0], cluster.uploadToAllOwners([]byte("a")), cluster.uploadToAllOwners([]byte("b"))
+	// A read at offset 0 of the link's target gives EIO.
+	if err := errors.Join(node.store.checkpointJournal(time.Now()), os.Remove(node.store.getPath(unreadable)),
+		os.Symlink("/proc/self/mem", node.store.getPath(unreadable))); err != nil {
+		t.Fatal(err)
+	}
+	cluster.restartNode(node, ServiceConfig{Directory: node.config.Directory, GracePeriod: time.Nanosecond})
+	if cluster.runMaintenance(); node.store.hasCopy(unreadable) || node.store.hasCopy(garbage) {
+		t.Error("the node keeps a copy that the ledger does not name")
+	}
+}
+
+func TestEmptyOrOlderLedgerCollectsNoBlobOfALaterOne(t *testing.T) {
+	cluster := startCluster(t, 1)
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners([]byte("content"))
+	config := ServiceConfig{Directory: node.config.Directory, GracePeriod: time.Nanosecond}
+	cluster.restartNode(node, config)
+	cluster.liveBlobs, cluster.revision = []digest.Hash{hash}, 100
+	cluster.runMaintenance()
+	for _, revision := range []uint64{0, 99, 101} {
+		cluster.liveBlobs, cluster.revision = nil, revision
+		if cluster.runMaintenance(); node.store.hasCopy(hash) != (revision < 100) {
+			t.Fatalf("hasCopy is %t after a collection at revision %d", node.store.hasCopy(hash), revision)
+		}
+		cluster.restartNode(node, config)
+	}
+}
+
+func TestCacheDetectsDamageThatKeepsSizeAndTime(t *testing.T) {
+	cluster := startCluster(t, 1)
+	hash := cluster.uploadToAllOwners(generateContent(1, 1000))
+	cache, _ := cluster.startCache(1 << 20)
+	for range 2 {
+		path, release, err := cache.Acquire(t.Context(), hash)
+		if actual, _ := digest.HashFile(path); err != nil || actual != hash {
+			t.Fatalf("the cached file has the hash %s, expected %s; error: %v", actual, hash, err)
+		}
+		release()
+		info := testutil.RequireValue(os.Stat(path))(t)
+		flipByte(t, path)
+		if err := os.Chtimes(path, info.ModTime(), info.ModTime()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package blobstore
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/durable"
+)
+
+// LiveBlobs has every blob that one revision of the ledger names.
+type LiveBlobs struct {
+	Hashes []digest.Hash `json:"hashes"`
+	// Revision decreases only if all coordinators start with empty or restored directories.
+	Revision uint64 `json:"revision"`
+}
+
+// loadRevision leaves s.savedRevision at 0 if the file is missing or damaged. The next recordLiveBlobs then replaces it.
+func (s *store) loadRevision() {
+	text, _ := os.ReadFile(filepath.Join(s.directory, revisionFileName))
+	s.savedRevision, _ = strconv.ParseUint(string(text), 10, 64)
+}
+
+// recordLiveBlobs protects the copies of live from a collection at an earlier revision, also after a restart.
+func (s *store) recordLiveBlobs(live LiveBlobs) error {
+	s.mutex.Lock()
+	for _, hash := range live.Hashes {
+		if state := s.copies[hash]; state != nil {
+			state.revision = max(state.revision, live.Revision)
+		}
+	}
+	s.mutex.Unlock()
+	if live.Revision <= s.savedRevision {
+		return nil
+	}
+	err := durable.WriteFile(filepath.Join(s.directory, revisionFileName), strconv.AppendUint(nil, live.Revision, 10))
+	if err == nil {
+		s.savedRevision = live.Revision
+	}
+	return err
+}
