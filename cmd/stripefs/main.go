@@ -17,13 +17,13 @@ import (
 	"lakemoor.example/crashcut/stripefs/workload"
 )
 
-// exitFailure is the exit status of every error, and crashcut's status for bad usage or input.
+// exitFailure is the exit status of an error, and crashcut's status for bad usage or input.
 const exitFailure = 2
 
 func main() {
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "stripefs:", err)
-		os.Exit(exitFailure)
+		os.Exit(target.GetExitStatus(err, exitFailure))
 	}
 }
 

@@ -196,7 +196,8 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		} else {
 			message, err = server.handleStep(message)
 		}
-		if err == nil {
+		// The server may have turned a failure of the machine into a response, which the script could catch.
+		if err = cmp.Or(local.GetResourceError(), err); err == nil {
 			err = socket.sendFrame(message, anyProcessor)
 		}
 	}

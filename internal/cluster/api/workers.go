@@ -85,6 +85,8 @@ type Grant struct {
 	Unit job.Unit `json:"unit"`
 	// InputHash is HashInputs of Spec.Trace and Unit.
 	InputHash digest.Hash `json:"input_hash"`
+	// MayCommitError means that an earlier attempt has ended with FailRequest.HasResultError.
+	MayCommitError bool `json:"may_commit_error,omitempty"`
 	// InlineBlobs has those of Unit.Blobs that are on no storage node.
 	InlineBlobs InlineBlobs `json:"inline_blobs,omitempty"`
 }
@@ -135,6 +137,10 @@ type FailRequest struct {
 	// IsWorkerFault means that the cause is not the unit: a shutdown, a full disk, an unreachable
 	// peer. Such a failure does not count toward the unit's retry limit.
 	IsWorkerFault bool `json:"is_worker_fault,omitempty"`
+	// IsStorageFull means that the storage nodes have no space for an output, which is no fault of the unit or the worker.
+	IsStorageFull bool `json:"is_storage_full,omitempty"`
+	// HasResultError means that the worker has withheld a result with an error, because its machine may be the cause.
+	HasResultError bool `json:"has_result_error,omitempty"`
 	// IsProgramMissing means that the cause is job.ErrMissingProgram, which another worker may not have.
 	IsProgramMissing bool `json:"is_program_missing,omitempty"`
 }

@@ -36,7 +36,7 @@ func (w *worker) getTargetAffinity(target digest.Hash) int {
 
 // getAffinity ranks a job by what the worker need not fetch or start for it.
 func (w *worker) getAffinity(active *activeJob) int {
-	if active.failedWorkers[w.name] {
+	if active.failedWorkers[w.name] || active.readyUnits.Front().Value.(*unit).errorWorkerName == w.name {
 		return -1
 	}
 	affinity := 3 * w.getTargetAffinity(active.record.Spec.Target)

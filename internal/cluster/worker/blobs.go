@@ -129,10 +129,7 @@ func (w *worker) prefetchBuild(ctx context.Context, hash digest.Hash) {
 }
 
 func (w *worker) prefetchBlob(ctx context.Context, hash digest.Hash) {
-	if hash.IsZero() {
-		return
-	}
-	if _, release, err := w.cache.Acquire(ctx, hash); err == nil { // A unit's own request reports a failure.
-		release()
+	if !hash.IsZero() {
+		w.cache.PrefetchBlob(ctx, hash)
 	}
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,10 +24,10 @@ const (
 
 func (w *worker) getState() (state api.WorkerState, freeSlotCount int) {
 	state = api.WorkerState{Name: w.config.Name, Incarnation: w.incarnation, Address: w.config.Address, SlotCount: w.config.SlotCount}
-	if err := job.CheckScratchSpace(w.scratchRoot); err != nil {
+	if err := cmp.Or(w.scratchRoot.RestoreDirectory(), job.CheckScratchSpace(w.scratchRoot.Path)); err != nil {
 		state.Fault = err.Error()
 	}
-	if state.FreeScratchBytes = execution.GetFreeBytes(w.scratchRoot); w.config.Sandbox != nil {
+	if state.FreeScratchBytes = execution.GetFreeBytes(w.scratchRoot.Path); w.config.Sandbox != nil {
 		state.FreeScratchBytes = min(state.FreeScratchBytes, w.config.Sandbox.ScratchBytes)
 	}
 	w.mutex.Lock()

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,9 @@ const (
 )
 
 var (
-	errObsolete  = errors.New("the result is no longer needed")
-	errAbandoned = errors.New("the executor ignores its timeout")
+	errObsolete    = errors.New("the result is no longer needed")
+	errAbandoned   = errors.New("the executor ignores its timeout")
+	errUnconfirmed = errors.New("the result has an error that another attempt must confirm")
 )
 
 // startUnit reserves a slot, unless this worker still runs or reports the unit from an earlier grant.
@@ -106,9 +108,12 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 
 	status := statusObsolete
 	request := api.CompleteRequest{WorkerName: w.config.Name, ID: grant.ID, InputHash: grant.InputHash, Result: result, Build: w.build}
+	if err == nil && result.HasError() && !grant.MayCommitError {
+		err = fmt.Errorf("%w: %s", errUnconfirmed, cmp.Or(result.Error, result.Summary.DeferredError))
+	}
 	if err == nil {
 		request.InlineBlobs, err = blobs.storeOutputs(lifetime, result)
-		isWorkerFault = err != nil
+		isWorkerFault = err != nil && !errors.Is(err, blobstore.ErrDiskFull)
 	}
 	if err == nil {
 		status, err = w.commitResult(lifetime, request)
@@ -131,14 +136,14 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 // be missing on every worker, and scratch space that is free again after the unit may have been filled by the unit.
 func (w *worker) isOwnFault(err error) bool {
 	return errors.Is(err, errShutdown) || errors.Is(err, execution.ErrEnvironment) && !errors.Is(err, blobstore.ErrNotFound) ||
-		job.CheckScratchSpace(w.scratchRoot) != nil
+		job.CheckScratchSpace(w.scratchRoot.Path) != nil
 }
 
 func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBlobs) (job.Result, error) {
 	runner := execution.Runner{
 		Executor:    w.config.Executor,
 		Blobs:       blobs,
-		ScratchRoot: w.scratchRoot,
+		ScratchRoot: w.scratchRoot.Path,
 		Sandbox:     w.config.Sandbox,
 		Processes:   w.processes,
 		Timeout:     w.config.UnitTimeout,
@@ -153,12 +158,16 @@ func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBl
 		result, err := runner.Execute(ctx, grant.Spec, grant.Unit)
 		finished <- completion{result, err}
 	}()
-	select {
-	case completed := <-finished:
-		return completed.result, completed.err
-	case <-time.After(w.config.UnitTimeout + abandonDelay):
-		return job.Result{}, fmt.Errorf("%w of %s", errAbandoned, w.config.UnitTimeout)
+	// Execute makes up to two attempts. A pause of this process costs one tick, so the executor then still has time to stop.
+	ticks := time.Tick(time.Second)
+	for range (2*w.config.UnitTimeout + abandonDelay) / time.Second {
+		select {
+		case completed := <-finished:
+			return completed.result, completed.err
+		case <-ticks:
+		}
 	}
+	return job.Result{}, fmt.Errorf("%w of %s", errAbandoned, w.config.UnitTimeout)
 }
 
 // commitResult retries through leader changes. It returns an error if the result is rejected.
@@ -181,7 +190,8 @@ func (w *worker) commitResult(ctx context.Context, request api.CompleteRequest) 
 func (w *worker) reportFailure(ctx context.Context, id api.UnitID, cause error, isWorkerFault bool) {
 	message := cause.Error()
 	request := api.FailRequest{WorkerName: w.config.Name, ID: id, Message: message[:min(len(message), maximumMessageBytes)],
-		IsWorkerFault: isWorkerFault, IsProgramMissing: errors.Is(cause, job.ErrMissingProgram)}
+		IsWorkerFault: isWorkerFault, IsProgramMissing: errors.Is(cause, job.ErrMissingProgram),
+		IsStorageFull: errors.Is(cause, blobstore.ErrDiskFull), HasResultError: errors.Is(cause, errUnconfirmed)}
 	for ctx.Err() == nil {
 		err := w.client.FailUnit(ctx, request)
 		if err == nil {

@@ -74,7 +74,7 @@ type worker struct {
 	cache       *blobstore.Cache
 	table       *sharedtable.Node
 	revocations node.Revocations
-	scratchRoot string
+	scratchRoot *execution.ScratchRoot
 	processes   *process.Pool
 	reserve     *memoryReserve
 	metrics     metrics
@@ -134,7 +134,7 @@ func Run(ctx context.Context, config Config) error {
 	tableClient := config.Credential.NewHTTPClient(credentials.Worker)
 	defer tableClient.CloseIdleConnections()
 	w := &worker{
-		config: config, incarnation: incarnation, build: build, cache: cache, scratchRoot: scratchRoot.Path, processes: processes,
+		config: config, incarnation: incarnation, build: build, cache: cache, scratchRoot: scratchRoot, processes: processes,
 		metrics:   newMetrics(registry, config.SlotCount),
 		client:    coordinators,
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +29,7 @@ type fixture struct {
 	t             *testing.T
 	authority     *credentials.Authority
 	workerAddress string
+	config        Config
 	grants        chan api.Grant
 	responses     chan api.LeaseResponse
 	completions   chan api.CompleteRequest
@@ -120,6 +123,9 @@ func executeScript(ctx context.Context, spec job.Spec, unit job.Unit, environmen
 	if string(unit.Payload) == "panic" {
 		panic("executor bug")
 	}
+	if string(unit.Payload) == "error" {
+		return job.Result{Error: "invalid input"}, nil
+	}
 	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 	if err != nil {
 		return job.Result{}, err
@@ -163,7 +169,7 @@ func startFixture(t *testing.T, config Config) *fixture {
 	), t.TempDir(), t.TempDir()
 	config.Address, config.Sandbox = config.Listener.Addr().String(), &sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}
 	ctx, cancel := context.WithCancel(t.Context())
-	f.workerAddress, f.stopWorker = config.Address, cancel
+	f.config, f.workerAddress, f.stopWorker = config, config.Address, cancel
 	go func() {
 		f.workerExits <- Run(ctx, config)
 		close(f.workerExits)
@@ -342,4 +348,36 @@ func TestAnnouncedBlobIsFetched(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.responses <- api.LeaseResponse{Prefetches: []digest.Hash{traceHash}}
 	f.waitUntil("the inventory lists the blob", func() bool { return slices.Contains(f.heartbeat.AddedBlobs, traceHash) })
+}
+
+func TestErrorIsCommittedOnlyByASecondAttempt(t *testing.T) {
+	f := startFixture(t, Config{})
+	id := f.grantUnit("job", "error")
+	select {
+	case completion := <-f.completions:
+		t.Fatalf("the first attempt has committed %q", completion.Result.Error)
+	case failure := <-f.failures:
+		if !failure.HasResultError || failure.IsWorkerFault {
+			t.Fatalf("failure is %+v, expected only HasResultError", failure)
+		}
+	}
+	id.Path = "/0"
+	f.grants <- api.Grant{ID: id, Unit: job.Unit{Payload: []byte("error")}, MayCommitError: true}
+	if message := f.requireCompletion(id).Result.Error; message != "invalid input" {
+		t.Errorf("the second attempt has committed the error %q", message)
+	}
+}
+
+func TestRemovedDirectoriesAreCreatedAgain(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.requireCompletion(f.grantUnit("first", "true"))
+	for _, directory := range []string{f.config.DataDirectory, f.config.ScratchParent} {
+		for _, path := range testutil.RequireValue(filepath.Glob(directory + "/*"))(t) {
+			if err := os.RemoveAll(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	f.waitUntil("the scratch root exists", func() bool { return len(testutil.RequireValue(os.ReadDir(f.config.ScratchParent))(t)) > 0 })
+	f.requireCompletion(f.grantUnit("second", "cat $0"))
 }

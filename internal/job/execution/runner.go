@@ -109,6 +109,8 @@ type Environment struct {
 	scratchDirectory     string
 	requiresNewProcesses bool
 	hasReusedProcess     atomic.Bool
+	// pathsByHash has the results of GetBlobPath, so that each blob is verified once.
+	pathsByHash sync.Map
 
 	mutex        sync.Mutex
 	blobPaths    []string
@@ -132,12 +134,16 @@ func (r Runner) NewEnvironment() (*Environment, error) {
 
 // GetBlobPath implements job.Environment.
 func (e *Environment) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
+	if path, exists := e.pathsByHash.Load(hash); exists {
+		return path.(string), nil
+	}
 	path, release, err := e.runner.Blobs.Acquire(ctx, hash)
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", ErrEnvironment, err)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.pathsByHash.Store(hash, path)
 	e.blobPaths, e.releases = append(e.blobPaths, path), append(e.releases, release)
 	if e.runner.IsTrusted != nil && e.runner.IsTrusted(hash) {
 		e.trustedPaths = append(e.trustedPaths, path)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -24,7 +25,9 @@ const (
 type ScratchRoot struct {
 	// Path is absolute and has no symbolic links.
 	Path string
-	lock *os.File
+
+	mutex sync.Mutex
+	lock  *os.File
 }
 
 // CreateScratchRoot creates a scratch root in parent, and removes those that killed processes left
@@ -51,15 +54,38 @@ func CreateScratchRoot(parent string) (*ScratchRoot, error) {
 	if err != nil {
 		return nil, err
 	}
-	lock, err := lockDirectory(path, unix.LOCK_EX)
-	if err != nil {
-		return nil, errors.Join(err, os.Remove(path))
-	}
-	root := &ScratchRoot{Path: path, lock: lock}
-	if err := errors.Join(os.WriteFile(filepath.Join(path, lockedMarker), nil, 0o600), checkFileSystem(path)); err != nil {
+	root := &ScratchRoot{Path: path}
+	if err := errors.Join(root.acquireLock(), checkFileSystem(path)); err != nil {
 		return nil, errors.Join(fmt.Errorf("scratch directory %s: %w", parent, err), root.Close())
 	}
 	return root, nil
+}
+
+func (r *ScratchRoot) acquireLock() error {
+	lock, err := lockDirectory(r.Path, unix.LOCK_EX)
+	if err != nil {
+		return err
+	}
+	_, r.lock = r.lock.Close(), lock // Only a removed directory has an earlier lock.
+	return os.WriteFile(filepath.Join(r.Path, lockedMarker), nil, 0o600)
+}
+
+// RestoreDirectory creates the scratch root again if another program has removed it. It fails if another user has
+// created the path.
+func (r *ScratchRoot) RestoreDirectory() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var status unix.Stat_t
+	switch err := unix.Lstat(r.Path, &status); {
+	case err == nil && int(status.Uid) != os.Geteuid():
+		return fmt.Errorf("scratch directory %s belongs to user %d, expected %d", r.Path, status.Uid, os.Geteuid())
+	case !errors.Is(err, unix.ENOENT):
+		return os.NewSyscallError("lstat "+r.Path, err)
+	}
+	if err := os.Mkdir(r.Path, 0o700); err != nil {
+		return err
+	}
+	return r.acquireLock()
 }
 
 // Close removes the scratch root.

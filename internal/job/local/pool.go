@@ -149,6 +149,9 @@ func (p *Pool) executeWithRetries(next queuedUnit) (job.Result, error) {
 	ctx := next.job.ctx
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		result, err := p.execute(ctx, next.spec, next.unit)
+		if err == nil && result.HasError() { // The machine may be the cause.
+			result, err = p.execute(ctx, next.spec, next.unit)
+		}
 		if err == nil {
 			return result, nil
 		}

@@ -14,7 +14,6 @@ import (
 	"lakemoor.example/crashcut/internal/base/recordbatch"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
-	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
@@ -45,7 +44,8 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	arguments := source.Disks.ListArguments(source.Seed, filepath.Join(directory, traceName))
 	command := environment.NewCommand(ctx, targetPath, append(arguments, filepath.Join(ScriptDirectory, source.Main))...)
 	command.Stdout, command.Stderr = &output, &output
-	command.Env = append(command.Environ(), fmt.Sprintf("%s=%s %s", recordbatch.TargetVariable, spec.Target, targetPath))
+	command.Env = append(command.Environ(), fmt.Sprintf("%s=%s %s", recordbatch.TargetVariable, spec.Target, targetPath),
+		protocol.RetryVariable+"=1")
 	if !NeedsAllExecutions(spec) {
 		command.Env = append(command.Env, protocol.DeferralVariable+"="+deferral)
 	}
@@ -57,10 +57,10 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	recorded := &report.Recording{Output: crashdump.Summarize(output.String())}
 	result.Summary.Recording = recorded
 	result.Summary.Statistics.CPUSeconds = (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()
-	switch status := command.ProcessState.ExitCode(); {
-	case status < 0 || status >= sandbox.ExitAborted: // A signal or a limit of this machine has ended it.
+	switch {
+	case protocol.IsMachineError(err):
 		return job.Result{}, fmt.Errorf("the target did not record the script: %w: %s", err, recorded.Output)
-	case status != 0:
+	case !command.ProcessState.Success():
 		result.Error, recorded.Output = cmp.Or(TrimProgramName(recorded.Output), "the target did not record it: "+err.Error()), ""
 	}
 	return result, nil
@@ -94,6 +94,9 @@ func StoreTrace(ctx context.Context, spec job.Spec, environment job.Environment,
 	}
 	if err == nil {
 		first, err = trace.ReadFileWithoutData(path)
+	}
+	if protocol.IsMachineError(err) {
+		return StoredTrace{}, err
 	}
 	if err != nil || header.Target != spec.Target.String() {
 		result.Error = "the target wrote no trace with its own hash; it is not a target, or it was replaced"

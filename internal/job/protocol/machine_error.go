@@ -1,0 +1,26 @@
+package protocol
+
+import (
+	"errors"
+	"os/exec"
+	"slices"
+	"syscall"
+
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+// RetryVariable is set for a recorder whose caller retries it after the exit status sandbox.ExitAborted.
+const RetryVariable = "CRASHCUT_RETRIES_RECORDER"
+
+// machineErrnos depend on no script, trace or image.
+var machineErrnos = []error{
+	syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EAGAIN, syscall.EIO, syscall.EROFS,
+}
+
+// IsMachineError reports whether err comes from a failing or exhausted resource, or from a child process that was killed or aborted.
+func IsMachineError(err error) bool {
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && (exit.ExitCode() < 0 || exit.ExitCode() >= sandbox.ExitAborted) {
+		return true
+	}
+	return slices.ContainsFunc(machineErrnos, func(errno error) bool { return errors.Is(err, errno) })
+}
