@@ -10,6 +10,6 @@ Found by the independent test of the cluster, of the commands and of the operati
   Commands and snapshots of version 3 still derive their replacements, and the client also sends the former hash of the flags to match those jobs.
 - **Rejected:** expiring only whole batches, under which a long-lived batch name fills the ledger with passing jobs.
 - **Cost:** `submit --batch` parses each script once more. A failing script that was deleted fails its batch while that name is in use.
-  Jobs without an input identity, as those of 0a65bac, cannot be replaced and still expire one by one.
+  So does a failing job of 0a65bac, which nothing can replace.
 - **Test:** `batch_test.go` of the ledger, `TestReplacementDependsOnNeitherSpellingNorTiming` and `TestBatchesOfEarlierReleasesOpenAndDoNotPass`.
   `TestOnlyTheSameInputReplacesAJob` keeps its expectations, and now submits the check as the client does.

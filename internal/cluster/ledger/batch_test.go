@@ -172,3 +172,10 @@ func TestCauseThatSpansAnUpgradeIsListedOnce(t *testing.T) {
 		t.Errorf("the findings are %+v, expected former with both files, and other", findings)
 	}
 }
+
+func TestBatchOfTheFirstReleaseDoesNotExpireInPart(t *testing.T) {
+	l := newTestLedger(t)
+	failed, queued := l.finishJob(l.submitJob("ada", "night", 1).JobID, failedSummary), l.submitJob("ada", "night", 2).JobID
+	l.advanceHours(10)
+	l.requireBatch(failed, queued)
+}

@@ -42,7 +42,8 @@ func (l *Ledger) ageJobs(aging Aging) Effect {
 	}
 	// Without a current job that has not passed, the rest of its batch would pass.
 	isExpired := func(record *Job) bool {
-		decidesBatch := record.isReplaceable() && record.ReplacedBy == "" && !record.hasPassed()
+		isOfEarlierRelease := record.Batch != "" && record.EngineVersion == "" // It may have no Input.
+		decidesBatch := (record.isReplaceable() || isOfEarlierRelease) && record.ReplacedBy == "" && !record.hasPassed()
 		return isPastRetention(record) && (!decidesBatch || !isBatchRetained[[2]string{record.Developer, record.Batch}])
 	}
 	l.Uptime += aging.Elapsed

@@ -64,6 +64,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 	for index, submission := range submit.Request.Submissions {
 		id := submit.getJobID(index)
 		rejection, existing := submit.Rejections[index], l.jobsByID[id]
+		record := existing
 		if existing != nil {
 			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
 			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
@@ -72,7 +73,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 				existing.SubmissionRevision, existing.Revision = l.Revision, l.Revision // The developer has reverted the input.
 			}
 		} else if rejection == nil {
-			record := &Job{
+			record = &Job{
 				ID: id, Name: submission.Name, Developer: submit.Developer, Batch: submit.Request.Batch, Session: submit.Request.Session,
 				Spec: submission.Spec, Cost: submission.Cost, Input: submission.Input,
 				SubmittedAt: now, SubmissionRevision: l.Revision, Revision: l.Revision,
@@ -89,7 +90,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 			continue
 		}
 		effect.Submitted[index].JobID = id
-		switch record := l.jobsByID[id]; {
+		switch {
 		case version <= version3:
 			l.deriveReplacements(l.jobVersions[record.getVersionKey()])
 		case existing != nil:
