@@ -8,22 +8,15 @@ import (
 )
 
 // A channel is any object through which a process can learn that another has reached some point,
-// such as a lock or a name. As in a vector clock race detector, the call that changes the object
+// such as a semaphore or a name. As in a vector clock race detector, the call that changes the object
 // releases the channel when it begins, and the call that observes it acquires the channel when it
 // returns. These types are the keys of channels.
 type (
 	// nameChannel is the existence of an absolute path, and listingChannel the entries of a directory.
 	nameChannel    string
 	listingChannel string
-	// contentChannel is the content and size of a file, by its original path.
-	contentChannel string
 	// notificationChannel is any change that inotify can report.
 	notificationChannel struct{}
-	// lockChannel is all locks of a traced file, or else of the file with an original path.
-	lockChannel struct {
-		file *file
-		path string
-	}
 	// protocolChannel is all that was sent with a socket protocol, for data whose sender is not known.
 	protocolChannel string
 	eventfdChannel  struct{ description *openDescription }
@@ -51,85 +44,8 @@ func (m *model) getOriginalPath(absolutePath string) string {
 	return cmp.Or(m.originalPaths[absolutePath], absolutePath)
 }
 
-// releaseContent models the start of a call that changes the regular file d.
-func (m *model) releaseContent(t *thread, d descriptor) {
-	if d.isFile() {
-		m.releaseChannel(t, contentChannel(m.getOriginalPath(d.target)))
-		m.releaseChannel(t, notificationChannel{})
-	}
-}
-
-func (m *model) beginContentChange(t *thread, c *call) { m.releaseContent(t, c.getDescriptor(0)) }
-
-// readDescriptorStatus models fstat. That of a write-only descriptor is how the C library sizes a buffer, and adds no order.
-func (m *model) readDescriptorStatus(t *thread, c *call) {
-	if d := c.getDescriptor(0); d.isFile() && d.description != nil && d.description.isReadable {
-		m.acquireChannel(t, contentChannel(m.getOriginalPath(d.target)))
-	}
-}
-
-// readPathStatus returns the handler of a stat call, which reveals a size.
-func readPathStatus(argument pathArgument) func(*model, *thread, *call) {
-	return func(m *model, t *thread, c *call) {
-		if len(c.names.existing) == 0 && argument.directory != noArgument {
-			m.readDescriptorStatus(t, c)
-		}
-		for _, absolutePath := range c.names.existing {
-			m.acquireChannel(t, contentChannel(m.getOriginalPath(absolutePath)))
-		}
-	}
-}
-
 func (m *model) listDirectory(t *thread, c *call) {
 	m.acquireChannel(t, listingChannel(c.getDescriptor(0).target))
-}
-
-func (m *model) getLockKey(description *openDescription) lockChannel {
-	if description.file != nil {
-		return lockChannel{file: description.file}
-	}
-	return lockChannel{path: m.getOriginalPath(description.target)}
-}
-
-// getLockedDescription returns the description in the first argument of c, or a new one if the command inherited it.
-func (c *call) getLockedDescription() *openDescription {
-	d := c.getDescriptor(0)
-	return cmp.Or(d.description, &openDescription{target: d.target})
-}
-
-func (c *call) isUnlock() bool {
-	return c.hasFlag(1, "LOCK_UN") || c.hasFlag(2, "F_UNLCK") && strings.Contains(c.getArgument(1), "SETLK")
-}
-
-// releaseLock models the start of flock and fcntl. The conversion of a lock releases the former one.
-func (m *model) releaseLock(t *thread, c *call) {
-	if c.name != "flock" && !strings.Contains(c.getArgument(1), "SETLK") {
-		return
-	}
-	description := c.getLockedDescription()
-	if key := m.getLockKey(description); c.isUnlock() || description.hasLock || t.process.recordLocks[key] {
-		m.releaseChannel(t, key)
-	}
-}
-
-// acquireLock models the return of flock, and of an fcntl that sets or tests a lock.
-func (m *model) acquireLock(t *thread, c *call) {
-	description := c.getLockedDescription()
-	key := m.getLockKey(description)
-	if c.isUnlock() {
-		if c.name == "flock" || strings.Contains(c.getArgument(2), "l_start=0, l_len=0") {
-			description.hasLock = false
-			delete(t.process.recordLocks, key)
-		}
-		return
-	}
-	m.acquireChannel(t, key)
-	switch command := c.getArgument(1); {
-	case strings.HasPrefix(command, "F_SETLK"):
-		t.process.recordLocks[key] = true
-	case !strings.Contains(command, "GETLK"):
-		description.hasLock = true
-	}
 }
 
 // getIPCChannel returns the object in the first argument of a sem*, msg* or mq_* call.

@@ -37,31 +37,25 @@ type conflictFinder struct {
 	objects map[any]objectHistory
 	// blocks is indexed by a file ID and a block.
 	blocks map[[2]int64][]int
-	// truncates and writes are indexed by a file ID. writes omits those that a truncate has cut.
-	truncates, writes map[int][]int
 }
 
 // objectHistory holds the last exclusive call on an object, and the shared calls since.
 type objectHistory struct{ exclusive, shared []int }
 
-// findConflicts returns, for each call, earlier ones that it must follow so that every call succeeds and the final
-// files are the observed ones.
+// findConflicts returns, for each call, earlier ones that it must follow so that every call succeeds and
+// overlapping writes keep their order.
 func findConflicts(calls []sdktrace.HistoryCall, changes []entryChange) [][]int {
 	f := conflictFinder{
 		calls: calls, conflicts: make([][]int, len(calls)), objects: map[any]objectHistory{}, blocks: map[[2]int64][]int{},
-		truncates: map[int][]int{}, writes: map[int][]int{},
 	}
 	for index, call := range calls {
 		switch call.Name {
 		case "mark", "close":
-		case "fsync", "sync_range":
+		case "fsync", "sync_range", "truncate":
 			f.useOpenFile(index)
 		case "write":
 			f.useOpenFile(index)
 			f.addWrite(index)
-		case "truncate":
-			f.useOpenFile(index)
-			f.addTruncate(index)
 		default:
 			f.addNameCall(index, changes[index])
 		}
@@ -109,7 +103,7 @@ func (f *conflictFinder) getEnd(index int) int64 {
 	return f.calls[index].Offset + int64(len(f.calls[index].Data))
 }
 
-// addWrite orders a write after those that it overlaps, and after the truncates to a size below its end.
+// addWrite orders a write after those that it overlaps.
 func (f *conflictFinder) addWrite(index int) {
 	fileID, start, end := f.calls[index].FileID, f.calls[index].Offset, f.getEnd(index)
 	for block := start >> blockShift; block<<blockShift < end; block++ {
@@ -122,26 +116,5 @@ func (f *conflictFinder) addWrite(index int) {
 			return start <= otherStart && otherEnd <= end
 		}), index)
 	}
-	for _, truncate := range slices.Backward(f.truncates[fileID]) {
-		if f.calls[truncate].Offset < end {
-			f.conflicts[index] = append(f.conflicts[index], truncate)
-			break
-		}
-	}
-	f.conflicts[index], f.writes[fileID] = slices.Compact(f.conflicts[index]), append(f.writes[fileID], index)
-}
-
-// addTruncate orders a truncate after the previous one, and after the writes that end beyond its size.
-func (f *conflictFinder) addTruncate(index int) {
-	fileID, size := f.calls[index].FileID, f.calls[index].Offset
-	truncates := f.truncates[fileID]
-	f.conflicts[index] = append(f.conflicts[index], truncates[max(len(truncates)-1, 0):]...)
-	f.truncates[fileID] = append(truncates, index)
-	f.writes[fileID] = slices.DeleteFunc(f.writes[fileID], func(write int) bool {
-		isCut := f.getEnd(write) > size
-		if isCut {
-			f.conflicts[index] = append(f.conflicts[index], write)
-		}
-		return isCut
-	})
+	f.conflicts[index] = slices.Compact(f.conflicts[index])
 }

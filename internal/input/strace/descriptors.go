@@ -11,14 +11,18 @@ import (
 type openDescription struct {
 	// file is nil unless the description is that of a traced file.
 	file *file
+	// state is nil unless a traced call has opened the description by a path.
+	state *fileState
 	// target is the latest descriptor target that strace has printed for a socket, and the first for any other file.
 	target                 string
 	offset                 int64
 	isReadable, isWritable bool
 	isAppend               bool
 	syncAfter              trace.Op // Fsync for O_SYNC, Fdatasync for O_DSYNC, and otherwise 0.
-	// hasLock is whether closing the description can release a file lock.
-	hasLock     bool
+	// lastWriter has made the last write at the file position, which belongs to run and has ended at writeEnd.
+	lastWriter  *process
+	run         *writeRun
+	writeEnd    int64
 	isListening bool
 	// isReceived marks a description from SCM_RIGHTS, whose offset and flags are not known.
 	isReceived bool
@@ -113,8 +117,11 @@ func (m *model) closeEntry(t *thread, number int) {
 	if entry.description.isWritable {
 		m.closeStream(t, entry.description.target)
 	}
-	if key := m.getLockKey(entry.description); entry.description.hasLock || t.process.recordLocks[key] {
-		m.releaseChannel(t, key)
+	if !entry.description.isWritable || entry.description.isReadable || getProtocol(entry.description.target) != "" {
+		m.closeReader(t, entry.description.target)
+	}
+	if d := (descriptor{target: entry.description.target, description: entry.description}); d.isFile() {
+		m.findFileState(d).locks.closeLocks(t, entry.description)
 	}
 }
 
@@ -157,13 +164,11 @@ func (m *model) controlDescriptor(t *thread, c *call) {
 	case "F_SETFD":
 		t.setCloseOnExec(c.getDescriptor(0).number, c.hasFlag(2, "FD_CLOEXEC"))
 	case "F_SETFL":
-		if description := m.findDescription(c, c.getDescriptor(0)); description != nil {
+		if description := m.findAnyDescription(c, c.getDescriptor(0)); description != nil {
 			description.isAppend = c.hasFlag(2, "O_APPEND") // F_SETFL cannot change O_SYNC.
 		}
 	default:
-		if strings.Contains(command, "ETLK") {
-			m.acquireLock(t, c)
-		}
+		m.finishLock(t, c)
 	}
 }
 

@@ -35,6 +35,9 @@ type file struct {
 	reads   []fileRead
 	// writers are the processes that have changed the content.
 	writers []*process
+	state   fileState
+	// hasObservedOffsets is whether a process has asked for its file position after a write.
+	hasObservedOffsets bool
 }
 
 // fileRead is a read of the bytes [start, end) that returned on a line of the log.

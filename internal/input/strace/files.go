@@ -1,6 +1,7 @@
 package strace
 
 import (
+	"math"
 	"os"
 	"path"
 	"slices"
@@ -41,7 +42,7 @@ func (c *call) reportUnknownFile(filePath string) {
 
 // addFileEvent records and applies an event on the inode f.
 func (m *model) addFileEvent(t *thread, c *call, f *file, event trace.Event) {
-	change := &contentChange{Event: event, call: c}
+	change, formerSize := &contentChange{Event: event, call: c}, f.size
 	if f.applyContentChange(change); !event.Op.IsSync() && !slices.Contains(f.writers, t.process) {
 		f.writers = append(f.writers, t.process)
 	}
@@ -55,8 +56,16 @@ func (m *model) addFileEvent(t *thread, c *call, f *file, event trace.Event) {
 	}
 	if m.addEvent(t, c, f, event); m.history != nil {
 		change.clock = slices.Clone(t.process.clock[:len(m.history.owners)])
-	} else if !isLinked {
+	} else if change.clock = slices.Clone(t.process.clock); !isLinked {
 		m.timeline.entries[f.removal].event.Handle = event.Handle
+	}
+	if run := c.placement.run; f.size != formerSize {
+		f.state.releaseSize(change.clock, c.placement.isAppend || run != nil && run.isShared, f.size < formerSize)
+	} else if event.Op == trace.Truncate {
+		change.clock = nil // No process can observe it.
+	}
+	if event.Op == trace.Write {
+		f.state.notifyMappers(rangeClock{event.Offset, change.getEnd(), change.clock})
 	}
 }
 
@@ -78,6 +87,7 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 			if d.isFile() && m.isFIFO(d.target) {
 				m.acquireChannel(t, rendezvousChannel{d.target, !description.isWritable})
 			}
+			description.state = m.findPathState(d.target)
 			return
 		}
 		m.observeServer(t, l.server)
@@ -96,10 +106,12 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 			c.reportUnknownFile(d.target)
 			return
 		}
-		if f.size > 0 && (flagsIndex == noArgument || hasFlag("O_TRUNC")) {
+		// In another schedule of a history, the file may not be empty.
+		if (f.size > 0 || m.history != nil && !hasFlag("O_EXCL")) && (flagsIndex == noArgument || hasFlag("O_TRUNC")) {
+			c.placement.isTruncatingOpen = true
 			m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate})
 		}
-		description.file = f
+		description.file, description.state = f, &f.state
 	}
 }
 
@@ -113,9 +125,19 @@ func selectSync(isSync, isDataSync bool) trace.Op {
 	return 0
 }
 
-func (m *model) seekFile(_ *thread, c *call) {
-	if description := m.findAnyDescription(c, c.getDescriptor(0)); description != nil {
-		description.offset = c.getResult()
+func (m *model) seekFile(t *thread, c *call) {
+	d := c.getDescriptor(0)
+	description := m.findAnyDescription(c, d)
+	if description == nil {
+		return
+	}
+	if description.offset = c.getResult(); !c.hasFlag(2, "SEEK_CUR") {
+		description.run, description.lastWriter = nil, nil
+	} else if description.file != nil && description.lastWriter == t.process {
+		description.file.hasObservedOffsets = true
+	}
+	if c.hasFlag(2, "SEEK_END") && d.isFile() {
+		m.observeSize(t, c, d, c.getResult()-c.getInteger(1))
 	}
 }
 
@@ -150,14 +172,26 @@ func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int
 		}
 		m.receiveBytes(t, d, c.getStreamLength(d), c.name == "tee")
 	}
+	var offset int64
+	if description != nil {
+		offset = description.advanceOffset(c.getExplicitOffset(offsetIndex), c.getResult())
+	}
+	switch {
+	case !m.isUntracedFile(d):
+	case !description.hasKnownOffset():
+		m.findFileState(d).observeRange(t, 0, math.MaxInt64)
+	case c.getResult() == 0:
+		t.process.clock.mergeClock(description.state.shrinkClock)
+	default:
+		description.state.observeRange(t, offset, offset+c.getResult())
+	}
 	if description == nil {
 		return nil, 0
 	}
-	offset := description.advanceOffset(c.getExplicitOffset(offsetIndex), c.getResult())
 	if f := description.file; f != nil {
 		// Bytes beyond the size come from writes that have not returned.
 		for c.getResult() > 0 && offset+c.getResult() > f.size {
-			if !m.applyPendingCall(func(other *call) bool { return other.isWriteTo(f) }) {
+			if !m.applyPendingCall(func(other *call) bool { return other.isWriteTo(&f.state) }) {
 				break
 			}
 		}
@@ -169,12 +203,12 @@ func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int
 	return description, offset
 }
 
-func (c *call) isWriteTo(f *file) bool {
+func (c *call) isWriteTo(s *fileState) bool {
 	if !strings.Contains(c.name, "write") {
 		return false
 	}
 	description := c.getDescriptor(0).description
-	return description != nil && description.file == f
+	return description != nil && description.state == s
 }
 
 // writeFile returns the handler of a write call.
@@ -186,8 +220,15 @@ func writeFile(offsetIndex int) func(*model, *thread, *call) {
 	}
 }
 
+// writeFlagsIndex is the index of the flags of pwritev2.
+const writeFlagsIndex = 4
+
+// isAppendingWrite reports whether c writes at the end of the file. On Linux, O_APPEND overrides the offset of pwrite too.
+func (o *openDescription) isAppendingWrite(c *call) bool {
+	return o.isAppend && !c.hasFlag(writeFlagsIndex, "RWF_NOAPPEND") || c.hasFlag(writeFlagsIndex, "RWF_APPEND")
+}
+
 func (m *model) writeDescription(t *thread, c *call, description *openDescription, explicitOffset int64, data []byte) {
-	const flagsIndex = 4 // Of pwritev2.
 	if len(data) == 0 {
 		return
 	}
@@ -195,8 +236,8 @@ func (m *model) writeDescription(t *thread, c *call, description *openDescriptio
 	if explicitOffset < 0 {
 		position = description
 	}
-	// On Linux, O_APPEND overrides the offset of pwrite too.
-	if description.isAppend && !c.hasFlag(flagsIndex, "RWF_NOAPPEND") || c.hasFlag(flagsIndex, "RWF_APPEND") {
+	isAppend := description.isAppendingWrite(c)
+	if isAppend {
 		if position = description.file; explicitOffset >= 0 {
 			explicitOffset = description.file.size
 		} else {
@@ -204,10 +245,15 @@ func (m *model) writeDescription(t *thread, c *call, description *openDescriptio
 		}
 	}
 	offset := description.advanceOffset(explicitOffset, int64(len(data)))
+	if isAppend {
+		c.placement, description.lastWriter = placement{isAppend: true, file: description.file}, t.process
+	} else if explicitOffset < 0 {
+		c.placement = placement{run: description.extendRun(t.process, offset), file: description.file}
+	}
 	m.addFileEvent(t, c, description.file, trace.Event{Op: trace.Write, Offset: offset, Data: data})
 	description.file.changes[len(description.file.changes)-1].position = position
-	sync := selectSync(description.syncAfter == trace.Fsync || c.hasFlag(flagsIndex, "RWF_SYNC"),
-		description.syncAfter == trace.Fdatasync || c.hasFlag(flagsIndex, "RWF_DSYNC"))
+	sync := selectSync(description.syncAfter == trace.Fsync || c.hasFlag(writeFlagsIndex, "RWF_SYNC"),
+		description.syncAfter == trace.Fdatasync || c.hasFlag(writeFlagsIndex, "RWF_DSYNC"))
 	if sync != 0 {
 		// The sync begins after the write has taken effect.
 		syncCall := &call{name: c.name, entryLine: m.line, thread: t, stack: c.stack}
@@ -224,6 +270,7 @@ func copyData(arguments transfer) handler {
 		enter: func(m *model, t *thread, c *call) {
 			if destination := c.getDescriptor(arguments.destination); destination.target != m.outputTarget {
 				m.sendBytes(t, c, destination)
+				c.replicaChange = m.writeUntracedFile(t, c, destination, c.getExplicitOffset(arguments.destinationOffset))
 				c.forwardedStream = m.findStream(c.getDescriptor(arguments.source).target, false)
 			}
 		},
@@ -234,25 +281,47 @@ func copyData(arguments transfer) handler {
 				c.sentClock.mergeClock(t.process.clock)
 			}
 			description := m.findDescription(c, destination)
-			if c.getResult() == 0 || description == nil && destination.target != m.outputTarget {
+			if c.getResult() == 0 || description == nil && destination.target != m.outputTarget && c.replicaChange == nil {
 				return
 			}
-			var data []byte
-			switch {
-			case input != nil && input.file != nil:
-				data = input.file.readRange(offset, c.getResult())
-			case input != nil && !input.isReceived && m.isUnchangedFile(source):
-				data = readUntracedFile(c, source.target, offset)
-			default:
-				c.setError("the data comes from %s, which is neither traced nor an unchanged file that the command opened", source.target)
+			if change := c.replicaChange; change != nil && input != nil && input.file == nil && !input.isReceived && m.isUnchangedFile(source) {
+				s := m.findFileState(destination)
+				s.deferredReads = append(s.deferredReads, func() { change.Data = readUntracedFile(c, source.target, offset); m.recordError(c) })
+				return
 			}
-			if description != nil {
+			switch data := m.readCopiedData(c, source, input, offset); {
+			case c.replicaChange != nil:
+				if c.replicaChange.Data = data; data == nil {
+					m.findFileState(destination).replica = nil
+				}
+			case data == nil:
+				c.setError("the data comes from %s, which is neither traced nor an unchanged file, nor one that the command wrote from its start; "+
+					"copy it with read and write, as dd does", source.target)
+			case description != nil:
 				m.writeDescription(t, c, description, c.getExplicitOffset(arguments.destinationOffset), data)
-			} else {
+			default:
 				m.addOutput(t, c, data)
 			}
 		},
 	}
+}
+
+// readCopiedData returns the bytes that c has copied from offset of source, whose description is input, or nil if they are unknown.
+func (m *model) readCopiedData(c *call, source descriptor, input *openDescription, offset int64) []byte {
+	switch {
+	case input == nil || input.isReceived:
+	case input.file != nil:
+		return input.file.readRange(offset, c.getResult())
+	case m.isUnchangedFile(source):
+		return readUntracedFile(c, source.target, offset)
+	case input.hasKnownOffset() && input.state.replica != nil && len(input.state.mappers) == 0 && offset+c.getResult() <= input.state.minimumSize:
+		for _, readData := range input.state.deferredReads {
+			readData()
+		}
+		input.state.deferredReads = nil
+		return input.state.replica.readRange(offset, c.getResult())
+	}
+	return nil
 }
 
 // isUnchangedFile reports whether d is a regular file that has not changed since before the command.

@@ -14,8 +14,8 @@ type handler struct {
 	exit func(*model, *thread, *call)
 	// fail runs instead of both at the line where a call has failed.
 	fail func(*model, *thread, *call)
-	// failureErrno, unless empty, lets the parser drop a call that fails with another error.
-	failureErrno string
+	// failureErrnos, unless nil, lets the parser drop a call that fails with another error.
+	failureErrnos []string
 	// isSync makes a history run exit at the line where the call began.
 	isSync bool
 	// names runs before enter, and also for a call that fails.
@@ -27,6 +27,9 @@ type handler struct {
 	// ignoresZeroResult lets the parser drop a call that returns 0.
 	ignoresZeroResult bool
 }
+
+// lockErrnos are the errors of a lock that another owner holds, and peerErrnos those of a stream whose other end is closed.
+var lockErrnos, peerErrnos = []string{"EAGAIN", "EACCES"}, []string{"EPIPE", "ECONNRESET", "EIO"}
 
 // noArgument is the index of an argument that a variant of a call does not have.
 const noArgument = -1
@@ -68,11 +71,14 @@ func listProcessHandlers() map[string]handler {
 		"execve":       {enter: (*model).closeOnExec, exit: executeProgram(0)},
 		"execveat":     {enter: (*model).closeOnExec, exit: executeProgram(1)},
 		"unshare":      {exit: (*model).unshareState},
-		"wait4 waitid": {exit: (*model).joinChild},
+		"wait4 waitid": {exit: (*model).joinChild, fail: (*model).observeMissingChildren, failureErrnos: []string{"ECHILD"}},
 		"exit_group":   {enter: (*model).endProcess, needsNoResult: true},
 		exitCall:       {exit: (*model).endThread},
 		"chdir":        {exit: changeDirectory(firstPath)},
 		"fchdir":       {exit: changeDirectory(firstDescriptor)},
+
+		"rt_sigaction":                       {exit: (*model).setSignalHandler},
+		"rt_sigtimedwait " + childSignalCall: {exit: (*model).receiveChildSignal},
 
 		"mmap":   {exit: (*model).mapFile},
 		"munmap": {enter: (*model).unmapFile},
@@ -87,31 +93,31 @@ func listProcessHandlers() map[string]handler {
 
 func listFileHandlers() map[string]handler {
 	return map[string]handler{
-		"open":           {exit: openFile(0, 1), names: resolveOpen(firstPath)},
-		"creat":          {exit: openFile(0, noArgument), names: resolveOpen(firstPath)},
-		"openat openat2": {exit: openFile(1, 2), names: resolveOpen(firstPathAt)},
+		"open":           {enter: (*model).beginOpen, exit: openFile(0, 1), names: resolveOpen(firstPath)},
+		"creat":          {enter: (*model).beginOpen, exit: openFile(0, noArgument), names: resolveOpen(firstPath)},
+		"openat openat2": {enter: (*model).beginOpen, exit: openFile(1, 2), names: resolveOpen(firstPathAt)},
 		"dup":            {exit: (*model).duplicateDescriptor},
 		"dup2 dup3":      {enter: (*model).closeReplacedDescriptor, exit: (*model).duplicateDescriptor},
 		"close":          {enter: (*model).closeDescriptor},
 		"close_range":    {enter: (*model).closeDescriptorRange},
-		"fcntl":          {enter: (*model).releaseLock, exit: (*model).controlDescriptor},
-		"flock":          {enter: (*model).releaseLock, exit: (*model).acquireLock},
+		"fcntl":          {enter: (*model).beginLock, exit: (*model).controlDescriptor, fail: (*model).finishLock, failureErrnos: lockErrnos},
+		"flock":          {enter: (*model).beginLock, exit: (*model).finishLock, fail: (*model).finishLock, failureErrnos: lockErrnos},
 		"ioctl":          {exit: (*model).controlDevice, ignoresData: true},
 		"lseek":          {exit: (*model).seekFile},
 
-		"open_by_handle_at pidfd_getfd": {exit: (*model).forgetResultDescriptor},
+		"open_by_handle_at pidfd_getfd memfd_create": {exit: (*model).forgetResultDescriptor},
 
-		"write writev":              {enter: (*model).sendBuffer, exit: writeFile(noArgument)},
+		"write writev":              {enter: (*model).sendBuffer, exit: writeFile(noArgument), fail: (*model).observeClosedPeer, failureErrnos: peerErrnos},
 		"pwrite64 pwritev pwritev2": {enter: (*model).sendBuffer, exit: writeFile(3)},
-		"read readv":                {exit: readData(noArgument), fail: (*model).observeHangup, failureErrno: "EIO", ignoresData: true},
+		"read readv":                {exit: readData(noArgument), fail: (*model).observeClosedPeer, failureErrnos: peerErrnos, ignoresData: true},
 		"pread64 preadv preadv2":    {exit: readData(3), ignoresData: true},
 		"copy_file_range splice":    copyData(transfer{source: 0, sourceOffset: 1, destination: 2, destinationOffset: 3}),
 		"sendfile":                  copyData(transfer{source: 1, sourceOffset: 2, destination: 0, destinationOffset: noArgument}),
 		"tee":                       copyData(transfer{source: 0, sourceOffset: noArgument, destination: 1, destinationOffset: noArgument}),
 
-		"truncate":           {exit: truncateFile(firstPath), names: resolveLookup(firstPath)},
-		"ftruncate":          {enter: (*model).beginContentChange, exit: truncateFile(firstDescriptor)},
-		"fallocate":          {enter: (*model).beginContentChange, exit: (*model).allocateFile},
+		"truncate":           {enter: (*model).beginResize, exit: truncateFile(firstPath), names: resolveLookup(firstPath)},
+		"ftruncate":          {enter: (*model).beginResize, exit: truncateFile(firstDescriptor)},
+		"fallocate":          {enter: (*model).beginResize, exit: (*model).allocateFile},
 		"setxattr lsetxattr": {exit: setAttribute(firstPath), names: resolveLookup(firstPath)},
 		"fsetxattr":          {exit: setAttribute(firstDescriptor)},
 		"fsync":              {exit: syncFile(trace.Fsync), isSync: true},
@@ -143,9 +149,9 @@ func listNameHandlers() map[string]handler {
 
 		"access readlink":                 {names: resolveLookup(firstPath)},
 		"faccessat faccessat2 readlinkat": {names: resolveLookup(firstPathAt)},
-		"stat lstat":                      {exit: readPathStatus(firstPath), names: resolveLookup(firstPath)},
-		"newfstatat statx":                {exit: readPathStatus(firstPathAt), names: resolveLookup(firstPathAt)},
-		"fstat":                           {exit: (*model).readDescriptorStatus},
+		"stat lstat":                      {exit: (*model).readStatus, names: resolveLookup(firstPath)},
+		"newfstatat statx":                {exit: (*model).readStatus, names: resolveLookup(firstPathAt)},
+		"fstat":                           {exit: (*model).readStatus},
 		"getdents getdents64":             {exit: (*model).listDirectory},
 	}
 }
@@ -160,8 +166,8 @@ func listCommunicationHandlers() map[string]handler {
 		"connect":                   {enter: (*model).beginConnection, exit: (*model).finishConnection},
 		"accept accept4":            {exit: (*model).acceptConnection},
 		"shutdown":                  {enter: (*model).shutDownSocket},
-		"sendto sendmsg sendmmsg":   {enter: (*model).sendBuffer, ignoresData: true},
-		"recvfrom recvmsg recvmmsg": {exit: (*model).receiveMessage, ignoresData: true},
+		"sendto sendmsg sendmmsg":   {enter: (*model).sendBuffer, fail: (*model).observeClosedPeer, failureErrnos: peerErrnos, ignoresData: true},
+		"recvfrom recvmsg recvmmsg": {exit: (*model).receiveMessage, fail: (*model).observeClosedPeer, failureErrnos: peerErrnos, ignoresData: true},
 		"vmsplice":                  {enter: (*model).spliceIntoPipe, exit: (*model).spliceFromPipe, fail: (*model).spliceOutput},
 		"semop semtimedop":          {enter: (*model).releaseIPCObject, exit: (*model).acquireIPCObject},
 		"msgsnd mq_timedsend":       {enter: (*model).releaseIPCObject, ignoresData: true},

@@ -29,8 +29,11 @@ type historyBuilder struct {
 	// entryChanges is indexed like Calls, and initialEntries holds the names of the files of Setup.
 	entryChanges   []entryChange
 	initialEntries map[trace.Inode]fileName
-	// creations holds the index in Calls of each create.
-	creations map[*file]int
+	// placements is indexed like Calls, and initialSizes by a file ID.
+	placements   map[int]placement
+	initialSizes map[int]int64
+	// creations and removals hold the index in Calls at which each file gets and loses its name.
+	creations, removals map[*file]int
 	// isConcurrentSync is the result of findConcurrentSyncs.
 	isConcurrentSync map[*call]bool
 	// agents holds the sync agent of each concurrent sync, and idleAgents those of each process that have none.
@@ -56,6 +59,7 @@ func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, e
 func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.History, error) {
 	b := &historyBuilder{
 		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, creations: map[*file]int{},
+		placements: map[int]placement{}, initialSizes: map[int]int64{}, removals: map[*file]int{},
 		isConcurrentSync: findConcurrentSyncs(calls), agents: map[*call]*process{}, idleAgents: map[*process][]*process{},
 	}
 	initialDisks, err := newDisks(r)
@@ -63,6 +67,7 @@ func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.Histor
 		return nil, err
 	}
 	for inode, f := range initialDisks.files {
+		b.initialSizes[int(inode)] = f.size
 		for _, name := range f.names {
 			b.initialEntries[inode] = name
 		}
@@ -94,7 +99,7 @@ func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.Histor
 	b.RankCount = max(len(b.owners), 1)
 	widenRangeSyncs(b.Calls)
 	schedules := b.listSchedules()
-	schedules[0].Coverage = append(schedules[0].Coverage, coverage...)
+	schedules[0].Coverage = slices.Concat(schedules[0].Coverage, coverage, r.coverage)
 	return schedules, nil
 }
 
@@ -118,7 +123,11 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 	case event.Op == trace.Link || event.Op == trace.Symlink || event.Op == trace.Setxattr:
 		c.setError("%w", describeUnsupportedCall(added.Name, m.getAbsolutePath(f)))
 	case event.Handle != 0:
-		c.setError("%w", describeUnsupportedCall(added.Name+" after its removal", m.getAbsolutePath(f)))
+		// No crash state shows a file without a name, so the call matters only if it can precede the removal.
+		if removal := b.removals[f]; c.thread.process.clock[b.Calls[removal].Rank] <= removal {
+			c.setError("%w", describeUnsupportedCall(added.Name+" after a concurrent removal", m.getAbsolutePath(f)))
+		}
+		return
 	case event.Op.IsSync() && m.namespace.GetKind(f.inode) == disk.Directory:
 		added.Name = "fsync_dir"
 	case event.Op.IsSync() && event.Length > 0:
@@ -147,6 +156,11 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 	}
 	b.addCall(rank, added)
 	b.entryChanges[len(b.Calls)-1] = m.getEntryChange(event)
+	if event.Op == trace.Write || event.Op == trace.Truncate {
+		b.placements[len(b.Calls)-1] = c.placement
+	} else if added.RemovedID != 0 {
+		b.removals[c.removedFile] = len(b.Calls) - 1
+	}
 }
 
 // addCreatingOpen adds an open with O_CREAT that has found f at filePath. If another process has created f there,

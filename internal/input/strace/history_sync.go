@@ -53,15 +53,19 @@ func (b *historyBuilder) finishSync(c *call) {
 	}
 }
 
+// isSynchronousWrite reports whether the call after calls[index] is a sync_range of exactly its data.
+func isSynchronousWrite(calls []sdktrace.HistoryCall, index int) bool {
+	call, next := &calls[index], &calls[min(index+1, len(calls)-1)]
+	return next.Name == "sync_range" && next.Rank == call.Rank && next.FileID == call.FileID &&
+		next.Offset == call.Offset && next.Length == int64(len(call.Data))
+}
+
 // widenRangeSyncs replaces sync_range by fsync for the files that have only synchronous writes. The oracle of the
 // file system then requires their durability too.
 func widenRangeSyncs(calls []sdktrace.HistoryCall) {
 	hasBufferedWrite := map[int]bool{}
 	for index, call := range calls {
-		next := calls[min(index+1, len(calls)-1)]
-		isSynchronous := next.Name == "sync_range" && next.Rank == call.Rank && next.FileID == call.FileID &&
-			next.Offset == call.Offset && next.Length == int64(len(call.Data))
-		if call.Name == "write" && !isSynchronous {
+		if call.Name == "write" && !isSynchronousWrite(calls, index) {
 			hasBufferedWrite[call.FileID] = true
 		}
 	}

@@ -15,6 +15,8 @@ type mapping struct {
 	offset      int64
 	region      *sharedRegion
 	isWritable  bool
+	// state is that of the mapped file, traced or not, or nil.
+	state *fileState
 }
 
 // sharedRegion is memory that processes share. strace does not see what they exchange through it, so
@@ -31,6 +33,9 @@ type sharedRegion struct {
 
 func (p *process) addMapping(added mapping) {
 	p.mappings = append(p.mappings, added)
+	if s := added.state; s != nil && !slices.Contains(s.mappers, p) {
+		s.mappers = append(s.mappers, p)
+	}
 	if r := added.region; r != nil {
 		r.hasOrderedCalls = p.clock.mergeClock(r.clock) || r.hasOrderedCalls
 		if !slices.Contains(r.processes, p) {
@@ -111,12 +116,16 @@ func (m *model) mapFile(t *thread, c *call) {
 	case c.hasFlag(3, "MAP_ANONYMOUS") || d.target == "/dev/zero":
 		added.region = m.findRegion(fmt.Sprint("anonymous mapping ", c.entryLine))
 	case m.locatePath(d.target).server == untraced:
-		added.region = m.findRegion(m.getOriginalPath(d.target))
+		added.region, added.state, added.offset = m.findRegion(m.getOriginalPath(d.target)), m.findFileState(d), c.getInteger(5)
+		added.state.observeRange(t, added.offset, added.offset+c.getInteger(1))
 	case added.isWritable:
 		c.rejectChange("a shared writable mapping", d.target)
 		return
 	default:
-		added.description, added.offset = m.findDescription(c, d), c.getInteger(5)
+		added.description, added.state, added.offset = m.findDescription(c, d), m.findFileState(d), c.getInteger(5)
+		if added.description != nil {
+			added.description.file.observeWrites(t, added.offset, added.offset+c.getInteger(1))
+		}
 	}
 	t.process.addMapping(added)
 }

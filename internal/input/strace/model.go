@@ -9,6 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/input/fileformat"
 	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 // recording describes one run of a command.
@@ -22,6 +23,10 @@ type recording struct {
 	workingDirectory string
 	// outputTarget is the descriptor target of the command's standard output.
 	outputTarget string
+	// input describes its standard input at startTime, if that is a file.
+	input *openDescription
+	// coverage says which waits the run could not verify.
+	coverage []sdktrace.ScheduleCoverage
 
 	// formats and outputs, which is outputTracker.outputs, are known from the second pass over the log on. sources caches findSource.
 	outputs map[*call][]byte
@@ -57,7 +62,9 @@ type model struct {
 	// originalPaths, fifos and untracedLinks back getOriginalPath, isFIFO and readLink.
 	originalPaths, untracedLinks map[string]string
 	fifos                        map[string]bool
-	forwarded                    outputTracker
+	// untracedFiles is indexed by the current paths of the files that the log has shown.
+	untracedFiles map[string]*fileState
+	forwarded     outputTracker
 }
 
 // logTime is a point in the log. rank orders the points of one line.
@@ -87,7 +94,7 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 		disks: initialDisks, timeline: newTimeline(len(r.roots) + 1), nameChangeLines: map[string]int{},
 		sockets: newSocketPeers(calls), streams: map[string]*stream{}, channels: map[any]clock{}, regions: map[string]*sharedRegion{},
 		originalPaths: map[string]string{}, untracedLinks: map[string]string{}, fifos: map[string]bool{},
-		forwarded: outputTracker{outputs: map[*call][]byte{}},
+		untracedFiles: map[string]*fileState{}, forwarded: outputTracker{outputs: map[*call][]byte{}},
 	}
 	if err != nil || len(calls) == 0 {
 		return m, err

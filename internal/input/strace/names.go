@@ -101,6 +101,7 @@ func changeName(op trace.Op) func(*model, *thread, *call) {
 	return func(m *model, t *thread, c *call) {
 		l := m.locatePath(cmp.Or(c.names.created, c.names.removed))
 		if l.server == untraced {
+			delete(m.untracedFiles, l.path)
 			if m.untracedLinks[l.path] = ""; op == trace.Symlink {
 				m.untracedLinks[l.path] = string(c.getBytes(0))
 			}
@@ -123,6 +124,10 @@ func addName(op trace.Op) func(*model, *thread, *call) {
 		from, to := m.locatePath(oldPath), m.locatePath(newPath)
 		switch {
 		case from.server == untraced && to.server == untraced:
+			if copyPaths(m.untracedLinks, oldPath, newPath); op == trace.Rename && oldPath != newPath {
+				deletePaths(m.untracedLinks, oldPath)
+				deletePaths(m.untracedFiles, oldPath)
+			}
 		case from.server != to.server:
 			c.setError("%s and %s are not on one server; trace a directory that holds both, or exclude both", oldPath, newPath)
 		case c.hasAnyFlag("RENAME_EXCHANGE") || c.hasAnyFlag("RENAME_WHITEOUT"):

@@ -20,6 +20,13 @@ func (c clock) mergeClock(other clock) (hasChanged bool) {
 	return hasChanged
 }
 
+// joinClocks returns a new clock that covers both. other must not be longer than c.
+func joinClocks(c, other clock) clock {
+	joined := slices.Clone(c)
+	joined.mergeClock(other)
+	return joined
+}
+
 // timeline collects the disk calls and marks in the order of their return.
 //
 // The traced programs are not processes of the trace: only the servers and the standard output

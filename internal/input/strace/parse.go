@@ -3,12 +3,16 @@ package strace
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // exitCall is the name of the pseudo-call that stands for the end of a thread.
 const exitCall = "+++"
+
+// childSignalCall is the name of the pseudo-call that stands for the delivery of SIGCHLD. Its arguments are the signal and its details.
+const childSignalCall = "---"
 
 // unknownResult is the result of a call whose thread ended before it returned.
 const unknownResult = "?"
@@ -48,6 +52,9 @@ type call struct {
 	sentClock  clock
 	// forwardedStream is the stream from which it takes those bytes, or nil.
 	forwardedStream *stream
+	// placement is that of its write or truncate. replicaChange is what it copies to an untraced file, or nil.
+	placement     placement
+	replicaChange *contentChange
 	// isForwarding marks the write of a forwarder.
 	isForwarding bool
 }
@@ -98,6 +105,9 @@ func parseLine(line string, lineNumber int, unfinished map[int]unfinishedCall) (
 	case strings.HasPrefix(text, "+++ "):
 		c.name = exitCall
 		return c, nil
+	case strings.HasPrefix(text, "--- SIGCHLD "):
+		c.name, c.arguments = childSignalCall, []string{"SIGCHLD", strings.Clone(text)}
+		return c, nil
 	case strings.HasPrefix(text, "--- "):
 		return nil, nil
 	}
@@ -123,7 +133,7 @@ func (c *call) parseText(text string) (*call, error) {
 		c.errno = strings.Clone(errno) // A connect that is in progress counts as successful.
 	}
 	switch {
-	case c.errno != "" && (h.fail == nil && h.names == nil || h.failureErrno != "" && c.errno != h.failureErrno),
+	case c.errno != "" && (h.fail == nil && h.names == nil || h.failureErrnos != nil && !slices.Contains(h.failureErrnos, c.errno)),
 		result == "0" && h.ignoresZeroResult,
 		result == unknownResult && (!h.needsNoResult || strings.HasPrefix(comment, "ERESTART")):
 		return nil, nil

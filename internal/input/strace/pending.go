@@ -135,7 +135,7 @@ func isAtOrBelow(directory, absolutePath string) bool {
 func (m *model) applyPendingCall(matches func(*call) bool) bool {
 	var first *call
 	for _, c := range m.pendingCalls {
-		if c.errno == "" && matches(c) && (first == nil || c.exitLine < first.exitLine) {
+		if c.errno == "" && matches(c) && (first == nil || c.effectTime.compareTime(first.effectTime) < 0) {
 			first = c
 		}
 	}
@@ -194,12 +194,14 @@ func (u nameUse) isBeforeRemoval(removal nameUse) bool {
 func (m *model) beginNameChange(t *thread, use nameUse) {
 	if use.created != "" && len(use.existing) > 0 {
 		m.originalPaths[use.created] = m.getOriginalPath(use.existing[0])
+		copyPaths(m.untracedFiles, use.existing[0], use.created)
 		// sem_open maps a temporary file, and then links it to the semaphore's name.
 		if region := m.regions[m.originalPaths[use.created]]; region != nil {
 			region.isFilePointer = filePointerPattern.MatchString(use.created)
 		}
 	}
-	if opensExistingFile := use.absent == "" && use.removed == "" && m.findFile(m.locatePath(use.created)) != nil; !opensExistingFile {
+	exists := m.findFile(m.locatePath(use.created)) != nil || m.untracedFiles[use.created] != nil
+	if opensExistingFile := use.absent == "" && use.removed == "" && exists; !opensExistingFile {
 		m.releaseNames(t, use)
 	}
 }

@@ -13,9 +13,10 @@ type process struct {
 	program     string
 	clock       clock
 	threadCount int
-	// recordLocks holds the files with a POSIX record lock, which closing any descriptor of the file releases.
-	recordLocks map[lockChannel]bool
-	mappings    []mapping
+	children    []*process
+	// signalHandlers holds the address of the function that handles each signal.
+	signalHandlers map[string]string
+	mappings       []mapping
 	// splicedOutput is the buffer of the last vmsplice to the standard output, which a write may repeat.
 	splicedOutput []byte
 	// isLauncher is whether program matches launcherPattern. mpiRank is the child of a launcher that the process is or
@@ -41,11 +42,15 @@ type workingDirectory struct {
 }
 
 func (m *model) newFirstThread(directory string) *thread {
-	return &thread{
-		process:          &process{program: "strace", clock: m.timeline.newClock(), threadCount: 1, recordLocks: map[lockChannel]bool{}},
+	first := &thread{
+		process:          &process{program: "strace", clock: m.timeline.newClock(), threadCount: 1, signalHandlers: map[string]string{}},
 		descriptors:      map[int]descriptorEntry{},
 		workingDirectory: &workingDirectory{m.findFile(m.locatePath(directory)), directory},
 	}
+	if m.input != nil {
+		first.descriptors[0] = descriptorEntry{description: new(*m.input)}
+	}
+	return first
 }
 
 func (c *call) hasAnyFlag(flag string) bool {
@@ -63,8 +68,10 @@ func (m *model) startThread(parent *thread, c *call) {
 	if !c.hasAnyFlag("CLONE_THREAD") {
 		p := parent.process
 		child.process = &process{
-			program: p.program, isLauncher: p.isLauncher, mpiRank: p.mpiRank, clock: slices.Clone(p.clock), recordLocks: map[lockChannel]bool{},
+			program: p.program, isLauncher: p.isLauncher, mpiRank: p.mpiRank, clock: slices.Clone(p.clock),
+			signalHandlers: maps.Clone(p.signalHandlers),
 		}
+		p.children = append(p.children, child.process)
 		child.process.relay.readClock = slices.Clone(p.clock)
 		for _, inherited := range p.mappings {
 			child.process.addMapping(inherited)
@@ -110,6 +117,7 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 	return func(_ *model, t *thread, c *call) {
 		p, wasLauncher := t.process, t.process.isLauncher
 		p.program, p.mappings, p.threadCount = path.Base(string(c.getBytes(pathIndex))), nil, 1
+		clear(p.signalHandlers)
 		p.isLauncher = launcherPattern.MatchString(p.program)
 		if wasLauncher && !p.isLauncher {
 			p.mpiRank = p
@@ -143,6 +151,55 @@ func (m *model) joinChild(t *thread, c *call) {
 		}
 	}
 	if child := m.threads[int(pid)]; child != nil {
+		t.process.clock.mergeClock(child.process.clock)
+	}
+}
+
+// joinEndedChildren orders what p does next after its children that have ended.
+func (p *process) joinEndedChildren() {
+	p.children = slices.DeleteFunc(p.children, func(child *process) bool {
+		if child.threadCount == 0 {
+			p.clock.mergeClock(child.clock)
+		}
+		return child.threadCount == 0
+	})
+}
+
+// observeMissingChildren models a wait that fails with ECHILD, as it does after the children's end if SIGCHLD is ignored.
+func (m *model) observeMissingChildren(t *thread, c *call) {
+	idIndex := 0
+	if c.name == "waitid" {
+		idIndex = 1
+	}
+	if d := c.getDescriptor(idIndex); d.number <= 0 || c.hasFlag(0, "P_PGID") {
+		for _, child := range t.process.children {
+			t.process.clock.mergeClock(child.clock)
+		}
+		t.process.joinEndedChildren()
+	} else if child := m.findProcess(c, d); slices.Contains(t.process.children, child) {
+		t.process.clock.mergeClock(child.clock)
+	}
+}
+
+var signalHandlerPattern = regexp.MustCompile(`sa_handler=(?:(0x\w+)|SIG_)`)
+
+func (*model) setSignalHandler(t *thread, c *call) {
+	if match := signalHandlerPattern.FindStringSubmatch(c.getArgument(1)); match != nil {
+		t.process.signalHandlers[c.getArgument(0)] = match[1]
+	}
+}
+
+// receiveChildSignal models the delivery of SIGCHLD, and sigtimedwait. strace also prints a signal that has no handler.
+// A runtime with one handler for all signals, as that of Go, does not wait for them.
+func (m *model) receiveChildSignal(t *thread, c *call) {
+	handler := t.process.signalHandlers["SIGCHLD"]
+	isHandled := c.name == childSignalCall && handler != "" && handler != t.process.signalHandlers["SIGURG"]
+	if !isHandled && c.comment != "(SIGCHLD)" {
+		return
+	}
+	if match := childPIDPattern.FindStringSubmatch(c.getArgument(1)); match == nil {
+		t.process.joinEndedChildren()
+	} else if child := m.threads[int(c.parseInteger(match[1]))]; child != nil {
 		t.process.clock.mergeClock(child.process.clock)
 	}
 }

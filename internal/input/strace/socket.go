@@ -17,6 +17,42 @@ type socketPeers struct {
 	// boundConnections maps the bound address of a connecting TCP socket to its local and remote addresses.
 	// The value is empty if the address has had several connections.
 	boundConnections map[string][2]string
+	// kinds is indexed by the inode of a Unix socket. strace prints the same protocol for several types.
+	kinds map[string]socketKind
+}
+
+type socketKind int
+
+const (
+	streamSocket socketKind = iota
+	// packetSocket keeps the boundaries of messages, and has one peer.
+	packetSocket
+	datagramSocket
+)
+
+func (s *socketPeers) getKind(target string) socketKind {
+	if match := unixSocketPattern.FindStringSubmatch(target); match != nil {
+		return s.kinds[match[1]]
+	}
+	return streamSocket
+}
+
+// addKinds records the kinds of the Unix sockets that c creates.
+func (s *socketPeers) addKinds(c *call) {
+	kind, created := packetSocket, c.result
+	switch {
+	case strings.HasPrefix(c.name, "accept"):
+		kind = s.getKind(c.getArgument(0))
+	case !strings.HasPrefix(c.name, "socket") || c.hasFlag(1, "SOCK_STREAM"):
+		return
+	case c.name == "socketpair":
+		created = c.getArgument(3)
+	case !c.hasFlag(1, "SOCK_SEQPACKET"):
+		kind = datagramSocket
+	}
+	for _, match := range unixSocketPattern.FindAllStringSubmatch(created, -1) {
+		s.kinds[match[1]] = kind
+	}
 }
 
 var (
@@ -70,9 +106,10 @@ func (m *model) acceptConnection(t *thread, c *call) {
 }
 
 func newSocketPeers(calls []*call) *socketPeers {
-	s := &socketPeers{unixPeers: map[string]string{}, boundConnections: map[string][2]string{}}
+	s := &socketPeers{unixPeers: map[string]string{}, boundConnections: map[string][2]string{}, kinds: map[string]socketKind{}}
 	var connects, accepts []*call
 	for _, c := range calls {
+		s.addKinds(c)
 		texts := []string{c.result}
 		if c.name == "socketpair" {
 			texts = c.arguments

@@ -78,6 +78,7 @@ func recordCalls(ctx context.Context, options Options) (r *recording, calls []*c
 		return nil, nil, nil, err
 	}
 	t.Setup, t.Events, t.Sites = slices.Clone(r.setup), m.timeline.listEvents(), m.sites
+	t.Execution.Coverage = r.coverage
 	relocateLinks(t, r.roots)
 	if err := trace.Validate(t); err != nil {
 		return nil, nil, nil, err
@@ -97,11 +98,25 @@ func (r *recording) traceCommand(ctx context.Context, options Options, scratchDi
 		return nil, err
 	}
 	logPath := filepath.Join(scratchDirectory, "log")
-	r.startTime = time.Now()
-	if r.outputTarget, err = options.runCommand(ctx, logPath); err != nil {
+	r.startTime, r.input = time.Now(), describeInput(options.Stdin)
+	if err := options.runCommand(ctx, r, logPath); err != nil {
 		return nil, err
 	}
 	return readLog(logPath)
+}
+
+// describeInput returns recording.input.
+func describeInput(stdin io.Reader) *openDescription {
+	input, isFile := stdin.(*os.File)
+	if !isFile {
+		return nil
+	}
+	offset, err := input.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil
+	}
+	target, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", input.Fd())) // An empty target matches no descriptor.
+	return &openDescription{target: target, offset: offset, isReadable: true}
 }
 
 func getRealPath(name string) (string, error) {
@@ -151,7 +166,7 @@ func (o Options) prepareTrace() (*trace.Trace, []string, error) {
 // listStraceArguments returns the arguments of strace up to the command.
 func listStraceArguments(logPath string) []string {
 	// "?" suppresses the error for a call that the architecture does not have.
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(handlers)), func(name string) bool { return name == exitCall })
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(handlers)), func(name string) bool { return name == exitCall || name == childSignalCall })
 	return []string{
 		"-f", "-q", "-xx", "-yy", "-s", strconv.Itoa(maxStringLength), "-o", logPath,
 		"-I", "2", // With -o, strace otherwise blocks SIGTERM.
@@ -159,19 +174,19 @@ func listStraceArguments(logPath string) []string {
 	}
 }
 
-// runCommand runs the command under strace, and returns the descriptor target of its standard output.
-func (o Options) runCommand(ctx context.Context, logPath string) (string, error) {
+// runCommand runs the command under strace, and sets r.outputTarget and r.coverage.
+func (o Options) runCommand(ctx context.Context, r *recording, logPath string) error {
 	stracePath, err := findStrace(ctx)
 	if err != nil {
-		return "", err
+		return err
 	}
 	pythonPath, err := installSiteCustomization(filepath.Dir(logPath))
 	if err != nil {
-		return "", err
+		return err
 	}
 	reader, writer, err := openTerminal()
 	if err != nil {
-		return "", fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
+		return fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
 	}
 	defer reader.Close()
 	arguments := append(listStraceArguments(logPath), o.Command...)
@@ -184,8 +199,10 @@ func (o Options) runCommand(ctx context.Context, logPath string) (string, error)
 	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment, []string{pythonPath})
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
-	if err := errors.Join(command.Start(), writer.Close()); err != nil {
-		return "", err
+	stopDelays, err := startWithDelays(command.Start)
+	defer func() { r.coverage = append(r.coverage, stopDelays()...) }()
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return err
 	}
 	stdout := o.Stdout
 	if stdout == nil {
@@ -198,11 +215,12 @@ func (o Options) runCommand(ctx context.Context, logPath string) (string, error)
 		copyError = nil // All processes have closed the terminal.
 	}
 	if err := errors.Join(reader.Close(), command.Wait(), copyError); ctx.Err() != nil {
-		return "", ctx.Err()
+		return ctx.Err()
 	} else if err != nil {
-		return "", fmt.Errorf("%s failed under strace: %w", o.Command[0], err)
+		return fmt.Errorf("%s failed under strace: %w", o.Command[0], err)
 	}
-	return writer.Name(), nil
+	r.outputTarget = writer.Name()
+	return nil
 }
 
 // findStrace returns the path of strace, unless it is older than minimumVersion.

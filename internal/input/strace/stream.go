@@ -14,6 +14,8 @@ type stream struct {
 	unread []streamWrite
 	// closeClock is what a reader learns from the end of the stream. It is nil until a writer closes it.
 	closeClock clock
+	// readerCloseClock is what a writer learns from EPIPE.
+	readerCloseClock clock
 	// fragments holds what a forwarder has read and not printed yet.
 	fragments []fragment
 }
@@ -22,7 +24,8 @@ type streamWrite struct {
 	length int64
 	clock  clock
 	// call is nil once a forwarder has begun to read the write.
-	call *call
+	call               *call
+	hasSeveralMessages bool
 }
 
 // isFIFO reports whether the command has made a FIFO at absolutePath, or there is one after the command.
@@ -37,7 +40,7 @@ func (m *model) isFIFO(absolutePath string) bool {
 }
 
 // findStream returns the stream that a descriptor target sends to or receives from, or nil. A datagram
-// socket has none, because a read discards the rest of a message and may have any sender.
+// socket has none unless it is one of a pair, because a message may have any sender.
 func (m *model) findStream(target string, isSending bool) *stream {
 	var name string
 	switch {
@@ -49,7 +52,7 @@ func (m *model) findStream(target string, isSending bool) *stream {
 		if m.isFIFO(target) {
 			name = m.getOriginalPath(target)
 		}
-	case !strings.HasPrefix(target, "UNIX-DGRAM") && !strings.HasPrefix(target, "UNIX-SEQPACKET"):
+	case m.sockets.getKind(target) != datagramSocket:
 		name = m.sockets.getConnectionName(target, isSending)
 	}
 	if name != "" && m.streams[name] == nil {
@@ -80,6 +83,13 @@ func (m *model) sendBuffer(t *thread, c *call) {
 	if d := c.getDescriptor(0); d.target != m.outputTarget {
 		m.addForwardedMark(t, c)
 		m.sendBytes(t, c, d)
+		offsetIndex := noArgument
+		if strings.HasPrefix(c.name, "pwrite") {
+			offsetIndex = 3
+		}
+		if change := m.writeUntracedFile(t, c, d, c.getExplicitOffset(offsetIndex)); change != nil {
+			change.Data = c.getWrittenBytes()
+		}
 	} else {
 		m.addOutput(t, c, c.getWrittenBytes())
 	}
@@ -94,8 +104,8 @@ func (m *model) sendBytes(t *thread, c *call, d descriptor) {
 		m.releaseChannel(t, eventfdChannel{d.description})
 	case d.isController():
 		m.releaseChannel(t, inputChannel(d.target))
-	default:
-		m.releaseContent(t, d)
+	case d.isFile():
+		m.releaseChannel(t, notificationChannel{})
 	}
 	s, length := m.findStream(d.target, true), c.getStreamLength(d)
 	if s == nil || length == 0 {
@@ -108,7 +118,7 @@ func (m *model) sendBytes(t *thread, c *call, d descriptor) {
 		}
 	}
 	c.sentStream, c.sentClock = s, slices.Clone(t.process.clock)
-	s.unread = append(s.unread, streamWrite{length, c.sentClock, c})
+	s.unread = append(s.unread, streamWrite{length, c.sentClock, c, c.name == "sendmmsg"})
 }
 
 // unknownProtocol is that of a socket that strace cannot decode, as an old version cannot on a new kernel.
@@ -128,6 +138,9 @@ func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool)
 				other.forwardedStream.readBytes(other.sentClock, other.getResult(), true)
 			}
 		}
+		if m.sockets.getKind(d.target) == packetSocket && length > 0 && len(s.unread) > 0 && !s.unread[0].hasSeveralMessages {
+			length = max(length, s.unread[0].length) // A read discards the rest of its message.
+		}
 		if s.readBytes(t.process.clock, length, isPeek) {
 			return
 		}
@@ -144,8 +157,8 @@ func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool)
 		m.acquireChannel(t, inputChannel(controllerPrefix+d.target))
 	case d.target == "anon_inode:inotify":
 		m.acquireChannel(t, notificationChannel{})
-	case d.isFile():
-		m.acquireChannel(t, contentChannel(m.getOriginalPath(d.target)))
+	case strings.Contains(d.target, "signalfd") && !d.isFile():
+		t.process.joinEndedChildren()
 	}
 }
 
@@ -227,8 +240,31 @@ func (m *model) closeStream(t *thread, target string) {
 	}
 }
 
+// closeReader lets the writer of what target receives observe EPIPE.
+func (m *model) closeReader(t *thread, target string) {
+	if s := m.findStream(target, false); s != nil {
+		s.readerCloseClock = joinClocks(t.process.clock, s.readerCloseClock)
+	}
+}
+
+// observeClosedPeer models a read or a write that fails with one of peerErrnos.
+func (m *model) observeClosedPeer(t *thread, c *call) {
+	d := c.getDescriptor(0)
+	switch s := m.findStream(d.target, true); {
+	case c.errno == "EIO":
+		m.observeHangup(t, c)
+	case s != nil:
+		t.process.clock.mergeClock(s.readerCloseClock)
+	default:
+		m.receiveBytes(t, d, 0, true)
+	}
+}
+
 func (m *model) shutDownSocket(t *thread, c *call) {
 	if !c.hasFlag(1, "SHUT_RD") {
 		m.closeStream(t, c.getDescriptor(0).target)
+	}
+	if !c.hasFlag(1, "SHUT_WR") {
+		m.closeReader(t, c.getDescriptor(0).target)
 	}
 }

@@ -28,7 +28,8 @@
 		}                                      \
 		WAIT;                                  \
 		mkdir("b/y", 0755);                    \
-		return wait(NULL) < 0;                 \
+		wait(NULL);                            \
+		return 0;                              \
 	}
 #define WAIT_UNTIL(CONDITION) while (!(CONDITION)) usleep(1000)
 
@@ -65,6 +66,21 @@ static void open_connection(int *ends, int family, int type, in_addr_t source) {
 static int send_message(int descriptor) { return write(descriptor, &message, sizeof message) > 0; }
 static int receive_message(int descriptor) { return read(descriptor, &message, sizeof message) > 0; }
 static int open_file(const char *path) { return open(path, O_RDWR | O_CREAT, 0644); }
+
+static int lock_range(int type, off_t start, off_t length) {
+	return fcntl(open_file("lock"), F_OFD_SETLKW, &(struct flock){type, SEEK_SET, start, length});
+}
+
+static volatile sig_atomic_t has_signal;
+static void handle_signal(int number) { has_signal = 1; }
+
+// Reaps every child until the end of a new one, as a shell does for a foreground command.
+static void run_command(void) {
+	pid_t command = fork();
+	if (command == 0) _exit(usleep(100000));
+	while (wait(NULL) != command) {}
+	while (waitpid(-1, NULL, WNOHANG) > 0) {}
+}
 
 int main(int argument_count, char **arguments) {
 	int ends[2];
@@ -123,5 +139,34 @@ int main(int argument_count, char **arguments) {
 	          WAIT_UNTIL(semop(ends[0], &(struct sembuf){0, -1, 0}, 1) == 0); semctl(ends[0], 0, IPC_RMID))
 	MECHANISM("shared-memory", flag = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0), *flag = 1,
 	          WAIT_UNTIL(*flag))
+
+	MECHANISM("disjoint-lock", open_file("lock"), lock_range(F_WRLCK, 0, 2), usleep(100000); lock_range(F_WRLCK, 2, 2))
+	MECHANISM("shared-lock", open_file("lock"), flock(open_file("lock"), LOCK_SH), usleep(100000); flock(open_file("lock"), LOCK_SH))
+	MECHANISM("other-kind-of-lock", open_file("lock"), flock(open_file("lock"), LOCK_EX), usleep(100000); lock_range(F_WRLCK, 0, 0))
+	MECHANISM("refused-lock", ends[0] = open_file("lock"), flock(open_file("lock"), LOCK_EX),
+	          WAIT_UNTIL(flock(ends[0], LOCK_EX | LOCK_NB) < 0 || flock(ends[0], LOCK_UN)))
+	MECHANISM("incidental-reaping", , , run_command())
+	MECHANISM("wait-after-command", , , run_command(); wait(NULL))
+	MECHANISM("polling-wait", , , WAIT_UNTIL(waitpid(-1, NULL, WNOHANG) > 0))
+	MECHANISM("ignored-child", signal(SIGCHLD, SIG_IGN), , wait(NULL))
+	MECHANISM("child-handler", signal(SIGCHLD, handle_signal), , while (!has_signal) poll(NULL, 0, 100))
+	MECHANISM("child-signal", sigaddset(&signals, SIGCHLD); sigprocmask(SIG_BLOCK, &signals, NULL), , sigwait(&signals, ends))
+	MECHANISM("unchanged-size", send_message(ends[0] = open_file("log")), send_message(open_file("log")),
+	          usleep(100000); fstat(ends[0], &status))
+	MECHANISM("other-range", send_message(ends[0] = open_file("log")), send_message(ends[0]),
+	          usleep(100000); receive_message(open_file("log")))
+	MECHANISM("seek-end", ends[0] = open_file("log"), send_message(open_file("log")), WAIT_UNTIL(lseek(ends[0], 0, SEEK_END) > 0))
+	MECHANISM("truncate", send_message(open_file("log")), truncate("log", 0), WAIT_UNTIL(stat("log", &status) == 0 && status.st_size == 0))
+	MECHANISM("truncating-open", send_message(ends[0] = open_file("log")), open("log", O_WRONLY | O_TRUNC),
+	          WAIT_UNTIL(pread(ends[0], &message, 1, 0) == 0))
+	MECHANISM("mapped-content", ftruncate(ends[0] = open_file("log"), 8); flag = mmap(NULL, 8, PROT_READ, MAP_SHARED, ends[0], 0),
+	          send_message(ends[0]), WAIT_UNTIL(*flag))
+	MECHANISM("broken-pipe", signal(SIGPIPE, SIG_IGN); pipe(ends), close(ends[0]), close(ends[0]); WAIT_UNTIL(!send_message(ends[1])))
+	MECHANISM("connection-reset", socketpair(AF_UNIX, SOCK_STREAM, 0, ends); send_message(ends[0]), close(ends[1]),
+	          close(ends[1]); receive_message(ends[0]))
+	MECHANISM("truncated-datagram", socketpair(AF_UNIX, SOCK_DGRAM, 0, ends); send_message(ends[1]), send_message(ends[1]),
+	          read(ends[0], &message, 1); read(ends[0], &message, 1))
+	MECHANISM("unread-datagram", socketpair(AF_UNIX, SOCK_DGRAM, 0, ends); send_message(ends[1]), send_message(ends[1]),
+	          usleep(100000); read(ends[0], &message, 1))
 	return 2;
 }

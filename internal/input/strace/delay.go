@@ -1,0 +1,220 @@
+package strace
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+)
+
+// A wait for something that has already happened often makes no system call: a shell has reaped its job with an earlier
+// command, or a thread finds a flag set. The log of such a run equals that of a program without the wait. The delayer
+// therefore suspends each exit and each sync until the tasks that could observe it by chance are blocked. A program that does
+// not wait then runs ahead. Every delay gives an execution that a slow machine could give too.
+
+const (
+	// exitTimeout and syncTimeout end a delay during which another task keeps running. syncTimeout is below the usual
+	// timeouts of programs that poll for a lock.
+	exitTimeout, syncTimeout = 10 * time.Second, 3 * time.Second
+	// maxPollCount is the number of waits with WNOHANG, with no other child's start or end between them, that count as a loop.
+	maxPollCount = 3
+	// samplePeriod separates two samples of the tasks, and idlePeriod two tests of delayer.isStopped.
+	samplePeriod, idlePeriod = 200 * time.Microsecond, 10 * time.Millisecond
+)
+
+// delayedCall is a suspended exit_group, fsync or fdatasync.
+type delayedCall struct {
+	taskStatus
+	notificationID uint64
+	isExit         bool
+	// startTime is when the caller began to wait for the present observers.
+	startTime time.Time
+	// peerIDs holds the processes that share memory with the caller of a sync, and its own.
+	peerIDs []int
+	// blockedTasks is the last sample of the observers if all of them were blocked.
+	blockedTasks []taskStatus
+	// pollCount counts the parent's polls since it has had siblingCount children.
+	pollCount, siblingCount int
+}
+
+// delayer serves the notifications of the filter that all traced processes inherit.
+type delayer struct {
+	listener notificationListener
+	// calls is indexed by a thread ID.
+	calls map[int]*delayedCall
+	// hasTimedOut is indexed by delayedCall.isExit. No further call of such a kind is delayed.
+	hasTimedOut map[bool]bool
+	// undelayedCount counts the calls that a timeout has resumed.
+	undelayedCount int
+	isStopped      atomic.Bool
+}
+
+// startWithDelays calls start on a thread whose children get the delays. The caller must call stop after the end of those
+// processes, also if start has failed. It returns the coverage entries for the calls that were not delayed.
+func startWithDelays(start func() error) (stop func() []sdktrace.ScheduleCoverage, err error) {
+	const kind, consequence = "unverified_waits", ", so a missing wait for a child or a thread may not show"
+	d, errs, coverage := &delayer{calls: map[int]*delayedCall{}, hasTimedOut: map[bool]bool{}}, make(chan error), make(chan []sdktrace.ScheduleCoverage, 1)
+	go func() {
+		runtime.LockOSThread() // The thread ends with this goroutine, because its filter cannot be removed.
+		var err error
+		if d.listener, err = installNotificationFilter(); err != nil {
+			coverage <- []sdktrace.ScheduleCoverage{{Kind: kind, Text: "recordings without the seccomp notifications of Linux 5.19" + consequence, Count: 1}}
+		} else {
+			go func() {
+				if d.serveNotifications(); d.undelayedCount > 0 {
+					const text = "exits and syncs during which another task never blocked"
+					coverage <- []sdktrace.ScheduleCoverage{{Kind: kind, Text: text + consequence, Count: d.undelayedCount}}
+				}
+				close(coverage)
+			}()
+		}
+		errs <- start()
+	}()
+	return func() []sdktrace.ScheduleCoverage {
+		d.isStopped.Store(true)
+		return <-coverage
+	}, <-errs
+}
+
+func (d *delayer) serveNotifications() {
+	defer unix.Close(int(d.listener))
+	for !d.isStopped.Load() {
+		timeout := idlePeriod
+		if len(d.calls) > 0 {
+			timeout = samplePeriod
+		}
+		if received, exists := d.listener.receiveNotification(timeout); exists {
+			d.handleNotification(received)
+		}
+		d.resumeReadyCall()
+	}
+	for _, c := range d.calls {
+		d.resumeCall(c)
+	}
+}
+
+func (d *delayer) handleNotification(n notification) {
+	c := &delayedCall{taskStatus: readTaskStatus(int(n.threadID)), notificationID: n.id, isExit: n.number == unix.SYS_EXIT_GROUP}
+	switch {
+	case !c.isTraced:
+	case c.isExit && readTaskStatus(c.parentID).isTraced:
+		for _, sibling := range d.listExits(c.parentID) {
+			sibling.pollCount = 0
+		}
+		c.startTime, d.calls[c.threadID] = time.Now(), c
+		return
+	case n.number == unix.SYS_FSYNC || n.number == unix.SYS_FDATASYNC:
+		if c.peerIDs = listMemoryPeers(c.taskStatus); len(c.peerIDs) > 1 || len(listThreads(c.processID)) > 1 {
+			c.startTime, d.calls[c.threadID] = time.Now(), c
+			return
+		}
+	case n.number == unix.SYS_KILL: // With signal 0, which tests whether the process has ended.
+		for _, other := range d.calls {
+			if other.isExit && other.processID == int(int32(n.arguments[0])) {
+				d.resumeCall(other)
+			}
+		}
+	case !c.isExit:
+		d.countPoll(c.processID, getAwaitedID(c.threadID, int(n.number), n.arguments))
+	}
+	d.resumeCall(c)
+}
+
+// listExits returns the delayed exits of the children of a process, the youngest first.
+func (d *delayer) listExits(parentID int) []*delayedCall {
+	exits := slices.SortedFunc(maps.Values(d.calls), func(a, b *delayedCall) int { return cmp.Compare(b.processID, a.processID) })
+	return slices.DeleteFunc(exits, func(c *delayedCall) bool { return !c.isExit || c.parentID != parentID })
+}
+
+// countPoll handles a wait with WNOHANG for the child awaitedID, or for any child if that is 0.
+func (d *delayer) countPoll(parentID, awaitedID int) {
+	siblingCount := len(listChildren(parentID))
+	for _, c := range d.listExits(parentID) {
+		if awaitedID != 0 && awaitedID != c.processID {
+			continue
+		}
+		if c.siblingCount != siblingCount {
+			c.siblingCount, c.pollCount = siblingCount, 0
+		}
+		if c.pollCount++; c.pollCount > maxPollCount {
+			d.resumeCall(c)
+		}
+		return
+	}
+}
+
+func (d *delayer) resumeCall(c *delayedCall) {
+	delete(d.calls, c.threadID)
+	d.listener.continueCall(c.notificationID)
+}
+
+// resumeReadyCall resumes at most one call, because that can unblock the observers of the others. Two equal samples
+// show that the tasks were all blocked at one time.
+func (d *delayer) resumeReadyCall() {
+	sample := taskSample{}
+	for _, threadID := range slices.Sorted(maps.Keys(d.calls)) {
+		c := d.calls[threadID]
+		previous := c.blockedTasks
+		timeout := syncTimeout
+		if c.isExit {
+			timeout = exitTimeout
+		}
+		var isReady, isBlocked bool
+		if c.blockedTasks, isReady, isBlocked = d.sampleObservers(c, sample); !isBlocked {
+			c.blockedTasks = nil
+		}
+		switch {
+		case isReady || isBlocked && slices.Equal(previous, c.blockedTasks):
+			for _, other := range d.calls {
+				if !c.isExit && slices.Contains(other.peerIDs, c.processID) {
+					other.startTime = time.Now()
+				}
+			}
+		case d.hasTimedOut[c.isExit] || time.Since(c.startTime) > timeout:
+			d.hasTimedOut[c.isExit] = true
+			d.undelayedCount++
+		default:
+			continue
+		}
+		d.resumeCall(c)
+		return
+	}
+}
+
+// sampleObservers returns the tasks that c is delayed for. Those of an exit are the parent and its younger children, because a
+// shell reaps every child while it waits for its latest. isAwaited is whether a task waits for the caller by its ID.
+func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []taskStatus, isAwaited, areBlocked bool) {
+	callerID, processIDs := c.threadID, c.peerIDs
+	if c.isExit {
+		callerID, processIDs = c.processID, []int{c.parentID}
+		siblings := listChildren(c.parentID)
+		index := slices.Index(siblings, c.processID)
+		if index < 0 && readTaskStatus(c.threadID).parentID != c.parentID { // The parent has ended, or the caller was killed.
+			return nil, true, false
+		}
+		processIDs = append(processIDs, siblings[index+1:]...)
+	}
+	for ; len(processIDs) > 0; processIDs = processIDs[1:] {
+		threads := sample.listTasks(processIDs[0])
+		if slices.ContainsFunc(threads, func(task taskStatus) bool { return task.awaitedID == callerID }) {
+			return nil, true, false
+		}
+		for _, task := range threads {
+			// Another delayed call precedes c if a task waits for it, and if c is an exit, unless it is that of the parent.
+			own, awaited := d.calls[task.threadID], d.calls[task.awaitedID]
+			if !task.isBlocked || awaited != nil || c.isExit && own != nil && (!own.isExit || own.processID != c.parentID) {
+				return nil, false, false
+			}
+		}
+		if tasks = append(tasks, threads...); c.isExit && processIDs[0] != c.parentID {
+			processIDs = append(processIDs, listChildren(processIDs[0])...)
+		}
+	}
+	return tasks, false, true
+}

@@ -1,0 +1,99 @@
+package strace
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// describeSchedules returns the distinct sequences of the calls that change or sync something.
+func describeSchedules(schedules []*sdktrace.History) string {
+	var descriptions []string
+	for _, schedule := range schedules {
+		var calls []string
+		for _, call := range schedule.Calls {
+			if call.Name == "write" {
+				calls = append(calls, fmt.Sprintf("%s@%d", call.Data, call.Offset))
+			} else if call.Name != "open" && call.Name != "close" {
+				calls = append(calls, call.Name)
+			}
+		}
+		descriptions = append(descriptions, strings.Join(calls, " "))
+	}
+	slices.Sort(descriptions)
+	return strings.Join(slices.Compact(descriptions), "; ")
+}
+
+func TestSchedulesHaveExactlyThePossibleResults(t *testing.T) {
+	formatOpen := func(pid int, flags string) string {
+		return fmt.Sprintf("%d open(\"`/d/f`\", %s) = 3<`/d/f`>\n", pid, flags)
+	}
+	const fork, firstWrite, secondWrite = "1 fork() = 2\n", "1 write(3<`/d/f`>, \"`a`\", 1) = 1\n", "2 write(3<`/d/f`>, \"`bb`\", 2) = 2\n"
+	const status, mkdir = "2 stat(\"`/d/f`\", {st_size=1}) = 0\n", "2 mkdir(\"`/d/x`\", 0755) = 0\n"
+	const overwrite = "1 pwrite64(3<`/d/f`>, \"`c`\", 1, 0) = 1\n"
+	appends := fork + formatOpen(1, "O_WRONLY|O_APPEND") + formatOpen(2, "O_WRONLY|O_APPEND") + firstWrite + secondWrite
+	opened := formatOpen(1, "O_WRONLY")
+	for _, test := range []struct{ log, expected string }{
+		{fork + formatOpen(1, "O_WRONLY|O_TRUNC") + formatOpen(2, "O_WRONLY|O_TRUNC") + firstWrite, "a@0; a@0 truncate"},
+		{appends, "a@0 bb@1; bb@0 a@2"},
+		{appends + "2 lseek(3<`/d/f`>, 0, SEEK_CUR) = 3\n", "a@0 bb@1"},
+		{opened + fork + firstWrite + secondWrite, "a@0 bb@1; bb@0 a@2"},
+		{opened + fork + firstWrite + status + mkdir, "a@0 mkdir"},
+		{opened + firstWrite + fork + overwrite + status + mkdir, "a@0 c@0 mkdir; a@0 mkdir c@0"},
+		{opened + "1 unlink(\"`/d/f`\") = 0\n" + firstWrite, "unlink"},
+	} {
+		r := &recording{roots: []string{"/d"}, setup: []trace.Event{{Op: trace.Create, Path: "/f"}}, workingDirectory: "/"}
+		calls := requireValue(parseTestLog(test.log))
+		requireValue(r.applyCalls(calls))
+		if schedules, err := r.buildHistory(calls, "/disk"); describeSchedules(schedules) != test.expected {
+			t.Errorf("%sgives %q and the error %v, expected %q", test.log, describeSchedules(schedules), err, test.expected)
+		}
+	}
+}
+
+// recordSchedules returns describeSchedules for a command that runs in the traced directory.
+func recordSchedules(t *testing.T, command ...string) string {
+	t.Helper()
+	testutil.RequirePrograms(t, "strace", command[0])
+	directory := t.TempDir()
+	server := Server{trace.Server{Name: "disk", Model: trace.DefaultModel, SectorSize: 4096}, directory}
+	options := Options{Servers: []Server{server}, Command: command, WorkingDirectory: directory, Stderr: os.Stderr}
+	return describeSchedules(testutil.RequireValue(RecordHistory(t.Context(), options))(t))
+}
+
+const (
+	threadPrelude                        = "import mmap, os, threading, time\ndef sync(): os.fsync(os.open('.', 0))\n"
+	orderedSchedules, unorderedSchedules = "fsync_dir mkdir", "fsync_dir mkdir; mkdir fsync_dir"
+)
+
+func TestSyncOfAnotherThreadPrecedesOnlyCallsThatWaitForIt(t *testing.T) {
+	const startThread = "thread = threading.Thread(target=sync); thread.start(); time.sleep(0.2)\n"
+	const startProcess = "page = mmap.mmap(-1, 1)\nif os.fork() == 0: sync(); page[0] = 1; os._exit(0)\ntime.sleep(0.2)\n"
+	for program, expected := range map[string]string{
+		startThread: unorderedSchedules, startThread + "thread.join()\n": orderedSchedules,
+		startProcess: unorderedSchedules, startProcess + "os.wait()\n": orderedSchedules,
+	} {
+		if actual := recordSchedules(t, "python3", "-S", "-c", threadPrelude+program+"os.mkdir('done')"); actual != expected {
+			t.Errorf("%sgives %q, expected %q", program, actual, expected)
+		}
+	}
+}
+
+func TestUntracedFilesAndLinksAreFollowed(t *testing.T) {
+	for script, expected := range map[string]string{
+		"printf ab >s; printf c >>s; mv s t; cp t u; cp u a/f; rm t u": "create /f; write /f 0 abc",
+		"for d in a b; do ln -sfn $d current; mkdir current/$d; done":  "mkdir /a; mkdir /b",
+	} {
+		if recorded, err := recordCommand(t, "", getShellCommand(script)); err != nil {
+			t.Errorf("%s: %v", script, err)
+		} else if actual := describeEvents(recorded); actual != expected {
+			t.Errorf("%s: events %q, expected %q", script, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package strace
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// taskStatus is what proc(5) shows of a running thread.
+type taskStatus struct {
+	threadID, processID, parentID, tracerID int
+	isTraced                                bool
+	// isBlocked is whether the thread waits for another, or has ended. One that only sleeps continues by itself.
+	isBlocked bool
+	// awaitedID is the process or thread whose end it waits for, or 0.
+	awaitedID   int
+	switchCount int
+}
+
+// readTaskFile returns "" if the thread has ended.
+func readTaskFile(threadID int, name string) string {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/%s", threadID, name))
+	return string(content)
+}
+
+func parseIntegers(texts []string) []int {
+	values := make([]int, len(texts))
+	for index, text := range texts {
+		value, _ := strconv.ParseUint(text, 0, 64) // The kernel has formatted it.
+		values[index] = int(value)
+	}
+	return values
+}
+
+func readTaskStatus(threadID int) taskStatus {
+	fields := map[string]string{}
+	for line := range strings.Lines(readTaskFile(threadID, "status")) {
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = strings.TrimSpace(value)
+	}
+	values := parseIntegers([]string{fields["Tgid"], fields["PPid"], fields["TracerPid"], fields["voluntary_ctxt_switches"]})
+	s := taskStatus{threadID: threadID, processID: values[0], parentID: values[1], tracerID: values[2], switchCount: values[3]}
+	s.isTraced = s.tracerID != 0
+	switch state, _, _ := strings.Cut(fields["State"], " "); state {
+	case "Z", "": // The parent learns of an exit only after the tracer.
+		s.isBlocked = !s.isTraced
+	case "S", "D":
+		var arguments [6]uint64
+		if values = parseIntegers(strings.Fields(readTaskFile(threadID, "syscall"))); len(values) > len(arguments) {
+			for index := range arguments {
+				arguments[index] = uint64(values[index+1])
+			}
+			s.isBlocked = state == "S" && !isSleep(values[0], arguments)
+			if s.isBlocked {
+				s.awaitedID = getAwaitedID(threadID, values[0], arguments)
+			} else if children := listThreadChildren(threadID); isFork(values[0]) && len(children) > 0 {
+				s.isBlocked, s.awaitedID = true, children[len(children)-1]
+			}
+		}
+	}
+	return s
+}
+
+func isSleep(number int, arguments [6]uint64) bool {
+	return number == unix.SYS_NANOSLEEP || number == unix.SYS_CLOCK_NANOSLEEP || number == unix.SYS_PSELECT6 && arguments[0] == 0
+}
+
+// isFork reports whether a system call can be a vfork, which blocks until the child executes a program or ends.
+func isFork(number int) bool {
+	const amd64Vfork = 58
+	return number == unix.SYS_CLONE || number == unix.SYS_CLONE3 || runtime.GOARCH == "amd64" && number == amd64Vfork
+}
+
+// getAwaitedID returns taskStatus.awaitedID for a system call. pthread_join waits on a futex that holds the thread's ID.
+func getAwaitedID(threadID, number int, arguments [6]uint64) int {
+	const futexPrivateFlag = 128
+	switch {
+	case number == unix.SYS_WAIT4:
+		return max(int(int32(arguments[0])), 0)
+	case number == unix.SYS_WAITID && arguments[0] == unix.P_PID:
+		return int(int32(arguments[1]))
+	case number == unix.SYS_WAITID && arguments[0] == unix.P_PIDFD:
+		_, text, _ := strings.Cut(readTaskFile(threadID, fmt.Sprint("fdinfo/", int32(arguments[1]))), "\nPid:")
+		return parseIntegers(append(strings.Fields(text), "0"))[0]
+	case number == unix.SYS_FUTEX && arguments[1]&futexPrivateFlag == 0:
+		return int(int32(arguments[2]))
+	}
+	return 0
+}
+
+func listThreads(processID int) []int {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID)) // The process may have ended.
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return parseIntegers(names)
+}
+
+func listThreadChildren(threadID int) []int {
+	return parseIntegers(strings.Fields(readTaskFile(threadID, "children")))
+}
+
+// listChildren returns the children of each thread of a process, the oldest first.
+func listChildren(processID int) (children []int) {
+	for _, threadID := range listThreads(processID) {
+		children = append(children, listThreadChildren(threadID)...)
+	}
+	return children
+}
+
+// listSharedRegions returns the device and the inode of each shared writable mapping of a process.
+func listSharedRegions(processID int) (regions []string) {
+	for line := range strings.Lines(readTaskFile(processID, "maps")) {
+		if fields := strings.Fields(line); len(fields) > 5 && fields[1] == "rw-s" && !filePointerPattern.MatchString(fields[5]) {
+			regions = append(regions, fields[3]+" "+fields[4])
+		}
+	}
+	return regions
+}
+
+// listMemoryPeers returns the process of task, and the traced ones that share writable memory with it.
+func listMemoryPeers(task taskStatus) []int {
+	peers, regions := []int{task.processID}, listSharedRegions(task.processID)
+	isShared := func(region string) bool { return slices.Contains(regions, region) }
+	for queue := []int{task.tracerID}; len(regions) > 0 && len(queue) > 0; queue = append(queue[1:], listChildren(queue[0])...) {
+		if queue[0] != task.processID && slices.ContainsFunc(listSharedRegions(queue[0]), isShared) {
+			peers = append(peers, queue[0])
+		}
+	}
+	return peers
+}
+
+// taskSample caches the threads of each process.
+type taskSample map[int][]taskStatus
+
+func (s taskSample) listTasks(processID int) []taskStatus {
+	if s[processID] == nil {
+		for _, threadID := range listThreads(processID) {
+			s[processID] = append(s[processID], readTaskStatus(threadID))
+		}
+	}
+	return s[processID]
+}

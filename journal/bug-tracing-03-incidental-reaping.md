@@ -1,0 +1,17 @@
+# A script without `wait` passed
+
+- **Found by:** the independent test of traced programs at 0f8e7ff.
+- **Symptom:** `writer & sleep 1; touch done` passed.
+- **Cause:** a shell reaps every ended child while it waits for a command, and each reaping counted as a wait.
+- **Rejected:** ignoring reapings by a wildcard or with WNOHANG. A shell's `wait` for a job that it has reaped needs no system call, nor
+  does `join` of Python's multiprocessing, so the correct program would fail too, or be UNKNOWN.
+- **Fix:** change the run instead of the model. A seccomp filter suspends each `exit_group` until the parent and its younger children are
+  blocked, or the parent waits for that child or polls for it in a loop. A program without the wait then really runs ahead. Every such run
+  is possible on a slow machine.
+- **Failed on the way:** Go's monitor thread never blocks during a `vfork`, so each Go parent waited for the timeout. A `vfork` now counts
+  as a wait for its child.
+- **Cost:** less parallelism while tracing, and up to 10 s once per recording if an observer never blocks. The delays then end, and
+  `unverified_waits` in the coverage says so, as it does before Linux 5.19. A signal without SA_RESTART in the microseconds before the
+  recorder receives a call can interrupt it.
+- **Still open:** other work of more than 10 s, and `a & b & wait $a_pid`, in which the shell reaps `b` first.
+- **Test:** `TestSynchronizationOrdersProcesses`: `incidental-reaping`, with `wait-after-command` and `polling-wait` as controls.
