@@ -172,6 +172,8 @@ func TestDependenceOnTimesIsRefused(t *testing.T) {
 		enterImage + "test a -nt b":                                refused,
 		enterImage + `test "$(ls -tc | head -n 1)" = f`:            refused,
 		enterImage + `test "$(ls -t a b c | head -n 1)" != b`:      refused,
+		enterImage + `test "$(ls -t | head -n 1)" != c`:            refused,
+		enterImage + `test "$(ls -t | tail -n 1)" != d`:            refused,
 		enterImage + `grep -qv d "$(ls -t | head -n 1)"`:           refused,
 		enterImage + `grep -q . "$(ls -t | head -n 1)"`:            "pass",
 		enterImage + `echo x >>c; test "$(ls -t | head -n 1)" = c`: "pass",

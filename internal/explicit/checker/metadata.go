@@ -11,11 +11,10 @@ import (
 )
 
 // Every stat returns times and a block count, and nearly every checker ignores them. No system call shows whether it does, so
-// the checker runs again with the opposite values. See journal/checker-observations.md.
+// the checker runs again with other values. See journal/checker-observations.md.
 
-// maxAlwaysNewestCount is the number of files up to which each is the newest in one run. With more files, that happens only
-// if reversing their times changes which of them the checker uses.
-const maxAlwaysNewestCount = 4
+// maxNamedFileCount limits the files that an error names.
+const maxNamedFileCount = 4
 
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
@@ -33,37 +32,38 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	}
 	v.accesses = v.first.Accesses
 	timedPaths := v.first.TimedPaths
-	opposite := request
-	if opposite.ReversesTimes = len(timedPaths) > 1; v.first.HasInexactBlocks {
-		opposite.Blocks = observer.NoBlocks
-	}
-	if opposite == request {
-		return nil
-	}
-	other, err := v.runVariant(opposite)
-	if err != nil {
-		return err
-	}
-	if v.first.HasInexactBlocks && other.Status != v.first.Status {
-		request.Blocks = observer.ExactBlocks
-		return v.varyMetadata(request)
-	}
-	if !v.hasFirstVerdict(other) {
-		return newTimeError(timedPaths)
-	}
-	selectsFiles := !slices.Equal(other.OpenedPaths, v.first.OpenedPaths)
-	if len(timedPaths) <= 2 || len(timedPaths) > maxAlwaysNewestCount && !selectsFiles {
-		return nil
-	}
-	for _, request.NewestPath = range timedPaths[1 : len(timedPaths)-1] {
-		if other, err = v.runVariant(request); err != nil {
+	for _, variant := range listVariants(request, v.first.Run) {
+		other, err := v.runVariant(variant)
+		switch {
+		case err != nil:
 			return err
-		}
-		if !v.hasFirstVerdict(other) {
+		case variant.Blocks != request.Blocks && other.Status != v.first.Status:
+			request.Blocks = observer.ExactBlocks
+			return v.varyMetadata(request)
+		case !v.hasFirstVerdict(other):
 			return newTimeError(timedPaths)
 		}
 	}
 	return nil
+}
+
+// listVariants returns the requests with other block counts than first, and those in which each of its files is the newest.
+// Each varies one of the two, so that neither can hide the other.
+func listVariants(request observer.Request, first observer.Run) (variants []observer.Request) {
+	for _, mode := range first.OtherBlocks {
+		variants = append(variants, request)
+		variants[len(variants)-1].Blocks = mode
+	}
+	if len(first.TimedPaths) > 1 {
+		variants = append(variants, request)
+		variants[len(variants)-1].ReversesTimes = true
+	}
+	if len(first.TimedPaths) > 2 {
+		for _, request.NewestPath = range first.TimedPaths[:len(first.TimedPaths)-1] {
+			variants = append(variants, request)
+		}
+	}
+	return variants
 }
 
 func (v *metadataVariation) hasFirstVerdict(other runResult) bool {
@@ -83,5 +83,5 @@ func newTimeError(timedPaths []string) error {
 	return &protocol.TargetError{Message: fmt.Sprintf(
 		"the checker's verdict changes with the modification times of files such as IMAGE%s, which a crash image does not define; "+
 			"select files by their names or contents, and keep the checker deterministic",
-		strings.Join(timedPaths[:min(len(timedPaths), maxAlwaysNewestCount)], ", IMAGE"))}
+		strings.Join(timedPaths[:min(len(timedPaths), maxNamedFileCount)], ", IMAGE"))}
 }

@@ -136,7 +136,7 @@ var handlers = map[uint64]func(*call){
 	unix.SYS_CLONE:     (*call).markAllocating,
 	unix.SYS_CLONE3:    (*call).markAllocating,
 
-	unix.SYS_BIND:    func(c *call) { c.useSocketAddress(modifies) },
+	unix.SYS_BIND:    (*call).bindSocket,
 	unix.SYS_LISTEN:  func(c *call) { c.hasListener = true },
 	unix.SYS_CONNECT: (*call).connectSocket,
 
@@ -206,14 +206,14 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 	if file.requestedPath = filePath; filePath != "" {
 		c.recordLookup(file, use)
 	}
+	if module, isSearched := strings.CutPrefix(filePath, SearchedModulePrefix); isSearched {
+		c.lastSearch = "the Python module " + module
+	}
 	c.useFile(file, use)
 }
 
 func (c *call) useFile(file resolution, use pathUse) {
 	c.file, c.isAllocating = file, use&(modifies|allocates) != 0
-	if use&opens != 0 && file.target != nil {
-		file.target.isOpened = true
-	}
 	if use&readsStatus != 0 {
 		c.addAccess(file.target, image.Access{Kind: image.StatusAccess})
 	}
@@ -236,7 +236,7 @@ func (c *call) useFile(file resolution, use pathUse) {
 	case file.absolutePath == "" || path.Dir(file.absolutePath) == "/dev" || strings.HasPrefix(file.absolutePath, "/proc/"):
 	case unix.Access(path.Dir(file.absolutePath), unix.W_OK) == nil:
 		c.hasSideEffect = true
-		c.recordChange(file, use)
+		c.recordChange(file)
 	}
 }
 

@@ -23,8 +23,8 @@ type input struct {
 	path                  string
 	isOutput, isDirectory bool
 	// isWritable is whether the checker may have changed the size, which then affects what any read returns.
-	isWritable                       bool
-	isPinned, isOpened, isStatusRead bool
+	isWritable             bool
+	isPinned, isStatusRead bool
 
 	// time and size are those at the start of the run. The checker has read the first readLength bytes.
 	time             unix.Timespec
@@ -151,12 +151,3 @@ func (i *inputs) listAccesses(root *process) []image.Access {
 }
 
 // listOpenedPaths returns Run.OpenedPaths.
-func (i *inputs) listOpenedPaths() (paths []string) {
-	for _, target := range i.byInode {
-		if target.isOpened {
-			paths = append(paths, target.path)
-		}
-	}
-	slices.Sort(paths)
-	return paths
-}

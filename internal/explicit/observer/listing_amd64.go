@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"os"
 	"slices"
 	"unsafe"
 
@@ -15,7 +16,7 @@ import (
 // The order of a real listing depends on the file system and on the images that it held before. It would decide
 // the order of the checker's reads, and so the course of the search. The observer therefore sorts listings.
 
-// listingKey identifies an open directory of the image.
+// listingKey identifies an open directory. directory is nil outside the image.
 type listingKey struct {
 	owner      *process
 	descriptor int32
@@ -25,7 +26,8 @@ type listingKey struct {
 // listDirectory handles getdents64.
 func (c *call) listDirectory() {
 	key := listingKey{c.owner, int32(c.getArgument(0)), c.findDescriptorInput(0)}
-	if key.directory == nil {
+	if directoryPath, _ := os.Readlink(c.getDescriptorPath(key.descriptor)); key.directory == nil && !c.isScratchPath(directoryPath) &&
+		!isTemporaryPath(directoryPath) {
 		return
 	}
 	c.addAccess(key.directory, image.Access{Kind: image.ListingAccess})

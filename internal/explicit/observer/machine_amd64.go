@@ -116,11 +116,16 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 	isNamed := isArgument || path.IsAbs(file.requestedPath) && bytes.Contains(c.script, []byte(file.requestedPath))
 	if use&opens != 0 && isArgument && topName != "sys" {
 		c.missingArguments = append(c.missingArguments, missingPath)
-	} else if use&opens != 0 && isNamed {
+	} else if use&opens != 0 && isNamed && !c.isOwnMissingFile(missingPath) {
 		c.lastSearch = missingPath
 	}
 	known := c.missingPaths[missingPath]
 	c.missingPaths[missingPath] = MissingPath{missingPath, known.IsNamed || isNamed, known.IsOpened || use&(opens|executes|modifies) != 0}
+}
+
+// isOwnMissingFile reports whether damage can have kept the checker from creating missingPath.
+func (e *execution) isOwnMissingFile(missingPath string) bool {
+	return e.isTouched && isTemporaryPath(missingPath)
 }
 
 // writeData handles write and writev. A shell that finds a command in no directory starts no process; it only writes to its

@@ -30,10 +30,9 @@ func assignTimes(imageDirectory string, ordered []*input, request Request) error
 		end = reversedTimesEnd
 		slices.Reverse(ordered)
 	}
-	for index, target := range ordered {
-		if target.time.Sec = end; target.path != request.NewestPath {
-			target.time.Sec -= int64(len(ordered) - index)
-		}
+	newerCount := slices.IndexFunc(ordered, func(target *input) bool { return request.NewestPath != "" && target.path == request.NewestPath }) + 1
+	for index, target := range slices.Concat(ordered[newerCount:], ordered[:newerCount]) {
+		target.time.Sec = end - int64(len(ordered)-index)
 		times := []unix.Timespec{target.time, target.time}
 		if err := unix.UtimesNanoAt(unix.AT_FDCWD, imageDirectory+target.path, times, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			return err
@@ -59,21 +58,21 @@ func (i *inputs) listTimedPaths() []string {
 	return slices.Sorted(maps.Keys(paths))
 }
 
-// hasInexactBlocks returns Run.HasInexactBlocks.
-func (e *execution) hasInexactBlocks() bool {
+// listOtherBlocks returns Run.OtherBlocks.
+func (e *execution) listOtherBlocks() []BlockMode {
+	differs := map[BlockMode]bool{}
 	for _, target := range e.byInode {
 		if !target.hasInexactBlocks {
 			continue
 		}
-		if target.readLength < target.size || e.isModified {
-			return true
-		}
 		e.scanPages(resolution{absolutePath: e.imageDirectory + target.path, target: target}, nil)
-		if target.dataPageCount != countPages(target.size) {
-			return true
+		if mayHaveHoles := e.isModified || target.dataPageCount != countPages(target.size); mayHaveHoles || target.readLength < target.size {
+			hasSeveralPages := countPages(target.size) > 1
+			differs[NoBlocks], differs[OneHole] = true, differs[OneHole] || hasSeveralPages
+			differs[SampledBlocks] = differs[SampledBlocks] || mayHaveHoles
 		}
 	}
-	return false
+	return slices.DeleteFunc([]BlockMode{NoBlocks, OneHole, SampledBlocks}, func(mode BlockMode) bool { return !differs[mode] })
 }
 
 func countPages(size int64) int64 { return (size + trace.PageSize - 1) / trace.PageSize }
@@ -131,9 +130,12 @@ func (c *call) getAllocation(mode uint32, realSize int64) (size, blockCount int6
 	case c.request.Blocks == AllBlocks:
 		target.hasInexactBlocks = true
 		return realSize, countPages(realSize) * blocksPerPage
+	case c.request.Blocks == OneHole:
+		return realSize, (countPages(realSize) - 1) * blocksPerPage
+	case c.request.Blocks == ExactBlocks:
+		c.addRead(target, 0, image.WholeLength)
 	}
 	c.scanPages(c.file, nil)
-	c.addRead(target, 0, image.WholeLength)
 	holeCount := countPages(target.size) - target.dataPageCount
 	return realSize, max(countPages(realSize)-holeCount, 0) * blocksPerPage
 }

@@ -22,6 +22,8 @@ const (
 	ForkPointPath = "/crashcut/fork"
 	// MissingModulePrefix precedes the name of a module in the path that an interpreter looks up when it ends for lack of it.
 	MissingModulePrefix = "/crashcut/missing-module/"
+	// SearchedModulePrefix is its counterpart for any import of the checker that fails, which may be optional.
+	SearchedModulePrefix = "/crashcut/searched-module/"
 	// SourceSuffix turns the path of a checker that is only a wrapper into that of the user's script.
 	SourceSuffix = "-source"
 
@@ -44,6 +46,10 @@ const (
 	// AllBlocks counts every page up to the size.
 	AllBlocks
 	NoBlocks
+	// OneHole counts one page less than AllBlocks.
+	OneHole
+	// SampledBlocks gives the counts of ExactBlocks, but is no access to the content.
+	SampledBlocks
 )
 
 // Request selects the conditions of one run.
@@ -53,7 +59,7 @@ type Request struct {
 	Blocks     BlockMode
 	// The times of the files ascend with their paths and end at the present. With ReversesTimes they descend, and are years old.
 	ReversesTimes bool
-	// NewestPath, unless empty, names a file that is newer than all others.
+	// NewestPath, unless empty, names a file that is newer than all others. Those after it in the order are then the oldest.
 	NewestPath string
 	// MayWidenReads permits a run with HasWidenedReads.
 	MayWidenReads bool
@@ -83,10 +89,8 @@ type Run struct {
 	HasModifiedImage bool
 	// TimedPaths are the sorted paths of the inodes whose times the checker has received, without their ancestors.
 	TimedPaths []string
-	// OpenedPaths are the sorted paths of the inodes that it has opened.
-	OpenedPaths []string
-	// HasInexactBlocks is whether the checker has received a block count that Accesses do not determine.
-	HasInexactBlocks bool
+	// OtherBlocks holds the modes that would give other block counts, if the checker has received one that Accesses do not determine.
+	OtherBlocks []BlockMode
 	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.
 	HasWidenedReads bool
 	isAbandoned     bool

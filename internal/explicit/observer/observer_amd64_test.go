@@ -71,8 +71,8 @@ func TestRequestSetsTheMetadata(t *testing.T) {
 
 func TestBlocksAreExactForAFullyReadFileWithoutHoles(t *testing.T) {
 	for script, expected := range map[string]bool{"test -s a": true, "test -s a; cksum a": false, "test -s zeros; cksum zeros": true} {
-		if run, _ := startObserver(t, t.TempDir(), script)(Request{Blocks: AllBlocks}); run.HasInexactBlocks != expected {
-			t.Errorf("%s: HasInexactBlocks is %t", script, run.HasInexactBlocks)
+		if run, _ := startObserver(t, t.TempDir(), script)(Request{Blocks: AllBlocks}); (len(run.OtherBlocks) > 0) != expected {
+			t.Errorf("%s: OtherBlocks is %v", script, run.OtherBlocks)
 		}
 	}
 }

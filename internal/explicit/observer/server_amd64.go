@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"unsafe"
@@ -189,10 +190,11 @@ func (s *server) killTemplate(suspended *template) {
 func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
-		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), HasInexactBlocks: e.hasInexactBlocks(),
+		TimedPaths: e.listTimedPaths(), OtherBlocks: e.listOtherBlocks(),
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned,
 	}
 	e.recordMissingInterpreter()
+	e.missingArguments = slices.DeleteFunc(e.missingArguments, e.isOwnMissingFile)
 	e.describeMachine(&result, e.createdPaths)
 	if rootStatus.Signaled() {
 		result.Status = exitSignalBase + int(rootStatus.Signal())

@@ -3,9 +3,12 @@ package observer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
@@ -52,6 +55,15 @@ func (e *execution) isScratchPath(absolutePath string) bool {
 	return slices.ContainsFunc(e.scratchDirectories, containsPath) || e.createdPaths.containsPath(absolutePath)
 }
 
+// isTemporaryPath reports whether absolutePath is one of the system's directories for temporary files, or below a name that
+// it lacks. An existing name may be a path of the machine that the sandbox shows.
+func isTemporaryPath(absolutePath string) bool {
+	for len(absolutePath) > 1 && unix.Access(absolutePath, unix.F_OK) != nil {
+		absolutePath = filepath.Dir(absolutePath)
+	}
+	return absolutePath == "/tmp" || absolutePath == "/dev/shm"
+}
+
 // pathSet holds the roots of directory trees.
 type pathSet map[string]bool
 
@@ -65,14 +77,36 @@ func (s pathSet) containsPath(absolutePath string) bool {
 }
 
 // recordChange handles a call that creates or modifies a file outside the image.
-func (c *call) recordChange(file resolution, use pathUse) {
+func (c *call) recordChange(file resolution) {
 	switch {
 	case c.createdPaths.containsPath(file.absolutePath) || sandbox.IsWithin(file.absolutePath, c.imageDirectory):
 	case file.missingPath == "":
 		// Later forks would see the change to a file of the template.
-		c.mustRepeat = c.mustRepeat || use&removes == 0 && c.warmed != nil && c.warmed.createdPaths.containsPath(file.absolutePath)
+		c.mustRepeat = c.mustRepeat || c.warmed != nil && c.warmed.createdPaths.containsPath(file.absolutePath)
 	case sandbox.IsConfined() || c.isScratchPath(file.absolutePath): // Without a sandbox, other files are the user's.
 		c.createdPaths[file.absolutePath] = true
+	}
+}
+
+// bindSocket handles bind. It sets SO_REUSEADDR on a TCP socket, because the connections of earlier runs may be in TIME_WAIT.
+func (c *call) bindSocket() {
+	c.useSocketAddress(modifies)
+	var processID int
+	status, _ := os.ReadFile(c.getTaskDirectory() + "/status") // The task may have been killed.
+	_, status, _ = bytes.Cut(status, []byte("\nTgid:"))
+	_, _ = fmt.Sscan(string(status), &processID)
+	processDescriptor, err := unix.PidfdOpen(processID, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(processDescriptor)
+	socket, err := unix.PidfdGetfd(processDescriptor, int(int32(c.getArgument(0))), 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(socket)
+	if protocol, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_PROTOCOL); protocol == unix.IPPROTO_TCP {
+		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) // It cannot fail on a socket.
 	}
 }
 

@@ -31,3 +31,13 @@ func TestHolesAreADependencyOnlyOfCheckersThatUseThem(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerThatAcceptsBothExtremeBlockCountsSeesTheRealOnes(t *testing.T) {
+	const pageCount = 3
+	setup := []trace.Event{{Op: trace.Create, Path: "/f"}, {Op: trace.Truncate, Path: "/f", Offset: pageCount * trace.PageSize}}
+	events := []trace.Event{{Op: trace.Write, Path: "/f", Data: bytes.Repeat([]byte("x"), pageCount*trace.PageSize)}}
+	g := buildGraph(t, trace.DefaultModel, formatDigestChecker(`echo $(($(stat -c %b f) % 24 > 0))`), setup, events)
+	if verdictCount := compareWithEveryImage(t, g, runSearch(t, g, 0)); verdictCount != 2 {
+		t.Errorf("%d verdicts, expected 2", verdictCount)
+	}
+}

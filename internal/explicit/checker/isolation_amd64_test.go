@@ -1,0 +1,23 @@
+package checker
+
+import "testing"
+
+func TestOwnFilesAndSocketsBehaveAlikeInEachRun(t *testing.T) {
+	const serveOnce = "import socket; s = socket.socket(); s.bind(('127.0.0.1', 4711)); s.listen(); " +
+		"c = socket.create_connection(s.getsockname()); s.accept()[0].close(); c.recv(1)"
+	const forkInDirectory = "os.mkdir('copy'); os.access('/crashcut/fork', 0); os.listdir('copy'); os.rmdir('copy')"
+	requireResults(t, map[string]string{
+		shell + `cp -r "$1/disk" copy; test "$(ls -U copy | xargs)" = "a b c d e f"`:        "pass",
+		shell + `cp "$1"/disk/* /dev/shm; test "$(ls -U /dev/shm | xargs)" = "a b c d e f"`: "pass",
+		shell + `cp "$1/disk/lost" /tmp/extracted; grep -q x /tmp/extracted`:                "status 2",
+		python + forkInDirectory:      "pass",
+		python + useImage + serveOnce: "pass",
+	})
+}
+
+func TestCaughtImportErrorIsNoVerdict(t *testing.T) {
+	requireResults(t, map[string]string{
+		python + useImage + "try: import absent\nexcept Exception: sys.exit(3)":        "missing: it needs the Python module absent",
+		python + "try: import absent\nexcept ImportError: pass" + useImage + "exit(3)": "status 3",
+	})
+}
