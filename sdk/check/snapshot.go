@@ -24,19 +24,24 @@ const (
 
 // NewTracedPhases returns the phases of a check for a traced program, which cannot compute what the program has
 // written. It reads the files that getSnapshot returns below /.initial and /.final: their content by path, and nil for a
-// directory. directoryNames are the names in the root of fileSystem, and any other name there is an error.
+// directory. A script can list the symbolic links among them, but not look them up.
+// directoryNames are the names in the root of fileSystem, and any other name there is an error.
 func NewTracedPhases(
 	loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem, directoryNames []string,
-	getSnapshot func(isFinal bool) map[string][]byte,
+	getSnapshot func(isFinal bool) (contents map[string][]byte, linkPaths []string),
 ) []task.Phase {
 	extended := &snapshotFileSystem{FileSystem: fileSystem, directoryNames: directoryNames}
 	extended.getNodes = sync.OnceValue(func() map[string]*snapshotNode {
 		nodes := map[string]*snapshotNode{initialDirectory: {isDirectory: true}, finalDirectory: {isDirectory: true}}
-		for prefix, snapshot := range map[string]map[string][]byte{initialDirectory: getSnapshot(false), finalDirectory: getSnapshot(true)} {
+		for prefix, isFinal := range map[string]bool{initialDirectory: false, finalDirectory: true} {
+			snapshot, linkPaths := getSnapshot(isFinal)
 			for _, filePath := range slices.Sorted(maps.Keys(snapshot)) {
 				parent := nodes[path.Dir(prefix+filePath)]
 				parent.names = append(parent.names, path.Base(filePath))
 				nodes[prefix+filePath] = &snapshotNode{isDirectory: snapshot[filePath] == nil, content: string(snapshot[filePath])}
+			}
+			for _, linkPath := range linkPaths {
+				nodes[prefix+linkPath].isLink = true
 			}
 		}
 		return nodes
@@ -66,9 +71,9 @@ type snapshotFileSystem struct {
 
 // snapshotNode implements fsview.FileReader.
 type snapshotNode struct {
-	isDirectory bool
-	names       []string
-	content     string
+	isDirectory, isLink bool
+	names               []string
+	content             string
 }
 
 // findNode returns nil for a node of the crashed file system.
@@ -85,6 +90,8 @@ func (s *snapshotFileSystem) LookUpName(context task.Context, directory fsview.N
 		handle = "/" + name
 	}
 	switch node := s.findNode(handle); {
+	case node != nil && node.isLink:
+		return fsview.Node{}, &task.LimitError{Reason: "a script does not follow symbolic links", Source: handle}
 	case node != nil && node.isDirectory:
 		return fsview.Node{Kind: disk.Directory, Handle: handle}, nil
 	case node != nil:

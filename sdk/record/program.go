@@ -33,6 +33,7 @@ const (
 	endCallMethod
 	markMethod
 	declareTargetMethod
+	declareInvocationMethod
 )
 
 type rankRequest struct {
@@ -97,6 +98,8 @@ func applyRankRequest(rank Rank, message []byte) ([]byte, error) {
 		rank.Mark(request.Name)
 	case declareTargetMethod:
 		err = setProgramTarget(rank, request.Name, string(request.Value))
+	case declareInvocationMethod:
+		err = setInvocation(rank, request.Value)
 	default:
 		err = fmt.Errorf("unknown rank method %d", request.Method)
 	}

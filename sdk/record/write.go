@@ -2,16 +2,22 @@ package record
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/recordbatch"
 	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // ExecutablePath names the running build, even if a newer one has replaced its file.
 const ExecutablePath = "/proc/self/exe"
+
+// initialArguments is a copy, because a program may change os.Args.
+var initialArguments = slices.Clone(os.Args[1:])
 
 var hashExecutable = sync.OnceValues(func() (digest.Hash, error) {
 	hash, path, _ := strings.Cut(os.Getenv(recordbatch.TargetVariable), " ")
@@ -32,7 +38,14 @@ func WriteTrace(path string, recorded *Trace, furtherExecutions ...*Trace) error
 	if recorded.System.ProgramPath == "" {
 		recorded.Target = targetHash.String()
 	}
-	return trace.WriteFile(path, append([]*Trace{recorded}, furtherExecutions...)...)
+	executions := append([]*Trace{recorded}, furtherExecutions...)
+	if declared := recorded.System.Invocation; declared != nil {
+		addArguments(executions, declared.Arguments)
+		if err := verifyEnvironment(recorded); err != nil {
+			return err
+		}
+	}
+	return trace.WriteFile(path, executions...)
 }
 
 // DeclareTarget makes the running program, which has the given disk format, the target of the trace that rank is
@@ -42,8 +55,17 @@ func DeclareTarget(rank Rank, diskFormat string) error {
 	if err != nil {
 		return err
 	}
+	directory, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	encoded, err := wire.Encode(sdktrace.Invocation{Arguments: initialArguments, Environment: os.Environ(), Directory: directory})
+	if err != nil {
+		return err
+	}
 	remote := rank.(*remoteRank)
 	remote.forwardRequest(rankRequest{Method: declareTargetMethod, Name: diskFormat, Value: []byte(path)})
+	remote.forwardRequest(rankRequest{Method: declareInvocationMethod, Value: encoded})
 	return remote.err
 }
 

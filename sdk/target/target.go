@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/heap"
+	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -39,30 +40,29 @@ func Serve(buildProgram ProgramBuilder) error {
 // Serve answers crashcut's requests on standard input and output until the input ends. What the
 // program prints to standard output goes to standard error.
 func (d Definition) Serve() error {
+	if tracePath := os.Getenv(invocation.ProbeVariable); tracePath != "" {
+		return d.printProbe(tracePath)
+	}
 	runtime.GOMAXPROCS(1)
 	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
 	heap.LimitGarbage(heap.TargetBallastSize)
 	runtime.MemProfileRate = 0 // The recorder links the heap profiler, which would unwind a stack for every 512 KiB.
-	descriptor, err := unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return fmt.Errorf("duplicate standard output: %w", err)
-	}
-	if err := unix.Dup3(unix.Stderr, unix.Stdout, 0); err != nil {
-		return fmt.Errorf("redirect standard output: %w", err)
-	}
-	output := os.NewFile(uintptr(descriptor), "protocol output")
 	// A blocking read would hold the only processor until the runtime's monitor thread takes it away.
 	if err := unix.SetNonblock(unix.Stdin, true); err != nil {
 		return fmt.Errorf("make standard input non-blocking: %w", err)
 	}
-	input := os.NewFile(uintptr(unix.Stdin), "protocol input")
-	return protocol.ServeTarget(&service{definition: d}, input, output)
+	c, err := newConnection(os.NewFile(uintptr(unix.Stdin), "protocol input"))
+	if err != nil {
+		return err
+	}
+	return protocol.ServeTarget(&service{definition: d, connection: c}, c, c)
 }
 
 // service implements protocol.Target.
 type service struct {
 	files      openFiles
 	definition Definition
+	connection *connection
 	history    *screeningHistory
 	// indexed and graph outlive an Open of the same trace. All that follows them starts anew, so that no result depends on earlier requests.
 	indexed   trace.Indexed
@@ -94,6 +94,9 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 			return declarations, err
 		}
 	}
+	if err := s.connection.restoreArguments(t.Workload.Files[invocation.ArgumentsFile]); err != nil {
+		return declarations, err
+	}
 	if err = s.openTrace(trace.Indexed{Trace: t, Patterns: patterns}, request.Contract); err == nil {
 		declarations.GraphDigest = s.graph.ComputeDigest()
 	}
@@ -101,7 +104,7 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 }
 
 func (s *service) openTrace(indexed trace.Indexed, contract string) (err error) {
-	*s = service{definition: s.definition, history: s.history, indexed: indexed}
+	*s = service{definition: s.definition, connection: s.connection, history: s.history, indexed: indexed}
 	if s.graph, err = persistence.Build(indexed.Trace); err != nil {
 		return err
 	}
@@ -111,7 +114,7 @@ func (s *service) openTrace(indexed trace.Indexed, contract string) (err error) 
 
 func (s *service) buildProgram(contract string) (err error) {
 	indexed := s.indexed
-	*s = service{definition: s.definition, history: s.history, indexed: indexed, graph: s.graph}
+	*s = service{definition: s.definition, connection: s.connection, history: s.history, indexed: indexed, graph: s.graph}
 	if contract, err = s.definition.selectContract(contract); err != nil {
 		return err
 	}

@@ -8,6 +8,14 @@ type System struct {
 	CallTypes []CallType
 	// ProgramPath is set if the recorded program has its own check, and so is the trace's target. It is where that program was.
 	ProgramPath string
+	// Invocation is that of such a program during its recording. It is not stored.
+	Invocation *Invocation
+}
+
+// Invocation is how a program was started. Arguments omits its name.
+type Invocation struct {
+	Arguments, Environment []string
+	Directory              string
 }
 
 // CallType is one call of a storage system's client.

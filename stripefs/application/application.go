@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os"
 	"slices"
 	"strconv"
 
@@ -26,7 +25,7 @@ type Program struct {
 	// Run is one rank.
 	Run func(session *stripefs.Session) error
 	// Restart reads the recovered file system. A crash state fails if it returns an error or panics. It must be
-	// deterministic, keep nothing between calls, and not write.
+	// deterministic, keep nothing between calls, and not write. The program then has its recorded arguments, but not its environment.
 	Restart func(client *stripefs.Client) error
 	// AfterMark, unless empty, limits Restart to the crashes after a Session.Mark with this label.
 	AfterMark string
@@ -39,7 +38,7 @@ func Main(program Program) {
 	switch {
 	case program.Run == nil || program.Restart == nil:
 		log.Fatal("application.Program needs both Run and Restart")
-	case len(os.Args) == 2 && os.Args[1] == target.Subcommand:
+	case target.IsRequested():
 		err = target.Definition{DiskFormat: diskFormat, Contracts: oracle.ListContracts(), BuildProgram: program.buildTasks}.Serve()
 	default:
 		err = program.runRank()

@@ -10,6 +10,12 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
+// isTracedProgram reports whether loaded is the checker of a traced program. Only such a trace has calls of a setup
+// that is not the script's.
+func (h *history) isTracedProgram(loaded *script.Script) bool {
+	return loaded.GetFunction("run") == nil && loaded.GetFunction("setup") == nil && len(h.trace.Calls) > 0 && h.trace.Calls[0].Begin == trace.None
+}
+
 // buildTracedPhases returns the check of a program that was traced onto stripefs. Its first call makes its directory.
 func (h *history) buildTracedPhases(loaded *script.Script) []task.Phase {
 	directoryName := strings.TrimPrefix(h.trace.Calls[0].Path, "/")
@@ -17,7 +23,7 @@ func (h *history) buildTracedPhases(loaded *script.Script) []task.Phase {
 }
 
 // buildSnapshot applies the calls of the setup, and the others if isFinal. The calls of a traced program do not overlap.
-func (h *history) buildSnapshot(isFinal bool) map[string][]byte {
+func (h *history) buildSnapshot(isFinal bool) (_ map[string][]byte, linkPaths []string) {
 	identities, contents := map[string]uint64{}, map[uint64][]byte{}
 	for _, call := range h.trace.Calls {
 		if !isFinal && call.Begin != trace.None {
@@ -51,5 +57,5 @@ func (h *history) buildSnapshot(isFinal bool) map[string][]byte {
 	for filePath, identity := range identities {
 		snapshot[filePath] = contents[identity]
 	}
-	return snapshot
+	return snapshot, nil
 }

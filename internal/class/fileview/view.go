@@ -59,7 +59,7 @@ func NewView(g *persistence.Graph, description Description) (*View, error) {
 }
 
 func (v *View) setPair(pair persistence.Set) {
-	if slices.Equal(pair, v.pair) {
+	if v.byPath != nil && slices.Equal(pair, v.pair) {
 		return
 	}
 	v.selectPair(pair)

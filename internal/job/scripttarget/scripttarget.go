@@ -29,7 +29,7 @@ func buildProgram(recorded trace.Indexed, _ string) (task.Program, error) {
 		return task.Program{}, fmt.Errorf("load the trace's script: %w", err)
 	}
 	disks := fileSystem(recorded.Servers)
-	getSnapshot := func(isFinal bool) map[string][]byte { return buildSnapshot(recorded.Trace, isFinal) }
+	getSnapshot := func(isFinal bool) (map[string][]byte, []string) { return buildSnapshot(recorded.Trace, isFinal) }
 	buildOracle := func(skippedSources []string) ([]task.Phase, error) {
 		continued, err := loaded.SkipFailures(context.Background(), skippedSources)
 		if err != nil {
@@ -41,8 +41,8 @@ func buildProgram(recorded trace.Indexed, _ string) (task.Program, error) {
 	return task.Program{Oracle: oracle, BuildContinuedOracle: buildOracle}, err
 }
 
-// buildSnapshot returns the regular files and the directories of the initial or the final disks.
-func buildSnapshot(recorded *trace.Trace, isFinal bool) map[string][]byte {
+// buildSnapshot returns the entries of the initial or the final disks, and those among them that are symbolic links.
+func buildSnapshot(recorded *trace.Trace, isFinal bool) (_ map[string][]byte, linkPaths []string) {
 	g, _ := persistence.Build(recorded) // The target has built the same graph.
 	state, snapshot := g.NewSet(), map[string][]byte{}
 	if isFinal {
@@ -64,10 +64,11 @@ func buildSnapshot(recorded *trace.Trace, isFinal bool) map[string][]byte {
 				snapshot[key] = make([]byte, size)
 				_, _ = source.ReadAt(paths[0], snapshot[key], 0)
 			default:
+				snapshot[key], linkPaths = []byte{}, append(linkPaths, key)
 			}
 		}
 	}
-	return snapshot
+	return snapshot, linkPaths
 }
 
 // fileSystem has a directory per server. The handle of a node is its path.

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
+	w := newWorkspace(t)
+	w.runShell(`go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
+	w.runCommand(0, "record", "--output", "arguments.trace", "--", "./fields", "-fields=2")
+	w.requireText(w.runCommand(1, "check", "arguments.trace").stdout, "field 1 is damaged")
+	refusal := w.runCommand(2, "record", "--output", "environment.trace", "--", "env", "EXTRA_FIELDS=x", "./fields")
+	w.requireText(refusal.stderr, "the environment variable EXTRA_FIELDS,")
+
+	w.writeFile("check.star", "def check(io):\n    if io.reached('saved'):\n        io.expect('/field.1', 0, b'hello')\n")
+	w.runCommand(0, "record", "--output", "check.trace", "check.star", "--", "./fields", "-fields=3")
+	w.requireText(w.runCommand(1, "check", "check.trace").stdout, "field 2 is damaged")
+	w.writeFile("restart.star", "def restart(io):\n    io.close(io.open('/field.0'))\n")
+	w.runCommand(0, "record", "--output", "restart.trace", "restart.star", "--", "./fields")
+	w.requireText(w.runCommand(1, "check", "restart.trace").stdout, "restart.star:2")
+}
+
+func TestSnapshotsListSymbolicLinks(t *testing.T) {
+	testutil.RequirePrograms(t, "strace")
+	w := newWorkspace(t)
+	w.runShell("mkdir data")
+	w.writeFile("check.star", "def check(io):\n    if io.reached('saved') and len(io.list_dir('/disk')) < len(io.list_dir('/.final/disk')):\n"+
+		"        fail('a name is lost')\n")
+	w.runCommand(0, "trace", "--server", "disk=data", "--checker", "check.star", "--output", "link.trace",
+		"--", "sh", "-c", "ln -s step data/latest; echo saved")
+	w.requireText(w.runCommand(1, "check", "link.trace").stdout, "a name is lost")
+}
+
+func TestSanitizedCheckerPassesTraceWithoutEvents(t *testing.T) {
+	testutil.RequirePrograms(t, "strace", "cc")
+	w := newWorkspace(t)
+	w.runShell("mkdir data; echo 'int main(void) { return 0; }' | cc -fsanitize=address -o check -x c -")
+	w.runCommand(0, "trace", "--stripefs", "disk=data", "--checker", "check", "--output", "empty.trace", "--", "true")
+	w.runCommand(0, "check", "empty.trace")
+}

@@ -1,0 +1,85 @@
+package record
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/base/invocation"
+	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// setInvocation stores the encoded sdktrace.Invocation of a rank.
+func setInvocation(rank Rank, encoded []byte) error {
+	traced, isTraced := rank.(*tracedRank)
+	declared := new(sdktrace.Invocation)
+	if err := wire.Decode(encoded, declared); err != nil || !isTraced {
+		return err
+	}
+	system := &traced.recorder.trace.System
+	if other := system.Invocation; other != nil && !slices.Equal(other.Arguments, declared.Arguments) {
+		return fmt.Errorf("the ranks have the arguments %q and %q, but the restart has only one list", other.Arguments, declared.Arguments)
+	}
+	system.Invocation = declared
+	return nil
+}
+
+// addArguments stores the arguments of the program in each execution.
+func addArguments(executions []*Trace, arguments []string) {
+	for _, recorded := range executions {
+		files := map[string][]byte{invocation.ArgumentsFile: []byte(strings.Join(append([]string{""}, arguments...), "\x00"))}
+		maps.Copy(files, recorded.Workload.Files)
+		recorded.Workload.Files = files
+	}
+}
+
+// verifyEnvironment returns an error if the check of a program needs its environment or its working directory. A trace
+// stores neither, because they can hold secrets.
+func verifyEnvironment(recorded *Trace) error {
+	directory, err := os.MkdirTemp("", "crashcut-probe-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	tracePath, err := filepath.Abs(filepath.Join(directory, "trace"))
+	if err == nil {
+		err = trace.WriteFile(tracePath, recorded)
+	}
+	if err != nil {
+		return err
+	}
+	original := recorded.System.Invocation
+	runProbe := func(workingDirectory string, environment []string) (digest string, output []byte) {
+		command := exec.Command(recorded.System.ProgramPath, original.Arguments...) //nolint:noctx // WriteTrace has no context.
+		command.Dir, command.Env = workingDirectory, append(slices.Clip(environment), invocation.ProbeVariable+"="+tracePath)
+		output, _ = command.CombinedOutput() // A probe that fails prints no digest.
+		output, rest, _ := bytes.Cut(output, []byte(invocation.ProbePrefix))
+		digest, _, _ = strings.Cut(string(rest), "\n")
+		return digest, bytes.TrimSpace(output)
+	}
+	expected, output := runProbe(original.Directory, original.Environment)
+	if expected == "" {
+		return fmt.Errorf("run the program's restart on the recorded files: %.1000s", output)
+	}
+	actual, output := runProbe(directory, nil)
+	if actual == expected {
+		return nil
+	}
+	cause := "its working directory"
+	if count := sort.Search(len(original.Environment), func(count int) bool {
+		actual, _ := runProbe(original.Directory, original.Environment[:count])
+		return actual == expected
+	}); count > 0 {
+		name, _, _ := strings.Cut(original.Environment[count-1], "=")
+		cause = "the environment variable " + name
+	}
+	return fmt.Errorf("the program's restart depends on %s, which a trace does not store; pass the setting as an argument\n%.1000s", cause, output)
+}

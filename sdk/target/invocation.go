@@ -1,0 +1,126 @@
+package target
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/invocation"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+const (
+	// resumeFormat is that of invocation.ResumeVariable: the output descriptor, connection.sentLength and connection.received.
+	resumeFormat = "%d %d %x"
+	// maxResumedLength is beyond the length of the requests that fit in an environment variable.
+	maxResumedLength = 64 << 10
+)
+
+// IsRequested reports whether crashcut has started this process, which must then call Definition.Serve.
+func IsRequested() bool {
+	return len(os.Args) == 2 && os.Args[1] == Subcommand || os.Getenv(invocation.ResumeVariable)+os.Getenv(invocation.ProbeVariable) != ""
+}
+
+// connection carries the protocol. A program has used its arguments before it learns of a trace, so it executes itself again
+// with the recorded ones. The new process repeats the requests so far, and omits the replies that were sent.
+type connection struct {
+	input  io.Reader
+	output *os.File
+	// received and sentLength describe the exchange until hasTrace is set.
+	received                  []byte
+	sentLength, omittedLength int
+	hasTrace, isResumed       bool
+	arguments                 []byte
+}
+
+// newConnection moves the protocol from the standard output, which then leads to the standard error.
+func newConnection(input io.Reader) (*connection, error) {
+	state := os.Getenv(invocation.ResumeVariable)
+	c := &connection{isResumed: state != ""}
+	var descriptor int
+	var requests []byte
+	var err error
+	if c.isResumed {
+		_, err = fmt.Sscanf(state, resumeFormat, &descriptor, &c.omittedLength, &requests)
+		unix.CloseOnExec(descriptor)
+	} else if descriptor, err = unix.FcntlInt(uintptr(unix.Stdout), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+		err = unix.Dup3(unix.Stderr, unix.Stdout, 0)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("redirect standard output: %w", err)
+	}
+	c.input, c.output = io.MultiReader(bytes.NewReader(requests), input), os.NewFile(uintptr(descriptor), "protocol output")
+	return c, nil
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	length, err := c.input.Read(buffer)
+	if !c.hasTrace && len(c.received) < maxResumedLength {
+		c.received = append(c.received, buffer[:length]...)
+	}
+	return length, err
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	omittedLength := min(c.omittedLength, len(data))
+	length, err := c.output.Write(data[omittedLength:])
+	c.omittedLength, c.sentLength = c.omittedLength-omittedLength, c.sentLength+length
+	return omittedLength + length, err
+}
+
+// restoreArguments takes the content of invocation.ArgumentsFile. It does not return if it replaces the process.
+func (c *connection) restoreArguments(arguments []byte) error {
+	if c.hasTrace && !bytes.Equal(arguments, c.arguments) {
+		return protocol.MarkTransient(errors.New("the target process has the arguments of another trace"))
+	}
+	if c.hasTrace, c.arguments = true, arguments; len(arguments) == 0 || c.isResumed {
+		return nil
+	}
+	if _, err := unix.FcntlInt(c.output.Fd(), unix.F_SETFD, 0); err != nil {
+		return err
+	}
+	// Package os would otherwise add the descriptor to the poller before Serve does.
+	if err := unix.SetNonblock(unix.Stdin, false); err != nil {
+		return err
+	}
+	state := invocation.ResumeVariable + "=" + fmt.Sprintf(resumeFormat, c.output.Fd(), c.sentLength, c.received)
+	return unix.Exec(record.ExecutablePath, strings.Split(os.Args[0]+string(arguments), "\x00"), append(os.Environ(), state))
+}
+
+// printProbe prints a digest of the disk calls and the results of the tasks on the initial disks, and on the final ones
+// with and without the changes that are not synced.
+func (d Definition) printProbe(tracePath string) error {
+	s, hash := &service{definition: d, connection: &connection{isResumed: true}}, sha256.New()
+	var states []persistence.Set
+	if _, err := s.Open(protocol.OpenRequest{TracePath: tracePath}); err != nil {
+		fmt.Fprintln(hash, err) // The job reports it.
+	} else {
+		synced := s.graph.NewSet()
+		for event := range int32(len(s.graph.Trace.Events)) {
+			synced.Add(s.graph.GetEventNode(event))
+		}
+		s.graph.CloseDownward(synced)
+		states = []persistence.Set{s.graph.NewSet(), synced, s.graph.NewPersistSet()}
+	}
+	for index, state := range states {
+		var disks []disk.Disk
+		for server, inner := range image.NewBuilder(s.graph).Build(state).GetDisks() {
+			disks = append(disks, &disk.Observed{Inner: inner, Observe: func(call disk.Call) { fmt.Fprintln(hash, server, call) }})
+		}
+		failures, limits := task.RunProgram(s.program, disks, func(int32) bool { return index > 0 })
+		fmt.Fprintln(hash, len(failures), len(limits))
+	}
+	_, err := fmt.Fprintf(os.Stdout, "%s%x\n", invocation.ProbePrefix, hash.Sum(nil))
+	return err
+}
