@@ -7,3 +7,4 @@
 - **Cost:** n more runs per image for a checker that has the status of n > 2 files.
 - **Still open:** inode numbers, and a caught import that fails inside a library.
 - **Test:** `TestDependenceOnTimesIsRefused`, `TestCaughtImportErrorIsNoVerdict`.
+  `TestRequestSetsTheMetadata` expects the rotated order.

@@ -60,7 +60,7 @@ func TestRequestSetsTheMetadata(t *testing.T) {
 	for request, expected := range map[Request]string{
 		{}:                                       "zeros b a zeros b a 8 4096",
 		{Blocks: AllBlocks, ReversesTimes: true}: "a b zeros a b zeros 24 4096",
-		{Blocks: NoBlocks, NewestPath: "/d/b"}:   "b zeros a b zeros a 0 4096",
+		{Blocks: NoBlocks, NewestPath: "/d/b"}:   "b a zeros b a zeros 0 4096",
 	} {
 		run, output := runChecker(request)
 		if output != expected || !slices.Equal(run.TimedPaths, []string{"/d/a", "/d/b", "/d/zeros"}) {
