@@ -23,6 +23,8 @@ func findMachineError(run runResult) error {
 	switch signal := syscall.Signal(run.Status - exitSignalBase); {
 	case run.ResourceError != 0:
 		return fmt.Errorf("the checker exhausted a resource of the machine: %w: %s", syscall.Errno(run.ResourceError), run.output)
+	case run.MachineFault != "":
+		return fmt.Errorf("the checker met a fault of the machine: %s: %s", run.MachineFault, run.output)
 	case run.MissingSoftware != "":
 		return fmt.Errorf("%w: it needs %s: %s", job.ErrMissingProgram, run.MissingSoftware, run.output)
 	case run.Status == exitNotExecutable || run.Status == exitNotFound:

@@ -39,6 +39,7 @@ func (c *call) interpretCall() error {
 	message, err := unix.PtraceGetEventMsg(c.taskID)
 	number := c.registers.Orig_rax
 	c.precedingSearch, c.owner.searchedProgram = c.owner.searchedProgram, ""
+	c.recordKillRequest()
 	switch {
 	case err != nil:
 		return err
@@ -54,6 +55,7 @@ func (c *call) interpretCall() error {
 	if c.isAllocating {
 		c.handleReturn = c.recordAllocation
 	}
+	c.watchResult()
 	return nil
 }
 

@@ -54,6 +54,9 @@ func (m *machineEvidence) addMissingSoftware(name string) {
 
 // recordExit handles the end of a task of owner. Shells and the dynamic linker exit with 127 for what they cannot find.
 func (m *machineEvidence) recordExit(owner *process, status unix.WaitStatus) {
+	if owner != nil && owner.lastMissingName == m.lastSearch && (status.Signal() == unix.SIGKILL || status.Signal() == unix.SIGTERM) {
+		m.lastSearch = "" // The signal has interrupted the search.
+	}
 	if owner == nil || !status.Exited() {
 		return
 	}

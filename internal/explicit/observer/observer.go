@@ -100,6 +100,8 @@ type Run struct {
 	MissingSoftware string
 	// ResourceError, unless zero, is the errno of a call that failed for lack of space, processes or open files.
 	ResourceError uintptr
+	// MachineFault, unless empty, describes a signal from outside, an I/O error or a short write in any process of the checker.
+	MachineFault string
 }
 
 // RemoveRepeatedAccesses keeps the first occurrence of each access, in the memory of accesses.

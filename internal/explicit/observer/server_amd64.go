@@ -57,11 +57,13 @@ type server struct {
 	widenedLauncher               *template
 	widensReads, isWideningUnsafe bool
 	command                       []string
-	scanBuffer                    [1 << 16]byte
+	// readablePaths has the files that verifyOpenedFile has read.
+	readablePaths map[string]bool
+	scanBuffer    [1 << 16]byte
 }
 
 func serveRuns(command []string, logPath, workDirectory string) (err error) {
-	s := &server{command: command, outputPath: command[2]}
+	s := &server{command: command, outputPath: command[2], readablePaths: map[string]bool{}}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
 	if err != nil {
 		return err
@@ -114,6 +116,7 @@ type execution struct {
 	*server
 	*inputs
 	machineEvidence
+	faultEvidence
 	request Request
 	rootID  int
 	root    *process
@@ -151,7 +154,7 @@ func (s *server) runChecker(request Request) (Run, error) {
 	var rootStatus unix.WaitStatus
 	for len(e.tasks) > 0 {
 		stop, err := s.waitForAnyTask()
-		switch {
+		switch e.recordSignal(stop); {
 		case err != nil:
 		case stop.status.Stopped() && e.tasks[e.rootID] == nil:
 			err = unix.Kill(stop.id, unix.SIGKILL)
@@ -191,7 +194,7 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
 		TimedPaths: e.listTimedPaths(), OtherBlocks: e.listOtherBlocks(),
-		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned,
+		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault,
 	}
 	e.recordMissingInterpreter()
 	e.missingArguments = slices.DeleteFunc(e.missingArguments, e.isOwnMissingFile)

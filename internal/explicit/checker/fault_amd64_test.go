@@ -1,0 +1,65 @@
+package checker
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+const machineFault = "retry: the checker met a fault of the machine"
+
+func TestSignalFromOutsideToAChildGivesNoVerdict(t *testing.T) {
+	img := testutil.RequireValue(image.NewFromFiles([]image.File{{Path: "/disk", IsDirectory: true}}, 4096))(t)
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		launcher, pipePath := sandbox.Launcher{ScratchDirectory: t.TempDir()}, filepath.Join(t.TempDir(), "child")
+		if err := syscall.Mkfifo(pipePath, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			text, _ := os.ReadFile(pipePath)
+			if id, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && id > 1 {
+				_ = syscall.Kill(id, signal)
+			}
+		}()
+		program := []byte(shell + "sleep 30 & echo $! >" + pipePath + "; wait $! || exit 1")
+		runner := testutil.RequireValue(Start(t.Context(), launcher, program, filepath.Join(launcher.ScratchDirectory, "image")))(t)
+		if actual, _ := describeRun(runner, img); !strings.HasPrefix(actual, machineFault) {
+			t.Errorf("the signal %q gives %q, expected %q", signal, actual, machineFault)
+		}
+		runner.Close()
+	}
+}
+
+func TestSignalsOfTheCheckerItselfKeepTheVerdict(t *testing.T) {
+	requireResults(t, map[string]string{
+		shell + "sleep 30 & kill -KILL $!; wait $! || exit 3": "status 3",
+		shell + "sleep 30 & kill $!; wait $! || exit 3":       "status 3",
+		shell + "timeout -s KILL 0.01 sleep 30 || exit 3":     "status 3",
+		shell + "sleep 30 & yes | head -n 1":                  "pass",
+		python + "child = subprocess.Popen(['sleep', '30']); signal.pidfd_send_signal(os.pidfd_open(child.pid), 9); child.wait()": "pass",
+	})
+}
+
+func TestReadErrorAndShortWriteGiveNoVerdict(t *testing.T) {
+	// A limit on the file size cuts a write short, as a full disk does.
+	const openLimitedFile = python + "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))" + useImage +
+		"descriptor = os.open('copy', os.O_CREAT | os.O_WRONLY); "
+	requireResults(t, map[string]string{
+		shell + "cat /proc/self/mem 2>/dev/null || exit 1":                          machineFault,
+		openLimitedFile + "assert os.write(descriptor, bytes(8192)) == 8192":        machineFault,
+		openLimitedFile + "assert os.writev(descriptor, [bytes(4096)] * 2) == 8192": machineFault,
+	})
+}
+
+func TestAccessPastTheEndOfAMappedFileKeepsTheVerdict(t *testing.T) {
+	const mapFile = python + "import mmap" + useImage +
+		"file = open('copy', 'w+b'); file.truncate(8192); mapping = mmap.mmap(file.fileno(), 8192); file.truncate(1); "
+	requireResults(t, map[string]string{mapFile + "mapping[4096]": "status 135", mapFile + "os.remove('copy'); mapping[4096]": "status 135"})
+}
