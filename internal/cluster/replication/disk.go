@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -9,9 +10,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"go.etcd.io/bbolt"
+	bbolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -64,27 +67,48 @@ func OpenDisk(directory string) (*Disk, State, error) {
 	if err := createDatabase(path); err != nil {
 		return nil, State{}, fmt.Errorf("create %s: %w", path, err)
 	}
-	database, err := openDatabase(path)
-	if err != nil {
+	d := &Disk{directory: directory}
+	state, err := d.openAndLoad(path)
+	switch {
+	case errors.Is(err, bbolterrors.ErrTimeout), errors.Is(err, fs.ErrPermission):
 		return nil, State{}, fmt.Errorf("open %s, which no other coordinator may use: %w", path, err)
+	case err != nil:
+		return nil, State{}, fmt.Errorf("read %s: %w; if the other coordinators are intact, remove this directory and start again", directory, err)
 	}
-	d := &Disk{directory: directory, database: database}
-	state, err := d.loadState()
-	if err != nil {
-		err = fmt.Errorf("read %s: %w; if the other coordinators are intact, remove this directory and start again", directory, err)
-	} else {
-		// bbolt syncs the file, but not its name.
-		err = durable.SyncDirectory(directory)
-	}
-	if err != nil {
-		return nil, State{}, errors.Join(err, database.Close())
+	// bbolt syncs the file, but not its name.
+	if err := durable.SyncDirectory(directory); err != nil {
+		return nil, State{}, errors.Join(err, d.Close())
 	}
 	d.snapshot = state.Snapshot.Position
 	return d, state, nil
 }
 
-func openDatabase(path string) (*bbolt.DB, error) {
-	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: 5 * time.Second, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
+// openAndLoad sets d.database. bbolt panics or faults on a damaged page, and a writable open visits the pages in a goroutine
+// of its own, where nothing can recover. So the state is loaded from a read-only open first.
+func (d *Disk) openAndLoad(path string) (state State, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%s is corrupt: %.200s", logFileName, fmt.Sprint(value))
+		}
+	}()
+	if d.database, err = openDatabase(path, true); err != nil {
+		return state, err
+	}
+	defer d.database.Close() // After a panic, this releases the lock.
+	state, err = d.loadState()
+	if lastIndex := state.Snapshot.Position.Index + uint64(len(state.Entries)); err == nil && state.HardState.Commit > lastIndex {
+		err = fmt.Errorf("log entry %d is missing", lastIndex+1)
+	}
+	if err = errors.Join(err, d.Close()); err == nil {
+		d.database, err = openDatabase(path, false)
+	}
+	return state, err
+}
+
+func openDatabase(path string, isReadOnly bool) (*bbolt.DB, error) {
+	return bbolt.Open(path, 0o600,
+		&bbolt.Options{Timeout: 5 * time.Second, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly})
 }
 
 // createDatabase creates path atomically unless it exists. bbolt's own initialization is not atomic: a
@@ -97,7 +121,7 @@ func createDatabase(path string) error {
 	if err := os.RemoveAll(temporaryPath); err != nil {
 		return err
 	}
-	database, err := openDatabase(temporaryPath)
+	database, err := openDatabase(temporaryPath, false)
 	if err == nil {
 		err = database.Close()
 	}
@@ -112,8 +136,11 @@ func (d *Disk) Close() error { return d.database.Close() }
 
 func (d *Disk) loadState() (state State, err error) {
 	err = d.database.View(func(transaction *bbolt.Tx) error {
-		if transaction.Bucket(headerBucket) == nil {
+		if name, _ := transaction.Cursor().First(); name == nil {
 			return nil
+		}
+		if transaction.Bucket(headerBucket) == nil || transaction.Bucket(entryBucket) == nil {
+			return errors.New("a bucket is missing")
 		}
 		var header diskHeader
 		if err := decodeRecord(transaction.Bucket(headerBucket).Get(headerKey),
@@ -124,12 +151,12 @@ func (d *Disk) loadState() (state State, err error) {
 			return fmt.Errorf("format version is %d, expected %d", header.Version, diskFormatVersion)
 		}
 		state = State{Slot: header.Slot, Members: header.Members, HardState: header.HardState, Snapshot: Snapshot{Position: header.Snapshot}}
-		return transaction.Bucket(entryBucket).ForEach(func(_, record []byte) error {
+		return transaction.Bucket(entryBucket).ForEach(func(key, record []byte) error {
 			entry, expectedIndex := &raftpb.Entry{}, header.Snapshot.Index+uint64(len(state.Entries))+1
 			if err := decodeRecord(record, func(data []byte) error { return proto.Unmarshal(data, entry) }); err != nil {
 				return fmt.Errorf("log entry %d: %w", expectedIndex, err)
 			}
-			if entry.GetIndex() != expectedIndex {
+			if entry.GetIndex() != expectedIndex || !bytes.Equal(key, toKey(expectedIndex)) || transaction.Bucket(entryBucket).Get(key) == nil {
 				return fmt.Errorf("log entry %d is missing", expectedIndex)
 			}
 			state.Entries = append(state.Entries, entry)

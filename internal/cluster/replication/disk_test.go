@@ -95,3 +95,25 @@ func TestDiskDetectsCorruption(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedPageNamesTheRemedy(t *testing.T) {
+	directory, entries, pageSize := t.TempDir(), newEntries(1, 1, 300), os.Getpagesize()
+	disk, _, err := OpenDisk(directory)
+	requireNoError(t, err)
+	requireNoError(t, disk.Save(Update{Members: make([]Member, 1), Entries: entries}))
+	requireNoError(t, disk.Close())
+	intact, err := os.ReadFile(filepath.Join(directory, logFileName))
+	requireNoError(t, err)
+	for offset := 2 * pageSize; offset < len(intact); offset += pageSize { // bbolt falls back from one meta page to the other.
+		for _, damaged := range [][]byte{intact[:offset], slices.Concat(intact[:offset], make([]byte, pageSize), intact[offset+pageSize:])} {
+			requireNoError(t, os.WriteFile(filepath.Join(directory, logFileName), damaged, 0o600))
+			disk, state, err := OpenDisk(directory)
+			if err == nil {
+				requireNoError(t, disk.Close())
+			}
+			if len(state.Entries) != len(entries) && !strings.Contains(fmt.Sprint(err), "remove this directory") {
+				t.Errorf("damage at offset %d gives %d entries and the error %v", offset, len(state.Entries), err)
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // These tests script the peers of slot 0, for interleavings that the simulation in package
@@ -181,4 +184,13 @@ func TestLaggingFollowerGetsItsEntriesOncePerRetry(t *testing.T) {
 	if appendCount != 1 {
 		t.Errorf("100 heartbeat responses caused %d appends with entries, expected 1", appendCount)
 	}
+}
+
+func TestRestartedMemberRejoinsWhileAnotherIsDead(t *testing.T) {
+	node := newTestNode(t, State{Members: make([]Member, 3)})
+	var violation error
+	if exchangeMessage(t, node, Envelope{From: 1, Term: 5, IsCurrent: true}, nil); node.raft == nil {
+		violation = errors.New("the member waits for the third")
+	}
+	testutil.ExpectKnownBug(t, "With three coordinators, one dead and another restarting, the cluster waits", violation)
 }
