@@ -11,21 +11,16 @@ cd "$directory"
 export CRASHCUT_CONFIG=cluster/client.json
 trap 'kill "$cluster_pid" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
-# Returns when the cluster is ready, or with status 1 when it has exited.
-start_cluster() {
-	crashcut cluster up --coordinators 3 --workers 4 --data-directory cluster "$@" >cluster.log 2>&1 &
-	cluster_pid=$!
-	until [ -e "$CRASHCUT_CONFIG" ]; do
-		kill -0 "$cluster_pid" 2>/dev/null || return 1
-		sleep 0.1
-	done
-}
-
-if ! start_cluster && grep -q -e --disable-sandbox cluster.log; then
-	echo "This machine cannot start a sandbox. The demo runs only this repository's code, so it continues without one."
-	start_cluster --disable-sandbox || true
-fi
-[ -e "$CRASHCUT_CONFIG" ] || { cat cluster.log; exit 1; }
+crashcut cluster up --coordinators 3 --workers 4 --data-directory cluster ${DISABLE_SANDBOX:+--disable-sandbox} >cluster.log 2>&1 &
+cluster_pid=$!
+until [ -e "$CRASHCUT_CONFIG" ]; do
+	if ! kill -0 "$cluster_pid" 2>/dev/null; then
+		cat cluster.log
+		echo "The cluster did not start. To pass --disable-sandbox, set DISABLE_SANDBOX=1."
+		exit 1
+	fi
+	sleep 0.1
+done
 
 # Prints and runs a command that has to end with the exit status $1.
 run_step() {

@@ -158,16 +158,25 @@ func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBl
 		result, err := runner.Execute(ctx, grant.Spec, grant.Unit)
 		finished <- completion{result, err}
 	}()
-	// Execute makes up to two attempts. A pause of this process costs one tick, so the executor then still has time to stop.
-	ticks := time.Tick(time.Second)
-	for range (2*w.config.UnitTimeout + abandonDelay) / time.Second {
+	// Execute makes up to two attempts.
+	if completed, isReceived := receiveWithinTicks(finished, 2*w.config.UnitTimeout+abandonDelay); isReceived {
+		return completed.result, completed.err
+	}
+	return job.Result{}, fmt.Errorf("%w of %s", errAbandoned, w.config.UnitTimeout)
+}
+
+// receiveWithinTicks counts timeout in ticks, so that a pause of this process, however long, consumes only a hundredth of it.
+func receiveWithinTicks[T any](values <-chan T, timeout time.Duration) (value T, isReceived bool) {
+	const tickCount = 100
+	ticks := time.Tick(timeout / tickCount)
+	for range tickCount {
 		select {
-		case completed := <-finished:
-			return completed.result, completed.err
+		case value = <-values:
+			return value, true
 		case <-ticks:
 		}
 	}
-	return job.Result{}, fmt.Errorf("%w of %s", errAbandoned, w.config.UnitTimeout)
+	return value, false
 }
 
 // commitResult retries through leader changes. It returns an error if the result is rejected.

@@ -220,3 +220,17 @@ func TestStopDuringFixUnitEndsJob(t *testing.T) {
 	})
 	requireOutcome(t, actual, report.Incomplete, "interrupt")
 }
+
+func TestErrorThatDoesNotRecurEndsNoJob(t *testing.T) {
+	var hasFailed atomic.Bool
+	pool, final := StartPool(t.Context(), 1, func(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error) {
+		if !hasFailed.Swap(true) {
+			return job.Result{Error: "input/output error"}, nil
+		}
+		return executeTree(ctx, spec, unit)
+	}), report.Report{}
+	pool.Add(job.Spec{}, 1, func(current report.Report) { final = current })
+	if pool.Wait(); final.Status != report.Complete {
+		t.Errorf("the job is %s with the error %q, expected complete", final.Status, final.Error)
+	}
+}
