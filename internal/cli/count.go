@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/model/image"
@@ -33,8 +34,9 @@ func newCountCommand() *cobra.Command {
 			}
 			count, err := runUntilInterrupt(command.Context(), func() (*big.Int, error) {
 				if countsImages {
+					hashes := map[digest.Hash]struct{}{}
 					return sumExecutions(path, trace.ReadExecutionWithData, func(graph *persistence.Graph) (*big.Int, error) {
-						return countImages(graph, stateLimit)
+						return countImages(graph, stateLimit, hashes)
 					})
 				}
 				return sumExecutions(path, trace.ReadExecution, func(graph *persistence.Graph) (*big.Int, error) {
@@ -97,10 +99,10 @@ func sumExecutions(
 	return sum, nil
 }
 
-func countImages(graph *persistence.Graph, stateLimit int) (*big.Int, error) {
+func countImages(graph *persistence.Graph, stateLimit int, hashes map[digest.Hash]struct{}) (*big.Int, error) {
 	if stateCount := statespace.CountStates(graph); stateCount.Cmp(big.NewInt(int64(stateLimit))) > 0 {
 		return nil, fmt.Errorf("--images enumerates all states, but the trace has %s and --state-budget is %d", render.FormatCount(report.NewCount(stateCount)), stateLimit)
 	}
-	imageCount, err := image.CountImages(graph, stateLimit)
+	imageCount, err := image.CountNewImages(graph, stateLimit, hashes)
 	return big.NewInt(int64(imageCount)), err
 }

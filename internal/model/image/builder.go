@@ -126,15 +126,20 @@ func (i *Image) GetDisks() []disk.Disk {
 // CountImages returns the number of distinct images of g. It returns an error if g has more than
 // stateLimit states, before it hashes any.
 func CountImages(g *persistence.Graph, stateLimit int) (int, error) {
+	return CountNewImages(g, stateLimit, map[digest.Hash]struct{}{})
+}
+
+// CountNewImages is CountImages for the images that are not in hashes, and adds them to it.
+func CountNewImages(g *persistence.Graph, stateLimit int, hashes map[digest.Hash]struct{}) (int, error) {
 	stateCount := 0
 	for range g.EnumerateStates() {
 		if stateCount++; stateCount > stateLimit {
 			return 0, fmt.Errorf("the trace has more than %d states, the limit for enumerating images", stateLimit)
 		}
 	}
-	builder, hashes := NewBuilder(g), map[digest.Hash]struct{}{}
+	builder, knownCount := NewBuilder(g), len(hashes)
 	for state := range g.EnumerateStates() {
 		hashes[builder.Hash(state)] = struct{}{}
 	}
-	return len(hashes), nil
+	return len(hashes) - knownCount, nil
 }
