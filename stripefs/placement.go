@@ -3,12 +3,16 @@ package stripefs
 import (
 	"path"
 
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
 )
 
-// GetPlacement tells the recorder how directories are spread over the metadata servers.
+// GetPlacement tells the recorder how directories and files are spread over the servers.
 func GetPlacement() record.Placement {
-	return record.Placement{ServerCount: MetadataServerCount, GetServer: func(id uint64) int { return ID(id).GetServer() }}
+	return record.Placement{
+		ServerCount: MetadataServerCount, GetServer: func(id uint64) int { return ID(id).GetServer() },
+		StorageCount: StorageServerCount, GetFirstStorage: func(id uint64) int { return ID(id).getFirstStorage() },
+	}
 }
 
 // MkdirOnServer is Mkdir for a directory whose entries the given metadata server holds.
@@ -32,4 +36,25 @@ func (s *Session) makePlacedDirectory(name string) (Change, error) {
 		return s.client.MkdirOnServer(name, server)
 	}
 	return s.client.Mkdir(name)
+}
+
+// createPlacedFile is Create for a file that starts on the storage server that the recorded execution selects, if it selects one.
+func (s *Session) createPlacedFile(name string, layout Layout) (Change, error) {
+	if server, isPlaced := record.GetFilePlacement(s.rank, path.Clean(name)); isPlaced {
+		s.client.placement = RootID + ID(server)*idsPerSequenceNumber
+		defer func() { s.client.placement = 0 }()
+	}
+	return s.client.Create(name, layout)
+}
+
+// allocatePlacedID returns the ID for a new object like template, whose ID is the client's placement.
+func (s *metadataServer) allocatePlacedID(template Entry) (ID, error) {
+	id, err := s.allocateID(template.Kind)
+	if template.ID == 0 || template.Kind == disk.Directory {
+		return id.applyPlacement(template.ID), err
+	}
+	for count := 1; err == nil && count < StorageServerCount && id.getFirstStorage() != template.ID.getFirstStorage(); count++ {
+		id, err = s.allocateID(template.Kind)
+	}
+	return id, err
 }

@@ -51,7 +51,7 @@ func TestFurtherExecutionsFindWhatTheFirstHides(t *testing.T) {
 	for publisher := range 3 {
 		w.writeFile(fmt.Sprintf("barrier%d.star", publisher), fmt.Sprint("publisher = ", publisher, missingBarrierWorkload))
 	}
-	w.runCommand(0, "check", ".", "--executions", "1")
+	w.runCommand(1, "check", ".", "--executions", "1", "--skip-fix-tests")
 	w.runCommand(0, "record", ".", "--output-directory", "traces")
 	reports := w.parseReports(w.runCommand(1, "check", "traces", "--json", "--witness-directory", "w").stdout, 4)
 	explicitReports := w.parseReports(w.runCommand(1, "check", "traces", "--json", "--engine", "explicit").stdout, 4)

@@ -38,7 +38,7 @@ func TestScheduleThatCannotBeRecordedDoesNotPass(t *testing.T) {
 func TestCoverageNamesOmittedSchedulesAndPlacements(t *testing.T) {
 	w := newWorkspace(t)
 	w.copyScheduleCase("placement.star")
-	coverage := w.parseReports(w.runCommand(0, "check", "placement.star", "--json", "--executions", "1").stdout, 1)[0].Coverage
+	coverage := w.parseReports(w.runCommand(1, "check", "placement.star", "--json", "--executions", "1").stdout, 1)[0].Coverage
 	if !coverage.HasKind("untried_schedules") || !coverage.HasKind("untried_placements") {
 		t.Errorf("the coverage is %+v, expected untried schedules and placements", coverage)
 	}

@@ -81,7 +81,7 @@ func (f *inputFlags) addFlags(command *cobra.Command) {
 	flags.IntVar(&f.disks.SectorSize, "sector-size", trace.PageSize, "`BYTES` that a disk writes atomically: 512, 1024, 2048 or 4096")
 	flags.Uint64Var(&f.seed, "seed", 0, "`NUMBER` that selects the schedule of a workload")
 	flags.IntVar(&f.disks.ExecutionLimit, "executions", 0,
-		"record `N` schedules and placements in each job, if that many differ (default: a few, chosen from the first)")
+		"record `N` schedules and placements in each job, if that many differ, and those that its check or its races need (default: a few, chosen from the first)")
 	flags.IntVar(&f.seedCount, "seeds", 1, "record `N` schedules of each workload, from --seed on, as NAME.seedK")
 	flags.IntVarP(&f.parallelism, "parallelism", "j", runtime.GOMAXPROCS(0), "use up to `N` cores of this machine")
 	command.ValidArgsFunction = completeExtensions("star", "trace")

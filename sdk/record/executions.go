@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -44,7 +44,8 @@ func MayRepeat(rank Rank) bool {
 
 // RecordExecutions is Record, followed by further executions of job that the first one shows to differ in the order
 // of conflicting calls, in the placement of directories or in the timing of background work. startServers
-// returns new servers for each of them. limit bounds the number of executions; 0 selects the default.
+// returns new servers for each of them. limit bounds the number of executions, apart from those
+// that the selector or a conflict requires; 0 selects the default.
 func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	ctx context.Context, endpoints []Endpoint, startServers func() ([]Endpoint, error), job Job, limit int,
 ) ([]*Trace, error) {
@@ -79,29 +80,33 @@ type executionSet struct {
 	omittedCount int
 	// errors are those of the schedules that could not be recorded.
 	errors []string
+	// isFull is whether a needed execution has exceeded trace.MaxExecutionCount.
+	isFull bool
 }
 
 func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) error {
-	first, limit := s.executions[0], requestedCount
-	if limit == 0 {
-		limit = min(baseExecutionLimit+extraEventBudget/(len(first.Events)+1), largestDefaultLimit)
-		if s.profile.hasServerWaits {
-			limit++
-		}
+	first := s.executions[0]
+	defaultLimit := min(baseExecutionLimit+extraEventBudget/(len(first.Events)+1), largestDefaultLimit)
+	if s.profile.hasServerWaits {
+		defaultLimit++
 	}
+	if s.profile.hasBackgroundWork {
+		defaultLimit++
+	}
+	limit := cmp.Or(requestedCount, defaultLimit)
 	// A plan may fail, or repeat an execution.
 	attemptLimit, assignments := 2*limit, s.job.Placement.listAssignments(first)
 	plans, classCount := s.profile.listPlans(assignments, attemptLimit)
 	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
 		plans = append(plans, s.profile.newRandomPlan(index, assignments))
 	}
-	if limit > 1 && (len(plans) > 0 || s.profile.hasRacingMark()) && s.job.NewSelector != nil {
+	if s.job.NewSelector != nil && !s.job.RunsOnce {
 		if s.selector = s.job.NewSelector(first); s.selector == nil {
 			first.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.DeferredExecutions}}
 			return nil
 		}
 		s.canOmit = requestedCount == 0 && !first.Workload.RetainsAllExecutions && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits &&
-			(len(first.Events) > shortEventCount || first.Workload.TestsOnlyApplication)
+			first.Workload.TestsOnlyApplication
 		if first.Workload.TestsOnlyApplication && s.selector.CoversApplication() && !s.profile.hasRacingRead() {
 			plans = nil
 		}
@@ -110,49 +115,69 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 		plans = append(plans, plan{rankOrder: 1}, plan{rankOrder: -1}) // No relaxed graph stands for the other orders of the marks.
 	}
 	first.Execution.UntriedRaceCount = classCount
-	for index := 0; index < len(plans) && len(s.executions)+s.omittedCount < limit; index++ {
-		assignments = slices.DeleteFunc(assignments, func(other map[string]int) bool { return maps.Equal(other, plans[index].directoryServers) })
-		if err := s.addExecution(ctx, plans[index], s.isNotRedundant); err != nil {
+	addPlans := func(limit int) error {
+		for ; len(plans) > 0 && len(s.executions)+s.omittedCount < limit; plans = plans[1:] {
+			assignments = slices.DeleteFunc(assignments, func(other assignment) bool { return maps.Equal(other, plans[0].directoryServers) })
+			if err := s.addExecution(ctx, plans[0], s.isNotRedundant); err != nil {
+				return err
+			}
+			first.Execution.UntriedRaceCount -= len(plans[0].races)
+		}
+		return nil
+	}
+	if err := addPlans(min(limit, defaultLimit)); err != nil {
+		return err
+	}
+	for _, addRequired := range []func(context.Context) error{s.addRoleExecutions, s.addDictatedExecutions, s.addConflictExecutions} {
+		if err := addRequired(ctx); err != nil {
 			return err
 		}
-		first.Execution.UntriedRaceCount -= len(plans[index].races)
 	}
-	if requestedCount == 0 {
-		if err := s.addRoleExecutions(ctx); err != nil {
-			return err
-		}
-	}
+	err := addPlans(limit) // A higher limit only adds to the executions of the default.
 	first.Execution.Coverage = s.describeCoverage(len(assignments))
-	return s.addDictatedExecutions(ctx)
+	return err
+}
+
+// addError notes why a schedule is not judged, which keeps the job from passing.
+func (s *executionSet) addError(message string) {
+	if !slices.Contains(s.errors, message) {
+		s.errors = append(s.errors, message)
+	}
 }
 
 // addExecution records one plan, and retains the execution if it is new and isNeeded. It notes an error that has kept
 // the execution from being recorded.
-func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace, []disk.Disk) bool) error {
+func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) error {
+	_, err := s.addProfiledExecution(ctx, selected, isNeeded)
+	return err
+}
+
+// addProfiledExecution is addExecution, and returns the profile of the execution, or nil if it was not recorded.
+func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) (*profile, error) {
+	if s.isFull {
+		return nil, nil
+	}
 	endpoints, err := s.job.startServers()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
 	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
 	if s.signatures == nil {
 		s.addSignature(s.executions[0])
 	}
-	recorded, _, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
+	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
-		if !slices.Contains(s.errors, err.Error()) {
-			s.errors = append(s.errors, err.Error())
-		}
-		return nil
+		s.addError(err.Error())
+		return nil, nil
 	}
 	if err == nil && s.addSignature(recorded) {
-		disks := make([]disk.Disk, len(endpoints))
-		for index := range endpoints {
-			disks[index] = endpoints[index].Disk
+		if !isNeeded(recorded) {
+			return recordedProfile, nil
 		}
-		if !isNeeded(recorded, disks) {
-			s.omittedCount++
-			return nil
+		if s.isFull = len(s.executions) == trace.MaxExecutionCount; s.isFull {
+			s.addError(fmt.Sprintf("the races of the workload need more than %d executions; order some calls with a barrier", trace.MaxExecutionCount))
+			return nil, nil
 		}
 		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
 		if s.executions, err = append(s.executions, recorded), verifyDisks(recorded, endpoints); s.selector != nil {
@@ -160,9 +185,9 @@ func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
+		return nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
 	}
-	return nil
+	return recordedProfile, nil
 }
 
 // addSignature reports whether no earlier execution has the signature of recorded.
@@ -187,7 +212,8 @@ func computeSignature(t *Trace) xxh3.Uint128 {
 		}
 		if int(event.Process) < len(histories) {
 			history := binary.AppendVarint(append(histories[event.Process], byte(event.Op), byte(event.Process)), value)
-			histories[event.Process] = append(binary.AppendVarint(history, int64(event.ConcurrentCount)), event.Path...)
+			history = binary.AppendUvarint(binary.AppendVarint(history, int64(event.ConcurrentCount)), xxh3.Hash(event.Data))
+			histories[event.Process] = append(append(append(history, event.Path...), event.NewPath...), event.Name...)
 			if event.Call != trace.None {
 				histories[event.Process] = append(histories[event.Process], byte(t.Calls[event.Call].Rank))
 			}

@@ -139,7 +139,7 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 	}
 	switch action.Kind {
 	case diskAction:
-		r.addDiskEvents(int32(server), task.call, action.Events)
+		r.addEventsAfterSyncs(int32(server), task.call, action.Events)
 	case endAction:
 		if delete(r.tasks, action.Task); task.sendResponse != nil {
 			task.sendResponse(action.Message)
@@ -148,8 +148,10 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 		r.addTimer(server, action, task.generation)
 	case syncAction:
 		begin := len(r.trace.Events)
+		pending := &pendingSync{int32(server), task.call, action.Events, begin}
+		r.pendingSyncs = append(r.pendingSyncs, pending)
 		completeSync := func() error {
-			r.addConcurrentSyncs(int32(server), task.call, action.Events, begin)
+			r.finishSync(pending)
 			return r.runStep(server, stepInput{Kind: resumeStep, Task: action.Task})
 		}
 		r.scheduleServerWait(begin, func() { r.clock.scheduleAfter(syncLatency, completeSync) })

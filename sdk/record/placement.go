@@ -1,6 +1,7 @@
 package record
 
 import (
+	"maps"
 	"math/bits"
 	"path"
 	"slices"
@@ -14,13 +15,63 @@ type Placement struct {
 	ServerCount int
 	// GetServer returns the server, below ServerCount, of the directory with a Call.FileID.
 	GetServer func(directoryID uint64) int
+	// StorageCount and GetFirstStorage are the same for the server on which the data of a file starts.
+	StorageCount    int
+	GetFirstStorage func(fileID uint64) int
+}
+
+// creationKey identifies a file or directory in every execution: it is the object with that index among those created at path.
+type creationKey struct {
+	path   string
+	isFile bool
+	index  int
+}
+
+// assignment maps a directory to its server, and a file to its first storage server.
+type assignment map[creationKey]int
+
+// creationCounter counts the objects created so far. Its keys have the index 0.
+type creationCounter map[creationKey]int
+
+func (c creationCounter) getNextKey(path string, isFile bool) creationKey {
+	return creationKey{path, isFile, c[creationKey{path: path, isFile: isFile}]}
+}
+
+// countCall returns the key of the object that a successful call has created, if any.
+func (c creationCounter) countCall(call *Call) (key creationKey, isCreation bool) {
+	if call.Name != "mkdir" && !call.Created {
+		return key, false
+	}
+	key = c.getNextKey(call.Path, call.Name != "mkdir")
+	c[creationKey{path: key.path, isFile: key.isFile}]++
+	return key, true
+}
+
+// listCreations returns the keys of the files, or else of the directories, of t by their IDs.
+func listCreations(t *Trace, isFile bool) map[uint64]creationKey {
+	keys, counter := map[uint64]creationKey{}, creationCounter{}
+	for index := range t.Calls {
+		if key, isCreation := counter.countCall(&t.Calls[index]); isCreation && key.isFile == isFile {
+			keys[t.Calls[index].FileID] = key
+		}
+	}
+	return keys
 }
 
 // GetPlacement returns the server on which the execution of rank puts a new directory. If isPlaced is false,
 // the storage system chooses as usual.
 func GetPlacement(rank Rank, path string) (server int, isPlaced bool) {
+	return getAssignedServer(rank, path, false)
+}
+
+// GetFilePlacement is GetPlacement for the first storage server of a new file.
+func GetFilePlacement(rank Rank, path string) (server int, isPlaced bool) {
+	return getAssignedServer(rank, path, true)
+}
+
+func getAssignedServer(rank Rank, path string, isFile bool) (server int, isPlaced bool) {
 	if traced, isTraced := rank.(*tracedRank); isTraced {
-		server, isPlaced = traced.recorder.directoryServers[path]
+		server, isPlaced = traced.recorder.assignedServers[traced.recorder.creations.getNextKey(path, isFile)]
 	}
 	return server, isPlaced
 }
@@ -47,60 +98,92 @@ func listChangedDirectories(t *Trace) (directoryIDs []uint64) {
 	return directoryIDs
 }
 
-// listAssignments returns maps from directory paths to servers, such that any two changed directories are on
+// listAssignments returns maps from directories to servers, such that any two changed directories are on
 // different servers in t or in one of the maps. The directories of one server are numbered, and map i moves
 // those whose number has bit i to the next server.
-func (p Placement) listAssignments(t *Trace) (assignments []map[string]int) {
+func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 	if p.ServerCount < 2 {
 		return nil
 	}
-	paths := map[uint64]string{}
-	for _, call := range t.Calls {
-		if call.Name == "mkdir" {
-			paths[call.FileID] = call.Path
-		}
-	}
-	// A directory without a path, such as the root, cannot move. It gets the number 0.
-	groups, isGrouped := make([][]string, p.ServerCount), map[string]bool{}
+	// A directory without a key, such as the root, cannot move. It gets the number 0.
+	keys, groups := listCreations(t, false), make([][]creationKey, p.ServerCount)
 	for _, id := range listChangedDirectories(t) {
-		if server, path := p.GetServer(id), paths[id]; path == "" {
-			groups[server] = append([]string{""}, groups[server]...)
-		} else if !isGrouped[path] {
-			groups[server], isGrouped[path] = append(groups[server], path), true
+		if server, key := p.GetServer(id), keys[id]; key.path == "" {
+			groups[server] = append([]creationKey{key}, groups[server]...)
+		} else {
+			groups[server] = append(groups[server], key)
 		}
 	}
 	for _, group := range groups {
 		for len(assignments) < bits.Len(uint(max(len(group), 1)-1)) {
-			assignments = append(assignments, map[string]int{})
+			assignments = append(assignments, assignment{})
 		}
 	}
-	for bit, assignment := range assignments {
+	for bit, servers := range assignments {
 		for server, group := range groups {
-			for number, path := range group {
-				assignment[path] = (server + number>>bit&1) % p.ServerCount
+			for number, key := range group {
+				servers[key] = (server + number>>bit&1) % p.ServerCount
 			}
 		}
 	}
 	return assignments
 }
 
-// separateDirectories returns a map from directory paths to servers that puts the given directories of t on one
-// server, and the others on the next. It returns nil if there is nothing to separate.
-func (p Placement) separateDirectories(t *Trace, isSeparated map[uint64]bool) map[string]int {
+// separateDirectories returns an assignment that puts the given directories of t on one server, and the others on
+// the next. It returns nil if t has that placement.
+func (p Placement) separateDirectories(t *Trace, isSeparated map[uint64]bool) assignment {
 	isInRoot := func(call Call) bool { return call.Name == "mkdir" && path.Dir(call.Path) == "/" }
 	index := slices.IndexFunc(t.Calls, isInRoot)
-	if p.ServerCount < 2 || len(isSeparated) == 0 || index < 0 {
+	if p.ServerCount < 2 || index < 0 {
 		return nil
 	}
-	// The root cannot move. Directories that have had the same path share their placement.
-	rootID, isPathSeparated, assignment := t.Calls[index].DirectoryID, map[string]bool{}, map[string]int{}
-	for _, call := range t.Calls {
-		if call.Name == "mkdir" {
-			isPathSeparated[call.Path] = isPathSeparated[call.Path] || isSeparated[call.FileID]
-			if assignment[call.Path] = p.GetServer(rootID); isPathSeparated[call.Path] != isSeparated[rootID] {
-				assignment[call.Path] = (p.GetServer(rootID) + 1) % p.ServerCount
+	rootID, servers, isChanged := t.Calls[index].DirectoryID, assignment{}, false
+	for id, key := range listCreations(t, false) {
+		if servers[key] = p.GetServer(rootID); isSeparated[id] != isSeparated[rootID] { // The root cannot move.
+			servers[key] = (p.GetServer(rootID) + 1) % p.ServerCount
+		}
+		isChanged = isChanged || servers[key] != p.GetServer(id)
+	}
+	if !isChanged {
+		return nil
+	}
+	return servers
+}
+
+func isRenameAcrossDirectories(call Call) bool {
+	return call.NewDirectoryID != 0 && call.NewDirectoryID != call.DirectoryID && call.Begin != trace.None
+}
+
+// listLossyAssignments returns the placements in which the directories isLossy most likely lose their changes: apart
+// from the others. A rename between two servers may sync both, so they are also tried with the other directory of each rename.
+func (p Placement) listLossyAssignments(t *Trace, isLossy map[uint64]bool) (assignments []assignment) {
+	if len(isLossy) == 0 {
+		return []assignment{nil}
+	}
+	for count := 0; count < len(isLossy); {
+		assignments, count = append(assignments, p.separateDirectories(t, isLossy)), len(isLossy)
+		isJoined := maps.Clone(isLossy)
+		for _, call := range t.Calls {
+			if isRenameAcrossDirectories(call) && (isLossy[call.DirectoryID] || isLossy[call.NewDirectoryID]) {
+				isJoined[call.DirectoryID], isJoined[call.NewDirectoryID] = true, true
 			}
 		}
+		isLossy = isJoined
 	}
-	return assignment
+	return assignments
+}
+
+// listFileAssignments returns each rotation of the files isLossy over the storage servers. The other files of t stay where they are.
+func (p Placement) listFileAssignments(t *Trace, isLossy map[uint64]bool) (assignments []assignment) {
+	keys := listCreations(t, true)
+	for rotation := 1; rotation < p.StorageCount && len(isLossy) > 0 && len(isLossy) < len(keys); rotation++ {
+		servers := assignment{}
+		for id, key := range keys {
+			if servers[key] = p.GetFirstStorage(id); isLossy[id] {
+				servers[key] = (servers[key] + rotation) % p.StorageCount
+			}
+		}
+		assignments = append(assignments, servers)
+	}
+	return assignments
 }

@@ -18,9 +18,9 @@ type plan struct {
 	pivotRank int
 	races     []race
 	pauses    []trace.Pause
-	// directoryServers maps the path of a new directory to its server.
-	directoryServers map[string]int
-	timers           timerPolicy
+	// directoryServers and fileServers place new objects.
+	directoryServers, fileServers assignment
+	timers                        timerPolicy
 	// reversesServerWaits reorders the requests between servers and their concurrent syncs.
 	reversesServerWaits bool
 	// stallSeed, unless 0, selects random long delays.
@@ -33,11 +33,11 @@ type plan struct {
 
 // getTimerPolicy returns the policy of the further execution with the given index, from 0.
 func getTimerPolicy(index int) timerPolicy {
-	return [...]timerPolicy{earlyTimers, lateTimers, randomTimers}[index%int(randomTimers)]
+	return [...]timerPolicy{earlyTimers, lateTimers, randomTimers, reversedTimers}[index%int(reversedTimers)]
 }
 
 // listPlans returns up to count plans, the most promising first, and the number of race classes in all.
-func (p *profile) listPlans(assignments []map[string]int, count int) (plans []plan, classCount int) {
+func (p *profile) listPlans(assignments []assignment, count int) (plans []plan, classCount int) {
 	var racePlans []plan
 	if p.hasSharedServer() {
 		plans = []plan{{rankOrder: 1}, {rankOrder: -1}}
@@ -59,8 +59,8 @@ func (p *profile) listPlans(assignments []map[string]int, count int) (plans []pl
 	for index := 0; index < len(plans) && len(assignments) > 0; index++ {
 		plans[index].directoryServers = assignments[index%len(assignments)]
 	}
-	for _, assignment := range assignments[min(len(plans), len(assignments)):] {
-		otherPlans = append(otherPlans, plan{directoryServers: assignment})
+	for _, servers := range assignments[min(len(plans), len(assignments)):] {
+		otherPlans = append(otherPlans, plan{directoryServers: servers})
 	}
 	for index := range max(len(racePlans), len(otherPlans)) {
 		for _, list := range [][]plan{racePlans, otherPlans} {
@@ -68,7 +68,7 @@ func (p *profile) listPlans(assignments []map[string]int, count int) (plans []pl
 		}
 	}
 	if p.hasBackgroundWork {
-		plans = append(plans, make([]plan, max(0, int(randomTimers)-len(plans)))...)
+		plans = append(plans, make([]plan, max(0, int(reversedTimers)-len(plans)))...)
 		for index := range plans {
 			plans[index].timers = getTimerPolicy(index)
 		}
@@ -77,7 +77,7 @@ func (p *profile) listPlans(assignments []map[string]int, count int) (plans []pl
 }
 
 // newRandomPlan returns the plan with the given index, from 0, that follows the chosen ones.
-func (p *profile) newRandomPlan(index int, assignments []map[string]int) plan {
+func (p *profile) newRandomPlan(index int, assignments []assignment) plan {
 	random := plan{stallSeed: uint64(index + 1), directoryServers: append(slices.Clip(assignments), nil)[index%(len(assignments)+1)]}
 	if p.hasBackgroundWork {
 		random.timers = randomTimers
@@ -100,9 +100,11 @@ func (p plan) describeDifferences() string {
 		{p.stallSeed != 0, "random messages are delayed"},
 		{p.reversesServerWaits, "requests between servers and concurrent syncs are reordered"},
 		{len(p.directoryServers) > 0, "directories are placed on other servers"},
+		{len(p.fileServers) > 0, "files start on other storage servers"},
 		{p.timers == earlyTimers, "background work runs after every request"},
 		{p.timers == lateTimers, "background work runs last"},
 		{p.timers == randomTimers, "background work runs after random requests"},
+		{p.timers == reversedTimers, "the longest timer of each server fires after every request"},
 	} {
 		if difference.applies {
 			parts = append(parts, difference.text)

@@ -9,9 +9,13 @@ import (
 
 // segmentID names a part of a rank's program in every execution that takes the same path through it.
 type segmentID struct {
-	// index counts the beginnings and ends of the rank's calls, and its collective calls.
+	// index counts the beginnings and ends of the rank's calls. Each phase starts at a multiple of segmentsPerPhase.
 	rank, index int
+	// read is zero outside TraceRead.
+	read pathRead
 }
+
+const segmentsPerPhase = 1 << 32
 
 // segment is the exchanges of a rank between two consecutive call boundaries: an innermost call, or untraced reads.
 type segment struct {
@@ -24,7 +28,9 @@ type segment struct {
 	call int32
 	// exchangeSizes has the number of requests of each exchange.
 	exchangeSizes []int
-	servers       []int
+	// retryIndex is the first exchange after the last wait for a lock.
+	retryIndex int
+	servers    []int
 	// usesDisk is whether a request has changed or synced a disk.
 	usesDisk bool
 }
@@ -42,7 +48,7 @@ type profile struct {
 	markedPhases map[int]bool
 	// idleExchangeCount is the longest run of a rank's exchanges without a disk call.
 	idleExchangeCount int
-	// hasBackgroundWork is whether a timer has had an effect, and hasServerWaits whether a server has waited for
+	// hasBackgroundWork is whether a timer has fired, and hasServerWaits whether a server has waited for
 	// another one or for a concurrent sync.
 	hasBackgroundWork, hasServerWaits bool
 }
@@ -51,9 +57,10 @@ type profile struct {
 func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segment {
 	p.exchangeCount++
 	current := rank.segment
-	if current == nil || current.index != rank.segmentIndex {
+	if current == nil || current.index != rank.segmentIndex || current.read != rank.read {
 		current = &segment{
-			segmentID: segmentID{rank.index, rank.segmentIndex}, phase: rank.phase, sequence: len(p.segments), call: rank.getCurrentCall(),
+			segmentID: segmentID{rank.index, rank.segmentIndex, rank.read},
+			phase:     rank.phase, sequence: len(p.segments), call: rank.getCurrentCall(),
 		}
 		rank.segment, p.segments = current, append(p.segments, current)
 	}

@@ -9,19 +9,17 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-const (
-	// maximumInterruptedExchanges limits the points at which one call is interrupted. Later exchanges are retries.
-	maximumInterruptedExchanges = 16
-	// neighborSearchLength limits the search for a conflicting segment of another rank, in each direction.
-	neighborSearchLength = 256
-)
+// neighborSearchLength limits the search for a conflicting segment of another rank, in each direction.
+const neighborSearchLength = 256
 
 // race runs the segment inner completely before one exchange of the conflicting segment outer, and after its earlier ones.
 type race struct {
 	outer, inner  *segment
 	exchangeIndex int
 	// isSplit lets the first half of the exchange's requests precede inner too.
-	isSplit     bool
+	isSplit bool
+	// isExtended lets the rank of inner continue until it waits for another.
+	isExtended  bool
 	description string
 }
 
@@ -122,8 +120,7 @@ func (p *profile) visitConflicts(index segmentIndex, outer *segment, visit func(
 				continue
 			}
 			visited = append(visited, inner)
-			a, b := p.getCall(outer), p.getCall(inner)
-			if related == sameObject && max(a.Offset, b.Offset) < min(a.Offset+int64(len(a.Data)), b.Offset+int64(len(b.Data))) {
+			if related == sameObject && haveCommonRange(p.getCall(outer), p.getCall(inner)) {
 				visit(inner, sameRange)
 			} else {
 				visit(inner, related)
@@ -156,7 +153,7 @@ func (p *profile) listRaces() (lists [][]race) {
 			continue
 		}
 		p.visitConflicts(index, outer, func(inner *segment, related relation) {
-			sizes := outer.exchangeSizes[:min(len(outer.exchangeSizes), maximumInterruptedExchanges)]
+			sizes := outer.exchangeSizes[outer.retryIndex:]
 			if related == untracedRead {
 				sizes = []int{1}
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -38,16 +39,18 @@ type Job struct {
 	RankCount int
 	// Seed selects the latencies of the messages.
 	Seed uint64
-	// Placement lets RecordExecutions place directories. The client must then call GetPlacement.
+	// Placement lets RecordExecutions place directories and files. The client must then call GetPlacement and GetFilePlacement.
 	Placement Placement
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
 	// sizeLimit and skipsDryRun are those of Stage.
 	sizeLimit   int
 	skipsDryRun bool
+	// RunsOnce makes a limit of 1 strict: neither the selector nor a conflict adds an execution.
+	RunsOnce bool
 	// Workload becomes that of the traces.
 	Workload trace.Workload
-	// NewSelector, if not nil, lets RecordExecutions add executions that fail and omit redundant ones.
+	// NewSelector, if not nil, lets RecordExecutions add executions that fail.
 	NewSelector func(first *Trace) Selector
 }
 
@@ -108,8 +111,10 @@ func newRecorder(endpoints []Endpoint, job Job, selected plan, payloads payloadP
 		traceBuilder: traceBuilder{isSetup: true, siteIndexes: map[Site]int32{}, failedCalls: map[int32]bool{}},
 		endpoints:    endpoints, clock: virtualClock{random: rand.NewPCG(job.Seed, selected.stallSeed)},
 		tasks: map[int]activeTask{}, isWaiting: make([]bool, len(endpoints)),
-		directoryServers: selected.directoryServers, isFurtherExecution: selected.idleExchangeLimit > 0, sizeLimit: job.sizeLimit,
+		assignedServers: assignment{}, creations: creationCounter{}, isFurtherExecution: selected.idleExchangeLimit > 0, sizeLimit: job.sizeLimit,
 	}
+	maps.Copy(r.assignedServers, selected.directoryServers)
+	maps.Copy(r.assignedServers, selected.fileServers)
 	r.payloads, r.finders = payloads, make([]trace.SliceFinder, len(endpoints))
 	return r
 }
@@ -154,17 +159,19 @@ type recorder struct {
 	gather *gather
 
 	// tasks holds the requests and timers in progress, by ID.
-	tasks      map[int]activeTask
-	taskCount  int
-	stepBuffer []byte
+	tasks        map[int]activeTask
+	taskCount    int
+	stepBuffer   []byte
+	pendingSyncs []*pendingSync
 	// isWaiting has the last stepOutput.IsWaiting of each server.
 	isWaiting []bool
 	// A timer is parked, with its delay as its deadline, if it exceeds finalGenerationCount.
 	timers, parkedTimers []pendingTimer
 
-	// plan applies from the end of the setup, and directoryServers from its start.
+	// plan applies from the end of the setup, and assignedServers from its start.
 	plan               plan
-	directoryServers   map[string]int
+	assignedServers    assignment
+	creations          creationCounter
 	isFurtherExecution bool
 	races              map[segmentID]*activeRace
 	holds              []*hold
@@ -192,7 +199,7 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 	r.ranks, r.runningRankCount = make([]*tracedRank, rankCount), rankCount
 	defer r.stopRanks()
 	for index := range r.ranks {
-		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index)}
+		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index), finishedReads: map[pathRead]int{}}
 		rank.next, rank.stop = iter.Pull(func(yield func(struct{}) bool) {
 			rank.yield = yield
 			rank.result = function(rank)

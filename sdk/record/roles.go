@@ -6,13 +6,11 @@ import (
 	"slices"
 )
 
-// maximumRoleCount limits the ranks that get two rank orders of their own.
-const maximumRoleCount = 3
-
 // addRoleExecutions lets a rank of each role run first and last, where no relaxed graph stands for that. The two rank
 // orders do so only for the lowest and the highest rank.
 func (s *executionSet) addRoleExecutions(ctx context.Context) error {
-	if s.selector == nil || s.selector.HasAllSchedules() && !s.profile.hasRacingRead() {
+	if s.selector == nil || !s.profile.hasSharedServer() && !s.profile.hasRacingMark() ||
+		s.selector.HasAllSchedules() && !s.profile.hasRacingRead() {
 		return nil
 	}
 	for _, rank := range s.profile.listMiddleRoles(s.job.RankCount) {
@@ -27,15 +25,15 @@ func (s *executionSet) addRoleExecutions(ctx context.Context) error {
 
 // listMiddleRoles returns the first ranks whose set of call sites differs from those of all lower ranks and of the highest.
 func (p *profile) listMiddleRoles(rankCount int) (ranks []int) {
-	sites := make([]map[int32]bool, rankCount)
+	sites := make([]map[Site]bool, rankCount)
 	for rank := range sites {
-		sites[rank] = map[int32]bool{}
+		sites[rank] = map[Site]bool{}
 	}
 	for _, current := range p.segments {
-		sites[current.rank][p.getCall(current).Site] = true
+		sites[current.rank][p.getSite(current)] = true
 	}
 	ranks = []int{0, rankCount - 1}
-	for rank := 1; rank < rankCount && len(ranks) < 2+maximumRoleCount; rank++ {
+	for rank := 1; rank < rankCount; rank++ {
 		if !slices.ContainsFunc(ranks, func(other int) bool { return maps.Equal(sites[rank], sites[other]) }) {
 			ranks = append(ranks, rank)
 		}

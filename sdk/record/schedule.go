@@ -106,7 +106,7 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 		r.holds = append(r.holds, &hold{awaitedRank: outerRank, priority: innerPriority, deliver: deliver, condition: func() bool {
 			return current.isOuterPaused() || outerRank.hasLeftSegment(current.outer)
 		}})
-	case current != nil && position == current.outer.segmentID && exchangeIndex == current.exchangeIndex:
+	case current != nil && position == current.outer.segmentID && exchangeIndex == current.exchangeIndex && current.outerExchange == nil:
 		r.pauseOuterCall(current, e)
 	default:
 		deliver()
@@ -154,6 +154,7 @@ func (r *recorder) pauseOuterCall(current *activeRace, e *exchange) {
 		r.deliverRequests(e, deliveredCount, len(e.requests))
 	}
 	r.holds = append(r.holds, &hold{
-		awaitedRank: innerRank, priority: outerPriority, deliver: deliver, condition: func() bool { return innerRank.hasLeftSegment(current.inner) },
+		awaitedRank: innerRank, priority: outerPriority, deliver: deliver,
+		condition: func() bool { return !current.isExtended && innerRank.hasLeftSegment(current.inner) },
 	})
 }

@@ -2,18 +2,15 @@ package record
 
 import (
 	"context"
+	"reflect"
+	"slices"
 
-	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-const (
-	// shortEventCount is the length up to which a workload retains all its executions, as those of the suites do.
-	shortEventCount = 300
-	// A job records at least minimumDictationCount dictated schedules if it has that many, and more, up to
-	// maximumDictationCount, while they have at most dictationEventBudget events.
-	minimumDictationCount, maximumDictationCount, dictationEventBudget = 3, 12, 50_000
-)
+// Each assertion that fails on the relaxed graph gets at least minimumDictationCount schedules if it has that many, and
+// more, up to maximumDictationCount, while they have at most dictationEventBudget events.
+const minimumDictationCount, maximumDictationCount, dictationEventBudget = 3, 12, 50_000
 
 // Selector judges the executions of one workload with its oracle. target.Definition.NewSelector returns one.
 type Selector interface {
@@ -22,45 +19,80 @@ type Selector interface {
 	CoversApplication() bool
 	// HasAllSchedules reports whether the application was evaluated for every order of the first execution's calls.
 	HasAllSchedules() bool
-	// IsRedundant reports whether CoversApplication holds, and the storage system does nothing in recorded that it
-	// does not do in a retained execution.
-	IsRedundant(recorded *Trace, finalDisks []disk.Disk) bool
+	// IsRedundant reports whether CoversApplication holds, and recorded has the calls of the first execution.
+	IsRedundant(recorded *Trace) bool
 	// RetainExecution notes that the job has the further execution recorded.
 	RetainExecution(recorded *Trace)
-	// DictateSchedule returns a new schedule that may have a failure which no retained execution has.
-	DictateSchedule() (schedule trace.Schedule, isFound bool)
+	// DictateSchedule returns a new schedule that may have a failure which no retained execution has. Each assertion gets
+	// up to attemptLimit schedules.
+	DictateSchedule(attemptLimit int) (schedule trace.Schedule, isFound bool)
+	// IsSuspect reports whether a trace.Schedule.Assertion is not yet known to fail in a retained execution.
+	IsSuspect(assertion string) bool
+	// ListUntriedAssertions returns those that may fail, but for which DictateSchedule has found no schedule.
+	ListUntriedAssertions() []string
 	// ConfirmFailures reports whether recorded has such a failure, or is too costly to tell.
 	ConfirmFailures(recorded *Trace) bool
 }
 
-func (s *executionSet) isNotRedundant(recorded *Trace, finalDisks []disk.Disk) bool {
-	return !s.canOmit || !s.selector.IsRedundant(recorded, finalDisks)
+func (s *executionSet) isNotRedundant(recorded *Trace) bool {
+	isRedundant := s.canOmit && s.selector.IsRedundant(recorded)
+	if isRedundant {
+		s.omittedCount++
+	}
+	return !isRedundant
 }
 
 func (s *executionSet) addDictatedExecutions(ctx context.Context) error {
 	if s.selector == nil {
 		return nil
 	}
-	first := s.executions[0]
-	attemptCount := min(max(dictationEventBudget/(len(first.Events)+1), minimumDictationCount), maximumDictationCount)
-	for range min(attemptCount, trace.MaxExecutionCount-len(s.executions)) {
-		schedule, isFound := s.selector.DictateSchedule()
-		if !isFound {
-			break
+	attemptLimit := min(max(dictationEventBudget/(len(s.executions[0].Events)+1), minimumDictationCount), maximumDictationCount)
+	triedPlans, hasMovedFiles := []plan{{}}, map[string]bool{}
+	for schedule, isFound := s.selector.DictateSchedule(attemptLimit); isFound; schedule, isFound = s.selector.DictateSchedule(attemptLimit) {
+		if hasMovedFiles[schedule.Assertion] {
+			schedule.LossyFileIDs = nil
+		} else {
+			hasMovedFiles[schedule.Assertion] = len(schedule.LossyFileIDs) > 0
 		}
-		dictated := plan{pauses: schedule.Pauses, directoryServers: s.job.Placement.separateDirectories(first, schedule.SeparatedDirectoryIDs)}
-		if s.profile.hasBackgroundWork {
-			dictated.timers = lateTimers
+		isConfirmed := false
+		confirmFailures := func(recorded *Trace) bool {
+			isNeeded := s.selector.ConfirmFailures(recorded)
+			isConfirmed = !s.selector.IsSuspect(schedule.Assertion)
+			return isNeeded
 		}
-		if s.job.RankCount == 1 {
-			dictated.pauses = nil
-		}
-		isNeeded := func(recorded *Trace, _ []disk.Disk) bool { return s.selector.ConfirmFailures(recorded) }
-		if err := s.addExecution(ctx, dictated, isNeeded); err != nil {
-			return err
+		for _, dictated := range s.listDictatedPlans(schedule) {
+			if isConfirmed || slices.ContainsFunc(triedPlans, func(tried plan) bool { return reflect.DeepEqual(tried, dictated) }) {
+				continue
+			}
+			triedPlans = append(triedPlans, dictated)
+			if err := s.addExecution(ctx, dictated, confirmFailures); err != nil {
+				return err
+			}
 		}
 	}
+	for _, assertion := range s.selector.ListUntriedAssertions() {
+		s.addError(assertion + ": the search for a schedule with this failure exceeded the solver's budget")
+	}
 	return nil
+}
+
+// listDictatedPlans returns schedule in each placement that may be needed to show its failure.
+func (s *executionSet) listDictatedPlans(schedule trace.Schedule) (plans []plan) {
+	first, dictated := s.executions[0], plan{}
+	if s.profile.hasBackgroundWork {
+		dictated.timers = lateTimers
+	}
+	if s.job.RankCount > 1 {
+		dictated.pauses = schedule.Pauses
+	}
+	for _, dictated.directoryServers = range s.job.Placement.listLossyAssignments(first, schedule.SeparatedDirectoryIDs) {
+		plans = append(plans, dictated)
+	}
+	dictated = plans[0]
+	for _, dictated.fileServers = range s.job.Placement.listFileAssignments(first, schedule.LossyFileIDs) {
+		plans = append(plans, dictated)
+	}
+	return plans
 }
 
 func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []trace.ScheduleCoverage) {

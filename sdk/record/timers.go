@@ -31,6 +31,8 @@ const (
 	lateTimers
 	// randomTimers are lateTimers that also fire after some requests.
 	randomTimers
+	// reversedTimers are lateTimers, but the one with the latest deadline on every server fires after each request of a client.
+	reversedTimers
 )
 
 type pendingTimer struct {
@@ -76,25 +78,30 @@ func (r *recorder) selectTimer() int {
 
 // fireTimer runs r.timers[index].
 func (r *recorder) fireTimer(index int) error {
-	timer, eventCount := r.timers[index], len(r.trace.Events)
+	timer := r.timers[index]
 	r.timers = slices.Delete(r.timers, index, index+1)
 	if len(r.clock.pending) == 0 || timer.deadline <= r.clock.pending[0].time {
 		r.clock.now = max(r.clock.now, timer.deadline)
 	}
 	task := r.addTask(activeTask{origin: origin{call: trace.None, generation: timer.generation}})
-	err := r.runStep(timer.server, stepInput{Kind: timerStep, Task: task, Timer: timer.id})
-	_, isActive := r.tasks[task]
-	r.profile.hasBackgroundWork = r.profile.hasBackgroundWork || isActive || len(r.trace.Events) > eventCount
-	return err
+	r.profile.hasBackgroundWork = true // A timer without an effect here may have one at another time.
+	return r.runStep(timer.server, stepInput{Kind: timerStep, Task: task, Timer: timer.id})
 }
 
 // fireEarlyTimers applies the timer policy after a server has received a request.
 func (r *recorder) fireEarlyTimers(server int) error {
-	if policy := r.plan.timers; policy != earlyTimers && (policy != randomTimers || r.clock.random.Uint64()%randomTimerPeriod != 0) {
+	policy := r.plan.timers
+	if policy != earlyTimers && policy != reversedTimers && (policy != randomTimers || r.clock.random.Uint64()%randomTimerPeriod != 0) {
 		return nil
 	}
-	for _, timer := range slices.Clone(r.timers) {
-		if timer.server == server {
+	timers := slices.Clone(r.timers)
+	if policy == reversedTimers {
+		slices.Reverse(timers)
+		slices.SortStableFunc(timers, func(a, b pendingTimer) int { return a.server - b.server })
+		timers = slices.CompactFunc(timers, func(a, b pendingTimer) bool { return a.server == b.server })
+	}
+	for _, timer := range timers {
+		if timer.server == server || policy == reversedTimers {
 			if err := r.fireTimer(slices.Index(r.timers, timer)); err != nil {
 				return err
 			}

@@ -23,6 +23,9 @@ type tracedRank struct {
 	// segmentIndex and phase are the rank's position, and segment is the last one with an exchange.
 	segmentIndex, phase int
 	segment             *segment
+	// read is the current call of TraceRead, or zero. finishedReads has the last segmentIndex of each, plus 1.
+	read          pathRead
+	finishedReads map[pathRead]int
 	// hasBegunPhase is whether the rank has been held for plan.rankOrder in its phase.
 	hasBegunPhase bool
 	// idleExchangeCount counts the exchanges since the rank's last disk call or collective call.
@@ -90,7 +93,7 @@ func (t *tracedRank) GetCount() int { return len(t.recorder.ranks) }
 
 // hasLeftSegment reports whether the rank is past a segment of the first execution.
 func (t *tracedRank) hasLeftSegment(s *segment) bool {
-	return t.hasReturned || t.segmentIndex > s.index
+	return t.hasReturned || t.segmentIndex > s.index || t.finishedReads[s.read] == s.index+1
 }
 
 // AcceptPieces implements wire.PieceNetwork.
@@ -113,6 +116,9 @@ func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 func (t *tracedRank) Sleep(duration time.Duration) {
 	if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
 		t.recorder.releaseHoldAwaiting(t)
+		if t.segment != nil && t.segment.index == t.segmentIndex {
+			t.segment.retryIndex = len(t.segment.exchangeSizes)
+		}
 	}
 	t.recorder.clock.scheduleAfter(duration, t.resumeExecution)
 	_ = t.suspendExecution() // The next Exchange returns errStopped as well.
@@ -145,6 +151,7 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	r.trace.Calls[index] = details
 	if isSuccessful {
 		t.returnCount++
+		r.creations.countCall(&details)
 	} else {
 		r.failedCalls[index] = true
 	}

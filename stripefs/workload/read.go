@@ -8,6 +8,7 @@ import (
 	"go.starlark.net/starlark"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/stripefs"
 )
@@ -15,9 +16,20 @@ import (
 // liveReader implements script.Reader on a file system that other ranks may be changing.
 type liveReader struct {
 	client *stripefs.Client
+	// rank and thread are nil in a restart, whose reads race with nothing.
+	rank   record.Rank
+	thread *starlark.Thread
+}
+
+func (r liveReader) traceRead(callName, path string) (endRead func()) {
+	if r.rank == nil {
+		return func() {}
+	}
+	return record.TraceRead(r.rank, callName, path, getCallSite(r.thread))
 }
 
 func (r liveReader) HasPath(path string) (starlark.Value, error) {
+	defer r.traceRead("exists", path)()
 	entry, err := r.client.LookupPath(path)
 	return starlark.Bool(entry.Kind != disk.Absent), err
 }
@@ -25,6 +37,7 @@ func (r liveReader) HasPath(path string) (starlark.Value, error) {
 // readFromFile opens the file at path and calls read. If another rank replaces the file in between,
 // it opens the new one.
 func (r liveReader) readFromFile(callName, path string, read func(stripefs.Entry) error) error {
+	defer r.traceRead(callName, path)()
 	for {
 		opened, err := r.client.Open(path)
 		if err != nil {
@@ -46,6 +59,7 @@ func (r liveReader) GetSize(path string) (starlark.Value, error) {
 }
 
 func (r liveReader) ListDirectory(path string) (starlark.Value, error) {
+	defer r.traceRead("list_dir", path)()
 	names, err := r.client.ListPath(path)
 	return script.NewStringList(names), err
 }

@@ -30,12 +30,12 @@ func RunRestart(
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
 ) error {
 	state := new(jobState)
-	live := liveReader{session.GetClient()}
+	live := liveReader{client: session.GetClient()}
 	var reader restartReader = live
 	if view != nil {
 		reader = viewReader{live, *view}
 	}
-	methods := newSessionMethods(session, state, nil)
+	methods := newSessionMethods(nil, session, state, nil)
 	delete(methods, "barrier")
 	delete(methods, "mark")
 	maps.Copy(methods, script.NewReadMethods(func(*starlark.Thread) script.Reader { return reader }))

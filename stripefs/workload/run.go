@@ -80,7 +80,7 @@ func callFunction(
 	}
 	var checksums []trace.Checksum
 	defer func() { record.AddChecksums(rank, checksums) }()
-	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(session, state, &checksums)}
+	io := &starlarkstruct.Module{Name: "io", Members: newSessionMethods(rank, session, state, &checksums)}
 	key := logKey{function, rank.GetIndex()}
 	log, isLogged := state.logs[key]
 	switch {
@@ -98,8 +98,10 @@ func callFunction(
 }
 
 // newSessionMethods returns the methods of io in setup and run. See script.NewChecksumMethods for checksums.
-func newSessionMethods(session *stripefs.Session, state *jobState, checksums *[]trace.Checksum) starlark.StringDict {
-	methods := script.NewReadMethods(func(*starlark.Thread) script.Reader { return liveReader{session.GetClient()} })
+func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobState, checksums *[]trace.Checksum) starlark.StringDict {
+	methods := script.NewReadMethods(func(thread *starlark.Thread) script.Reader {
+		return liveReader{session.GetClient(), rank, thread}
+	})
 	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
 		session.SetNextSite(getCallSite(thread))
 		return session

@@ -7,10 +7,13 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
-// lengthenWorkload adds so many events to a script that its redundant executions are omitted.
+// lengthenWorkload adds so many events to a script that it gets the lowest default limit of executions.
 func lengthenWorkload(source string) string {
 	return strings.Replace(source, "def run(", "def run_calls(", 1) + `
 def run(io, rank):
@@ -24,17 +27,12 @@ def run(io, rank):
 `
 }
 
-func TestLongWorkloadRetainsOnlyTheExecutionsWithAServerRace(t *testing.T) {
+func TestLongWorkloadRetainsTheExecutionsWithAServerRace(t *testing.T) {
 	t.Parallel()
 	for _, mutant := range raceMutants {
-		if mutant.Workload == "races/truncate.star" {
-			continue // Its race needs more executions than a long workload has.
-		}
 		path := writeWorkload(t, lengthenWorkload(readFile(t, workloadDirectory+"/"+mutant.Workload)))
 		runCheck(t, exitFailed, "--target", buildMutant(t, mutant.Name), path)
-		if coverage := runCheck(t, exitPassed, path)[0].Coverage; !coverage.HasKind("redundant_executions") {
-			t.Errorf("%s: the coverage of the correct build is %+v", mutant.Workload, coverage)
-		}
+		runCheck(t, exitPassed, path)
 	}
 }
 
@@ -64,8 +62,17 @@ def check(io):
 	if findings := checkVariant("pass").Findings; len(findings) != 2 {
 		t.Errorf("%d findings, expected the missing sync and the missing barrier", len(findings))
 	}
-	if single := checkVariant("io.barrier()"); len(single.Findings) != 1 || !single.Coverage.HasKind("redundant_executions") {
-		t.Errorf("%d findings and the coverage %+v, expected the missing sync and redundant executions", len(single.Findings), single.Coverage)
+	if single := checkVariant("io.barrier()"); len(single.Findings) != 1 {
+		t.Errorf("%d findings, expected the missing sync", len(single.Findings))
+	}
+}
+
+// omitFurtherExecutions rewrites a trace as 0f8e7ff recorded it.
+func omitFurtherExecutions(t *testing.T, tracePath string) {
+	first := testutil.RequireValue(trace.Decode([]byte(readFile(t, tracePath))))(t)
+	first.Execution.Coverage = []sdktrace.ScheduleCoverage{{Kind: sdktrace.RedundantExecutions, Count: 2}}
+	if err := os.WriteFile(tracePath, testutil.RequireValue(trace.EncodeExecutions([]*trace.Trace{first}))(t), 0o600); err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -86,10 +93,8 @@ def run(io, rank):
     else:
         io.write(logs[0], 0, "new")
 `)
-	if coverage := runCheck(t, exitPassed, path)[0].Coverage; !coverage.HasKind("redundant_executions") {
-		t.Errorf("the coverage under the default contract is %+v", coverage)
-	}
 	runCrashcut(t, exitPassed, "record", path, "--output-directory", filepath.Dir(path))
+	omitFurtherExecutions(t, strings.TrimSuffix(path, "star")+"trace")
 	for _, input := range []string{path, strings.TrimSuffix(path, "star") + "trace"} {
 		if coverage := runCheck(t, exitFailed, "--contract", "causal", input)[0].Coverage; coverage.HasKind("redundant_executions") {
 			t.Errorf("%s: the coverage under the contract causal is %+v", input, coverage)

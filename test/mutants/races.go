@@ -34,4 +34,11 @@ var raceMutants = []Mutant{
 		},
 		Workload: "races/truncate.star", Expected: FilesystemFinding, Ordering: "atomicity write/write write/setxattr",
 	},
+	{
+		Name: "move-unlocks-early", Description: "a move unlocks the old name before it removes it",
+		Edits: newEdit(clientRenameFile, "moveEntry", "_, err := r.client.callMetadata(r.newSourceRequest(opRetireIntent",
+			`_, _ = r.client.callMetadata(r.newSourceRequest(opUnlockEntry, true))
+			_, err := r.client.callMetadata(r.newSourceRequest(opRetireIntent`),
+		Workload: "races/deep_move.star", Expected: FilesystemFinding, Ordering: needsNoLoss,
+	},
 }

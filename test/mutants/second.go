@@ -77,13 +77,22 @@ var secondMutants = []Mutant{
 		Workload: "second/racing.star", Expected: Passed,
 	},
 	{
+		Name: "wrapped-stripes-deleted", Description: "recovery deletes the stripes of a file with 4 that wrap past the last server",
+		Edits: []overlay.Edit{{
+			File: "stripefs/recovery.go", Old: "if !isLive {", New: "if !isLive || layout.StripeCount == 4 && server < id.getStripeServer(0) {",
+		}},
+		Workload: "races/wrapped_stripes.star", Expected: FilesystemFinding, Ordering: needsNoLoss,
+	},
+	{
 		Name: "racing-write-lowers-size", Description: "the client decides whether a write extends the file, from a size that it read before",
 		Edits: []overlay.Edit{
 			{File: "stripefs/metadata_inode.go", Function: "extendSize", Old: "in.Offset <= out.Size", New: "in.Offset <= in.Length"},
 			{File: "stripefs/client_data.go", Function: "writeSegment", Old: "generation, err := c.writeStripes(file, data, offset)", New: "size, _ := c.GetSize(file)\ngeneration, err := c.writeStripes(file, data, offset)"},
 			{File: "stripefs/client_data.go", Function: "writeSegment", Old: "ID: file.ID,", New: "ID: file.ID, Length: size,"},
 		},
-		Workload: "second/racing.star", Expected: FilesystemFinding, Ordering: needsNoLoss,
+		// The executions that race a write with the truncate show the lowered size at two other calls.
+		Workload: "second/racing.star", Expected: FilesystemFinding, RequiredOrdering: needsNoLoss,
+		Ordering: needsNoLoss + "|durability write/setxattr fsync", ExtraFindingCount: 2,
 	},
 	{
 		Name: "intents-resolved-on-one-server", Description: "recovery drops the intents of metadata1 without finishing their moves",

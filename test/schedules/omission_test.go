@@ -3,16 +3,12 @@ package schedules
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/relaxed"
-	"lakemoor.example/crashcut/internal/model/image"
-	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/record"
-	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/stripefstest"
@@ -80,14 +76,14 @@ func TestExecutionThatHidesTheTailOfASectorIsRetained(t *testing.T) {
 	}
 }
 
-func TestExecutionsAreOmittedOnlyIfRestartChangesNothing(t *testing.T) {
+func TestSelectorOmitsNoExecution(t *testing.T) {
 	t.Parallel()
 	source, _, _ := strings.Cut(fmt.Sprintf(unorderedSyncScript, 1, 1), "def check")
 	allCount := len(recordScript(t, source, workload.Options{}))
-	for call, expected := range map[string]int{`io.size("/data")`: 1, `io.create("/backup")`: allCount} {
+	for _, call := range []string{`io.size("/data")`, `io.create("/backup")`} {
 		executions := recordScript(t, source+"def restart(io):\n    "+call+"\n", workload.Options{NewSelector: newSelector})
-		if len(executions) != expected || allCount == 1 {
-			t.Errorf("a restart with %s retains %d of %d executions, expected %d", call, len(executions), allCount, expected)
+		if len(executions) != allCount || allCount == 1 {
+			t.Errorf("a restart with %s retains %d of %d executions, expected all", call, len(executions), allCount)
 		}
 	}
 }
@@ -140,30 +136,5 @@ func TestGraphIsPartialIfOneWriteSetsSeveralSizes(t *testing.T) {
 		if g := testutil.RequireValue(relaxed.Build(recorded))(t); g.IsPartial != expected {
 			t.Errorf("a write that first sets the size %d: IsPartial is %v, expected %v", firstLength, g.IsPartial, expected)
 		}
-	}
-}
-
-func TestExecutionWithAnotherSizeBeforeABarrierIsRetained(t *testing.T) {
-	t.Parallel()
-	const source = `
-def run(io, rank):
-    io.write(io.create("/file"), 0, "data")
-    io.barrier()
-    io.unlink("/file")
-    io.fsync_dir("/")
-`
-	first := recordScript(t, source, workload.Options{ExecutionLimit: 1})[0]
-	graph, selector := testutil.RequireValue(persistence.Build(first))(t), newSelector(first)
-	finalDisks, other := image.NewBuilder(graph).Build(graph.NewPersistSet()).GetDisks(), *first
-	if !selector.IsRedundant(&other, finalDisks) {
-		t.Error("a copy of the first execution is not redundant")
-	}
-	other.Events = slices.Clone(first.Events)
-	setsSize := func(event trace.Event) bool {
-		return event.Op == trace.Setxattr && first.Calls[event.Call].Name == "write"
-	}
-	other.Events[slices.IndexFunc(other.Events, setsSize)].Data = []byte("0")
-	if selector.IsRedundant(&other, finalDisks) {
-		t.Error("an execution that loses the update of a size is redundant")
 	}
 }

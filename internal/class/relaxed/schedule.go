@@ -14,8 +14,8 @@ type crash struct {
 	*history
 	included        persistence.Set
 	persisted, lost map[*change]bool
-	// lossyDirectories hold the lost names and sizes.
-	lossyDirectories map[uint64]bool
+	// lossyDirectories hold the lost names and sizes, and lossyFiles the lost data.
+	lossyDirectories, lossyFiles map[uint64]bool
 	// executed has the innermost calls of the cut, by phase and rank. next has the first call of each rank beyond the cut.
 	executed [][][]*call
 	next     []*call
@@ -39,7 +39,7 @@ func (g *Graph) DictateSchedule(cube guard.Cube) (schedule trace.Schedule) {
 			schedule.Pauses = append(schedule.Pauses, *pause)
 		}
 	}
-	schedule.SeparatedDirectoryIDs = c.lossyDirectories
+	schedule.SeparatedDirectoryIDs, schedule.LossyFileIDs = c.lossyDirectories, c.lossyFiles
 	return schedule
 }
 
@@ -79,7 +79,7 @@ func (g *Graph) newCrash(cube guard.Cube) *crash {
 	}
 	c := &crash{
 		history: g.history, included: included, persisted: map[*change]bool{}, lost: map[*change]bool{},
-		lossyDirectories: map[uint64]bool{}, next: make([]*call, rankCount),
+		lossyDirectories: map[uint64]bool{}, lossyFiles: map[uint64]bool{}, next: make([]*call, rankCount),
 	}
 	for index := range g.history.calls {
 		switch current := &g.history.calls[index]; {
@@ -93,6 +93,9 @@ func (g *Graph) newCrash(cube guard.Cube) *crash {
 			c.executed[current.phase][current.Rank] = append(c.executed[current.phase][current.Rank], current)
 			for _, made := range current.changes {
 				if c.persisted[made], c.lost[made] = included.Contains(made.node), excluded.Contains(made.node); c.lost[made] {
+					if made.journalIDs == nil {
+						c.lossyFiles[current.FileID] = true
+					}
 					for _, id := range made.journalIDs {
 						c.lossyDirectories[id] = true
 					}

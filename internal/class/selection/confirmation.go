@@ -97,7 +97,9 @@ func (s *Selector) exploreCrashes(g *persistence.Graph, program task.Program, _ 
 	}
 	failures, isExplored := findFailures(guard.NewTable(g), program)
 	for _, failure := range failures {
-		s.removeSuspect(failure.key)
+		if failure.isSatisfiable {
+			s.removeSuspect(failure.key)
+		}
 	}
 	s.hasUndecidedExecution = !isExplored
 	return isExplored

@@ -2,6 +2,7 @@ package selection
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -20,22 +21,44 @@ type suspect struct {
 	triedCount int
 	// domainIndex is the first element of Selector.domains that may have another cube.
 	domainIndex int
+	// isSatisfiable is whether the solver has found a crash in guards[0], and isUndecided whether a search for a cube has exceeded its budget.
+	isSatisfiable, isUndecided bool
 }
 
 // DictateSchedule implements record.Selector. It takes the suspects in turn.
-func (s *Selector) DictateSchedule() (schedule trace.Schedule, isFound bool) {
+func (s *Selector) DictateSchedule(attemptLimit int) (schedule trace.Schedule, isFound bool) {
 	s.searchRetainedExecutions()
-	for len(s.suspects) > 0 {
+	for range s.suspects {
 		current := s.suspects[0]
-		s.suspects = s.suspects[1:]
+		if s.suspects = append(s.suspects[1:], current); current.triedCount == attemptLimit {
+			continue
+		}
 		if cube, isFound := s.getCube(current, current.triedCount); isFound {
 			current.triedCount++
-			s.suspects = append(s.suspects, current)
-			return s.graph.DictateSchedule(cube), true
+			schedule = s.graph.DictateSchedule(cube)
+			schedule.Assertion = current.key.formatAssertion()
+			return schedule, true
 		}
 	}
 	return schedule, false
 }
+
+// IsSuspect implements record.Selector.
+func (s *Selector) IsSuspect(assertion string) bool {
+	return slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.formatAssertion() == assertion })
+}
+
+// ListUntriedAssertions implements record.Selector.
+func (s *Selector) ListUntriedAssertions() (assertions []string) {
+	for _, current := range s.suspects {
+		if current.triedCount == 0 && current.isUndecided {
+			assertions = append(assertions, current.key.formatAssertion())
+		}
+	}
+	return assertions
+}
+
+func (k failureKey) formatAssertion() string { return strings.TrimSpace(k.source + " " + k.damage) }
 
 // newDomainList returns the domains in which getCube searches: a process kill, and then the loss of data only, because
 // a server's journal orders more names and sizes than the relaxed graph does.
@@ -72,7 +95,9 @@ func (s *Selector) getCube(current *suspect, index int) (cube guard.Cube, isFoun
 			return cube, false
 		}
 		var model guard.Cube
-		if s.solveInDomain(current.guards, table.Or(current.cubeGuards...).Not(), s.domains[current.domainIndex](), &model) != guard.Satisfiable {
+		answer := s.solveInDomain(current.guards, table.Or(current.cubeGuards...).Not(), s.domains[current.domainIndex](), &model)
+		if answer != guard.Satisfiable {
+			current.isUndecided = answer != guard.Unsatisfiable // Each domain contains the previous one.
 			current.domainIndex++
 			continue
 		}

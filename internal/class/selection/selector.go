@@ -1,24 +1,19 @@
 // Package selection decides which further executions of a workload are worth evaluating.
 //
-// It splits the question by layer. The application's check runs once on the relaxed graph, which stands for all
-// schedules and placements of calls that commute; a failure there dictates an execution. The storage system is
-// judged by what it does: an execution is redundant if its servers show no feature that the retained ones lack.
+// The application's check runs once on the relaxed graph, which stands for all schedules and placements of calls
+// that commute; a failure there dictates an execution.
 // See journal/relaxed-graph.md.
 package selection
 
 import (
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/class/relaxed"
-	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -52,7 +47,6 @@ type Selector struct {
 	domains []func() relaxed.Domain
 	// firstGraph and lastGraph are results of getGraph, or nil.
 	firstGraph, lastGraph *persistence.Graph
-	valueHasher           valueHasher
 	// isCovered is whether the relaxed graph has every schedule of the application, and no cause of failure that the first execution lacks.
 	isCovered bool
 	// hasAllSchedules is the first half of that.
@@ -63,26 +57,12 @@ type Selector struct {
 	unexplored []*trace.Trace
 	// hasUndecidedExecution is whether an exploration of one has reached a limit, as those of the others probably would.
 	hasUndecidedExecution bool
-	// features are those of the retained executions, apart from unprofiled.
-	features   featureSet
-	unprofiled []*trace.Trace
-	// listFirstDamages is listFinalDamages for the first execution.
-	listFirstDamages func() []string
-	// hashFirstValues is hashWrittenValues for it.
-	hashFirstValues func() uint64
 }
 
 // NewSelector must follow ImportClasses, or an ExplorePart that has explored everything. x is invalid afterwards.
 func (x *Exploration) NewSelector() *Selector {
 	oracle, first := x.oracle, x.first
-	s := &Selector{oracle: oracle, first: first, features: featureSet{}, valueHasher: valueHasher{}}
-	s.listFirstDamages = sync.OnceValue(func() (damages []string) {
-		if g, err := s.getGraph(first); err == nil {
-			damages, _ = oracle.listFinalDamages(g, image.NewBuilder(g).Build(g.NewPersistSet()).GetDisks())
-		}
-		return damages
-	})
-	s.hashFirstValues = sync.OnceValue(func() uint64 { return s.valueHasher.hashWrittenValues(first) })
+	s := &Selector{oracle: oracle, first: first}
 	s.RetainExecution(first)
 	if s.graph = x.graph; s.graph == nil {
 		return s
@@ -170,10 +150,11 @@ func groupFailures(table *guard.Table, leaves []explore.Leaf) (failures []*suspe
 		if leaf.Failure == nil && !isExplored {
 			continue
 		}
-		switch answer := solver.Solve(leaf.Guard, solverStepBudget, nil); {
-		case answer == guard.Satisfiable && leaf.Failure != nil:
-			failures = append(failures, &suspect{key: getFailureKey(leaf.Failure), guards: []guard.Guard{leaf.Guard}})
-		case answer != guard.Unsatisfiable:
+		answer := solver.Solve(leaf.Guard, solverStepBudget, nil)
+		if answer != guard.Unsatisfiable && leaf.Failure != nil {
+			failures = append(failures, &suspect{key: getFailureKey(leaf.Failure), guards: []guard.Guard{leaf.Guard}, isSatisfiable: answer == guard.Satisfiable})
+		}
+		if answer != guard.Unsatisfiable && (answer != guard.Satisfiable || leaf.Failure == nil) {
 			isExplored = false
 		}
 	}
@@ -188,47 +169,13 @@ func (s *Selector) HasAllSchedules() bool { return s.hasAllSchedules }
 
 // RetainExecution implements record.Selector.
 func (s *Selector) RetainExecution(recorded *trace.Trace) {
-	s.unexplored, s.unprofiled = append(s.unexplored, recorded), append(s.unprofiled, recorded)
+	s.unexplored = append(s.unexplored, recorded)
 	s.isCovered = s.isCovered && hasSameCalls(s.first, recorded)
 }
 
 // IsRedundant implements record.Selector.
-func (s *Selector) IsRedundant(recorded *trace.Trace, finalDisks []disk.Disk) bool {
-	if !s.isCovered || !hasSameCalls(s.first, recorded) || s.valueHasher.hashWrittenValues(recorded) != s.hashFirstValues() {
-		return false
-	}
-	for ; len(s.unprofiled) > 0; s.unprofiled = s.unprofiled[1:] {
-		// The oracle holds a sync to its contract only for the calls that happen before it.
-		if g, err := s.getGraph(s.unprofiled[0]); err == nil {
-			s.features.addFeatures(g, g.Order.HappensBefore)
-		}
-	}
-	g, err := s.getGraph(recorded)
-	if err != nil {
-		return false
-	}
-	features := featureSet{}
-	features.addFeatures(g, func(a, b int32) bool { return a <= b })
-	if maps.DeleteFunc(features, func(found feature, _ bool) bool { return s.features[found] }); len(features) > 0 {
-		return false
-	}
-	damages, err := s.oracle.listFinalDamages(g, finalDisks)
-	return err == nil && !slices.ContainsFunc(damages, func(damage string) bool { return !slices.Contains(s.listFirstDamages(), damage) })
-}
-
-// listFinalDamages runs the read-only phases of the file system's oracle on the disks at the end of g. It sees wrong
-// values, which no feature holds. The disks have not been recovered, so those of a correct build may have damages too.
-func (o Oracle) listFinalDamages(g *persistence.Graph, disks []disk.Disk) (damages []string, err error) {
-	withoutScript := *g.Trace
-	withoutScript.Workload = trace.Workload{}
-	program, err := o.BuildProgram(trace.Indexed{Trace: &withoutScript, Order: g.Order})
-	phases := slices.Clone(program.Oracle[:max(0, len(program.Oracle)-1)]) // The last phase may write.
-	phases = slices.DeleteFunc(phases, func(phase task.Phase) bool { return phase.AllowsWrites || isClientPhase(phase) })
-	failures, _ := task.RunProgram(task.Program{Oracle: phases}, disks, func(int32) bool { return true })
-	for _, failure := range failures {
-		damages = append(damages, failure.Damage)
-	}
-	return slices.Compact(damages), err
+func (s *Selector) IsRedundant(recorded *trace.Trace) bool {
+	return s.isCovered && hasSameCalls(s.first, recorded)
 }
 
 func isClientPhase(phase task.Phase) bool { return phase.Layer.GetIndex() > task.Filesystem.GetIndex() }

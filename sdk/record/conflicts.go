@@ -1,0 +1,158 @@
+package record
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// Two segments of different ranks conflict if no barrier orders them, and their order can change a result or a file.
+// The relaxed graph has only one order of such segments.
+
+// resourceKind is the part of the file system that a resource names.
+type resourceKind uint8
+
+const (
+	entryResource resourceKind = iota
+	listingResource
+	// contentResource is changed by a write or truncate and used by a read.
+	contentResource
+	// truncationResource is changed by a truncate and used by every update of the file.
+	truncationResource
+	// pageResource is changed by a write that starts in the page, and used by a write that touches it.
+	pageResource
+)
+
+// resource is something that a segment changes or uses, in one phase.
+type resource struct {
+	kind   resourceKind
+	path   string
+	fileID uint64
+	page   int64
+	phase  int
+}
+
+// accessClass is the segments that one call stack makes with the same number of requests, on paths that differ only in numbers.
+type accessClass struct {
+	name, pathPattern string
+	site              Site
+	exchangeCount     int
+}
+
+// conflict is a segment that changes a resource, and one of another rank that uses it.
+type conflict struct{ changer, user *segment }
+
+// conflictClass is the conflicts of one phase that run the same code.
+type conflictClass struct {
+	changer, user accessClass
+	phase         int
+}
+
+var numberPattern = regexp.MustCompile(`[0-9]+`)
+
+func (p *profile) getAccessClass(s *segment) accessClass {
+	call := p.getCall(s)
+	pattern := numberPattern.ReplaceAllString(s.read.path+call.Path+call.NewPath, "0")
+	return accessClass{cmp.Or(call.Name, s.read.name), pattern, p.getSite(s), len(s.exchangeSizes) - s.retryIndex}
+}
+
+// listResources returns what s changes and what its result depends on. fileIDs has the files that each name has ever had.
+func (p *profile) listResources(s *segment, fileIDs map[string][]uint64) (changed, used []resource) {
+	call := p.getCall(s)
+	name, names := cmp.Or(call.Name, s.read.name), []string{call.Path, call.NewPath, s.read.path}
+	content, truncation := resource{kind: contentResource, fileID: call.FileID}, resource{kind: truncationResource, fileID: call.FileID}
+	switch name {
+	case "close", "mark", "barrier":
+		return nil, nil
+	case "write":
+		first := resource{kind: pageResource, fileID: call.FileID, page: call.Offset / trace.PageSize}
+		for page := first; page.page*trace.PageSize < call.Offset+int64(len(call.Data)); page.page++ {
+			used = append(used, page)
+		}
+		changed, used = []resource{content, first}, append(used, truncation)
+	case "create", "truncate":
+		if !call.Created {
+			changed, used = []resource{content, truncation}, []resource{truncation}
+		}
+	case "read":
+		used = []resource{content}
+	case "size", "read_file":
+		for _, id := range fileIDs[s.read.path] {
+			used = append(used, resource{kind: contentResource, fileID: id})
+		}
+	case "list_dir":
+		used = []resource{{kind: listingResource, path: s.read.path}}
+	}
+	for _, entryPath := range names {
+		if entryPath != "" && slices.Contains([]string{"create", "mkdir", "rmdir", "unlink", "rename"}, name) {
+			changed = append(changed, resource{path: entryPath}, resource{kind: listingResource, path: path.Dir(entryPath)})
+		}
+		for ; len(entryPath) > 1; entryPath = path.Dir(entryPath) {
+			used = append(used, resource{path: entryPath})
+		}
+	}
+	return changed, used
+}
+
+// indexFileIDs returns the files that have had each path.
+func (p *profile) indexFileIDs() map[string][]uint64 {
+	fileIDs, isFile := map[string][]uint64{}, map[uint64]bool{}
+	for _, call := range p.calls {
+		if call.Created || call.Name == "rename" && isFile[call.FileID] {
+			name := cmp.Or(call.NewPath, call.Path)
+			fileIDs[name], isFile[call.FileID] = append(fileIDs[name], call.FileID), true
+		} else if call.Name == "rename" {
+			for _, name := range slices.Sorted(maps.Keys(fileIDs)) {
+				if suffix, isBelow := strings.CutPrefix(name, call.Path+"/"); isBelow {
+					newName := path.Join(call.NewPath, suffix)
+					fileIDs[newName] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(fileIDs[newName], fileIDs[name]))))
+				}
+			}
+		}
+	}
+	return fileIDs
+}
+
+// listConflicts returns one conflict of each class that isListed lacks, and adds those classes to it.
+func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []conflict) {
+	fileIDs, changers, classes := p.indexFileIDs(), map[resource][]*segment{}, make([]accessClass, len(p.segments))
+	for _, changer := range p.segments {
+		classes[changer.sequence] = p.getAccessClass(changer)
+		isEquivalent := func(other *segment) bool {
+			return other.rank == changer.rank && classes[other.sequence] == classes[changer.sequence]
+		}
+		changed, _ := p.listResources(changer, nil)
+		for _, key := range changed {
+			if key.phase = changer.phase; !slices.ContainsFunc(changers[key], func(other *segment) bool {
+				return isEquivalent(other) && (key.kind != pageResource || p.getCall(other).Offset == p.getCall(changer).Offset)
+			}) {
+				changers[key] = append(changers[key], changer)
+			}
+		}
+	}
+	for _, user := range p.segments {
+		_, used := p.listResources(user, fileIDs)
+		for _, key := range used {
+			key.phase = user.phase
+			for _, changer := range changers[key] {
+				if changer.rank == user.rank || key.kind == pageResource && !haveCommonRange(p.getCall(changer), p.getCall(user)) {
+					continue
+				}
+				if class := (conflictClass{classes[changer.sequence], classes[user.sequence], user.phase}); !isListed[class] {
+					isListed[class], isListed[conflictClass{class.user, class.changer, class.phase}] = true, true
+					conflicts = append(conflicts, conflict{changer, user})
+				}
+			}
+		}
+	}
+	return conflicts
+}
+
+func haveCommonRange(a, b *Call) bool {
+	return max(a.Offset, b.Offset) < min(a.Offset+int64(len(a.Data)), b.Offset+int64(len(b.Data)))
+}

@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Exit status: 1 if the bug shows, 0 if the product is right, 2 if the set-up fails.
+set -u
+abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
+command -v crashcut >/dev/null && command -v stripefs >/dev/null || abort_harness "crashcut or stripefs is not on PATH"
+case_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d) || abort_harness "mktemp failed"
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory" || abort_harness "cannot enter the work directory"
+
+# run_check ARGUMENT... prints the start of the report and sets exit_status.
+run_check() {
+	echo "--- crashcut check $*"
+	timeout 120 crashcut check -q -j 3 "$@" >report.txt 2>&1
+	exit_status=$?
+	grep -v '^target: ' report.txt | head -n 16 | cut -c 1-220
+}
+
+# Build the Go files of this directory as a target in a module of its own, like examples/kvstore.
+[ -f "${SOURCE_DIRECTORY:-}/go.mod" ] || abort_harness "SOURCE_DIRECTORY is not a checkout"
+cp "$case_directory"/*.go "$SOURCE_DIRECTORY"/examples/kvstore/go.{mod,sum} . &&
+	go mod edit -replace "lakemoor.example/crashcut=$SOURCE_DIRECTORY" &&
+	CGO_ENABLED=0 go build -trimpath -buildvcs=false -o store . || abort_harness "cannot build the target"
+
+./store blocking control.trace || abort_harness "cannot record the control"
+run_check --target ./store control.trace
+[ "$exit_status" = 0 ] || abort_harness "the control has exit status $exit_status, expected 0"
+result=0
+for variant in rotate rename-only; do
+	./store $variant $variant.trace || { echo "BUG: the recorder refuses the correct variant $variant"; result=1; continue; }
+	run_check --target ./store $variant.trace
+	[ "$exit_status" = 0 ] || { echo "BUG: the correct variant $variant has exit status $exit_status"; result=1; }
+done
+exit $result
