@@ -47,8 +47,6 @@ type Check struct {
 	blobs         *blobStore
 	program       *lazy.Program
 	hasRestart    bool
-	// hasOwnCRC is the result of mayComputeCRC.
-	hasOwnCRC bool
 	// loop is nil, or replaces the function check.
 	loop *loopTasks
 	// sliced is nil, or can replace it.
@@ -69,7 +67,6 @@ type Check struct {
 
 // New returns the check of loaded. The marks of recorded answer io.reached.
 func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem) *Check {
-	hasOwnCRC, literalWords := mayComputeCRC(loaded), indexLiteralWords(loaded)
 	errorClassifier, loop := script.NewErrorClassifier(loaded), divideLoop(loaded)
 	var sliced *slicedLoop
 	if loop != nil {
@@ -82,7 +79,7 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		loaded = addModule(loaded, restartLoop.module)
 	}
 	c := &Check{
-		loop: loop, sliced: sliced, restartLoop: restartLoop, errorClassifier: errorClassifier, hasOwnCRC: hasOwnCRC,
+		loop: loop, sliced: sliced, restartLoop: restartLoop, errorClassifier: errorClassifier,
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
 		accumulatingFunctions: findAccumulatingFunctions(loaded),
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),
@@ -90,18 +87,11 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 	c.usage.isTested, c.usage.findExcuse = map[string]bool{}, c.newSpellingTest(recorded.Trace)
 	c.getOwners = sync.OnceValue(func() *ownership.Table { return ownership.NewTable(recorded.Trace) })
 	c.AddComputedSums(recorded.Checksums)
-	c.AddComputedSums(listLiteralSums(loaded))
-	c.program.SetLiteralWords(literalWords)
 	return c
 }
 
 // AddComputedSums adds the checksums of a further trace on which the phases run.
-// It ignores them if they may be incomplete, so that no stored value counts as payload.
-func (c *Check) AddComputedSums(checksums []trace.Checksum) {
-	if !c.hasOwnCRC {
-		c.program.AddComputedSums(checksums)
-	}
-}
+func (c *Check) AddComputedSums(checksums []trace.Checksum) { c.program.AddComputedSums(checksums) }
 
 // addModule returns a copy of loaded with module.
 func addModule(loaded *script.Script, module script.Module) *script.Script {

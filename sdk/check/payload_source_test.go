@@ -3,7 +3,6 @@ package check_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/pattern"
@@ -65,12 +64,4 @@ func TestLiteralCRCOfTornPrefixNeverPasses(t *testing.T) {
 	t.Run("masked", func(t *testing.T) {
 		requireNoPass(t, formatInnerTrailerWorkload(0x5d3c91a7, "encode(0xa2c36e58)", "encode(io.crc32(data[:-4]) ^ 0xffffffff) == data[-4:]"))
 	})
-}
-
-func TestTrailerAfterRepeatedLiteralPasses(t *testing.T) {
-	t.Parallel()
-	for _, data := range []string{`encode(4096) * (length // 4)`, `b"temperature " * (length // 12)`} {
-		source := fmt.Sprintf(trailerWorkload, `b""`, appendSealed, trailerTests[0])
-		requireLazyVerdict(t, strings.Replace(source, "io.pattern(label, length)[::-1]", data, 1), false)
-	}
 }

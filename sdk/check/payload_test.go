@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -9,72 +10,33 @@ import (
 
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const appendSealed = `write_all(io, file, seal(io, get_data(io, "new")))`
 
-func TestTrailerAfterLongRealDataPasses(t *testing.T) {
+// Beyond 32 sectors, some mixture has any four bytes of the data as its CRC.
+func TestChanceCollisionIsNoFailure(t *testing.T) {
 	t.Parallel()
 	for _, isValid := range trailerTests {
-		for name, steps := range map[string][2]string{
-			"append":    {`b""`, appendSealed},
-			"separate":  {`b""`, `data = get_data(io, "new"); write_all(io, file, data); io.write(file, len(data), encode(io.crc32(data)))`},
-			"rewrite":   {`seal(io, get_data(io, "old"))`, `io.truncate(file, 0); ` + appendSealed},
-			"overwrite": {`seal(io, get_data(io, "old"))`, appendSealed},
-		} {
-			t.Run(name, func(t *testing.T) {
-				source := fmt.Sprintf(trailerWorkload, steps[0], steps[1], isValid)
-				requireLazyVerdict(t, strings.ReplaceAll(source, `"old"`, `"old", 50 * 4096`), false)
-			})
+		source := strings.Replace(fmt.Sprintf(trailerWorkload, `b""`, appendSealed, isValid), "60 * 4096", "35 * 4096", 1)
+		f := newFixture(t, source+"POLYNOMIAL = 0xedb88320\n", workload.Options{})
+		if f.isPossible(f.findClasses(false, 512).failed) {
+			t.Errorf("some crash satisfies %s, expected passed or unexplored crashes", isValid)
 		}
 	}
 }
 
-func TestTrailerThatReaderInvertsPasses(t *testing.T) {
+func TestTrailerAfterLongRealDataPasses(t *testing.T) {
 	t.Parallel()
-	source := fmt.Sprintf(trailerWorkload, `b""`, appendSealed, "io.crc32(data[:-4]) == decode(data[-4:]) ^ 0xffffffff") + `
-def decode(field):
-    number = 0
-    for index, byte in enumerate(field.elems()):
-        number |= byte << 8 * index
-    return number
-`
-	requireLazyVerdict(t, strings.Replace(source, "encode(io.crc32(data))", "encode(io.crc32(data) ^ 0xffffffff)", 1), false)
-}
-
-func TestTrailerFormatsAfterRealDataPass(t *testing.T) {
-	t.Parallel()
-	const source = `
-def encode(number):
-    return bytes([number >> shift & 255 for shift in (24, 16, 8, 0)])
-def get_data(io):
-    length = 70 * 4096 + 5
-    return bytes(%s)[:length]
-def get_trailer(io, data):
-    return %s
-def setup(io):
-    io.create("/data")
-def run(io, rank):
-    file, data = io.open("/data"), get_data(io) + get_trailer(io, get_data(io))
-    for offset in range(0, len(data), 20481):
-        io.write(file, offset, data[offset:offset + 20481])
-def check(io):
-    data, length = io.read_file("/data"), len(get_trailer(io, b""))
-    if len(data) > length and get_trailer(io, data[:-length]) == data[-length:] and data[:-length] != get_data(io):
-        fail("a torn file is accepted")
-`
-	const random, digits = `io.pattern("data", length)[::-1]`, `io.sha256("data")[:61] * (length // 61 + 1)`
-	for _, format := range [][2]string{
-		{random, `encode(io.crc32c(data))`},
-		{random, `encode(io.crc32(data) ^ 0xa282ead8)`},
-		{`io.pattern("data", 24) * (length // 24 + 1)`, `encode(io.crc32(data))`},
-		{`b"\x00\x00\x00\x00\x00\x00\xf0\x3f" * (length // 8 + 1)`, `encode(io.crc32(data))`},
-		{digits, `bytes(("0000000%x" % io.crc32(data))[-8:])`},
-		{digits, `bytes(io.sha256(data))`},
-		{digits, `bytes(io.sha256(data)[:16])`},
-	} {
-		t.Run(format[1], func(t *testing.T) { requireLazyVerdict(t, fmt.Sprintf(source, format[0], format[1]), false) })
+	f := newFixture(t, fmt.Sprintf(trailerWorkload, `b""`, appendSealed, trailerTests[0]), workload.Options{})
+	var violation error
+	if result := f.findClasses(false, 512); f.isPossible(result.failed) {
+		t.Fatal("some crash fails, expected none")
+	} else if f.isPossible(result.unexplored) {
+		violation = errors.New("some crashes are unexplored")
 	}
+	testutil.ExpectKnownBug(t, "a checksum trailer after long unsynced real data is unexplorable", violation)
 }
 
 // The outer trailer makes the inner CRC a part of checksummed data.
@@ -103,20 +65,18 @@ func TestCRCOfTornPrefixInsideChecksummedDataNeverPasses(t *testing.T) {
 	formatExpression := func(sum uint32) string { return fmt.Sprintf("%d << 16 | %d", sum>>16, sum&0xffff) }
 	irregularSum := computeSum(2, 3, 8, 9, 10, 14, 23, 31, 40, 57)
 	for name, stored := range map[string]string{
-		"computed":             `sum_with_holes(lambda page: page * page // 3 % 2)`,
-		"exclusive or":         `sum_with_holes(lambda page: page % 7 == 1) ^ sum_with_holes(lambda page: page % 5 == 1) ^ io.crc32(data)`,
-		"arithmetic, pair":     formatExpression(computeSum(7, 41)),
-		"arithmetic, run":      formatExpression(computeSum(30, 31, 32, 33, 34)),
-		"arithmetic, periodic": formatExpression(computeSum(2, 3, 14, 15, 26, 27, 38, 39, 50, 51)),
-		"integer literal":      fmt.Sprint(irregularSum),
-		"string literal":       fmt.Sprintf(`int("%08x", 16)`, irregularSum),
+		"computed":              `sum_with_holes(lambda page: page * page // 3 % 2)`,
+		"exclusive or":          `sum_with_holes(lambda page: page % 7 == 1) ^ sum_with_holes(lambda page: page % 5 == 1) ^ io.crc32(data)`,
+		"arithmetic, pair":      formatExpression(computeSum(7, 41)),
+		"arithmetic, run":       formatExpression(computeSum(30, 31, 32, 33, 34)),
+		"arithmetic, periodic":  formatExpression(computeSum(2, 3, 14, 15, 26, 27, 38, 39, 50, 51)),
+		"arithmetic, irregular": formatExpression(irregularSum),
+		"integer literal":       fmt.Sprint(irregularSum),
+		"string literal":        fmt.Sprintf(`int("%08x", 16)`, irregularSum),
 	} {
 		for _, isValid := range trailerTests {
 			t.Run(name, func(t *testing.T) { requireNoPass(t, formatWorkload(stored, isValid)) })
 		}
-	}
-	for _, isValid := range trailerTests {
-		requireLazyVerdict(t, formatWorkload(formatExpression(0x12345678), isValid), false)
 	}
 }
 

@@ -1,6 +1,8 @@
 package check_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -242,4 +244,23 @@ def check(io):
     if io.crc32(io.read_file("/data")) == 0x2144df1c:
         fail("a file with holes is accepted")
 `, formatTrailer(mixture, stored)))
+}
+
+func TestTruncatedSHA256ThatResemblesTornOneNeverPasses(t *testing.T) {
+	t.Parallel()
+	var mixture []byte
+	for index := range 20 {
+		mixture = append(mixture, pattern.Generate(fmt.Sprintf("%d/%d", index*index/3%2, index), 4096)...)
+	}
+	stored := sha256.Sum256(mixture)
+	// findNumeral returns one whose hash has the two bytes of stored at offset.
+	findNumeral := func(offset int) (number int) {
+		for ; ; number++ {
+			if sum := sha256.Sum256(fmt.Append(nil, number)); bytes.Equal(sum[offset:][:2], stored[offset:][:2]) {
+				return number
+			}
+		}
+	}
+	isAccepted := fmt.Sprintf("io.sha256(data)[:8] in [io.sha256('%d')[:8], io.sha256('%d')[:8], '%x']", findNumeral(0), findNumeral(2), stored[:4])
+	requireNoPass(t, newOverwriteWorkload(20, randomPage, isAccepted))
 }

@@ -58,11 +58,11 @@ func reverseBytes(sum Sum) string {
 type TearTest func(field string) bool
 
 // IsCrashDamage reports whether sum, which has no known preimage, is what a crash has made of a checksum field. An intact CRC can
-// resemble a torn one, so such an artifact must also satisfy occursAtTear. m is the data that sum is compared with. It must be
-// nil if that data may have a length outside the result of ListArtifactLengths.
+// resemble a torn one, so such an artifact must also satisfy occursAtTear, which is nil for a checksum too long for that.
+// m is the data that sum is compared with. It must be nil if that data may have a length outside the result of ListArtifactLengths.
 func (r *Registry) IsCrashDamage(sum Sum, m *Mixtures, encoders []Encoder, occursAtTear TearTest) bool {
 	return IsFillerOrPattern(sum, m, encoders) || r.IsArtifact(sum, m, encoders) &&
-		(r.algorithm == SHA256 || slices.ContainsFunc(encoders, func(encode Encoder) bool { return occursAtTear(encode(sum)) }))
+		(occursAtTear == nil || slices.ContainsFunc(encoders, func(encode Encoder) bool { return occursAtTear(encode(sum)) }))
 }
 
 // IsArtifact reports whether one of encoders maps sum to an artifact. m is nil, or the data that sum is compared with.

@@ -5,10 +5,12 @@
 // Beyond 32 such pieces, some mixture matches any CRC-32 by chance. Such collisions are assumed away: a
 // mixture matches only if it is a preimage, which is a content that the checksum was computed from, or
 // if it differs from a preimage by a structural collision. That is a set of changes whose effects on a
-// CRC cancel where chance would hardly make them, as for records that end with their own CRC.
+// CRC cancel where chance would hardly make them, as for records that end with their own CRC. It also
+// matches if it has the checksum and is a path of the registerGraph, which has the collisions between different lengths.
 //
 // The assumption holds only for a stored value with a known preimage, and for an artifact of the crash, which was
-// never computed from any content. For any other, the caller must decide exactly or give no verdict.
+// never computed from any content. For any other, the caller must decide exactly or give no verdict. A solution that may be
+// a chance collision decides nothing.
 package checksum
 
 import (
@@ -67,19 +69,6 @@ func (a Algorithm) ComputeSum(pieces ...string) Sum {
 		state.Write(viewBytes(piece))
 	}
 	return Sum(state.Sum(nil))
-}
-
-// extendSum returns the CRC of data after bytes that have the CRC sum.
-func (a Algorithm) extendSum(sum Sum, data string) Sum {
-	return NewCRCSum(crc32.Update(sum.GetCRC(), a.getRing().table, viewBytes(data)))
-}
-
-// GetPayloadCoverage is GetCoverage for a verdict that also rests on payload being no checksum.
-func (a Algorithm) GetPayloadCoverage(source string) task.Coverage {
-	text := "checksummed data is assumed not to hold the " + a.String() + " of its own torn prefix, unless io." + a.String() +
-		" computed it, or it is a single literal that the preceding 512 bytes do not repeat;" +
-		" the script has no CRC polynomial and no repeated XOR of variables, and other arithmetic is assumed to yield no checksum"
-	return task.Coverage{Kind: "checksum_assumption", Text: text, Item: source}
 }
 
 // GetCoverage returns the coverage of a verdict that rests on the assumption. source is the line of the comparison.

@@ -21,6 +21,8 @@ const (
 	evidenceBits = 19
 	// marginLength is the number of differing pieces before or after a long run that may be a header or a trailer.
 	marginLength = 8
+	// windowLength is the number of consecutive differences of which all sets are tested.
+	windowLength = 12
 )
 
 // collisionSearch partitions the pieces into components. A mixture is taken to collide with the preimage
@@ -66,19 +68,25 @@ func (m *Mixtures) findCollisions(preimage Content) *collisionSearch {
 		}
 	}
 	s.findSmallSets()
-	s.comparedVersions = m.baseVersions
-	if len(m.history)*len(preimage) <= 4*distanceLimit {
-		s.comparedVersions = slices.Clone(s.comparedVersions)
-		for _, variants := range m.iterateHistory() {
-			s.comparedVersions = append(s.comparedVersions, slices.Clone(variants))
-		}
-	}
+	s.findNeighboringSets()
+	s.comparedVersions = m.listComparedVersions(len(preimage))
 	positions := make(map[uint32]int, len(preimage))
 	for _, variants := range s.comparedVersions {
 		s.findRuns(variants, positions)
 	}
 	s.testRank()
 	return s
+}
+
+// listComparedVersions returns the base versions, and all others if the history of pieceCount pieces is short.
+func (m *Mixtures) listComparedVersions(pieceCount int) [][]int {
+	versions := slices.Clip(m.baseVersions)
+	if len(m.history)*pieceCount <= 4*distanceLimit {
+		for _, variants := range m.iterateHistory() {
+			versions = append(versions, slices.Clone(variants))
+		}
+	}
+	return versions
 }
 
 func (s *collisionSearch) findRoot(piece int) int {
@@ -124,6 +132,35 @@ func (s *collisionSearch) findSmallSets() {
 				s.addCollision(pieces[first], pieces[second], pair[0], pair[1])
 			} else if len(distinct) <= quadrupleLimit {
 				pairs[first^second] = [2]int{pieces[first], pieces[second]}
+			}
+		}
+	}
+}
+
+// findNeighboringSets finds every set that cancels among windowLength consecutive differences.
+func (s *collisionSearch) findNeighboringSets() {
+	// pieces has the piece of each difference. span[i] is a sum of those from starts[i] on, which is as late as possible.
+	var pieces []int
+	var span basis
+	var starts [len(span)]int
+	for piece, differences := range s.differences {
+		for _, vector := range differences {
+			if vector == 0 {
+				continue
+			}
+			start := len(pieces)
+			pieces = append(pieces, piece)
+			for vector != 0 && span[bits.Len32(vector)-1] != 0 {
+				bit := bits.Len32(vector) - 1
+				if starts[bit] < start {
+					span[bit], starts[bit], vector, start = vector, start, span[bit], starts[bit]
+				}
+				vector ^= span[bit]
+			}
+			if vector != 0 {
+				span[bits.Len32(vector)-1], starts[bits.Len32(vector)-1] = vector, start
+			} else if len(pieces)-start <= windowLength {
+				s.addCollision(slices.Compact(slices.Clone(pieces[start:]))...)
 			}
 		}
 	}

@@ -6,6 +6,8 @@ import "slices"
 type Product struct {
 	PieceCount int
 	Factors    []Factor
+	// MayBeChance means that these mixtures may match by chance. If a crash can leave one, the caller must enumerate.
+	MayBeChance bool
 }
 
 // Factor holds if, for some element of Assignments, piece Pieces[i] has the variant at index i of that element.
@@ -30,7 +32,7 @@ func (m *Mixtures) MatchExactly(sum Sum) (products []Product, isDecided bool) {
 			return nil, false
 		}
 		if len(solutions) > 0 {
-			products = append(products, Product{pieceCount, []Factor{{indexes[:pieceCount], solutions}}})
+			products = append(products, Product{PieceCount: pieceCount, Factors: []Factor{{indexes[:pieceCount], solutions}}})
 		}
 	}
 	return products, true
@@ -96,7 +98,17 @@ func (m *Mixtures) MayCollide(other *Mixtures) bool {
 			}
 		}
 	}
-	return m.hasCollidingVersions(other) || m.hasCollidingShortMixtures(other)
+	return m.hasCollidingPaths(other) || other.hasCollidingPaths(m) || m.hasCollidingVersions(other) || m.hasCollidingShortMixtures(other)
+}
+
+// hasCollidingPaths reports whether a path of the registerGraph of m, after a junction, has the CRC of a path or a version of other.
+func (m *Mixtures) hasCollidingPaths(other *Mixtures) bool {
+	for sum := range m.getGraph().switchedNodes {
+		if m.getGraph().hasJunction && (other.versions[sum] != nil || other.getGraph().switchedNodes[sum] != nil) {
+			return true
+		}
+	}
+	return m.getGraph().isIncomplete
 }
 
 // hasCollisionWith reports whether a mixture collides with the longest prefix of a version of source that is as long as one.

@@ -30,11 +30,6 @@ const (
 // Mixtures is the contents that crashes can leave of some data. A version is a mixture that is likely to
 // be a preimage, because the data has held it or its writers have aimed at it. It is not safe for concurrent use.
 type Mixtures struct {
-	// HasPayloadTrailer is whether a comparison with a residue has taken the last bytes of some length for payload.
-	HasPayloadTrailer bool
-	// ContinuesSector, unless nil, reports whether a piece has the variant of the piece before it in every crash.
-	ContinuesSector func(piece int) bool
-
 	algorithm Algorithm
 	pieces    [][]string
 	// ends[i] is the length of the first i pieces, and pieceCounts lists the possible i in ascending order.
@@ -53,7 +48,7 @@ type Mixtures struct {
 	// the history.
 	indexedCount int
 	patterns     patternIndex
-	payload      *payloadIndex
+	graph        *registerGraph
 	// versions maps a checksum to the versions that have it.
 	versions map[Sum][]versionReference
 
@@ -67,8 +62,8 @@ type Mixtures struct {
 
 // versionReference is variants, or if that is nil the result of the first changeCount changes.
 type versionReference struct {
-	variants    []int
-	changeCount int
+	variants                []int
+	changeCount, pieceCount int
 }
 
 // NewMixtures indexes the data whose piece i is one of pieces[i], which are distinct and of one length
@@ -214,7 +209,7 @@ func (m *Mixtures) addPrefixVersions(base int, listSums func(pieceCounts []int) 
 	pieceCounts = slices.Compact(pieceCounts)
 	sums := listSums(pieceCounts)
 	for index, sum := range sums {
-		m.versions[sum] = append(m.versions[sum], versionReference{variants: variants[:pieceCounts[index]]})
+		m.versions[sum] = append(m.versions[sum], versionReference{variants: variants[:pieceCounts[index]], pieceCount: pieceCounts[index]})
 	}
 	for index, principal := range principals {
 		m.principalSums[m.principalStarts[base]+index] = sums[sort.SearchInts(pieceCounts, len(principal))]
@@ -266,7 +261,7 @@ func (m *Mixtures) hashHistory() {
 			state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
 		}
 		if sum := Sum(state.Sum(nil)); m.versions[sum] == nil {
-			m.versions[sum] = []versionReference{{changeCount: changeCount}}
+			m.versions[sum] = []versionReference{{changeCount: changeCount, pieceCount: len(variants)}}
 		}
 		previousCount = changeCount
 	}
@@ -347,7 +342,7 @@ func (m *Mixtures) sumVersions() {
 		summedTerms, previousCount = summedTerms[:len(variants)], changeCount
 		if hasChanged {
 			sum := m.convertToSum(parity, len(variants))
-			m.versions[sum] = append(m.versions[sum], versionReference{changeCount: changeCount})
+			m.versions[sum] = append(m.versions[sum], versionReference{changeCount: changeCount, pieceCount: len(variants)})
 		}
 	}
 }

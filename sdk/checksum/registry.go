@@ -2,6 +2,8 @@ package checksum
 
 import (
 	"slices"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // Content is a concatenation of strings.
@@ -40,13 +42,14 @@ type Registry struct {
 	algorithm Algorithm
 	preimages map[Sum][]Content
 	// sums lists the keys of preimages in the order of their addition.
-	sums     []Sum
-	computed computedSums
+	sums []Sum
+	// isComputed holds the checksums that the writers of the data have computed, without their preimages.
+	isComputed map[trace.Checksum]bool
 }
 
 // NewRegistry returns a registry with the shortest preimages of the CRC 0 and of the residues.
 func NewRegistry(algorithm Algorithm) *Registry {
-	r := &Registry{algorithm: algorithm, preimages: map[Sum][]Content{}}
+	r := &Registry{algorithm: algorithm, preimages: map[Sum][]Content{}, isComputed: map[trace.Checksum]bool{}}
 	if algorithm != SHA256 {
 		for _, content := range []string{"", "\x00\x00\x00\x00", "\xff\xff\xff\xff"} {
 			r.AddPreimages(algorithm.ComputeSum(content), Content{content})

@@ -26,8 +26,11 @@ func (a Algorithm) IsResidue(sum Sum) bool {
 func (m *Mixtures) MatchStoredSum(sum Sum, occursAtTear TearTest) (products []Product, isDecided bool) {
 	registry := NewRegistry(m.algorithm)
 	registry.AddVersions(sum, m)
+	if m.algorithm == SHA256 {
+		occursAtTear = nil
+	}
 	if len(registry.ListPreimages(sum)) == 0 && !registry.IsCrashDamage(sum, m, m.algorithm.ListEncoders(), occursAtTear) {
-		return m.MatchExactly(sum)
+		return m.MatchUnknownSum(sum, registry)
 	}
 	return m.MatchKnownSum(sum, registry, occursAtTear)
 }
@@ -35,6 +38,25 @@ func (m *Mixtures) MatchStoredSum(sum Sum, occursAtTear TearTest) (products []Pr
 // MatchKnownSum returns the mixtures with the checksum sum, of any length, apart from chance collisions. The result is
 // complete only if sum has a preimage in registry, or is crash damage. isDecided is false if the caller must enumerate.
 func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry, occursAtTear TearTest) (products []Product, isDecided bool) {
+	s := m.findAnchors(sum, registry)
+	if m.algorithm.IsResidue(sum) {
+		s.addTrailers(registry, occursAtTear)
+	}
+	if m.algorithm != SHA256 && len(s.products) > 0 && len(m.pieceCounts) > 1 {
+		s.extendAnchors()
+	}
+	if s.isIncomplete {
+		return s.solveAllLengths(registry)
+	}
+	return s.products, true
+}
+
+// MatchUnknownSum returns all mixtures with the checksum sum, which needs no known preimage. isDecided is false if there are too many.
+func (m *Mixtures) MatchUnknownSum(sum Sum, registry *Registry) (products []Product, isDecided bool) {
+	return m.findAnchors(sum, registry).solveAllLengths(registry)
+}
+
+func (m *Mixtures) findAnchors(sum Sum, registry *Registry) *anchorSearch {
 	s := &anchorSearch{Mixtures: m, sum: sum, productsByCount: map[int][]Product{}, anchorsByCount: map[int][]Content{}, exactCount: -1}
 	if m.algorithm != SHA256 {
 		s.solveShortLengths()
@@ -45,16 +67,53 @@ func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry, occursAtTear TearT
 	for _, preimage := range registry.ListPreimages(sum) {
 		s.addPreimage(preimage)
 	}
-	if m.algorithm.IsResidue(sum) {
-		s.addTrailers(registry, occursAtTear)
+	if m.algorithm != SHA256 && s.exactCount < len(m.pieces) {
+		s.addGraphPaths()
 	}
-	if m.algorithm != SHA256 && len(s.products) > 0 && len(m.pieceCounts) > 1 {
-		s.extendAnchors()
+	return s
+}
+
+// solveAllLengths is MatchExactly, and sets MayBeChance for the mixtures that only the solver finds. The only solution of a length
+// is a preimage instead, if a writer has computed the checksum from data of that length.
+func (s *anchorSearch) solveAllLengths(registry *Registry) (products []Product, isDecided bool) {
+	solved, isDecided := s.MatchExactly(s.sum)
+	for _, product := range solved {
+		solutions, assignments := product.Factors[0], map[bool][][]int{}
+		for _, variants := range solutions.Assignments {
+			content := s.getContent(variants)
+			mayBeChance := !s.hasMatch(content) && (len(solutions.Assignments) > 1 || !registry.hasComputedSum(s.sum, content))
+			assignments[mayBeChance] = append(assignments[mayBeChance], variants)
+		}
+		for _, mayBeChance := range []bool{false, true} {
+			if assignments[mayBeChance] != nil {
+				products = append(products, Product{product.PieceCount, []Factor{{solutions.Pieces, assignments[mayBeChance]}}, mayBeChance})
+			}
+		}
 	}
-	if s.isIncomplete {
-		return m.MatchExactly(sum)
+	return products, isDecided
+}
+
+// addGraphPaths adds the paths of the registerGraph that have the checksum.
+func (s *anchorSearch) addGraphPaths() {
+	graph := s.getGraph()
+	s.isIncomplete = s.isIncomplete || graph.isIncomplete
+	for _, node := range graph.switchedNodes[s.sum] {
+		if s.isIncomplete {
+			return
+		}
+		product, isComplete := graph.listPaths(node)
+		if s.isIncomplete = !isComplete; isComplete {
+			s.addAnchor(s.getContent(product.selectMixture()))
+			if slices.ContainsFunc(product.Factors, func(factor Factor) bool { return len(factor.Assignments) > 1 }) {
+				s.addProducts(product)
+			}
+		}
 	}
-	return s.products, true
+}
+
+// hasMatch reports whether products has aligned, which is cut at the boundaries of the pieces.
+func (s *anchorSearch) hasMatch(aligned Content) bool {
+	return slices.ContainsFunc(s.productsByCount[len(aligned)], func(product Product) bool { return s.isInProduct(aligned, product) })
 }
 
 // anchorSearch collects anchors, which are contents with one checksum, and the mixtures that collide with each.
@@ -98,7 +157,7 @@ func (s *anchorSearch) solveShortLengths() {
 				return
 			}
 			if len(solutions) > 0 {
-				s.addProducts(Product{pieceCount, []Factor{{indexes, solutions}}})
+				s.addProducts(Product{PieceCount: pieceCount, Factors: []Factor{{indexes, solutions}}})
 			}
 		}
 		s.exactCount = pieceCount
@@ -113,7 +172,7 @@ func (s *anchorSearch) addAnchor(aligned Content) {
 		return
 	}
 	s.anchorsByCount[len(aligned)] = append(s.anchorsByCount[len(aligned)], aligned)
-	if slices.ContainsFunc(s.productsByCount[len(aligned)], func(product Product) bool { return s.isInProduct(aligned, product) }) {
+	if s.hasMatch(aligned) {
 		return
 	}
 	products, isDecided := s.MatchPreimage(aligned)
@@ -193,12 +252,7 @@ func (s *anchorSearch) isDamagedTrailer(pieceCount int, stored Sum, registry *Re
 	if ranges := s.ListArtifactLengths(stored, encoders); len(ranges) > 0 && !slices.ContainsFunc(ranges, containsLength) {
 		data = nil
 	}
-	if registry.IsCrashDamage(stored, data, encoders, occursAtTear) {
-		return true
-	}
-	isPayload := registry.isPayloadTrailer(stored, encoders[0], s.Mixtures, pieceCount, s.sum)
-	s.HasPayloadTrailer = s.HasPayloadTrailer || isPayload
-	return isPayload
+	return registry.IsCrashDamage(stored, data, encoders, occursAtTear)
 }
 
 // listSuffixes returns the values of the last length bytes of the first pieceCount pieces.

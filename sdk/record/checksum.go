@@ -2,7 +2,7 @@ package record
 
 import "lakemoor.example/crashcut/sdk/trace"
 
-// AddChecksums appends to Trace.Checksums, if rank is being recorded. A program must add all checksums that it computes, or none.
+// AddChecksums appends to Trace.Checksums, if rank is being recorded.
 func AddChecksums(rank Rank, checksums []trace.Checksum) {
 	if traced, isTraced := rank.(*tracedRank); isTraced {
 		traced.recorder.trace.Checksums = append(traced.recorder.trace.Checksums, checksums...)

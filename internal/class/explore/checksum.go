@@ -107,6 +107,15 @@ func (x *explorer) buildChecksumMatch(
 	}
 	mixtures := checksum.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
 	products, isDecided := mixtures.MatchStoredSum(sum, x.occursAtTear)
+	if slices.ContainsFunc(products, func(product checksum.Product) bool {
+		if !product.MayBeChance {
+			return false
+		}
+		condition, _ := x.describeProduct(pieces, product)
+		return isFeasible(x.table, condition)
+	}) {
+		products, isDecided = slices.DeleteFunc(products, func(product checksum.Product) bool { return product.MayBeChance }), false
+	}
 	switch {
 	case isDecided || len(mixtures.FindVersions(sum)) > 0 || algorithm.IsResidue(sum): // Undecided collisions must be enumerated.
 	case listFollowing == nil:
@@ -119,27 +128,33 @@ func (x *explorer) buildChecksumMatch(
 	}
 	match.undecided = pieces.failed
 	for _, product := range products {
-		conjuncts, content, isUnique := make([]guard.Guard, 0, len(product.Factors)), make(checksum.Content, len(elements)), true
-		for _, factor := range product.Factors {
-			alternatives := guard.False
-			for _, assignment := range factor.Assignments {
-				operands := make([]guard.Guard, len(assignment))
-				for index, piece := range factor.Pieces {
-					operands[index], content[piece] = pieces.guards[piece][assignment[index]], pieces.variants[piece][assignment[index]]
-				}
-				alternatives = x.table.Or(alternatives, x.table.And(operands...))
-			}
-			conjuncts, isUnique = append(conjuncts, alternatives), isUnique && len(factor.Assignments) == 1
-		}
-		if !isUnique {
-			content = nil
-		}
-		match.conditions, match.contents = append(match.conditions, x.table.And(conjuncts...)), append(match.contents, content)
+		condition, content := x.describeProduct(pieces, product)
+		match.conditions, match.contents = append(match.conditions, condition), append(match.contents, content)
 	}
 	if slices.ContainsFunc(pieces.variants, func(variants []string) bool { return len(variants) > 1 }) {
 		x.AddCoverage(algorithm.GetCoverage("phase " + x.getPhase().Name))
 	}
 	return match
+}
+
+// describeProduct returns the condition of product, and its content if it has only one.
+func (x *explorer) describeProduct(pieces pieceTable, product checksum.Product) (guard.Guard, checksum.Content) {
+	conjuncts, content, isUnique := make([]guard.Guard, 0, len(product.Factors)), make(checksum.Content, product.PieceCount), true
+	for _, factor := range product.Factors {
+		alternatives := guard.False
+		for _, assignment := range factor.Assignments {
+			operands := make([]guard.Guard, len(assignment))
+			for index, piece := range factor.Pieces {
+				operands[index], content[piece] = pieces.guards[piece][assignment[index]], pieces.variants[piece][assignment[index]]
+			}
+			alternatives = x.table.Or(alternatives, x.table.And(operands...))
+		}
+		conjuncts, isUnique = append(conjuncts, alternatives), isUnique && len(factor.Assignments) == 1
+	}
+	if !isUnique {
+		content = nil
+	}
+	return x.table.And(conjuncts...), content
 }
 
 // getLatestContent returns the first result of each element, which is the one that loses least.

@@ -167,6 +167,24 @@ func TestVerifiedRangeAgreesWithWholeImages(t *testing.T) {
 	}
 }
 
+// Zeros after an inverted CRC leave the CRC 0xffffffff, at any length.
+func TestVerifiedRangeMatchesLostTailAfterClearedCRC(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	body := drawBytes(random, 40*512-4)
+	data := append(binary.LittleEndian.AppendUint32(body, ^crc32.ChecksumIEEE(body)), drawBytes(random, 10*512)...)
+	table := guard.NewTable(buildLogGraph(t, nil, []trace.Event{{Op: trace.Write, Path: "/log", Data: data}}))
+	program := buildRecovery(func(context task.Context) error {
+		file := verified.OpenDiskFile(context, 0, "/log")
+		if isValid, _ := verified.VerifyRange(context, file, 0, 50*512, checksum.CRC32, checksum.NewCRCSum(0xffffffff)); isValid {
+			return describeResults()
+		}
+		return nil
+	})
+	if !exploreAndImport(t, table, program, explore.Options{}).HasFeasibleFailure(table, task.Filesystem) {
+		t.Error("the range is valid in no crash, expected the one that loses the last 10 sectors")
+	}
+}
+
 func TestEmptyRangeBeyondTheSizeIsValid(t *testing.T) {
 	graph := buildLogGraph(t, nil, []trace.Event{{Op: trace.Write, Path: "/log", Data: []byte("header")}})
 	program := buildRecovery(func(context task.Context) error {

@@ -16,6 +16,8 @@ import (
 type subject struct {
 	algorithm checksum.Algorithm
 	data      value
+	// mayCollide memoizes mayCollideAcrossLengths.
+	mayCollide *bool
 
 	// The other fields are those of a text, and are set by its first comparison.
 	pieces   []piece
@@ -28,15 +30,6 @@ func (p *Program) AddComputedSums(checksums []trace.Checksum) {
 	defer p.mutex.Unlock()
 	for _, registry := range p.registries {
 		registry.AddComputedSums(checksums)
-	}
-}
-
-// SetLiteralWords sets the literals of the script that wrote the files.
-func (p *Program) SetLiteralWords(words checksum.LiteralWords) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, registry := range p.registries {
-		registry.SetLiteralWords(words)
 	}
 }
 
@@ -128,7 +121,6 @@ func (e *evaluator) indexSubject(s *subject, t *text) {
 		addChanges(e.testEqualNumber(t.length, length), checksum.Length, pieceCount)
 	}
 	s.pieces, s.mixtures = pieces, checksum.NewMixtures(s.algorithm, variants, pieceCounts, history)
-	s.mixtures.ContinuesSector = func(index int) bool { return slices.Equal(pieces[index-1].conditions, pieces[index].conditions) }
 }
 
 // testEqualDigest returns the condition that d equals other, which is neither a choice nor a thunk.
@@ -224,7 +216,7 @@ func (e *evaluator) listFittingPreimages(c claim) []checksum.Content {
 	return slices.DeleteFunc(e.listPreimages(c.decoded), func(preimage checksum.Content) bool {
 		if delayed, isThunk := c.subject.data.(*thunk); isThunk {
 			return delayed.lengthLimit > 0 && int64(preimage.GetLength()) >= delayed.lengthLimit &&
-				!c.subject.algorithm.HasEqualPrefixSums(preimage, delayed.prefixLength.listValues())
+				!c.subject.algorithm.HasEqualPrefixSums(preimage, delayed.operands[0].length.listValues())
 		}
 		return !c.subject.mixtures.HasLength(preimage.GetLength())
 	})
@@ -268,12 +260,12 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 		var isDecided bool
 		if isExact {
 			e.chargeWork(forkWork * len(s.pieces) * t.length.countValues())
-			matches, isDecided = s.mixtures.MatchExactly(sum)
+			matches, isDecided = s.mixtures.MatchUnknownSum(sum, registry)
 		} else {
 			registry.AddVersions(sum, s.mixtures)
 			matches, isDecided = s.mixtures.MatchKnownSum(sum, registry, e.occursAtTear)
 		}
-		if !isDecided {
+		if !isDecided || e.mayMatchByChance(s, matches) {
 			return e.testEqualStock(c.digest, c.stored)
 		}
 		e.chargeWork(forkWork * (1 + len(s.pieces)*len(matches)))
@@ -281,15 +273,16 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 	}
 	if !isExact {
 		c.preimageCount, c.hasOtherLength = len(e.listFittingPreimages(c)), e.mayHaveOtherLength(c, t)
-		if e.isPayload(c, t) {
-			c.payloadSource = e.getSource()
-		}
-		if s.mixtures.HasPayloadTrailer && e.selectSample == nil {
-			e.addCoverageEntry(s.algorithm.GetPayloadCoverage(e.getSource()))
-		}
 		e.addClaim(c)
 	}
 	return e.testProducts(s, products)
+}
+
+// mayMatchByChance reports whether s can be, in the flow, in one of products that has MayBeChance.
+func (e *evaluator) mayMatchByChance(s *subject, products []checksum.Product) bool {
+	return slices.ContainsFunc(products, func(product checksum.Product) bool {
+		return product.MayBeChance && !e.isExcludedInFull(e.testProducts(s, []checksum.Product{product}))
+	})
 }
 
 // testDelayedSum is testTextSum for a thunk.
@@ -299,7 +292,7 @@ func (e *evaluator) testDelayedSum(c claim, delayed *thunk) condition {
 	case e.needsExactMatch[c.decoded] || isResidue || delayed.encoded != nil:
 	case delayed.lengthLimit == 0:
 		return e.testReencodedValue(c, delayed)
-	default:
+	case !e.mayCollideAcrossLengths(c.subject, delayed):
 		preimages := e.listFittingPreimages(c)
 		c.preimageCount = len(preimages)
 		if len(preimages) == 0 {
@@ -312,6 +305,25 @@ func (e *evaluator) testDelayedSum(c claim, delayed *thunk) condition {
 		}
 	}
 	return e.testEqualValues(e.expandSubject(c.digest), c.stored, 0)
+}
+
+// mayCollideAcrossLengths reports whether s, the concatenation delayed, may have the checksum of a content of another length.
+func (e *evaluator) mayCollideAcrossLengths(s *subject, delayed *thunk) bool {
+	if s.algorithm == checksum.SHA256 {
+		return false
+	}
+	if s.mayCollide == nil {
+		var operands []*checksum.Mixtures
+		for _, t := range delayed.operands {
+			if t.length.maximum > 0 {
+				operand := e.internSubject(s.algorithm, t)
+				e.indexSubject(operand, t)
+				operands = append(operands, operand.mixtures)
+			}
+		}
+		s.mayCollide = new(s.algorithm.MayCollideAcrossLengths(operands))
+	}
+	return *s.mayCollide
 }
 
 func (e *evaluator) testProducts(s *subject, products []checksum.Product) condition {

@@ -1,8 +1,13 @@
 package lazy
 
 import (
+	"strings"
+
 	"lakemoor.example/crashcut/sdk/checksum"
 )
+
+// shortSumLength is the number of compared bytes up to which an intact checksum can resemble a torn one by chance.
+const shortSumLength = 8
 
 // claim is a comparison that was decided by the assumption, from the preimageCount preimages known then.
 type claim struct {
@@ -14,8 +19,6 @@ type claim struct {
 	preimageCount int
 	// hasOtherLength means that stored equals bytes next to an end of the subject, which may end elsewhere in the flow.
 	hasOtherLength bool
-	// payloadSource is the line of the comparison if stored is payload at every length that the subject has in the flow, or else empty.
-	payloadSource string
 }
 
 func (e *evaluator) addClaim(c claim) {
@@ -53,11 +56,7 @@ func (e *evaluator) confirmClaims() bool {
 		isArtifact[c.decoded] = isArtifact[c.decoded] || e.isArtifact(c)
 	}
 	for _, c := range unknown {
-		switch {
-		case isArtifact[c.decoded]:
-		case c.payloadSource != "":
-			e.addCoverageEntry(c.subject.algorithm.GetPayloadCoverage(c.payloadSource))
-		default:
+		if !isArtifact[c.decoded] {
 			e.needsExactMatch[c.decoded], areConfirmed = true, false
 		}
 	}
@@ -73,32 +72,20 @@ func (e *evaluator) mayHaveOtherLength(c claim, t *text) bool {
 	return len(lengths) > 0 && !e.impliesLength(t, lengths)
 }
 
-// isPayload reports whether c gets a payloadSource. t is the subject of c.
-func (e *evaluator) isPayload(c claim, t *text) bool {
-	if e.selectSample != nil || e.hasPreimage(c) {
-		return false
-	}
-	sum, mixtures, encoders := c.decoded.sum, c.subject.mixtures, e.listEncoders(c)
-	// A trace has only the first four bytes of a checksum.
-	if ^c.decoded.mask.GetCRC() != 0 || !c.hasOtherLength && checksum.IsFillerOrPattern(sum, mixtures, encoders) {
-		return false
-	}
-	if c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
-		encoders = append(encoders, listFieldEncoders(c.format)...)
-	}
-	lengths := e.registries[c.subject.algorithm].ListPayloadLengths(sum, mixtures, encoders)
-	return len(lengths) > 0 && e.impliesLength(t, lengths)
-}
-
 // impliesLength reports whether the flow implies that the length of t lies in one of ranges.
 func (e *evaluator) impliesLength(t *text, ranges []checksum.LengthRange) bool {
 	var areNear []condition
 	for _, lengths := range ranges {
 		areNear = append(areNear, e.And(t.length.testAtLeast(int64(lengths.Minimum)), t.length.testAtLeast(int64(lengths.Maximum)+1).Not()))
 	}
+	return e.isExcludedInFull(e.Or(areNear...).Not())
+}
+
+// isExcludedInFull reports whether no state of the flow satisfies test. It skips no search, which would cost an enumeration.
+func (e *evaluator) isExcludedInFull(test condition) bool {
 	defer func(searchesInFull bool) { e.searchesInFull = searchesInFull }(e.searchesInFull)
-	e.searchesInFull = true // A skipped search would require an exact match in all later passes.
-	return e.simplifyCondition(e.Or(areNear...).Not()) == never
+	e.searchesInFull = true
+	return e.simplifyCondition(test) == never
 }
 
 // listEncoders returns the ways in which a file may hold the stored value of c.
@@ -117,5 +104,9 @@ func (e *evaluator) isArtifact(c claim) bool {
 	if c.hasOtherLength {
 		mixtures = nil
 	}
-	return e.registries[c.subject.algorithm].IsCrashDamage(sum, mixtures, encoders, e.occursAtTear)
+	var occursAtTear checksum.TearTest
+	if len(c.decoded.mask)-strings.Count(string(c.decoded.mask), "\x00") <= shortSumLength {
+		occursAtTear = e.occursAtTear
+	}
+	return e.registries[c.subject.algorithm].IsCrashDamage(sum, mixtures, encoders, occursAtTear)
 }

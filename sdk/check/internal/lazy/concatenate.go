@@ -65,21 +65,25 @@ func getLengthLimit(v value) int64 {
 	return 0
 }
 
+// listOperands returns the texts of which v is the concatenation, if getLengthLimit knows a limit.
+func listOperands(v value) []*text {
+	if delayed, isThunk := v.(*thunk); isThunk {
+		return delayed.operands
+	}
+	t, _ := asText(v)
+	return []*text{t}
+}
+
 // concatenateStrings returns a text where left is complete. Elsewhere it returns a thunk, because each
 // length of left would shift right, and a loop over files would multiply their lengths.
 func (e *evaluator) concatenateStrings(left, right value) value {
 	sample := e.applyBinary(syntax.PLUS, e.getSample(left), e.getSample(right))
-	var prefixLength number
-	if t, isText := left.(*text); isText {
-		prefixLength = t.length
-	} else if delayed, isThunk := left.(*thunk); isThunk {
-		prefixLength = delayed.prefixLength
-	}
+	operands := slices.Concat(listOperands(left), listOperands(right))
 	newThunk := func(left value) value {
 		delayed := &thunk{sample: sample, compute: func() value { return e.forkOnValues([]value{left, right}, e.concatenateEagerly) }}
 		delayed.testTruth = func() condition { return e.Or(e.getTruth(left), e.getTruth(right)) }
 		if first, second := getLengthLimit(left), getLengthLimit(right); first > 0 && second > 0 {
-			delayed.lengthLimit, delayed.prefixLength = first+second-1, prefixLength
+			delayed.lengthLimit, delayed.operands = first+second-1, operands
 		}
 		if prefix, isText := asText(left); isText && delayed.lengthLimit > 0 {
 			delayed.mayEqual = func(content string) (condition, bool) {

@@ -127,11 +127,20 @@ func (e *evaluator) confirmOverlongClaims() bool {
 			})
 		}
 		if slices.ContainsFunc(e.listPreimages(decoded), mayMatchField) ||
-			decoded.algorithm != checksum.SHA256 && slices.ContainsFunc(c.fields, mayCollide) || !e.hasPreimage(c.claim) && !e.isArtifact(c.claim) {
+			decoded.algorithm != checksum.SHA256 && slices.ContainsFunc(c.fields, mayCollide) ||
+			!e.hasPreimage(c.claim) && (c.matchesVersion() || !e.isArtifact(c.claim)) {
 			e.matchesOverlongField[decoded], areConfirmed = true, false
 		}
 	}
 	return areConfirmed
+}
+
+// matchesVersion reports whether a version of the subject, if that is indexed, has a checksum in c.decoded. Such a value is intact.
+func (c claim) matchesVersion() bool {
+	mixtures := c.subject.mixtures
+	return mixtures != nil && slices.ContainsFunc(c.decoded.listSums(mixtures.ListVersionSums), func(sum checksum.Sum) bool {
+		return len(mixtures.FindVersions(sum)) > 0
+	})
 }
 
 type prefixKey struct {

@@ -76,8 +76,8 @@ type thunk struct {
 	compute func() value
 	// lengthLimit, if not 0, exceeds the length of the bytes or string.
 	lengthLimit int64
-	// prefixLength is, for a concatenation, the length of its first incomplete operand in all states, complete or not.
-	prefixLength number
+	// operands has those of a concatenation with lengthLimit, each with its lengths in all states.
+	operands []*text
 	// testTruth, if not nil, returns the truth of the value without compute.
 	testTruth func() condition
 	// mayEqual, if not nil, returns a condition that holds at least where the string equals content,
