@@ -10,3 +10,5 @@ the copy was rejected: it refuses callbacks that consume their own item.
 **Cost.** Such callbacks use one core. One that changes a frozen global, or an element of one, is now an error in the script.
 
 **Test.** `TestBothEnginesGiveTheStatusOfSequentialEvaluation` in cmd/crashcut, with `shared_list_of_callbacks`.
+
+`TestCheckSpawnsFunctions` now tests the refusal of other than plain data with a callback that changes nothing. A direct call accepts any item.

@@ -99,8 +99,8 @@ func TestCheckSpawnsFunctions(t *testing.T) {
 		{name: "one item fails", script: newCheck(`io.for_each(["a", "c"], check_name)`), expected: checkFailed, message: `"c" is not "a"`},
 		{name: "names", script: newCheck(`io.for_each_name("/d", check_name)`), expected: checkFailed, message: `"b" is not "a"`},
 		{name: "closure", script: newCheck(`io.for_each([1], lambda io, item: None)`), expected: checkFailed, message: "lambda is not top-level"},
-		{name: "function as item", script: newCheck(`io.for_each([[require]], check_item)`), expected: checkFailed, message: "expected plain data"},
-		{name: "cyclic item", script: newCheck(`item = []`, `item.append(item)`, `io.for_each([item], check_item)`), expected: checkFailed, message: "nested more than"},
+		{name: "function as item", script: newCheck(`io.for_each([[require]], require)`), expected: checkFailed, message: "expected plain data"},
+		{name: "cyclic item", script: newCheck(`item = []`, `item.append(item)`, `io.for_each([item], require)`), expected: checkFailed, message: "nested more than"},
 	})
 }
 
