@@ -83,6 +83,9 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 		}
 		defer t.setDescriptor(c, d.number, description)
 		l := m.locatePath(d.target)
+		if c.names.isRenamed {
+			l = m.locatePath(c.names.listPaths()[0])
+		}
 		if l.server == untraced {
 			if d.isFile() && m.isFIFO(d.target) {
 				m.acquireChannel(t, rendezvousChannel{d.target, !description.isWritable})

@@ -147,7 +147,8 @@ func listNameHandlers() map[string]handler {
 		"rename":             {exit: addName(trace.Rename), names: resolveNewName(firstPath, secondPath)},
 		"renameat renameat2": {exit: addName(trace.Rename), names: resolveNewName(firstPathAt, secondPathAt)},
 
-		"access readlink":                 {names: resolveLookup(firstPath)},
+		"access":                          {names: resolveLookup(firstPath), fail: (*model).applyMPIStep},
+		"readlink":                        {names: resolveLookup(firstPath)},
 		"faccessat faccessat2 readlinkat": {names: resolveLookup(firstPathAt)},
 		"stat lstat":                      {exit: (*model).readStatus, names: resolveLookup(firstPath)},
 		"newfstatat statx":                {exit: (*model).readStatus, names: resolveLookup(firstPathAt)},

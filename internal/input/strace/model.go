@@ -49,6 +49,11 @@ type model struct {
 	pendingCalls []*call
 	// nameChangeLines holds the line of the latest change to each absolute path.
 	nameChangeLines map[string]int
+	// nameRaces and contradictedPaths are the results of addNameRaces and verifyWrittenFile. By lastRemovalLine, all removals
+	// and renames that have begun have returned.
+	nameRaces         []nameRace
+	contradictedPaths []string
+	lastRemovalLine   int
 
 	threads map[int]*thread
 	// unnamedThreads may have been created by calls with unknownResult, so their IDs are not known.
@@ -147,7 +152,11 @@ func (m *model) beginCall(c *call) {
 	if h.isSync && m.history != nil {
 		m.history.beginSync(m, c)
 	}
+	if m.verifyWrittenFile(c); c.names.removed != "" {
+		m.lastRemovalLine = max(m.lastRemovalLine, c.exitLine)
+	}
 	m.pendingCalls = append(m.pendingCalls, c)
+	m.matchRenamedOpens()
 	m.recordError(c)
 }
 
@@ -164,6 +173,7 @@ func (m *model) finishCall(c *call) {
 	}
 	if h.names != nil {
 		m.applyPrecedingNameCalls(c)
+		m.addNameRaces(c)
 		m.acquireNames(t, c.names)
 	}
 	eventCount := m.eventCount

@@ -22,6 +22,10 @@ type nameUse struct {
 	precedesRemoval bool
 	// isObservation is whether the call changes nothing, so that its result may describe any time since it began.
 	isObservation bool
+	// requested is the traced path in the argument of an open, if strace has printed another for its result. isRenamed is
+	// whether a rename explains that.
+	requested string
+	isRenamed bool
 }
 
 func (u nameUse) listPaths() []string {
@@ -68,18 +72,28 @@ func resolveOpen(argument pathArgument) nameResolver {
 		if d.isFile() && m.isFIFO(d.target) {
 			m.releaseChannel(t, rendezvousChannel{d.target, !c.hasAnyFlag("O_RDONLY")})
 		}
-		use := nameUse{precedesRemoval: d.isDeleted}
-		switch {
-		case !d.isFile() || c.hasAnyFlag("O_TMPFILE"):
-		case c.name != "creat" && !c.hasAnyFlag("O_CREAT"):
-			use.existing = []string{d.target}
-		case c.hasAnyFlag("O_EXCL"):
-			use.absent, use.created = d.target, d.target
-		default:
-			use.created = d.target
+		var use nameUse
+		if d.isFile() && !c.hasAnyFlag("O_TMPFILE") {
+			if use = c.getOpenUse(d.target); m.locatePath(d.target).server != untraced {
+				if requested := m.resolveArgument(t, c, argument, !c.hasAnyFlag("O_NOFOLLOW")); requested != d.target {
+					use.requested = requested
+				}
+			}
 		}
+		use.precedesRemoval = d.isDeleted
 		return use
 	}
+}
+
+// getOpenUse returns the nameUse of an open of absolutePath that has succeeded.
+func (c *call) getOpenUse(absolutePath string) nameUse {
+	switch {
+	case c.name != "creat" && !c.hasAnyFlag("O_CREAT"):
+		return nameUse{existing: []string{absolutePath}}
+	case c.hasAnyFlag("O_EXCL"):
+		return nameUse{absent: absolutePath, created: absolutePath}
+	}
+	return nameUse{created: absolutePath}
 }
 
 // resolveCreation returns the resolver of mkdir, mknod or symlink.

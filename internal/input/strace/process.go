@@ -23,7 +23,10 @@ type process struct {
 	// descends from, or nil.
 	isLauncher bool
 	mpiRank    *process
-	relay      relayState
+	mpiJob     *mpiJob
+	// mpiCaller is nil until the process makes a profiled call.
+	mpiCaller *mpiCaller
+	relay     relayState
 }
 
 // thread holds the state that clone either shares or copies.
@@ -43,7 +46,7 @@ type workingDirectory struct {
 
 func (m *model) newFirstThread(directory string) *thread {
 	first := &thread{
-		process:          &process{program: "strace", clock: m.timeline.newClock(), threadCount: 1, signalHandlers: map[string]string{}},
+		process:          &process{program: "strace", clock: m.timeline.newClock(), threadCount: 1, signalHandlers: map[string]string{}, mpiJob: newMPIJob()},
 		descriptors:      map[int]descriptorEntry{},
 		workingDirectory: &workingDirectory{m.findFile(m.locatePath(directory)), directory},
 	}
@@ -69,7 +72,7 @@ func (m *model) startThread(parent *thread, c *call) {
 		p := parent.process
 		child.process = &process{
 			program: p.program, isLauncher: p.isLauncher, mpiRank: p.mpiRank, clock: slices.Clone(p.clock),
-			signalHandlers: maps.Clone(p.signalHandlers),
+			signalHandlers: maps.Clone(p.signalHandlers), mpiJob: p.mpiJob,
 		}
 		p.children = append(p.children, child.process)
 		child.process.relay.readClock = slices.Clone(p.clock)
@@ -121,6 +124,8 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 		p.isLauncher = launcherPattern.MatchString(p.program)
 		if wasLauncher && !p.isLauncher {
 			p.mpiRank = p
+		} else if p.isLauncher && !wasLauncher && p.mpiRank == nil {
+			p.mpiJob = newMPIJob()
 		}
 	}
 }

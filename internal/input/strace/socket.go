@@ -102,7 +102,7 @@ func (m *model) finishConnection(t *thread, c *call) {
 
 func (m *model) acceptConnection(t *thread, c *call) {
 	m.createDescriptor(t, c)
-	m.acquireChannel(t, rendezvousChannel{c.getListenerName(c.getArgument(0)), true})
+	t.getReadClock().mergeClock(m.channels[rendezvousChannel{c.getListenerName(c.getArgument(0)), true}])
 }
 
 func newSocketPeers(calls []*call) *socketPeers {

@@ -73,11 +73,12 @@ func recordCalls(ctx context.Context, options Options) (r *recording, calls []*c
 	if calls, err = r.traceCommand(ctx, options, scratchDirectory); err != nil {
 		return nil, nil, nil, err
 	}
-	m, err := r.modelCalls(calls)
+	m, err := r.searchNameOrder(calls)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	t.Setup, t.Events, t.Sites = slices.Clone(r.setup), m.timeline.listEvents(), m.sites
+	r.coverage = append(r.coverage, m.listMPICoverage()...)
 	t.Execution.Coverage = r.coverage
 	relocateLinks(t, r.roots)
 	if err := trace.Validate(t); err != nil {
@@ -196,7 +197,8 @@ func (o Options) runCommand(ctx context.Context, r *recording, logPath string) e
 	command := exec.CommandContext(ctx, stracePath, arguments...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = o.WorkingDirectory, o.Stdin, writer, o.Stderr
 	// The last value of a variable counts.
-	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment, []string{pythonPath})
+	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment, []string{pythonPath},
+		installMPIProfile(ctx, filepath.Dir(logPath), o.Command[0]))
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
 	stopDelays, err := startWithDelays(command.Start)

@@ -26,6 +26,8 @@ type streamWrite struct {
 	// call is nil once a forwarder has begun to read the write.
 	call               *call
 	hasSeveralMessages bool
+	// isProfiled is whether a profiled MPI call has made the write.
+	isProfiled bool
 }
 
 // isFIFO reports whether the command has made a FIFO at absolutePath, or there is one after the command.
@@ -118,7 +120,9 @@ func (m *model) sendBytes(t *thread, c *call, d descriptor) {
 		}
 	}
 	c.sentStream, c.sentClock = s, slices.Clone(t.process.clock)
-	s.unread = append(s.unread, streamWrite{length, c.sentClock, c, c.name == "sendmmsg"})
+	c.sentClock.mergeClock(t.getReadClock()) // The library may forward what it has drained.
+	isProfiled := t.isInMPICall() || t.process.mpiCaller != nil && t.process.mpiCaller.isFinalizing
+	s.unread = append(s.unread, streamWrite{length, c.sentClock, c, c.name == "sendmmsg", isProfiled})
 }
 
 // unknownProtocol is that of a socket that strace cannot decode, as an old version cannot on a new kernel.
@@ -135,13 +139,13 @@ func (m *model) receiveBytes(t *thread, d descriptor, length int64, isPeek bool)
 		// A splice that began before its input arrived passes on the clock of that input.
 		for _, other := range m.pendingCalls {
 			if other.sentStream == s && other.forwardedStream != nil {
-				other.forwardedStream.readBytes(other.sentClock, other.getResult(), true)
+				other.forwardedStream.readBytes(other.sentClock, other.sentClock, other.getResult(), true)
 			}
 		}
 		if m.sockets.getKind(d.target) == packetSocket && length > 0 && len(s.unread) > 0 && !s.unread[0].hasSeveralMessages {
 			length = max(length, s.unread[0].length) // A read discards the rest of its message.
 		}
-		if s.readBytes(t.process.clock, length, isPeek) {
+		if s.readBytes(t.process.clock, t.getReadClock(), length, isPeek) {
 			return
 		}
 	}
@@ -174,18 +178,26 @@ func (m *model) peekDescriptor(t *thread, d descriptor) {
 }
 
 // readBytes merges the clocks of the next length bytes into readerClock, and reports whether traced calls wrote them all.
-func (s *stream) readBytes(readerClock clock, length int64, isPeek bool) bool {
+// drainedClock takes its place for profiled writes and for the end of the stream.
+func (s *stream) readBytes(readerClock, drainedClock clock, length int64, isPeek bool) bool {
+	mergeWrite := func(write streamWrite) {
+		if write.isProfiled {
+			drainedClock.mergeClock(write.clock)
+		} else {
+			readerClock.mergeClock(write.clock)
+		}
+	}
 	if length == 0 && len(s.unread) == 0 {
-		readerClock.mergeClock(s.closeClock)
+		drainedClock.mergeClock(s.closeClock)
 		return s.closeClock != nil
 	}
 	unread := s.unread
 	for ; len(unread) > 0 && length >= unread[0].length; unread = unread[1:] {
-		readerClock.mergeClock(unread[0].clock)
+		mergeWrite(unread[0])
 		length -= unread[0].length
 	}
 	if len(unread) > 0 && length > 0 {
-		readerClock.mergeClock(unread[0].clock)
+		mergeWrite(unread[0])
 		if !isPeek {
 			unread[0].length -= length
 		}
@@ -254,7 +266,7 @@ func (m *model) observeClosedPeer(t *thread, c *call) {
 	case c.errno == "EIO":
 		m.observeHangup(t, c)
 	case s != nil:
-		t.process.clock.mergeClock(s.readerCloseClock)
+		t.getReadClock().mergeClock(s.readerCloseClock)
 	default:
 		m.receiveBytes(t, d, 0, true)
 	}

@@ -1,0 +1,45 @@
+package strace
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+func TestRenamesAndOpensTakeTheOrderThatTheirEffectsShow(t *testing.T) {
+	const (
+		beginRotation, finishRename = "1 rename(\"`DIR/log`\", \"`DIR/old`\" <unfinished ...>\n", "1 <... rename resumed>) = 0\n"
+		open                        = "2 open(\"`DIR/log`\", O_WRONLY|O_CREAT|O_APPEND) = 3<`DIR/NAME`>\n"
+		write                       = "2 write(3<`DIR/NAME`>, \"`x`\", 1) = 1\n"
+		removeFiles                 = "1 unlink(\"`DIR/old`\") = 0\n"
+	)
+	nameFile := func(name, log string) string { return strings.ReplaceAll(log, "NAME", name) }
+	for _, test := range []struct {
+		log, expected string
+		finalFiles    map[string]string
+	}{
+		{beginRotation + nameFile("old", open+write) + finishRename + removeFiles, "write /log 1 x; rename /log /old; unlink /old", nil},
+		{
+			beginRotation + nameFile("log", open+write) + finishRename, "rename /log /old; create /log; write /log 0 x",
+			map[string]string{"old": "a", "log": "x"},
+		},
+		{
+			"2 creat(\"`DIR/new`\", 0644) = 3<`DIR/new`>\n" + beginRotation + "2 rename(\"`DIR/new`\", \"`DIR/old`\") = 0\n" + finishRename,
+			"create /new; rename /new /old; rename /log /old", map[string]string{"old": "a"},
+		},
+	} {
+		root := t.TempDir()
+		for name, content := range test.finalFiles {
+			requireSuccess(os.WriteFile(filepath.Join(root, name), []byte(content), 0o600))
+		}
+		setup := []trace.Event{{Op: trace.Create, Path: "/log"}, {Op: trace.Write, Path: "/log", Data: []byte("a")}}
+		r := &recording{roots: []string{root}, setup: setup, workingDirectory: "/"}
+		m := requireValue(r.searchNameOrder(requireValue(parseTestLog(strings.ReplaceAll("1 fork() = 2\n"+test.log, "DIR", root)))))
+		if actual := describeEvents(&trace.Trace{Events: m.timeline.listEvents()}); actual != test.expected {
+			t.Errorf("%sgives %q, expected %q", test.log, actual, test.expected)
+		}
+	}
+}

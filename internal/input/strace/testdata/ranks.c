@@ -1,0 +1,53 @@
+// Usage: mpiexec -n 3 ranks. For each mechanism, rank 2 creates a/NAME, and rank 0 later creates b/NAME.
+#include <mpi.h>
+#include <stddef.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define WORLD MPI_COMM_WORLD
+#define VALUE &value, 1, MPI_INT
+#define MECHANISM(NAME, RANK_2, RANK_1, RANK_0, CLEANUP) \
+	MPI_Barrier(WORLD);                                  \
+	if (rank == 2) {                                     \
+		mkdir("a/" NAME, 0755);                          \
+		RANK_2;                                          \
+	} else if (rank == 1) {                              \
+		RANK_1;                                          \
+	} else {                                             \
+		usleep(50000);                                   \
+		RANK_0;                                          \
+		mkdir("b/" NAME, 0755);                          \
+		CLEANUP;                                         \
+	}
+#define COLLECTIVE(NAME, CALL) MECHANISM(NAME, CALL, CALL, CALL, )
+
+static int value;
+static void send_to(int rank) { MPI_Send(VALUE, rank, 0, WORLD); }
+static void receive_from(int rank) { MPI_Recv(VALUE, rank, MPI_ANY_TAG, WORLD, MPI_STATUS_IGNORE); }
+
+int main(void) {
+	int rank, flag = 0, values[3];
+	MPI_Request request;
+	MPI_Comm reversed;
+	MPI_Init(NULL, NULL);
+	MPI_Comm_rank(WORLD, &rank);
+	MECHANISM("unordered-source", send_to(0), usleep(100000); send_to(0), receive_from(1), receive_from(2))
+	MECHANISM("unordered-probe", , , MPI_Iprobe(2, 99, WORLD, &flag, MPI_STATUS_IGNORE), )
+	MECHANISM("unordered-request", send_to(0), usleep(100000); send_to(0), MPI_Irecv(values, 1, MPI_INT, 2, 0, WORLD, &request); receive_from(1),
+	          MPI_Wait(&request, MPI_STATUS_IGNORE))
+	COLLECTIVE("unordered-broadcast", MPI_Bcast(VALUE, 1, WORLD))
+
+	MECHANISM("any-source", send_to(0), , receive_from(MPI_ANY_SOURCE), )
+	MECHANISM("chain", send_to(1), receive_from(2); send_to(0), receive_from(1), )
+	MECHANISM("probe", send_to(0), , MPI_Probe(2, 0, WORLD, MPI_STATUS_IGNORE), receive_from(2))
+	MECHANISM("request", MPI_Isend(VALUE, 0, 0, WORLD, &request); MPI_Wait(&request, MPI_STATUS_IGNORE), ,
+	          MPI_Irecv(VALUE, 2, 0, WORLD, &request); MPI_Waitall(1, &request, MPI_STATUSES_IGNORE), )
+	MECHANISM("synchronous", receive_from(0), , MPI_Ssend(VALUE, 2, 0, WORLD), )
+	COLLECTIVE("barrier", MPI_Barrier(WORLD))
+	COLLECTIVE("gather", MPI_Gather(VALUE, values, 1, MPI_INT, 0, WORLD))
+	COLLECTIVE("nonblocking", MPI_Ibarrier(WORLD, &request); MPI_Wait(&request, MPI_STATUS_IGNORE))
+	COLLECTIVE("unprofiled", MPI_Iprobe(1, 99, WORLD, &flag, MPI_STATUS_IGNORE); MPI_Comm_split(WORLD, 0, -rank, &reversed))
+	COLLECTIVE("broadcast", MPI_Bcast(VALUE, 0, reversed))
+	MECHANISM("wildcard", send_to(0), , MPI_Irecv(VALUE, MPI_ANY_SOURCE, 0, WORLD, &request); MPI_Wait(&request, MPI_STATUS_IGNORE), )
+	return MPI_Finalize();
+}
