@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // appendingWorkload appends count lines without a sync. It takes count, the expression of a line, and the body of check.
@@ -82,4 +84,33 @@ func TestShardsOfDividedLoopHaveTheFailuresOfTheWhole(t *testing.T) {
 		}
 	}
 	f.requireSameFailures(united, whole.findClasses(true, 0))
+}
+
+// formatTextWorkload returns a script whose check fails if condition holds for the text of 30 unsynced sectors.
+func formatTextWorkload(condition string) string {
+	return fmt.Sprintf(appendingWorkload, 40, `"%d %s" % (step, "x" * 3000)`, `
+    text = str(io.read_file("/log"))
+    if `+condition+`:
+        fail("unexpected")`)
+}
+
+func TestOptionalArgumentsNeedNoEnumeration(t *testing.T) {
+	for _, condition := range []string{
+		`text.startswith("Z", 1)`, `text.find("Z", -100) >= 0`, `text.count("Z", 5)`, `len(text.split(None, 1)) > 2`,
+		`len(text.split("Z", 20)) > 1`, `len(text.splitlines(False)) > 40`,
+	} {
+		t.Run(condition, func(t *testing.T) { requireLazyVerdict(t, formatTextWorkload(condition), false) })
+	}
+}
+
+func TestListedOperationsNeedNoEnumeration(t *testing.T) {
+	for _, condition := range []string{`text.strip("é") == "Z"`, `text and text in "Z" * 200000`} {
+		t.Run(condition, func(t *testing.T) {
+			var violation error
+			if newFixture(t, formatTextWorkload(condition), workload.Options{}).findClasses(false, 64).usesInterpreter {
+				violation = errors.New("the lazy evaluator left some crashes undecided")
+			}
+			testutil.ExpectKnownBug(t, "strip of non-ASCII characters, and file data to the left of in, enumerate", violation)
+		})
+	}
 }

@@ -45,8 +45,13 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		for _, spawn := range result.Spawns {
 			symbolic.Spawn(spawn.Path, phaseName, spawn.Key)
 		}
+		fallbackKey := interpretedPrefix + key
+		// Another callback or iteration may compute the preimage of a single unknown checksum. Many such values are data instead.
+		if result.UnknownSumCount == 1 && len(arguments) > 0 {
+			fallbackKey = sequentialKey
+		}
 		for _, path := range result.Abandoned {
-			symbolic.Spawn(path, phaseName, interpretedPrefix+key)
+			symbolic.Spawn(path, phaseName, fallbackKey)
 		}
 		for _, coverage := range result.Coverage {
 			view.Context.AddCoverage(coverage)

@@ -26,7 +26,7 @@ func (c *Check) exportTask(key string) (state string, isPortable bool) {
 	stored, _ := c.tasks.Load(strings.TrimPrefix(key, interpretedPrefix)[:taskKeyLength])
 	call, isInvocation := stored.(invocation)
 	if !isInvocation || call.isSequential {
-		return "", false
+		return "", call.isSequential
 	}
 	exported := exportedInvocation{FunctionName: c.functionNames[call.function], Depth: call.depth}
 	if call.item != nil {
@@ -41,6 +41,9 @@ func (c *Check) exportTask(key string) (state string, isPortable bool) {
 
 // importTask is task.Phase.ImportTask.
 func (c *Check) importTask(key, state string) (err error) {
+	if strings.TrimPrefix(key, interpretedPrefix) == sequentialKey {
+		return nil
+	}
 	var exported exportedInvocation
 	if err := codec.Unmarshal([]byte(state), &exported); err != nil {
 		return err

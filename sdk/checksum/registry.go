@@ -37,6 +37,24 @@ func (c Content) isEqual(other Content) bool {
 	return true
 }
 
+// countSharedSuffix returns the number of bytes with which both c and the concatenation of pieceCount pieces end.
+// It may omit those of a piece that is only partly shared.
+func (c Content) countSharedSuffix(pieceCount int, getPiece func(index int) string) (length int) {
+	for own, other := "", ""; ; {
+		for ; own == "" && len(c) > 0; c = c[:len(c)-1] {
+			own = c[len(c)-1]
+		}
+		for ; other == "" && pieceCount > 0; pieceCount-- {
+			other = getPiece(pieceCount - 1)
+		}
+		count := min(len(own), len(other))
+		if count == 0 || own[len(own)-count:] != other[len(other)-count:] {
+			return length
+		}
+		own, other, length = own[:len(own)-count], other[:len(other)-count], length+count
+	}
+}
+
 // Registry holds the known preimages of one algorithm. It is not safe for concurrent use.
 type Registry struct {
 	algorithm Algorithm

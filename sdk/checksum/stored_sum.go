@@ -69,6 +69,9 @@ func (m *Mixtures) findAnchors(sum Sum, registry *Registry) *anchorSearch {
 	}
 	if m.algorithm != SHA256 && s.exactCount < len(m.pieces) {
 		s.addGraphPaths()
+		for _, preimage := range registry.ListPreimages(sum) {
+			s.addShiftedSuffixes(preimage)
+		}
 	}
 	return s
 }
@@ -198,6 +201,41 @@ func (s *anchorSearch) addPreimage(preimage Content) {
 	}
 	if aligned := s.alignContent(preimage); aligned != nil {
 		s.addAnchor(aligned)
+	}
+}
+
+// addShiftedSuffixes adds the mixtures of other lengths that end as preimage does, after a prefix of a base version that leaves the
+// same register. The registerGraph lacks such a register if it recurs only inside pieces.
+func (s *anchorSearch) addShiftedSuffixes(preimage Content) {
+	length := preimage.GetLength()
+	if len(s.baseVersions)*len(s.baseVersions)*len(s.pieceCounts)*len(s.pieces) > anchorPieceLimit {
+		return // So many mixtures would match by chance.
+	}
+	for _, ending := range s.baseVersions {
+		for _, pieceCount := range s.listPieceCounts(len(ending)) {
+			if pieceCount > s.exactCount && s.ends[pieceCount] != length {
+				s.addSharedSuffix(preimage, ending[:pieceCount])
+			}
+		}
+	}
+}
+
+// addSharedSuffix is addShiftedSuffixes for the mixtures that end as ending does.
+func (s *anchorSearch) addSharedSuffix(preimage Content, ending []int) {
+	sharedLength := preimage.countSharedSuffix(len(ending), func(piece int) string { return s.pieces[piece][ending[piece]] })
+	first := sort.SearchInts(s.ends, s.ends[len(ending)]-sharedLength)
+	if first == len(ending) {
+		return
+	}
+	endingParities := s.listParities(ending)
+	difference := endingParities[len(ending)] ^ s.convertToParity(s.sum, len(ending))
+	for _, variants := range s.baseVersions {
+		for piece, parity := range s.listParities(variants[:min(len(variants), len(ending))]) {
+			if piece >= first && parity^endingParities[piece] == difference {
+				s.addAnchor(s.getContent(slices.Concat(variants[:piece], ending[piece:])))
+				break
+			}
+		}
 	}
 }
 

@@ -103,17 +103,15 @@ type Log struct {
 }
 
 // getBatchSize returns the number of records that a task replays. The class engine is fastest with one, and later
-// batches grow, so that a log of any length stays within task.MaximumRounds.
-func getBatchSize(context task.Context, round int) int {
-	const productionBatchSize, doublingInterval = 1 << 16, 64
-	if !hasLazyDisks(context) {
-		return productionBatchSize
-	}
+// batches grow, so that a log of any length stays within task.MaximumRounds. Production uses the same batches, because they decide
+// the order between logs and the disk calls of a task.
+func getBatchSize(round int) int {
+	const doublingInterval = 64
 	return 1 << (max(0, round-task.MaximumRounds*3/4) / doublingInterval)
 }
 
 // NewReplayPhase returns a recovery phase that calls applyRecord for each record of logs, up to the first invalid
-// one of each. The records of one log are applied in order, and those of different logs in any order.
+// one of each. The records of one log are applied in order, and those of different logs are interleaved.
 func NewReplayPhase(name string, logs []Log, applyRecord func(context task.Context, log Log, payload []byte) error) task.Phase {
 	// A key is the log's index, the round, the offset, and a hash of the previous record. The hash keeps the
 	// generations of a reused log in separate tasks.
@@ -127,7 +125,7 @@ func NewReplayPhase(name string, logs []Log, applyRecord func(context task.Conte
 		if _, err := fmt.Sscanf(key, keyFormat, &logIndex, &round, &offset, &hash); err != nil {
 			return err
 		}
-		log, batchSize, recordCount := logs[logIndex], getBatchSize(context, round), 0
+		log, batchSize, recordCount := logs[logIndex], getBatchSize(round), 0
 		_, err := scanBatch(context, OpenDiskFile(context, log.Server, log.Path), offset, batchSize, func(payload []byte) error {
 			// The spawn comes first, so that the decisions of applyRecord do not enter the condition of every later task.
 			recordCount, offset = recordCount+1, offset+int64(getRecordLength(len(payload)))

@@ -198,3 +198,21 @@ func TestEmptyRangeBeyondTheSizeIsValid(t *testing.T) {
 		t.Errorf("the range is invalid in %d classes, expected none", len(leaves))
 	}
 }
+
+func TestLogsAreReplayedInTheOrderOfProduction(t *testing.T) {
+	records := verified.AppendRecord(verified.AppendRecord(nil, []byte("a")), []byte("b"))
+	graph := buildLogGraph(t, records, []trace.Event{
+		{Op: trace.Create, Path: "/second"}, {Op: trace.Write, Path: "/second", Data: verified.AppendRecord(nil, []byte("c"))},
+	})
+	program := buildRecovery(func(context task.Context) error {
+		last := make([]byte, 1)
+		_, err := context.GetDisk(0).ReadAt("/data", last, 0)
+		return describeResults(last, err)
+	})
+	applyRecord := func(context task.Context, _ verified.Log, payload []byte) error {
+		return context.GetDisk(0).WriteAt("/data", payload, 0)
+	}
+	replay := verified.NewReplayPhase("replay", []verified.Log{{Path: "/log"}, {Path: "/second"}}, applyRecord)
+	program.Recovery = slices.Insert(program.Recovery, 0, replay)
+	requireAgreement(t, rand.New(rand.NewPCG(3, 0)), graph, program, 100)
+}

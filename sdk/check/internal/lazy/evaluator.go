@@ -55,6 +55,8 @@ type Result struct {
 	// Abandoned holds the paths that the stock interpreter has to evaluate.
 	Abandoned [][]task.Condition
 	Coverage  []task.Coverage
+	// UnknownSumCount is the number of stored checksums without a known preimage.
+	UnknownSumCount int
 	// IgnoredVerdict is nil, or False or a string if the function returns False or a string that is not empty in some state.
 	IgnoredVerdict starlark.Value
 }
@@ -199,6 +201,7 @@ func (p *Program) runPasses(symbolic task.Symbolic, call Call, body func(*evalua
 		// A branch that a skipped search would have ruled out may be what has spent the budget.
 		searchesInFull = searchesInFull || len(e.result.Abandoned) > 0 && symbolic.HasSkippedSearch()
 		if e.confirmClaims() && searchesInFull == e.searchesInFull {
+			e.result.UnknownSumCount = len(needsExactMatch)
 			return e
 		}
 	}

@@ -66,6 +66,9 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 			return e.forkOnValue(argument, callAgain)
 		}
 	}
+	if result := e.callWithoutOptions(t, name, arguments); result != nil {
+		return result
+	}
 	if len(arguments) == 1 && (name == "startswith" || name == "endswith") {
 		return e.testAffix(t, name == "endswith", arguments[0])
 	}
