@@ -29,6 +29,9 @@ func (h *history) buildCheckpointPhases(directories map[string]*checkpointDirect
 func (j judge) checkDirectory(directory *checkpointDirectory) error {
 	h := j.history
 	j.context.SetSource(j.getSource(directory.steps[0].ranks[0].call))
+	if isAbandoned, err := j.isAbandoned(directory); isAbandoned || err != nil {
+		return err
+	}
 	latest, err := checkpoint.FindLatest(j.newClient(), directory.path)
 	if err != nil {
 		return err
@@ -51,6 +54,32 @@ func (j judge) checkDirectory(directory *checkpointDirectory) error {
 		return nil
 	}
 	return j.checkRetention(directory, step)
+}
+
+// isAbandoned reports whether the program has abandoned the last durable step. The library then promises nothing until the next.
+func (j judge) isAbandoned(directory *checkpointDirectory) (bool, error) {
+	for _, step := range slices.Backward(directory.steps) {
+		if !step.abandoned.isPossible() {
+			continue
+		}
+		if isAbandoned, err := j.isMet(&step.abandoned); err != nil {
+			return false, err
+		} else if isAbandoned {
+			isSuperseded, err := j.isMet(&step.superseded)
+			return !isSuperseded, err
+		}
+	}
+	return false, nil
+}
+
+// isPromised reports whether step is durable, and the program has not abandoned it.
+func (j judge) isPromised(step *savedStep) (bool, error) {
+	isDurable, err := j.isMet(&step.durable)
+	if !isDurable || err != nil || !step.abandoned.isPossible() {
+		return isDurable, err
+	}
+	isAbandoned, err := j.isMet(&step.abandoned)
+	return !isAbandoned, err
 }
 
 // hasIntactLaterStep reports whether the library lists a step after latest whose bytes are all stored.
@@ -177,9 +206,9 @@ func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep)
 		if step.number >= latest.number {
 			continue
 		}
-		if isDurable, err := j.isMet(&step.durable); err != nil {
+		if isPromised, err := j.isPromised(step); err != nil {
 			return err
-		} else if isDurable {
+		} else if isPromised {
 			j.context.ForEach(len(step.ranks), func(context task.Context, rank int) error {
 				return judge{history: h, context: context}.checkListedStep(directory.path, found, step, rank)
 			})
@@ -189,9 +218,9 @@ func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep)
 		if slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number }) {
 			continue
 		}
-		if isDurable, err := j.isMet(&step.durable); err != nil {
+		if isPromised, err := j.isPromised(step); err != nil {
 			return err
-		} else if isDurable {
+		} else if isPromised {
 			expected := fmt.Sprintf("step %d, because step %d was saved with keep=%d", step.number, newest.number, newest.keep)
 			return newFailure(damageRetainedStepLost, directory.path, expected, "a list without it")
 		}

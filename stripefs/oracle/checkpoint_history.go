@@ -3,6 +3,7 @@ package oracle
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
 
 	"lakemoor.example/crashcut/checkpoint"
@@ -26,6 +27,10 @@ type savedStep struct {
 	started, returned condition
 	// durable is met if the library has promised the step, and superseded if it has promised a later one.
 	durable, superseded condition
+	// objectIDs holds the files and directories that the library has created or written for the step.
+	objectIDs map[uint64]bool
+	// abandoned is met if the program has itself begun to move, remove or change a part of the step, or a directory above it.
+	abandoned condition
 }
 
 // savedData is one rank's call.
@@ -49,7 +54,11 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 	stepsByCall := map[int32]*savedStep{}
 	for index := range h.trace.Calls {
 		call := &h.trace.Calls[index]
-		switch step := stepsByCall[call.Parent]; {
+		step := stepsByCall[call.Parent]
+		if changesObject(call) {
+			h.indexChange(directories, call, step)
+		}
+		switch {
 		case call.Name == "checkpoint":
 			if directories[call.Path] == nil {
 				directories[call.Path] = &checkpointDirectory{path: call.Path}
@@ -70,12 +79,39 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 	return directories
 }
 
+func changesObject(call *trace.Call) bool {
+	return slices.Contains([]string{"mkdir", "create", "write", "truncate", "rename", "unlink", "rmdir"}, call.Name)
+}
+
+// indexChange adds a call of the library to the objectIDs of parent, and one of the program to the steps that it abandons.
+func (h *history) indexChange(directories map[string]*checkpointDirectory, call *trace.Call, parent *savedStep) {
+	if parent != nil {
+		parent.objectIDs[call.FileID] = true
+		return
+	}
+	if call.Parent != trace.None || call.Site != trace.None && strings.HasPrefix(h.trace.Sites[call.Site].Function, "checkpoint.") {
+		return // The library completes a pending step.
+	}
+	isChanged := func(step *savedStep) bool { return step.objectIDs[call.FileID] || step.objectIDs[call.ReplacedID] }
+	for _, directory := range directories {
+		// The latest step has the manifest that lists the others.
+		changesAll := isChanged(directory.steps[len(directory.steps)-1]) ||
+			call.Name == "rename" && call.NewPath != call.Path && strings.HasPrefix(directory.path+"/", call.Path+"/")
+		for _, step := range directory.steps {
+			if changesAll || isChanged(step) {
+				step.abandoned.addEvent(call.Begin)
+			}
+		}
+	}
+}
+
 func (h *history) indexSteps(directory *checkpointDirectory) {
 	for _, step := range slices.Backward(directory.steps) {
 		if !step.isPending {
 			step.durable = step.returned
 		}
 		step.started.events, step.durable.events = h.keepEarliest(step.started.events), h.keepEarliest(slices.Clone(step.durable.events))
+		step.abandoned.events = h.keepEarliest(step.abandoned.events)
 		step.superseded = directory.anyDurable
 		directory.anyDurable = h.uniteConditions(step.durable, step.superseded)
 	}
@@ -107,7 +143,7 @@ func (d *checkpointDirectory) addCall(call *trace.Call) *savedStep {
 		step = d.steps[len(d.steps)-1]
 	}
 	if step == nil || step.number != call.Offset || rank < len(step.ranks) && step.ranks[rank].call != nil {
-		step = &savedStep{number: call.Offset}
+		step = &savedStep{number: call.Offset, objectIDs: map[uint64]bool{}}
 		d.steps = append(d.steps, step)
 	}
 	for len(step.ranks) <= rank {

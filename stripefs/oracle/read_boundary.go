@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -12,24 +11,20 @@ import (
 // A crash leaves chunks that are short or missing, which checkLongReads never sees. A read of two
 // sectors on two servers has few results, so it runs through the client in every state.
 
-const (
-	// boundaryProbeFileCount is the number of files, of distinct lengths, that checkBoundaryReads reads.
-	boundaryProbeFileCount = 16
-	// boundaryProbeUpdateLimit bounds the product of the update counts of the two sectors, and so the results of a read.
-	boundaryProbeUpdateLimit = 256
-)
+// jointUpdateLimit is the largest product of the update counts of two sectors for which each pair of their contents is read.
+const jointUpdateLimit = 256
 
-// selectBoundaryProbes marks the longest files.
+// selectBoundaryProbes marks one file of each length that each line creates.
 func (h *history) selectBoundaryProbes() {
-	files := slices.DeleteFunc(slices.Clone(h.objectList), func(file *object) bool {
-		return file.content.writtenEnd <= stripefs.StripeAlignment
-	})
-	slices.SortStableFunc(files, func(a, b *object) int { return cmp.Compare(b.content.writtenEnd, a.content.writtenEnd) })
-	files = slices.CompactFunc(files, func(a, b *object) bool {
-		return a.content.writtenEnd == b.content.writtenEnd && a.source == b.source
-	})
-	for _, file := range files[:min(len(files), boundaryProbeFileCount)] {
-		file.isBoundaryProbe = true
+	type fileKind struct {
+		writtenEnd int64
+		source     string
+	}
+	isSelected := map[fileKind]bool{}
+	for _, file := range h.objectList {
+		if kind := (fileKind{file.content.writtenEnd, file.source}); kind.writtenEnd > stripefs.StripeAlignment && !isSelected[kind] {
+			file.isBoundaryProbe, isSelected[kind] = true, true
+		}
 	}
 }
 
@@ -43,11 +38,7 @@ func (j judge) checkBoundaryReads(file *object, handle stripefs.Entry) {
 	}
 	boundaries := slices.Compact([]int64{unitSize, min(unitSize*int64(handle.Layout.StripeCount), last), last})
 	sectors := j.newSectorReader(handle).sectors
-	j.context.ForEach(len(boundaries), func(context task.Context, index int) error {
-		start, end := boundaries[index]-shortReadLength/2, boundaries[index]+shortReadLength/2
-		if content.countUpdates(start, boundaries[index])*content.countUpdates(boundaries[index], end) > boundaryProbeUpdateLimit {
-			return nil
-		}
+	compareReads := func(context task.Context, start, end int64) error {
 		var buffer [shortReadLength]byte
 		if err := stripefs.NewLocalClient(context).ReadSparse(handle, buffer[:], start); err != nil {
 			return wrapError(err, damageUnreadable, file.path)
@@ -57,7 +48,35 @@ func (j judge) checkBoundaryReads(file *object, handle stripefs.Entry) {
 			return attributeError(fsview.NewWrongReadFailure(file.path, start, end-start), (*stripefs.Client).ReadSparse)
 		}
 		return wrapError(err, damageUnreadable, file.path)
+	}
+	j.context.ForEach(len(boundaries), func(context task.Context, index int) error {
+		start, end := boundaries[index]-shortReadLength/2, boundaries[index]+shortReadLength/2
+		if content.countUpdates(start, boundaries[index])*content.countUpdates(boundaries[index], end) <= jointUpdateLimit {
+			return compareReads(context, start, end)
+		}
+		extents := content.listBoundaryContents(start, end)
+		context.ForEach(len(extents), func(context task.Context, index int) error {
+			key := encodeKey('t', "boundary/"+handle.String(), start, int64(index))
+			if holds, err := sectors.HoldsData(context, key, int64(extents[index].offset), viewString(extents[index].data)); !holds || err != nil {
+				return wrapError(err, damageUnreadable, file.path)
+			}
+			return compareReads(context, start, end)
+		})
+		return nil
 	})
+}
+
+// listBoundaryContents returns zeros on either side of the middle of a range, and the bytes of each write that covers the range.
+// The client does not interpret data, so the mixtures of two writes, whose number is quadratic, take no other path through it.
+func (c *content) listBoundaryContents(start, end int64) []contentExtent {
+	zeros := zeroPage[:(end-start)/2]
+	extents := []contentExtent{{int(start), zeros}, {int(start) + len(zeros), zeros}}
+	for _, current := range c.updates {
+		if current.data != nil && current.call.Offset <= start && end <= current.extent {
+			extents = append(extents, contentExtent{int(start), current.getBytes(start, int(end-start))})
+		}
+	}
+	return extents
 }
 
 // countUpdates returns the number of updates that set a byte from start to end.

@@ -20,18 +20,13 @@ import (
 // paths, listings and long reads. The tasks here do, where a file or directory is durable and has
 // one chosen content, so that those calls have one result.
 
-const (
-	// readProbeFileCount is the number of files, of distinct sizes, that are read whole.
-	readProbeFileCount = 4
-	// readProbeLength exceeds one row of the default layout.
-	readProbeLength = 704 << 10
-	// shortReadLength is the length of the reads across a stripe unit's end and the file's end.
-	shortReadLength = 200
-)
+// shortReadLength is the length of the reads across a stripe unit's end and the file's end.
+const shortReadLength = 200
 
-var probeBufferPool = sync.Pool{New: func() any { return new([readProbeLength]byte) }}
+// probedHoleLength is the number of bytes after the last write that checkLongReads reads. It exceeds one row of the default layout.
+const probedHoleLength = 704 << 10
 
-// selectReadProbes marks the largest files that can be durable in their final state.
+// selectReadProbes marks one file of each size that can be durable in its final state.
 func (h *history) selectReadProbes() {
 	files := slices.DeleteFunc(slices.Clone(h.objectList), func(file *object) bool {
 		return file.content.writtenEnd == 0 || file.removals.isPossible() ||
@@ -43,8 +38,10 @@ func (h *history) selectReadProbes() {
 	}
 	slices.SortStableFunc(files, func(a, b *object) int { return cmp.Compare(sizes[b], sizes[a]) })
 	files = slices.CompactFunc(files, func(a, b *object) bool { return sizes[a] == sizes[b] })
-	for _, file := range files[:min(len(files), readProbeFileCount)] {
-		file.getProbeBytes = sync.OnceValue(func() string { return viewString(file.content.getFinalBytes(min(sizes[file], readProbeLength))) })
+	for _, file := range files {
+		file.getProbeBytes = sync.OnceValue(func() string {
+			return viewString(file.content.getFinalBytes(min(sizes[file], file.content.writtenEnd+probedHoleLength)))
+		})
 	}
 }
 
@@ -86,8 +83,7 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 	if isFinal, err := j.startsWith(file, handle, expected); !isFinal || err != nil {
 		return err
 	}
-	length, buffer := int64(len(expected)), probeBufferPool.Get().(*[readProbeLength]byte)
-	defer probeBufferPool.Put(buffer)
+	length, buffer := int64(len(expected)), make([]byte, len(expected))
 	for _, extent := range [][2]int64{{0, length}, {handle.Layout.StripeSize - shortReadLength/2, shortReadLength}} {
 		start, end := min(extent[0], length), min(extent[0]+extent[1], length)
 		clear(buffer[:end-start])

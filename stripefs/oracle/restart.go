@@ -16,8 +16,9 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// usedFileSizeLimit is the size of the largest old file that a scenario uses.
-const usedFileSizeLimit = 32 << 20
+// usedHoleSizeLimit bounds the bytes that no call has written in an old file that a scenario selects. The oracle of a
+// scenario reads every sector, and a sparse file can have 1 TiB.
+const usedHoleSizeLimit = 256 << 20
 
 // snapshot is the file system that the clients of restarted servers find. The contract makes all of it durable.
 type snapshot struct {
@@ -61,11 +62,15 @@ func (s *snapshot) addDirectory(client *stripefs.Client, directoryPath string, d
 	return nil
 }
 
-// addContent reads an old file, and reports whether it is readable and within usedFileSizeLimit.
+// addContent reads an old file, and reports whether it is readable and within usedHoleSizeLimit.
 func (c *restartedCluster) addContent(client *stripefs.Client, filePath string) bool {
 	file := c.entries[filePath]
 	size, err := client.GetSize(file)
-	if err != nil || size > usedFileSizeLimit {
+	holeSize := size
+	for _, current := range c.objects[uint64(file.ID)].content.updates {
+		holeSize -= int64(len(current.data))
+	}
+	if err != nil || holeSize > usedHoleSizeLimit {
 		return false
 	}
 	content, err := c.recentContents.readPages(client, file, int(size))

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -58,7 +59,7 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 	return []task.Scenario{saveAgain, newScenario("save-later", (*checkpointRestart).describeLeftovers, (*checkpointRestart).saveLater)}
 }
 
-// newCheckpointRestart leaves directory nil if no Save had started.
+// newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned a step.
 func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Restart) *checkpointRestart {
 	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Restart: recovered}}
 	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
@@ -68,6 +69,12 @@ func (h *history) newCheckpointRestart(directories map[string]*checkpointDirecto
 		}
 		if count := slices.IndexFunc(steps, hasNotStarted); count >= 0 {
 			steps = steps[:count]
+		}
+		isAbandoned := func(step *savedStep) bool {
+			return step.abandoned.isAlwaysMet || slices.ContainsFunc(step.abandoned.events, recovered.HasExecuted)
+		}
+		if slices.ContainsFunc(steps, isAbandoned) {
+			continue
 		}
 		if len(steps) > 0 && (r.directory == nil || steps[len(steps)-1].ranks[0].call.Begin > r.getLastStep().ranks[0].call.Begin) {
 			r.directory, r.started = directories[directoryPath], steps
@@ -89,9 +96,9 @@ func (r *checkpointRestart) getRankCount() int {
 
 func (s *savedStep) getLayout() checkpoint.Layout { return cmp.Or(s.layout, checkpoint.FilePerRank) }
 
-// getDataPath returns the file of rank 0 in a step.
-func (s *savedStep) getDataPath(directory string) string {
-	return (&checkpoint.Step{Number: s.number, Layout: s.getLayout(), Sizes: make([]int64, len(s.ranks))}).GetExtent(directory, 0).Path
+// getDataPath returns the file of a rank in a step.
+func (s *savedStep) getDataPath(directory string, rank int) string {
+	return (&checkpoint.Step{Number: s.number, Layout: s.getLayout(), Sizes: make([]int64, len(s.ranks))}).GetExtent(directory, rank).Path
 }
 
 // describeDirectory returns the patterns of the names in the directory that no listed step explains.
@@ -132,7 +139,7 @@ func (r *checkpointRestart) describeLeftovers() (features []string) {
 	client := stripefs.NewLocalClient(r.Restart)
 	listed, _ := checkpoint.ListSteps(client, r.directory.path)
 	for _, step := range r.started {
-		if entry, _ := client.LookupPath(step.getDataPath(r.directory.path)); entry.Kind == disk.File {
+		if entry, _ := client.LookupPath(step.getDataPath(r.directory.path, 0)); entry.Kind == disk.File {
 			isListed := slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number })
 			features = append(features, fmt.Sprint(step.getLayout(), isListed, !isListed && step == r.getLastStep()))
 		}
@@ -186,6 +193,9 @@ func (r *checkpointRestart) saveStep(session *stripefs.Session, number int64, ke
 func (r *checkpointRestart) saveAgain(session *stripefs.Session) error {
 	last := r.getLastStep()
 	number, keep, data := last.number, max(last.keep, 1), last.ranks[session.GetRank()].call.Data
+	if number > math.MaxInt64-2 {
+		return nil // No later step exists.
+	}
 	if r.latest != nil {
 		number = max(number, r.latest.Number+1)
 	}
@@ -207,18 +217,28 @@ func (r *checkpointRestart) saveAgain(session *stripefs.Session) error {
 	return attributeError(wrapError(err, damageRestoreFailed, r.directory.path), checkpoint.Save)
 }
 
-// saveLater skips the interrupted step, and saves three with keep=1. No data file from before the crash may remain then.
+// saveLater skips the interrupted step, and saves two more than keep. No data file from before the crash may remain then.
 func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
-	for index := range int64(3) {
-		if err := r.saveStep(session, r.getLastStep().number+1+index, 1, nil); err != nil {
+	last := r.getLastStep()
+	keep := min(max(last.keep, 1), len(r.directory.steps))
+	if last.number > math.MaxInt64-int64(keep+2) {
+		return nil // No later step exists.
+	}
+	for index := range int64(keep + 2) {
+		if err := r.saveStep(session, last.number+1+index, keep, nil); err != nil {
 			return err
 		}
 	}
 	if session.GetRank() != 0 {
 		return nil
 	}
+	var names []string
 	for _, step := range r.started {
-		name := step.getDataPath(r.directory.path)
+		for rank := range step.ranks {
+			names = append(names, step.getDataPath(r.directory.path, rank))
+		}
+	}
+	for _, name := range slices.Compact(names) {
 		entry, _ := session.GetClient().LookupPath(name)
 		if entry.Kind != disk.File || r.objects[uint64(entry.ID)] == nil || session.Unlink(name) != nil {
 			continue

@@ -13,12 +13,8 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// buildStartupScenarios returns the scenarios that start the servers as `stripefs serve` does. They do not
-// depend on a workload's calls, so only a workload without any has them.
+// buildStartupScenarios returns the scenarios that start the servers as `stripefs serve` does.
 func (h *history) buildStartupScenarios() []task.Scenario {
-	if len(h.trace.Calls) > 0 {
-		return nil
-	}
 	return []task.Scenario{
 		{
 			Name: "first-start", Layer: task.Filesystem, Run: h.recordFirstStart, BuildOracle: h.buildFirstStartOracle,

@@ -20,57 +20,73 @@ import (
 // without a recovery. It first kills each server's start at another disk call.
 func (h *history) buildKillScenario(name string, startsOnEmptyDisks bool) task.Scenario {
 	getCallLimit := func(server int) byte { return byte((h.trace.Workload.Seed + uint64(server)) % stripefs.ServerCount) }
-	setup := func(rank record.Rank) error {
-		return cmp.Or(restartServers(rank, getCallLimit), restartServers(rank, getNoCallLimit))
-	}
 	run := func(restart task.Restart) (*trace.Trace, error) {
-		c := &checkedClient{restartedCluster: &restartedCluster{history: h, Restart: restart, snapshot: newSnapshot()}}
-		return c.recordMembers(setup, func(rank record.Rank) error {
+		c := &checkedClient{restartedCluster: &restartedCluster{history: h, Restart: restart}}
+		setup := func(rank record.Rank) error {
+			if err := cmp.Or(restartServers(rank, getCallLimit), restartServers(rank, getNoCallLimit)); err != nil {
+				return err
+			}
+			return c.readNames()
+		}
+		t, err := c.recordMembers(setup, func(rank record.Rank) error {
+			first, second := c.getFreeName(probeDirectories[0]), c.getFreeName(probeDirectories[1])
 			c.session = stripefs.NewSession(rank)
-			c.changeFilesBeforeKill()
+			c.changeFilesBeforeKill(first, second)
 			if c.err == nil {
 				c.err = restartServers(rank, getNoCallLimit)
 			}
-			c.session = stripefs.NewSession(rank)
-			c.requireUnsyncedChanges()
-			c.syncFilesAfterKill()
+			// A kill may lose a change, which leaves nothing to sync.
+			if c.session = stripefs.NewSession(rank); c.err == nil && !c.hasLostChange() {
+				c.syncFilesAfterKill(first, second)
+			}
 			return c.err
 		})
+		if err == nil {
+			prependSetupCalls(t, c.calls)
+		}
+		return t, err
 	}
 	return task.Scenario{Name: name, Layer: task.Filesystem, Run: run, BuildOracle: buildKillOracle, StartsOnEmptyDisks: startsOnEmptyDisks}
 }
 
+// getFreeName extends name until it does not exist.
+func (c *checkedClient) getFreeName(name string) string {
+	for c.entries[name].Kind != disk.Absent {
+		name += "+"
+	}
+	return name
+}
+
 // changeFilesBeforeKill leaves unsynced names, sizes, new chunks, overwrites and a trim.
-func (c *checkedClient) changeFilesBeforeKill() {
-	for _, directory := range probeDirectories {
+func (c *checkedClient) changeFilesBeforeKill(first, second string) {
+	for _, directory := range []string{first, second} {
 		c.makeDirectory(directory)
 		c.syncDirectory("/")
 		c.syncFile(c.createFile(directory + "/old"))
 		c.syncDirectory(directory)
 	}
-	overwritten, truncated := c.openFile("/a/old"), c.openFile("/b/old")
+	overwritten, truncated := c.openFile(first+"/old"), c.openFile(second+"/old")
 	c.writeFile(overwritten, 2*pageSize, 50)
 	c.truncateFile(truncated, 2*pageSize+50)
-	for _, file := range []*stripefs.File{overwritten, truncated, c.createFile("/a/new")} {
+	for _, file := range []*stripefs.File{overwritten, truncated, c.createFile(first + "/new")} {
 		c.runCall("/", (*stripefs.File).Close, func() error { return file.Close() })
 	}
-	c.renamePath("/b/old", "/b/renamed")
+	c.renamePath(second+"/old", second+"/renamed")
 }
 
-// requireUnsyncedChanges ends the scenario if the kill has lost a change. That is legal, and leaves nothing to sync.
-func (c *checkedClient) requireUnsyncedChanges() {
-	for _, name := range slices.Sorted(maps.Keys(c.entries)) {
-		if c.err != nil || c.entries[name].Kind != disk.File {
-			continue
+// hasLostChange reports whether a file that the scenario has written has other content.
+func (c *checkedClient) hasLostChange() bool {
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(c.contents)), func(name string) bool {
+		if c.entries[name].Kind != disk.File {
+			return false
 		}
-		if data, err := readRange(c.session.GetClient(), name, 0, -1); err == nil && !bytes.Equal(data, c.contents[name].readAll()) {
-			c.err = &task.LimitError{Reason: "a kill of the servers loses unsynced changes", Source: "the restart without a recovery"}
-		}
-	}
+		data, err := readRange(c.session.GetClient(), name, 0, -1)
+		return err == nil && !bytes.Equal(data, c.contents[name].readAll())
+	})
 }
 
-func (c *checkedClient) syncFilesAfterKill() {
-	for _, directory := range probeDirectories {
+func (c *checkedClient) syncFilesAfterKill(first, second string) {
+	for _, directory := range []string{first, second} {
 		for _, name := range c.listChildren(directory) {
 			c.syncFile(c.openFile(name))
 			c.runCall(name, (*stripefs.Client).ReadVerified, func() error {
@@ -80,8 +96,8 @@ func (c *checkedClient) syncFilesAfterKill() {
 		}
 		c.syncDirectory(directory)
 	}
-	c.truncateFile(c.openFile("/b/renamed"), 3*pageSize)
-	c.syncFile(c.createFile("/b/new"))
+	c.truncateFile(c.openFile(second+"/renamed"), 3*pageSize)
+	c.syncFile(c.createFile(second + "/new"))
 }
 
 // buildKillOracle adds to buildFileOracle that verified reads agree with plain ones about each write.

@@ -8,64 +8,85 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-const (
-	damageNoOrder = "racing calls in neither order"
-	// maxAtomicWriteLength is the length up to which a write takes effect as a whole before or after a truncate.
-	maxAtomicWriteLength = 64 << 20
-)
+const damageNoOrder = "racing calls in neither order"
 
-// truncateRace is a write and a truncate to less than its end that race with each other and with no other update.
-// Each byte and the size may come from either order by itself, but once both are durable all must come from one.
+// truncateRace is a write and the truncates to less than its end that race with it.
+// Each byte and the size may come from either order by itself, but once all are durable they must come from one.
 type truncateRace struct {
-	write, truncate *update
-	// laterBegins holds the earliest Begin events of the updates that follow.
-	laterBegins []int32
+	write     *update
+	truncates []*update
+}
+
+func (h *history) areRacing(first, second *update) bool {
+	return !h.precedesUpdate(first, second) && !h.precedesUpdate(second, first)
 }
 
 func (h *history) listTruncateRaces(c *content) (races []truncateRace) {
-	for index := 2; index < len(c.updates) && c.rankCount > 1; index++ {
-		write, truncate := c.updates[index-1], c.updates[index]
-		if h.precedesUpdate(write, truncate) {
-			continue
+	if c.rankCount < 2 {
+		return nil
+	}
+	truncates := slices.DeleteFunc(slices.Clone(c.updates), func(u *update) bool { return u.data != nil })
+	for _, write := range c.updates {
+		race := truncateRace{write: write}
+		for _, truncate := range truncates {
+			if write.data != nil && truncate.extent < write.extent && h.areRacing(write, truncate) {
+				race.truncates = append(race.truncates, truncate)
+			}
 		}
-		if write.data == nil {
-			write, truncate = truncate, write
+		if race.truncates != nil {
+			races = append(races, race)
 		}
-		if len(write.data) == 0 || len(write.data) > maxAtomicWriteLength || truncate.data != nil || truncate.extent >= write.extent {
-			continue
-		}
-		isLate := func(u *update) bool { return !h.precedesUpdate(u, write) || !h.precedesUpdate(u, truncate) }
-		isEarly := func(u *update) bool { return !h.precedesUpdate(write, u) || !h.precedesUpdate(truncate, u) }
-		if slices.ContainsFunc(c.updates[:index-1], isLate) || slices.ContainsFunc(c.updates[index+1:], isEarly) {
-			continue
-		}
-		var laterBegins []int32
-		for _, later := range c.updates[index+1:] {
-			laterBegins = append(laterBegins, later.call.Begin)
-		}
-		races = append(races, truncateRace{write, truncate, h.keepEarliest(laterBegins)})
 	}
 	return races
 }
 
-// checkTruncateRaces requires the data of each racing write that the recovered size shows to follow its truncate.
+// checkTruncateRaces judges the races of a file that has recovered with size.
 func (j judge) checkTruncateRaces(file *object, handle stripefs.Entry, size int64) {
 	h, races := j.history, file.content.truncateRaces
 	if len(races) == 0 || j.contract == causalContract {
 		return
 	}
 	j.context.ForEach(len(races), func(context task.Context, index int) error {
-		race := races[index]
-		if race.write.extent != size || !context.HasExecutedAny(race.write.durability.events...) ||
-			!context.HasExecutedAny(race.truncate.durability.events...) || context.HasExecutedAny(race.laterBegins...) {
+		if races[index].write.extent != size {
 			return nil
 		}
-		key := encodeKey('t', "race/"+handle.String(), int64(race.write.callIndex))
-		holdsData, err := h.newSectorReader(handle).sectors.HoldsData(context, key, race.write.call.Offset, viewString(race.write.data))
-		if holdsData || err != nil {
-			return wrapError(err, damageUnreadable, file.path)
-		}
-		expected := fmt.Sprintf("either %s or the size from %s", h.describeUpdate(race.write), h.describeUpdate(race.truncate))
-		return newFailure(damageNoOrder, file.path, expected, "the size from the write without its data")
+		return wrapError(judge{history: h, context: context}.checkTruncateRace(file, handle, races[index]), damageUnreadable, file.path)
 	})
+}
+
+// checkTruncateRace requires the data of a write that has the recovered size, if only that write can have set it after the truncates.
+func (j judge) checkTruncateRace(file *object, handle stripefs.Entry, race truncateRace) error {
+	write := race.write
+	isVolatile := func(u *update) bool { return !j.context.HasExecutedAny(u.durability.events...) }
+	if isVolatile(write) || slices.ContainsFunc(race.truncates, isVolatile) {
+		return nil
+	}
+	// interferingBegins has the updates that can replace the data or explain the size. A longer one explains it only while it is volatile.
+	var interferingBegins []int32
+	var longer []*update
+	for _, other := range file.content.updates {
+		if other == write || slices.Contains(race.truncates, other) {
+			continue
+		}
+		start, end := file.content.getRange(other)
+		switch {
+		case start < write.extent && write.call.Offset < end && !j.precedesUpdate(other, write):
+			interferingBegins = append(interferingBegins, other.call.Begin)
+		case other.extent < write.extent || slices.ContainsFunc(race.truncates, func(u *update) bool { return j.precedesUpdate(other, u) }):
+		case other.extent == write.extent || j.precedesUpdate(write, other):
+			interferingBegins = append(interferingBegins, other.call.Begin)
+		default:
+			longer = append(longer, other)
+		}
+	}
+	if j.context.HasExecutedAny(j.keepEarliest(interferingBegins)...) || slices.ContainsFunc(longer, isVolatile) {
+		return nil
+	}
+	key := encodeKey('t', "race/"+handle.String(), int64(write.callIndex))
+	holdsData, err := j.newSectorReader(handle).sectors.HoldsData(j.context, key, write.call.Offset, viewString(write.data))
+	if holdsData || err != nil {
+		return err
+	}
+	expected := fmt.Sprintf("either %s or the size from %s", j.describeUpdate(write), j.describeUpdate(race.truncates[0]))
+	return newFailure(damageNoOrder, file.path, expected, "the size from the write without its data")
 }

@@ -256,6 +256,12 @@ func callCheckpoint(session *stripefs.Session, arguments script.Arguments) (star
 		return nil, err
 	}
 	options.Layout = checkpoint.Layout(layout)
+	session.SetCallAmender(func(call *record.Call) {
+		if call.Name == checkpoint.OptionsCall {
+			call.Offset = int64(options.Keep)
+		}
+	})
+	defer session.SetCallAmender(nil)
 	if err := checkpoint.Save(session, session.ShareString(string(data)), options); err != nil {
 		return nil, checkpointError{err}
 	}

@@ -102,8 +102,11 @@ func TestOwnChecksumCodeIsToldTheLineAndTheCallToUse(t *testing.T) {
 	}
 	build := mutants.Mutant{Edits: slices.Concat(storageLog.Edits, ownRecordFormat), Workload: "truncate.star", Flags: smallBudgetFlags}
 	result := checkBuild(t, build)[0]
-	if len(result.Findings) > 0 || len(result.Unexplorable) == 0 ||
-		!strings.HasPrefix(result.Unexplorable[0].Source, "stripefs/log_crc32.go:") || !strings.Contains(result.Unexplorable[0].Reason, "verified.ReadRange") {
+	hasAdvice := false
+	for _, entry := range result.Unexplorable {
+		hasAdvice = hasAdvice || strings.HasPrefix(entry.Source, "stripefs/log_crc32.go:") && strings.Contains(entry.Reason, "verified.ReadRange")
+	}
+	if len(result.Findings) > 0 || !hasAdvice {
 		t.Errorf("the findings are %+v and the unexplorable states %+v, expected only advice", result.Findings, result.Unexplorable)
 	}
 }

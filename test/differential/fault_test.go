@@ -42,6 +42,7 @@ func listFaults() []fault {
 		}},
 		{name: "misplaced or corrupt write", changeTrace: corruptWrites},
 		{name: "recovery phase skipped", changeProgram: func(random *rand.Rand, program *task.Program) {
+			program.Recover = nil // It would run the unchanged phases.
 			program.Recovery[1+random.IntN(len(program.Recovery)-1)].Run = func(task.Context, string) error { return nil }
 		}},
 		{name: "recovery task fails", changeProgram: breakRecoveryTask},
@@ -75,6 +76,7 @@ func corruptWrites(random *rand.Rand, t *trace.Trace) {
 // breakRecoveryTask makes the tasks of one phase, for about half of its keys, end in an error, a
 // panic or a limit.
 func breakRecoveryTask(random *rand.Rand, program *task.Program) {
+	program.Recover = nil // It would run the unchanged phases.
 	phase := &program.Recovery[1+random.IntN(len(program.Recovery)-1)]
 	run, parity, mode := phase.Run, random.IntN(2), random.IntN(4)
 	phase.Run = func(context task.Context, key string) error {

@@ -73,8 +73,7 @@ var secondMutants = []Mutant{
 		Name: "write-ignores-racing-truncate", Description: "a write is not repeated when a truncate has cut its data before its size was set",
 		Edits: append(newEdit("stripefs/metadata_inode.go", "extendSize", "in.Generation < state.generation ||", ""),
 			newEdit("stripefs/metadata_inode.go", "extendSize", "out.Generation = state.generation", "")...),
-		// The contract holds per byte, and the racing truncate explains the zeros.
-		Workload: "second/racing.star", Expected: Passed,
+		Workload: "second/racing.star", Expected: FilesystemFinding, Title: "racing calls in neither order .*",
 	},
 	{
 		Name: "wrapped-stripes-deleted", Description: "recovery deletes the stripes of a file with 4 that wrap past the last server",
@@ -130,7 +129,9 @@ var secondMutants = []Mutant{
 				}
 			}
 			stripe := id.getServerStripe(server)`),
-		Workload: "second/racing.star", Expected: FilesystemFinding, Ordering: needsNoLoss,
+		// It also cuts the data of a write whose zeros a racing truncate would explain.
+		Workload: "second/racing.star", Expected: FilesystemFinding, ExtraFindingCount: 1,
+		Ordering: needsNoLoss + "|durability write/write fsync", RequiredOrdering: needsNoLoss,
 	},
 	{
 		Name: "manifest-overwritten-in-one-page", Description: "the manifest is padded to a page and overwritten in place, which needs 4,096-byte sectors",

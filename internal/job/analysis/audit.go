@@ -130,10 +130,12 @@ type explanationAudit struct {
 	*classUnit
 	explanation *explain.Explanation
 	selector    *audit.Selector
+	// limitDisagreement describes the last sample that has become unexplorable, for a unit that cannot change the counts.
+	limitDisagreement error
 }
 
 func (u *classUnit) newAudit(explanation *explain.Explanation) *explanationAudit {
-	return &explanationAudit{u, explanation, audit.NewSelector(u.graph)}
+	return &explanationAudit{classUnit: u, explanation: explanation, selector: audit.NewSelector(u.graph)}
 }
 
 // auditProjection must precede addLifecycleResult.
@@ -195,12 +197,19 @@ func (u *classUnit) confirmFindings(categories []explain.Category) error {
 }
 
 // compareSamples returns an error for the first sample whose verdict differs from that of its class.
+// A sample that passes in its class, and exceeds a limit as a whole image, becomes unexplorable.
 func (a *explanationAudit) compareSamples(samples []sample) error {
 	for _, s := range samples {
 		switch fails, isExplored := a.explanation.PredictVerdict(s.Pair); {
 		case !isExplored:
 		case !fails && len(s.Verdict.Failures) > 0 && !a.isReportedSample(s.Verdict.Failures[0]):
 			return a.describeDisagreement(s.Pair, "passes", s.Verdict)
+		case !fails && len(s.Verdict.Limits) > 0:
+			table := guard.NewTable(a.graph)
+			if err := a.explanation.AddLimits(s.Verdict.Limits[:1], table.Export([]guard.Guard{table.NewSingleton(s.Pair)})); err != nil {
+				return err
+			}
+			a.limitDisagreement = a.describeDisagreement(s.Pair, "passes", s.Verdict)
 		case fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) == 0:
 			return a.describeDisagreement(s.Pair, fmt.Sprintf("fails with %q", a.findMessage(s.Pair)), s.Verdict)
 		}
@@ -243,6 +252,8 @@ func (u *classUnit) describeDisagreement(set persistence.Set, predicted string, 
 	replayed := "passes"
 	if len(verdict.Failures) > 0 {
 		replayed = fmt.Sprintf("fails with %q", verdict.Failures[0].Message)
+	} else if len(verdict.Limits) > 0 {
+		replayed = fmt.Sprintf("exceeds the limit %q", verdict.Limits[0].Reason)
 	}
 	return &protocol.TargetError{Message: fmt.Sprintf(
 		"audit failed: %s %s in its class, but %s as a whole image; "+

@@ -70,6 +70,8 @@ func (a *explanationAudit) compareApplicationPairs(pairs []persistence.Set) (tot
 	for index, verdict := range result.ApplicationVerdicts[:min(len(pairs), len(result.ApplicationVerdicts))] {
 		totalCost += audit.GetPairCost(a.graph) + max(0, verdict.Cost)
 		switch fails, isExplored := a.explanation.PredictVerdict(pairs[index]); {
+		case isExplored && !fails && verdict.HasLimit:
+			unexpectedFailures = append(unexpectedFailures, pairs[index])
 		case !isExplored || fails == verdict.HasFailure:
 		case verdict.HasFailure:
 			unexpectedFailures = append(unexpectedFailures, pairs[index])

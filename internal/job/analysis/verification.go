@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/codec"
@@ -153,5 +154,5 @@ func (u *classUnit) executeAudit(loaded loadedExplanation) (_ job.Result, err er
 			u.summary.Findings, u.summary.Coverage = nil, nil
 		}
 	}
-	return job.Result{}, err
+	return job.Result{}, cmp.Or(err, a.limitDisagreement)
 }

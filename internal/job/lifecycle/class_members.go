@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -258,22 +257,19 @@ func (m *memberSelector) listScannedEnds(class changeClass, family *callFamily) 
 	return ends
 }
 
-// iteratePoints yields the cuts after all calls. Every prefix of the sequence is spread over the families, and over each of them.
-func (m *memberSelector) iteratePoints() iter.Seq[crashPoint] {
-	return func(yield func(crashPoint) bool) {
-		for round, hasMore := uint(0), true; hasMore; round++ {
-			hasMore = false
-			for _, family := range m.families {
-				width := bits.Len(uint(len(family.ends) - 1))
-				if round >= 1<<width {
-					continue
+// iterateCutMembers yields the members of each class at the cuts after all calls.
+func (m *memberSelector) iterateCutMembers() iter.Seq[[]classMember] {
+	return func(yield func([]classMember) bool) {
+		for _, family := range m.families {
+			for _, end := range family.ends {
+				var members []classMember
+				for _, point := range []crashPoint{{end + 1, false}, {end + 1, true}} {
+					for _, class := range m.classes {
+						members = append(members, m.findMembers(class.guard, point)...)
+					}
+					delete(m.cuts, point)
 				}
-				hasMore = true
-				index := bits.Reverse(round) >> (bits.UintSize - width)
-				if int(index) >= len(family.ends) {
-					continue
-				}
-				if end := family.ends[index] + 1; !yield(crashPoint{end, false}) || !yield(crashPoint{end, true}) {
+				if !yield(members) {
 					return
 				}
 			}

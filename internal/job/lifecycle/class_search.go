@@ -21,20 +21,16 @@ import (
 
 // Costs are logical, in units of about 1 µs. See journal/second-crash-classes.md.
 const (
-	// For each run of the run budget, the required members may cost baseCostPerRun, and 1 more per nodesPerCost nodes of the graph.
-	baseCostPerRun, nodesPerCost = 1000, 8
-	// furtherMemberCost is the cost up to which the search of the first execution goes on to the members at all other cuts.
-	furtherMemberCost = 60_000
+	// For each run of the run budget, every membersPerBudget members may cost baseCostPerRun, and 1 more per nodesPerCost nodes of the graph.
+	baseCostPerRun, nodesPerCost, membersPerBudget = 1000, 8, 64
 	// workPerCost converts explore.Work.
 	workPerCost, solverStepsPerCost = 1000, 16
-	// pointCost is that of seeking the members of one class at one cut.
-	pointCost = 30
 	// smallMemberSize is the largest size of a member whose image is hashed, and interpreted once more for its cost.
 	// In a larger one each would take as long as its second crashes.
 	smallMemberSize = 8000
 )
 
-// exhaustiveCrashLimit is the number of first crashes of the largest workload all of whose members are required.
+// exhaustiveCrashLimit is the number of first crashes of the largest workload or independent rank all of whose members are required.
 // It is a variable so that a test can lower it.
 var exhaustiveCrashLimit = 1000
 
@@ -90,59 +86,64 @@ func (s *search) newClassSearch(scenario *task.Scenario, budget int64) *classSea
 
 // searchClasses runs scenario on members of each class of first crashes after which it changes a disk.
 func (s *search) searchClasses(scenario *task.Scenario) {
-	runBudget := min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<36)
+	runBudget := min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<30)
 	c := s.newClassSearch(scenario, runBudget*int64(baseCostPerRun+s.graph.GetNodeCount()/nodesPerCost))
-	var allCrashes []persistence.Set
+	var allSubsets [][]persistence.Node
 	if !s.isFurtherExecution() {
-		allCrashes = listAllCrashes(s.graph, c.markNodes, exhaustiveCrashLimit)
+		allSubsets = listAllSubsets(s.graph, slices.AppendSeq(slices.Clone(c.markNodes), c.persistNodes.GetNodes()), exhaustiveCrashLimit)
 	}
-	if s.program.SelectRanks != nil && allCrashes == nil && !s.result.Progress.HasDependentRanks {
+	if s.program.SelectRanks != nil && allSubsets == nil && !s.result.Progress.HasDependentRanks {
 		c.ranks, c.hasRankState = newRankIndex(s.graph), map[rankState]bool{}
 	}
-	c.searchSelectedMembers(newMemberSelector(s.table, c.findClasses()), allCrashes)
-}
-
-func (c *classSearch) searchSelectedMembers(selector *memberSelector, allCrashes []persistence.Set) {
-	var required []classMember
-	if !c.isFurtherExecution() {
-		required = selector.listBoundaryMembers()
-	}
+	selector := newMemberSelector(s.table, c.findClasses())
+	members := c.listMembers(selector, allSubsets)
 	for _, class := range slices.Compact(selector.undecidedClasses) {
 		c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, class)
 	}
-	if required = append(required, selector.listExamples()...); c.isFurtherExecution() {
-		c.divideByRank([]classMember{{crash: c.graph.NewSet()}}) // The first execution has this crash too.
-		c.searchMembers(c.removeDuplicates(required))
-		return
+	if c.ranks != nil { // A part then needs the preimages of few ranks.
+		slices.SortStableFunc(members, func(a, b classMember) int { return cmp.Compare(a.ranks[0], b.ranks[0]) })
 	}
-	if c.ranks != nil {
-		allCrashes = []persistence.Set{c.graph.NewSet()}
-	}
-	for _, crash := range allCrashes {
-		hasCrash := func(class changeClass) bool { return c.table.Evaluate(class.guard, crash) }
-		if index := slices.IndexFunc(selector.classes, hasCrash); index >= 0 {
-			required = append(required, classMember{crash: crash, class: selector.classes[index].guard})
-		}
-	}
-	if c.searchMembers(c.removeDuplicates(required)); len(c.result.Parts) == 0 {
-		c.searchAllCuts(selector, min(furtherMemberCost, c.budget))
-	}
+	c.budget *= int64(1 + len(members)/membersPerBudget)
+	c.searchMembers(members)
 }
 
-// searchAllCuts searches the members after every call, until the cost exceeds allowance.
-func (c *classSearch) searchAllCuts(selector *memberSelector, allowance int64) {
-	for point := range selector.iteratePoints() {
-		for _, class := range selector.classes {
-			if c.cost += pointCost; c.cost > allowance {
-				return
-			}
-			for _, member := range c.removeDuplicates(selector.findMembers(class.guard, point)) {
-				if c.cost <= allowance {
-					c.searchMember(member)
-				}
-			}
+// listMembers returns the distinct members that a job cannot pass without. allSubsets, unless nil, describes all crashes.
+func (c *classSearch) listMembers(selector *memberSelector, allSubsets [][]persistence.Node) (members []classMember) {
+	if len(selector.classes) == 0 {
+		return nil
+	}
+	if c.isFurtherExecution() {
+		c.divideByRank([]classMember{{crash: c.graph.NewSet()}}) // The first execution has this crash too.
+		return c.removeDuplicates(selector.listExamples())
+	}
+	members = c.removeDuplicates(append(selector.listBoundaryMembers(), selector.listExamples()...))
+	addCrash := func(crash persistence.Set) {
+		if !c.hasNewRankState(crash) {
+			return
+		}
+		hasCrash := func(class changeClass) bool { return c.table.Evaluate(class.guard, crash) }
+		if index := slices.IndexFunc(selector.classes, hasCrash); index >= 0 {
+			members = append(members, c.removeDuplicates([]classMember{{crash: crash, class: selector.classes[index].guard}})...)
 		}
 	}
+	for _, subset := range allSubsets {
+		addCrash(buildSmallestCrash(c.graph, subset))
+	}
+	if allSubsets != nil {
+		return members
+	}
+	if addCrash(c.graph.NewSet()); c.ranks != nil {
+		for crash := range c.ranks.iterateAllCrashes(c.graph, exhaustiveCrashLimit) {
+			addCrash(crash)
+		}
+	}
+	for atCut := range selector.iterateCutMembers() {
+		members = append(members, c.removeDuplicates(atCut)...)
+	}
+	for crash := range iterateLostCallCrashes(c.graph) {
+		addCrash(crash)
+	}
+	return members
 }
 
 func (r *Runner) runClassifier(table *guard.Table, scenario *scenarioView, runBudget int64) (explore.Result, error) {
@@ -174,7 +175,7 @@ func (c *classSearch) listClassifications() (results []explore.Result) {
 		scenario := c.selectRanks(c.scenario, ranks)
 		result, err := c.runClassifier(c.table, scenario, c.runBudget)
 		results, c.err, c.result.RunCount = append(results, result), errors.Join(c.err, err), c.result.RunCount+result.RunCount
-		if !scenario.isIndependent() {
+		if !scenario.isIndependent() || ranks != nil && !c.hasIndependentOracle(scenario) {
 			c.ranks, progress.HasDependentRanks = nil, true
 			return c.listClassifications()
 		}
@@ -183,6 +184,13 @@ func (c *classSearch) listClassifications() (results []explore.Result) {
 		progress.Classifications = append(progress.Classifications, exportClassification(c.table, results[index].Leaves, results[index]))
 	}
 	return results
+}
+
+// hasIndependentOracle runs the check of a group on all first crashes. The classifier runs only its restart.
+func (c *classSearch) hasIndependentOracle(scenario *scenarioView) bool {
+	explored, err := c.exploreOracle(scenario, c.runBudget)
+	c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
+	return scenario.isIndependent() && !slices.ContainsFunc(explored.Leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil })
 }
 
 func exportClassification(table *guard.Table, leaves []explore.Leaf, explored explore.Result) explore.ExportedResult {

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -103,11 +104,7 @@ type cutStates struct {
 
 // newCutStates returns the crashes with the smallest cut that contains required, which they all keep.
 func newCutStates(graph *persistence.Graph, required []persistence.Node) *cutStates {
-	states := &cutStates{graph: graph, forced: graph.NewSet()}
-	for _, node := range required {
-		states.forced.Add(node)
-	}
-	graph.CloseDownward(states.forced)
+	states := &cutStates{graph: graph, forced: buildSmallestCrash(graph, required)}
 	for event := range int32(len(graph.Trace.Events)) {
 		if !states.forced.Contains(graph.GetEventNode(event)) {
 			continue
@@ -148,7 +145,7 @@ func (s *cutStates) completeCube(cube guard.Cube, mode lossMode) persistence.Set
 		if crash.Contains(node) || lost.Contains(node) {
 			continue
 		}
-		if effects := s.graph.GetEffects(node); mode == loseAlternateSectors && len(effects) > 0 && effects[0].Kind == persistence.SetSector {
+		if mode == loseAlternateSectors && setsSector(s.graph, node) {
 			if isTorn = !isTorn; isTorn {
 				continue
 			}
@@ -160,32 +157,77 @@ func (s *cutStates) completeCube(cube guard.Cube, mode lossMode) persistence.Set
 	return crash
 }
 
-// listAllCrashes returns each state of graph with each set of markNodes that it permits, or nil if there are more than limit.
-func listAllCrashes(graph *persistence.Graph, markNodes []persistence.Node, limit int) (crashes []persistence.Set) {
-	persistNodes := graph.NewPersistSet()
-	if persistNodes.CountNodes() > limit/8 {
+// listAllSubsets returns each subset of nodes that some crash has, or nil if there are more than limit.
+func listAllSubsets(graph *persistence.Graph, nodes []persistence.Node, limit int) (subsets [][]persistence.Node) {
+	if len(nodes) >= limit { // The empty set and each prefix of the topological order are subsets.
 		return nil
 	}
-	for state := range graph.EnumerateStates() {
-		first, smallest := len(crashes), slices.Clone(state)
-		graph.CloseDownward(smallest)
-		crashes = append(crashes, smallest)
-		for _, mark := range markNodes {
-			for _, crash := range crashes[first:min(len(crashes), limit+1)] {
-				extended := slices.Clone(crash)
-				extended.Add(mark)
-				graph.CloseDownward(extended)
-				persisted := slices.Clone(extended)
-				persisted.Intersect(persistNodes)
-				isEqual := func(other persistence.Set) bool { return slices.Equal(other, extended) }
-				if slices.Equal(persisted, state) && !slices.ContainsFunc(crashes[first:], isEqual) {
-					crashes = append(crashes, extended)
-				}
-			}
-		}
-		if len(crashes) > limit {
-			return nil
+	class := graph.NewClass()
+	var decideNodes func(included, undecided []persistence.Node)
+	// Nodes are decided in topological order, so only exclusions constrain the remaining ones.
+	decideNodes = func(included, undecided []persistence.Node) {
+		switch {
+		case len(subsets) > limit:
+		case len(undecided) == 0:
+			subsets = append(subsets, slices.Clone(included))
+		case class.Excludes(undecided[0]):
+			decideNodes(included, undecided[1:])
+		default:
+			decideNodes(append(included, undecided[0]), undecided[1:])
+			defer class.Undo(class.GetMark())
+			class.Exclude(undecided[0])
+			decideNodes(included, undecided[1:])
 		}
 	}
-	return crashes
+	if decideNodes(nil, slices.Sorted(slices.Values(nodes))); len(subsets) > limit {
+		return nil
+	}
+	return subsets
+}
+
+// buildSmallestCrash returns the downward closure of nodes.
+func buildSmallestCrash(graph *persistence.Graph, nodes []persistence.Node) persistence.Set {
+	crash := graph.NewSet()
+	for _, node := range nodes {
+		crash.Add(node)
+	}
+	graph.CloseDownward(crash)
+	return crash
+}
+
+// iterateLostCallCrashes yields for each client call two crashes that lose only that call, or its data if it has any. One keeps
+// the next change of its rank, and the other all later changes that can persist without it.
+func iterateLostCallCrashes(graph *persistence.Graph) iter.Seq[persistence.Set] {
+	return func(yield func(persistence.Set) bool) {
+		nodesByCall := make([][]persistence.Node, len(graph.Trace.Calls))
+		for node := range graph.NewPersistSet().GetNodes() {
+			if call := graph.Trace.Events[graph.GetEvent(node)].Call; call != trace.None {
+				nodesByCall[call] = append(nodesByCall[call], node)
+			}
+		}
+		complete := buildFinalCrashes(graph)[0]
+		for _, nodes := range nodesByCall {
+			if len(nodes) == 0 {
+				continue
+			}
+			if data := slices.DeleteFunc(slices.Clone(nodes), func(node persistence.Node) bool { return !setsSector(graph, node) }); len(data) > 0 {
+				nodes = data
+			}
+			lost, latest := graph.NewSet(), slices.Clone(complete)
+			for _, node := range nodes {
+				lost.Add(node)
+			}
+			graph.CloseUpward(lost)
+			latest.Subtract(lost)
+			horizon := graph.GetEventNode(findHorizon(graph.Trace, graph.GetEvent(nodes[0])))
+			if !yield(latest) || !lost.Contains(horizon) && !yield(buildCrash(graph, []persistence.Node{horizon}, nodes)) {
+				return
+			}
+		}
+	}
+}
+
+func setsSector(graph *persistence.Graph, node persistence.Node) bool {
+	effects := graph.GetEffects(node)
+	return len(effects) > 0 && effects[0].Kind == persistence.SetSector
 }

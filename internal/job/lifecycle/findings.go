@@ -88,7 +88,11 @@ func (s *search) checkEntryPoint(crash persistence.Set) {
 		s.hasRecoveryLimit, s.layerLimit = true, 0
 		return
 	}
-	if failures := evaluate(crash); len(failures) > 0 && len(listFailures(program, crash)) == 0 {
+	failures, limits := task.RunProgram(program.UseEntryPoint(), s.builder.Build(crash).GetDisks(), newCutPredicate(s.graph, crash))
+	if len(limits) > 0 {
+		s.addLimit(limits[0], s.table.NewSingleton(crash))
+	}
+	if len(failures) > 0 && len(listFailures(program, crash)) == 0 {
 		failure := slices.MinFunc(failures, finding.CompareFailures)
 		found := s.explainFailure(crash, failure, site, evaluate)
 		attributeToEntryPoint(&found, program)

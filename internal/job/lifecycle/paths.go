@@ -13,21 +13,15 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-const (
-	// pathNodeLimit is the size of the largest graph whose recovery is explored again to find its paths.
-	pathNodeLimit = 5000
-	// pathRunBudget limits the runs of one task.
-	pathRunBudget = 256
+// undecidedPathReason is the task.LimitError.Reason of the crashes on a path of recovery that has no representative.
+const undecidedPathReason = "no first crash was found for a path of recovery (solver budget)"
 
-	undecidedPathText = "paths of recovery without a representative, because the solver exceeded its budget"
-)
+// pathSolverBudget limits the search for a crash on one path. It is a variable so that a test can lower it.
+var pathSolverBudget = classSolverBudget
 
 // findPathCrashes explores recovery on lazy disks, and returns one crash per distinct sequence of
 // changes and syncs that a task of each phase makes.
 func (s *search) findPathCrashes() (crashes []persistence.Set) {
-	if s.graph.GetNodeCount() > pathNodeLimit {
-		return nil
-	}
 	// Each run fails with its path as the damage, so the leaves are the paths. In an oracle phase a failure ends nothing.
 	var program task.Program
 	for _, phase := range s.program.Recovery {
@@ -41,19 +35,21 @@ func (s *search) findPathCrashes() (crashes []persistence.Set) {
 		}
 		program.Oracle = append(program.Oracle, phase)
 	}
-	table := guard.NewTable(s.graph)
-	classes, err := explore.FindClasses(table, program, explore.Options{RunBudget: pathRunBudget})
+	classes, err := explore.FindClasses(s.table, program, explore.Options{RunBudget: s.runBudget})
 	s.err, s.result.RunCount = errors.Join(s.err, err), s.result.RunCount+classes.RunCount
-	solver := table.NewSolver()
+	solver := s.table.NewSolver()
 	for _, leaf := range classes.Leaves {
+		if leaf.Limit != nil {
+			s.addLimit(*leaf.Limit, leaf.Guard)
+		}
 		if leaf.Failure == nil || s.hasFeature(leaf.Failure.Damage) {
 			continue
 		}
 		var cube guard.Cube
-		switch solver.Solve(leaf.Guard, memberSolverBudget, &cube) {
+		switch solver.Solve(leaf.Guard, pathSolverBudget, &cube) {
 		case guard.Unsatisfiable:
 		case guard.Unknown:
-			s.addCoverage(undecidedPathText, 1, "")
+			s.addLimit(task.LimitError{Reason: undecidedPathReason, Source: "recovery"}, leaf.Guard)
 		case guard.Satisfiable:
 			s.addFeature(leaf.Failure.Damage)
 			crashes = append(crashes, buildCrash(s.graph, cube.In, cube.Out))

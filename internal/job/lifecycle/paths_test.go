@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/job/protocol"
-	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-func TestUndecidedRecoveryPathIsInTheCoverage(t *testing.T) {
+func TestUndecidedRecoveryPathIsALimit(t *testing.T) {
 	const source = `def run(io, rank):
     file = io.create("/a", stripe_count = 1)
     for _ in range(3):
@@ -18,13 +18,13 @@ func TestUndecidedRecoveryPathIsInTheCoverage(t *testing.T) {
     io.close(file)
     io.unlink("/a")
 `
-	defer func() { memberSolverBudget = pointSolverBudget }()
-	for _, memberSolverBudget = range []int{pointSolverBudget, 0} {
+	defer func() { pathSolverBudget = classSolverBudget }()
+	for _, pathSolverBudget = range []int{classSolverBudget, 0} {
 		graph, program := recordScript(t, source)
 		result := testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{}, Features{}))(t)
-		hasEntry := slices.ContainsFunc(result.Coverage, func(entry report.CoverageEntry) bool { return entry.Text == undecidedPathText })
-		if hasEntry != (memberSolverBudget == 0) {
-			t.Errorf("budget %d: the coverage is %v", memberSolverBudget, result.Coverage)
+		hasLimit := slices.ContainsFunc(result.Limits, func(limit task.LimitError) bool { return limit.Reason == undecidedPathReason })
+		if hasLimit != (pathSolverBudget == 0) {
+			t.Errorf("budget %d: the limits are %v", pathSolverBudget, result.Limits)
 		}
 	}
 }

@@ -52,8 +52,13 @@ func (r *Runner) learnPreimages(scenario *scenarioView, runBudget int64) error {
 			}
 		}
 	}
+	_, err := r.exploreOracle(scenario, runBudget)
+	return err
+}
+
+// exploreOracle runs the application's oracle of scenario on all first crashes.
+func (r *Runner) exploreOracle(scenario *scenarioView, runBudget int64) (explore.Result, error) {
 	r.raisePreimageLevel(scenario, oraclePreimages)
 	program := task.Program{Recovery: r.program.Recovery, Oracle: scenario.oracle}
-	_, err := explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
-	return err
+	return explore.FindClasses(guard.NewTable(r.graph), program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
 }

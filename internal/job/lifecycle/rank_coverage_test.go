@@ -8,6 +8,9 @@ import (
 )
 
 func TestSearchFindsAMissingSyncInEachGroupOfRanks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each search has over 1,000 restarts")
+	}
 	const rankCount, stepCount = 14, 8
 	graph, _ := recordScript(t, scriptPrelude+fmt.Sprintf(redoSource, rankCount, stepCount, "False"))
 	groups := ownership.GroupRanks(newRankIndex(graph).sizes, rankGroupSize)
@@ -16,8 +19,11 @@ func TestSearchFindsAMissingSyncInEachGroupOfRanks(t *testing.T) {
 	}
 	for _, ranks := range groups {
 		condition := fmt.Sprintf("rank == %d", ranks[len(ranks)-1])
-		if !searchAndReplay(t, scriptPrelude+fmt.Sprintf(redoSource, rankCount, stepCount, condition), true) {
-			t.Errorf("the sync is skipped if %s: expected a finding", condition)
-		}
+		t.Run(condition, func(t *testing.T) {
+			t.Parallel()
+			if !searchAndReplay(t, scriptPrelude+fmt.Sprintf(redoSource, rankCount, stepCount, condition), true) {
+				t.Errorf("the sync is skipped if %s: expected a finding", condition)
+			}
+		})
 	}
 }

@@ -1,8 +1,8 @@
 package lifecycle
 
 import (
-	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -108,8 +108,33 @@ func (index *rankIndex) listStates(crash persistence.Set) []rankState {
 	return states
 }
 
+// iterateAllCrashes yields a crash for each state of each rank that has at most limit, counting the shared nodes.
+// The first crashes combine one state of every rank, which covers most states of ranks that make the same calls.
+func (index *rankIndex) iterateAllCrashes(graph *persistence.Graph, limit int) iter.Seq[persistence.Set] {
+	return func(yield func(persistence.Set) bool) {
+		var combined, single [][]persistence.Node
+		for rank := range index.sizes {
+			for position, subset := range listAllSubsets(graph, slices.Concat(index.nodes[rank], index.nodes[len(index.sizes)]), limit) {
+				if position == len(combined) {
+					combined = append(combined, nil)
+				}
+				combined[position], single = append(combined[position], subset...), append(single, subset)
+			}
+		}
+		for _, subset := range slices.Concat(combined, single) {
+			if !yield(buildSmallestCrash(graph, subset)) {
+				return
+			}
+		}
+	}
+}
+
+// hasNewRankState reports whether divideByRank would keep a member with crash.
+func (c *classSearch) hasNewRankState(crash persistence.Set) bool {
+	return c.ranks == nil || slices.ContainsFunc(c.ranks.listStates(crash), func(state rankState) bool { return !c.hasRankState[state] })
+}
+
 // divideByRank replaces each member by members for groups of the ranks whose state no earlier member has, of any call.
-// The result is in the order of the ranks, so that a part needs the preimages of few.
 func (c *classSearch) divideByRank(members []classMember) (divided []classMember) {
 	if c.ranks == nil {
 		return members
@@ -126,7 +151,6 @@ func (c *classSearch) divideByRank(members []classMember) (divided []classMember
 			divided[len(divided)-1].ranks = append(divided[len(divided)-1].ranks, rank)
 		}
 	}
-	slices.SortStableFunc(divided, func(a, b classMember) int { return cmp.Compare(a.ranks[0], b.ranks[0]) })
 	return divided
 }
 

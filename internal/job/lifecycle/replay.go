@@ -26,11 +26,16 @@ type Runner struct {
 	explorationCost int64
 	// preimageLevels is indexed by rank. The key ownership.Shared stands for all ranks.
 	preimageLevels map[int]preimageLevel
+	// passedEntryPoints holds what findEntryPointFailure has passed during the current request.
+	passedEntryPoints map[entryPointKey]bool
 }
 
 // NewRunner returns a runner. It takes time linear in the size of graph.
 func NewRunner(graph *persistence.Graph, program task.Program) *Runner {
-	return &Runner{graph: graph, program: program, builder: image.NewBuilder(graph), preimageLevels: map[int]preimageLevel{}}
+	return &Runner{
+		graph: graph, program: program, builder: image.NewBuilder(graph),
+		preimageLevels: map[int]preimageLevel{}, passedEntryPoints: map[entryPointKey]bool{},
+	}
 }
 
 func newCutPredicate(graph *persistence.Graph, crash persistence.Set) func(event int32) bool {
@@ -57,6 +62,7 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 		return result, fmt.Errorf("the target has no restart scenario %q for this trace", request.Restart.Scenario)
 	}
 	var second *secondTrace
+	clear(r.passedEntryPoints)
 	err = useDisks(r.builder.Build(request.Set), request.Directory, func(disks []disk.Disk) {
 		second, result = r.recordRestart(request.Set, disks, r.selectRanks(&r.program.Scenarios[index], request.Restart.Ranks))
 	})

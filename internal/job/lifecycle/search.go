@@ -17,15 +17,8 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// The budgets of a search. See journal/life-cycle.md.
-const (
-	// The candidates together may have baseProbeBudget nodes, plus probeBudgetFactor times those of the graph.
-	baseProbeBudget, probeBudgetFactor = 150_000, 2
-	// The scenarios together may cost baseScenarioBudget task runs and events, plus 1/scenarioBudgetDivisor per node of the graph.
-	baseScenarioBudget, scenarioBudgetDivisor = 30_000, 4
-	// imageCostDivisor converts the nodes of a first crash to the cost of copying its image.
-	imageCostDivisor = 4
-)
+// imageCostDivisor converts the nodes of a first crash to the cost of copying its image.
+const imageCostDivisor = 4
 
 // representative is a crash on which one scenario runs.
 type representative struct {
@@ -73,6 +66,7 @@ type search struct {
 
 // Search evaluates the life cycle after representative crashes. It adds to features.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
+	clear(r.passedEntryPoints)
 	s := &search{
 		Runner: r, features: features, layerLimit: task.LayerCount, runBudget: request.RunBudget, table: guard.NewTable(r.graph),
 		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
@@ -171,28 +165,19 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 
 func (s *search) selectRepresentatives() {
 	var earlier []persistence.Set
-	persistNodes, budget := s.graph.NewPersistSet(), int64(baseProbeBudget+probeBudgetFactor*s.graph.GetNodeCount())
 	for crash := range s.listCandidates() {
-		state := slices.Clone(crash)
-		state.Intersect(persistNodes)
-		if slices.ContainsFunc(earlier, func(other persistence.Set) bool { return slices.Equal(other, state) }) {
+		if slices.ContainsFunc(earlier, func(other persistence.Set) bool { return slices.Equal(other, crash) }) {
 			continue
 		}
-		size := s.initialSize + int64(crash.CountNodes())
-		if budget -= size; budget < 0 && len(earlier) > 0 {
-			s.addCoverage("the budget ended the selection of representatives before the end of the trace", 0, "")
-			return
-		}
-		earlier = append(earlier, state)
-		if s.evaluateCandidate(crash, size); s.layerLimit == 0 || s.err != nil {
+		earlier = append(earlier, crash)
+		if s.evaluateCandidate(crash, s.initialSize+int64(crash.CountNodes())); s.layerLimit == 0 || s.err != nil {
 			return
 		}
 	}
 }
 
-// runScenarios takes the scenarios in turn, so that each gets a share of the budget.
+// runScenarios takes the scenarios in turn, so that a finding has an early representative.
 func (s *search) runScenarios() {
-	budget := int64(baseScenarioBudget + s.graph.GetNodeCount()/scenarioBudgetDivisor)
 	for round, hasMore := 0, true; hasMore; round++ {
 		hasMore = false
 		for index, list := range s.representatives {
@@ -201,13 +186,9 @@ func (s *search) runScenarios() {
 				continue
 			}
 			hasMore = true
-			if cost := list[round].size / imageCostDivisor; cost > budget {
-				s.addSkippedScenario("restarts that were left out, because they exceed the budget", 1, scenario)
-			} else {
-				scenario := s.selectRanks(scenario, nil)
-				second, result := s.recordRestart(list[round].crash, s.builder.Build(list[round].crash).GetDisks(), scenario)
-				budget -= cost + s.evaluateRestart(classMember{crash: list[round].crash, class: guard.False}, scenario, second, result)
-			}
+			crash, view := list[round].crash, s.selectRanks(scenario, nil)
+			second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), view)
+			s.evaluateRestart(classMember{crash: crash, class: guard.False}, view, second, result)
 		}
 	}
 }
@@ -251,8 +232,11 @@ func (s *search) addLimit(limit task.LimitError, class guard.Guard) {
 	s.limits[limit] = append(s.limits[limit], class)
 }
 
-// addClassLimit is addLimit for the class of member.
+// addClassLimit is addLimit for the class of member, or for its crash if the class is guard.False.
 func (s *search) addClassLimit(limit task.LimitError, member classMember) {
+	if !s.isPart && member.class == guard.False {
+		member.class = s.table.NewSingleton(member.crash)
+	}
 	if added := (protocol.ClassLimit{Limit: limit, ClassIndex: member.classIndex}); !s.isPart {
 		s.addLimit(limit, member.class)
 	} else if !slices.Contains(s.result.ClassLimits, added) {
@@ -279,7 +263,7 @@ func (s *search) setFailedLayer(layer task.Layer) {
 func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 	disks := s.builder.Build(crash).GetDisks()
 	calls, result := traceRecovery(disks, s.program.Recover)
-	if !hasPassed(result) || len(s.addFeatures("entry point", s.listDeviations(crash, calls))) > 0 {
+	if !hasPassed(result) || s.addFeature("entry point\x00"+s.describeDeviation(s.builder.Build(crash).GetDisks(), calls)) {
 		if s.checkEntryPoint(crash); !hasPassed(result) {
 			return
 		}
@@ -332,19 +316,17 @@ func (s *search) addRepresentative(scenarioIndex int, added representative, allF
 }
 
 // evaluateRestart takes the results of recordRestart, evaluates all second crashes, and returns the runs and events. If
-// these exceed a limit, the class of member becomes unexplorable. It is guard.False for a scenario that a job can pass without.
+// these exceed a limit, the class of member becomes unexplorable.
 func (s *search) evaluateRestart(member classMember, scenario *scenarioView, second *secondTrace, result protocol.ReplayResult) int64 {
-	crash, class := member.crash, member.class
 	if second == nil && scenario.ranks != nil {
 		s.result.HasDependentRanks = true
 		return 0
 	}
 	if len(result.Failures) > 0 {
-		s.addScenarioFinding(crash, scenario, result.Failures[0])
+		s.addScenarioFinding(member.crash, scenario, result.Failures[0])
 		return 0
 	}
 	if second == nil {
-		s.addLimit(result.Limits[0], s.table.NewSingleton(crash))
 		s.addClassLimit(result.Limits[0], member)
 		return task.MaximumDiskCalls
 	}
@@ -360,13 +342,10 @@ func (s *search) evaluateRestart(member classMember, scenario *scenarioView, sec
 		return 0
 	}
 	for _, category := range categories {
-		switch {
-		case category.Finding != nil:
+		if category.Finding != nil {
 			s.addSecondCrashFinding(second, *category.Finding)
-		case class != guard.False:
+		} else {
 			s.addClassLimit(task.LimitError{Reason: "after a second crash, " + category.Limit.Reason, Source: category.Limit.Source}, member)
-		default:
-			s.addSkippedScenario("restarts that exceeded a limit, so that not all their second crashes were evaluated", 1, scenario.Scenario)
 		}
 	}
 	if len(categories) == 0 {

@@ -1,51 +1,105 @@
 package lifecycle
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// findEntryPointFailure runs Recover, which may trust what an earlier recovery has stored, on a kill and a power
-// loss after each change that follows start. The class engine has passed them with the recovery phases.
+// entryPointKey describes a second crash by the change that it follows.
+type entryPointKey struct {
+	diskSite, callSite trace.Site
+	isPowerLoss        bool
+	// deviation is the result of describeDeviation, if hasDeviation is set.
+	deviation    string
+	hasDeviation bool
+}
+
+// iterateEntryPointCrashes yields a kill and a power loss after each change that follows start.
+// The many restarts of a scenario with a classifier share those of each call site.
+func (s *secondTrace) iterateEntryPointCrashes(start persistence.Node) iter.Seq2[entryPointKey, persistence.Set] {
+	return func(yield func(entryPointKey, persistence.Set) bool) {
+		t, recovered := s.graph.Trace, s.graph.NewSet() // A power loss keeps all changes of the recovery.
+		for node := range s.graph.NewPersistSet().GetNodes() {
+			event := s.graph.GetEvent(node)
+			if event < s.recoveryEnd {
+				recovered.Add(node)
+			}
+			if first, _ := s.graph.GetPersistNodes(event); node != first || !s.graph.Precedes(start, node) {
+				continue
+			}
+			key := entryPointKey{diskSite: getSite(t, t.Events[event].Site)}
+			if call := t.Events[event].Call; call != trace.None {
+				key.callSite = getSite(t, t.Calls[call].Site)
+			}
+			if s.scenario.BuildClassifier != nil && s.runner.passedEntryPoints[key] {
+				continue
+			}
+			kill := buildCrash(s.graph, []persistence.Node{node}, nil)
+			if !yield(key, kill) {
+				return
+			}
+			powerLoss := slices.Clone(recovered)
+			powerLoss.Add(node)
+			s.graph.CloseDownward(powerLoss)
+			if key.isPowerLoss = true; !slices.Equal(powerLoss, kill) && !yield(key, powerLoss) {
+				return
+			}
+		}
+	}
+}
+
+// findEntryPointFailure runs Recover, which may trust what an earlier recovery has stored, on iterateEntryPointCrashes.
+// The class engine has passed them with the recovery phases, so the oracle runs once per site and deviation from those.
+// That of a scenario with a classifier runs once per deviation.
 func (s *secondTrace) findEntryPointFailure(start persistence.Node) explain.Category {
-	builder, program := image.NewBuilder(s.graph), s.program.UseEntryPoint()
-	listFailures := func(crash persistence.Set) []task.Failure {
+	builder, program, passed := image.NewBuilder(s.graph), s.program.UseEntryPoint(), s.runner.passedEntryPoints
+	runProgram := func(crash persistence.Set) ([]task.Failure, []task.LimitError) {
 		hasExecuted := s.hasExecuted
 		if hasExecuted == nil {
 			hasExecuted = newCutPredicate(s.graph, crash)
 		}
-		failures, _ := task.RunProgram(program, builder.Build(crash).GetDisks(), hasExecuted)
+		return task.RunProgram(program, builder.Build(crash).GetDisks(), hasExecuted)
+	}
+	listFailures := func(crash persistence.Set) []task.Failure {
+		failures, _ := runProgram(crash)
 		return failures
 	}
 	fails := func(crash persistence.Set) bool { return crash.Contains(start) && len(listFailures(crash)) > 0 }
-	recovered := s.graph.NewSet() // A power loss keeps all changes of the recovery.
-	for node := range s.graph.NewPersistSet().GetNodes() {
-		if s.graph.GetEvent(node) < s.recoveryEnd {
-			recovered.Add(node)
-		}
-		if first, _ := s.graph.GetPersistNodes(s.graph.GetEvent(node)); node != first {
-			continue
-		}
-		powerLoss := slices.Clone(recovered)
-		powerLoss.Add(node)
-		s.graph.CloseDownward(powerLoss)
-		for _, crash := range []persistence.Set{buildCrash(s.graph, []persistence.Node{node}, nil), powerLoss} {
-			if !fails(crash) {
+	keys := map[entryPointKey]bool{}
+	for key, crash := range s.iterateEntryPointCrashes(start) {
+		keys[key] = true
+		if calls, result := traceRecovery(builder.Build(crash).GetDisks(), program.Recover); hasPassed(result) {
+			key.callSite, key.deviation, key.hasDeviation = trace.Site{}, s.runner.describeDeviation(builder.Build(crash).GetDisks(), calls), true
+			if s.scenario.BuildClassifier != nil {
+				key.diskSite, key.isPowerLoss = trace.Site{}, false
+			}
+			if passed[key] {
 				continue
 			}
+		}
+		failures, limits := runProgram(crash)
+		if len(failures) > 0 {
 			witness, cause := finding.Explain(s.graph, crash, fails)
 			found := finding.Build(s.graph, slices.MinFunc(listFailures(witness), finding.CompareFailures), witness, []finding.Cause{cause})
 			attributeToEntryPoint(&found, program)
 			return explain.Category{Finding: &found, Witness: witness}
 		}
+		if len(limits) > 0 {
+			return explain.Category{Limit: &limits[0]}
+		}
+		passed[key] = true
 	}
+	maps.Copy(passed, keys)
 	return explain.Category{}
 }
 

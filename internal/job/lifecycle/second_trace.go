@@ -185,9 +185,8 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 	if !s.scenario.isIndependent() {
 		return []explain.Category{{Limit: &task.LimitError{Reason: dependentRanksReason}}}, classes.RunCount, err
 	}
-	// Whole images are expensive, so only the workload without calls, which every suite has, pays for them.
-	if err == nil && len(classes.Leaves) == 0 && len(s.runner.graph.Trace.Calls) == 0 && s.program.Recover != nil {
-		if found := s.findEntryPointFailure(start); found.Finding != nil {
+	if err == nil && len(classes.Leaves) == 0 && s.program.Recover != nil {
+		if found := s.findEntryPointFailure(start); found.Finding != nil || found.Limit != nil {
 			categories = append(categories, found)
 		}
 	}

@@ -34,6 +34,9 @@ type capturedVariable struct {
 type frame struct {
 	function *closure
 	depth    int
+	// caller is nil in the outermost frame, and has made this one at callPosition.
+	caller       *frame
+	callPosition syntax.Position
 	// locals is copied before a write unless ownsLocals is set, because other flows share it.
 	locals     []value
 	ownsLocals bool
@@ -166,6 +169,7 @@ func (e *evaluator) runClosure(function *closure, positional []value, keywords [
 	}
 	callee := &frame{
 		function: function, depth: caller.depth + 1, locals: e.bindParameters(function, positional, keywords), ownsLocals: true,
+		caller: caller, callPosition: position,
 	}
 	for index, binding := range function.definition.Locals {
 		if binding.Scope == resolve.Cell {

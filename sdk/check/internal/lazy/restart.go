@@ -184,7 +184,7 @@ func (e *evaluator) callForEachInOrder(arguments []value) value {
 func (e *evaluator) callAttempt(function value, positional []value, keywords []starlark.Tuple) value {
 	caller, outer, position := e.frame, e.restart.attemptFrame, e.position
 	defer func() { e.restart.attemptFrame = outer }()
-	attempt := &frame{depth: caller.depth}
+	attempt := &frame{depth: caller.depth, caller: caller, callPosition: position}
 	e.frame, e.restart.attemptFrame = attempt, attempt
 	result := e.joinFlows(&attempt.returnTarget, func() value {
 		e.callValue(function, positional, keywords)

@@ -29,6 +29,15 @@ func (r *restartState) getLatestCall() recordedCall {
 	return r.calls[len(r.calls)-1]
 }
 
+// describeCallStack returns the positions of the calls in progress, innermost first.
+func (e *evaluator) describeCallStack() string {
+	description := e.position.String()
+	for current := e.frame; current.caller != nil; current = current.caller {
+		description += " " + current.callPosition.String()
+	}
+	return description
+}
+
 // recordCall follows a successful call that changes or syncs the file system. It compares selectors to omit the predecessors that
 // another call always follows. The classes of those are empty, which the solver would have to prove over the files of all ranks.
 func (e *evaluator) recordCall(name, path string, isChange bool) value {
@@ -36,7 +45,7 @@ func (e *evaluator) recordCall(name, path string, isChange bool) value {
 	if e.admitPath(path, isChange); !r.ListsChanges {
 		return starlark.None
 	}
-	current := starlark.String(e.position.String() + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), ""))
+	current := starlark.String(e.describeCallStack() + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), ""))
 	predecessors := r.precedingCall.latest
 	if hasConjunctPrefix(selector, r.precedingCall.selector) {
 		predecessors = r.precedingCall.description

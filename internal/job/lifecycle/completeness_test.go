@@ -1,0 +1,182 @@
+package lifecycle
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// moveSource takes the number of ranks, the number of checkpoint steps, and the size of the file that it then moves.
+const moveSource = `ranks = %d
+def setup(io):
+    io.mkdir("/scratch")
+    io.mkdir("/archive")
+def run(io, rank):
+    for step in range(%d):
+        io.checkpoint("/checkpoints", step, io.pattern("%%d/%%d" %% (step, rank), 100000), keep = 2)
+    if rank == 0:
+        file = io.create("/scratch/summary")
+        io.write(file, 0, io.pattern("summary", %d))
+        io.fsync(file)
+        io.fsync_dir("/scratch")
+        io.rename("/scratch/summary", "/archive/summary")
+`
+
+func runSearch(t *testing.T, graph *persistence.Graph, program task.Program) protocol.LifecycleResult {
+	t.Helper()
+	return testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{}, Features{}))(t)
+}
+
+func refuseInterruptedMove(disks []disk.Disk) error {
+	for _, local := range disks {
+		if names, _ := local.List("/intents"); len(names) > 0 {
+			return errors.New("a move is in progress")
+		}
+	}
+	return stripefs.Recover(disks)
+}
+
+func TestLastOfManyScenariosRuns(t *testing.T) {
+	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 8_000_000))
+	scenario := task.Scenario{Name: "use", Layer: task.Filesystem, Run: func(task.Restart) (*trace.Trace, error) {
+		return &trace.Trace{Events: make([]trace.Event, 10_000)}, nil
+	}}
+	program.Scenarios = slices.Repeat([]task.Scenario{scenario}, 10)
+	for index := range program.Scenarios {
+		program.Scenarios[index].Name += fmt.Sprint(index)
+	}
+	program.Scenarios[9].Run = func(task.Restart) (*trace.Trace, error) { return nil, errors.New("unusable") }
+	if result := runSearch(t, graph, program); len(result.Findings) != 1 {
+		t.Errorf("got %d findings, expected that of the last scenario", len(result.Findings))
+	}
+}
+
+func TestLimitAfterASecondCrashIsUnexplorable(t *testing.T) {
+	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
+	program.Scenarios = program.Scenarios[:1]
+	program.Scenarios[0].BuildOracle = func(*trace.Trace, task.Restart) ([]task.Phase, error) {
+		run := func(task.Context, string) error { return &task.LimitError{Reason: "endless loop"} }
+		return []task.Phase{{Name: "loop", Keys: []string{""}, Run: run}}, nil
+	}
+	if limits := runSearch(t, graph, program).Limits; len(limits) != 1 || limits[0].Reason != "after a second crash, endless loop" {
+		t.Errorf("the limits are %v, expected that of the second crash", limits)
+	}
+}
+
+func TestRecoverRunsAfterSecondCrashes(t *testing.T) {
+	for _, lockErr := range []error{errors.New("locked"), &task.LimitError{Reason: "endless wait"}} {
+		graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
+		program.Scenarios = program.Scenarios[:1]
+		program.Recover = func(disks []disk.Disk) error {
+			if disks[0].Create("/lock") != nil {
+				return lockErr
+			}
+			return errors.Join(stripefs.Recover(disks), disks[0].Unlink("/lock"))
+		}
+		_, isLimit := errors.AsType[*task.LimitError](lockErr)
+		if result := runSearch(t, graph, program); (len(result.Limits) > 0) != isLimit || (len(result.Findings) > 0) == isLimit {
+			t.Errorf("%v: got %d findings and the limits %v", lockErr, len(result.Findings), result.Limits)
+		}
+	}
+}
+
+func TestRecoverRunsOnTheLastMoveOfALargeTrace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the traces are large")
+	}
+	for executionIndex, source := range []string{fmt.Sprintf(moveSource, 16, 3, 5000), fmt.Sprintf(moveSource, 1, 0, 12_000_000)} {
+		graph, program := recordScript(t, source)
+		graph.Trace.Execution.Index, program.Recover, program.Scenarios = executionIndex, refuseInterruptedMove, nil
+		if result := runSearch(t, graph, program); len(result.Findings) != 1 {
+			t.Errorf("execution %d has %d findings, expected 1", executionIndex, len(result.Findings))
+		}
+	}
+}
+
+func TestExplicitEngineRunsRecover(t *testing.T) {
+	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
+	program.Recover = refuseInterruptedMove
+	judge, verdictCounts := explore.NewImageJudge(graph, program), map[bool]int{}
+	for state := range graph.EnumerateStates() {
+		verdictCounts[slices.ContainsFunc(testutil.RequireValue(judge.JudgeImage(state))(t), func(rejection explore.Rejection) bool {
+			return len(rejection.Executed)+len(rejection.NotExecuted) == 0
+		})]++
+	}
+	if len(verdictCounts) != 2 {
+		t.Errorf("the verdicts are %v, expected states that fail at all cuts and others", verdictCounts)
+	}
+}
+
+func TestScenariosUseALargeFile(t *testing.T) {
+	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 34_000_000))
+	runner, crash := NewRunner(graph, program), buildFinalCrashes(graph)[0]
+	index := slices.IndexFunc(program.Scenarios, func(scenario task.Scenario) bool { return scenario.Name == "overwrite" })
+	second, result := runner.recordRestart(crash, runner.builder.Build(crash).GetDisks(), runner.selectRanks(&program.Scenarios[index], nil))
+	opensFile := func(call trace.Call) bool { return call.Name == "open" && call.Path == "/archive/summary" }
+	if second == nil || !slices.ContainsFunc(second.recorded.Calls, opensFile) {
+		t.Errorf("the scenario does not open the file; its result is %+v", result)
+	}
+}
+
+func TestStartupScenariosFollowAWorkloadWithCalls(t *testing.T) {
+	graph, program := recordScript(t, "def setup(io):\n    io.create('/a')\ndef run(io, rank):\n    io.mkdir('/b')\n")
+	result := runSearch(t, graph, program)
+	if len(result.Findings)+len(result.Limits) > 0 || len(result.Coverage) != 1 || !slices.Contains(result.Coverage[0].Items, "kill") {
+		t.Errorf("the result is %+v, expected a pass of the scenario kill", result)
+	}
+}
+
+func TestAllCrashesAreCounted(t *testing.T) {
+	graph, _ := recordScript(t, strings.Replace(readScript(t, "middle_step"), "1100", "130", 1))
+	nodes := slices.Collect(graph.NewPersistSet().GetNodes())
+	for limit, expected := range map[int]int{130: 0, 131: 131} {
+		if count := len(listAllSubsets(graph, nodes, limit)); count != expected {
+			t.Errorf("limit %d: got %d crashes, expected %d", limit, count, expected)
+		}
+	}
+}
+
+func readScript(t *testing.T, name string) string {
+	return string(testutil.RequireValue(os.ReadFile("testdata/" + name + ".star"))(t))
+}
+
+func TestSecondCrashOfRestartIsFoundAmongManyCrashes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each script has hundreds of restarts")
+	}
+	log := readScript(t, "preallocated_log")
+	for name, source := range map[string]string{
+		"middle step": readScript(t, "middle_step"), "dependent check": readScript(t, "dependent_check"),
+		"shared helper": readScript(t, "shared_helper"), "independent ranks": log,
+		"lost write": strings.NewReplacer("ranks = 2", "ranks = 1", "8192", "12288").Replace(log),
+	} {
+		t.Run(name, func(t *testing.T) {
+			graph, program := recordScript(t, source)
+			program.Scenarios = program.Scenarios[len(program.Scenarios)-1:]
+			if result := runSearch(t, graph, program); len(result.Findings) == 0 || len(result.Limits) > 0 {
+				t.Errorf("got %d findings and the limits %v, expected a finding and no limit", len(result.Findings), result.Limits)
+			}
+		})
+	}
+}
+
+func TestScenariosStayWithinTheLimitsOfPathsAndSteps(t *testing.T) {
+	for _, name := range []string{"long_path", "largest_step"} {
+		graph, program := recordScript(t, readScript(t, name))
+		if result := runSearch(t, graph, program); len(result.Findings)+len(result.Limits) > 0 {
+			t.Errorf("%s has %d findings and the limits %v, expected none", name, len(result.Findings), result.Limits)
+		}
+	}
+}

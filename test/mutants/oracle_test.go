@@ -1,0 +1,104 @@
+package mutants
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/mutants/overlay"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// stepsSource takes keep.
+const stepsSource = `ranks = 2
+def run(io, rank):
+    for step in range(5):
+        io.checkpoint("/restart", step, io.pattern("%%d.%%d" %% (rank, step), 1000), keep = %d)
+`
+
+// rewriteSource takes the number of writes, their length and a last statement.
+const rewriteSource = `def run(io, rank):
+    file = io.create("/field", stripe_count = 2, stripe_size = 4096)
+    io.fsync_dir("/")
+    for step in range(%d):
+        io.fsync(file)
+        io.write(file, 0, io.pattern(str(step), %d))
+    %s
+`
+
+// truncateRaceSource takes the length of the first write and a second statement.
+const truncateRaceSource = `ranks = 2
+def setup(io):
+    io.write(io.create("/shared", stripe_count = 1), 0, io.pattern("old", 100))
+def run(io, rank):
+    file = io.open("/shared")
+    if rank == 0:
+        io.write(file, 0, io.pattern("new", %d))
+        %s
+    else:
+        io.truncate(file, 0)
+    io.barrier()
+    io.fsync(file)
+`
+
+func buildEditedTarget(t *testing.T, edits []overlay.Edit) string {
+	t.Helper()
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles a target")
+	}
+	targetPath := filepath.Join(t.TempDir(), "target")
+	if err := (Mutant{Edits: edits}).BuildTarget(t.Context(), targetPath); err != nil {
+		t.Fatal(err)
+	}
+	return targetPath
+}
+
+func newReadEdit(statement string) []overlay.Edit {
+	return newEdit("stripefs/client_data.go", "ReadSparse", "for start := 0;", statement+"; for start := 0;")
+}
+
+func TestOracleCoversAllRanksOptionsAndSizes(t *testing.T) {
+	t.Parallel()
+	getEdits := func(name string) []overlay.Edit { return testutil.RequireValue(FindMutant(name))(t).Edits }
+	for _, test := range []struct {
+		name, source, damage string
+		edits                []overlay.Edit
+	}{
+		{"only rank 0 is pruned", fmt.Sprintf(stepsSource, 1), "step not pruned", newEdit("checkpoint/prune.go", "pruneSteps",
+			"if err := removeStep(", `if _ = session.Unlink(path.Join(directory, name, "rank-0")); isStep { continue }; if err := removeStep(`)},
+		{"only keep=1 prunes", fmt.Sprintf(stepsSource, 2), "step not pruned",
+			newEdit("checkpoint/prune.go", "pruneSteps", "!isStep", "!isStep || len(keptSteps) > 1")},
+		{"keep is lowered before its declaration", fmt.Sprintf(stepsSource, 4), "retained step lost",
+			newEdit(saveFile, "Save", "options.Directory = details.Path", "options.Directory, options.Keep = details.Path, min(options.Keep, 2)")},
+		{"boundary read after many rewrites", fmt.Sprintf(rewriteSource, 20, 9000, "pass"), "wrong read result",
+			getEdits("read-fast-path-ignores-alignment")},
+		{"read of over 1 MiB", fmt.Sprintf(rewriteSource, 1, 1_100_000, "io.fsync(file)"), "wrong read result",
+			newReadEdit("buffer = buffer[:min(len(buffer), 1<<20)]")},
+		{"truncate races with two writes", fmt.Sprintf(truncateRaceSource, 3000, `io.write(file, 3000, "tail")`), "racing calls in neither order",
+			getEdits("write-ignores-racing-truncate")},
+		{"truncate races with a write of two transfers", fmt.Sprintf(truncateRaceSource, 64<<20+100, "pass"), "racing calls in neither order",
+			newEdit("stripefs/client_data.go", "Write", "return c.writeSegment(", `for len(data) > maximumTransferSize {
+				if err := c.writeSegment(file, data[:maximumTransferSize], offset); err != nil { return err }
+				data, offset = data[maximumTransferSize:], offset+maximumTransferSize }; return c.writeSegment(`)},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			result := runCheck(t, exitFailed, "--skip-fix-tests", "--target", buildEditedTarget(t, test.edits), writeWorkload(t, test.source))[0]
+			if !slices.ContainsFunc(result.Findings, func(found report.Finding) bool { return found.Damage == test.damage }) {
+				t.Errorf("the findings are %+v, expected the damage %q", result.Findings, test.damage)
+			}
+		})
+	}
+}
+
+// The file is never durable, so only the audit reads it with one call.
+func TestLimitOfAnAuditedReplayIsUnexplorable(t *testing.T) {
+	edits := newReadEdit(`if len(buffer) > 1<<20 { panic(&task.LimitError{Reason: "endless read"}) }`)
+	edits = append(edits, overlay.Edit{File: "stripefs/client_data.go", Old: "import (", New: `import ("lakemoor.example/crashcut/sdk/task";`})
+	source := fmt.Sprintf(rewriteSource, 1, 1_100_000, "pass") + "def check(io):\n    io.exists('/field') and io.read_file('/field')\n"
+	result := runCheck(t, exitUnknown, "--target", buildEditedTarget(t, edits), writeWorkload(t, source))[0]
+	if result.Status != report.Complete || len(result.Unexplorable) != 1 || result.Unexplorable[0].Reason != "endless read" {
+		t.Errorf("the job is %s with the unexplorable states %+v, expected those of the read", result.Status, result.Unexplorable)
+	}
+}
