@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -102,17 +103,25 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		if flags.reporting.isJSON {
 			conclusionOutput = output.stderr
 		}
-		conclusion, status := describeVerification(stored.Finding, analysis.SummarizeInputs(recorded, stored.Spec), jobReport, output.risks)
+		earlier := analysis.SummarizeInputs(recorded, stored.Spec)
+		earlier.AddCoverage(selectUnmarkedLabels(recorded, jobReport.Coverage.ListItems(report.UnmarkedLabels)))
+		conclusion, status := describeVerification(stored.Finding, earlier, jobReport, output.risks)
 		fmt.Fprintf(conclusionOutput, "\n%s\n", render.EscapeText(conclusion))
 		return withExitStatus(combineStatuses(status, getExitStatus(result)), nil)
 	}
 	return result
 }
 
+// selectUnmarkedLabels returns an entry with those of labels that recorded does not mark. A witness stores no coverage.
+func selectUnmarkedLabels(recorded *trace.Trace, labels []string) report.CoverageEntry {
+	marked := analysis.ListMarkedLabels(recorded)
+	isMarked := func(label string) bool { return slices.Contains(marked, label) }
+	return report.CoverageEntry{Kind: report.UnmarkedLabels, Items: slices.DeleteFunc(labels, isMarked)}
+}
+
 // describeVerification says "fixed" only on evidence. A change that renames a function gives the same
 // bug another ID, so the absence of the witness's ID proves nothing. earlier has the witness's configuration.
 func describeVerification(expected report.Finding, earlier report.Summary, current report.Report, risks triage.Risks) (string, exitStatus) {
-	earlier.Coverage = current.Coverage // A witness stores none.
 	subject, reason := "finding "+expected.ID, triage.ExplainMissingEvidence(expected, earlier, current)
 	switch {
 	case triage.HasFinding(current, expected):

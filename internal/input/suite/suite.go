@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -40,6 +41,14 @@ func (w Workload) GetSource() trace.Workload {
 func (w Workload) formatHeader() string {
 	return fmt.Sprintf("# crashcut check --metadata-model %s --storage-model %s --sector-size %d --seed %d\n",
 		w.MetadataModel, w.StorageModel, w.SectorSize, w.Seed)
+}
+
+// FormatScript returns Script with contract, unless that is empty, among the flags of its first line.
+func (w Workload) FormatScript(contract string) string {
+	if contract == "" {
+		return w.Script
+	}
+	return strings.Replace(w.Script, "\n", " --contract "+contract+"\n", 1)
 }
 
 // ReplaceModels returns w on other disks. An empty argument keeps that model.

@@ -3,6 +3,9 @@ package analysis
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
+	"unicode"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input/script"
@@ -21,19 +24,33 @@ const earlierTraceFormat report.CoverageKind = "earlier_trace_format"
 
 // SummarizeInputs returns the configuration of a job, and the coverage entries that follow from its trace alone.
 func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summary) {
-	source := script.ParseWorkload(recorded.Workload)
-	configuration := report.Configuration{
-		Engine:       spec.Options.Engine,
-		Models:       map[string]string{},
-		Contract:     spec.Options.Contract,
-		CheckHash:    hashCode(append([]byte(source.FormatReachableCode("check", "restart")), recorded.Checker...)),
-		WorkloadHash: hashCode([]byte(source.FormatReachableCode("ranks", "setup", "run"))),
+	source := script.ParseWorkload(recorded.Workload).IncludeIndirectWrites()
+	var checker []byte
+	if recorded.HasCheckerProgram() {
+		checker = recorded.Checker
 	}
 	if recorded.System.ProgramPath != "" {
-		configuration.CheckHash = hashCode([]byte(configuration.CheckHash + spec.Target.String()))
+		checker = slices.Concat(checker, spec.Target[:])
 	}
-	if configuration.WorkloadHash == "" {
-		configuration.WorkloadHash = digest.HashBytes(formatCalls(recorded)).String()
+	checkerHash, workload := hashCode(checker), []byte(source.FormatReachableCode("ranks", "setup", "run", "restart"))
+	if source.FormatReachableCode("run") == "" {
+		workload = append(workload, formatCalls(recorded)...)
+	}
+	configuration := report.Configuration{
+		Engine:         spec.Options.Engine,
+		Seed:           strconv.FormatUint(recorded.Workload.Seed, 10),
+		ExecutionLimit: recorded.Workload.ExecutionLimit,
+		Models:         map[string]string{},
+		Contract:       spec.Options.Contract,
+		CheckHash:      hashCode([]byte(source.FormatReachableCode("check", "restart") + checkerHash)),
+		AssertionHash:  hashCode([]byte(source.FormatReachableCode("check") + checkerHash)),
+		WorkloadHash:   digest.HashBytes(workload).String(),
+	}
+	if source.FormatReachableCode("restart") != "" {
+		configuration.RestartAssertionHash = hashCode([]byte(source.OmitFileChanges().IncludeIndirectWrites().FormatReachableCode("ranks", "restart")))
+	}
+	if checkerHash != "" {
+		configuration.MarksHash = hashLabels(ListMarkedLabels(recorded))
 	}
 	if spec.Target != (digest.Hash{}) {
 		configuration.Target = spec.Target.String()
@@ -67,15 +84,51 @@ func hashCode(code []byte) string {
 	return digest.HashBytes(code).String()
 }
 
-// formatCalls returns the program's own calls, process by process, so that the schedule does not change the result.
+// ListMarkedLabels returns the label of each mark in recorded, including those of its setup.
+func ListMarkedLabels(recorded *trace.Trace) (labels []string) {
+	for index := range recorded.Calls {
+		if call := &recorded.Calls[index]; call.Name == "mark" && call.Begin == trace.None {
+			labels = append(labels, call.Path)
+		}
+	}
+	for index := range recorded.Events {
+		if event := &recorded.Events[index]; event.Op == trace.Mark {
+			labels = append(labels, event.Name)
+		}
+	}
+	return labels
+}
+
+// hashLabels ignores order and digits, because a traced program's labels are its output, which may have times. It modifies labels.
+func hashLabels(labels []string) string {
+	for index, label := range labels {
+		labels[index] = strings.Join(strings.FieldsFunc(label, unicode.IsDigit), "")
+	}
+	slices.Sort(labels)
+	return hashCode(fmt.Appendf(nil, "%q", labels))
+}
+
+// formatCalls returns the program's own calls, process by process, each with the other processes of the program that it
+// has waited for. The interleaving of the processes does not change the result.
 func formatCalls(recorded *trace.Trace) []byte {
-	byProcess := make([][]byte, len(recorded.Processes))
+	byProcess, awaited := make([][]byte, len(recorded.Processes)), make([][]int32, len(recorded.Processes))
+	senders, hasCalls := map[int32]int32{}, len(recorded.Calls) > 0
+	addCall := func(process int32, name any, offset int64) {
+		slices.Sort(awaited[process])
+		byProcess[process], awaited[process] = fmt.Appendln(byProcess[process], name, offset, slices.Compact(awaited[process])), nil
+	}
 	for _, event := range recorded.Events {
-		if len(recorded.Calls) == 0 && event.Op.IsDiskCall() {
-			byProcess[event.Process] = fmt.Appendln(byProcess[event.Process], event.Op, event.Offset)
-		} else if event.Op == trace.CallBegin && recorded.Calls[event.Call].Parent == trace.None {
-			call := &recorded.Calls[event.Call]
-			byProcess[event.Process] = fmt.Appendln(byProcess[event.Process], call.Name, call.Offset)
+		switch {
+		case event.Op == trace.Send && (!hasCalls || int(event.Process) >= len(recorded.Servers)):
+			senders[event.Message] = event.Process
+		case event.Op == trace.Receive:
+			if sender, isOfProgram := senders[event.Message]; isOfProgram {
+				awaited[event.Process] = append(awaited[event.Process], sender)
+			}
+		case !hasCalls && (event.Op.IsDiskCall() || event.Op == trace.Mark):
+			addCall(event.Process, event.Op, event.Offset)
+		case event.Op == trace.CallBegin && recorded.Calls[event.Call].Parent == trace.None:
+			addCall(event.Process, recorded.Calls[event.Call].Name, recorded.Calls[event.Call].Offset)
 		}
 	}
 	return slices.Concat(byProcess...)

@@ -7,28 +7,44 @@ type Configuration struct {
 	Target        string `json:"target,omitempty"`
 	Engine        string `json:"engine,omitempty"`
 	EngineVersion string `json:"engine_version,omitempty"`
-	// Models maps the name of each server to its persistence model.
+	// Seed is decimal. It is empty in the reports of releases that recorded neither it nor ExecutionLimit.
+	Seed string `json:"seed,omitempty"`
+	// ExecutionLimit is the value of --executions, or 0 for the default.
+	ExecutionLimit int `json:"execution_limit,omitempty"`
+	// Models maps the name of each server to its persistence model. A suite has the kinds of servers whose model it does not vary.
 	Models map[string]string `json:"models,omitempty"`
 	// SectorSize is the smallest sector size of any server, in bytes.
 	SectorSize int    `json:"sector_size,omitempty"`
 	Contract   string `json:"contract,omitempty"`
-	// CheckHash is the hexadecimal hash of the checker, or of the code that the script's check can run.
+	// CheckHash is the hexadecimal hash of the checker, or of the code that the script's check and restart can run.
 	// It is empty if there is neither.
 	CheckHash string `json:"check_hash,omitempty"`
-	// WorkloadHash is that of the code that the script's setup and run can run, or else of the traced calls.
+	// AssertionHash is CheckHash without restart.
+	AssertionHash string `json:"assertion_hash,omitempty"`
+	// RestartAssertionHash is that of the code of restart without its file changes. It is empty if there is no restart.
+	RestartAssertionHash string `json:"restart_assertion_hash,omitempty"`
+	// MarksHash is that of the marked labels without their digits. It is set only if the check is a program, which
+	// neither reports unmarked labels nor continues past a failure.
+	MarksHash string `json:"marks_hash,omitempty"`
+	// WorkloadHash is that of the code that the script's setup, run and restart can run, and without a run, of the program's calls.
 	WorkloadHash string `json:"workload_hash,omitempty"`
 }
 
 // mergeConfigurations keeps, for each field, the value that is set. Units that set one field agree on it.
 func mergeConfigurations(a, b Configuration) Configuration {
 	return Configuration{
-		Target:        max(a.Target, b.Target),
-		Engine:        max(a.Engine, b.Engine),
-		EngineVersion: max(a.EngineVersion, b.EngineVersion),
-		Models:        mergeMaps(a.Models, b.Models),
-		SectorSize:    max(a.SectorSize, b.SectorSize),
-		Contract:      max(a.Contract, b.Contract),
-		CheckHash:     max(a.CheckHash, b.CheckHash),
-		WorkloadHash:  max(a.WorkloadHash, b.WorkloadHash),
+		Target:               max(a.Target, b.Target),
+		Engine:               max(a.Engine, b.Engine),
+		EngineVersion:        max(a.EngineVersion, b.EngineVersion),
+		Models:               mergeMaps(a.Models, b.Models),
+		SectorSize:           max(a.SectorSize, b.SectorSize),
+		Contract:             max(a.Contract, b.Contract),
+		CheckHash:            max(a.CheckHash, b.CheckHash),
+		Seed:                 max(a.Seed, b.Seed),
+		ExecutionLimit:       max(a.ExecutionLimit, b.ExecutionLimit),
+		AssertionHash:        max(a.AssertionHash, b.AssertionHash),
+		RestartAssertionHash: max(a.RestartAssertionHash, b.RestartAssertionHash),
+		MarksHash:            max(a.MarksHash, b.MarksHash),
+		WorkloadHash:         max(a.WorkloadHash, b.WorkloadHash),
 	}
 }

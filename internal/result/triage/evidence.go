@@ -3,10 +3,19 @@ package triage
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
+)
+
+const (
+	// classEngine searches all that the explicit engine does, and also second crashes and masked failures.
+	classEngine = "classes"
+	// checkDamage is the damage of a failure in check, as opposed to one in restart.
+	checkDamage = "check failed"
 )
 
 // ExplainMissingEvidence returns why the absence of finding from current does not prove that it was fixed,
@@ -16,33 +25,87 @@ func ExplainMissingEvidence(finding report.Finding, earlier report.Summary, curr
 		return "some states were not judged"
 	}
 	return cmp.Or(
-		compareConfigurations(task.Layer(finding.Layer), earlier.Configuration, current.Configuration),
+		compareSettings(earlier.Configuration, current.Configuration),
+		compareCode(finding, earlier.Configuration, current.Configuration),
 		compareCoverage(earlier.Coverage, current.Coverage),
 		findSuccessor(finding, earlier.Findings, current.Findings),
-		explainHiding(finding, current.Summary),
+		explainHiding(finding, earlier.Findings, current.Summary),
 	)
 }
 
-func compareConfigurations(layer task.Layer, earlier, current report.Configuration) string {
-	switch isSameWorkload := earlier.WorkloadHash == current.WorkloadHash; {
+// compareSettings returns why the search of current is not known to be at least as strong as that of earlier, or "".
+func compareSettings(earlier, current report.Configuration) string {
+	switch {
 	case earlier.WorkloadHash == "" || current.WorkloadHash == "":
 		return "one report comes from a release that recorded no configuration"
+	case earlier.Seed == "" || current.Seed == "":
+		return "one report comes from a release that did not record --seed and --executions"
+	case current.EngineVersion != "" && version.IsOlderEngine(current.EngineVersion):
+		return "the target links an older engine"
 	case !maps.Equal(earlier.Models, current.Models):
 		return "the persistence model differs"
 	case earlier.SectorSize != current.SectorSize:
 		return "the sector size differs"
 	case earlier.Contract != current.Contract:
 		return "the contract differs"
-	case layer == task.Application && earlier.CheckHash != "" && current.CheckHash == "":
-		return "the check was deleted"
-	case layer == task.Application && earlier.CheckHash != current.CheckHash:
-		return "the check differs"
-	case layer != task.Application && earlier.Target == current.Target:
+	case earlier.Engine != current.Engine && current.Engine != classEngine:
+		return "the engine differs"
+	case !coversSchedules(current, earlier):
+		return "--seed or --executions differs"
+	case !reflect.DeepEqual(omitComparedFields(earlier), omitComparedFields(current)):
+		return "the configuration differs"
+	}
+	return ""
+}
+
+// coversSchedules reports whether a job with configuration records all the executions that one with other does.
+func coversSchedules(configuration, other report.Configuration) bool {
+	limit, otherLimit := configuration.ExecutionLimit, other.ExecutionLimit
+	return configuration.Seed == other.Seed && (limit == otherLimit || otherLimit == 1 || otherLimit > 0 && limit > otherLimit)
+}
+
+// omitComparedFields clears the fields that may differ under a rule of compareSettings or compareCode. All others must be equal.
+func omitComparedFields(c report.Configuration) report.Configuration {
+	c.Engine, c.EngineVersion, c.ExecutionLimit = "", "", 0
+	c.Target, c.WorkloadHash, c.CheckHash, c.AssertionHash, c.RestartAssertionHash, c.MarksHash = "", "", "", "", "", ""
+	return c
+}
+
+// compareCode requires a change in the code at fault, and none in the code that has detected finding.
+func compareCode(finding report.Finding, earlier, current report.Configuration) string {
+	isSameTarget, isSameWorkload := earlier.Target == current.Target, earlier.WorkloadHash == current.WorkloadHash
+	switch isLowerLayer := task.Layer(finding.Layer) != task.Application; {
+	case isLowerLayer && isSameTarget:
 		return "the target is the same build"
-	case layer != task.Application && !isSameWorkload:
+	case isLowerLayer && !isSameWorkload:
 		return "the workload differs"
-	case earlier.Target == current.Target && isSameWorkload:
+	case isLowerLayer:
+		return ""
+	case earlier.AssertionHash != "" && current.AssertionHash == "":
+		return "the check was deleted"
+	case earlier.AssertionHash != current.AssertionHash:
+		return "the check differs"
+	case earlier.RestartAssertionHash != "" && current.RestartAssertionHash == "":
+		return "restart was deleted"
+	case finding.Damage != checkDamage && earlier.RestartAssertionHash != current.RestartAssertionHash:
+		return "restart, which has detected the failure, differs in more than its writes and syncs"
+	case earlier.MarksHash != current.MarksHash:
+		return "the marks that the checker receives differ"
+	case isSameTarget && isSameWorkload:
 		return "neither the workload nor the target has changed"
+	}
+	return ""
+}
+
+// explainWeakerSearch returns why earlier has not searched for finding, which current has found, or "".
+func explainWeakerSearch(finding report.Finding, earlier, current report.Configuration) string {
+	switch {
+	case finding.Crash == nil:
+		return ""
+	case finding.Crash.Restart != nil && earlier.Engine != "" && earlier.Engine != classEngine:
+		return "the engine of the earlier job does not search for it"
+	case earlier.Seed != "" && earlier.Seed == current.Seed && finding.Crash.Execution > 0 && !coversSchedules(earlier, current):
+		return "the earlier job had another --executions"
 	}
 	return ""
 }

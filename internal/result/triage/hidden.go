@@ -3,12 +3,22 @@ package triage
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
+func sharesPathPattern(a, b report.Finding) bool {
+	patterns := map[string]bool{}
+	for _, file := range a.Files {
+		patterns[finding.GetPathPattern(file)] = true
+	}
+	return slices.ContainsFunc(b.Files, func(file string) bool { return patterns[finding.GetPathPattern(file)] })
+}
+
 // explainHiding returns how the findings of current keep the search from reaching finding, or "" if they do not.
-func explainHiding(finding report.Finding, current report.Summary) string {
+// earlier has the findings beside which finding was found.
+func explainHiding(finding report.Finding, earlier report.Findings, current report.Summary) string {
 	if finding.Crash != nil && finding.Crash.Restart != nil && finding.Crash.Restart.Scenario != "" {
 		scenario := finding.Crash.Restart.Scenario
 		if slices.Contains(current.Coverage.ListItems(report.SkippedScenarios), scenario) {
@@ -26,9 +36,11 @@ func explainHiding(finding report.Finding, current report.Summary) string {
 	}
 	hidingIDs := current.Coverage.ListItems(report.HidingFindings)
 	isHiding := func(id string) bool { return slices.Contains(hidingIDs, id) }
+	// Only the class engine continues past a failure, only in a script, and only to the files of other path patterns.
+	canContinue := current.Configuration.Engine == classEngine && current.Configuration.MarksHash == ""
 	for _, other := range current.Findings {
-		sharesFile := slices.ContainsFunc(other.Files, func(file string) bool { return slices.Contains(finding.Files, file) })
-		if isHiding(other.ID) || slices.ContainsFunc(other.OtherIDs, isHiding) || sharesFile {
+		isNew := !slices.ContainsFunc(earlier, func(known report.Finding) bool { return known.ID == other.ID })
+		if isHiding(other.ID) || slices.ContainsFunc(other.OtherIDs, isHiding) || sharesPathPattern(finding, other) || isNew || !canContinue {
 			return "the check stops at the finding " + other.ID + ", which can hide it"
 		}
 	}

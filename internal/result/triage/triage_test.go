@@ -14,7 +14,7 @@ import (
 
 func newReport(name string, status report.Status, findingIDs ...string) report.Report {
 	result := report.Report{Name: name, Status: status}
-	result.Configuration = report.Configuration{WorkloadHash: "hash" + strings.Join(findingIDs, ""), CheckHash: "check"}
+	result.Configuration = report.Configuration{WorkloadHash: "hash" + strings.Join(findingIDs, ""), AssertionHash: "check", Seed: "0", Engine: "classes"}
 	for _, id := range findingIDs {
 		result.Findings = append(result.Findings, report.Finding{ID: id, Layer: "application"})
 	}
@@ -76,10 +76,19 @@ func TestExplainMissingEvidence(t *testing.T) {
 		{"application", "", func(_, _ summary) {}},
 		{"filesystem", "", func(_, _ summary) {}},
 		{"application", "no configuration", func(earlier, _ summary) { earlier.Configuration = report.Configuration{} }},
+		{"application", "did not record", func(earlier, _ summary) { earlier.Configuration.Seed = "" }},
 		{"application", "model", func(_, s summary) { s.Configuration.Models = map[string]string{"s0": "posix"} }},
 		{"application", "sector size", func(_, s summary) { s.Configuration.SectorSize = 512 }},
 		{"filesystem", "contract", func(_, s summary) { s.Configuration.Contract = "close" }},
-		{"application", "check differs", func(_, s summary) { s.Configuration.CheckHash = "other" }},
+		{"application", "check differs", func(_, s summary) { s.Configuration.AssertionHash = "other" }},
+		{"application", "engine differs", func(_, s summary) { s.Configuration.Engine = "explicit" }},
+		{"application", "", func(earlier, _ summary) { earlier.Configuration.Engine = "explicit" }},
+		{"application", "older engine", func(_, s summary) { s.Configuration.EngineVersion = "4" }},
+		{"application", "--seed", func(_, s summary) { s.Configuration.Seed = "1" }},
+		{"application", "--executions", func(_, s summary) { s.Configuration.ExecutionLimit = 1 }},
+		{"application", "--executions", func(earlier, _ summary) { earlier.Configuration.ExecutionLimit = 64 }},
+		{"application", "", func(earlier, _ summary) { earlier.Configuration.ExecutionLimit = 1 }},
+		{"application", "marks", func(_, s summary) { s.Configuration.MarksHash = "other" }},
 		{"application", "neither", func(_, s summary) { s.Configuration.Target = "" }},
 		{"filesystem", "same build", func(_, s summary) { s.Configuration.Target = "" }},
 		{"filesystem", "workload differs", func(_, s summary) { s.Configuration.WorkloadHash = "other" }},
@@ -95,6 +104,23 @@ func TestExplainMissingEvidence(t *testing.T) {
 		reason := ExplainMissingEvidence(report.Finding{ID: "x", Layer: test.layer}, earlier.Summary, current)
 		if !strings.Contains(reason, test.expected) || (reason == "") != (test.expected == "") {
 			t.Errorf("layer %s: reason = %q, expected %q", test.layer, reason, test.expected)
+		}
+	}
+}
+
+func TestPossiblyHiddenFindingIsNotFixed(t *testing.T) {
+	gone := report.Finding{ID: "gone", Layer: "application", Files: []string{"/part.1"}}
+	for name, edit := range map[string]func(earlier, current *report.Report){
+		"":                func(_, _ *report.Report) {},
+		"new finding":     func(earlier, _ *report.Report) { earlier.Findings = nil },
+		"same pattern":    func(_, current *report.Report) { current.Findings[0].Files = []string{"/part.0"} },
+		"explicit engine": func(a, b *report.Report) { a.Configuration.Engine, b.Configuration.Engine = "explicit", "explicit" },
+		"checker program": func(a, b *report.Report) { a.Configuration.MarksHash, b.Configuration.MarksHash = "marks", "marks" },
+	} {
+		earlier, current := newReport("a", report.Complete, "gone", "other"), newReport("a", report.Complete, "other")
+		edit(&earlier, &current)
+		if reason := ExplainMissingEvidence(gone, earlier.Summary, current); (reason == "") != (name == "") {
+			t.Errorf("%q: reason = %q", name, reason)
 		}
 	}
 }

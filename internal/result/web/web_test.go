@@ -114,17 +114,18 @@ func TestBatchIsComparedWithEarlierOnes(t *testing.T) {
 	source := newTestSource(t)
 	for day, id := range []string{"old", "recent", "future"} {
 		source.addJobs(day+1, 1, report.Complete,
-			report.Summary{Findings: report.Findings{{ID: id, Layer: "application"}}, Configuration: report.Configuration{WorkloadHash: id}})
+			report.Summary{Findings: report.Findings{{ID: id, Layer: "application"}}, Configuration: report.Configuration{WorkloadHash: id, Seed: "0"}})
 	}
-	source.jobs[1].Report.Name = source.jobs[0].Report.Name
+	source.addJobs(2, 1, report.Complete, report.Summary{Configuration: source.jobs[1].Report.Configuration})
+	source.jobs[3].Report.Name = source.jobs[0].Report.Name
 	const path = "/views/batch?developer=ada&name=day+2&baseline=day+1"
 	_, body := sendRequest(NewHandler(source), http.MethodGet, path)
-	for _, expected := range []string{`"change":"new"`, `"change":"fixed"`, `"earlier_batches":["day 1"]`, `"revision":3`} {
+	for _, expected := range []string{`"change":"new"`, `"change":"fixed"`, `"earlier_batches":["day 1"]`, `"revision":4`} {
 		if !strings.Contains(body, expected) {
 			t.Errorf("expected %s in %s", expected, body)
 		}
 	}
-	if _, body := sendRequest(NewHandler(source), http.MethodGet, path+"&revision=3"); body != "null\n" {
+	if _, body := sendRequest(NewHandler(source), http.MethodGet, path+"&revision=4"); body != "null\n" {
 		t.Errorf("an unchanged batch was sent again: %s", body)
 	}
 }

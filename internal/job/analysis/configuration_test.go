@@ -1,0 +1,32 @@
+package analysis
+
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/internal/input/suite"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+func TestWorkloadHashCoversTheCallsAndWaitsOfAProgram(t *testing.T) {
+	call := trace.Event{Op: trace.CallBegin}
+	isSeen := map[string]bool{}
+	for _, events := range [][]trace.Event{{call}, {call, call}, {{Op: trace.Send, Process: 1}, {Op: trace.Receive}, call}} {
+		recorded := &trace.Trace{
+			Processes: []string{"rank0", "rank1"}, Events: events, Calls: []trace.Call{{Name: "fsync", Parent: trace.None}},
+			Workload: trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte("def setup(io): pass")}},
+		}
+		hash := SummarizeInputs(recorded, job.Spec{}).Configuration.WorkloadHash
+		if isSeen[hash] {
+			t.Errorf("the events %+v have the WorkloadHash of other events", events)
+		}
+		isSeen[hash] = true
+	}
+}
+
+func TestSuiteRecordsItsModels(t *testing.T) {
+	result := executeSuiteRoot(job.Spec{Options: job.Options{Suite: suite.Quick, SuiteStorageModel: "ext4-journal"}})
+	if models := result.Summary.Configuration.Models; len(models) != 1 || models["storage"] != "ext4-journal" {
+		t.Errorf("Models = %v, expected only that of the storage servers", models)
+	}
+}
