@@ -5,6 +5,7 @@
 - **Fix:** the times are rotated, so each file is the newest and the oldest once. In the variant, a checker caught an ImportError; a last
   finder now reports each failed import of the checker's own code.
 - **Cost:** n more runs per image for a checker that has the status of n > 2 files.
+  Beyond four files, only a run that passes is repeated.
 - **Still open:** inode numbers, and a caught import that fails inside a library.
 - **Test:** `TestDependenceOnTimesIsRefused`, `TestCaughtImportErrorIsNoVerdict`.
   `TestRequestSetsTheMetadata` expects the rotated order.

@@ -61,22 +61,20 @@ The two shipped scripts judge every state of 100 MB outputs. Core-seconds on a l
 takes 4 and 4 on one disk, and 57 and 59 on stripefs; Zarr takes 3 and 45, and 3 and 13.
 
 ## ParaCrash's workloads on the 12 servers
-`examples/science`, with 200 x 200 datasets and four ranks. The paper could not be opened. Only the first row of its column was
-checked, against the README of its repository; **the other rows are recalled by a model and unverified**. An arrow reads
-"must persist before".
+`examples/science`, with 200 x 200 datasets and four ranks. The paper could not be opened. The README of its repository gives one result: in create, the
+B-tree node and the local heap → the symbol table node. An arrow reads "must persist before".
 
-| workload | ParaCrash | here | difference |
-| --- | --- | --- | --- |
-| create | B-tree node and local heap → symbol table node | the symbol table node precedes the superblock; data → superblock | our heap and node share a sector; our checker also opens the new dataset |
-| delete | symbol table node → B-tree node and heap | none, also with 512-byte sectors | not explained; ParaCrash used HDF5 1.8.12, and our group is small |
-| rename | the structures of both groups are not atomic | the same: both names after a kill, neither after a power loss | none |
-| resize | superblock → B-tree node; child → parent node | the B-tree node precedes the superblock; data → superblock; a torn B-tree node | writes tear at sectors here; child → parent was not listed apart |
-| netCDF create | superblock → object header | the same; new header and data → superblock | none |
-| parallel create | heap → B-tree node | superblock before heap, which gives a garbage name; both findings of create | 2% of the states were over the budget in one run |
-| parallel resize | superblock → B-tree node | the same; child → parent node; the findings of resize | none |
+| workload | findings here |
+| --- | --- |
+| create | the symbol table node precedes the superblock; data → superblock. Our heap and node share a sector |
+| delete | none, also with 512-byte sectors |
+| rename | both names after a kill, neither after a power loss |
+| resize | the B-tree node precedes the superblock; data → superblock; a torn B-tree node |
+| netCDF create | superblock → object header; new header and data → superblock |
+| parallel create | superblock before heap, which gives a garbage name; both findings of create. 2% of the states were over the budget in one run |
+| parallel resize | superblock → B-tree node; child → parent node; the findings of resize |
 
-ParaCrash blames the file system for some of these. Here all are in the application layer, because stripefs's default contract
-does not order unsynced writes.
+All are in the application layer, because stripefs's default contract does not order unsynced writes.
 
 `netcdf4-fsync` has one finding with one ID at 16 KB, 1 MB and 20 MB. Only the smallest is fully judged, because the library
 reads the first 4 MiB when it opens a file.

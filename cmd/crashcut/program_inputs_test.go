@@ -13,6 +13,10 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 	w.requireText(w.runCommand(1, "check", "arguments.trace").stdout, "field 1 is damaged")
 	refusal := w.runCommand(2, "record", "--output", "environment.trace", "--", "env", "EXTRA_FIELDS=x", "./fields")
 	w.requireText(refusal.stderr, "the environment variable EXTRA_FIELDS,")
+	w.writeFile("settings", "x")
+	refusal = w.runCommand(2, "record", "--output", "file.trace", "--", "./fields", w.getPath("settings"))
+	w.requireText(refusal.stderr, "--sandbox-read")
+	w.runCommand(0, "record", "--sandbox-read", "settings", "--output", "file.trace", "--", "./fields", w.getPath("settings"))
 
 	w.writeFile("check.star", "def check(io):\n    if io.reached('saved'):\n        io.expect('/field.1', 0, b'hello')\n")
 	w.runCommand(0, "record", "--output", "check.trace", "check.star", "--", "./fields", "-fields=3")
@@ -39,4 +43,16 @@ func TestSanitizedCheckerPassesTraceWithoutEvents(t *testing.T) {
 	w.runShell("mkdir data; echo 'int main(void) { return 0; }' | cc -fsanitize=address -o check -x c -")
 	w.runCommand(0, "trace", "--stripefs", "disk=data", "--checker", "check", "--output", "empty.trace", "--", "true")
 	w.runCommand(0, "check", "empty.trace")
+}
+
+func TestImportRefusesEventsThatNoImageCanHold(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("check.sh", "#!/bin/sh\n")
+	for event, expected := range map[string]string{
+		`"op":"setxattr","path":"/","name":"size","data":"aGk="`: "expected user.NAME",
+		`"op":"symlink","path":"/link","target":"../../x"`:       "leads out of",
+	} {
+		w.writeFile("events.jsonl", `{"format":"crashcut-trace","version":1,"servers":[{"name":"s0"}]}`+"\n"+`{"process":"s0",`+event+"}\n")
+		w.requireText(w.runCommand(2, "import", "events.jsonl", "--checker", "check.sh", "--output", "events.trace").stderr, expected)
+	}
 }

@@ -38,6 +38,7 @@ func newRecordCommand() *cobra.Command {
 		},
 	}
 	inputs.addFlags(command)
+	program.sandbox.addFlags(command)
 	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "write the traces to `DIR`")
 	command.Flags().StringVarP(&program.outputPath, "output", "o", "", "write the trace of PROGRAM to `FILE`, which must end in .trace")
 	command.Flags().IntVar(&program.rankCount, "ranks", 0, "run `N` processes of PROGRAM (default: the script's ranks, or 1)")
@@ -49,6 +50,7 @@ func newRecordCommand() *cobra.Command {
 type programFlags struct {
 	outputPath string
 	rankCount  int
+	sandbox    sandboxFlags
 }
 
 func recordProgram(command *cobra.Command, inputs inputFlags, program programFlags, arguments []string) error {
@@ -72,7 +74,10 @@ func recordProgram(command *cobra.Command, inputs inputFlags, program programFla
 	if err := recorder.Run(); err != nil {
 		return fmt.Errorf("%s was not recorded: %w", arguments[dashIndex], err)
 	}
-	return target.RequireTrace(program.outputPath)
+	if err := target.RequireTrace(program.outputPath); err != nil {
+		return err
+	}
+	return verifyConfinedRestart(command.Context(), program.sandbox, program.outputPath)
 }
 
 func recordWorkloads(command *cobra.Command, inputs inputFlags, arguments []string, outputDirectory string) error {

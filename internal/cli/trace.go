@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/input/strace"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/script"
@@ -194,10 +196,34 @@ func newImportCommand() *cobra.Command {
 				if err != nil {
 					return nil, err
 				}
-				return graph.Trace, nil
+				return graph.Trace, validateImportedTrace(graph)
 			})
 		},
 	}
 	flags.addFlags(command)
 	return command
+}
+
+// validateImportedTrace returns an error for the attributes and the symbolic links that no real image can hold.
+func validateImportedTrace(g *persistence.Graph) error {
+	for _, events := range [][]trace.Event{g.Trace.Setup, g.Trace.Events} {
+		for index := range events {
+			event := &events[index]
+			if name, isUser := strings.CutPrefix(event.Name, "user."); event.Op == trace.Setxattr && (!isUser || name == "") {
+				return fmt.Errorf("setxattr on %s has the name %q, expected user.NAME", event.Path, event.Name)
+			}
+		}
+	}
+	directory, err := os.MkdirTemp("", "crashcut-import-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	for index, state := range []persistence.Set{g.NewSet(), g.NewPersistSet()} {
+		err := image.NewBuilder(g).Build(state).WriteDirectory(filepath.Join(directory, fmt.Sprint(index)))
+		if errors.Is(err, image.ErrLinkLeavesImage) { // Other errors are those of this machine.
+			return errors.Unwrap(err)
+		}
+	}
+	return nil
 }

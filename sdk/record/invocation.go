@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"os"
@@ -59,11 +58,8 @@ func verifyEnvironment(recorded *Trace) error {
 	original := recorded.System.Invocation
 	runProbe := func(workingDirectory string, environment []string) (digest string, output []byte) {
 		command := exec.Command(recorded.System.ProgramPath, original.Arguments...) //nolint:noctx // WriteTrace has no context.
-		command.Dir, command.Env = workingDirectory, append(slices.Clip(environment), invocation.ProbeVariable+"="+tracePath)
-		output, _ = command.CombinedOutput() // A probe that fails prints no digest.
-		output, rest, _ := bytes.Cut(output, []byte(invocation.ProbePrefix))
-		digest, _, _ = strings.Cut(string(rest), "\n")
-		return digest, bytes.TrimSpace(output)
+		command.Dir, command.Env = workingDirectory, environment
+		return invocation.RunProbe(command, tracePath)
 	}
 	expected, output := runProbe(original.Directory, original.Environment)
 	if expected == "" {

@@ -1,6 +1,7 @@
 """Checks a classic netCDF file (CDF-1, CDF-2 or CDF-5) to which the program appends records.
 
 After the Nth line SAVED_LINE, the file must have N more records than at the start, with the bytes of the uncrashed run.
+The header and the fixed variables may change only before the first such line; a program that changes them later needs check.py.
 """
 
 PATH = "/disk/history.nc"
@@ -71,23 +72,36 @@ def read_layout(io, path):
         record_length += pad_length(length) if len(lengths) > 1 else length
     return count_size, record_count, min(offsets or [io.size(path)]), record_length
 
+def read_fixed_part(io, path):
+    """Returns the offset and the bytes of the header after its record count, with the fixed variables."""
+    count_size, _, first_offset, _ = read_layout(io, path)
+    start = MAGIC_LENGTH + count_size
+    return start, io.read_file(path, start, first_offset - start)
+
 def check(io):
-    count_size, final_count, first_offset, record_length = read_layout(io, "/.final" + PATH)
-    initial_count = read_layout(io, "/.initial" + PATH)[1] if io.exists("/.initial" + PATH) else 0
+    source, has_initial = "/.final" + PATH, io.exists("/.initial" + PATH)
+    if has_initial:
+        start, fixed_part = read_fixed_part(io, "/.initial" + PATH)
+        if fixed_part != read_fixed_part(io, source)[1] and not io.reached(SAVED_LINE) and io.holds(PATH, start, fixed_part):
+            source = "/.initial" + PATH
+    count_size, final_count, first_offset, record_length = read_layout(io, source)
+    initial_count = read_layout(io, "/.initial" + PATH)[1] if has_initial else 0
+    if initial_count == 0 and (has_initial or io.reached(SAVED_LINE)):
+        io.expect(PATH, *read_fixed_part(io, source))
     records = []
     for index in range(final_count):
         # The first record stands for the rest of the header and the fixed variables too.
         start = first_offset + index * record_length if index > 0 else MAGIC_LENGTH + count_size
-        records.append((index, index + 1 - initial_count, count_size, start, first_offset + (index + 1) * record_length))
+        records.append((source, index, index + 1 - initial_count, count_size, start, first_offset + (index + 1) * record_length))
     io.for_each(records, check_record)
 
 def check_record(io, record):
-    index, line_count, count_size, start, end = record
+    source, index, line_count, count_size, start, end = record
     is_saved = line_count <= 0 or io.reached("%s#%d" % (SAVED_LINE, line_count))
     if not is_saved and not (TRUSTS_RECORD_COUNT and io.exists(PATH)):
         return
     record_count = decode_integer(io.read_file(PATH, MAGIC_LENGTH, count_size))
     if index < record_count:
-        io.expect(PATH, start, io.read_file("/.final" + PATH, start, end - start))
+        io.expect(PATH, start, io.read_file(source, start, end - start))
     elif is_saved:
         fail("%s has %d records, but record %d was saved" % (PATH, record_count, index))

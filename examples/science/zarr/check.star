@@ -1,7 +1,8 @@
 """Checks a Zarr array (format 2 or 3) that the program creates or appends to.
 
 A reader takes a missing chunk for fill values, so every chunk within the stored shape must have the bytes of the
-uncrashed run. After SAVED_LINE, the shape must be the final one.
+uncrashed run. After SAVED_LINE, the shape must be the final one. A script cannot decode a compressed chunk, so one that the shape
+covers in part must be the initial or the final one. A program that rewrites such a chunk twice needs an executable checker.
 """
 
 PATH = "/disk/tas"
@@ -14,6 +15,12 @@ def describe_chunks(metadata):
     encoding = metadata["chunk_key_encoding"]
     prefix, separator = (["c"], "/") if encoding["name"] == "default" else ([], ".")
     return metadata["chunk_grid"]["configuration"]["chunk_shape"], prefix, encoding.get("configuration", {}).get("separator", separator)
+
+def has_plain_rows(metadata):
+    """Returns whether a chunk is just its values in row-major order."""
+    if metadata["zarr_format"] == 2:
+        return not metadata["compressor"] and not metadata["filters"] and metadata["order"] == "C"
+    return [codec["name"] for codec in metadata["codecs"]] == ["bytes"]
 
 def read_metadata(io, path):
     return json.decode(str(io.read_file(path)))
@@ -28,14 +35,31 @@ def check(io):
     if is_saved and shape != final["shape"]:
         fail("%s has the shape %s after it was saved, expected %s" % (PATH, shape, final["shape"]))
     chunk_shape, prefix, separator = describe_chunks(final)
-    keys = [prefix]
-    for length, final_length, chunk_length in zip(shape, final["shape"], chunk_shape):
-        # A later append rewrites a chunk that the shape covers only in part.
-        chunk_count = (length + (chunk_length - 1 if length == final_length else 0)) // chunk_length
-        keys = [key + [str(index)] for key in keys for index in range(chunk_count)]
-    io.for_each([PATH + "/" + (separator.join(key) or "0") for key in keys], check_chunk)
+    is_initial = io.exists("/.initial" + metadata_path) and shape == read_metadata(io, "/.initial" + metadata_path)["shape"]
+    chunks = [(prefix, [])]
+    for axis, (length, final_length, chunk_length) in enumerate(zip(shape, final["shape"], chunk_shape)):
+        chunks = [
+            (key + [str(start // chunk_length)], growing_axes + ([axis] if length < min(start + chunk_length, final_length) else []))
+            for key, growing_axes in chunks
+            for start in range(0, length, chunk_length)
+        ]
+    items = []
+    for key, growing_axes in chunks:
+        row_count = shape[0] % chunk_shape[0] if growing_axes == [0] and has_plain_rows(final) else 0
+        items.append((PATH + "/" + (separator.join(key) or "0"), bool(growing_axes), is_initial, row_count, (chunk_shape or [1])[0]))
+    io.for_each(items, check_chunk)
 
-def check_chunk(io, path):
+def check_chunk(io, item):
+    path, is_growing, is_initial, row_count, chunk_row_count = item
+
     # The library stores no chunk that has only fill values.
-    if io.exists("/.final" + path):
-        io.expect(path, 0, io.read_file("/.final" + path))
+    if not io.exists("/.final" + path):
+        return
+    final = io.read_file("/.final" + path)
+    has_initial = io.exists("/.initial" + path)
+    if is_growing and is_initial and not has_initial and not io.exists(path):
+        return
+    if row_count > 0:
+        io.expect(path, 0, final[:len(final) * row_count // chunk_row_count])
+    elif not (is_growing and is_initial and has_initial and io.holds(path, 0, io.read_file("/.initial" + path))):
+        io.expect(path, 0, final)

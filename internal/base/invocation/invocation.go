@@ -1,11 +1,28 @@
 // Package invocation has the names by which a recorded program gets its command line back as a target.
 package invocation
 
+import (
+	"bytes"
+	"os/exec"
+	"slices"
+	"strings"
+)
+
 const (
 	// ArgumentsFile is the key in trace.Workload.Files of the program's arguments. A NUL byte precedes each.
 	ArgumentsFile = ".crashcut-arguments"
 	// ResumeVariable holds the state of a target that has executed itself again with those arguments.
 	ResumeVariable = "CRASHCUT_RESUMED_TARGET"
 	// ProbeVariable holds the path of a trace. The program then prints ProbePrefix and a digest of its check's behavior on it.
-	ProbeVariable, ProbePrefix = "CRASHCUT_PROBED_TRACE", "crashcut-probe "
+	ProbeVariable = "CRASHCUT_PROBED_TRACE"
+	ProbePrefix   = "crashcut-probe "
 )
+
+// RunProbe adds ProbeVariable to command.Env and runs it. It returns the digest, which is empty after a failure, and the earlier output.
+func RunProbe(command *exec.Cmd, tracePath string) (digest string, output []byte) {
+	command.Env = append(slices.Clip(command.Env), ProbeVariable+"="+tracePath)
+	output, _ = command.CombinedOutput()
+	output, rest, _ := bytes.Cut(output, []byte(ProbePrefix))
+	digest, _, _ = strings.Cut(string(rest), "\n")
+	return digest, bytes.TrimSpace(output)
+}

@@ -58,7 +58,8 @@ func listVariants(request observer.Request, first observer.Run) (variants []obse
 		variants = append(variants, request)
 		variants[len(variants)-1].ReversesTimes = true
 	}
-	if len(first.TimedPaths) > 2 {
+	// A failure with both orders of many files needs no further run.
+	if len(first.TimedPaths) > 2 && (first.Status == 0 || len(first.TimedPaths) <= maxNamedFileCount) {
 		for _, request.NewestPath = range first.TimedPaths[:len(first.TimedPaths)-1] {
 			variants = append(variants, request)
 		}

@@ -22,6 +22,8 @@ const (
 	// exitTimeout and syncTimeout end a delay during which another task keeps running. syncTimeout is below the usual
 	// timeouts of programs that poll for a lock.
 	exitTimeout, syncTimeout = 10 * time.Second, 3 * time.Second
+	// processTimeout ends the part of a sync's delay that is for processes without shared memory.
+	processTimeout = 2 * time.Second
 	// maxPollCount is the number of waits with WNOHANG, with no other child's start or end between them, that count as a loop.
 	maxPollCount = 3
 	// samplePeriod separates two samples of the tasks, and idlePeriod two tests of delayer.isStopped.
@@ -50,6 +52,8 @@ type delayer struct {
 	calls map[int]*delayedCall
 	// hasTimedOut is indexed by delayedCall.isExit. No further call of such a kind is delayed.
 	hasTimedOut map[bool]bool
+	// awaitsAllProcesses makes every process an observer of a sync, since it may see a name or a size that it does not wait for.
+	awaitsAllProcesses bool
 	// undelayedCount counts the calls that a timeout has resumed.
 	undelayedCount int
 	isStopped      atomic.Bool
@@ -57,9 +61,10 @@ type delayer struct {
 
 // startWithDelays calls start on a thread whose children get the delays. The caller must call stop after the end of those
 // processes, also if start has failed. It returns the coverage entries for the calls that were not delayed.
-func startWithDelays(start func() error) (stop func() []sdktrace.ScheduleCoverage, err error) {
+func startWithDelays(start func() error, awaitsAllProcesses bool) (stop func() []sdktrace.ScheduleCoverage, err error) {
 	const kind, consequence = "unverified_waits", ", so a missing wait for a child or a thread may not show"
-	d, errs, coverage := &delayer{calls: map[int]*delayedCall{}, hasTimedOut: map[bool]bool{}}, make(chan error), make(chan []sdktrace.ScheduleCoverage, 1)
+	d := &delayer{calls: map[int]*delayedCall{}, hasTimedOut: map[bool]bool{}, awaitsAllProcesses: awaitsAllProcesses}
+	errs, coverage := make(chan error), make(chan []sdktrace.ScheduleCoverage, 1)
 	go func() {
 		runtime.LockOSThread() // The thread ends with this goroutine, because its filter cannot be removed.
 		var err error
@@ -110,7 +115,7 @@ func (d *delayer) handleNotification(n notification) {
 		c.startTime, d.calls[c.threadID] = time.Now(), c
 		return
 	case n.number == unix.SYS_FSYNC || n.number == unix.SYS_FDATASYNC:
-		if c.peerIDs = listMemoryPeers(c.taskStatus); len(c.peerIDs) > 1 || len(listThreads(c.processID)) > 1 {
+		if c.peerIDs = listMemoryPeers(c.taskStatus); d.awaitsAllProcesses || len(c.peerIDs) > 1 || len(listThreads(c.processID)) > 1 {
 			c.startTime, d.calls[c.threadID] = time.Now(), c
 			return
 		}
@@ -127,9 +132,15 @@ func (d *delayer) handleNotification(n notification) {
 }
 
 // listExits returns the delayed exits of the children of a process, the youngest first.
-func (d *delayer) listExits(parentID int) []*delayedCall {
-	exits := slices.SortedFunc(maps.Values(d.calls), func(a, b *delayedCall) int { return cmp.Compare(b.processID, a.processID) })
-	return slices.DeleteFunc(exits, func(c *delayedCall) bool { return !c.isExit || c.parentID != parentID })
+func (d *delayer) listExits(parentID int) (exits []*delayedCall) {
+	for _, childID := range slices.Backward(listChildren(parentID)) {
+		for _, c := range d.calls {
+			if c.isExit && c.processID == childID {
+				exits = append(exits, c)
+			}
+		}
+	}
+	return exits
 }
 
 // countPoll handles a wait with WNOHANG for the child awaitedID, or for any child if that is 0.
@@ -158,8 +169,16 @@ func (d *delayer) resumeCall(c *delayedCall) {
 // show that the tasks were all blocked at one time.
 func (d *delayer) resumeReadyCall() {
 	sample := taskSample{}
-	for _, threadID := range slices.Sorted(maps.Keys(d.calls)) {
-		c := d.calls[threadID]
+	var exits, syncs []*delayedCall
+	// The latest call goes first, which reverses the order that the timing alone would give.
+	for _, c := range slices.SortedFunc(maps.Values(d.calls), func(a, b *delayedCall) int { return cmp.Compare(b.notificationID, a.notificationID) }) {
+		if c.isExit {
+			exits = append(exits, c)
+		} else {
+			syncs, d.awaitsAllProcesses = append(syncs, c), d.awaitsAllProcesses && time.Since(c.startTime) < processTimeout
+		}
+	}
+	for _, c := range slices.Concat(exits, syncs) {
 		previous := c.blockedTasks
 		timeout := syncTimeout
 		if c.isExit {
@@ -172,7 +191,7 @@ func (d *delayer) resumeReadyCall() {
 		switch {
 		case isReady || isBlocked && slices.Equal(previous, c.blockedTasks):
 			for _, other := range d.calls {
-				if !c.isExit && slices.Contains(other.peerIDs, c.processID) {
+				if !c.isExit && !other.isExit && (d.awaitsAllProcesses || slices.Contains(other.peerIDs, c.processID)) {
 					other.startTime = time.Now()
 				}
 			}
@@ -199,16 +218,21 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 			return nil, true, false
 		}
 		processIDs = append(processIDs, siblings[index+1:]...)
+	} else if d.awaitsAllProcesses {
+		processIDs = slices.Concat(processIDs, listDescendants(c.tracerID))
 	}
 	for ; len(processIDs) > 0; processIDs = processIDs[1:] {
 		threads := sample.listTasks(processIDs[0])
-		if slices.ContainsFunc(threads, func(task taskStatus) bool { return task.awaitedID == callerID }) {
+		// A sync is awaited only by the join of a thread.
+		canAwait := c.isExit || processIDs[0] == c.processID
+		if canAwait && slices.ContainsFunc(threads, func(task taskStatus) bool { return task.awaitedID == callerID }) {
 			return nil, true, false
 		}
 		for _, task := range threads {
 			// Another delayed call precedes c if a task waits for it, and if c is an exit, unless it is that of the parent.
 			own, awaited := d.calls[task.threadID], d.calls[task.awaitedID]
-			if !task.isBlocked || awaited != nil || c.isExit && own != nil && (!own.isExit || own.processID != c.parentID) {
+			isJoined := awaited != nil && (c.isExit || canAwait && awaited.processID == c.processID)
+			if !task.isBlocked || isJoined || c.isExit && own != nil && (!own.isExit || own.processID != c.parentID) {
 				return nil, false, false
 			}
 		}

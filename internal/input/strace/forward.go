@@ -39,8 +39,15 @@ type fragment struct {
 	number int
 }
 
-func (c *call) isStandardOutputWrite() bool {
-	return strings.HasPrefix(c.name, "write") && c.getDescriptor(0).number == 1
+// mergesErrors reports whether the standard error of t is a duplicate of its standard output.
+func (t *thread) mergesErrors() bool {
+	return t.descriptors[1].description == t.descriptors[2].description
+}
+
+// isOutputWrite reports whether c writes to the standard output of t, or to a standard error that leads there.
+func (t *thread) isOutputWrite(c *call) bool {
+	number := c.getDescriptor(0).number
+	return strings.HasPrefix(c.name, "write") && (number == 1 || number == 2 && (t.mergesErrors() || t.process.mpiJob.mergesErrors))
 }
 
 func removeCarriageReturns(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r"), nil) }
@@ -87,7 +94,7 @@ func (o *outputTracker) observeWrite(p *process, c *call) {
 func (o *outputTracker) addSources(r *relayState) {
 	for _, write := range r.writes {
 		c, s := write.call, r.stream
-		if c == nil || c.isForwarding || !c.isStandardOutputWrite() || slices.Clone(write.clock).mergeClock(r.waitClock) {
+		if c == nil || c.isForwarding || !c.isOutput || slices.Clone(write.clock).mergeClock(r.waitClock) {
 			continue
 		}
 		if !slices.Contains(o.sources, s) {

@@ -107,8 +107,11 @@ func listFileHandlers() map[string]handler {
 
 		"open_by_handle_at pidfd_getfd memfd_create": {exit: (*model).forgetResultDescriptor},
 
-		"write writev":              {enter: (*model).sendBuffer, exit: writeFile(noArgument), fail: (*model).observeClosedPeer, failureErrnos: peerErrnos},
-		"pwrite64 pwritev pwritev2": {enter: (*model).sendBuffer, exit: writeFile(3)},
+		"write writev": {
+			enter: (*model).sendBuffer, exit: writeFile(noArgument), needsNoResult: true,
+			fail: (*model).observeClosedPeer, failureErrnos: peerErrnos,
+		},
+		"pwrite64 pwritev pwritev2": {enter: (*model).sendBuffer, exit: writeFile(3), needsNoResult: true},
 		"read readv":                {exit: readData(noArgument), fail: (*model).observeClosedPeer, failureErrnos: peerErrnos, ignoresData: true},
 		"pread64 preadv preadv2":    {exit: readData(3), ignoresData: true},
 		"copy_file_range splice":    copyData(transfer{source: 0, sourceOffset: 1, destination: 2, destinationOffset: 3}),

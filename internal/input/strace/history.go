@@ -49,6 +49,7 @@ type rankFile struct {
 // RecordHistory is Record for a program whose one traced directory is on a parallel file system. The paths of
 // the results start with the name of the server. The first is the observed schedule, and the others are possible ones.
 func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, error) {
+	options.isHistory = true
 	r, calls, _, err := recordCalls(ctx, options)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,8 @@ func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, e
 	return r.buildHistory(calls, "/"+options.Servers[0].Name)
 }
 
-func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.History, error) {
+// modelHistory applies calls with a new r.history.
+func (r *recording) modelHistory(calls []*call, root string) (*model, error) {
 	b := &historyBuilder{
 		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, creations: map[*file]int{},
 		placements: map[int]placement{}, initialSizes: map[int]int64{}, removals: map[*file]int{},
@@ -88,10 +90,21 @@ func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.Histor
 		}
 	}
 	r.history = b
-	m, err := r.applyCalls(calls)
+	return r.applyCalls(calls)
+}
+
+func (r *recording) buildHistory(calls []*call, root string) ([]*sdktrace.History, error) {
+	// The total order of one disk hides waits that tell a forwarder from another process, so they are detected again.
+	r.outputs = nil
+	m, err := r.modelHistory(calls, root)
+	if err == nil {
+		r.outputs = m.forwarded.outputs
+		m, err = r.modelHistory(calls, root)
+	}
 	if err != nil {
 		return nil, err
 	}
+	b := r.history
 	coverage, err := b.checkSharedMemory(m.regions)
 	if err != nil {
 		return nil, err

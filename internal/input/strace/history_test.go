@@ -139,3 +139,24 @@ func TestSchedulesReverseExactlyTheUnorderedPairs(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorLinesBelongToTheirRanksIfTheLauncherMergesThem(t *testing.T) {
+	requireHistoryCalls(t, "1 dup2(1<'/out'>, 2) = 2<'/out'>\n"+launcherLog+`2 write(2<pipe:[2]>, "'a'\x0a", 2) = 2
+3 write(2<pipe:[3]>, "'b'\x0a", 2) = 2
+1 read(4<pipe:[2]>, "", 9) = 2
+1 read(5<pipe:[3]>, "", 9) = 2
+1 write(2<'/out'>, "'a'\x0a'b'\x0a", 4) = 4
+`, "0:mark(a\n)[] 1:mark(b\n)[]")
+}
+
+func TestParentThatWaitsForAnotherChildIsNoForwarder(t *testing.T) {
+	requireHistoryCalls(t, `1 fork() = 2
+1 fork() = 3
+2 mkdir("'/d/x'", 0755) = 0
+3 mkdir("'/d/y'", 0755) = 0
+3 write(1<pipe:[3]>, "'a'\x0a", 2) = 2
+1 read(4<pipe:[3]>, "", 9) = 2
+1 wait4(2, NULL, 0, NULL) = 2
+1 write(1<'/out'>, "'a'\x0a", 2) = 2
+`, "0:mkdir()[] 1:mkdir()[] 2:mark(a\n)[1 0]")
+}

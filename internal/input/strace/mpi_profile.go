@@ -63,6 +63,8 @@ type mpiJob struct {
 	callers []*mpiCaller
 	// isUnsupported is set by a call after which messages cannot be matched. Every read then counts as a wait.
 	isUnsupported bool
+	// mergesErrors is that of the launcher's thread.
+	mergesErrors bool
 }
 
 func newMPIJob() *mpiJob {

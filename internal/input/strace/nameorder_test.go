@@ -43,3 +43,14 @@ func TestRenamesAndOpensTakeTheOrderThatTheirEffectsShow(t *testing.T) {
 		}
 	}
 }
+
+func TestKilledWriteHasTheLengthThatTheFileShows(t *testing.T) {
+	const log = "1 creat(\"`DIR/f`\", 0644) = 3<`DIR/f`>\n1 write(3<`DIR/f`>, \"`abc`\", 3) = ?\n"
+	root := t.TempDir()
+	requireSuccess(os.WriteFile(filepath.Join(root, "f"), []byte("ab"), 0o600))
+	r := &recording{roots: []string{root}, workingDirectory: "/"}
+	m := requireValue(r.searchNameOrder(requireValue(parseTestLog(strings.ReplaceAll(log, "DIR", root)))))
+	if actual := describeEvents(&trace.Trace{Events: m.timeline.listEvents()}); actual != "create /f; write /f 0 ab" {
+		t.Errorf("events %q, expected a write of 2 bytes", actual)
+	}
+}

@@ -57,6 +57,8 @@ type call struct {
 	replicaChange *contentChange
 	// isForwarding marks the write of a forwarder.
 	isForwarding bool
+	// isOutput is the result of thread.isOutputWrite.
+	isOutput bool
 }
 
 // unfinishedCall is the first half of a call that the output of another thread interrupted.

@@ -75,7 +75,9 @@ const (
 func TestSyncOfAnotherThreadPrecedesOnlyCallsThatWaitForIt(t *testing.T) {
 	const startThread = "thread = threading.Thread(target=sync); thread.start(); time.sleep(0.2)\n"
 	const startProcess = "page = mmap.mmap(-1, 1)\nif os.fork() == 0: sync(); page[0] = 1; os._exit(0)\ntime.sleep(0.2)\n"
+	const listNames = "if os.fork() == 0: sync(); os.mkdir('../log'); os._exit(0)\ntime.sleep(0.2); os.listdir('..')\n"
 	for program, expected := range map[string]string{
+		listNames:   unorderedSchedules,
 		startThread: unorderedSchedules, startThread + "thread.join()\n": orderedSchedules,
 		startProcess: unorderedSchedules, startProcess + "os.wait()\n": orderedSchedules,
 	} {

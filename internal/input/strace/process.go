@@ -47,7 +47,7 @@ type workingDirectory struct {
 func (m *model) newFirstThread(directory string) *thread {
 	first := &thread{
 		process:          &process{program: "strace", clock: m.timeline.newClock(), threadCount: 1, signalHandlers: map[string]string{}, mpiJob: newMPIJob()},
-		descriptors:      map[int]descriptorEntry{},
+		descriptors:      map[int]descriptorEntry{1: {description: &openDescription{target: m.outputTarget}}},
 		workingDirectory: &workingDirectory{m.findFile(m.locatePath(directory)), directory},
 	}
 	if m.input != nil {
@@ -126,6 +126,7 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 			p.mpiRank = p
 		} else if p.isLauncher && !wasLauncher && p.mpiRank == nil {
 			p.mpiJob = newMPIJob()
+			p.mpiJob.mergesErrors = t.mergesErrors()
 		}
 	}
 }

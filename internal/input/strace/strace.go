@@ -49,6 +49,9 @@ type Options struct {
 	// Stdin, Stdout and Stderr are the command's. Each may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
+
+	// isHistory is set by RecordHistory.
+	isHistory bool
 }
 
 // Record runs the command and returns its trace, which has no checker yet. It returns an error if
@@ -201,7 +204,7 @@ func (o Options) runCommand(ctx context.Context, r *recording, logPath string) e
 		installMPIProfile(ctx, filepath.Dir(logPath), o.Command[0]))
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
-	stopDelays, err := startWithDelays(command.Start)
+	stopDelays, err := startWithDelays(command.Start, o.isHistory)
 	defer func() { r.coverage = append(r.coverage, stopDelays()...) }()
 	if err := errors.Join(err, writer.Close()); err != nil {
 		return err

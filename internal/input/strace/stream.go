@@ -79,7 +79,10 @@ func (c *call) getTransferLength() int64 {
 
 // sendBuffer models the start of a write to any descriptor.
 func (m *model) sendBuffer(t *thread, c *call) {
-	if m.outputs == nil && c.isStandardOutputWrite() {
+	if c.result == unknownResult {
+		return
+	}
+	if c.isOutput = t.isOutputWrite(c); m.outputs == nil && c.isOutput {
 		m.forwarded.observeWrite(t.process, c)
 	}
 	if d := c.getDescriptor(0); d.target != m.outputTarget {

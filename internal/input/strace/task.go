@@ -128,12 +128,23 @@ func listSharedRegions(processID int) (regions []string) {
 func listMemoryPeers(task taskStatus) []int {
 	peers, regions := []int{task.processID}, listSharedRegions(task.processID)
 	isShared := func(region string) bool { return slices.Contains(regions, region) }
-	for queue := []int{task.tracerID}; len(regions) > 0 && len(queue) > 0; queue = append(queue[1:], listChildren(queue[0])...) {
-		if queue[0] != task.processID && slices.ContainsFunc(listSharedRegions(queue[0]), isShared) {
-			peers = append(peers, queue[0])
+	if len(regions) == 0 {
+		return peers
+	}
+	for _, processID := range listDescendants(task.tracerID) {
+		if processID != task.processID && slices.ContainsFunc(listSharedRegions(processID), isShared) {
+			peers = append(peers, processID)
 		}
 	}
 	return peers
+}
+
+func listDescendants(processID int) []int {
+	descendants := listChildren(processID)
+	for index := 0; index < len(descendants); index++ {
+		descendants = append(descendants, listChildren(descendants[index])...)
+	}
+	return descendants
 }
 
 // taskSample caches the threads of each process.

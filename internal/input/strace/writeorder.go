@@ -48,6 +48,21 @@ func (f *finalContent) findMismatch(offset int64, data []byte) int64 {
 	return -1
 }
 
+// measureKilledWrite returns how many bytes the final file has of a write whose process was killed before it returned.
+func (o *openDescription) measureKilledWrite(c *call, offset int64) (length int) {
+	if o.isAppendingWrite(c) {
+		offset = o.file.size
+	} else if offset < 0 {
+		offset = o.offset
+	}
+	final, _ := os.ReadFile(c.getDescriptor(0).target) // Without the file, the kill may as well have preceded the write.
+	final, data := final[min(offset, int64(len(final))):], c.getBytes(1)
+	for length < min(len(final), len(data)) && final[length] == data[length] {
+		length++
+	}
+	return length
+}
+
 // undoChange moves the point before change.
 func (f *finalContent) undoChange(change *contentChange) {
 	if change.Op == trace.Truncate {

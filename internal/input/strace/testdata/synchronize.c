@@ -143,7 +143,7 @@ int main(int argument_count, char **arguments) {
 	MECHANISM("disjoint-lock", open_file("lock"), lock_range(F_WRLCK, 0, 2), usleep(100000); lock_range(F_WRLCK, 2, 2))
 	MECHANISM("shared-lock", open_file("lock"), flock(open_file("lock"), LOCK_SH), usleep(100000); flock(open_file("lock"), LOCK_SH))
 	MECHANISM("other-kind-of-lock", open_file("lock"), flock(open_file("lock"), LOCK_EX), usleep(100000); lock_range(F_WRLCK, 0, 0))
-	MECHANISM("refused-lock", ends[0] = open_file("lock"), flock(open_file("lock"), LOCK_EX),
+	MECHANISM("refused-lock", ends[0] = open_file("lock"), flock(open_file("lock"), LOCK_EX); WAIT_UNTIL(access("b/y", F_OK) == 0),
 	          WAIT_UNTIL(flock(ends[0], LOCK_EX | LOCK_NB) < 0 || flock(ends[0], LOCK_UN)))
 	MECHANISM("incidental-reaping", , , run_command())
 	MECHANISM("wait-after-command", , , run_command(); wait(NULL))

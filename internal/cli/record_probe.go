@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/base/invocation"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// verifyConfinedRestart removes the trace at tracePath if its program has a restart that behaves differently in the sandbox.
+func verifyConfinedRestart(ctx context.Context, flags sandboxFlags, tracePath string) error {
+	recorded, err := trace.ReadFileWithoutData(tracePath)
+	if err != nil {
+		return err
+	}
+	arguments, hasRestart := recorded.Workload.Files[invocation.ArgumentsFile]
+	if tracePath, err = filepath.Abs(tracePath); err != nil || !hasRestart {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "crashcut-probe-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	limits, requireSupport, err := flags.newConfinement(directory)
+	if limits == nil || requireSupport() != nil { // check reports a machine without sandboxes.
+		return err
+	}
+	runProbe := func(limits *sandbox.Limits) (string, []byte) {
+		launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: directory, ReadablePaths: []string{tracePath}}
+		return invocation.RunProbe(launcher.NewCommand(ctx, recorded.System.ProgramPath, strings.Split(string(arguments), "\x00")[1:]...), tracePath)
+	}
+	expected, _ := runProbe(nil)
+	if actual, output := runProbe(limits); actual != expected {
+		const format = "the program's restart depends on a file outside its sandbox; pass --sandbox-read PATH to record and to check\n%.1000s"
+		return errors.Join(fmt.Errorf(format, output), os.Remove(tracePath))
+	}
+	return nil
+}
