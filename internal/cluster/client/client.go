@@ -28,6 +28,8 @@ const (
 	probeTimeout          = 2 * time.Second
 	// memberListLifetime is shorter than the replacement of all coordinators, one after another.
 	memberListLifetime = 2 * time.Second
+	// memberListTimeout is the age of the member list beyond which a failure also probes the initial addresses.
+	memberListTimeout = 15 * time.Second
 	// The delay before a retry grows by retryDelayStep. Its maximum lets a worker announce its units to
 	// a new leader long before they are granted again.
 	retryDelayStep    = 25 * time.Millisecond
@@ -42,6 +44,8 @@ type Client struct {
 
 	httpClient *http.Client
 	session    string
+	// initialAddresses is the argument of New.
+	initialAddresses []string
 
 	mutex     sync.Mutex
 	addresses []string
@@ -76,6 +80,7 @@ func New(addresses []string, tlsConfig *tls.Config) *Client {
 		addresses:    slices.Clone(addresses),
 		listedAt:     time.Now(),
 	}
+	c.initialAddresses = c.addresses
 	c.setRoute(addresses[0])
 	return c
 }

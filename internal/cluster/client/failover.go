@@ -23,6 +23,13 @@ func (c *Client) leaveRoute(failed *route, leader string) {
 	if leader != failed.address {
 		c.setRoute(leader)
 	}
+	// A restore can bring back earlier members, with an earlier term.
+	if time.Since(c.listedAt) > memberListTimeout {
+		c.term = 0
+		for _, address := range c.initialAddresses {
+			c.startProbe(address, c.route)
+		}
+	}
 }
 
 // probeWhileUnresponsive probes for another leader whenever current has been unresponsive, until attempt ends.

@@ -42,7 +42,7 @@ func (c *Client) GetJobs(ctx context.Context, query api.JobQuery) (api.JobList, 
 }
 
 // WaitForJobs returns when every job in jobIDs is final. It calls observe with the current state of
-// each job, and again whenever one has changed. A job's final state is the last that is observed.
+// each job, and again at least whenever one has changed. A job's final state is the last that is observed.
 func (c *Client) WaitForJobs(ctx context.Context, jobIDs []string, observe func(api.Job)) error {
 	query := api.JobQuery{Wait: 10 * time.Second, ProgressWait: maximumProgressInterval}
 	query.JobIDs = slices.Clone(jobIDs)
@@ -57,7 +57,9 @@ func (c *Client) WaitForJobs(ctx context.Context, jobIDs []string, observe func(
 			observe(changed)
 			isFinal[changed.Report.JobID] = changed.IsFinal()
 		}
-		query.ChangedAfter = list.Revision
+		if query.ChangedAfter = list.Revision; len(list.Jobs) == 0 {
+			query.ChangedAfter = 0 // After a restore, a job can change at a revision that has been seen before.
+		}
 		query.JobIDs = slices.DeleteFunc(query.JobIDs, func(id string) bool { return isFinal[id] })
 		if len(query.JobIDs) > 0 {
 			interval := min(max(progressInterval, time.Duration(len(query.JobIDs))*progressIntervalPerJob), maximumProgressInterval)

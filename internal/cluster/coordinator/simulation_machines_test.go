@@ -223,6 +223,7 @@ func (c *simulatedCoordinator) Save(update replication.Update) error {
 		}
 	}
 	disk := &c.disk
+	disk.Terms = update.Terms
 	disk.Members, disk.HardState, disk.Entries = slices.Clone(update.Members), update.HardState, slices.Clone(disk.Entries)
 	if update.Snapshot.Index > 0 {
 		disk.Entries = disk.Entries[min(len(disk.Entries), int(update.Snapshot.Index-disk.Snapshot.Position.Index)):]
@@ -243,6 +244,8 @@ func (c *simulatedCoordinator) Save(update replication.Update) error {
 	}
 	return nil
 }
+
+func (*simulatedCoordinator) GetSaveDuration() time.Duration { return 0 }
 
 func (c *simulatedCoordinator) WriteSnapshot(snapshot replication.Snapshot) error {
 	c.snapshots[snapshot.Position] = snapshot.Data

@@ -151,6 +151,7 @@ func TestBatchBeyondTheAdmissionLimitIsResumedInParts(t *testing.T) {
 		ids = append(ids, l.submitInput("second", path, path))
 	}
 	_ = l.controlJob("ada", "cancel", report.Cancelled, ids...)
+	requireCode(t, l.controlJob("ada", "by ID", report.Running, ids...), api.Invalid)
 	request := api.ControlRequest{JobSelection: api.JobSelection{Batch: "night"}, RequestKey: "resume"}
 	resume := Command{Control: &Control{Request: request, Status: report.Running, Developer: "ada", Limits: testLimits}}
 	requireCode(t, l.applyCommand(resume).Error, api.Refused)

@@ -56,7 +56,10 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 			limits := control.Limits
 			limits.ActiveJobCount -= len(affected) - countsByDeveloper[record.Developer]
 			if refusal := l.admitWork(record.Developer, countsByDeveloper[record.Developer], limits); refusal != nil {
-				if !isSelectedByBatch {
+				if version > version3 && !isSelectedByBatch &&
+					(countsByDeveloper[record.Developer] > limits.DeveloperJobCount || len(affected) > control.Limits.ActiveJobCount) {
+					return Effect{Error: api.NewError(api.Invalid, "at most %d of these jobs may be unfinished at once; name fewer", len(affected)-1)}
+				} else if !isSelectedByBatch {
 					return Effect{Error: refusal}
 				}
 				affected, effect.Error = affected[:len(affected)-1], refusal
@@ -80,7 +83,7 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 	}
 	if effect.Error != nil {
 		// The key is not recorded, because a retry must not be answered with a success.
-		effect.Error.Message = fmt.Sprintf("%d jobs were resumed; repeat the command for the others: %s", len(affected), effect.Error.Message)
+		effect.Error.Message = fmt.Sprintf("%d jobs were resumed; the others exceed the admission limits", len(affected))
 		return effect
 	}
 	l.ControlKeys = append(l.ControlKeys[max(0, len(l.ControlKeys)+1-controlKeyCount):], control.Request.RequestKey)

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	diskFormatVersion = 1
+	diskFormatVersion = 2
 	logFileName       = "log.db"
 	temporarySuffix   = ".new"
 	snapshotPattern   = "snapshot-%020d"
@@ -41,16 +41,20 @@ var (
 
 // diskHeader is all of a State but the entries and the snapshot's data.
 type diskHeader struct {
-	Version   int       `json:"version"`
-	Slot      int       `json:"slot"`
-	Members   []Member  `json:"members"`
-	HardState HardState `json:"hard_state"`
-	Snapshot  Position  `json:"snapshot"`
+	Version   int          `json:"version"`
+	Slot      int          `json:"slot"`
+	Members   []Member     `json:"members"`
+	HardState HardState    `json:"hard_state"`
+	Snapshot  Position     `json:"snapshot"`
+	Terms     []TermRecord `json:"terms,omitempty"`
 }
 
 // Disk is a Storage in a directory: a bbolt database, and one file for the snapshot that it names.
 // Every record has a checksum, because bbolt has them only for its meta pages.
 type Disk struct {
+	// saveDurations has those of the last two calls of Save.
+	saveDurations [2]time.Duration
+
 	directory string
 	database  *bbolt.DB
 	snapshot  Position
@@ -147,10 +151,11 @@ func (d *Disk) loadState() (state State, err error) {
 			func(data []byte) error { return json.Unmarshal(data, &header) }); err != nil {
 			return fmt.Errorf("header: %w", err)
 		}
-		if header.Version != diskFormatVersion {
-			return fmt.Errorf("format version is %d, expected %d", header.Version, diskFormatVersion)
+		if header.Version < 1 || header.Version > diskFormatVersion {
+			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, diskFormatVersion)
 		}
 		state = State{Slot: header.Slot, Members: header.Members, HardState: header.HardState, Snapshot: Snapshot{Position: header.Snapshot}}
+		state.Terms = header.Terms
 		return transaction.Bucket(entryBucket).ForEach(func(key, record []byte) error {
 			entry, expectedIndex := &raftpb.Entry{}, header.Snapshot.Index+uint64(len(state.Entries))+1
 			if err := decodeRecord(record, func(data []byte) error { return proto.Unmarshal(data, entry) }); err != nil {
@@ -179,12 +184,15 @@ func (d *Disk) loadState() (state State, err error) {
 
 // Save implements Storage.
 func (d *Disk) Save(update Update) error {
+	startedAt := time.Now()
+	defer func() { d.saveDurations = [2]time.Duration{d.saveDurations[1], time.Since(startedAt)} }()
 	header := diskHeader{
 		Version:   diskFormatVersion,
 		Slot:      update.Slot,
 		Members:   update.Members,
 		HardState: update.HardState,
 		Snapshot:  d.snapshot,
+		Terms:     update.Terms,
 	}
 	if update.Snapshot.Index > 0 {
 		header.Snapshot = update.Snapshot
@@ -315,3 +323,6 @@ func decodeRecord(record []byte, decode func([]byte) error) error {
 	}
 	return decode(record[:length])
 }
+
+// GetSaveDuration implements Storage. One slow write, as during a pause of the process, does not count.
+func (d *Disk) GetSaveDuration() time.Duration { return min(d.saveDurations[0], d.saveDurations[1]) }

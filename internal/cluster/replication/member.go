@@ -53,6 +53,9 @@ type Envelope struct {
 	Members  []Member `json:"members"`
 	Term     uint64   `json:"term"`
 	Position Position `json:"position"`
+	// CommitIndex and Terms describe the sender's log. Terms is empty between members that have caught up, unless HasSnapshot.
+	CommitIndex uint64       `json:"commit_index,omitempty"`
+	Terms       []TermRecord `json:"terms,omitempty"`
 	// IsCurrent means that the sender has caught up since it started.
 	IsCurrent bool `json:"is_current"`
 	// NeedsReply asks for an envelope in return, even an empty one.

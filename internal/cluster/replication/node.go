@@ -27,6 +27,13 @@ const (
 	readTimeoutTicks = 120
 )
 
+const (
+	// savesPerElectionTimeout covers the writes of a candidate, a voter, the new leader and a follower.
+	savesPerElectionTimeout = 4
+	// maximumSlowdown keeps a slowed leader's heartbeats within the shortest election timeout.
+	maximumSlowdown = electionTicks/heartbeatTicks - 1
+)
+
 // Errors of Propose and Read.
 var (
 	// ErrNotLeader means that the command was not proposed.
@@ -74,8 +81,8 @@ type Node struct {
 	peers   []peer
 	log     *memoryLog
 	// raft is nil until the peer state query is complete.
-	raft *raft.RawNode
-	tick int
+	raft                   *raft.RawNode
+	tick, skippedTickCount int
 
 	recovery
 	requests
@@ -87,14 +94,17 @@ type Node struct {
 	isUnsaved bool
 	// appliedSize is the size in bytes of the entries that were applied since the last snapshot.
 	appliedSize int
+	// snapshotTerms is Envelope.Terms of the latest snapshot that Raft has accepted.
+	snapshotTerms []TermRecord
 }
 
 // peer is what a node knows of the present occupant of another slot.
 type peer struct {
 	// report is the peer's last envelope to this incarnation, without its messages.
-	report     *Envelope
-	reportTick int
-	owesReply  bool
+	report           *Envelope
+	reportTick       int
+	owesReply        bool
+	isConflictLogged bool
 	// isNew means that the messages that Raft has queued for the slot are for a former occupant.
 	isNew bool
 	// appendStart is the leader's term and the preceding index of the last entries sent, at appendTick.
@@ -123,8 +133,13 @@ func NewNode(config Config) (*Node, error) {
 	return n, n.evaluatePeerReports()
 }
 
-// Tick advances the node's logical clock.
+// Tick advances the node's logical clock. A node answers nothing during a write, so the clock runs slower while the disk is slow.
 func (n *Node) Tick() {
+	slowdown := min(int(savesPerElectionTimeout*n.config.Storage.GetSaveDuration()/(electionTicks*TickInterval)), maximumSlowdown)
+	if n.skippedTickCount++; n.skippedTickCount < slowdown {
+		return
+	}
+	n.skippedTickCount = 0
 	n.tick++
 	if n.raft != nil {
 		n.raft.Tick()
@@ -143,6 +158,10 @@ func (n *Node) Receive(envelope Envelope) error {
 		n.config.Logger.Warn("dropped an envelope of another group", "from", envelope.From, "to", envelope.To, "members", envelope.Members)
 		return nil
 	}
+	if n.hasOtherHistory(&envelope) {
+		n.peers[envelope.From].owesReply = envelope.NeedsReply
+		return nil // Its members belong to that history too.
+	}
 	if err := n.mergeMembers(envelope.Members); err != nil {
 		return err
 	}
@@ -152,10 +171,10 @@ func (n *Node) Receive(envelope Envelope) error {
 		sender.owesReply = true
 		return nil
 	}
+	sender.owesReply = sender.owesReply || envelope.NeedsReply
 	messages := envelope.Messages
 	envelope.Messages = nil
 	sender.report, sender.reportTick = &envelope, n.tick
-	sender.owesReply = sender.owesReply || envelope.NeedsReply
 	if err := n.evaluatePeerReports(); err != nil || n.raft == nil {
 		return err
 	}
@@ -164,10 +183,18 @@ func (n *Node) Receive(envelope Envelope) error {
 		if err := proto.Unmarshal(data, message); err != nil {
 			n.config.Logger.Warn("dropped a malformed Raft message", "from", envelope.From, "error", err)
 		} else if !n.isUnsafeVoteRequest(message) {
-			_ = n.raft.Step(message) // Step fails only for messages that are to be dropped.
+			n.stepMessage(message, envelope.Terms)
 		}
 	}
 	return nil
+}
+
+func (n *Node) stepMessage(message *raftpb.Message, senderTerms []TermRecord) {
+	commitIndex := n.raft.BasicStatus().GetCommit()
+	_ = n.raft.Step(message) // Step fails only for messages that are to be dropped.
+	if message.GetType() == raftpb.MsgSnap && n.raft.BasicStatus().GetCommit() > commitIndex {
+		n.snapshotTerms = senderTerms
+	}
 }
 
 // TransferLeadership asks the member in slot to campaign once it has the leader's whole log. Proposals fail
@@ -225,6 +252,9 @@ func (n *Node) Flush() ([]Envelope, error) {
 			envelope.From, envelope.To, envelope.Members = n.slot, slot, slices.Clone(n.members)
 			envelope.Term, envelope.Position = n.log.hardState.Term, n.log.getPosition()
 			envelope.IsCurrent, envelope.NeedsReply = n.isCurrent, n.isPeerQueryDue
+			if report := n.peers[slot].report; !n.isCurrent || report == nil || !report.IsCurrent || envelope.HasSnapshot {
+				envelope.CommitIndex, envelope.Terms = n.log.hardState.Commit, n.log.terms
+			}
 			outgoing = append(outgoing, envelope)
 		}
 		n.peers[slot].owesReply, n.peers[slot].isNew = false, false
@@ -288,15 +318,17 @@ func (n *Node) saveReady(ready raft.Ready) error {
 			return err
 		}
 		update.Snapshot, update.DiscardsLog = snapshot.Position, true
+		n.log.terms = truncateTerms(n.snapshotTerms, snapshot.Position.Index)
 	}
 	if !ready.MustSync && !update.DiscardsLog {
 		return nil
 	}
+	n.log.terms = recordTerms(n.log.terms, ready.Entries)
 	return errors.Join(n.saveUpdate(update), n.log.Append(ready.Entries))
 }
 
 func (n *Node) saveUpdate(update Update) error {
-	update.Slot, update.Members, update.HardState = n.slot, n.members, n.log.hardState
+	update.Slot, update.Members, update.HardState, update.Terms = n.slot, n.members, n.log.hardState, n.log.terms
 	n.isUnsaved = false
 	return n.config.Storage.Save(update)
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,6 +25,7 @@ func (nullMachine) Capture() func() ([]byte, error) {
 }
 func (nullMachine) RunExclusively(apply func() error) error { return apply() }
 func (nullMachine) Restore([]byte) error                    { return nil }
+func (nullMachine) GetSaveDuration() time.Duration          { return 0 }
 func (nullMachine) SetLeading(bool)                         {}
 func (nullMachine) Save(Update) error                       { return nil }
 func (nullMachine) WriteSnapshot(Snapshot) error            { return nil }
@@ -193,4 +195,22 @@ func TestRestartedMemberRejoinsWhileAnotherIsDead(t *testing.T) {
 		violation = errors.New("the member waits for the third")
 	}
 	testutil.ExpectKnownBug(t, "With three coordinators, one dead and another restarting, the cluster waits", violation)
+}
+
+type slowStorage struct{ nullMachine }
+
+func (slowStorage) GetSaveDuration() time.Duration { return 2 * time.Second }
+
+func TestFollowerWithASlowDiskWaitsForItsLeadersWrite(t *testing.T) {
+	node := newTestNode(t, State{Members: make([]Member, 3)})
+	node.config.Storage = slowStorage{}
+	exchangeMessage(t, node, Envelope{From: 2, Term: 1}, nil)
+	exchangeMessage(t, node, Envelope{From: 1, Term: 1}, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(1))})
+	var silence time.Duration
+	for ; node.raft.BasicStatus().Lead != raft.None; silence += TickInterval {
+		node.Tick()
+	}
+	if silence < 6*time.Second || silence > 16*time.Second {
+		t.Errorf("the follower campaigned after %s, expected 3 to 8 writes of 2s", silence)
+	}
 }

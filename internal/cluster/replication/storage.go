@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -11,6 +13,8 @@ type Storage interface {
 	Save(update Update) error
 	// WriteSnapshot stores data for a later Update.Snapshot to name. It may run concurrently with Save.
 	WriteSnapshot(snapshot Snapshot) error
+	// GetSaveDuration estimates the duration of the next Save. It does not run concurrently with Save.
+	GetSaveDuration() time.Duration
 }
 
 // Snapshot is the state machine after the entry at Position.
@@ -31,6 +35,8 @@ type Update struct {
 	Slot      int
 	Members   []Member
 	HardState HardState
+	// Terms describes the log after the update. It is never modified.
+	Terms []TermRecord
 	// Snapshot, unless its index is 0, names a written snapshot, which replaces the entries up to it.
 	Snapshot Position
 	// DiscardsLog removes the entries after Snapshot too.
@@ -44,6 +50,7 @@ type State struct {
 	Slot      int
 	Members   []Member
 	HardState HardState
+	Terms     []TermRecord
 	Snapshot  Snapshot
 	// Entries directly follow Snapshot.
 	Entries []*raftpb.Entry
@@ -54,12 +61,14 @@ type memoryLog struct {
 	*raft.MemoryStorage
 	confState *raftpb.ConfState
 	hardState HardState
+	terms     []TermRecord
 	// snapshot is kept outside MemoryStorage, which would copy the data on each access.
 	snapshot Snapshot
 }
 
 func newMemoryLog(state State) (*memoryLog, error) {
 	log := &memoryLog{MemoryStorage: raft.NewMemoryStorage(), confState: newConfState(len(state.Members)), hardState: state.HardState}
+	log.terms = recordTerms(state.Terms, state.Entries) // Version 1 of Disk has no Terms.
 	// A change of the commit index alone is not saved, so it may be behind the snapshot.
 	log.hardState.Commit = max(log.hardState.Commit, state.Snapshot.Position.Index)
 	if state.Snapshot.Position.Index > 0 {

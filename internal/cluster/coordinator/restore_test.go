@@ -1,0 +1,116 @@
+package coordinator_test
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/coordinator"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+)
+
+// copyDirectories stops nodes, copies the data directory with sourceSuffix over the one with targetSuffix, and starts them.
+func (c *testCluster) copyDirectories(nodes []*testNode, sourceSuffix, targetSuffix string) {
+	for _, node := range nodes {
+		node.stop()
+	}
+	for _, node := range nodes {
+		requireNoError(c.t, os.RemoveAll(node.config.DataDirectory+targetSuffix))
+		requireNoError(c.t, os.CopyFS(node.config.DataDirectory+targetSuffix, os.DirFS(node.config.DataDirectory+sourceSuffix)))
+		c.startNode(node)
+	}
+}
+
+func TestDiskOfAnAbandonedHistoryAnswersNothing(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, func(config *coordinator.Config) { config.SnapshotThreshold = 1 })
+	c.waitForLeader()
+	c.copyDirectories(c.nodes, "", ".monday")
+	for leafCount := range 8 {
+		c.submitJobs(c.operator, "abandoned", c.newSubmissions(1, 1+leafCount))
+	}
+	c.waitForLeader()
+	c.copyDirectories(c.nodes, "", ".tuesday")
+	c.copyDirectories(c.nodes, ".monday", "")
+	var query api.JobQuery
+	query.JobIDs = c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))
+	c.waitForLeader()
+
+	c.copyDirectories(c.nodes[:1], ".tuesday", "")
+	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
+	defer httpClient.CloseIdleConnections()
+	_, err := api.GetJobs.Call(c.ctx, httpClient, c.nodes[0].config.Address, query)
+	requireCode(t, err, api.Unavailable)
+	c.wipeNode(c.nodes[0])
+	c.startNode(c.nodes[0])
+	c.waitForLeader()
+	_, err = c.operator.GetJobs(c.ctx, query)
+	requireNoError(t, err)
+}
+
+func TestWaitThatSpansARestoreEnds(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	selection := api.JobSelection{JobIDs: c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))}
+	c.copyDirectories(c.nodes, "", ".backup")
+	for leafCount := range 8 {
+		c.submitJobs(c.operator, "abandoned", c.newSubmissions(1, 1+leafCount))
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 45*time.Second)
+	defer cancel()
+	requireNoError(t, c.operator.WaitForJobs(ctx, selection.JobIDs, func(current api.Job) {
+		if !current.IsFinal() {
+			c.copyDirectories(c.nodes, ".backup", "")
+			_, err := c.operator.Cancel(ctx, selection)
+			requireNoError(t, err)
+		}
+	}))
+}
+
+func TestFullFollowerRedirectsAResumption(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	follower := c.nodes[0]
+	if c.waitForLeader() == follower {
+		follower = c.nodes[1]
+	}
+	follower.stop()
+	follower.config.MinimumFreeBytes = 1 << 60
+	c.startNode(follower)
+	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
+	defer httpClient.CloseIdleConnections()
+	_, err := api.Resume.Call(c.ctx, httpClient, follower.config.Address, api.ControlRequest{})
+	requireCode(t, err, api.NotLeader)
+}
+
+func TestClientReturnsToTheAddressesOfARestoredBackup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for the timeout of an attempt")
+	}
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	originals := c.nodes[:3]
+	c.copyDirectories(originals, "", ".backup")
+	for _, original := range originals {
+		original.stop()
+		replacement := c.addNode()
+		replacement.config.Peers, replacement.config.ReplacedAddress = c.operator.GetCoordinators(), original.config.Address
+		c.startNode(replacement)
+		c.waitUntil("the client lists the replacement", func() bool {
+			peers, _ := c.operator.ListPeers(c.ctx)
+			return slices.Contains(peers.Coordinators, replacement.config.Address)
+		})
+		c.waitForLeader()
+	}
+	for _, replacement := range c.nodes[3:] {
+		replacement.stop()
+	}
+	c.copyDirectories(originals, ".backup", "")
+	c.operator.RetryTimeout = time.Minute
+	_, err := c.operator.ListBatches(c.ctx)
+	requireNoError(t, err)
+}
