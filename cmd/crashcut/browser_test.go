@@ -92,9 +92,12 @@ func TestLivePageInBrowser(t *testing.T) {
 	})
 	b.WaitForText(`"crashcut web" is not answering`)
 
-	// The page survives the restart, and finds the batch without a reload.
-	startPage(t, "cluster/client.json")
-	w.runCommand(1, "submit", "in/broken.star", "--batch", "monday")
+	// The token of the first server, which anyone on its port may have read since, is invalid.
+	secondURL := startPage(t, "cluster/client.json")
+	b.WaitForText(`Open the URL that your "crashcut web" printed`)
+	b.OpenPage(secondURL)
+	b.WaitForText("2 workers")
+	findingID := w.parseReports(w.runCommand(1, "submit", "in/broken.star", "--batch", "monday", "--json").stdout, 1)[0].Findings[0].ID
 	w.runCommand(1, "submit", "in", "--batch", markupName, "--target", filepath.Join(binaryDirectory, otherTargetName), "--html", "batch.html")
 	b.ClickText(markupName)
 	b.WaitForText("2 jobs: 1 failed, 1 passed")
@@ -103,6 +106,12 @@ func TestLivePageInBrowser(t *testing.T) {
 	firstBuild, err := digest.HashFile(filepath.Join(binaryDirectory, "stripefs"))
 	w.requireSuccess(err)
 	b.WaitUntil("document.querySelector('dd')?.innerText.match(/build %.12s\\sbroken by .* in monday/)", firstBuild)
+	b.ClickText("broken")
+	waitForTimeline(b)
+	b.ClickText("Causes")
+	b.WaitForText("1 cause in all batches")
+	b.EnterText("Go to", findingID)
+	waitForTimeline(b)
 	b.ClickText(markupName)
 	b.WaitForText("2 jobs: ")
 	b.ClickText("broken")

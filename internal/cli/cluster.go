@@ -191,8 +191,8 @@ func newClusterIssueCommand() *cobra.Command {
 			if err := credential.WriteFile(outputPath); err != nil {
 				return err
 			}
-			fmt.Fprintln(command.OutOrStdout(), credential.GetIdentity().Serial)
-			return nil
+			_, err = fmt.Fprintln(command.OutOrStdout(), credential.GetIdentity().Serial)
+			return err
 		},
 	}
 	command.Flags().StringVar(&authorityPath, "authority", "", "authority.json `FILE` of the cluster")

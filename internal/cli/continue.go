@@ -45,11 +45,11 @@ func newContinueCommand() *cobra.Command {
 				}
 			}
 			if isDetached {
-				fmt.Fprintln(c.OutOrStdout(), list.Jobs[index].Report.JobID)
+				output.addErrors(printJobID(output.stdout, list.Jobs[index].Report.JobID))
 			}
 		}
 		if isDetached {
-			return nil
+			return withExitStatus(output.status, nil)
 		}
 		return c.reportList(cluster, output, list, true)
 	})

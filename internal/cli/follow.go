@@ -7,11 +7,15 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 )
+
+// interruptedReportTimeout bounds the downloads for witnesses and timelines after an interrupt.
+const interruptedReportTimeout = 10 * time.Second
 
 // readBaseline gives output the reports of --baseline-batch.
 func (c *connection) readBaseline(ctx context.Context, output *reporter) error {
@@ -92,8 +96,13 @@ func (c *connection) reportJobs(ctx context.Context, output *reporter, isWaiting
 	origin := jobOrigin{c, flags, func(jobID string) string { return render.FormatDownloadCommand(jobID, flags...) }}
 	if isWaiting {
 		if err := c.followJobs(ctx, output, origin); err != nil {
-			output.addErrors(err)
-			return withExitStatus(output.status, nil)
+			if output.addErrors(err); ctx.Err() == nil {
+				return withExitStatus(output.status, nil)
+			}
+			// After an interrupt, the findings so far are still reported.
+			reportContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), interruptedReportTimeout)
+			defer cancel()
+			return output.writeReports(reportContext, origin)
 		}
 	}
 	return output.writeReports(ctx, origin)

@@ -117,9 +117,9 @@ func newResumeCommand() *cobra.Command {
 			return c.reportList(cluster, output, list, true)
 		}
 		for _, current := range c.orderJobs(list) {
-			fmt.Fprintln(c.OutOrStdout(), current.Report.JobID)
+			output.addErrors(printJobID(output.stdout, current.Report.JobID))
 		}
-		return nil
+		return withExitStatus(output.status, nil)
 	})
 	c.reporting.addFlags(c.Command)
 	c.reporting.addWaitingFlags(c.Command)

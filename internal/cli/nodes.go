@@ -63,7 +63,7 @@ func printNodes(output io.Writer, nodes api.NodeList) error {
 	fmt.Fprintln(table, "\nWORKER\tADDRESS\tSTATE\tRUNNING\tCACHED BLOBS\tLAST FAULT")
 	for _, worker := range nodes.Workers {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d/%d\t%d\t%.300s\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), worker.State,
-			len(worker.Running), worker.SlotCount, worker.BlobCount, cmp.Or(render.EscapeText(worker.Fault), "-"))
+			min(len(worker.Running), worker.SlotCount), worker.SlotCount, worker.BlobCount, cmp.Or(render.EscapeText(worker.Fault), "-"))
 	}
 	if len(nodes.LostWorkers) > 0 {
 		fmt.Fprintln(table, "\nLOST WORKER\tADDRESS\tSTATE\tLOST\tUNITS RETRIED")

@@ -61,7 +61,8 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	if batch.Causes = triage.GroupCauses(batch.Reports); r.baseline != nil {
 		batch.Causes = triage.CompareBatches(r.baseline, batch.Reports)
 	}
-	if unused := r.risks.ListUnusedIDs(batch.Causes); len(unused) > 0 && slices.ContainsFunc(batch.Reports, r.risks.HasUnacceptedFinding) {
+	if unused := r.risks.ListUnusedIDs(batch.Causes); len(unused) > 0 && slices.ContainsFunc(batch.Reports, r.risks.HasUnacceptedFinding) &&
+		!slices.ContainsFunc(batch.Reports, r.risks.IsAcceptancePending) {
 		printError(r, fmt.Errorf("note: these accepted risks match no finding, perhaps because their IDs have changed: %s", strings.Join(unused, ", ")))
 	}
 	for _, replacement := range r.risks.ListReplacements(batch.Reports) {
@@ -72,7 +73,7 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 		r.writeWitnesses(ctx, origin.blobs, jobs)
 	}
 	if r.flags.isJSON {
-		r.addErrors(writeJSON(r.stdout, batch))
+		r.addErrors(writeJSON(r.stdout, batch, r.baseline))
 	}
 	// JSON has one line per job. The other outputs have totals, which count every input.
 	slices.SortFunc(r.rejectedInputs, func(a, b api.Job) int { return cmp.Compare(a.Report.Error, b.Report.Error) })
@@ -112,12 +113,18 @@ func (r *reporter) writeFile(path string, write func(io.Writer) error) {
 }
 
 // replaceOutputFile leaves the previous content of a regular file intact if it fails. It follows a symbolic link,
-// keeps the file's permissions, and writes directly to a device or a pipe.
+// keeps the file's permissions, and appends to a standard stream, a device or a pipe.
 func replaceOutputFile(path string, content []byte) error {
 	mode := os.FileMode(0o644)
 	if info, err := os.Stat(path); err == nil {
-		if mode = info.Mode(); !mode.IsRegular() || slices.Contains([]string{"/dev", "/dev/fd"}, filepath.Dir(path)) {
-			return os.WriteFile(path, content, 0)
+		for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+			if streamInfo, err := stream.Stat(); err == nil && os.SameFile(info, streamInfo) {
+				_, err = stream.Write(content)
+				return err
+			}
+		}
+		if mode = info.Mode(); !mode.IsRegular() || slices.Contains([]string{"/dev", "/dev/fd", "/proc/self/fd"}, filepath.Dir(path)) {
+			return appendToFile(path, content)
 		}
 		if path, err = filepath.EvalSymlinks(path); err != nil {
 			return err
@@ -127,6 +134,15 @@ func replaceOutputFile(path string, content []byte) error {
 		_, err := file.Write(content)
 		return errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
 	})
+}
+
+func appendToFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
 }
 
 // assignWitnessNames gives each witness file name to the first job that needs it.
@@ -207,7 +223,7 @@ type jsonRisk struct {
 	UncheckedStates report.Count `json:"unchecked_states"`
 }
 
-func writeJSON(output io.Writer, batch render.Batch) error {
+func writeJSON(output io.Writer, batch render.Batch, baseline []report.Report) error {
 	encoder := json.NewEncoder(output)
 	var failures error
 	for _, jobReport := range batch.Reports {
@@ -215,6 +231,11 @@ func writeJSON(output io.Writer, batch render.Batch) error {
 			continue
 		}
 		line := jsonReport{Report: jobReport, Changes: map[string]triage.Change{}}
+		for _, earlier := range baseline {
+			for index := 0; earlier.Name == jobReport.Name && index < len(earlier.Findings); index++ {
+				line.Changes[earlier.Findings[index].ID] = triage.Known // batch.Causes has the earlier findings with any other mark.
+			}
+		}
 		for _, cause := range batch.Causes {
 			for _, id := range cause.ListFindingIDs(jobReport.Name) {
 				if cause.Change != "" {

@@ -49,7 +49,7 @@ func (r *reporter) streamReport(ctx context.Context, origin jobOrigin, current a
 	}
 	batch := r.newBatch(origin)
 	if batch.Reports = []report.Report{current.Report}; r.flags.isJSON {
-		r.addErrors(writeJSON(output, batch))
+		r.addErrors(writeJSON(output, batch, nil))
 	} else {
 		r.addErrors(render.WriteJobText(output, batch, current.Report, r.hasColor()))
 	}

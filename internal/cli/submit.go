@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -84,6 +85,14 @@ func addDetachFlag(command *cobra.Command, isDetached *bool) {
 	}
 }
 
+// printJobID names the job in its error, because the job exists whether or not its ID is written.
+func printJobID(output io.Writer, jobID string) error {
+	if _, err := fmt.Fprintln(output, jobID); err != nil {
+		return fmt.Errorf("cannot print the job ID %s: %w", jobID, err)
+	}
+	return nil
+}
+
 // sourceSubmitter submits each source as soon as it is prepared, and reports the outcome.
 type sourceSubmitter struct {
 	*submit.Submitter
@@ -108,7 +117,7 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 	printer.Go(func() {
 		for _, result := range results {
 			if jobID := <-result; jobID != "" && printsIDs {
-				fmt.Fprintln(s.output.stdout, jobID)
+				s.output.addErrors(printJobID(s.output.stdout, jobID))
 			}
 		}
 	})

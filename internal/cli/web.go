@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -30,7 +31,7 @@ func newWebCommand() *cobra.Command {
 		Use:   "web [JOB | LINK]",
 		Short: "Let a browser on this machine read the cluster's web page",
 		Long: `Serve the cluster's page on a loopback port, with your credential, until interrupted. Open the printed
-URL once in each browser: it holds your token. The page's own links hold none, and work for every
+URL in each browser: it holds the token of this run. The page's own links hold none, and work for every
 developer who runs this command on the same port. With a job ID, or a LINK with another port, the
 printed URL leads there.`,
 		Args: requireArguments(0, 1),
@@ -85,7 +86,7 @@ func (c *connection) servePage(command *cobra.Command, listener net.Listener, fr
 			return err
 		}
 	}
-	token := c.Credential.DeriveToken("web page")
+	token := rand.Text() // A constant token could be read by another user who serves the port between two runs.
 	views := web.NewHandler(pageSource{c.Connection}, formatOptionalFlag("config", configPath)...)
 	server := &http.Server{Handler: web.RequireToken(token, views), ReadHeaderTimeout: 10 * time.Second}
 	defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()

@@ -11,7 +11,7 @@ var GetCauses = Method[CauseQuery, []CauseHistory]{Name: "get-causes"}
 
 // CauseQuery selects finding IDs. An ID that was never seen has no history.
 type CauseQuery struct {
-	// IDs is empty to select all.
+	// IDs is empty to select all. The ID of a finding selects its cause in the retained jobs that have that finding.
 	IDs []string `json:"ids,omitempty"`
 	// ListsOccurrences fills CauseHistory.Occurrences.
 	ListsOccurrences bool `json:"lists_occurrences,omitempty"`

@@ -142,6 +142,8 @@ type PeerList struct {
 	Coordinators []string `json:"coordinators"`
 	// Incarnations has WorkerState.Incarnation of each live worker. Version does not cover it.
 	Incarnations []uint64 `json:"incarnations,omitempty"`
+	// KnownWorkers has the live and then the lost workers, in the answer to a coordinator. Version does not cover it.
+	KnownWorkers []Worker `json:"known_workers,omitempty"`
 	// Revoked has the keys of all RevokeRequests.
 	Revoked []string `json:"revoked,omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
 )
@@ -92,6 +93,12 @@ func (m *machine) SetLeading(isLeading bool) {
 	defer m.mutex.Unlock()
 	m.state.SetLeading(isLeading)
 	m.isLeading.Store(isLeading)
+}
+
+func (m *machine) setKnownWorkers(workers []api.Worker) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state.KnownWorkers = workers
 }
 
 // readLedger returns the result of read, which must not keep the ledger.

@@ -38,6 +38,9 @@ func (s *Server) listPeers(ctx context.Context, _ api.Empty) (peers api.PeerList
 		if getCaller(ctx).Role != credentials.Worker {
 			peers.Incarnations = current.ListIncarnations()
 		}
+		if getCaller(ctx).Role == credentials.Coordinator {
+			peers.KnownWorkers = current.ListKnownWorkers()
+		}
 		return nil
 	})
 	return peers, err

@@ -1,11 +1,8 @@
 package credentials
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/base32"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -93,11 +90,4 @@ func writePrivateFile(path string, value any) error {
 		return err
 	}
 	return durable.WriteFile(path, append(data, '\n'))
-}
-
-// DeriveToken returns a secret of 26 base32 digits that depends only on the private key and on purpose.
-func (c *Credential) DeriveToken(purpose string) string {
-	mac := hmac.New(sha256.New, []byte(c.Key))
-	mac.Write([]byte(purpose))
-	return base32.StdEncoding.EncodeToString(mac.Sum(nil))[:26]
 }

@@ -83,16 +83,24 @@ func (l *Ledger) GetCauses(query api.CauseQuery) []api.CauseHistory {
 	if len(query.IDs) == 0 {
 		maps.Copy(histories, l.ExpiredCauses)
 	}
+	addJob := func(id string, record *Job, finding *report.Finding) {
+		history, isSelected := histories[id]
+		if !isSelected && len(query.IDs) > 0 {
+			return
+		}
+		if query.ListsOccurrences {
+			history.Occurrences = append(history.Occurrences, record.getOccurrence())
+		}
+		histories[id] = addOccurrence(history, finding, record.getOccurrence())
+	}
 	for _, record := range l.Jobs {
 		for _, finding := range record.listCauses() {
-			history, isSelected := histories[finding.GetCauseID()]
-			if !isSelected && len(query.IDs) > 0 {
-				continue
+			addJob(finding.GetCauseID(), record, finding)
+		}
+		for index := 0; len(query.IDs) > 0 && index < len(record.Summary.Findings); index++ {
+			if finding := &record.Summary.Findings[index]; finding.ID != finding.GetCauseID() {
+				addJob(finding.ID, record, finding)
 			}
-			if query.ListsOccurrences {
-				history.Occurrences = append(history.Occurrences, record.getOccurrence())
-			}
-			histories[finding.GetCauseID()] = addOccurrence(history, finding, record.getOccurrence())
 		}
 	}
 	maps.DeleteFunc(histories, func(_ string, history api.CauseHistory) bool { return history.JobCount == 0 })

@@ -57,9 +57,35 @@ func (s *Scheduler) ListWorkers() []api.Worker {
 	return workers
 }
 
-// ListLostWorkers returns the latest loss of each worker under this leader, newest first.
+// ListKnownWorkers returns the live and then the lost workers.
+func (s *Scheduler) ListKnownWorkers() []api.Worker {
+	return append(s.ListWorkers(), s.ListLostWorkers()...)
+}
+
+// listInheritedLosses returns the workers that an earlier leader has lost, or had and that have not reached this one.
+func (s *Scheduler) listInheritedLosses() (losses []lostWorker) {
+	isListed := map[string]bool{}
+	for _, lost := range s.lostWorkers {
+		isListed[lost.view.Name] = true
+	}
+	for _, view := range s.inheritedWorkers {
+		wasLive := view.State != api.WorkerLost && view.State != api.WorkerReturned
+		if isListed[view.Name] || wasLive && (s.HasWorker(view.Name) || s.now < workerTimeout) {
+			continue
+		}
+		if view.State = api.WorkerLost; wasLive {
+			view.Fault = "no heartbeat since the change of leader"
+		}
+		isListed[view.Name], losses = true, append(losses, lostWorker{view, -view.HeartbeatAge})
+	}
+	losses = losses[:min(len(losses), maximumLostWorkerCount-len(s.lostWorkers))]
+	slices.Reverse(losses)
+	return losses
+}
+
+// ListLostWorkers returns the latest loss of each worker, newest first.
 func (s *Scheduler) ListLostWorkers() (workers []api.Worker) {
-	for _, lost := range slices.Backward(s.lostWorkers) {
+	for _, lost := range slices.Backward(append(s.listInheritedLosses(), s.lostWorkers...)) {
 		if s.HasWorker(lost.view.Name) {
 			lost.view.State = api.WorkerReturned
 		}

@@ -123,14 +123,20 @@ func DescribeLimits(jobReport report.Report) []Field {
 	return fields
 }
 
-// GetTags returns the layer of a finding, its change since the earlier batch, and whether it is accepted.
-func (b Batch) GetTags(findingID, layer string) []string {
-	tags := []string{layer}
+// GetTags returns the layer of a finding of the job jobName, its change since the earlier batch, and whether it is accepted.
+func (b Batch) GetTags(jobName string, finding report.Finding) []string {
 	for _, cause := range b.Causes {
-		if cause.Change != "" && slices.Contains(cause.FindingIDs, findingID) {
-			tags = append(tags, string(cause.Change))
-			break
+		if slices.Contains(cause.ListFindingIDs(jobName), finding.ID) {
+			return b.formatTags(finding.ID, finding.Layer, cause.Change)
 		}
+	}
+	return b.formatTags(finding.ID, finding.Layer, "")
+}
+
+func (b Batch) formatTags(findingID, layer string, change triage.Change) []string {
+	tags := []string{layer}
+	if change != "" {
+		tags = append(tags, string(change))
 	}
 	if b.isAccepted(findingID) {
 		tags = append(tags, "accepted")
@@ -167,7 +173,7 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	add("Damage", strings.TrimSpace(finding.Message))
 	add(ExpectedLabel, finding.Expected)
 	add(RecoveredLabel, finding.Recovered)
-	add("Crash", describeCrash(finding.CrashedServers))
+	add("Crash", describeWitnessCrashes(finding))
 	if finding.Crash != nil {
 		add("Then", describeRestart(finding.Crash.Restart))
 	}
@@ -198,6 +204,18 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 		add("Replay", b.GetReplayCommand(jobReport, finding))
 	}
 	return fields
+}
+
+// describeWitnessCrashes says which crash loses power if there are two, whose servers finding.CrashedServers unites.
+func describeWitnessCrashes(finding report.Finding) string {
+	text, first := describeCrash(finding.CrashedServers), finding.Crash
+	switch {
+	case len(finding.CrashedServers) == 0 || first == nil || first.Restart == nil || first.Restart.Crash == nil || len(first.Restart.Crash.Lost) == 0:
+		return text
+	case len(first.Lost) == 0:
+		return "a process kill, and in the second crash " + text
+	}
+	return text + ", in the first or the second crash"
 }
 
 func describeCrash(crashedServers []string) string {

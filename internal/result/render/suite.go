@@ -21,6 +21,6 @@ func (w *textWriter) writeSuiteFindings(jobReport report.Report) {
 		w.WriteString("\n  Further causes, which may follow from the first; replay prints each in full:\n")
 	}
 	for _, finding := range findings[1:] {
-		w.writeHeading(finding.ID, w.batch.GetTags(finding.ID, finding.Layer), finding.Title+" ("+finding.Workload.Name+")")
+		w.writeHeading(finding.ID, w.batch.GetTags(jobReport.Name, finding), finding.Title+" ("+finding.Workload.Name+")")
 	}
 }

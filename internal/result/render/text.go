@@ -122,7 +122,7 @@ func (w *textWriter) writeJob(jobReport report.Report) {
 
 func (w *textWriter) writeFinding(jobReport report.Report, finding report.Finding) {
 	w.startParagraph()
-	w.writeHeading(finding.ID, w.batch.GetTags(finding.ID, finding.Layer), finding.Title)
+	w.writeHeading(finding.ID, w.batch.GetTags(jobReport.Name, finding), finding.Title)
 	w.WriteString(FormatFields(w.batch.DescribeFinding(jobReport, finding)))
 }
 
@@ -146,8 +146,7 @@ func (w *textWriter) writeSummary() {
 // GetCauseTags is GetTags for a cause, which is accepted only if all its findings are.
 func (b Batch) GetCauseTags(cause triage.Cause) []string {
 	index := slices.IndexFunc(cause.FindingIDs, func(id string) bool { return !b.isAccepted(id) })
-	b.Causes = []triage.Cause{cause}
-	return b.GetTags(cause.FindingIDs[max(0, index)], cause.Layer)
+	return b.formatTags(cause.FindingIDs[max(0, index)], cause.Layer, cause.Change)
 }
 
 // DescribeJobs returns the jobs that have, or had, a cause.

@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/result/report"
@@ -38,7 +39,16 @@ func (r Risks) GetConclusion(jobReport report.Report) Conclusion {
 	return Passed
 }
 
-// HasUnacceptedFinding reports whether a job has a finding that is not an accepted risk.
+// IsAcceptancePending reports whether an entry may yet accept the findings of a suite, whose acceptance IDs are known only
+// once it is complete.
+func (r Risks) IsAcceptancePending(jobReport report.Report) bool {
+	isOfSuite := func(finding report.Finding) bool { return finding.Workload != nil }
+	return jobReport.Status != report.Complete && slices.ContainsFunc(jobReport.Findings, isOfSuite) &&
+		slices.ContainsFunc(slices.Collect(maps.Keys(r)), r.IsAccepted)
+}
+
+// HasUnacceptedFinding reports whether a job has a finding that is known not to be an accepted risk.
 func (r Risks) HasUnacceptedFinding(jobReport report.Report) bool {
-	return slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.IsAccepted(finding.GetAcceptanceID()) })
+	return !r.IsAcceptancePending(jobReport) &&
+		slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.IsAccepted(finding.GetAcceptanceID()) })
 }

@@ -147,6 +147,17 @@ func TestGetConclusion(t *testing.T) {
 	}
 }
 
+func TestUnfinishedSuiteMayBeAccepted(t *testing.T) {
+	running := newReport("suite", report.Running, "cause")
+	running.Findings[0].AcceptanceID, running.Findings[0].Workload = "partial sum", &report.GeneratedWorkload{}
+	complete, risks := running, Risks{"final sum": {}}
+	complete.Status = report.Complete
+	actual := []Conclusion{risks.GetConclusion(running), risks.GetConclusion(complete), Risks{}.GetConclusion(running)}
+	if expected := []Conclusion{Unknown, Failed, Failed}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("conclusions = %v, expected %v", actual, expected)
+	}
+}
+
 func readRiskText(t *testing.T, text string) (Risks, error) {
 	path := filepath.Join(t.TempDir(), "risks.txt")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {

@@ -43,7 +43,7 @@ type causeView struct {
 	History  *api.CauseHistory `json:"history"`
 }
 
-// jobState is a job's triage.Conclusion if it is complete, and otherwise its report.Status.
+// jobState is a job's triage.Conclusion if it is complete or has stopped with a failure, and otherwise its report.Status.
 type jobState string
 
 const (
@@ -61,7 +61,7 @@ type jobRow struct {
 	// Progress is the fraction of the states that have been processed.
 	Progress   float64  `json:"progress"`
 	FindingIDs []string `json:"finding_ids"`
-	// Limits says why a final job has states without a verdict. It is empty if it has none.
+	// Limits says why a final job, or any job in a file, has states without a verdict. It is empty if it has none.
 	Limits []string `json:"limits"`
 }
 
@@ -69,6 +69,8 @@ func (b viewBuilder) getJobState(current api.Job) jobState {
 	switch conclusion := b.batch.Risks.GetConclusion(current.Report); {
 	case current.ReplacedBy != "" && !b.isFile:
 		return replacedState
+	case conclusion == triage.Failed && (b.isFile || current.IsFinal()):
+		return jobState(conclusion)
 	case current.Report.Status != report.Complete:
 		return jobState(current.Report.Status)
 	case conclusion == triage.Unknown:
@@ -78,8 +80,11 @@ func (b viewBuilder) getJobState(current api.Job) jobState {
 	}
 }
 
-func listLimits(jobReport report.Report) (limits []string) {
+func (b viewBuilder) listLimits(jobReport report.Report) (limits []string) {
 	if !jobReport.Status.IsFinal() {
+		if b.isFile {
+			return []string{string(jobReport.Status) + " when this report was written"}
+		}
 		return nil
 	}
 	if jobReport.Status != report.Complete {
@@ -95,7 +100,7 @@ func (b viewBuilder) newJobRow(index int, current api.Job) jobRow {
 	jobReport := current.Report
 	row := jobRow{
 		Key: jobReport.JobID, ID: jobReport.JobID, Name: jobReport.Name, State: b.getJobState(current), Summary: render.DescribeJob(jobReport),
-		Progress: render.GetFraction(jobReport.GetProgress()), Limits: listLimits(jobReport),
+		Progress: render.GetFraction(jobReport.GetProgress()), Limits: b.listLimits(jobReport),
 	}
 	if b.isFile {
 		row.Key = strconv.Itoa(index)

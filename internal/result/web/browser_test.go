@@ -35,6 +35,7 @@ func newNightSource(t *testing.T) *testSource {
 			api.Worker{Name: fmt.Sprint("worker-", index), State: api.WorkerActive, SlotCount: 1, Running: []api.UnitID{{JobID: "600"}}})
 	}
 	s.nodes.Workers[499] = api.Worker{Name: "worker-499", State: api.WorkerSuspended, SlotCount: 1, Fault: "the scratch directory is full"}
+	s.nodes.Workers[1].Running = make([]api.UnitID, 2) // One waits for the slot.
 	s.nodes.LostWorkers = []api.Worker{
 		{Name: "worker-500", State: api.WorkerLost, Fault: "no heartbeat", HeartbeatAge: time.Hour, Running: []api.UnitID{{JobID: "601"}}},
 		{Name: "worker-400", State: api.WorkerReturned, Fault: "it restarted"},
@@ -120,6 +121,11 @@ func testRefreshKeepsFocus(b browser.Browser, source *testSource) {
 	source.addJobs(4, 1, report.Complete, report.Summary{Findings: newFindings("first")})
 	b.WaitForText("1 of 2 jobs")
 	b.WaitUntil("document.activeElement.value === 'queued'")
+	source.mutex.Lock()
+	source.jobs[len(source.jobs)-1].ReplacedBy = "later"
+	source.mutex.Unlock()
+	source.addJobs(4, 1, report.Complete, report.Summary{})
+	b.WaitForText("2 jobs (and 1 replaced): 1 queued, 1 passed")
 }
 
 func testOutage(b browser.Browser, source *testSource) {

@@ -26,6 +26,7 @@ type jobView struct {
 
 type findingView struct {
 	ID       string            `json:"id"`
+	CauseID  string            `json:"cause_id"`
 	Title    string            `json:"title"`
 	Location string            `json:"location"`
 	Tags     []string          `json:"tags"`
@@ -56,7 +57,8 @@ func (b viewBuilder) newJobView(index int, current api.Job) jobView {
 	timelineKeys := map[traceLocation]string{}
 	for _, finding := range jobReport.Findings {
 		converted := findingView{
-			ID: finding.ID, Title: finding.Title, Location: describeLocation(finding), Tags: b.batch.GetTags(finding.ID, finding.Layer),
+			ID: finding.ID, CauseID: finding.GetCauseID(), Title: finding.Title, Location: describeLocation(finding),
+			Tags:   b.batch.GetTags(jobReport.Name, finding),
 			Fields: b.batch.DescribeFinding(jobReport, finding), History: b.histories[finding.GetCauseID()],
 		}
 		if finding.Crash != nil {

@@ -28,8 +28,8 @@ func RequireToken(token string, views http.Handler) http.Handler {
 	return mux
 }
 
-// UserListener closes the IPv4 loopback connections of local users other than UserID and root. The token and the
-// port are constant, so a user who serves that port at another time could learn the token from the browser.
+// UserListener closes the IPv4 loopback connections of local users other than UserID and root. It protects
+// the views from a user who has learned the token.
 type UserListener struct {
 	net.Listener
 	UserID int
@@ -48,16 +48,23 @@ func (l UserListener) Accept() (net.Conn, error) {
 
 // hasOtherOwner returns false if the kernel does not list the client's socket. The token is then the only protection.
 func (l UserListener) hasOtherOwner(connection net.Conn) bool {
+	userID, isListed := findClientOwner(connection)
+	return isListed && userID != 0 && userID != l.UserID
+}
+
+// findClientOwner also searches the IPv6 sockets, which reach an IPv4 listener through a mapped address.
+func findClientOwner(connection net.Conn) (userID int, isListed bool) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return false
+		return 0, false
 	}
 	client, server := connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr)
-	sockets, _ := proc.NetTCP() //nolint:staticcheck // Netlink is faster, but a browser opens few connections.
-	for _, socket := range sockets {
-		if socket.LocalAddr.Equal(client.IP) && int(socket.LocalPort) == client.Port && int(socket.RemPort) == server.Port {
-			return socket.UID != 0 && int(socket.UID) != l.UserID
+	sockets, _ := proc.NetTCP()      //nolint:staticcheck // Netlink is faster, but a browser opens few connections.
+	ipv6Sockets, _ := proc.NetTCP6() //nolint:staticcheck // As above.
+	for _, socket := range append(sockets, ipv6Sockets...) {
+		if socket.LocalAddr.Equal(client.IP) && int(socket.LocalPort) == client.Port && socket.RemAddr.Equal(server.IP) && int(socket.RemPort) == server.Port {
+			return int(socket.UID), true
 		}
 	}
-	return false
+	return 0, false
 }

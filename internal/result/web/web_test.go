@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,6 +147,31 @@ func TestViewsNeedTheToken(t *testing.T) {
 		if status != expected || strings.Contains(body, "secret") || strings.Contains(body, "day 1") != (request == "GET /secret/views/cluster") {
 			t.Errorf("%s = %d %.100s, expected %d", request, status, body, expected)
 		}
+	}
+}
+
+func TestOwnerOfIPv6SocketIsFound(t *testing.T) {
+	descriptor, err := syscall.Socket(syscall.AF_INET6, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		t.Skip("IPv6 is unavailable:", err)
+	}
+	defer func() { _ = syscall.Close(descriptor) }()
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	address := listener.Addr().(*net.TCPAddr)
+	if err := syscall.Connect(descriptor, &syscall.SockaddrInet6{Addr: [16]byte(address.IP.To16()), Port: address.Port}); err != nil {
+		t.Skip("mapped addresses are unavailable:", err)
+	}
+	connection, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	if userID, isListed := findClientOwner(connection); !isListed || userID != os.Geteuid() {
+		t.Errorf("findClientOwner = %d, %t, expected user %d", userID, isListed, os.Geteuid())
 	}
 }
 

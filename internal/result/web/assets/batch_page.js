@@ -47,10 +47,10 @@ function createBaselineSelector(view) {
 function createCauseTable(causes, jobs) {
   const rows = causes.map(cause => {
     const findID = (/** @type {(typeof jobs)[number]} */ job) => job.finding_ids?.find(id => cause.finding_ids.includes(id));
-    const affected = jobs.filter(job => job.state !== 'replaced' && findID(job));
+    const affected = jobs.filter(job => job.state !== 'replaced' && cause.jobs.includes(job.name) && findID(job));
     const routes = affected.map(job => ({job: job.key, finding: findID(job)}));
     const route = routes[0] ?? (cause.history && {cause: cause.cause_id});
-    return {key: cause.id, cells: [
+    return {key: cause.id + (cause.change ?? ''), cells: [
       [
         cause.tags.map(createBadge), route ? createLink(route, cause.title) : cause.title,
         createNote(createElement('code', {}, cause.id, cause.location && ' · ' + cause.location)),
@@ -58,13 +58,18 @@ function createCauseTable(causes, jobs) {
       ],
       [
         createNote((affected.length > 0 ? 'in ' : 'was in ') + formatQuantity(cause.jobs.length, 'job')),
-        createShortList('cause ' + cause.id, routes[0] ? affected.map((job, index) => createLink(routes[index], job.name)) : cause.jobs),
+        createShortList(`cause ${cause.id} ${cause.change}`, routes[0] ? affected.map((job, index) => createLink(routes[index], job.name)) : cause.jobs),
       ],
       ...isFile ? [] : [cause.history && createHistorySummary(cause.history)],
     ]};
   });
+  // A cause has one row for each of its marks.
+  const countCauses = (/** @type {CauseView[]} */ selected) => new Set(selected.map(cause => cause.cause_id)).size;
+  const currentCount = countCauses(causes.filter(cause => cause.change !== 'fixed' && cause.change !== 'unverified'));
+  const earlierCount = countCauses(causes) - currentCount;
   return [
-    createElement('h2', {key: 'causes'}, formatQuantity(causes.length, 'cause')),
+    createElement('h2', {key: 'causes'},
+      formatQuantity(currentCount, 'cause') + (earlierCount > 0 ? `, and ${earlierCount} only in the earlier batch` : '')),
     createTable(isFile ? ['Cause', 'Jobs'] : ['Cause', 'Jobs', 'History'], rows),
   ];
 }
@@ -87,6 +92,12 @@ function createJobResult(job) {
 }
 
 /** @param {JobRow[]} jobs */
+function formatJobCount(jobs) {
+  const replacedCount = jobs.filter(job => job.state === 'replaced').length;
+  return formatQuantity(jobs.length - replacedCount, 'job') + (replacedCount > 0 ? ` (and ${replacedCount} replaced)` : '');
+}
+
+/** @param {JobRow[]} jobs */
 function createJobSection(jobs) {
   const selected = getParameter('show'), query = getParameter('filter');
   const matches = jobs.filter(job => {
@@ -95,7 +106,7 @@ function createJobSection(jobs) {
       matchesQuery(query, [job.name, ...selections, ...job.finding_ids ?? [], ...job.limits ?? []]);
   }).sort((a, b) => JOB_STATES.indexOf(a.state) - JOB_STATES.indexOf(b.state));
   return createElement('section', {id: 'jobs'},
-    createElement('h2', {}, (matches.length < jobs.length ? `${matches.length} of ` : '') + formatQuantity(jobs.length, 'job')),
+    createElement('h2', {}, (matches.length < jobs.length ? `${matches.length} of ` : '') + formatJobCount(jobs)),
     createSelectionButtons(jobs), createSearchInput('filter', 'Filter by name, state, reason or finding ID'),
     createTable(['State', 'Job', 'Result'], matches.map(job => ({key: job.key, cells: [
       createBadge(job.state), createLink({job: job.key}, job.name), [createJobResult(job), job.limits?.map(limit => createNote(limit))],
@@ -121,11 +132,11 @@ function createShortcuts(jobs) {
 function renderBatch(view) {
   sessionStorage.setItem(getBatchRouteKey({batch: view.name, developer: view.developer}), String(getRoute()));
   const jobs = view.jobs ?? [], counts = countByKey(jobs, job => job.state);
-  const summary = JOB_STATES.filter(state => counts[state]).map(state => `${counts[state]} ${state}`).join(', ');
+  const summary = JOB_STATES.filter(state => counts[state] && state !== 'replaced').map(state => `${counts[state]} ${state}`).join(', ');
   updateChildren(content,
     createElement('h1', {}, config.title ?? (view.name || 'Jobs without a batch')),
     view.submitted_at && createNote(`Submitted ${formatTime(view.submitted_at)}`, view.developer && ` by ${view.developer}`),
-    createElement('p', {key: 'summary'}, createProgressBar(counts), `${formatQuantity(jobs.length, 'job')}: ${summary}`),
+    createElement('p', {key: 'summary'}, createProgressBar(counts), `${formatJobCount(jobs)}: ${summary}`),
     createElement('div', {className: 'toolbar', key: 'tools'},
       !isFile && createBaselineSelector(view), view.causes && createShortcuts(jobs)),
     view.causes && createCauseTable(view.causes, jobs), createJobSection(jobs));

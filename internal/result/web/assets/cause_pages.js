@@ -77,10 +77,16 @@ function createCausePage(id) {
     ]}));
   };
   return {
-    load: signal => loadView('views/causes/' + encodeURIComponent(id), signal),
+    load: async signal => {
+      /** @type {CauseHistory} */
+      const history = await loadView('views/causes/' + encodeURIComponent(id), signal);
+      // The ID of a finding leads to the latest job that has it.
+      if (history.id !== id) location.replace('#' + new URLSearchParams({job: history.last.job_id, finding: id}));
+      return history;
+    },
     render: history => updateChildren(content,
       createElement('h1', {}, createBadge(history.layer), history.title),
-      createNote('Finding ', createElement('code', {}, id), ` in ${formatQuantity(history.job_count, 'job')}`),
+      createNote('Cause ', createElement('code', {}, id), ` in ${formatQuantity(history.job_count, 'job')}`),
       createFieldList(listHistoryFields(history)),
       createTable(['Submitted', 'Batch', 'Developer', 'Build', 'Jobs'], createRows(history.occurrences ?? []))),
   };

@@ -47,6 +47,14 @@ function formatAge(nanoseconds) {
   return (minutes < 120 ? formatQuantity(minutes, 'minute') : formatQuantity(Math.floor(minutes / 60), 'hour')) + ' ago';
 }
 
+/**
+ * A worker also holds units that wait for a slot.
+ * @param {WorkerView} worker
+ */
+function countBusySlots(worker) {
+  return Math.min(worker.running?.length ?? 0, worker.slot_count);
+}
+
 /** @param {ClusterView} view */
 function createWorkerSection(view) {
   const live = view.workers ?? [], losses = new Map(view.lost_workers?.map(worker => [worker.name, worker]));
@@ -64,7 +72,7 @@ function createWorkerSection(view) {
     return {key: worker.name, cells: [
       [worker.name, createNote(worker.address)],
       [createBadge(worker.state), !isLost && worker.fault && createNote('Last fault: ' + worker.fault), lossNote],
-      !isLost && `${worker.running?.length ?? 0} of ${worker.slot_count}`,
+      !isLost && `${countBusySlots(worker)} of ${worker.slot_count}`,
       !isLost && createShortList('running ' + worker.name, createJobLinks(worker)),
     ]};
   };
@@ -74,7 +82,7 @@ function createWorkerSection(view) {
     ...worker.running?.map(unit => view.job_names?.[unit.job_id]) ?? [],
   ];
   const counts = countByKey(workers, worker => worker.state), returnedCount = losses.size - (counts.lost ?? 0);
-  const busyCount = live.reduce((sum, worker) => sum + (worker.running?.length ?? 0), 0);
+  const busyCount = live.reduce((sum, worker) => sum + countBusySlots(worker), 0);
   const slotCount = live.reduce((sum, worker) => sum + worker.slot_count, 0);
   const summary = [
     ...WORKER_STATES.toReversed().filter(state => counts[state]).map(state => `${counts[state]} ${state}`),

@@ -5,7 +5,7 @@ const MAXIMUM_LOST_ROWS = 12;
 /** @param {Crash} crash */
 function createLostTable(crash) {
   const {trace} = crash, events = crash.listLostEvents();
-  if (events.length === 0) return createElement('p', {}, 'No operation is lost: everything that ran before the cut is on the disks.');
+  if (events.length === 0) return createElement('p', {}, 'No operation is lost in this crash: everything that ran before the cut is on the disks.');
   const suffix = events.length > MAXIMUM_LOST_ROWS ? `, the first ${MAXIMUM_LOST_ROWS}` : '';
   const rows = events.slice(0, MAXIMUM_LOST_ROWS).map(event => ({key: String(event.index), cells: [
     trace.lanes[event.lane], createElement('code', {}, trace.describeCall({...event, name: event.operation})),
@@ -50,6 +50,7 @@ function createTimelineSection(finding) {
     index === 0 ? 'Witness' : `Other crash ${index}`));
   return [
     createElement('h3', {}, view.crash.restart?.crash ? 'Timeline of the first crash' : 'Timeline'),
+    view.crash.restart?.crash && createNote('The restart and the second crash, which Cause describes, are not drawn.'),
     buttons.length > 1 && createElement('div', {className: 'toolbar', key: 'crashes'}, buttons),
     // The key keeps a timeline, with its zoom, for as long as its crash stays the same.
     createElement('div', {className: 'managed', key: JSON.stringify([finding.id, view])}),
@@ -107,7 +108,7 @@ function createJobPage(key) {
     load: () => loadView(path, signal),
     render: job => {
       findingID ||= job.findings?.[0].id;
-      const finding = job.findings?.find(({id}) => id === findingID);
+      const finding = job.findings?.find(({id}) => id === findingID) ?? job.findings?.find(({cause_id}) => cause_id === findingID);
       renderJob(job, finding);
       const container = content.querySelector('.managed:empty');
       if (container) showTimeline(container, `${path}/timelines/${finding.timeline_key}`, finding.crashes[getCrashIndex(finding)], signal);

@@ -31,7 +31,7 @@ interface CauseHistory {
   id: string; layer: string; title: string; first: Occurrence; last: Occurrence; job_count: number; occurrences?: Occurrence[];
 }
 interface CauseView {
-  finding_ids: string[]; cause_id: string;
+  finding_ids: string[]; cause_id: string; change?: string;
   id: string; title: string; reason?: string; jobs: string[]; tags: string[]; location: string; history: CauseHistory | null;
 }
 
@@ -50,7 +50,7 @@ interface CrashView {
 }
 interface FindingView {
   id: string; title: string; location: string; tags: string[]; fields: Field[]; history: CauseHistory | null;
-  timeline_key: string; crashes: CrashView[] | null;
+  cause_id: string; timeline_key: string; crashes: CrashView[] | null;
 }
 interface JobView extends JobRow {
   batch: string; developer: string; submitted_at?: string; replaced_by?: string; fields: Field[] | null; findings: FindingView[] | null;
