@@ -9,3 +9,6 @@
 - **Still open:** inode numbers, and a caught import that fails inside a library.
 - **Test:** `TestDependenceOnTimesIsRefused`, `TestCaughtImportErrorIsNoVerdict`.
   `TestRequestSetsTheMetadata` expects the rotated order.
+
+With bug-tracing-09-block-counts.md, in single runs on a loaded machine: `sqlite OFF` went from 131 to 277 core-seconds with equal
+counts, and the tests of `examples/programs` from 34 to 189 s, because their Git and stripefs checkers use dozens of files.
