@@ -15,7 +15,8 @@ const (
 	ResumeVariable = "CRASHCUT_RESUMED_TARGET"
 	// ProbeVariable holds the path of a trace. The program then prints ProbePrefix and a digest of its check's behavior on it.
 	ProbeVariable = "CRASHCUT_PROBED_TRACE"
-	ProbePrefix   = "crashcut-probe "
+	// ProbePrefix separates that digest from the output of the program.
+	ProbePrefix = "crashcut-probe "
 )
 
 // RunProbe adds ProbeVariable to command.Env and runs it. It returns the digest, which is empty after a failure, and the earlier output.
