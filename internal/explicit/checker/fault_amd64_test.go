@@ -63,3 +63,16 @@ func TestAccessPastTheEndOfAMappedFileKeepsTheVerdict(t *testing.T) {
 		"file = open('copy', 'w+b'); file.truncate(8192); mapping = mmap.mmap(file.fileno(), 8192); file.truncate(1); "
 	requireResults(t, map[string]string{mapFile + "mapping[4096]": "status 135", mapFile + "os.remove('copy'); mapping[4096]": "status 135"})
 }
+
+func TestStatusStandsForASignalOnlyIfThatEndedAProcess(t *testing.T) {
+	requireResults(t, map[string]string{shell + "exit 130": "status 130", shell + "sleep 30 & kill $!; wait $!": "retry"})
+}
+
+func TestCheckerMayRemoveItsWorkingDirectory(t *testing.T) {
+	const useDirectory = shell + `mkdir copy && test -d "$HOME/copy" && rm -r "$TMPDIR"`
+	requireResults(t, map[string]string{
+		useDirectory:                       "pass",
+		useDirectory + ` && mkdir "$HOME"`: "pass",
+		python + useImage + "os.mkdir('copy'); os.rmdir('copy'); os.rmdir(os.environ['HOME'])": "pass",
+	})
+}

@@ -29,7 +29,7 @@ func findMachineError(run runResult) error {
 		return fmt.Errorf("%w: it needs %s: %s", job.ErrMissingProgram, run.MissingSoftware, run.output)
 	case run.Status == exitNotExecutable || run.Status == exitNotFound:
 		return fmt.Errorf("%w (status %d): %s", job.ErrMissingProgram, run.Status, run.output)
-	case slices.Contains(terminationSignals, signal):
+	case !run.IsPlainStatus && slices.Contains(terminationSignals, signal):
 		return fmt.Errorf("the checker was ended by the signal %q", signal)
 	}
 	return nil

@@ -30,6 +30,8 @@ type faultEvidence struct {
 	fault string
 	// endedTasks has the IDs of the checker's former tasks, whose signals may still be pending.
 	endedTasks []int
+	// endingSignals has the signal that ended each of those, or -1.
+	endingSignals []unix.Signal
 	// killedProcesses are those for which the checker has requested SIGKILL. With mayKillAnyProcess, they are unknown.
 	killedProcesses   []*process
 	mayKillAnyProcess bool
@@ -72,7 +74,7 @@ func (c *call) recordKillRequest() {
 func (e *execution) recordSignal(stop taskStatus) {
 	owner, status := e.tasks[stop.id], stop.status
 	if !status.Stopped() {
-		e.endedTasks = append(e.endedTasks, stop.id)
+		e.endedTasks, e.endingSignals = append(e.endedTasks, stop.id), append(e.endingSignals, status.Signal())
 	}
 	switch {
 	case owner == nil || e.tasks[e.rootID] == nil || e.isAbandoned: // The observer ends the remaining tasks.

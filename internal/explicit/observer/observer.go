@@ -82,6 +82,8 @@ type Run struct {
 	MustRepeat bool
 	// Status is the exit status, or 128 plus the number of the signal that ended the checker.
 	Status int
+	// IsPlainStatus is whether Status is known not to stand for a signal that ended any of its processes.
+	IsPlainStatus bool
 	// Accesses are in an order that does not depend on scheduling: that of each process, with the accesses of
 	// a child at its creation, and sorted for a process with threads.
 	Accesses []image.Access

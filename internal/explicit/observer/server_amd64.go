@@ -202,6 +202,7 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	if rootStatus.Signaled() {
 		result.Status = exitSignalBase + int(rootStatus.Signal())
 	}
+	result.IsPlainStatus = result.Status <= exitSignalBase || !slices.Contains(e.endingSignals, unix.Signal(result.Status-exitSignalBase))
 	return result
 }
 

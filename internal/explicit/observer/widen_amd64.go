@@ -31,6 +31,9 @@ func (c *call) countRead() {
 
 // runRequest runs the checker, and runs it again if that run is abandoned.
 func (s *server) runRequest(request Request) (Run, error) {
+	if err := s.restoreWorkDirectory(); err != nil {
+		return Run{}, err
+	}
 	hasCreatedPaths := s.warmed != nil && len(s.warmed.createdPaths) > 0
 	if request.MayWidenReads && request.IgnoresAccesses && s.widenedLauncher != nil && !s.isWideningUnsafe && !hasCreatedPaths {
 		return s.runWidened(request)
@@ -46,6 +49,9 @@ func (s *server) runRequest(request Request) (Run, error) {
 
 // runWidened runs the checker from its start, and counts each file that it opens as read entirely.
 func (s *server) runWidened(request Request) (_ Run, err error) {
+	if err := s.restoreWorkDirectory(); err != nil {
+		return Run{}, err
+	}
 	if s.widenedLauncher == nil {
 		if s.widenedLauncher, err = s.startLauncher(widenedLauncherArgument, s.command, s.log); err != nil {
 			return Run{}, fmt.Errorf("start the checker under ptrace: %w", err)

@@ -120,10 +120,38 @@ func (e *execution) removeCreatedFiles() error {
 		}
 		err = errors.Join(err, listErr)
 	}
-	for createdPath := range e.createdPaths {
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil // restoreWorkDirectory precedes the next run.
+	}
+	return errors.Join(err, e.createdPaths.removeTrees())
+}
+
+func (s pathSet) removeTrees() (err error) {
+	for createdPath := range s {
 		if _, statusErr := os.Lstat(createdPath); statusErr == nil {
 			err = errors.Join(err, sandbox.RemoveTree(createdPath))
 		}
+	}
+	return err
+}
+
+// restoreWorkDirectory creates the working directory again if a run has removed or replaced it. It then replaces the
+// templates, whose current directory is the former one.
+func (s *server) restoreWorkDirectory() (err error) {
+	current, currentErr := os.Stat("/proc/self/cwd")
+	if named, err := os.Lstat(s.workDirectory); err == nil && currentErr == nil && os.SameFile(current, named) {
+		return nil
+	}
+	if s.warmed != nil {
+		err = s.warmed.createdPaths.removeTrees()
+	}
+	for _, suspended := range []*template{s.launcher, s.widenedLauncher, s.warmed} {
+		s.killTemplate(suspended)
+	}
+	s.launcher, s.widenedLauncher, s.warmed = nil, nil, nil
+	err = errors.Join(err, pathSet{s.workDirectory: true}.removeTrees(), os.Mkdir(s.workDirectory, 0o700), os.Chdir(s.workDirectory))
+	if err == nil {
+		s.launcher, err = s.startLauncher(launcherArgument, s.command, s.log)
 	}
 	return err
 }
