@@ -1,6 +1,6 @@
 # Two mistakes in the list of live blobs
 
-Both were suspected in the review of 0f8e7ff, and confirmed by unit tests only.
+Both were suspected in the review of 0f8e7ff, and the second independent test of the cluster reproduced the first.
 
 - A script error that the selection found late replaced the job's recording with an empty one, so the trace of its published findings was
   collected. That trace now stays as `ReplacedTrace`, and witnesses use it. Test: `TestLateScriptErrorKeepsTheTraceOfTheFindings`.

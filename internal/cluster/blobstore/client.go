@@ -170,14 +170,25 @@ func (c *Client) requestNodes(ctx context.Context, address string) (listing node
 
 // ListLiveBlobs returns the blobs that the ledger names, from the first of coordinators that answers.
 func (c *Client) ListLiveBlobs(ctx context.Context, coordinators []string) (LiveBlobs, error) {
-	failures := []error{ErrUnavailable}
-	for _, address := range coordinators {
-		var live LiveBlobs
-		err := c.getJSON(ctx, address, livePath, &live)
-		if err == nil {
-			return live, nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The requests are staggered, because a listing is large and a coordinator with a stalled disk never answers.
+	replies := askAll(coordinators, func(address string) (live LiveBlobs, err error) {
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-time.After(time.Duration(slices.Index(coordinators, address)) * responseTimeout):
+			err = c.getJSON(ctx, address, livePath, &live)
 		}
-		failures = append(failures, err)
+		return live, err
+	})
+	failures := []error{ErrUnavailable}
+	for range coordinators {
+		reply := <-replies
+		if reply.err == nil {
+			return reply.value, nil
+		}
+		failures = append(failures, reply.err)
 	}
 	return LiveBlobs{}, errors.Join(failures...)
 }

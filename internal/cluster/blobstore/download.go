@@ -77,7 +77,7 @@ func (c *Client) downloadFromNodes(
 		var slowNodes []string
 		for _, node := range nodes {
 			err := c.sendExchange(ctx, exchange{method: http.MethodGet, address: node, path: getBlobPath(hash),
-				source: source, timeout: timeout, receive: receive})
+				source: source, timeout: timeout, requiresMinimumRate: timeout != slowTimeout, receive: receive})
 			switch _, isLocal := errors.AsType[*fs.PathError](err); {
 			case err == nil || ctx.Err() != nil || isLocal:
 				return err

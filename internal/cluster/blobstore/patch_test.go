@@ -130,3 +130,15 @@ func TestFileThatShrinksGivesNoPatch(t *testing.T) {
 		t.Error("a patch describes bytes past the end of the file")
 	}
 }
+
+func TestBuildIsUploadedAfterItsBaseWasReplacedWhileANodeIsDown(t *testing.T) {
+	cluster, released := startCluster(t, 3), generateProgram(1)
+	paths := installPrograms(t, generateProgram(2), released)
+	cluster.restartWithPrograms(paths)
+	for _, node := range cluster.nodes {
+		node.listInstalledBases()
+	}
+	flipByte(t, paths[1])
+	cluster.nodes[2].killServer()
+	cluster.uploadBuild(modifyProgram(released, 1), installPrograms(t, released))
+}

@@ -25,7 +25,9 @@ func isPatchable(content *io.SectionReader) bool {
 
 // uploadProgram sends an executable as a patch against a program that both sides have installed, or else whole.
 func (c *Client) uploadProgram(ctx context.Context, hash digest.Hash, content *io.SectionReader, responsive []string) error {
-	if err := c.sendPatch(ctx, hash, content, responsive); !errors.Is(err, errNoBase) && !errors.Is(err, ErrCorrupt) {
+	// A node whose installed base has been replaced searches the others for it, and reports ErrUnavailable if one is down.
+	err := c.sendPatch(ctx, hash, content, responsive)
+	if !errors.Is(err, errNoBase) && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnavailable) {
 		return err
 	}
 	return c.uploadWhole(ctx, hash, programSuffix, content, responsive)

@@ -35,6 +35,7 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 			continue
 		}
 		request := exchange{method: http.MethodGet, address: id.address, source: source, path: getBlobPath(hash), timeout: responseTimeout,
+			requiresMinimumRate: true,
 			receive: func(_ http.Header, body io.Reader) error {
 				return c.writeFiles(hash, encoded, body, c.metrics.peerBytes)
 			}}

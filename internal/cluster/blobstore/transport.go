@@ -46,6 +46,9 @@ const (
 	statusTimeout = time.Second
 	// stallTimeout limits the time without progress in the middle of a transfer.
 	stallTimeout = 8 * time.Second
+	// A download leaves a source that sends fewer than minimumWindowBytes during a rateWindow of waiting, while others remain.
+	rateWindow         = 3 * time.Second
+	minimumWindowBytes = 3 << 20
 )
 
 var statusErrors = map[int]error{
@@ -65,6 +68,8 @@ type exchange struct {
 	body                  *io.SectionReader
 	// timeout limits the wait for the response header.
 	timeout time.Duration
+	// requiresMinimumRate makes a response below minimumWindowBytes fail with errTimeout.
+	requiresMinimumRate bool
 	// receive, if not nil, consumes a response with a status below 400.
 	receive func(header http.Header, body io.Reader) error
 }
@@ -107,7 +112,30 @@ func (e exchange) runExchange(ctx context.Context, client *http.Client) (err err
 	if e.receive == nil {
 		return nil
 	}
+	if e.requiresMinimumRate {
+		return e.receive(response.Header, &minimumRateReader{reader: body})
+	}
 	return e.receive(response.Header, body)
+}
+
+// minimumRateReader counts only the time inside Read, so a slow consumer does not count against the source.
+type minimumRateReader struct {
+	reader    io.Reader
+	byteCount int
+	waitTime  time.Duration
+}
+
+func (r *minimumRateReader) Read(buffer []byte) (int, error) {
+	if r.waitTime > rateWindow {
+		return 0, fmt.Errorf("%w: %d bytes arrived in %s", errTimeout, r.byteCount, r.waitTime)
+	}
+	startedAt := time.Now()
+	count, err := r.reader.Read(buffer)
+	r.byteCount, r.waitTime = r.byteCount+count, r.waitTime+time.Since(startedAt)
+	if r.byteCount >= minimumWindowBytes || err != nil {
+		r.byteCount, r.waitTime = 0, 0
+	}
+	return count, err
 }
 
 type progressReader struct {

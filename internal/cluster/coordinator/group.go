@@ -41,6 +41,9 @@ func (s *Server) sendEnvelopes(ctx context.Context, address string, envelopes []
 func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.Envelope) ([]replication.Member, error) {
 	replica := s.replica.Load()
 	if replica == nil {
+		if len(envelopes) > 0 {
+			s.announcedMembers.Store(&envelopes[0].Members)
+		}
 		return nil, errNoMembership
 	}
 	return replica.Deliver(ctx, envelopes)
@@ -59,7 +62,7 @@ func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
 	}
 	warnedAt := time.Now()
 	for {
-		members, foundingError := s.collectMembers(ctx, own.Peers)
+		members, foundingError := s.collectMembers(ctx, s.addAnnouncedPeers(own.Peers))
 		if members != nil {
 			return s.chooseSlot(members)
 		}
@@ -79,6 +82,18 @@ func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
 		case <-time.After(discoveryInterval):
 		}
 	}
+}
+
+// addAnnouncedPeers returns peers and the members of a group that has called this coordinator. They may have replaced all of peers.
+func (s *Server) addAnnouncedPeers(peers []string) []string {
+	if members := s.announcedMembers.Load(); members != nil {
+		for _, member := range *members {
+			if !slices.Contains(peers, member.Address) {
+				peers = append(slices.Clip(peers), member.Address)
+			}
+		}
+	}
+	return peers
 }
 
 // collectMembers returns the latest membership that any of peers knows, or nil. The error is what

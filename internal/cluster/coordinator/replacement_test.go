@@ -132,3 +132,23 @@ func TestClientsFollowTheReplacementOfAllCoordinators(t *testing.T) {
 	}
 	runJob("after")
 }
+
+func TestEmptyCoordinatorRejoinsAfterAllItsPeersWereReplaced(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	waitUntilRedundant := func() {
+		_, err := c.operator.WaitUntilRedundant(c.ctx, func([]api.StorageNode) {})
+		requireNoError(t, err)
+	}
+	c.waitForLeader()
+	for _, original := range c.nodes[1:3] {
+		original.stop()
+		replacement := c.addNode()
+		replacement.config.ReplacedAddress = original.config.Address
+		c.startNode(replacement)
+		waitUntilRedundant()
+	}
+	c.wipeNode(c.nodes[0])
+	c.startNode(c.nodes[0])
+	waitUntilRedundant()
+}

@@ -76,6 +76,8 @@ type Server struct {
 	build digest.Hash
 	// replica is nil until the coordinator knows its slot.
 	replica atomic.Pointer[replication.Replica]
+	// announcedMembers, unless nil, are those of the latest envelope that arrived while replica was nil.
+	announcedMembers atomic.Pointer[[]replication.Member]
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
 	hasSynchronized atomic.Bool
 

@@ -17,6 +17,9 @@ const (
 	// An attempt to send may take sendTimeout, plus its size at minimumBandwidth bytes per second.
 	sendTimeout      = 2 * time.Second
 	minimumBandwidth = 2 << 20
+	// Each timeout of a large transmission halves the bandwidth that the next one is allowed, up to maximumHalvingCount times.
+	largeSendSize       = 256 << 10
+	maximumHalvingCount = 6
 	// maximumSendSize is the size in bytes beyond which no further envelope joins a transmission.
 	maximumSendSize = 4 << 20
 )
@@ -187,7 +190,7 @@ func (r *Replica) startSnapshot(background *sync.WaitGroup) chan Snapshot {
 
 // sendEnvelopes transmits the envelopes for one slot in order, several at a time.
 func (r *Replica) sendEnvelopes(ctx context.Context, queue <-chan Envelope) {
-	for {
+	for halvingCount := 0; ; {
 		var batch []Envelope
 		size := 0
 		for len(batch) == 0 || len(queue) > 0 && size < maximumSendSize {
@@ -202,8 +205,13 @@ func (r *Replica) sendEnvelopes(ctx context.Context, queue <-chan Envelope) {
 			}
 		}
 		last := batch[len(batch)-1]
-		sendContext, cancel := context.WithTimeout(ctx, sendTimeout+time.Duration(size/minimumBandwidth)*time.Second)
+		sendContext, cancel := context.WithTimeout(ctx, sendTimeout+time.Duration(size/(minimumBandwidth>>halvingCount))*time.Second)
 		members, err := r.transport(sendContext, last.Members[last.To].Address, batch)
+		if size >= largeSendSize && sendContext.Err() != nil {
+			halvingCount = min(halvingCount+1, maximumHalvingCount)
+		} else if size >= largeSendSize && err == nil {
+			halvingCount = max(halvingCount-1, 0)
+		}
 		cancel()
 		isDelivered := err == nil
 		// An error of enqueueInput means that the replica has stopped.

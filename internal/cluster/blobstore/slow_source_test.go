@@ -1,0 +1,61 @@
+package blobstore
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// slowWriter sends 10 kB a second.
+type slowWriter struct{ http.ResponseWriter }
+
+func (w slowWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w slowWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, 1000) {
+		time.Sleep(100 * time.Millisecond)
+		_, _ = w.ResponseWriter.Write(chunk) // Flush fails too.
+		if err := http.NewResponseController(w).Flush(); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func TestDownloadLeavesASlowWorkerAndASlowStorageNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	hash := cluster.uploadToAllOwners(generateContent(1, 2*minimumSharedBytes))
+	slowCache, slowServer := cluster.startCache(1 << 30)
+	acquireVerified(t, slowCache, hash)()
+	for _, server := range []*testServer{slowServer, cluster.getFirstOwner(hash).testServer} {
+		handler := *server.handler.Load()
+		server.setHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			handler.ServeHTTP(slowWriter{writer}, request)
+		}))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cache, _ := cluster.startCache(1 << 30)
+	if _, _, err := cache.Acquire(ctx, hash); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLiveBlobsAreListedWhileTheFirstCoordinatorIsStalled(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4)
+	cluster.liveBlobs = []digest.Hash{{1}}
+	cluster.nodes[0].pauseServer()
+	ctx, cancel := context.WithTimeout(t.Context(), slowTimeout)
+	defer cancel()
+	live := testutil.RequireValue(cluster.nodes[3].client.ListLiveBlobs(ctx, cluster.authority.Coordinators))(t)
+	if !slices.Equal(live.Hashes, cluster.liveBlobs) {
+		t.Errorf("the live blobs are %v, expected %v", live.Hashes, cluster.liveBlobs)
+	}
+}
