@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -185,5 +186,11 @@ func (s *service) ListRestartCalls(request protocol.ReplayRequest) (protocol.Res
 }
 
 func (s *service) SearchLifecycle(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
-	return s.getRunner().Search(request, lifecycle.Features{})
+	result, err := s.getRunner().Search(request, lifecycle.Features{})
+	hasClassifier := func(scenario task.Scenario) bool { return scenario.BuildClassifier != nil }
+	// A second crash can reach other lines of the check.
+	if err == nil && !request.IsOracleValid && slices.ContainsFunc(s.program.Scenarios, hasClassifier) {
+		err = s.validateOracle(exploration{})
+	}
+	return result, err
 }

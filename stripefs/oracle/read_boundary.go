@@ -11,8 +11,8 @@ import (
 // A crash leaves chunks that are short or missing, which checkLongReads never sees. A read of two
 // sectors on two servers has few results, so it runs through the client in every state.
 
-// jointUpdateLimit is the largest product of the update counts of two sectors for which each pair of their contents is read.
-const jointUpdateLimit = 256
+// A read has a result for each pair of live updates, so it runs in windows of windowUpdateCount updates that overlap by half.
+const windowUpdateCount = 16
 
 // selectBoundaryProbes marks one file of each length that each line creates.
 func (h *history) selectBoundaryProbes() {
@@ -51,14 +51,15 @@ func (j judge) checkBoundaryReads(file *object, handle stripefs.Entry) {
 	}
 	j.context.ForEach(len(boundaries), func(context task.Context, index int) error {
 		start, end := boundaries[index]-shortReadLength/2, boundaries[index]+shortReadLength/2
-		if content.countUpdates(start, boundaries[index])*content.countUpdates(boundaries[index], end) <= jointUpdateLimit {
-			return compareReads(context, start, end)
+		updates := content.listUpdates(start, end)
+		windowCount := 1
+		if j.contract == commitContract { // stripefs does not keep what the others call durable.
+			windowCount = max(1, (len(updates)-1)/(windowUpdateCount/2))
 		}
-		extents := content.listBoundaryContents(start, end)
-		context.ForEach(len(extents), func(context task.Context, index int) error {
-			key := encodeKey('t', "boundary/"+handle.String(), start, int64(index))
-			if holds, err := sectors.HoldsData(context, key, int64(extents[index].offset), viewString(extents[index].data)); !holds || err != nil {
-				return wrapError(err, damageUnreadable, file.path)
+		context.ForEach(windowCount, func(context task.Context, window int) error {
+			isInWindow, err := judge{history: j.history, context: context}.isInWindow(updates[window*windowUpdateCount/2:])
+			if !isInWindow || err != nil {
+				return err
 			}
 			return compareReads(context, start, end)
 		})
@@ -66,25 +67,24 @@ func (j judge) checkBoundaryReads(file *object, handle stripefs.Entry) {
 	})
 }
 
-// listBoundaryContents returns zeros on either side of the middle of a range, and the bytes of each write that covers the range.
-// The client does not interpret data, so the mixtures of two writes, whose number is quadratic, take no other path through it.
-func (c *content) listBoundaryContents(start, end int64) []contentExtent {
-	zeros := zeroPage[:(end-start)/2]
-	extents := []contentExtent{{int(start), zeros}, {int(start) + len(zeros), zeros}}
-	for _, current := range c.updates {
-		if current.data != nil && current.call.Offset <= start && end <= current.extent {
-			extents = append(extents, contentExtent{int(start), current.getBytes(start, int(end-start))})
-		}
+// isInWindow reports whether the first of updates is durable, and none after the first windowUpdateCount has begun.
+func (j judge) isInWindow(updates []*update) (bool, error) {
+	if isDurable, err := j.isMet(&updates[0].durability); !isDurable || err != nil {
+		return false, err
 	}
-	return extents
+	var later condition
+	for _, current := range updates[min(len(updates), windowUpdateCount):] {
+		later.addEvent(current.call.Begin)
+	}
+	later.events = j.keepEarliest(later.events)
+	hasLaterUpdate, err := j.isMet(&later)
+	return !hasLaterUpdate, err
 }
 
-// countUpdates returns the number of updates that set a byte from start to end.
-func (c *content) countUpdates(start, end int64) (count int) {
-	for _, current := range c.updates {
-		if updateStart, updateEnd := c.getRange(current); updateStart < end && start < updateEnd {
-			count++
-		}
-	}
-	return count
+// listUpdates returns the updates that set a byte from start to end.
+func (c *content) listUpdates(start, end int64) []*update {
+	return slices.DeleteFunc(slices.Clone(c.updates), func(current *update) bool {
+		updateStart, updateEnd := c.getRange(current)
+		return end <= updateStart || updateEnd <= start
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
@@ -100,5 +101,42 @@ func TestLimitOfAnAuditedReplayIsUnexplorable(t *testing.T) {
 	result := runCheck(t, exitUnknown, "--target", buildEditedTarget(t, edits), writeWorkload(t, source))[0]
 	if result.Status != report.Complete || len(result.Unexplorable) != 1 || result.Unexplorable[0].Reason != "endless read" {
 		t.Errorf("the job is %s with the unexplorable states %+v, expected those of the read", result.Status, result.Unexplorable)
+	}
+}
+
+func TestLabelThatOnlyASecondCrashAsksForIsValidated(t *testing.T) {
+	t.Parallel()
+	result := runCheck(t, exitError, writeWorkload(t, `def setup(io):
+    io.create("/request")
+def run(io, rank):
+    io.mark("requested")
+def restart(io):
+    if io.exists("/request"):
+        io.unlink("/request")
+        io.create("/done")
+def check(io):
+    if not io.exists("/done") and io.reached("reqested"):
+        fail("the request is lost")
+`))[0]
+	if !strings.Contains(result.Error, `io.reached("reqested") is never true`) {
+		t.Errorf("the error is %q, expected the misspelled label", result.Error)
+	}
+}
+
+// Only the scenario "overwrite" writes into the hole.
+func TestHoleSurvivesARestart(t *testing.T) {
+	targetPath := buildEditedTarget(t, testutil.RequireValue(FindMutant("large-hole-not-filled"))(t).Edits)
+	const body = `
+    file = io.create("/sparse", stripe_count = 1)
+    io.write(file, 1100000, "end")
+    io.fsync(file)
+    io.fsync_dir("/")
+`
+	for _, source := range []string{"def run(io, rank):" + body, "def run(io, rank):\n    pass\ndef setup(io):" + body} {
+		runCheck(t, exitPassed, "--model", "ext4-writeback", writeWorkload(t, source))
+		found := requireOneFinding(t, "--model", "ext4-writeback", "--target", targetPath, writeWorkload(t, source))
+		if found.Damage != "foreign data" || found.Crash.Restart == nil {
+			t.Errorf("the finding is %q, expected foreign data after a second crash", found.Title)
+		}
 	}
 }

@@ -41,13 +41,19 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 	return u.requestLifecycle(request)
 }
 
+// sendLifecycleRequest needs a started auditor.
+func (u *classUnit) sendLifecycleRequest(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
+	request.IsOracleValid = u.spec.Options.SkipCounting
+	return u.auditor.SearchLifecycle(request)
+}
+
 // requestLifecycle returns the result of request. It keeps its coverage and its parts in u.
 func (u *classUnit) requestLifecycle(request protocol.LifecycleRequest) (result protocol.LifecycleResult, err error) {
 	if u.knownLifecycle != nil {
 		result = *u.knownLifecycle
 	} else if err = u.startAuditor(); err != nil {
 		return result, err
-	} else if result, err = u.auditor.SearchLifecycle(request); err != nil {
+	} else if result, err = u.sendLifecycleRequest(request); err != nil {
 		return result, err
 	}
 	u.summary.AddCoverage(result.Coverage...)

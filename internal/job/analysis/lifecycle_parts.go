@@ -238,7 +238,7 @@ func (u *classUnit) shrinkFirstCrash(explanation *explain.Explanation, found *re
 		return err
 	}
 	part.Scenario, part.Crashes, part.Ranks = found.Crash.Restart.Scenario, append(part.Crashes, witness), [][]int{found.Crash.Restart.Ranks}
-	result, err := u.auditor.SearchLifecycle(protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Part: &part})
+	result, err := u.sendLifecycleRequest(protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Part: &part})
 	if index := slices.IndexFunc(result.Findings, func(other report.Finding) bool { return other.ID == found.ID }); index >= 0 {
 		*found = result.Findings[index]
 	}

@@ -79,7 +79,7 @@ func (u *classUnit) searchPassingLifecycle(samples []sample) (job.Result, error)
 		return job.Result{}, err
 	}
 	request := protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, MaySplit: true, DefersClassSearch: u.listRankGroups() != nil}
-	searched, err := u.auditor.SearchLifecycle(request)
+	searched, err := u.sendLifecycleRequest(request)
 	// After an error of the target, the join repeats as much of the search as its findings leave.
 	if _, isTargetError := errors.AsType[*protocol.TargetError](err); err != nil && !isTargetError {
 		return job.Result{}, err

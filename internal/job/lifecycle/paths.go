@@ -2,7 +2,9 @@ package lifecycle
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -65,7 +67,7 @@ type pathContext struct {
 }
 
 func (c *pathContext) GetDisk(server int) disk.Disk {
-	return pathDisk{&disk.Observed{Inner: c.Context.GetDisk(server), Observe: c.logCall}}
+	return pathDisk{&disk.Observed{Inner: c.Context.GetDisk(server), Observe: c.logCall}, c.Context, server}
 }
 
 func (c *pathContext) logCall(call disk.Call) {
@@ -87,10 +89,19 @@ func describeOffset(offset int64) string {
 }
 
 // pathDisk branches on whether a Trim has an effect, and logs it only then.
-type pathDisk struct{ *disk.Observed }
+type pathDisk struct {
+	*disk.Observed
+	context task.Context
+	server  int
+}
 
 func (d pathDisk) Trim(path string, size int64) error {
-	if count, err := d.ReadAt(path, make([]byte, 1), size); count == 0 && err == nil {
+	// The query merges the values of the byte, which would multiply the runs of the task.
+	isLonger, err := d.context.Evaluate(fmt.Sprint("trim ", d.server, size, path), func(context task.Context) (string, error) {
+		count, err := context.GetDisk(d.server).ReadAt(path, make([]byte, 1), size)
+		return strconv.FormatBool(count > 0), err
+	})
+	if isLonger == "false" && err == nil {
 		return nil
 	}
 	return d.Observed.Trim(path, size)

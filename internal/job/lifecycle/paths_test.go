@@ -28,3 +28,17 @@ func TestUndecidedRecoveryPathIsALimit(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryPathsOfManyTruncatesStayWithinTheRunBudget(t *testing.T) {
+	graph, program := recordScript(t, `def run(io, rank):
+    file = io.create("/a", stripe_count = 1)
+    for step in range(40):
+        io.write(file, 0, io.pattern(str(step), 9000))
+        io.truncate(file, step * 7919 % 9000)
+`)
+	program.Scenarios = nil
+	result := testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{RunBudget: 500}, Features{}))(t)
+	if len(result.Limits) > 0 {
+		t.Errorf("the limits are %v, expected none", result.Limits)
+	}
+}

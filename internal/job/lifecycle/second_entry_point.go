@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"iter"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
@@ -24,11 +25,16 @@ type entryPointKey struct {
 	hasDeviation bool
 }
 
+// After denseChangeCount changes of one site in a trace, only those whose number is a power of two give crashes. A recovery
+// that removes n files would otherwise be repeated n times.
+const denseChangeCount = 16
+
 // iterateEntryPointCrashes yields a kill and a power loss after each change that follows start.
 // The many restarts of a scenario with a classifier share those of each call site.
 func (s *secondTrace) iterateEntryPointCrashes(start persistence.Node) iter.Seq2[entryPointKey, persistence.Set] {
 	return func(yield func(entryPointKey, persistence.Set) bool) {
 		t, recovered := s.graph.Trace, s.graph.NewSet() // A power loss keeps all changes of the recovery.
+		counts := map[entryPointKey]uint{}
 		for node := range s.graph.NewPersistSet().GetNodes() {
 			event := s.graph.GetEvent(node)
 			if event < s.recoveryEnd {
@@ -40,6 +46,9 @@ func (s *secondTrace) iterateEntryPointCrashes(start persistence.Node) iter.Seq2
 			key := entryPointKey{diskSite: getSite(t, t.Events[event].Site)}
 			if call := t.Events[event].Call; call != trace.None {
 				key.callSite = getSite(t, t.Calls[call].Site)
+			}
+			if counts[key]++; counts[key] > denseChangeCount && bits.OnesCount(counts[key]) > 1 {
+				continue
 			}
 			if s.scenario.BuildClassifier != nil && s.runner.passedEntryPoints[key] {
 				continue

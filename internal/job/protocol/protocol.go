@@ -103,6 +103,8 @@ type LifecycleRequest struct {
 	Rejected guard.Exported
 	// RunBudget is explore.Options.RunBudget. It also scales the budget of a scenario with a classifier.
 	RunBudget int64
+	// IsOracleValid is explore.Options.IsOracleValid.
+	IsOracleValid bool
 	// MaySplit lets the target return LifecycleResult.Parts.
 	MaySplit bool
 	// Progress is what the search need not repeat.

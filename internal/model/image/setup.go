@@ -17,8 +17,8 @@ func (i *Image) GetServerName(server int) string { return i.disks[server].name }
 
 // AppendSetup appends the disk calls that build the current content of a server's disk from an empty
 // one. They share their data with the image. An image does not tell written zeros from holes;
-// fillsHoles selects which of the two the calls make.
-func (i *Image) AppendSetup(events []trace.Event, server int, fillsHoles bool) []trace.Event {
+// isAllocated, unless nil, selects the sectors of zeros that the calls write.
+func (i *Image) AppendSetup(events []trace.Event, server int, isAllocated func(persistence.Inode, int64) bool) []trace.Event {
 	// A caller appends every server, so the first call makes room for all.
 	const eventsPerInode = 4
 	eventCount := 0
@@ -27,17 +27,17 @@ func (i *Image) AppendSetup(events []trace.Event, server int, fillsHoles bool) [
 	}
 	events = slices.Grow(events, max(0, eventCount-len(events)))
 	w := setupWriter{disk: &i.disks[server], server: int32(server), events: events, firstPaths: map[persistence.Inode]string{}}
-	w.fillsHoles = fillsHoles
-	w.addContent("/", w.disk.getInode(w.disk.root))
+	w.isAllocated = isAllocated
+	w.addContent("/", w.disk.root)
 	return w.events
 }
 
 type setupWriter struct {
-	disk       *memoryDisk
-	server     int32
-	fillsHoles bool
-	events     []trace.Event
-	firstPaths map[persistence.Inode]string
+	disk        *memoryDisk
+	server      int32
+	isAllocated func(persistence.Inode, int64) bool
+	events      []trace.Event
+	firstPaths  map[persistence.Inode]string
 }
 
 func (w *setupWriter) addEvent(event trace.Event) {
@@ -58,19 +58,20 @@ func (w *setupWriter) addEntry(entryPath string, id persistence.Inode) {
 		w.addEvent(trace.Event{Op: trace.Symlink, Path: entryPath, Name: string(target)})
 	case disk.Directory:
 		w.addEvent(trace.Event{Op: trace.Mkdir, Path: entryPath})
-		w.addContent(entryPath, n)
+		w.addContent(entryPath, id)
 	default:
 		w.addEvent(trace.Event{Op: trace.Create, Path: entryPath})
-		w.addContent(entryPath, n)
+		w.addContent(entryPath, id)
 	}
 }
 
-func (w *setupWriter) addContent(inodePath string, n *inode) {
+func (w *setupWriter) addContent(inodePath string, id persistence.Inode) {
+	n := w.disk.getInode(id)
 	for _, attribute := range n.attributes {
 		w.addEvent(trace.Event{Op: trace.Setxattr, Path: inodePath, Name: attribute.key, Data: []byte(*attribute.value)})
 	}
-	for offset := int64(0); w.fillsHoles && offset < min(n.size, fillLimit); offset += w.disk.sectorSize {
-		if n.sectors.getValue(offset) == nil {
+	for offset := int64(0); w.isAllocated != nil && offset < min(n.size, fillLimit); offset += w.disk.sectorSize {
+		if n.sectors.getValue(offset) == nil && w.isAllocated(id, offset) {
 			w.addEvent(trace.Event{Op: trace.Write, Path: inodePath, Offset: offset, Data: []byte{0}})
 		}
 	}
