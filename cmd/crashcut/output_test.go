@@ -1,8 +1,6 @@
 package main
 
 import (
-	"bufio"
-	"io"
 	"os"
 	"strings"
 	"testing"
@@ -41,21 +39,8 @@ func TestChangesListAFindingThatAnotherJobStillHas(t *testing.T) {
 	}
 }
 
-func TestExitStatusOfDetachedSubmission(t *testing.T) {
+func TestDetachReportsAWriteError(t *testing.T) {
 	w := newWorkspace(t)
 	w.startCluster()
 	w.runWithOutputFile(2, "/dev/full", "submit", "in/fixed.star", "--detach")
-
-	command := w.newCommand(append([]string{"submit", "in/broken.star", "long.star", "--junit", "report.xml"}, w.writeLongWorkload()...)...)
-	stdout, err := command.StdoutPipe()
-	w.requireSuccess(err)
-	w.requireSuccess(command.Start())
-	line, err := bufio.NewReader(stdout).ReadString('\n')
-	w.requireSuccess(err)
-	w.requireSuccess(command.Process.Signal(os.Interrupt))
-	_, _ = io.Copy(io.Discard, stdout)
-	if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
-		t.Errorf("an interrupt after %q gave %v, expected exit status 1", line, err)
-	}
-	w.requireText(w.readFile("report.xml"), "<failure")
 }

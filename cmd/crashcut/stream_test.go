@@ -16,6 +16,7 @@ func TestSubmitPrintsAReportWhileAnotherJobRuns(t *testing.T) {
 		if format == "--json" { // Its lines are in the order of the inputs.
 			arguments[1], arguments[2] = arguments[2], arguments[1]
 		}
+		arguments = append(arguments, "--junit", "junit"+format)
 		command := w.newCommand(append(arguments, flags...)...)
 		stdout, err := command.StdoutPipe()
 		w.requireSuccess(errors.Join(err, command.Start()))
@@ -24,9 +25,10 @@ func TestSubmitPrintsAReportWhileAnotherJobRuns(t *testing.T) {
 		w.requireText(line, expected)
 		w.requireText(w.findWitness("w"+format), "broken")
 		w.requireSuccess(command.Process.Signal(os.Interrupt))
-		if err := command.Wait(); command.ProcessState.ExitCode() != 3 {
-			t.Errorf("the interrupted command ended with %v, expected exit status 3", err)
+		if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
+			t.Errorf("the interrupted command ended with %v, expected exit status 1", err)
 		}
+		w.requireText(w.readFile("junit"+format), "<failure")
 		w.runCommand(0, "cancel", "--batch", "b"+format)
 	}
 }

@@ -110,7 +110,8 @@ func recordWorkloads(command *cobra.Command, inputs inputFlags, arguments []stri
 	})
 	for _, path := range paths {
 		if path != "" {
-			fmt.Fprintln(command.OutOrStdout(), path)
+			_, err := fmt.Fprintln(command.OutOrStdout(), path)
+			output.addErrors(err)
 		}
 	}
 	if command.Context().Err() != nil {
