@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -65,7 +66,7 @@ func (f fixture) findClasses(isInterpreted bool, runBudget int64) classes {
 	f.Helper()
 	result, phase := classes{failed: guard.False, unexplored: guard.False}, f.program.Oracle[0]
 	phase.Run = func(context task.Context, key string) error {
-		result.usesInterpreter = result.usesInterpreter || key[:1] == check.InterpretedPrefix
+		result.usesInterpreter = result.usesInterpreter || strings.HasPrefix(key, check.InterpretedPrefix)
 		if isInterpreted {
 			key = check.InterpretedPrefix + key
 		}

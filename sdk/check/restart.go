@@ -65,7 +65,7 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 			c.evaluateRestart(context, restart)
 			return nil
 		}
-		err := restart.Interpret(c.newView(context))
+		err := restart.Interpret(fsview.View{Context: context, FileSystem: c.fileSystem}) // The overlay has no changes in these states.
 		if _, isFailure := errors.AsType[*task.Failure](err); isFailure {
 			context.Insert(restartPhaseName, "")
 		}

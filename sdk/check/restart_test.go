@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -202,4 +203,19 @@ def run(io, rank):
 		`io.rename("/dir/b", "/c")`, `io.write(io.create("/a"), 1, "bc")`, `io.for_each(["b"], remove_entry)`,
 		`io.attempt(io.unlink, "/" + "x" * 256)`,
 	), 1)
+}
+
+// The first write gives the file two versions. Forking on the offset of each append would then exceed the budget.
+func TestAppendsToOneOfSeveralVersionsStayLazy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fmt.Sprintf(appendingWorkload, 60, `"x" * (step + 1)`, `
+    pass
+def restart(io):
+    file = io.open("/log")
+    if io.size("/log") > 10:
+        for step in range(40):
+            io.write(file, io.size("/log"), "row %d\n" % step)`), workload.Options{})
+	if f.findClasses(false, 2048).usesInterpreter {
+		t.Error("the lazy evaluator has abandoned restart in some crashes")
+	}
 }

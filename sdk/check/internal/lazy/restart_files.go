@@ -66,8 +66,12 @@ func (e *evaluator) callRead(arguments []value) value {
 // callWrite records one call for all offsets, so that its class is not a union over them.
 func (e *evaluator) callWrite(arguments []value) value {
 	handle := e.requireHandle(arguments[0], true)
-	e.forkOnArgument(arguments[1], func(offset value) value { return e.writeFile(handle, e.requireOffset(offset).minimum, arguments[2]) })
+	e.writeAtEachOffset(handle, arguments[1], arguments[2])
 	return e.recordCall("write", handle.path, true)
+}
+
+func (e *evaluator) writeAtEachOffset(handle *fileHandle, offsets, written value) value {
+	return e.forkOnArgument(offsets, func(offset value) value { return e.writeFile(handle, e.requireOffset(offset).minimum, written) })
 }
 
 func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) value {

@@ -1,29 +1,49 @@
 package lazy
 
 import (
+	"slices"
+
+	"go.starlark.net/starlark"
+
 	"lakemoor.example/crashcut/sdk/fsview"
 )
 
-// callAppend is callWrite for stock data, and an offset that is the size of the file, whatever that is. A fork on the offset would
-// give each byte the conditions of all sizes. It returns nil for other arguments.
+// callAppend is callWrite for stock data and an offset that is not. It returns nil for other arguments.
 func (e *evaluator) callAppend(arguments []value) value {
 	handle, isHandle := arguments[0].(*fileHandle)
-	offset, isNumber := arguments[1].(*number)
-	data, _, _ := asString(arguments[2])
-	if !isHandle || !isNumber || data == "" || offset.maximum > fsview.MaximumReadLength {
-		return nil
-	}
-	versions := e.call.Overlay.listVersions(handle.file)
-	if len(versions) != 1 || e.getFileSize(versions[0].node) != *offset {
+	if !isHandle || isStock(arguments[1]) || !isStock(arguments[2]) {
 		return nil
 	}
 	e.requireHandle(handle, true)
+	e.forkOnValue(arguments[1], func(offset value) value {
+		if result := e.appendData(handle, offset, arguments[2]); result != nil {
+			return result
+		}
+		return e.writeAtEachOffset(handle, offset, arguments[2])
+	})
+	return e.recordCall("write", handle.path, true)
+}
+
+// appendData is writeFile for stock data, and an offset that is the size of the file, whatever that is. A fork on the offset would
+// give each byte the conditions of all sizes. It returns nil for other arguments.
+func (e *evaluator) appendData(handle *fileHandle, size, written value) value {
+	offset, isNumber := size.(*number)
+	data, _, _ := asString(written)
+	if !isNumber || data == "" || offset.maximum > fsview.MaximumReadLength {
+		return nil
+	}
+	versions := e.call.Overlay.listVersions(handle.file)
+	if slices.ContainsFunc(versions, func(version fileVersion) bool {
+		return e.getFileSize(version.node) != *offset && e.simplifyCondition(version.condition) != never
+	}) {
+		return nil
+	}
 	e.changeContent(handle.file, versions, int64(len(data)), func(content *text, isWritten condition) *text {
 		extended := e.appendAtEachLength(content, newLiteral(data, true))
 		extended.length = e.selectNumber(isWritten, extended.length, content.length)
 		return extended.getSubtext(0, extended.length)
 	})
-	return e.recordCall("write", handle.path, true)
+	return starlark.None
 }
 
 // appendAtEachLength returns the bytes left+right. right has a constant length.
