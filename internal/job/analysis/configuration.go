@@ -46,6 +46,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		AssertionHash:  hashCode([]byte(source.FormatReachableCode("check") + checkerHash)),
 		WorkloadHash:   digest.HashBytes(workload).String(),
 	}
+	configuration.AssertionSources = source.ListAssertionSources("check")
 	if source.FormatReachableCode("restart") != "" {
 		configuration.RestartAssertionHash = hashCode([]byte(source.OmitFileChanges().IncludeIndirectWrites().FormatReachableCode("ranks", "restart")))
 	}

@@ -1,5 +1,7 @@
 package report
 
+import "slices"
+
 // Configuration holds what the verdicts of a job depend on, besides the recorded calls. It is zero
 // until the job's first unit has finished, and in the reports of releases that did not record it.
 type Configuration struct {
@@ -21,6 +23,8 @@ type Configuration struct {
 	CheckHash string `json:"check_hash,omitempty"`
 	// AssertionHash is CheckHash without restart.
 	AssertionHash string `json:"assertion_hash,omitempty"`
+	// AssertionSources has the FILE:LINE of each assertion of the check, in an order that depends only on AssertionHash. It is immutable.
+	AssertionSources []string `json:"assertion_sources,omitempty"`
 	// RestartAssertionHash is that of the code of restart without its file changes. It is empty if there is no restart.
 	RestartAssertionHash string `json:"restart_assertion_hash,omitempty"`
 	// MarksHash is that of the marked labels without their digits. It is set only if the check is a program, which
@@ -32,6 +36,9 @@ type Configuration struct {
 
 // mergeConfigurations keeps, for each field, the value that is set. Units that set one field agree on it.
 func mergeConfigurations(a, b Configuration) Configuration {
+	if slices.Compare(a.AssertionSources, b.AssertionSources) < 0 {
+		a.AssertionSources = b.AssertionSources
+	}
 	return Configuration{
 		Target:               max(a.Target, b.Target),
 		Engine:               max(a.Engine, b.Engine),
@@ -43,6 +50,7 @@ func mergeConfigurations(a, b Configuration) Configuration {
 		Seed:                 max(a.Seed, b.Seed),
 		ExecutionLimit:       max(a.ExecutionLimit, b.ExecutionLimit),
 		AssertionHash:        max(a.AssertionHash, b.AssertionHash),
+		AssertionSources:     a.AssertionSources,
 		RestartAssertionHash: max(a.RestartAssertionHash, b.RestartAssertionHash),
 		MarksHash:            max(a.MarksHash, b.MarksHash),
 		WorkloadHash:         max(a.WorkloadHash, b.WorkloadHash),

@@ -29,7 +29,7 @@ func ExplainMissingEvidence(finding report.Finding, earlier report.Summary, curr
 		compareCode(finding, earlier.Configuration, current.Configuration),
 		compareCoverage(earlier.Coverage, current.Coverage),
 		findSuccessor(finding, earlier.Findings, current.Findings),
-		explainHiding(finding, earlier.Findings, current.Summary),
+		explainHiding(finding, earlier, current.Summary),
 	)
 }
 
@@ -66,7 +66,7 @@ func coversSchedules(configuration, other report.Configuration) bool {
 
 // omitComparedFields clears the fields that may differ under a rule of compareSettings or compareCode. All others must be equal.
 func omitComparedFields(c report.Configuration) report.Configuration {
-	c.Engine, c.EngineVersion, c.ExecutionLimit = "", "", 0
+	c.Engine, c.EngineVersion, c.ExecutionLimit, c.AssertionSources = "", "", 0, nil
 	c.Target, c.WorkloadHash, c.CheckHash, c.AssertionHash, c.RestartAssertionHash, c.MarksHash = "", "", "", "", "", ""
 	return c
 }

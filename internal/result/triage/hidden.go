@@ -2,6 +2,7 @@ package triage
 
 import (
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -16,9 +17,17 @@ func sharesPathPattern(a, b report.Finding) bool {
 	return slices.ContainsFunc(b.Files, func(file string) bool { return patterns[finding.GetPathPattern(file)] })
 }
 
+// hasOtherAssertion reports whether a and b, which come from one check at different lines, are known to fail at different assertions.
+func hasOtherAssertion(a report.Finding, ofA report.Configuration, b report.Finding, ofB report.Configuration) bool {
+	sourceOfA, _, _ := strings.Cut(a.Message, ": ")
+	sourceOfB, _, _ := strings.Cut(b.Message, ": ")
+	index := slices.Index(ofA.AssertionSources, sourceOfA)
+	return index >= 0 && index < len(ofB.AssertionSources) && slices.Contains(ofB.AssertionSources, sourceOfB) && ofB.AssertionSources[index] != sourceOfB
+}
+
 // explainHiding returns how the findings of current keep the search from reaching finding, or "" if they do not.
-// earlier has the findings beside which finding was found.
-func explainHiding(finding report.Finding, earlier report.Findings, current report.Summary) string {
+// earlier is the result that had finding.
+func explainHiding(finding report.Finding, earlier report.Summary, current report.Summary) string {
 	if finding.Crash != nil && finding.Crash.Restart != nil && finding.Crash.Restart.Scenario != "" {
 		scenario := finding.Crash.Restart.Scenario
 		if slices.Contains(current.Coverage.ListItems(report.SkippedScenarios), scenario) {
@@ -39,8 +48,10 @@ func explainHiding(finding report.Finding, earlier report.Findings, current repo
 	// Only the class engine continues past a failure, only in a script, and only to the files of other path patterns.
 	canContinue := current.Configuration.Engine == classEngine && current.Configuration.MarksHash == ""
 	for _, other := range current.Findings {
-		isNew := !slices.ContainsFunc(earlier, func(known report.Finding) bool { return known.ID == other.ID })
-		if isHiding(other.ID) || slices.ContainsFunc(other.OtherIDs, isHiding) || sharesPathPattern(finding, other) || isNew || !canContinue {
+		// The search skips an assertion for all files. A finding that earlier has too has not hidden this one there.
+		isSkipped := !indexFindings(report.Report{Summary: earlier}).hasFinding(other) &&
+			!hasOtherAssertion(finding, earlier.Configuration, other, current.Configuration)
+		if isHiding(other.ID) || slices.ContainsFunc(other.OtherIDs, isHiding) || sharesPathPattern(finding, other) || isSkipped || !canContinue {
 			return "the check stops at the finding " + other.ID + ", which can hide it"
 		}
 	}

@@ -109,10 +109,14 @@ func TestExplainMissingEvidence(t *testing.T) {
 }
 
 func TestPossiblyHiddenFindingIsNotFixed(t *testing.T) {
-	gone := report.Finding{ID: "gone", Layer: "application", Files: []string{"/part.1"}}
+	gone := report.Finding{ID: "gone", Layer: "application", Files: []string{"/part.1"}, Message: "a.star:3: damaged"}
 	for name, edit := range map[string]func(earlier, current *report.Report){
-		"":                func(_, _ *report.Report) {},
-		"new finding":     func(earlier, _ *report.Report) { earlier.Findings = nil },
+		"":            func(_, _ *report.Report) {},
+		"new finding": func(earlier, _ *report.Report) { earlier.Findings = nil },
+		"same assertion": func(earlier, current *report.Report) {
+			earlier.Findings, current.Findings[0].Message = nil, "a.star:5: damaged"
+			earlier.Configuration.AssertionSources, current.Configuration.AssertionSources = []string{"a.star:3"}, []string{"a.star:5"}
+		},
 		"same pattern":    func(_, current *report.Report) { current.Findings[0].Files = []string{"/part.0"} },
 		"explicit engine": func(a, b *report.Report) { a.Configuration.Engine, b.Configuration.Engine = "explicit", "explicit" },
 		"checker program": func(a, b *report.Report) { a.Configuration.MarksHash, b.Configuration.MarksHash = "marks", "marks" },
