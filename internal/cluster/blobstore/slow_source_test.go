@@ -59,3 +59,16 @@ func TestLiveBlobsAreListedWhileTheFirstCoordinatorIsStalled(t *testing.T) {
 		t.Errorf("the live blobs are %v, expected %v", live.Hashes, cluster.liveBlobs)
 	}
 }
+
+// On a slow link, HTTP/2 consumes a body long before the node has received it.
+func TestSmallUploadOutlastsTheStallTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	cluster.nodes[0].setHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			time.Sleep(stallTimeout + time.Second)
+		}
+		cluster.nodes[0].ServeHTTP(writer, request)
+	}))
+	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(1, 2*maximumInlineBytes)))(t)
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
 
 // maximumBufferedBytes is the largest blob that is compressed in memory instead of to a temporary file.
@@ -112,8 +113,13 @@ func (c *Client) sendEncodedBlob(
 	isResponsive := func(node string) bool { return !isUnresponsive(node) }
 	var failures []error
 	for _, node := range slices.Concat(slices.DeleteFunc(slices.Clone(nodes), isUnresponsive), slices.DeleteFunc(nodes, isResponsive)) {
+		timeout := getWriteTimeout(encoded.Size())
+		// HTTP/2 reads a body in large chunks, which hides the progress on a developer's slow link. Its pings detect a dead node.
+		if c.UsesDeltas && encoded.Size() < credentials.MinimumBulkBytes && isResponsive(node) {
+			timeout = 2 * slowTimeout
+		}
 		err := c.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash) + suffix, body: encoded,
-			timeout: getWriteTimeout(encoded.Size())})
+			timeout: timeout})
 		if err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrForbidden) || ctx.Err() != nil {
 			return err
 		}
