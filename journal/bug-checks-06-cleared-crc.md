@@ -11,6 +11,7 @@ generator of nested CRCs disagreed with the stock interpreter on 19 of 800 scrip
 Following only base versions missed overwritten ones; selecting those by the direction of the writes still missed 10 of 48,000. The graph
 now follows each prefix that reaches a junction when it is written, and the search for cancelling changes tests all sets of 12 neighbors.
 A masked CRC can recur only inside sectors, so small data is also searched for mixtures that end as a preimage does.
+Two of 48,000 further scripts lost one record with its own CRC; small data with a junction is now also searched for single replacements.
 
 **Cost.** One graph per checksummed value. Apart from the trailers of real data, one of 285 night jobs with checksums took over 1.5 s more than
 twice its earlier time, on a shared machine.

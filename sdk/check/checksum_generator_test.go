@@ -2,8 +2,13 @@ package check_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/sdk/check"
+	"lakemoor.example/crashcut/sdk/check/internal/lazy"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 // checksumPrelude builds logs of records. The synced sectors at the start of a log keep its CRCs from being solved exactly.
@@ -81,4 +86,16 @@ def check(io):
 
 func TestChecksumReadersMatchStockInterpreter(t *testing.T) {
 	compareRandomWorkloads(t, *workloadCount/2, generator.generateChecksumWorkload)
+}
+
+// Each seed needs another family of collisions, and few random workloads need any.
+func TestRareCollisionsMatchStockInterpreter(t *testing.T) {
+	defer check.SetEagerLimit(lazy.DefaultEagerLimit)
+	check.SetEagerLimit(0)
+	for _, seed := range []uint64{1022, 23443, 24825, 27155, 523903, 544418} {
+		g := generator{rand.New(rand.NewPCG(seed, 0))}
+		source, model := g.generateChecksumWorkload(), g.pickString("ext4-ordered", "ext4-ordered", "ext4-journal", "btrfs")
+		f := newFixture(t, source, workload.Options{MetadataModel: model, StorageModel: model, SectorSize: sectorSize})
+		f.requireSameFailures(f.findClasses(false, 4096), f.findClasses(true, 4096))
+	}
 }

@@ -21,6 +21,8 @@ const (
 // registerGraph has a node for each number of pieces and each register that such mixtures leave there. Node 0 is the empty prefix.
 type registerGraph struct {
 	nodes []registerNode
+	// followed has the versions whose paths the graph holds, the base versions first.
+	followed [][]int
 	// switchedNodes has, by their CRC, the nodes at possible lengths to which some path leads that is no base version.
 	switchedNodes map[Sum][]int32
 	// hasJunction means that a path returns to a junction, or meets another path.
@@ -48,7 +50,6 @@ type graphLevel struct {
 type graphBuilder struct {
 	*Mixtures
 	*registerGraph
-	followed      [][]int
 	junctions     []Sum
 	piece         int
 	current, next graphLevel
@@ -118,10 +119,9 @@ func (m *Mixtures) getGraph() *registerGraph {
 	if m.graph != nil {
 		return m.graph
 	}
-	m.graph = &registerGraph{nodes: []registerNode{{}}, switchedNodes: map[Sum][]int32{}}
+	m.graph = &registerGraph{nodes: []registerNode{{}}, followed: m.listComparedVersions(len(m.pieces)), switchedNodes: map[Sum][]int32{}}
 	b := &graphBuilder{
 		Mixtures: m, registerGraph: m.graph, junctions: m.listJunctions(),
-		followed: m.listComparedVersions(len(m.pieces)),
 		current:  graphLevel{[]int32{0}, map[uint32]int32{0: 0}, map[int32][]int{}}, next: graphLevel{nil, map[uint32]int32{}, map[int32][]int{}},
 	}
 	b.addJunctionVersions()

@@ -12,6 +12,8 @@ const (
 	exactRank = 14
 	// anchorPieceLimit bounds the total number of pieces of the anchors of one checksum.
 	anchorPieceLimit = 1 << 22
+	// replacementLimit bounds the pieces that addSingleReplacements tests. Each variant may match by chance.
+	replacementLimit = 1 << 16
 	// clearedCRC is the CRC of data that clears the register, which zeros then do not change.
 	clearedCRC Sum = "\xff\xff\xff\xff"
 )
@@ -69,6 +71,7 @@ func (m *Mixtures) findAnchors(sum Sum, registry *Registry) *anchorSearch {
 	}
 	if m.algorithm != SHA256 && s.exactCount < len(m.pieces) {
 		s.addGraphPaths()
+		s.addSingleReplacements()
 		for _, preimage := range registry.ListPreimages(sum) {
 			s.addShiftedSuffixes(preimage)
 		}
@@ -109,6 +112,25 @@ func (s *anchorSearch) addGraphPaths() {
 			s.addAnchor(s.getContent(product.selectMixture()))
 			if slices.ContainsFunc(product.Factors, func(factor Factor) bool { return len(factor.Assignments) > 1 }) {
 				s.addProducts(product)
+			}
+		}
+	}
+}
+
+// addSingleReplacements adds the mixtures that differ from a version in one piece, if the data holds its own CRCs. The loss of a
+// record that ends with its CRC changes the register by a constant, which another record can also add.
+func (s *anchorSearch) addSingleReplacements() {
+	if !s.getGraph().hasJunction || len(s.graph.followed)*len(s.pieceCounts)*len(s.pieces) > replacementLimit {
+		return
+	}
+	for _, variants := range s.graph.followed {
+		parities := s.listParities(variants)
+		for _, pieceCount := range s.listPieceCounts(len(variants)) {
+			difference := parities[pieceCount] ^ s.convertToParity(s.sum, pieceCount)
+			for piece := 0; piece < pieceCount && difference != 0; piece++ {
+				if variant := slices.Index(s.terms[piece], s.terms[piece][variants[piece]]^difference); variant >= 0 {
+					s.addAnchor(s.getContent(slices.Concat(variants[:piece], []int{variant}, variants[piece+1:pieceCount])))
+				}
 			}
 		}
 	}
