@@ -122,7 +122,7 @@ func (m *Mixtures) getGraph() *registerGraph {
 	m.graph = &registerGraph{nodes: []registerNode{{}}, followed: m.listComparedVersions(len(m.pieces)), switchedNodes: map[Sum][]int32{}}
 	b := &graphBuilder{
 		Mixtures: m, registerGraph: m.graph, junctions: m.listJunctions(),
-		current:  graphLevel{[]int32{0}, map[uint32]int32{0: 0}, map[int32][]int{}}, next: graphLevel{nil, map[uint32]int32{}, map[int32][]int{}},
+		current: graphLevel{[]int32{0}, map[uint32]int32{0: 0}, map[int32][]int{}}, next: graphLevel{nil, map[uint32]int32{}, map[int32][]int{}},
 	}
 	b.addJunctionVersions()
 	for ; b.piece < len(m.pieces) && !b.isIncomplete; b.piece++ {
