@@ -9,7 +9,7 @@ TEST = $(GO) test -count=1 -vet=off -timeout 30m
 # go test starts packages in this order, so those that take longest are first.
 PACKAGES = ./test/fault ./test/differential ./test/enginefaults ./test/designs ./test/mutants ./sdk/check ./...
 
-.PHONY: build test test-all test-cases race lint demo dist clean
+.PHONY: build test test-all test-cases test-upgrade test-staged test-delays race lint demo dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
@@ -23,6 +23,19 @@ test-all:
 
 test-cases:
 	$(TEST) ./test/cases -cases -parallel 12
+
+FAULTS = $(GO) run ./bench/faults local --cores 6 --developers 4
+
+# The workloads s1-000 and s1-025 have restarts.
+test-upgrade:
+	$(FAULTS) --upgrade --count 40 --workloads 's1-0(00|01|25|26)|sector512|^explicit.*zarr_overwrite'
+
+test-staged:
+	$(FAULTS) --staged --count 4 --workloads 'archive_copy|json_slots|lightning|rollback_journal|zarr_overwrite|^explicit' \
+		--faults crash-repeatedly,pause-copy-sender,wipe-copy-receiver,kill-relay,pause-relay,kill-trace-holder,pause-trace-holder
+
+test-delays:
+	$(TEST) -v ./test/fault -run DocumentedDelays -delays
 
 race:
 	$(TEST) -race -short $(PACKAGES)

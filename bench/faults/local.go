@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lakemoor.example/crashcut/bench/night"
+	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/test/fault"
 	"lakemoor.example/crashcut/test/fault/load"
 	"lakemoor.example/crashcut/test/release"
@@ -31,6 +33,7 @@ type nightOptions struct {
 	night.Options
 	coreCount          int
 	hasStagedWorkloads bool
+	workloadPattern    string
 	// releaseDirectory, unless empty, has the programs to use instead of those of this module.
 	releaseDirectory string
 	// releaseCommit is the commit of those programs.
@@ -43,6 +46,7 @@ func (o *nightOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Count, "count", 300, "number of workloads for the class engine")
 	flags.IntVar(&o.coreCount, "cores", min(runtime.GOMAXPROCS(0), 8), "number of cores to use, and of workers")
 	flags.BoolVar(&o.hasStagedWorkloads, "staged", false, "replace the hard workloads by ones with many kinds of units and a large trace")
+	flags.StringVar(&o.workloadPattern, "workloads", "", "use only the workloads whose ENGINE-NAME matches `REGEXP`")
 	flags.StringVar(&o.releaseCommit, "release", release.Commits[len(release.Commits)-1], "`COMMIT` of the earlier release")
 	flags.StringVar(&o.releaseDirectory, "programs", "",
 		"use the crashcut and stripefs in `DIR`, such as an earlier release's, instead of building them")
@@ -59,9 +63,7 @@ func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*loa
 		return nil, err
 	}
 	if o.releaseDirectory != "" {
-		isNewer := func(workload night.Workload) bool {
-			return workload.HasRestart || !release.HasPattern(ctx, o.releaseCommit, workload.Pattern)
-		}
+		isNewer := func(workload night.Workload) bool { return !release.HasPattern(ctx, o.releaseCommit, workload.Pattern) }
 		classWorkloads, forms = slices.DeleteFunc(classWorkloads, isNewer), slices.DeleteFunc(forms, isNewer)
 	}
 	var explicitWorkloads []night.Workload
@@ -71,7 +73,17 @@ func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*loa
 	if o.hasStagedWorkloads {
 		explicitWorkloads = explicitWorkloads[:1]
 	}
-	var err error
+	pattern, err := regexp.Compile(o.workloadPattern)
+	if err != nil {
+		return nil, fmt.Errorf("--workloads: %w", err)
+	}
+	selectWorkloads := func(engine string, workloads []night.Workload) []night.Workload {
+		return slices.DeleteFunc(workloads, func(workload night.Workload) bool { return !pattern.MatchString(engine + "-" + workload.Name) })
+	}
+	classWorkloads = selectWorkloads(analysis.ClassEngine, slices.Concat(classWorkloads, hardWorkloads))
+	if explicitWorkloads = selectWorkloads(analysis.ExplicitEngine, explicitWorkloads); min(len(classWorkloads), len(explicitWorkloads)) == 0 {
+		return nil, fmt.Errorf("--workloads %q must match a workload of each engine", o.workloadPattern)
+	}
 	if programDirectory := filepath.Join(directory, "bin"); o.releaseDirectory == "" {
 		err = fault.BuildPrograms(ctx, programDirectory)
 	} else {
@@ -80,7 +92,7 @@ func (o *nightOptions) prepareNight(ctx context.Context, directory string) (*loa
 	if err != nil {
 		return nil, err
 	}
-	return fault.PrepareNight(ctx, directory, slices.Concat(classWorkloads, hardWorkloads), explicitWorkloads, o.coreCount)
+	return fault.PrepareNight(ctx, directory, classWorkloads, explicitWorkloads, o.coreCount)
 }
 
 func newPrepareCommand() *cobra.Command {
@@ -129,7 +141,13 @@ func newLocalCommand() *cobra.Command {
 			} else {
 				scenario.Night, err = load.ReadNight(nightDirectory)
 			}
-			if err == nil && upgrades {
+			if err != nil {
+				return err
+			}
+			scenario.Seed, scenario.WorkerCount, scenario.ConcurrentJobCount = options.Seed, options.coreCount, len(scenario.Night.References)
+			if upgrades {
+				// Scripts need this program's client library, which is tested only with the latest release.
+				scenario.Night.OmitsScripts = options.releaseCommit != release.Commits[len(release.Commits)-1]
 				scenario.NextProgram = filepath.Join(scenario.Directory, "next", "crashcut")
 				err = fault.BuildPrograms(command.Context(), filepath.Dir(scenario.NextProgram))
 			}
@@ -142,7 +160,6 @@ func newLocalCommand() *cobra.Command {
 			if scenario.HasStagedWorkloads = options.hasStagedWorkloads; len(scenario.FaultNames) == 0 {
 				scenario.FaultNames = scenario.ListFaults()
 			}
-			scenario.Seed, scenario.WorkerCount, scenario.ConcurrentJobCount = options.Seed, options.coreCount, len(scenario.Night.References)
 			h, err := fault.Run(command.Context(), scenario)
 			return errors.Join(err, h.WriteFile(filepath.Join(scenario.Directory, historyName)), reportHistory(command.OutOrStdout(), h))
 		},

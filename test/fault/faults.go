@@ -67,6 +67,9 @@ func (s Scenario) listFaultGroups() [][]fault {
 		faults = append(faults, fault{"wipe-storage-node", (*injector).wipeStorageNode},
 			fault{"pause-storage-node", (*injector).pauseStorageNode}, fault{"fill-storage-node", (*injector).fillStorageNode})
 	}
+	if s.MeasuresDelays {
+		faults = append(faults, delayFaults...)
+	}
 	if s.HasStagedWorkloads {
 		faults = append(faults, stagedFaults...)
 	}

@@ -60,6 +60,8 @@ type Scenario struct {
 	WaitsForFaultyJobs bool
 	// HasStagedWorkloads means that the night has those of GenerateStagedWorkloads.
 	HasStagedWorkloads bool
+	// MeasuresDelays permits the faults that set history.Fault.GrantDelay.
+	MeasuresDelays bool
 	// NonfatalPromise, unless empty, is a promise whose violation does not stop the run. history.Check still reports it.
 	NonfatalPromise history.Promise
 	// WorkerFlags are passed to each worker.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 )
 
 // Commits identifies the releases, oldest first. Tags are not copied with every clone.
@@ -36,5 +37,7 @@ func BuildPrograms(ctx context.Context, commit, outputDirectory string) error {
 
 // HasPattern reports whether the night generator of commit has the pattern, so that its programs can record it.
 func HasPattern(ctx context.Context, commit, pattern string) bool {
-	return exec.CommandContext(ctx, "git", "cat-file", "-e", commit+":bench/night/patterns/"+pattern+".star").Run() == nil
+	return slices.ContainsFunc([]string{"patterns/", "restart_patterns/"}, func(directory string) bool {
+		return exec.CommandContext(ctx, "git", "cat-file", "-e", commit+":bench/night/"+directory+pattern+".star").Run() == nil
+	})
 }

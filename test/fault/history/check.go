@@ -158,7 +158,6 @@ func (c *checker) checkReports() {
 		case !bytes.Equal(actual.States, expected.States):
 			c.addViolation(Determinism, "%s of job %s has the states %.400s, expected %.400s", source, submission.Name, actual.States,
 				expected.States)
-		case c.differsOnlyInReleaseFiles(actual, submission.Workload, submission.Start):
 		case !bytes.Equal(c.selectStableFields(actual.JobID, actual.Findings, hasFormerIDs(actual.Findings)),
 			c.selectStableFields(actual.JobID, expected.Findings, hasFormerIDs(actual.Findings))):
 			c.addViolation(Determinism, "%s of job %s has the findings %.2000s, expected %.2000s", source, submission.Name,

@@ -82,6 +82,8 @@ type Submission struct {
 	IsFairnessProbe bool `json:"is_fairness_probe,omitempty"`
 	// HasEarlierRelease means that the target is from before an upgrade.
 	HasEarlierRelease bool `json:"has_earlier_release,omitempty"`
+	// IsScript means that a worker records the trace. This program's client library submits it, so upgraded nodes admit any target.
+	IsScript bool `json:"is_script,omitempty"`
 	// JobID is empty unless the service acknowledged the job.
 	JobID string     `json:"job_id,omitempty"`
 	Error *api.Error `json:"error,omitempty"`
@@ -144,6 +146,8 @@ type Fault struct {
 	// TransferDuration is the time from LeaderLostAt until a leader that still has a quorum has a successor.
 	TransferDuration time.Duration `json:"transfer_duration,omitempty"`
 	WorkerDeaths     []Death       `json:"worker_deaths,omitempty"`
+	// GrantDelay is how long the unit that the fault has kept from running waited for a worker.
+	GrantDelay time.Duration `json:"grant_delay,omitempty"`
 	// Error says how the cluster failed to make progress or to recover.
 	Error string `json:"error,omitempty"`
 }

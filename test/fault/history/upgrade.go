@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 // getUpgradeTime returns the time at which the nodes of the previous release were killed, or zero.
@@ -42,7 +42,8 @@ func (c *checker) checkUpgrade() {
 	}
 	for jobID, submission := range c.acknowledged {
 		actual, expected := c.latest[jobID].Report, c.NextReferences[submission.Workload]
-		if upgradedAt.IsZero() || submission.Start.Before(upgradedAt) || actual.Status != report.Complete {
+		if upgradedAt.IsZero() || submission.Start.Before(upgradedAt) || actual.Status != report.Complete ||
+			submission.IsScript && submission.HasEarlierRelease {
 			continue
 		}
 		states, findings := encodeJSON(actual.States), encodeJSON(actual.Findings)
@@ -54,24 +55,17 @@ func (c *checker) checkUpgrade() {
 }
 
 // decodeStableFindings returns the part of a list of findings that an upgrade keeps. Another release may choose
-// another witness for a finding, which checkReplays then requires to reproduce. The previous release also
-// grouped and named application findings differently, so mergesApplication makes those one, with the empty ID.
-func decodeStableFindings(encoded json.RawMessage, mergesApplication, usesFormerIDs bool) (report.Findings, error) {
-	var findings []report.Finding
-	var stable report.Summary
-	err := json.Unmarshal(encoded, &findings)
-	for _, found := range findings {
+// another witness for a finding, which checkReplays then requires to reproduce.
+func decodeStableFindings(encoded json.RawMessage, usesFormerIDs bool) (findings report.Findings, err error) {
+	err = json.Unmarshal(encoded, &findings)
+	for index, found := range findings {
 		if usesFormerIDs {
 			found.ID = found.GetFormerID()
 		}
-		if mergesApplication && found.Layer == string(task.Application) {
-			found.ID = ""
-		}
-		stable.Merge(report.Summary{
-			Findings: report.Findings{{ID: found.ID, Layer: found.Layer, FailedStates: found.FailedStates, Files: found.Files}},
-		})
+		findings[index] = report.Finding{ID: found.ID, Layer: found.Layer, FailedStates: found.FailedStates, Files: found.Files}
 	}
-	return stable.Findings, err
+	slices.SortStableFunc(findings, func(a, b report.Finding) int { return strings.Compare(a.ID, b.ID) })
+	return findings, err
 }
 
 // hasFormerIDs reports whether a release without cause IDs has named one of the findings.
@@ -82,44 +76,20 @@ func hasFormerIDs(encoded json.RawMessage) bool {
 
 // selectStableFields returns the part of a list of findings that must equal the reference.
 func (c *checker) selectStableFields(jobID string, findings json.RawMessage, usesFormerIDs bool) json.RawMessage {
-	if c.HasUpgrade {
-		if stable, err := decodeStableFindings(findings, !c.isCompleteBeforeUpgrade[jobID], usesFormerIDs); err == nil {
+	if c.HasUpgrade && !c.isCompleteBeforeUpgrade[jobID] {
+		if stable, err := decodeStableFindings(findings, usesFormerIDs); err == nil {
 			return encodeJSON(stable)
 		}
 	}
 	return findings
 }
 
-// differsOnlyInReleaseFiles reports whether a job that was unfinished at the upgrade has the stable fields of References
-// except for the files of application findings, which two releases may select differently. It must list at least one,
-// each that both releases list, and none that neither does.
-func (c *checker) differsOnlyInReleaseFiles(actual Result, workload string, submittedAt time.Time) bool {
-	if !submittedAt.Before(c.getUpgradeTime()) || c.isCompleteBeforeUpgrade[actual.JobID] {
-		return false
-	}
-	usesFormerIDs := hasFormerIDs(actual.Findings)
-	findings, actualError := decodeStableFindings(actual.Findings, true, usesFormerIDs)
-	previous, previousError := decodeStableFindings(c.References[workload].Findings, true, usesFormerIDs)
-	next, nextError := decodeStableFindings(c.NextReferences[workload].Findings, true, usesFormerIDs)
-	return errors.Join(actualError, previousError, nextError) == nil &&
-		slices.EqualFunc(findings, previous, func(found, expected report.Finding) bool {
-			index := slices.IndexFunc(next, func(other report.Finding) bool { return other.ID == expected.ID })
-			mayDiffer := found.Layer == string(task.Application) && len(found.Files) > 0
-			return index >= 0 && (mayDiffer || slices.Equal(found.Files, expected.Files)) && found.ID == expected.ID &&
-				found.Layer == expected.Layer && found.FailedStates.String() == expected.FailedStates.String() &&
-				!slices.ContainsFunc(slices.Concat(found.Files, expected.Files), func(file string) bool {
-					isListed := slices.Contains(found.Files, file)
-					return isListed != slices.Contains(expected.Files, file) && isListed != slices.Contains(next[index].Files, file)
-				})
-		})
-}
-
 // differsOnlyInBudget reports whether two results have the same total and findings, and counts that one set of
 // verdicts can explain. Two releases may leave different states of a hard job unexplorable.
 func differsOnlyInBudget(a, b Result) bool {
 	var x, y report.States
-	first, firstError := decodeStableFindings(a.Findings, true, hasFormerIDs(a.Findings))
-	second, secondError := decodeStableFindings(b.Findings, true, hasFormerIDs(a.Findings))
+	first, firstError := decodeStableFindings(a.Findings, hasFormerIDs(a.Findings))
+	second, secondError := decodeStableFindings(b.Findings, hasFormerIDs(a.Findings))
 	if errors.Join(firstError, secondError, json.Unmarshal(a.States, &x), json.Unmarshal(b.States, &y)) != nil {
 		return false
 	}

@@ -18,7 +18,7 @@ func (l *Load) SubmitHangingBuilds(ctx context.Context, developerCount int) (sto
 		if err != nil {
 			return nil, err
 		}
-		jobID, err := l.admitFaultyJob(ctx, d, "spin")
+		jobID, err := l.admitFaultyJob(ctx, d, "spin", l.smallest)
 		if err != nil {
 			return nil, err
 		}
@@ -33,13 +33,31 @@ func (l *Load) SubmitHangingBuilds(ctx context.Context, developerCount int) (sto
 	}, nil
 }
 
-// admitFaultyJob submits a job with a new build of faultyTargets[name] until it is admitted.
-func (l *Load) admitFaultyJob(ctx context.Context, d *developer, name string) (jobID string, err error) {
+// SubmitHangingJobs admits jobCount jobs for one new developer. Each has one unit, which hangs in the recording of its script.
+func (l *Load) SubmitHangingJobs(ctx context.Context, jobCount int) (jobIDs []string, stopJobs func() error, err error) {
+	d, err := l.createDeveloper(fmt.Sprintf("hanging-%d", l.serial.Add(1)))
+	if err != nil {
+		return nil, nil, err
+	}
+	w := l.smallest
+	w.isScript, jobIDs = true, make([]string, jobCount)
+	for index := range jobIDs {
+		if jobIDs[index], err = l.admitFaultyJob(ctx, d, "spin", w); err != nil {
+			return nil, nil, err
+		}
+	}
+	return jobIDs, func() error {
+		_, err := d.Stop(ctx, api.JobSelection{JobIDs: jobIDs}, "the fault has ended")
+		return err
+	}, nil
+}
+
+// admitFaultyJob submits a job of w with a new build of faultyTargets[name] until it is admitted.
+func (l *Load) admitFaultyJob(ctx context.Context, d *developer, name string, w workload) (jobID string, err error) {
 	b, err := l.writeBuild(fmt.Appendf(nil, "#!/bin/sh\n%s\n# %s\n", faultyTargets[name], rand.Text()))
 	if err != nil {
 		return "", err
 	}
-	w := l.smallest
 	for w.name = name; ; {
 		p, err := l.planJobs(w, b, 1)
 		if err != nil {

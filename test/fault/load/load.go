@@ -43,7 +43,7 @@ type Config struct {
 	// Retention is the coordinators' --retention, or 0 if it outlasts the run.
 	Retention time.Duration
 	// HasUpgrade means that the night's crashcut is an earlier release than this program. All developers then
-	// submit with it until UpgradePrograms, and with the next one after that, instead of this program's client library.
+	// submit traces with it until UpgradePrograms, and with the next one after that, instead of this program's client library.
 	HasUpgrade bool
 	Seed       uint64
 	// Directory receives builds, credentials and witnesses.

@@ -35,6 +35,8 @@ const (
 // undisturbed reports in ENGINE.jsonl.
 type Night struct {
 	Directory string
+	// OmitsScripts means that only traces are submitted.
+	OmitsScripts bool
 	// References and NextReferences are those of history.History.
 	References, NextReferences map[string]history.Result
 	workloads                  []workload
@@ -124,39 +126,22 @@ func (n *Night) RecordWorkloads(ctx context.Context, engine, scriptDirectory str
 
 // CheckWorkloads checks the traces of engine on this machine.
 func (n *Night) CheckWorkloads(ctx context.Context, engine string, parallelism int) error {
-	output, err := n.runCheck(ctx, n.GetProgramPath("crashcut"), engine, parallelism)
+	output, err := n.runCheck(ctx, n.GetProgramPath("crashcut"), engine, parallelism, filepath.Join(n.Directory, engine))
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(n.Directory, engine+referenceExtension), output, 0o644)
 }
 
-// ComputeNextReferences checks all traces with the crashcut at programPath and the stripefs beside it.
-func (n *Night) ComputeNextReferences(ctx context.Context, programPath string, parallelism int) error {
-	n.NextReferences = map[string]history.Result{}
-	for engine := range optionsByEngine {
-		output, checkError := n.runCheck(ctx, programPath, engine, parallelism)
-		results, parseError := parseResults(output)
-		if err := errors.Join(checkError, parseError); err != nil {
-			return err
-		}
-		for _, result := range results {
-			n.NextReferences[engine+"-"+result.Name] = result
-		}
-	}
-	return nil
-}
-
-// runCheck returns the --json output for the traces of engine.
-func (n *Night) runCheck(ctx context.Context, programPath, engine string, parallelism int) ([]byte, error) {
-	traceDirectory := filepath.Join(n.Directory, engine)
+// runCheck returns the --json output of engine for inputPath.
+func (n *Night) runCheck(ctx context.Context, programPath, engine string, parallelism int, inputPath string, flags ...string) ([]byte, error) {
 	arguments := []string{
-		"check", traceDirectory, "--json", "--parallelism", strconv.Itoa(parallelism),
+		"check", inputPath, "--json", "--parallelism", strconv.Itoa(parallelism),
 		"--target", filepath.Join(filepath.Dir(programPath), "stripefs"),
 	}
-	output := runProgram(ctx, programPath, append(arguments, formatOptions(optionsByEngine[engine])...)...)
+	output := runProgram(ctx, programPath, slices.Concat(arguments, flags, formatOptions(optionsByEngine[engine]))...)
 	if !slices.Contains([]int{0, 1, 3}, output.exitStatus) {
-		return nil, fmt.Errorf("%s check %s: %s", programPath, traceDirectory, output)
+		return nil, fmt.Errorf("%s check %s: %s", programPath, inputPath, output)
 	}
 	return output.stdout, nil
 }

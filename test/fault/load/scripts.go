@@ -2,6 +2,7 @@ package load
 
 import (
 	"os"
+	"strconv"
 
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job/recording"
@@ -21,4 +22,14 @@ func encodeScript(tracePath string) ([]byte, error) {
 	defer os.RemoveAll(directory)
 	source, disks, err := input.ExtractWorkload(recorded, directory)
 	return recording.Script{Main: recorded.Workload.Main, Files: recorded.Workload.Files, Seed: source.Seed, Disks: disks}.Encode(), err
+}
+
+// extractScript writes the script of the trace at tracePath to directory, and returns the flags that record it again.
+func extractScript(tracePath, directory string) (scriptPath string, flags []string, err error) {
+	recorded, err := trace.ReadExecution(tracePath, 0)
+	if err != nil {
+		return "", nil, err
+	}
+	source, disks, err := input.ExtractWorkload(recorded, directory)
+	return source.Path, []string{"--seed", strconv.FormatUint(source.Seed, 10), "--sector-size", strconv.Itoa(disks.SectorSize)}, err
 }

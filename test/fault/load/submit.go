@@ -37,6 +37,9 @@ type plan struct {
 }
 
 func (l *Load) planJobs(w workload, b build, jobCount int) (p plan, err error) {
+	if w.isScript && l.config.HasUpgrade && !b.isEarlierRelease {
+		w.name += nextScriptSuffix
+	}
 	p = plan{workload: w, build: b}
 	var content []byte
 	if w.isScript {
@@ -64,7 +67,8 @@ func (l *Load) planCurrentJobs(w workload, jobCount int) (p plan, isValid bool) 
 
 // submitPlan makes one request, and returns the indexes of the submissions that were acknowledged.
 func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledged []int32) {
-	if l.config.HasUpgrade {
+	// The command names a job after its file, and the findings of a script depend on that name.
+	if l.config.HasUpgrade && !p.workload.isScript {
 		return l.recordSubmissions(l.runSubmitCommand(ctx, d, d.batch, true, p))
 	}
 	start := time.Now()
@@ -91,7 +95,8 @@ func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledg
 func (p plan) newRecords(d *developer, interval history.Interval) (records []history.Submission) {
 	for _, submission := range p.submissions {
 		records = append(records, history.Submission{Interval: interval, Developer: d.name, Name: submission.Name, Workload: p.workload.name,
-			HasFaultyTarget: p.hasFaultyTarget, IsFairnessProbe: p.isFairnessProbe, HasEarlierRelease: p.build.isEarlierRelease})
+			HasFaultyTarget: p.hasFaultyTarget, IsFairnessProbe: p.isFairnessProbe, HasEarlierRelease: p.build.isEarlierRelease,
+			IsScript: p.workload.isScript})
 	}
 	return records
 }
@@ -108,7 +113,7 @@ func (l *Load) recordSubmissions(records []history.Submission) (acknowledged []i
 
 // submitWorkload is submitPlan for one new job of the current build. A worker records every second job of a workload.
 func (l *Load) submitWorkload(ctx context.Context, d *developer, w workload) (acknowledged []int32) {
-	w.isScript = !l.config.HasUpgrade && w.submissionCount.Add(1)%2 == 0
+	w.isScript = !l.config.Night.OmitsScripts && w.submissionCount.Add(1)%2 == 0
 	if p, isValid := l.planCurrentJobs(w, 1); isValid {
 		if acknowledged = l.submitPlan(ctx, d, p); len(acknowledged) > 0 && d.batch != "" {
 			l.submitPlan(ctx, d, p) // A repetition must find the same job.
@@ -201,7 +206,7 @@ func (l *Load) SubmitFlood(ctx context.Context) (waitForProbe func()) {
 // SubmitFaultyTargets returns when a job with each of faultyTargets has been admitted.
 func (l *Load) SubmitFaultyTargets(ctx context.Context) error {
 	for name := range faultyTargets {
-		if _, err := l.admitFaultyJob(ctx, l.developers[0], name); err != nil {
+		if _, err := l.admitFaultyJob(ctx, l.developers[0], name, l.smallest); err != nil {
 			return err
 		}
 	}
