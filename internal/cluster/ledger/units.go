@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -31,10 +32,9 @@ func (l *Ledger) IsPending(id api.UnitID) bool {
 type PendingUnit struct {
 	// EngineVersion is that of the job.
 	EngineVersion string
-	trace         digest.Hash
 	unit          job.Unit
-	// replacedTrace is zero, or the trace with which the unit may have been granted before trace was recorded.
-	replacedTrace digest.Hash
+	// traces has each Spec.Trace with which the unit may have been granted, the latest first. Other units record a script meanwhile.
+	traces []digest.Hash
 }
 
 // FindPendingUnit returns nil unless IsPending. The result stays valid when the ledger changes.
@@ -43,16 +43,16 @@ func (l *Ledger) FindPendingUnit(id api.UnitID) *PendingUnit {
 		return nil
 	}
 	record := l.jobsByID[id.JobID]
-	pending := &PendingUnit{EngineVersion: record.EngineVersion, trace: record.GetSpec().Trace, unit: record.Pending[id.Path]}
+	pending := &PendingUnit{EngineVersion: record.EngineVersion, traces: []digest.Hash{record.GetSpec().Trace}, unit: record.Pending[id.Path]}
 	if record.Summary.Recording != nil {
-		pending.replacedTrace = record.Summary.Recording.ReplacedTrace
+		pending.traces = append(pending.traces, record.Summary.Recording.ReplacedTrace, record.Spec.Trace)
 	}
 	return pending
 }
 
 // HasInputs reports whether a grant of the unit can have inputHash.
 func (p *PendingUnit) HasInputs(inputHash digest.Hash) bool {
-	return inputHash == api.HashInputs(p.trace, p.unit) || inputHash == api.HashInputs(p.replacedTrace, p.unit)
+	return slices.ContainsFunc(p.traces, func(trace digest.Hash) bool { return inputHash == api.HashInputs(trace, p.unit) })
 }
 
 func (l *Ledger) startJobs(jobIDs []string, now time.Time) {
