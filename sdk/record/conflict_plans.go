@@ -5,13 +5,21 @@ import (
 	"slices"
 )
 
+const (
+	// A job with retainedExecutionCount executions retains that of another race only if the selector does not pass it.
+	retainedExecutionCount = 32
+	// repetitionEventBudget bounds the events of the executions that race a conflict with the inner iterations of a loop.
+	repetitionEventBudget = 200_000
+)
+
 // addConflictExecutions tries every class of conflict, in each placement that changes the requests of its calls.
 func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 	if s.selector == nil || !s.profile.hasSharedServer() {
 		return nil
 	}
-	first, isListed, assignments := s.executions[0], map[conflictClass]bool{}, []assignment{nil}
-	plans := s.profile.listConflictPlans(isListed, nil)
+	first, isListed, assignments := s.executions[0], map[conflictClass]bool{}, []assignment{}
+	conflicts := s.profile.listConflicts(isListed)
+	plans := s.profile.packConflictRaces(s.profile.listConflictRaces(conflicts), nil)
 	if len(plans) > 0 && slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) {
 		assignments = append(s.job.Placement.listAssignments(first), s.job.Placement.separateDirectories(first, nil))
 	}
@@ -19,37 +27,93 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 		if servers == nil {
 			continue
 		}
-		placed, err := s.addProfiledExecution(ctx, plan{directoryServers: servers}, s.isNotRedundant)
+		_, placed, err := s.addProfiledExecution(ctx, plan{directoryServers: servers}, s.isNotRedundant)
 		if err != nil {
 			return err
 		}
 		if placed != nil {
-			plans = append(plans, placed.listConflictPlans(isListed, servers)...)
+			plans = append(plans, placed.packConflictRaces(placed.listConflictRaces(placed.listConflicts(isListed)), servers)...)
 		}
 	}
-	for _, planned := range plans {
-		if err := s.addExecution(ctx, planned, s.isNotRedundant); err != nil {
+	lateRaces := s.profile.listLateRaces(conflicts, repetitionEventBudget/(len(first.Events)+1))
+	for _, planned := range append(plans, s.profile.packConflictRaces(lateRaces, nil)...) {
+		if err := s.addRaceExecutions(ctx, planned); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// listConflictPlans returns the races of listConflicts, for the placement that p was recorded with. A race can change
-// the later calls of its phase, so a plan has one per phase.
-func (p *profile) listConflictPlans(isListed map[conflictClass]bool, directoryServers assignment) (plans []plan) {
-	raceCounts := map[int]int{}
-	for _, current := range p.listConflicts(isListed) {
-		for _, added := range slices.Concat(p.listInterruptions(current.changer, current.user), p.listInterruptions(current.user, current.changer)) {
-			index := raceCounts[added.outer.phase]
-			if raceCounts[added.outer.phase]++; index == len(plans) {
-				plans = append(plans, plan{directoryServers: directoryServers})
-			}
-			added.description = p.describeRace(added)
-			plans[index].races = append(plans[index].races, added)
+// addRaceExecutions records planned. A race can make a rank change other directories than in the first execution, so one in which
+// a rank continues is repeated with those placed apart.
+func (s *executionSet) addRaceExecutions(ctx context.Context, planned plan) error {
+	recorded, _, err := s.addProfiledExecution(ctx, planned, func(recorded *Trace) bool {
+		return s.isNotRedundant(recorded) && (len(s.executions) < retainedExecutionCount || s.selector.HasNewFailure(recorded))
+	})
+	if recorded == nil || planned.directoryServers != nil || !slices.ContainsFunc(planned.races, func(r race) bool { return r.isExtended }) {
+		return err
+	}
+	for _, planned.directoryServers = range s.job.Placement.listAssignments(recorded) {
+		if err := s.addExecution(ctx, planned, s.selector.HasNewFailure); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// packConflictRaces returns plans for the placement that p was recorded with. A race can change the later calls of its phase,
+// so a plan has one per phase.
+func (p *profile) packConflictRaces(races []race, directoryServers assignment) (plans []plan) {
+	raceCounts := map[int]int{}
+	for _, added := range races {
+		index := raceCounts[added.outer.phase]
+		if raceCounts[added.outer.phase]++; index == len(plans) {
+			plans = append(plans, plan{directoryServers: directoryServers})
+		}
+		added.description = p.describeRace(added)
+		plans[index].races = append(plans[index].races, added)
+	}
 	return plans
+}
+
+func (p *profile) listConflictRaces(conflicts []conflict) (races []race) {
+	for _, current := range conflicts {
+		races = slices.Concat(races, p.listInterruptions(current.changer, current.user), p.listInterruptions(current.user, current.changer))
+	}
+	return races
+}
+
+// listLateRaces returns races that run a repetition of the change of each conflict after all third ranks, and its user directly after it:
+// the first, the last, and up to innerLimit others in all.
+func (p *profile) listLateRaces(conflicts []conflict, innerLimit int) (races []race) {
+	var innerRaces []race
+	for _, current := range conflicts {
+		var repeated []race
+		for _, changer := range p.segments {
+			if changer.rank != current.changer.rank || changer.phase != current.changer.phase || p.getSite(changer) != p.getSite(current.changer) {
+				continue
+			}
+			if next := p.findNextSegment(changer); next != nil {
+				repeated = append(repeated, race{outer: next, inner: current.user, isExtended: true, lateChange: changer})
+			}
+		}
+		if last := len(repeated) - 1; last > 1 {
+			innerRaces = append(innerRaces, repeated[1:last]...)
+			repeated = slices.Delete(repeated, 1, last)
+		}
+		races = append(races, repeated...)
+	}
+	return append(races, innerRaces[:min(len(innerRaces), innerLimit)]...)
+}
+
+// findNextSegment returns the segment that follows current in its rank and phase, or nil.
+func (p *profile) findNextSegment(current *segment) *segment {
+	later := p.segments[current.sequence+1:]
+	index := slices.IndexFunc(later, func(next *segment) bool { return next.rank == current.rank && next.segmentID != current.segmentID })
+	if index < 0 || later[index].phase != current.phase {
+		return nil
+	}
+	return later[index]
 }
 
 // listInterruptions returns the races that run inner before each request of outer, and those that run inner and the
@@ -63,10 +127,8 @@ func (p *profile) listInterruptions(outer, inner *segment) (races []race) {
 			races = append(races, added)
 		}
 	}
-	later := p.segments[outer.sequence+1:]
-	index := slices.IndexFunc(later, func(next *segment) bool { return next.rank == outer.rank && next.segmentID != outer.segmentID })
-	if index >= 0 && later[index].phase == outer.phase {
-		races = append(races, race{outer: later[index], inner: inner, isExtended: true})
+	if next := p.findNextSegment(outer); next != nil {
+		races = append(races, race{outer: next, inner: inner, isExtended: true})
 	}
 	return races
 }

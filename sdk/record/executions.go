@@ -148,18 +148,18 @@ func (s *executionSet) addError(message string) {
 // addExecution records one plan, and retains the execution if it is new and isNeeded. It notes an error that has kept
 // the execution from being recorded.
 func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) error {
-	_, err := s.addProfiledExecution(ctx, selected, isNeeded)
+	_, _, err := s.addProfiledExecution(ctx, selected, isNeeded)
 	return err
 }
 
-// addProfiledExecution is addExecution, and returns the profile of the execution, or nil if it was not recorded.
-func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) (*profile, error) {
+// addProfiledExecution is addExecution, and returns the execution with its profile, or nil if it was not recorded.
+func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) (*Trace, *profile, error) {
 	if s.isFull {
-		return nil, nil
+		return nil, nil, nil
 	}
 	endpoints, err := s.job.startServers()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
 	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
@@ -169,15 +169,15 @@ func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, 
 	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
 		s.addError(err.Error())
-		return nil, nil
+		return nil, nil, nil
 	}
 	if err == nil && s.addSignature(recorded) {
 		if !isNeeded(recorded) {
-			return recordedProfile, nil
+			return recorded, recordedProfile, nil
 		}
 		if s.isFull = len(s.executions) == trace.MaxExecutionCount; s.isFull {
 			s.addError(fmt.Sprintf("the races of the workload need more than %d executions; order some calls with a barrier", trace.MaxExecutionCount))
-			return nil, nil
+			return nil, nil, nil
 		}
 		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
 		if s.executions, err = append(s.executions, recorded), verifyDisks(recorded, endpoints); s.selector != nil {
@@ -185,9 +185,9 @@ func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, 
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
+		return nil, nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
 	}
-	return recordedProfile, nil
+	return recorded, recordedProfile, nil
 }
 
 // addSignature reports whether no earlier execution has the signature of recorded.

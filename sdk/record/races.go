@@ -19,7 +19,9 @@ type race struct {
 	// isSplit lets the first half of the exchange's requests precede inner too.
 	isSplit bool
 	// isExtended lets the rank of inner continue until it waits for another.
-	isExtended  bool
+	isExtended bool
+	// lateChange, unless nil, is the segment before outer. It is held until all other ranks wait.
+	lateChange  *segment
 	description string
 }
 

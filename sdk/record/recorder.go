@@ -191,6 +191,9 @@ func (r *recorder) beginPlan(selected plan) {
 	for _, planned := range selected.races {
 		active := &activeRace{race: planned}
 		r.races[planned.outer.segmentID], r.races[planned.inner.segmentID] = active, active
+		if planned.lateChange != nil {
+			r.races[planned.lateChange.segmentID] = active
+		}
 	}
 }
 

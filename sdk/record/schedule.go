@@ -23,7 +23,7 @@ type hold struct {
 }
 
 // The priorities of the holds of a race: the outer call has begun, and may have locks.
-const innerPriority, outerPriority = 0, 1
+const innerPriority, outerPriority, lateChangePriority = 0, 1, 2
 
 // releaseSatisfiedHolds ends each hold whose condition is true.
 func (r *recorder) releaseSatisfiedHolds() {
@@ -106,6 +106,8 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 		r.holds = append(r.holds, &hold{awaitedRank: outerRank, priority: innerPriority, deliver: deliver, condition: func() bool {
 			return current.isOuterPaused() || outerRank.hasLeftSegment(current.outer)
 		}})
+	case current != nil && current.lateChange != nil && position == current.lateChange.segmentID && exchangeIndex == 0:
+		r.holds = append(r.holds, &hold{priority: lateChangePriority, deliver: deliver})
 	case current != nil && position == current.outer.segmentID && exchangeIndex == current.exchangeIndex && current.outerExchange == nil:
 		r.pauseOuterCall(current, e)
 	default:

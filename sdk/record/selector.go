@@ -30,6 +30,9 @@ type Selector interface {
 	IsSuspect(assertion string) bool
 	// ListUntriedAssertions returns those that may fail, but for which DictateSchedule has found no schedule.
 	ListUntriedAssertions() []string
+	// HasNewFailure explores all first crashes of recorded. It reports whether an assertion fails that has failed in no earlier
+	// call, or whether that is too costly to tell.
+	HasNewFailure(recorded *Trace) bool
 	// ConfirmFailures reports whether recorded has such a failure, or is too costly to tell.
 	ConfirmFailures(recorded *Trace) bool
 }

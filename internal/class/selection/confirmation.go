@@ -21,6 +21,30 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 	return len(s.suspects) < count || !isDecided
 }
 
+// HasNewFailure implements record.Selector.
+func (s *Selector) HasNewFailure(recorded *trace.Trace) bool {
+	g, err := s.getGraph(recorded)
+	if err != nil {
+		return true
+	}
+	program, err := s.oracle.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
+	if err != nil {
+		return true
+	}
+	knownCount := len(s.reportedFailures)
+	failures, isExplored := findFailures(guard.NewTable(g), program)
+	if index := slices.IndexFunc(recorded.Events, func(event trace.Event) bool { return event.IsRankError() }); index >= 0 {
+		rankError := &task.Failure{Layer: task.Application, Message: string(recorded.Events[index].Data)}
+		failures = append(failures, &suspect{key: getFailureKey(rankError), isSatisfiable: true})
+	}
+	for _, failure := range failures {
+		if failure.isSatisfiable && !slices.Contains(s.reportedFailures, failure.key) {
+			s.reportedFailures = append(s.reportedFailures, failure.key)
+		}
+	}
+	return len(s.reportedFailures) > knownCount || !isExplored
+}
+
 // searchRetainedExecutions removes the suspects that s.unexplored has. Single images save the exploration of most.
 func (s *Selector) searchRetainedExecutions() {
 	for _, search := range []searchFunction{s.runSimilarCrashes, s.exploreCrashes} {

@@ -57,6 +57,8 @@ type Selector struct {
 	unexplored []*trace.Trace
 	// hasUndecidedExecution is whether an exploration of one has reached a limit, as those of the others probably would.
 	hasUndecidedExecution bool
+	// reportedFailures are those that HasNewFailure has seen.
+	reportedFailures []failureKey
 }
 
 // NewSelector must follow ImportClasses, or an ExplorePart that has explored everything. x is invalid afterwards.
