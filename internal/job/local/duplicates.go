@@ -99,8 +99,15 @@ func hasOnlyPasses(current report.Report) bool {
 	return len(current.Findings)+len(current.Unexplorable) == 0
 }
 
-// renameScript returns the report of a passed job for the same script under newName. Only the lines in its coverage name the script.
+// renameScript returns the report of a passed job for the same script under newName. Only its coverage and assertions name the script.
 func renameScript(passed report.Report, oldName, newName string) report.Report {
+	sources := slices.Clone(passed.Configuration.AssertionSources)
+	for index, source := range sources {
+		if line, isInScript := strings.CutPrefix(source, oldName+":"); isInScript {
+			sources[index] = newName + ":" + line
+		}
+	}
+	passed.Configuration.AssertionSources = sources
 	entries := passed.Coverage
 	passed.Coverage, passed.Recording, passed.Statistics = nil, nil, report.Statistics{}
 	for _, entry := range entries {
