@@ -57,6 +57,16 @@ func TestReadThatRacesWithRemovalOrTruncateReturnsNoZeros(t *testing.T) {
 	}
 }
 
+func TestExtendingTruncatesDoNotRepeatRead(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	writer, _ := cluster.connectClient()
+	reader, network := cluster.connectClient()
+	file := createFile(t, writer, "/file", oldData)
+	network.interceptExchange(1, func() error { return writer.Truncate(file, 2*rowSize) })
+	requireNoError(t, compareContent(t, reader, file, oldData))
+}
+
 // interruptWrite returns a file of size 0 whose chunks hold oldData.
 func interruptWrite(cluster *processCluster, name string) stripefs.Entry {
 	client, network := cluster.connectClient()
