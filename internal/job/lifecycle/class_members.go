@@ -230,7 +230,7 @@ func (m *memberSelector) listBoundaryMembers() (members []classMember) {
 			}
 			slices.Reverse(ends)
 			if last, point := m.findFirstMembers(class.guard, ends); last != nil {
-				members, lastEnds = slices.Concat(members, first, last), append(lastEnds, point.end)
+				members, lastEnds = append(append(members, first...), last...), append(lastEnds, point.end)
 			}
 		}
 		if slices.Sort(lastEnds); len(lastEnds) > 0 {
