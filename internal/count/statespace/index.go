@@ -11,7 +11,8 @@ import (
 // the selection. An Index expands the recursion of the count on demand and keeps it, so nearby states are
 // cheap to find. It is not safe for concurrent use.
 type Index struct {
-	solver    *solver
+	solver    *solver // It factorizes problems and selects pivots.
+	portfolio *portfolio
 	root      *productNode
 	nodeCount int
 }
@@ -28,12 +29,12 @@ type sumNode struct {
 	count    *big.Int
 	problem  *problem
 	pivot    int32
-	branches []*productNode // One per value of pivot, once the node is expanded.
+	branches []*productNode // One for each of the first values of pivot.
 }
 
 // NewIndex returns the index of selection. It counts without a budget.
 func (s *Space) NewIndex(selection Selection) *Index {
-	x := &Index{solver: s.newSolver(new(WorkBudget)), nodeCount: s.nodeCount}
+	x := &Index{solver: s.newSolver(new(WorkBudget)), portfolio: s.newPortfolio(), nodeCount: s.nodeCount}
 	x.root = x.newProductNode(s.getProblem(selection), selection.Region.getAssignments())
 	return x
 }
@@ -45,21 +46,23 @@ func (x *Index) newProductNode(p *problem, assignments []assignment) *productNod
 	}
 	node := &productNode{count: factors.countFixed(), fixed: factors.fixed}
 	for _, component := range factors.components {
-		count := x.solver.countConnected(component).getConstant()
+		count := x.portfolio.runMethods(func(s *solver) *big.Int { return s.countConnected(component).getConstant() })
 		node.count.Mul(node.count, count)
 		node.components = append(node.components, &sumNode{count: count, problem: component})
 	}
 	return node
 }
 
-func (x *Index) expandNode(node *sumNode) {
-	if node.branches != nil {
-		return
+// getBranch returns the branch of node for the value of its pivot at valueIndex, which is at most len(node.branches).
+func (x *Index) getBranch(node *sumNode, valueIndex int) *productNode {
+	if node.branches == nil {
+		node.pivot = x.solver.selectVertex(node.problem)
 	}
-	node.pivot = x.solver.selectVertex(node.problem)
-	for _, value := range node.problem.getValues(node.pivot) {
+	if valueIndex == len(node.branches) {
+		value := node.problem.getValues(node.pivot)[valueIndex]
 		node.branches = append(node.branches, x.newProductNode(node.problem, []assignment{{node.pivot, value}}))
 	}
+	return node.branches[valueIndex]
 }
 
 // GetCount returns the number of states.
@@ -84,8 +87,8 @@ func (x *Index) addState(node *productNode, state persistence.Set, index *big.In
 	}
 	for _, component := range node.components {
 		index.QuoRem(index, component.count, digit)
-		x.expandNode(component)
-		for _, branch := range component.branches {
+		for valueIndex := 0; ; valueIndex++ {
+			branch := x.getBranch(component, valueIndex)
 			if digit.Cmp(branch.count) < 0 {
 				x.addState(branch, state, digit)
 				break

@@ -71,7 +71,7 @@ func buildCatalog(ctx context.Context, graph *persistence.Graph, classes Classes
 
 // countRegion returns the number of states of region that satisfy none of the first termCount terms, with no budget.
 func (t *tallier) countRegion(region statespace.Region, termCount int) *big.Int {
-	return t.space.Count(statespace.Selection{Region: region, TermCount: termCount}, new(statespace.WorkBudget))
+	return t.space.CountByAnyMethod(statespace.Selection{Region: region, TermCount: termCount})
 }
 
 // GetStates returns the number of states of each verdict.
