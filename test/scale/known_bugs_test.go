@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"runtime"
-	"testing"
 	"slices"
+	"testing"
 
 	"lakemoor.example/crashcut/bench/night"
 	"lakemoor.example/crashcut/internal/class/explain"
