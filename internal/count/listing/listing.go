@@ -133,9 +133,13 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 	var emitErr error
 	visitClass := func(execution Execution, class tally.StateRange) bool {
 		entry := Entry{Verdict: request.Verdict, FindingID: class.Category.FindingID, Reason: class.Category.Reason, Source: class.Category.Source}
+		var restartWitness *report.Crash
 		for _, found := range j.Summary.Findings {
 			if slices.Contains(found.OtherIDs, entry.FindingID) {
 				entry.FindingID = found.ID
+			}
+			if found.ID == entry.FindingID && found.Crash != nil && found.Crash.Restart != nil {
+				restartWitness = found.Crash
 			}
 		}
 		position, step := new(big.Int).Sub(request.Offset, class.First), big.NewInt(1)
@@ -149,6 +153,9 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 			entry.Index, entry.Count = report.NewCount(new(big.Int).Add(class.First, position)), report.NewCount(step)
 			entry.Crash = execution.Graph.EncodeCrash(class.GetCrash(position))
 			entry.Crash.Execution = execution.Spec.Execution
+			if restartWitness != nil { // Such a finding counts only the state of its witness, which fails only with that restart.
+				entry.Crash = *restartWitness
+			}
 			if emitErr = context.Cause(ctx); emitErr == nil {
 				emitErr = emit(entry)
 			}

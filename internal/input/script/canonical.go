@@ -38,16 +38,48 @@ func (s *Script) FormatReachableCode(names ...string) string {
 }
 
 // ListReachableStrings returns the string literals of the statements that FormatReachableCode covers, in no particular order.
+// It omits docstrings and messages.
 func (s *Script) ListReachableStrings(names ...string) (literals []string) {
 	for statement := range s.findReachableStatements(names) {
 		syntax.Walk(statement, func(node syntax.Node) bool {
 			if literal, isLiteral := node.(*syntax.Literal); isLiteral && literal.Token == syntax.STRING {
 				literals = append(literals, literal.Value.(string))
 			}
-			return true
+			return !isDocumentation(node) && !isCallOf(node, "fail")
 		})
 	}
 	return literals
+}
+
+// ListReachableLogic returns the result of ListReachableStrings, and the canonical form of each function among those statements
+// without its docstrings and messages. Numbers outside functions, such as sizes and rank counts, do not change the result.
+func (s *Script) ListReachableLogic(names ...string) []string {
+	parts := s.ListReachableStrings(names...)
+	for statement := range s.findReachableStatements(names) {
+		if _, isDefinition := statement.(*syntax.DefStmt); isDefinition {
+			parts = append(parts, formatSyntaxTree(statement, true))
+		}
+	}
+	return parts
+}
+
+// isDocumentation reports whether node is a docstring or a print statement.
+func isDocumentation(node syntax.Node) bool {
+	statement, isExpression := node.(*syntax.ExprStmt)
+	if !isExpression {
+		return false
+	}
+	_, isLiteral := statement.X.(*syntax.Literal)
+	return isLiteral || isCallOf(statement.X, "print")
+}
+
+func isCallOf(node syntax.Node, functionName string) bool {
+	call, isCall := node.(*syntax.CallExpr)
+	if !isCall {
+		return false
+	}
+	function, isName := call.Fn.(*syntax.Ident)
+	return isName && function.Name == functionName
 }
 
 // ListReachableIdentifiers returns the sorted, distinct identifiers of the statements that FormatReachableCode covers.
@@ -160,9 +192,18 @@ func listVariables(root syntax.Node) (names []string) {
 }
 
 // formatCanonically returns the syntax tree of statement as an S-expression.
-func formatCanonically(statement syntax.Stmt) string {
+func formatCanonically(statement syntax.Stmt) string { return formatSyntaxTree(statement, false) }
+
+func formatSyntaxTree(statement syntax.Stmt, omitsMessages bool) string {
 	var text strings.Builder
 	syntax.Walk(statement, func(node syntax.Node) bool {
+		if omitsMessages && isDocumentation(node) {
+			return false
+		}
+		if omitsMessages && isCallOf(node, "fail") {
+			text.WriteString("(fail)")
+			return false
+		}
 		var attribute any
 		switch node := node.(type) {
 		case nil:

@@ -16,7 +16,7 @@ func (u *fixUnit) diagnoseRestart(found report.Finding, hash digest.Hash, insert
 	// Where run and restart share the faulty code, the trial for the first crash has removed found too.
 	for _, trial := range u.earlyTrials {
 		if len(trial.Insertions) == 1 && !trial.IsRejected && !trial.HasOneExecution &&
-			!slices.ContainsFunc(trial.Defects, func(defect repair.Defect) bool { return defect.ID == found.ID }) {
+			!slices.ContainsFunc(trial.Defects, func(defect repair.Defect) bool { return report.IsSameSite(defect.ID, found.ID) }) {
 			return repair.Defect{ID: found.ID, Title: found.Title, Requirements: []repair.Requirement{{trial.Insertions}}}, nil
 		}
 	}

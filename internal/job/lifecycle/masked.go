@@ -3,7 +3,6 @@ package lifecycle
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
@@ -11,7 +10,6 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -19,7 +17,7 @@ const (
 	// maskedBudgetDivisor reduces the run budget past a failure, where a check may parse data that it has just rejected.
 	maskedBudgetDivisor = 64
 	// maximumMaskedRounds limits the explorations past failures. Each skips those that the earlier ones have found.
-	maximumMaskedRounds = 4
+	maximumMaskedRounds = 8
 )
 
 // maskedSearch looks for failures of the application's check that occur only in states where it stops at an earlier one.
@@ -54,8 +52,12 @@ func (s *search) searchMaskedFailures(known []report.Finding) {
 	m.program, s.err = s.buildContinuedProgram(nil)
 	pending := slices.Clone(known)
 	for round := 0; len(pending) > 0 && s.err == nil; round++ {
-		pending = slices.DeleteFunc(pending, func(found report.Finding) bool { return !m.skipFailures(found) })
+		earlierSources := slices.Clone(m.skippedSources)
+		pending = slices.DeleteFunc(pending, func(found report.Finding) bool { return !m.skipFailures(found, earlierSources) })
 		if len(pending) == 0 || s.err != nil {
+			return
+		}
+		if m.program, s.err = s.buildContinuedProgram(m.skippedSources); s.err != nil {
 			return
 		}
 		var revealed []report.Finding
@@ -77,41 +79,13 @@ func (m *maskedSearch) addHidingFinding(found report.Finding) {
 	})
 }
 
-// witnessRuns accumulates the runs of the oracle on one crash, each of which skips more failures.
-type witnessRuns struct {
-	crash  persistence.Set
-	isRead map[localPath]bool
-	// hasPassed holds the initial tasks of independent phases that have passed with all that they spawn. They would run as before.
-	hasPassed map[initialTask]bool
-}
-
-// initialTask identifies an element of task.Phase.Keys in all continued programs. keyIndex is -1 for a spawned task.
-type initialTask struct{ phaseIndex, keyIndex int }
-
-// runProgram returns the failures of m.program on the image of runs.crash. The Source of a failure that stops nothing is empty.
-func (m *maskedSearch) runProgram(runs witnessRuns) (failures []task.StopError) {
-	program, disks := m.program, m.builder.Build(runs.crash).GetDisks()
-	task.RunProgram(task.Program{Recovery: program.Recovery}, disks, nil)
-	for server, local := range disks {
-		disks[server] = &disk.Observed{Inner: local, Observe: func(call disk.Call) { runs.isRead[localPath{int32(server), call.Path}] = true }}
-	}
-	oracle, hasPassed, hasOtherError := slices.Clone(program.Oracle), map[initialTask]bool{}, false
+// runProgram returns the failures of m.program on the image of crash. The Source of a failure that stops nothing is empty.
+func (m *maskedSearch) runProgram(crash persistence.Set) (failures []task.StopError) {
+	disks, oracle := m.builder.Build(crash).GetDisks(), slices.Clone(m.program.Oracle)
+	task.RunProgram(task.Program{Recovery: m.program.Recovery}, disks, nil)
 	for index, phase := range oracle {
-		keyNumbers := map[string]int{}
-		for keyIndex, key := range phase.Keys {
-			keyNumbers[key] = keyIndex + 1
-		}
 		oracle[index].Run = func(context task.Context, key string) error {
-			current := initialTask{index, keyNumbers[key] - 1}
-			if runs.hasPassed[current] {
-				return nil
-			}
 			err := phase.Run(context, key)
-			if phase.IsIndependent && current.keyIndex >= 0 {
-				hasPassed[current] = err == nil
-			} else if err != nil {
-				hasOtherError = true
-			}
 			if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
 				stop, _ := errors.AsType[task.StopError](err)
 				failures = append(failures, task.StopError{Failure: failure, Source: stop.Source})
@@ -119,70 +93,66 @@ func (m *maskedSearch) runProgram(runs witnessRuns) (failures []task.StopError) 
 			return err
 		}
 	}
-	task.RunProgram(task.Program{Oracle: oracle}, disks, newCutPredicate(m.graph, runs.crash))
-	if !hasOtherError {
-		maps.Copy(runs.hasPassed, hasPassed)
-	}
+	task.RunProgram(task.Program{Oracle: oracle}, disks, newCutPredicate(m.graph, crash))
 	return failures
 }
 
-// skipFailures makes m.program continue past the failures of the witness of found, and reports whether it then reads other files.
-func (m *maskedSearch) skipFailures(found report.Finding) (readsMore bool) {
+// skipFailures adds the lines at which m.program stops on the witness of found to m.skippedSources, and reports whether one
+// of them is not among earlierSources, which m.program skips already.
+func (m *maskedSearch) skipFailures(found report.Finding, earlierSources []string) (continues bool) {
 	witness, err := m.graph.DecodeCrash(*found.Crash)
 	if m.err = cmp.Or(m.err, err); m.err != nil {
 		return false
 	}
-	runs := witnessRuns{witness, map[localPath]bool{}, map[initialTask]bool{}}
-	failures := m.runProgram(runs)
-	initialReadCount := len(runs.isRead)
-	for {
-		skippedCount, isStopped := len(m.skippedSources), false
-		for _, failure := range failures {
-			m.failedFiles[finding.GetPathPattern(failure.File)] = true
-			isStopped = isStopped || failure.Source != ""
-			if index, isSkipped := slices.BinarySearch(m.skippedSources, failure.Source); failure.Source != "" && !isSkipped {
-				m.skippedSources = slices.Insert(m.skippedSources, index, failure.Source)
-			}
+	for _, failure := range m.runProgram(witness) {
+		m.failedFiles[finding.GetPathPattern(failure.File)] = true
+		switch index, isSkipped := slices.BinarySearch(m.skippedSources, failure.Source); {
+		case failure.Source == "":
+		case slices.Contains(earlierSources, failure.Source): // An error has no result to continue with.
+			m.addHidingFinding(found)
+		case isSkipped:
+			continues = true
+		default:
+			m.skippedSources, continues = slices.Insert(m.skippedSources, index, failure.Source), true
 		}
-		if len(m.skippedSources) == skippedCount {
-			if isStopped { // An error has no result to continue with.
-				m.addHidingFinding(found)
-			}
-			return len(runs.isRead) > initialReadCount
-		}
-		if m.program, m.err = m.buildContinuedProgram(m.skippedSources); m.err != nil {
-			return false
-		}
-		failures = m.runProgram(runs)
-		// A failure of another file may have another cause, so the exploration must see it.
-		failures = slices.DeleteFunc(failures, func(failure task.StopError) bool { return !m.failedFiles[finding.GetPathPattern(failure.File)] })
 	}
+	return continues
 }
 
-// exploreContinuedCheck adds and returns the findings of m.program that share no file and no faulty call with a known one.
-// The others are taken to be further consequences of the skipped failures.
+// exploreContinuedCheck returns the findings of m.program, and adds those that share no faulty call with a known one.
+// The others are further consequences of a known finding, and get its ID.
 func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isComplete bool) {
 	options := explore.Options{RunBudget: max(1, cmp.Or(m.runBudget, explore.DefaultRunBudget)/maskedBudgetDivisor), SkipsLossSearch: true}
 	classes, err := explore.FindClasses(m.table, m.program, options)
 	if m.err, m.result.RunCount = err, m.result.RunCount+classes.RunCount; err != nil {
 		return nil, false
 	}
-	isComplete = !slices.ContainsFunc(classes.Leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil })
-	classes.Leaves = slices.DeleteFunc(classes.Leaves, func(leaf explore.Leaf) bool {
-		return leaf.Limit != nil || leaf.Failure.Layer == task.Application && m.failedFiles[finding.GetPathPattern(leaf.Failure.File)]
-	})
-	for _, category := range explain.Explain(m.table, classes).Categories {
-		found := category.Finding
-		if found == nil || found.Layer != string(task.Application) || slices.ContainsFunc(m.known, func(known report.Finding) bool {
-			return known.ID == found.ID || slices.ContainsFunc(known.Orderings, func(ordering report.Ordering) bool {
-				return ordering.First.Source == found.Orderings[0].First.Source
-			})
-		}) {
-			continue
+	leaves := classes.Leaves
+	// The failures of other files are explained apart, because their witnesses could shrink to those of a known finding.
+	for _, isFailedFile := range []bool{false, true} {
+		classes.Leaves = slices.DeleteFunc(slices.Clone(leaves), func(leaf explore.Leaf) bool {
+			return leaf.Limit != nil ||
+				leaf.Failure.Layer == task.Application && m.failedFiles[finding.GetPathPattern(leaf.Failure.File)] != isFailedFile
+		})
+		for _, found := range explain.Explain(m.table, classes).ListFindings() {
+			if found.Layer != string(task.Application) {
+				continue
+			}
+			if index := slices.IndexFunc(m.known, func(known report.Finding) bool { return isConsequence(found, known) }); index >= 0 {
+				found.ID = m.known[index].ID
+			} else {
+				found.Crash.Restart = &report.Restart{SkippedSources: slices.Clone(m.skippedSources)}
+				m.known, m.result.Findings = append(slices.Clip(m.known), found), append(m.result.Findings, found)
+			}
+			revealed = append(revealed, found)
 		}
-		found.Crash.Restart = &report.Restart{SkippedSources: slices.Clone(m.skippedSources)}
-		m.known, revealed = append(slices.Clip(m.known), *found), append(revealed, *found)
-		m.result.Findings = append(m.result.Findings, *found)
 	}
-	return revealed, isComplete
+	return revealed, !slices.ContainsFunc(leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil })
+}
+
+// isConsequence reports whether found has the call at fault of known.
+func isConsequence(found, known report.Finding) bool {
+	return known.ID == found.ID || slices.ContainsFunc(known.Orderings, func(ordering report.Ordering) bool {
+		return ordering.First.Source == found.Orderings[0].First.Source
+	})
 }

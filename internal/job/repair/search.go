@@ -121,8 +121,9 @@ func FindAdvice(ids []string, trials []Trial) (advice map[string]report.Advice, 
 	return advice, nil
 }
 
+// findDefect ignores the suffix of id, which an inserted barrier or a sync in restart changes.
 func findDefect(trial Trial, id string) (Defect, bool) {
-	if index := slices.IndexFunc(trial.Defects, func(defect Defect) bool { return defect.ID == id }); index >= 0 {
+	if index := slices.IndexFunc(trial.Defects, func(defect Defect) bool { return report.IsSameSite(defect.ID, id) }); index >= 0 {
 		return trial.Defects[index], true
 	}
 	return Defect{}, false
@@ -149,7 +150,7 @@ func (s *search) listObstacles(trial Trial) []Defect {
 	return slices.DeleteFunc(slices.Clone(trial.Defects), func(defect Defect) bool {
 		original, isKnown := findDefect(s.trials[0], defect.ID)
 		return isKnown && !slices.ContainsFunc(s.targets, func(target Defect) bool {
-			return defect.ID == target.ID || slices.ContainsFunc(defect.Orderings, func(ordering string) bool {
+			return report.IsSameSite(defect.ID, target.ID) || slices.ContainsFunc(defect.Orderings, func(ordering string) bool {
 				return slices.Contains(target.Orderings, ordering) && !slices.Contains(original.Orderings, ordering)
 			})
 		})
@@ -260,7 +261,7 @@ func (s solution) formatAdvice() report.Advice {
 	if s.changes == nil {
 		return report.Advice{Fix: s.failure}
 	}
-	advice := report.Advice{IsFixVerified: !s.trial.IsPartial && s.reservation == ""}
+	advice := report.Advice{IsFixVerified: !s.trial.IsPartial && !s.trial.LacksMarks && s.reservation == ""}
 	var lines []string
 	for _, insertion := range s.trial.Insertions {
 		lines, advice.FixEdits = append(lines, insertion.Description), append(advice.FixEdits, insertion.Edit)

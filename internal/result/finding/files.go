@@ -100,9 +100,17 @@ type rename struct {
 
 type renameList []rename
 
+// getRenamedPath returns the name that call gives its file, or "". The NewPath of a declaration is not a path.
+func getRenamedPath(call *trace.Call) string {
+	if path.IsAbs(call.NewPath) != path.IsAbs(call.Path) {
+		return ""
+	}
+	return call.NewPath
+}
+
 func listRenames(t *trace.Trace) (renames renameList) {
 	for index := range t.Calls {
-		if call := &t.Calls[index]; call.NewPath != "" && call.Begin != trace.None {
+		if call := &t.Calls[index]; getRenamedPath(call) != "" && call.Begin != trace.None {
 			renames = append(renames, rename{call.Begin, call.Path, call.NewPath})
 		}
 	}
@@ -117,10 +125,21 @@ func listRenames(t *trace.Trace) (renames renameList) {
 // listNames returns the path that event acts on and each path that the file has later, and the events that rename it.
 func (r renameList) listNames(t *trace.Trace, event int32) (names []string, events []int32) {
 	s := resolveEvent(t, task.Application, event, false, "")
-	names = []string{s.Path}
 	if s.call != nil {
 		event = s.call.Begin
 	}
+	return r.listLaterNames(s.Path, event)
+}
+
+// getFinalName returns the last of the names from listLaterNames.
+func (r renameList) getFinalName(filePath string, event int32) string {
+	names, _ := r.listLaterNames(filePath, event)
+	return names[len(names)-1]
+}
+
+// listLaterNames is listNames for the file that has filePath at event.
+func (r renameList) listLaterNames(filePath string, event int32) (names []string, events []int32) {
+	names = []string{filePath}
 	start, _ := slices.BinarySearchFunc(r, event, func(entry rename, event int32) int { return cmp.Compare(entry.event, event) })
 	for _, entry := range r[start:] {
 		if rest, hasPrefix := strings.CutPrefix(names[len(names)-1], entry.oldPath); hasPrefix && (rest == "" || rest[0] == '/') {

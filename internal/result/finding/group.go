@@ -14,22 +14,34 @@ import (
 
 // Sites are the indexes in Trace.Sites of the lines that the developer of one layer knows a node by: the
 // server's for the file system, and otherwise those of the innermost and the outermost client call.
-type Sites [2]int32
+type Sites struct {
+	inner, outer int32
+	// pathPattern stands for the line in an application that was traced without source lines.
+	pathPattern string
+}
 
 // GetSites returns the sites of node for the developer of layer.
 func GetSites(g *persistence.Graph, layer task.Layer, node persistence.Node) Sites {
 	if node == NoNode {
-		return Sites{trace.None, trace.None}
+		return Sites{inner: trace.None, outer: trace.None}
 	}
 	inner := GetCall(g, layer, node)
 	if inner == nil {
-		return Sites{getEvent(g, node).Site, trace.None}
+		event := getEvent(g, node)
+		return newSites(g.Trace, layer, event.Site, trace.None, event.Path)
 	}
 	outer := inner
 	for outer.Parent != trace.None {
 		outer = &g.Trace.Calls[outer.Parent]
 	}
-	return Sites{inner.Site, outer.Site}
+	return newSites(g.Trace, layer, inner.Site, outer.Site, inner.Path)
+}
+
+func newSites(t *trace.Trace, layer task.Layer, inner, outer int32, filePath string) Sites {
+	if layer == task.Application && (outer == trace.None || t.Sites[outer].Line == 0) {
+		return Sites{inner, outer, GetPathPattern(filePath)}
+	}
+	return Sites{inner: inner, outer: outer}
 }
 
 // GetCall returns the innermost client call of node, or nil if the developer of layer sees only its disk call.

@@ -42,29 +42,50 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 	if racing := findFaultyRacingCall(g.Trace, failure); racing != nil {
 		return identifyCall(g.Trace, ordering{}, prefix, earlyRole, racing)
 	}
-	if failure.Layer != task.Application {
-		return bindCause(g.Trace, hashFields(prefix, o.listFunctions()))
+	if failure.Layer == task.Application {
+		result := identifyApplicationCause(g, o, prefix)
+		result.id = bindRestart(g.Trace, result.id)
+		return result
 	}
-	return identifyApplicationCause(g, o, prefix)
+	result := bindCause(g.Trace, hashFields(prefix, o.listFunctions()))
+	if failure.Layer == task.Filesystem {
+		result.id = bindScope(result.id, listUnsyncedChanges(g.Trace, o.first.event))
+	}
+	return result
+}
+
+// bindRestart binds id to the restart function of the workload of t, which decides what a crash damages in the end.
+func bindRestart(t *trace.Trace, id string) string {
+	return bindScope(id, script.ParseWorkload(t.Workload).ListReachableLogic("restart"))
+}
+
+// workloadChange is what an ID retains of a client call.
+type workloadChange struct {
+	name, path string
+	length     int
+}
+
+func newWorkloadChange(t *trace.Trace, call *trace.Call) workloadChange {
+	if t.Workload.Main != "" && hasSourceLine(t, call) { // Only a script is deterministic in its paths and sizes.
+		return workloadChange{call.Name, call.Path, len(call.Data)}
+	}
+	return workloadChange{name: call.Name}
+}
+
+func (c workloadChange) formatPattern() string {
+	return fmt.Sprintln(c.name, GetPathPattern(c.path), c.length)
 }
 
 // bindCause returns the identity of a cause that is known only by its functions. Unrelated bugs can lose the same
 // disk call, but they need different workloads, so the ID includes the distinct changes that the workload of t makes.
 func bindCause(t *trace.Trace, causeID string) identity {
-	type change struct {
-		name, path string
-		length     int
-	}
-	isVisited := map[change]bool{}
+	isVisited := map[workloadChange]bool{}
 	var changes []string
 	for index := range t.Calls {
 		call := &t.Calls[index]
-		key := change{name: call.Name}
-		if t.Workload.Main != "" && hasSourceLine(t, call) { // Only a script is deterministic in its paths and sizes.
-			key.path, key.length = call.Path, len(call.Data)
-		}
+		key := newWorkloadChange(t, call)
 		if call.Begin != trace.None && call.Parent == trace.None && HasEffect(call) && !isVisited[key] {
-			isVisited[key], changes = true, append(changes, fmt.Sprintln(key.name, GetPathPattern(key.path), key.length))
+			isVisited[key], changes = true, append(changes, key.formatPattern())
 		}
 	}
 	return identity{id: hashFields([]string{causeID}, sortDistinct(changes)), causeID: causeID}
@@ -73,6 +94,9 @@ func bindCause(t *trace.Trace, causeID string) identity {
 // BindToWorkload derives the ID of found, which was built from the trace of a restart, from the workload of t.
 func BindToWorkload(t *trace.Trace, found *report.Finding) {
 	found.ID = bindCause(t, found.GetFormerID()).id
+	if found.Layer == string(task.Application) {
+		found.ID = bindRestart(t, found.ID)
+	}
 }
 
 func (o ordering) listFunctions() []string {
@@ -102,7 +126,7 @@ func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string)
 	if !hasSourceLine(t, s.call) {
 		// Without source lines, one side cannot tell two mistakes on one file apart, and base names stand for the code site.
 		hashPaths := func(convert func(string) string) string {
-			paths := []string{convert(o.first.getFinalPath(t)), convert(o.second.getFinalPath(t)) + o.getEarlyStructure()}
+			paths := []string{convert(o.first.getPublishedPath(t)), convert(o.second.getPublishedPath(t)) + o.getEarlyStructure()}
 			return hashFields(prefix, o.listFunctions(), paths)
 		}
 		getBasePattern := func(filePath string) string { return path.Base(GetPathPattern(filePath)) }
@@ -120,12 +144,13 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 		call = findCanonicalCall(t, findFirstUnsyncedCall(t, call))
 	}
 	frames := t.Sites[call.Site].ListFrames()
-	describeSite := func(frames []trace.Site) []string {
+	siteCount, equalSiteCount := countEarlierSites(t, call)
+	describeSite := func(frames []trace.Site, position int) []string {
 		fields := []string{string(role), call.Name}
 		for _, frame := range frames {
 			fields = append(fields, frame.Function, strings.Join(source.ListIdentifiers(frame.File, frame.Line), " "))
 		}
-		return slices.Concat(prefix, fields, []string{fmt.Sprint(countEarlierSites(t, call))})
+		return slices.Concat(prefix, fields, []string{fmt.Sprint(position)})
 	}
 	all := listCallsAtSite(t, call)
 	faulty := all
@@ -142,11 +167,19 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 	if enclosing[len(enclosing)-1].File == t.Workload.Main {
 		program = strings.Join(source.ListReachableIdentifiers("check"), " ")
 	}
-	return identity{
-		id:       hashFields(describeSite(frames), context, listPathPatterns(t, faulty, getPattern)),
-		causeID:  hashFields(describeSite(enclosing), []string{context[0], program}),
-		formerID: hashFields(describeSite(frames), listPathPatterns(t, all, GetPathPattern)),
+	patterns := listPathPatterns(t, faulty, getPattern)
+	result := identity{
+		id:       hashFields(describeSite(frames, equalSiteCount), context, patterns),
+		causeID:  hashFields(describeSite(enclosing, equalSiteCount), []string{context[0], program}),
+		formerID: hashFields(describeSite(frames, siteCount), listPathPatterns(t, all, GetPathPattern)),
 	}
+	if siteCount != equalSiteCount { // Engine version 4 used siteCount in the ID.
+		result.formerID = hashFields(describeSite(frames, siteCount), context, patterns)
+	}
+	if role == earlyRole && o.first.event != nil {
+		result.id = bindScope(result.id, listOvertakenChanges(t, call))
+	}
+	return result
 }
 
 // countEnclosingFrames returns the number of frames from the innermost to the first whose function makes both calls of o.
@@ -162,8 +195,9 @@ func countEnclosingFrames(t *trace.Trace, o ordering, frames []trace.Site) int {
 	return len(frames) - sharedCount
 }
 
-// countEarlierSites returns the position of call among the lines of its function that make the same call on its file.
-func countEarlierSites(t *trace.Trace, call *trace.Call) int {
+// countEarlierSites returns the position of call among the lines of its function that make the same call on its file,
+// and its position among those of them that have the same identifiers and constant offset.
+func countEarlierSites(t *trace.Trace, call *trace.Call) (siteCount, equalSiteCount int) {
 	site, earlierSites := t.Sites[call.Site], map[int32]bool{}
 	for index := range t.Calls {
 		other := &t.Calls[index]
@@ -173,7 +207,16 @@ func countEarlierSites(t *trace.Trace, call *trace.Call) int {
 			earlierSites[other.Site] = true
 		}
 	}
-	return len(earlierSites)
+	source := script.ParseWorkload(t.Workload)
+	formatStatement := func(site trace.Site) string {
+		return fmt.Sprint(source.ListIdentifiers(site.File, site.Line), source.FormatConstantOffset(site))
+	}
+	for index := range earlierSites {
+		if formatStatement(t.Sites[index]) == formatStatement(site) {
+			equalSiteCount++
+		}
+	}
+	return len(earlierSites), equalSiteCount
 }
 
 // listCallsAtSite returns the indexes of the traced calls with the name and the site of call.
@@ -245,4 +288,13 @@ func (s side) getFinalPath(t *trace.Trace) string {
 		}
 	}
 	return final
+}
+
+// getPublishedPath is getFinalPath after the later renames of its directories, whose temporary names may be random too.
+func (s side) getPublishedPath(t *trace.Trace) string {
+	final := s.getFinalPath(t)
+	if !path.IsAbs(final) {
+		return final
+	}
+	return path.Join(listRenames(t).getFinalName(path.Dir(final), s.Event), path.Base(final))
 }

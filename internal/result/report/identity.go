@@ -12,7 +12,7 @@ const IDLength = 12
 // GetCauseID returns CauseID, or ID for a finding that was stored without one.
 func (f Finding) GetCauseID() string { return cmp.Or(f.CauseID, f.ID) }
 
-// GetFormerID returns the ID that the finding has in a report of engine version 3.
+// GetFormerID returns the ID that the finding has in a report of an earlier release.
 func (f Finding) GetFormerID() string { return cmp.Or(f.FormerID, f.GetCauseID()) }
 
 // GetAcceptanceID returns the ID that an accepted risk must name.
@@ -23,3 +23,12 @@ func addIDs(a, b string) string {
 	second, _ := strconv.ParseUint(b, 16, 64)
 	return fmt.Sprintf("%0*x", IDLength, (first+second)%(1<<(4*IDLength)))
 }
+
+// SitePrefixLength is the number of leading digits of an ID that do not depend on what the mistake can damage.
+const SitePrefixLength = 7
+
+// IsSameSite reports whether the IDs a and b name the same call at fault, perhaps with different consequences.
+func IsSameSite(a, b string) bool { return GetSitePrefix(a) == GetSitePrefix(b) }
+
+// GetSitePrefix returns the part of id that names the call at fault.
+func GetSitePrefix(id string) string { return id[:min(len(id), SitePrefixLength)] }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -66,10 +67,11 @@ func GroupCauses(reports []report.Report) []Cause {
 // CompareBatches returns the causes of both batches, each with its Change.
 func CompareBatches(earlier, current []report.Report) []Cause {
 	earlierByName, currentByName := groupByName(earlier), groupByName(current)
-	earlierFindings, currentFindings := indexFindings(earlier...), indexFindings(current...)
+	earlierFindings, currentFindings := indexFindings(earlier...), indexFindings(listWithoutRegressions(current, earlierByName)...)
 	causes := collectCauses(current, func(jobReport report.Report, finding report.Finding) (Change, string) {
 		predecessors := earlierByName[jobReport.Name]
-		if earlierFindings.hasCause(finding) && !isFurtherMistake(finding, predecessors, jobReport) {
+		isChanged := isRegression(finding, predecessors) || hasFurtherDamage(finding, predecessors)
+		if earlierFindings.hasCause(finding) && !isChanged && !isFurtherMistake(finding, predecessors, jobReport) {
 			return Known, ""
 		}
 		if reason := explainUnfinishedBaseline(earlier, predecessors); reason != "" {
@@ -99,14 +101,58 @@ func CompareBatches(earlier, current []report.Report) []Cause {
 	return sortCauses(causes)
 }
 
+// isRegression reports whether predecessors, the earlier jobs with the name of the job of finding, exist and lack its cause.
+func isRegression(finding report.Finding, predecessors []report.Report) bool {
+	return len(predecessors) > 0 && !indexFindings(predecessors...).hasCause(finding)
+}
+
+// listWithoutRegressions returns copies of reports without the findings with isRegression. Those do not continue an earlier cause.
+func listWithoutRegressions(reports []report.Report, earlierByName map[string][]report.Report) []report.Report {
+	reports = slices.Clone(reports)
+	for index, jobReport := range reports {
+		reports[index].Findings = slices.DeleteFunc(slices.Clone(jobReport.Findings), func(finding report.Finding) bool {
+			return isRegression(finding, earlierByName[jobReport.Name])
+		})
+	}
+	return reports
+}
+
+// hasFurtherDamage reports whether predecessors have the call at fault of finding only under other IDs, and none of those
+// findings has its title and all its files.
+func hasFurtherDamage(found report.Finding, predecessors []report.Report) (isFurther bool) {
+	for _, predecessor := range predecessors {
+		for _, other := range predecessor.Findings {
+			if !report.IsSameSite(other.ID, found.ID) {
+				continue
+			}
+			isDamaged := map[string]bool{}
+			for _, file := range other.Files {
+				isDamaged[finding.GetPathPattern(file)] = true
+			}
+			hasOtherFile := slices.ContainsFunc(found.Files, func(file string) bool { return !isDamaged[finding.GetPathPattern(file)] })
+			if other.ID == found.ID || !hasOtherFile && other.Title == found.Title {
+				return false
+			}
+			isFurther = true
+		}
+	}
+	return isFurther
+}
+
 // findingIndex holds the IDs of some findings.
 type findingIndex struct{ ids, causeIDs, formerIDs map[string]bool }
+
+// getSiteKey is equal for the findings of one call at fault, whatever their consequences.
+func getSiteKey(finding report.Finding) string {
+	return report.GetSitePrefix(finding.ID) + " " + finding.GetCauseID()
+}
 
 func indexFindings(reports ...report.Report) findingIndex {
 	index := findingIndex{map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for _, jobReport := range reports {
 		for _, finding := range jobReport.Findings {
 			index.ids[finding.ID], index.causeIDs[finding.GetCauseID()], index.formerIDs[finding.GetFormerID()] = true, true, true
+			index.ids[getSiteKey(finding)] = true
 		}
 	}
 	return index
@@ -114,7 +160,7 @@ func indexFindings(reports ...report.Report) findingIndex {
 
 // hasFinding also matches a finding with one that an earlier release reported.
 func (i findingIndex) hasFinding(finding report.Finding) bool {
-	return i.ids[finding.ID] || i.ids[finding.GetFormerID()] || i.formerIDs[finding.ID]
+	return i.ids[finding.ID] || i.ids[getSiteKey(finding)] || i.ids[finding.GetFormerID()] || i.formerIDs[finding.ID]
 }
 
 func (i findingIndex) hasCause(finding report.Finding) bool {

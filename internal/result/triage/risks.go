@@ -44,12 +44,15 @@ func (r Risks) ListUnusedIDs(causes []Cause) []string {
 }
 
 // ListReplacements returns "OLD is now NEW (TITLE)" for each finding of reports that has an entry only under the ID of an
-// earlier release. Such an ID can cover several bugs, so it accepts none.
+// earlier release, or under that of the same call with other consequences. Such an ID may be another bug's, so it accepts nothing.
 func (r Risks) ListReplacements(reports []report.Report) (replacements []string) {
 	for _, jobReport := range reports {
 		for _, finding := range jobReport.Findings {
-			if r.IsAccepted(finding.GetFormerID()) && !r.IsAccepted(finding.GetAcceptanceID()) {
-				replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", finding.GetFormerID(), finding.ID, finding.Title))
+			newID := finding.GetAcceptanceID()
+			for id := range r {
+				if r.IsAccepted(id) && !r.IsAccepted(newID) && (id == finding.GetFormerID() || report.IsSameSite(id, newID)) {
+					replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", id, newID, finding.Title))
+				}
 			}
 		}
 	}

@@ -1,0 +1,97 @@
+package finding
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// bindScope returns id with a suffix that depends on scope, which describes what the mistake at that code site can damage.
+// The prefix still names the site; see report.IsSameSite. An empty scope leaves id unchanged.
+func bindScope(id string, scope []string) string {
+	if scope = sortDistinct(scope); len(scope) == 0 {
+		return id
+	}
+	return id[:report.SitePrefixLength] + hashFields([]string{id}, scope)[report.SitePrefixLength:]
+}
+
+// listOvertakenChanges describes each change that the workload first makes after early, or on another rank with no barrier
+// between them. Further steps and ranks repeat those changes, and so add nothing.
+func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) {
+	// epochs[index] is the number of barriers that the rank of t.Calls[index] has entered before it.
+	epochs, barrierCounts := make([]int, len(t.Calls)), map[int32]int{}
+	start := 0
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		if epochs[index] = barrierCounts[call.Rank]; call.Name == "barrier" {
+			barrierCounts[call.Rank]++
+		}
+		if call == early {
+			start = index
+		}
+	}
+	type change struct {
+		rank, site    int32
+		name, pattern string
+	}
+	source, renames, isVisited := script.ParseWorkload(t.Workload), listRenames(t), map[change]bool{}
+	getPattern, checkedNames := findConstantNames(source).getPattern, source.ListReachableStrings("check")
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		// Only a write can announce one part of its own file and not another.
+		isOwnFile := call.FileID == early.FileID && (early.Name != "write" || isSameSite(call, early))
+		if call.Begin == trace.None || call.Parent != trace.None || !HasEffect(call) || call.Name == "mark" || isOwnFile {
+			continue
+		}
+		filePath := cmp.Or(getRenamedPath(call), call.Path)
+		if t.Workload.Main == "" { // Only a script is deterministic in its temporary names.
+			filePath = renames.getFinalName(call.Path, call.Begin)
+		}
+		key := change{call.Rank, call.Site, call.Name, getPattern(filePath)}
+		isOrdered := epochs[index] < epochs[start] || call.Rank == early.Rank && index < start
+		if !isVisited[key] && !isOrdered {
+			offset := ""
+			if hasSourceLine(t, call) {
+				offset = source.FormatConstantOffset(t.Sites[call.Site].ListFrames()[0])
+			}
+			isChecked := slices.ContainsFunc(checkedNames, func(name string) bool { return len(name) > 1 && strings.HasSuffix(filePath, name) })
+			changes = append(changes, fmt.Sprintln(key.name, key.pattern, offset, isChecked))
+		}
+		isVisited[key] = true
+	}
+	return changes
+}
+
+// listUnsyncedChanges describes each client call whose disk calls at the site of lost include one that no sync follows,
+// and says whether a sync follows any of them. Builds that omit different syncs thus have different results.
+func listUnsyncedChanges(t *trace.Trace, lost *trace.Event) (changes []string) {
+	if lost == nil || lost.Op != trace.Write {
+		return nil
+	}
+	type localFile struct {
+		process int32
+		path    string
+	}
+	isSynced, hasSynced, hasUnsynced := map[localFile]bool{}, map[int32]bool{}, map[int32]bool{}
+	for index := len(t.Events) - 1; index >= 0; index-- {
+		event := &t.Events[index]
+		switch file := (localFile{event.Process, event.Path}); {
+		case event.Op.IsSync():
+			isSynced[file] = true
+		case event.Op != lost.Op || event.Site != lost.Site || event.Call == trace.None:
+		case isSynced[file]:
+			hasSynced[event.Call] = true
+		default:
+			hasUnsynced[event.Call] = true
+		}
+	}
+	for index := range hasUnsynced {
+		changes = append(changes, fmt.Sprint(newWorkloadChange(t, &t.Calls[index]).formatPattern(), hasSynced[index]))
+	}
+	return changes
+}
