@@ -47,11 +47,7 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 		result.id = bindRestart(g.Trace, result.id)
 		return result
 	}
-	result := bindCause(g.Trace, hashFields(prefix, o.listFunctions()))
-	if failure.Layer == task.Filesystem {
-		result.id = bindScope(result.id, listUnsyncedChanges(g.Trace, o.first.event))
-	}
-	return result
+	return bindCause(g.Trace, hashFields(prefix, o.listFunctions()))
 }
 
 // bindRestart binds id to the restart function of the workload of t, which decides what a crash damages in the end.

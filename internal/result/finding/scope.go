@@ -25,11 +25,14 @@ func bindScope(id string, scope []string) string {
 func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) {
 	// epochs[index] is the number of barriers that the rank of t.Calls[index] has entered before it.
 	epochs, barrierCounts := make([]int, len(t.Calls)), map[int32]int{}
-	start := 0
+	start, isOwnSite := 0, map[int32]bool{}
 	for index := range t.Calls {
 		call := &t.Calls[index]
 		if epochs[index] = barrierCounts[call.Rank]; call.Name == "barrier" {
 			barrierCounts[call.Rank]++
+		}
+		if call.Rank == early.Rank && call.Begin != trace.None {
+			isOwnSite[call.Site] = true
 		}
 		if call == early {
 			start = index
@@ -48,6 +51,9 @@ func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) 
 		if call.Begin == trace.None || call.Parent != trace.None || !HasEffect(call) || call.Name == "mark" || isOwnFile {
 			continue
 		}
+		if call.Rank != early.Rank && isOwnSite[call.Site] { // A race can end that rank before its copy of the call.
+			continue
+		}
 		filePath := cmp.Or(getRenamedPath(call), call.Path)
 		if t.Workload.Main == "" { // Only a script is deterministic in its temporary names.
 			filePath = renames.getFinalName(call.Path, call.Begin)
@@ -63,35 +69,6 @@ func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) 
 			changes = append(changes, fmt.Sprintln(key.name, key.pattern, offset, isChecked))
 		}
 		isVisited[key] = true
-	}
-	return changes
-}
-
-// listUnsyncedChanges describes each client call whose disk calls at the site of lost include one that no sync follows,
-// and says whether a sync follows any of them. Builds that omit different syncs thus have different results.
-func listUnsyncedChanges(t *trace.Trace, lost *trace.Event) (changes []string) {
-	if lost == nil || lost.Op != trace.Write {
-		return nil
-	}
-	type localFile struct {
-		process int32
-		path    string
-	}
-	isSynced, hasSynced, hasUnsynced := map[localFile]bool{}, map[int32]bool{}, map[int32]bool{}
-	for index := len(t.Events) - 1; index >= 0; index-- {
-		event := &t.Events[index]
-		switch file := (localFile{event.Process, event.Path}); {
-		case event.Op.IsSync():
-			isSynced[file] = true
-		case event.Op != lost.Op || event.Site != lost.Site || event.Call == trace.None:
-		case isSynced[file]:
-			hasSynced[event.Call] = true
-		default:
-			hasUnsynced[event.Call] = true
-		}
-	}
-	for index := range hasUnsynced {
-		changes = append(changes, fmt.Sprint(newWorkloadChange(t, &t.Calls[index]).formatPattern(), hasSynced[index]))
 	}
 	return changes
 }

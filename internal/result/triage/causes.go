@@ -77,6 +77,11 @@ func CompareBatches(earlier, current []report.Report) []Cause {
 		if reason := explainUnfinishedBaseline(earlier, predecessors); reason != "" {
 			return Undetermined, reason
 		}
+		for _, predecessor := range predecessors {
+			if reason := explainWeakerSearch(finding, predecessor.Configuration, jobReport.Configuration); reason != "" {
+				return Undetermined, reason
+			}
+		}
 		return New, ""
 	})
 	for _, cause := range collectCauses(earlier, func(jobReport report.Report, finding report.Finding) (_ Change, reason string) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestFindingThatTheBaselineDidNotSearchForIsUndetermined(t *testing.T) {
@@ -30,5 +29,7 @@ func TestFindingThatTheBaselineDidNotSearchForIsUndetermined(t *testing.T) {
 			violation = fmt.Errorf("%+v: change = %s", test, actual)
 		}
 	}
-	testutil.ExpectKnownBug(t, "a finding that the baseline did not search for is new", violation)
+	if violation != nil {
+		t.Error(violation)
+	}
 }

@@ -1,0 +1,8 @@
+# Random directory changes ID
+
+Found by an independent test at 0f8e7ff. A `mkdtemp` directory gave a new ID on each trace.
+
+- Cause: Renames of ancestors were not followed.
+- Fix: The ID uses the path after those renames.
+- Cost: Such IDs change once, without a printed replacement.
+- Test: `test/cases/testdata/clients/random-directory-changes-id`.

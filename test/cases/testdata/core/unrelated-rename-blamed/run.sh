@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# known-bug
+# See README.md. Exit status: 1 if the bug shows, 0 if the product is right, 2 if the set-up fails.
+set -u
+abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
+command -v crashcut >/dev/null && command -v stripefs >/dev/null || abort_harness "crashcut or stripefs is not on PATH"
+case_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d) || abort_harness "mktemp failed"
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory" || abort_harness "cannot enter the work directory"
+
+# run_check ARGUMENT... prints the start of the report and sets exit_status.
+run_check() {
+	echo "--- crashcut check $*"
+	timeout 120 crashcut check -q -j 3 "$@" >report.txt 2>&1
+	exit_status=$?
+	grep -v '^target: ' report.txt | head -n 16 | cut -c 1-220
+}
+
+run_check --executions 1 "$case_directory/workload.star"
+[ "$exit_status" = 1 ] && ! grep -q 'survived  rename /gamma.tmp' report.txt || abort_harness "the control passes, or blames the rename"
+run_check "$case_directory/workload.star"
+[ "$exit_status" = 1 ] || abort_harness "crashcut check has exit status $exit_status, expected 1"
+if grep -B 2 'survived  rename /gamma.tmp' report.txt | grep -q 'lost      write /beta'; then
+	echo "BUG: the damage of /beta is blamed on the rename of /gamma.tmp"
+	exit 1
+fi
