@@ -3,7 +3,6 @@ package listing
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/big"
 	"testing"
 	"testing/synctest"
@@ -22,7 +21,6 @@ func TestListReturnsWhenItsContextEnds(t *testing.T) {
 	listed := Job{Executions: []Execution{{Graph: testutil.RequireValue(persistence.Build(recorded))(t)}}}
 	stateCount := report.NewCount(big.NewInt(2))
 	listed.Summary.States = report.States{Total: stateCount, Passed: stateCount}
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -32,9 +30,8 @@ func TestListReturnsWhenItsContextEnds(t *testing.T) {
 			return nil
 		})
 		if !errors.Is(err, context.DeadlineExceeded) {
-			violation = fmt.Errorf("the listing has the result %q, expected a timeout", fmt.Sprint(err))
+			t.Errorf("List returned %v, expected %v", err, context.DeadlineExceeded)
 		}
 		time.Sleep(time.Minute)
 	})
-	testutil.ExpectKnownBug(t, "`states` ignores the first signal during a count", violation)
 }

@@ -178,7 +178,19 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 // classVisitor receives classes whose First is an index of the job, and returns false to stop.
 type classVisitor func(Execution, tally.StateRange) bool
 
+// visitTalliedClasses returns when ctx ends. A count cannot be interrupted, so it continues until its end or that of the process.
 func (j *Job) visitTalliedClasses(ctx context.Context, request Request, visit classVisitor) error {
+	result := make(chan error, 1)
+	go func() { result <- j.visitCatalogs(ctx, request, visit) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (j *Job) visitCatalogs(ctx context.Context, request Request, visit classVisitor) error {
 	if err := j.RepeatTally(ctx); err != nil {
 		return err
 	}
