@@ -47,6 +47,13 @@ func TestSignalsOfTheCheckerItselfKeepTheVerdict(t *testing.T) {
 	})
 }
 
+func TestOwnCPULimitKeepsTheVerdict(t *testing.T) {
+	requireResults(t, map[string]string{
+		shell + "(ulimit -t 0; while :; do :; done) || exit 3":                                  "status 3",
+		shell + `trap : XCPU; ulimit -St 0; test -d "$1/disk"; (while :; do :; done) || exit 3`: "status 3",
+	})
+}
+
 func TestReadErrorAndShortWriteGiveNoVerdict(t *testing.T) {
 	// A limit on the file size cuts a write short, as a full disk does.
 	const openLimitedFile = python + "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))" + useImage +

@@ -15,6 +15,16 @@ func TestOwnFilesAndSocketsBehaveAlikeInEachRun(t *testing.T) {
 	})
 }
 
+func TestImportWithFallbackKeepsTheVerdict(t *testing.T) {
+	const tryImport = python + useImage + "try: import absent\nexcept ImportError: "
+	requireResults(t, map[string]string{
+		tryImport + "absent = str\nexit(3)":         "status 3",
+		tryImport + "import sys as absent\nexit(3)": "status 3",
+		tryImport + "sys.exit(3)":                   "missing: it needs the Python module absent",
+		tryImport + "import other as absent":        "missing: it needs the Python module other",
+	})
+}
+
 func TestCaughtImportErrorIsNoVerdict(t *testing.T) {
 	requireResults(t, map[string]string{
 		python + useImage + "try: import absent\nexcept Exception: sys.exit(3)":        "missing: it needs the Python module absent",

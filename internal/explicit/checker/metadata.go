@@ -16,6 +16,10 @@ import (
 // maxNamedFileCount limits the files that an error names.
 const maxNamedFileCount = 4
 
+// maxAlwaysNewestCount is the number of files up to which each is the newest in one run. The cost is quadratic, so with more
+// files that happens only if reversing their times changes which of them the checker opens.
+const maxAlwaysNewestCount = 16
+
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
 	runChecker func(observer.Request) (runResult, error)
@@ -32,7 +36,11 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	}
 	v.accesses = v.first.Accesses
 	timedPaths := v.first.TimedPaths
+	rotatesTimes := len(timedPaths) <= maxAlwaysNewestCount
 	for _, variant := range listVariants(request, v.first.Run) {
+		if variant.NewestPath != "" && !rotatesTimes {
+			break
+		}
 		other, err := v.runVariant(variant)
 		switch {
 		case err != nil:
@@ -42,6 +50,8 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 			return v.varyMetadata(request)
 		case !v.hasFirstVerdict(other):
 			return newTimeError(timedPaths)
+		case variant.ReversesTimes && !slices.Equal(other.OpenedPaths, v.first.OpenedPaths):
+			rotatesTimes = true
 		}
 	}
 	return nil

@@ -16,6 +16,27 @@ def report_missing_module() -> None:
         os.access("/crashcut/missing-module/" + arguments[-len(sys.argv)], os.F_OK)
 
 
+def has_fallback(frame) -> bool:
+    """Returns whether the import in frame has a handler for import errors alone, which continues without the module."""
+    import ast
+
+    def is_fallback(handler) -> bool:
+        names = {getattr(node, "id", None) for node in getattr(handler.type, "elts", [handler.type])}
+        last = handler.body[-1]
+        return names <= {"ImportError", "ModuleNotFoundError"} and (
+            isinstance(last, (ast.Assign, ast.Import, ast.ImportFrom, ast.FunctionDef, ast.ClassDef, ast.Pass))
+            or isinstance(last, ast.Return) and isinstance(last.value, (ast.Call, ast.Attribute)))
+
+    try:
+        with open(frame.f_code.co_filename, "rb") as source:
+            tree = ast.parse(source.read())
+    except (OSError, SyntaxError, ValueError):
+        return False
+    return any(
+        node.lineno <= frame.f_lineno < node.handlers[0].lineno and is_fallback(handler)
+        for node in ast.walk(tree) if isinstance(node, ast.Try) for handler in node.handlers)
+
+
 class SearchReporter:
     """The last finder, which sees each module that the checker's own code imports in vain. The checker may catch the error."""
 
@@ -24,7 +45,7 @@ class SearchReporter:
         frame = sys._getframe(1)
         while frame is not None and "importlib" in frame.f_code.co_filename:
             frame = frame.f_back
-        if frame is not None and frame.f_globals.get("__name__") == "__main__":
+        if frame is not None and frame.f_globals.get("__name__") == "__main__" and not has_fallback(frame):
             os.access("/crashcut/searched-module/" + name, os.F_OK)
 
 

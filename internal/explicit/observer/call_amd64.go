@@ -40,6 +40,7 @@ func (c *call) interpretCall() error {
 	number := c.registers.Orig_rax
 	c.precedingSearch, c.owner.searchedProgram = c.owner.searchedProgram, ""
 	c.recordKillRequest()
+	c.recordCPULimit()
 	switch {
 	case err != nil:
 		return err

@@ -70,6 +70,23 @@ func (c *call) recordKillRequest() {
 	}
 }
 
+// recordCPULimit notes an RLIMIT_CPU that the checker sets. The kernel enforces it with SIGXCPU and SIGKILL.
+func (c *call) recordCPULimit() {
+	resourceIndex, target := 0, c.owner
+	if c.registers.Orig_rax == unix.SYS_PRLIMIT64 {
+		resourceIndex, target = 1, cmp.Or(c.tasks[int(int32(c.getArgument(0)))], c.owner)
+	} else if c.registers.Orig_rax != unix.SYS_SETRLIMIT {
+		return
+	}
+	if int32(c.getArgument(resourceIndex)) != unix.RLIMIT_CPU {
+		return
+	}
+	limit := new(unix.Rlimit)
+	if _, err := binary.Decode(c.readMemory(c.getArgument(resourceIndex+1), binary.Size(limit)), binary.NativeEndian, limit); err == nil {
+		target.ownCPULimit = limit
+	}
+}
+
 // recordSignal examines each status of a task before the observer acts on it.
 func (e *execution) recordSignal(stop taskStatus) {
 	owner, status := e.tasks[stop.id], stop.status
@@ -81,6 +98,7 @@ func (e *execution) recordSignal(stop taskStatus) {
 	case status.Stopped() && status.StopSignal()&^0x80 != unix.SIGTRAP && !slices.Contains(harmlessSignals, status.StopSignal()):
 		e.recordDelivery(stop.id, status.StopSignal())
 	case owner == e.root: // Run.Status has its signal.
+	case owner.ownCPULimit != nil && 2*stop.cpuTime.Seconds() >= float64(owner.ownCPULimit.Cur): // The kernel only samples the time for a limit.
 	case status.Signal() == unix.SIGXCPU,
 		status.Signal() == unix.SIGKILL && !e.mayKillAnyProcess && !slices.Contains(e.killedProcesses, owner):
 		e.addFault("one of its processes was ended by the signal %q", status.Signal())

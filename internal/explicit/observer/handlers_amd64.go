@@ -214,6 +214,9 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 
 func (c *call) useFile(file resolution, use pathUse) {
 	c.file, c.isAllocating = file, use&(modifies|allocates) != 0
+	if use&opens != 0 && file.target != nil {
+		file.target.isOpened = true
+	}
 	if use&readsStatus != 0 {
 		c.addAccess(file.target, image.Access{Kind: image.StatusAccess})
 	}

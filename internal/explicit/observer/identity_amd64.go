@@ -9,6 +9,7 @@ import "golang.org/x/sys/unix"
 var idArguments = map[uint64][]int{
 	unix.SYS_KILL: {0}, unix.SYS_TKILL: {0}, unix.SYS_TGKILL: {0, 1}, unix.SYS_RT_SIGQUEUEINFO: {0}, unix.SYS_RT_TGSIGQUEUEINFO: {0, 1},
 	unix.SYS_PIDFD_SEND_SIGNAL: {}, unix.SYS_PRCTL: {}, // These stop only for recordKillRequest.
+	unix.SYS_SETRLIMIT:  {}, // This stops only for recordCPULimit.
 	unix.SYS_PIDFD_OPEN: {0}, unix.SYS_PRLIMIT64: {0}, unix.SYS_GETPRIORITY: {1}, unix.SYS_SETPRIORITY: {1},
 	unix.SYS_PROCESS_VM_READV: {0}, unix.SYS_PROCESS_VM_WRITEV: {0}, unix.SYS_SETPGID: {0, 1}, unix.SYS_GETPGID: {0}, unix.SYS_GETSID: {0},
 	unix.SYS_SCHED_GETAFFINITY: {0}, unix.SYS_SCHED_SETAFFINITY: {0}, unix.SYS_SCHED_GETPARAM: {0}, unix.SYS_SCHED_SETPARAM: {0},

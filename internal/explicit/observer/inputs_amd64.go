@@ -23,8 +23,8 @@ type input struct {
 	path                  string
 	isOutput, isDirectory bool
 	// isWritable is whether the checker may have changed the size, which then affects what any read returns.
-	isWritable             bool
-	isPinned, isStatusRead bool
+	isWritable                       bool
+	isPinned, isOpened, isStatusRead bool
 
 	// time and size are those at the start of the run. The checker has read the first readLength bytes.
 	time             unix.Timespec
@@ -108,6 +108,8 @@ type process struct {
 	searchedProgram string
 	// lastMissingName is the last program or library that it, or its parent before the fork, has searched in vain.
 	lastMissingName string
+	// ownCPULimit, unless nil, is the RLIMIT_CPU that the checker has set for it, or for its parent before the fork.
+	ownCPULimit *unix.Rlimit
 }
 
 // step is the creation of child, or else an access.
@@ -117,7 +119,7 @@ type step struct {
 }
 
 func (p *process) addChild() *process {
-	child := &process{lastMissingName: p.lastMissingName}
+	child := &process{lastMissingName: p.lastMissingName, ownCPULimit: p.ownCPULimit}
 	p.steps = append(p.steps, step{child: child})
 	return child
 }
@@ -151,3 +153,14 @@ func (i *inputs) listAccesses(root *process) []image.Access {
 }
 
 // listOpenedPaths returns Run.OpenedPaths.
+
+// listOpenedPaths returns Run.OpenedPaths.
+func (i *inputs) listOpenedPaths() (paths []string) {
+	for _, target := range i.byInode {
+		if target.isOpened {
+			paths = append(paths, target.path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}

@@ -91,6 +91,8 @@ type Run struct {
 	HasModifiedImage bool
 	// TimedPaths are the sorted paths of the inodes whose times the checker has received, without their ancestors.
 	TimedPaths []string
+	// OpenedPaths are the sorted paths of the inodes that the checker has opened.
+	OpenedPaths []string
 	// OtherBlocks holds the modes that would give other block counts, if the checker has received one that Accesses do not determine.
 	OtherBlocks []BlockMode
 	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.

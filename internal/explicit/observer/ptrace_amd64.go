@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -31,12 +32,16 @@ const (
 type taskStatus struct {
 	id     int
 	status unix.WaitStatus
+	// cpuTime is that of the process and its reaped children.
+	cpuTime time.Duration
 }
 
 // tracer receives the status changes of all traced tasks.
 type tracer struct {
 	// deferred holds those that arrived during a wait for another task.
 	deferred []taskStatus
+	// lastCPUTime belongs to the latest result of waitForTask.
+	lastCPUTime time.Duration
 }
 
 // The checker runs during the calls of receiveStatus and resumeTask. They bypass the Go scheduler, whose monitor thread
@@ -45,10 +50,11 @@ type tracer struct {
 func receiveStatus() (taskStatus, error) {
 	for {
 		var status unix.WaitStatus
+		var usage unix.Rusage
 		const anyTask = ^uintptr(0)
-		id, _, errno := unix.RawSyscall6(unix.SYS_WAIT4, anyTask, uintptr(unsafe.Pointer(&status)), unix.WALL, 0, 0, 0)
+		id, _, errno := unix.RawSyscall6(unix.SYS_WAIT4, anyTask, uintptr(unsafe.Pointer(&status)), unix.WALL, uintptr(unsafe.Pointer(&usage)), 0, 0)
 		if errno == 0 {
-			return taskStatus{int(id), status}, nil
+			return taskStatus{int(id), status, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}, nil
 		} else if errno != unix.EINTR {
 			return taskStatus{}, errno
 		}
@@ -77,6 +83,7 @@ func (t *tracer) waitForTask(id int) (unix.WaitStatus, error) {
 	for {
 		if index := slices.IndexFunc(t.deferred, func(other taskStatus) bool { return other.id == id }); index >= 0 {
 			status := t.deferred[index].status
+			t.lastCPUTime = t.deferred[index].cpuTime
 			t.deferred = slices.Delete(t.deferred, index, index+1)
 			return status, nil
 		}
@@ -105,7 +112,7 @@ func (t *tracer) completeCall(id int, handleReturn func() error) error {
 	if status.StopSignal() == returnSignal {
 		return errors.Join(handleReturn(), continueTask(id, 0))
 	}
-	t.deferred = append(t.deferred, taskStatus{id, status})
+	t.deferred = append(t.deferred, taskStatus{id: id, status: status, cpuTime: t.lastCPUTime})
 	return nil
 }
 
@@ -129,6 +136,8 @@ type template struct {
 	output []byte
 	// createdPaths are the files that it had created when it asked to be forked.
 	createdPaths pathSet
+	// ownCPULimit is that of the suspended process.
+	ownCPULimit *unix.Rlimit
 }
 
 // sharedMappingPattern matches a writable shared mapping in /proc/PID/maps.

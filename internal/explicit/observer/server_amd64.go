@@ -193,7 +193,7 @@ func (s *server) killTemplate(suspended *template) {
 func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
-		TimedPaths: e.listTimedPaths(), OtherBlocks: e.listOtherBlocks(),
+		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), OtherBlocks: e.listOtherBlocks(),
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault,
 	}
 	e.recordMissingInterpreter()
@@ -231,6 +231,7 @@ func (e *execution) forkRoot() (err error) {
 		return fmt.Errorf("fork the checker: %s", err.Error()) // ESRCH is fatal here, so it is not wrapped.
 	}
 	e.tasks = map[int]*process{e.rootID: e.root}
+	e.root.ownCPULimit = source.ownCPULimit
 	return nil
 }
 
@@ -302,7 +303,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 		if err != nil {
 			return err
 		}
-		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths}
+		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths, ownCPULimit: e.root.ownCPULimit}
 		e.root, e.createdPaths = &process{}, pathSet{}
 		return e.forkRoot()
 	}
