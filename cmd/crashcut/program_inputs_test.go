@@ -26,6 +26,21 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 	w.requireText(w.runCommand(1, "check", "restart.trace").stdout, "restart.star:2")
 }
 
+func TestGoProgramKeepsItsLogFile(t *testing.T) {
+	w := newWorkspace(t)
+	w.runShell(`mkdir logs && go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
+	for logPath, arguments := range map[string][]string{
+		"run.log":      {"-log=run.log"},
+		"logs/run.log": {"-log", "logs/run.log"},
+		"absolute.log": {"-log=" + w.getPath("absolute.log")},
+		"derived.log":  {"-log=derived", "-log-suffix=.log"},
+	} {
+		w.runCommand(0, append([]string{"record", "--output", "log.trace", "--", "./fields", "-fields=2"}, arguments...)...)
+		w.requireText(w.runCommand(1, "check", "log.trace").stdout, "field 1 is damaged")
+		w.runShell("grep saved " + logPath)
+	}
+}
+
 func TestSnapshotsListSymbolicLinks(t *testing.T) {
 	testutil.RequirePrograms(t, "strace")
 	w := newWorkspace(t)

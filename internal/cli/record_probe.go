@@ -36,7 +36,12 @@ func verifyConfinedRestart(ctx context.Context, flags sandboxFlags, tracePath st
 		launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: directory, ReadablePaths: []string{tracePath}}
 		return invocation.RunProbe(launcher.NewCommand(ctx, recorded.System.ProgramPath, strings.Split(string(arguments), "\x00")[1:]...), tracePath)
 	}
-	expected, _ := runProbe(nil)
+	var expected string
+	if err := sandbox.RunReadOnly(directory, func() { expected, _ = runProbe(nil) }); errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	if actual, output := runProbe(limits); actual != expected {
 		const format = "the program's restart depends on a file outside its sandbox; pass --sandbox-read PATH to record and to check\n%.1000s"
 		return errors.Join(fmt.Errorf(format, output), os.Remove(tracePath))

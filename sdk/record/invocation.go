@@ -1,6 +1,8 @@
 package record
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/invocation"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -56,22 +59,38 @@ func verifyEnvironment(recorded *Trace) error {
 		return err
 	}
 	original := recorded.System.Invocation
+	// The program's main function runs again, and must not change the user's files. An empty workingDirectory is a new one.
 	runProbe := func(workingDirectory string, environment []string) (digest string, output []byte) {
+		var scratchDirectory string
+		if scratchDirectory, err = os.MkdirTemp(filepath.Dir(tracePath), ""); err != nil {
+			return "", nil
+		}
 		command := exec.Command(recorded.System.ProgramPath, original.Arguments...) //nolint:noctx // WriteTrace has no context.
-		command.Dir, command.Env = workingDirectory, environment
-		return invocation.RunProbe(command, tracePath)
+		command.Dir, command.Env = cmp.Or(workingDirectory, scratchDirectory), append(slices.Clip(environment), "TMPDIR="+scratchDirectory)
+		err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output = invocation.RunProbe(command, tracePath) })
+		return digest, output
 	}
-	expected, output := runProbe(original.Directory, original.Environment)
-	if expected == "" {
-		return fmt.Errorf("run the program's restart on the recorded files: %.1000s", output)
+	workingDirectory := original.Directory
+	expected, output := runProbe(workingDirectory, original.Environment)
+	if expected == "" { // main may create a file in its working directory.
+		workingDirectory = ""
+		expected, output = runProbe(workingDirectory, original.Environment)
 	}
-	actual, output := runProbe(directory, nil)
-	if actual == expected {
+	switch {
+	case errors.Is(err, errors.ErrUnsupported):
 		return nil
+	case err != nil:
+		return err
+	case expected == "":
+		return fmt.Errorf("the program's restart fails with read-only local files; write them in Run, not before application.Main\n%.1000s", output)
+	}
+	actual, output := runProbe("", nil)
+	if err != nil || actual == expected {
+		return err
 	}
 	cause := "its working directory"
 	if count := sort.Search(len(original.Environment), func(count int) bool {
-		actual, _ := runProbe(original.Directory, original.Environment[:count])
+		actual, _ := runProbe(workingDirectory, original.Environment[:count])
 		return actual == expected
 	}); count > 0 {
 		name, _, _ := strings.Cut(original.Environment[count-1], "=")

@@ -59,7 +59,7 @@ func DeclareTarget(rank Rank, diskFormat string) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := wire.Encode(sdktrace.Invocation{Arguments: initialArguments, Environment: os.Environ(), Directory: directory})
+	encoded, err := wire.Encode(sdktrace.Invocation{Arguments: redirectOutputFiles(initialArguments), Environment: os.Environ(), Directory: directory})
 	if err != nil {
 		return err
 	}

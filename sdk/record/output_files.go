@@ -1,0 +1,51 @@
+package record
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// startTime precedes the times of the files that main writes, which lag by up to one timer tick.
+var startTime = time.Now().Add(-20 * time.Millisecond)
+
+// redirectOutputFiles returns arguments with os.DevNull for each PATH or NAME=PATH that names an open output file, such as a log.
+// main runs again with the result in each target process.
+func redirectOutputFiles(arguments []string) []string {
+	outputFiles := listOutputFiles()
+	isOutputFile := func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && slices.ContainsFunc(outputFiles, func(output os.FileInfo) bool { return os.SameFile(info, output) })
+	}
+	redirected := slices.Clone(arguments)
+	for index, argument := range arguments {
+		if name, value, _ := strings.Cut(argument, "="); isOutputFile(argument) {
+			redirected[index] = os.DevNull
+		} else if isOutputFile(value) {
+			redirected[index] = name + "=" + os.DevNull
+		}
+	}
+	return redirected
+}
+
+// listOutputFiles returns the open regular files that are write-only, or writable and modified after startTime.
+func listOutputFiles() (files []os.FileInfo) {
+	const directory = "/proc/self/fd/"
+	entries, _ := os.ReadDir(directory) // verifyEnvironment reports an output file that is missed.
+	for _, entry := range entries {
+		descriptor, _ := strconv.Atoi(entry.Name()) // Each name is a number.
+		flags, flagsErr := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
+		info, err := os.Stat(directory + entry.Name())
+		if flagsErr != nil || err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		if mode := flags & unix.O_ACCMODE; mode == unix.O_WRONLY || mode == unix.O_RDWR && info.ModTime().After(startTime) {
+			files = append(files, info)
+		}
+	}
+	return files
+}
