@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -126,8 +127,15 @@ type Result struct {
 	Error string `json:"error,omitempty"`
 }
 
-// HasError reports whether the result blames the job's input for an error.
-func (r Result) HasError() bool { return r.Error != "" || r.Summary.DeferredError != "" }
+// disagreementPattern matches the errors of audits and of detected nondeterminism. Targets send them only as text.
+var disagreementPattern = regexp.MustCompile(`audit failed: |is (non|not )deterministic|keep the checker deterministic`)
+
+// HasRetryableError reports whether the result has an error that an attempt without one refutes. That excludes a
+// disagreement between two runs, which a nondeterministic target need not repeat.
+func (r Result) HasRetryableError() bool {
+	message := r.Error + r.Summary.DeferredError
+	return message != "" && !disagreementPattern.MatchString(message)
+}
 
 // GetArtifactName returns the name under which a job stores an artifact of one execution.
 func GetArtifactName(name string, execution int) string {

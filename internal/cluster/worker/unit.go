@@ -108,7 +108,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 
 	status := statusObsolete
 	request := api.CompleteRequest{WorkerName: w.config.Name, ID: grant.ID, InputHash: grant.InputHash, Result: result, Build: w.build}
-	if err == nil && result.HasError() && !grant.MayCommitError {
+	if err == nil && result.HasRetryableError() && !grant.MayCommitError {
 		err = fmt.Errorf("%w: %s", errUnconfirmed, cmp.Or(result.Error, result.Summary.DeferredError))
 	}
 	if err == nil {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
@@ -122,6 +123,9 @@ func (f *fixture) newCoordinatorMux() *http.ServeMux {
 func executeScript(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
 	if string(unit.Payload) == "panic" {
 		panic("executor bug")
+	}
+	if string(unit.Payload) == "nondeterminism" {
+		return job.Result{Error: branch.ErrNondeterministic.Error()}, nil
 	}
 	if string(unit.Payload) == "error" {
 		return job.Result{Error: "invalid input"}, nil
@@ -380,4 +384,11 @@ func TestRemovedDirectoriesAreCreatedAgain(t *testing.T) {
 	}
 	f.waitUntil("the scratch root exists", func() bool { return len(testutil.RequireValue(os.ReadDir(f.config.ScratchParent))(t)) > 0 })
 	f.requireCompletion(f.grantUnit("second", "cat $0"))
+}
+
+func TestNondeterminismIsCommittedByTheFirstAttempt(t *testing.T) {
+	f := startFixture(t, Config{})
+	if message := f.requireCompletion(f.grantUnit("job", "nondeterminism")).Result.Error; message != branch.ErrNondeterministic.Error() {
+		t.Errorf("the first attempt has committed the error %q", message)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
 	"lakemoor.example/crashcut/internal/job/process"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
@@ -90,5 +91,22 @@ func TestWitnessesAndErrorsAreConfirmedInNewProcesses(t *testing.T) {
 	}
 	if expected := []bool{false, true, false, false}; !slices.Equal(reuses, expected) {
 		t.Errorf("the auditor was reused in the executions %v, expected %v", reuses, expected)
+	}
+}
+
+func TestFailedAuditOfAReusedProcessIsNotRetried(t *testing.T) {
+	runner, newSpec := newPooledRunner(t, func(ctx context.Context, spec job.Spec, unit job.Unit, e job.Environment) (job.Result, error) {
+		return executeClassUnit(ctx, spec, unit, e, func(u *classUnit) (result job.Result, err error) {
+			if _, err = u.replaySamples([]persistence.Set{u.graph.NewSet()}); err == nil && u.auditor.IsReused() {
+				err = u.describeDisagreement(u.graph.NewSet(), "fails", protocol.ReplayResult{})
+			}
+			return result, err
+		})
+	})
+	spec := newSpec("/correct")
+	for _, isReused := range []bool{false, true} {
+		if result, err := runner.Execute(t.Context(), spec, job.Unit{}); err != nil || (result.Error != "") != isReused {
+			t.Fatalf("isReused is %t, and the errors are %v and %q", isReused, err, result.Error)
+		}
 	}
 }

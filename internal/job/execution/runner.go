@@ -59,8 +59,8 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (job.
 		}
 		environment.requiresNewProcesses = requiresNewProcesses
 		result, err := r.executeInEnvironment(ctx, spec, unit, environment)
-		// An error, such as a disagreement of the audit, counts only if it recurs without the memory of earlier units.
-		hasError := result.Error != "" || err != nil && ctx.Err() == nil && !errors.Is(err, ErrTimeout)
+		// A retryable error counts only if it recurs without the memory of earlier units.
+		hasError := result.Error != "" && result.HasRetryableError() || err != nil && ctx.Err() == nil && !errors.Is(err, ErrTimeout)
 		if !hasError || !environment.hasReusedProcess.Load() {
 			return result, err
 		}

@@ -149,7 +149,7 @@ func (p *Pool) executeWithRetries(next queuedUnit) (job.Result, error) {
 	ctx := next.job.ctx
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		result, err := p.execute(ctx, next.spec, next.unit)
-		if err == nil && result.HasError() { // The machine may be the cause.
+		if err == nil && result.HasRetryableError() { // The machine may be the cause.
 			result, err = p.execute(ctx, next.spec, next.unit)
 		}
 		if err == nil {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -232,5 +233,21 @@ func TestErrorThatDoesNotRecurEndsNoJob(t *testing.T) {
 	pool.Add(job.Spec{}, 1, func(current report.Report) { final = current })
 	if pool.Wait(); final.Status != report.Complete {
 		t.Errorf("the job is %s with the error %q, expected complete", final.Status, final.Error)
+	}
+}
+
+func TestDisagreementThatDoesNotRecurEndsTheJob(t *testing.T) {
+	for _, message := range []string{
+		branch.ErrNondeterministic.Error(), "audit failed: the tally has 3 states", "recovery or its check is not deterministic",
+	} {
+		for _, first := range []job.Result{{Error: message}, {Summary: report.Summary{DeferredError: message}}} {
+			var callCount atomic.Int64
+			requireOutcome(t, runJob(t.Context(), t, func(context.Context, job.Spec, job.Unit) (job.Result, error) {
+				if callCount.Add(1) == 1 {
+					return first, nil
+				}
+				return job.Result{}, nil
+			}), report.Error, message)
+		}
 	}
 }
