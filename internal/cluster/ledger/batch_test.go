@@ -105,7 +105,9 @@ func TestExpiryNeverMakesABatchPass(t *testing.T) {
 	l := newTestLedger(t)
 	replaced := l.submitInput("first", 1, 1)
 	failed := l.finishJob(l.submitInput("second", 1, 2), failedSummary)
-	passed := l.submitInput("second", 2, 3)
+	unrelated := newInputSubmit("second", 2, 3)
+	unrelated.Submit.Request.Submissions[0].Input.CheckHash = "other"
+	passed := l.applyCommand(unrelated).Submitted[0].JobID
 	l.advanceHours(9)
 	l.finishJob(passed, report.Summary{})
 	l.advanceHours(9)
@@ -179,4 +181,43 @@ func TestBatchOfTheFirstReleaseDoesNotExpireInPart(t *testing.T) {
 	failed, queued := l.finishJob(l.submitJob("ada", "night", 1).JobID, failedSummary), l.submitJob("ada", "night", 2).JobID
 	l.advanceHours(10)
 	l.requireBatch(failed, queued)
+}
+
+func TestJobOfEqualInputsIsReplacedOnlyAtAllItsPaths(t *testing.T) {
+	for _, order := range [][]byte{{1, 2}, {2, 1}} {
+		for _, repeatsUnchangedInput := range []bool{false, true} {
+			l := newTestLedger(t)
+			l.submitInput("first", 1, 1)
+			failed := l.finishJob(l.submitInput("first", 2, 1), failedSummary)
+			l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
+			if repeatsUnchangedInput {
+				l.submitInput("second", order[1], 1)
+			}
+			fixed := l.submitInput("second", order[0], 2)
+			l.submitInput("first", order[0], 1) // A delayed duplicate.
+			l.requireBatch(failed, fixed)
+			l.requireBatch(l.submitInput("third", order[1], 2))
+			l.requireBatch(l.submitInput("fourth", order[1], 1), fixed)
+		}
+	}
+}
+
+func TestMovedInputIsReplacedAtItsNewPath(t *testing.T) {
+	l := newTestLedger(t)
+	for path := range byte(40) {
+		l.submitInput(fmt.Sprint(path), path, 1)
+	}
+	l.requireBatch(l.submitInput("last", 39, 2))
+}
+
+func TestPassedJobStaysAsLongAsItsSibling(t *testing.T) {
+	l := newTestLedger(t)
+	failed, passed := l.finishJob(l.submitInput("first", 1, 1), failedSummary), l.finishJob(l.submitInput("first", 2, 2), report.Summary{})
+	queued := l.submitJob("ada", "night", 3).JobID
+	l.advanceHours(10)
+	l.submitInput("second", 2, 2)
+	l.requireBatch(failed, passed, queued)
+	l.finishJob(queued, report.Summary{})
+	l.advanceHours(10)
+	l.requireBatch()
 }

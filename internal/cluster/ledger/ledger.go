@@ -51,8 +51,8 @@ type Job struct {
 	Input       api.Input `json:"input,omitzero"`
 	// SubmissionRevision is the log index of the submission that made the job the current one of its input, up to version3.
 	SubmissionRevision uint64 `json:"submission_revision,omitempty"`
-	// LaterSessions has the latest sessions other than Session that have submitted the job. It is replaced, never modified.
-	LaterSessions []string `json:"later_sessions,omitempty"`
+	// Submissions is empty until the second submission of the job; see listSubmissions. It is replaced, never modified.
+	Submissions []pathSubmission `json:"submissions,omitempty"`
 	// ReplacedBy is api.Job.ReplacedBy. That job may have expired.
 	ReplacedBy string `json:"replaced_by,omitempty"`
 	// EngineVersion is that of the request that created the job. It is empty up to version3.

@@ -4,11 +4,19 @@ import (
 	"cmp"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
-// laterSessionCount bounds Job.LaterSessions.
-const laterSessionCount = 16
+// recentSubmissionCount bounds Job.Submissions, apart from the first and the current ones.
+const recentSubmissionCount = 16
+
+// pathSubmission is one submission of a job. Equal inputs at several paths share a job, which is current while any of them is.
+type pathSubmission struct {
+	Path      digest.Hash `json:"path"`
+	Session   string      `json:"session"`
+	IsCurrent bool        `json:"is_current,omitempty"`
+}
 
 // versionKey is equal for the jobs of which one may replace another.
 type versionKey struct{ developer, batch, name string }
@@ -25,17 +33,31 @@ func (j *Job) hasSameCheck(other *Job) bool {
 	return j.getCheckHash() != "" && j.getCheckHash() == other.getCheckHash()
 }
 
-func (j *Job) hasSession(session string) bool {
-	return j.Session == session || slices.Contains(j.LaterSessions, session)
+// listSubmissions returns a copy of the job's submissions, the oldest first.
+func (j *Job) listSubmissions() []pathSubmission {
+	if len(j.Submissions) == 0 {
+		return []pathSubmission{{j.Input.Path, j.Session, j.ReplacedBy == ""}}
+	}
+	return slices.Clone(j.Submissions)
+}
+
+func hasSubmission(submissions []pathSubmission, path digest.Hash, session string) bool {
+	return slices.ContainsFunc(submissions, func(s pathSubmission) bool { return s.Path == path && s.Session == session })
 }
 
 // resubmitJob renews the retention of an existing job, and makes it the current one of input.
 func (l *Ledger) resubmitJob(record *Job, input api.Input, session string) {
 	record.Revision, record.Age = l.Revision, 0
-	if record.hasSession(session) {
+	submissions, path := record.listSubmissions(), cmp.Or(input, record.Input).Path
+	if hasSubmission(submissions, path, session) {
 		return // A delayed duplicate must not undo a later submission.
 	}
-	record.LaterSessions = slices.Concat(record.LaterSessions[max(0, len(record.LaterSessions)+1-laterSessionCount):], []string{session})
+	record.Submissions = nil
+	for index, submission := range append(submissions, pathSubmission{path, session, true}) {
+		if index == 0 || submission.IsCurrent || index > len(submissions)-recentSubmissionCount {
+			record.Submissions = append(record.Submissions, submission)
+		}
+	}
 	wasCurrent := record.ReplacedBy == ""
 	if record.ReplacedBy = ""; record.isReplaceable() && input != (api.Input{}) {
 		record.Input = input
@@ -43,28 +65,38 @@ func (l *Ledger) resubmitJob(record *Job, input api.Input, session string) {
 	}
 }
 
-// replaceJobs records that session has submitted record in place of the current jobs of other sessions with the same
-// settings and path. Only an input that had no current job is taken for a moved file, and replaces those with its check.
+// replaceJobs records that session has submitted record in place of the current submissions of other sessions with the same
+// settings and path. Without any, the input is taken for a moved file. It then replaces the other paths of its own job and,
+// unless that was current, the jobs with its check.
 func (l *Ledger) replaceJobs(record *Job, session string, wasCurrent bool) {
 	if !record.isReplaceable() {
 		return
 	}
-	var replaced, withSameCheck []*Job
+	if !l.replaceSubmissions(record, session, func(_ *Job, path digest.Hash) bool { return path == record.Input.Path }) {
+		l.replaceSubmissions(record, session, func(other *Job, _ digest.Hash) bool {
+			return other == record || !wasCurrent && record.hasSameCheck(other)
+		})
+	}
+}
+
+// replaceSubmissions replaces the selected current submissions that have the settings of record and a path that session has
+// not submitted for their job. It reports whether there was one.
+func (l *Ledger) replaceSubmissions(record *Job, session string, isSelected func(*Job, digest.Hash) bool) (hasReplaced bool) {
 	for _, other := range l.jobVersions[record.getVersionKey()] {
-		switch settings := other.Input.Settings; {
-		case other.ReplacedBy != "" || other.hasSession(session) || settings != record.Input.Settings && settings != record.Input.FormerSettings:
-		case other.Input.Path == record.Input.Path:
-			replaced = append(replaced, other)
-		case record.hasSameCheck(other):
-			withSameCheck = append(withSameCheck, other)
+		if settings := other.Input.Settings; other.ReplacedBy != "" || settings != record.Input.Settings && settings != record.Input.FormerSettings {
+			continue
+		}
+		submissions := other.listSubmissions()
+		for index, submission := range submissions {
+			if submission.IsCurrent && isSelected(other, submission.Path) && !hasSubmission(submissions, submission.Path, session) {
+				submissions[index].IsCurrent, other.Submissions, hasReplaced = false, submissions, true
+			}
+		}
+		if !slices.ContainsFunc(submissions, func(s pathSubmission) bool { return s.IsCurrent }) {
+			other.ReplacedBy, other.Revision = record.ID, l.Revision
 		}
 	}
-	if len(replaced) == 0 && !wasCurrent {
-		replaced = withSameCheck
-	}
-	for _, other := range replaced {
-		other.ReplacedBy, other.Revision = record.ID, l.Revision
-	}
+	return hasReplaced
 }
 
 // deriveReplacements sets ReplacedBy of records as version3 derived it: the latest job of another session with the same

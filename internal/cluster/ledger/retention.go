@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -25,6 +27,23 @@ func (j *Job) hasPassed() bool {
 		summary.States.Failed.IsZero() && summary.States.Unexplorable.IsZero() && !summary.Coverage.HasKind(report.OlderEngine)
 }
 
+// siblingKey is equal for the current jobs that replaceJobs distinguishes only by their paths.
+type siblingKey struct {
+	versionKey
+	checkHash string
+	settings  digest.Hash
+}
+
+func (j *Job) listSiblingKeys() []siblingKey {
+	if !j.isReplaceable() || j.ReplacedBy != "" || j.getCheckHash() == "" {
+		return nil
+	}
+	return []siblingKey{
+		{j.getVersionKey(), j.getCheckHash(), j.Input.Settings},
+		{j.getVersionKey(), j.getCheckHash(), cmp.Or(j.Input.FormerSettings, j.Input.Settings)},
+	}
+}
+
 func (l *Ledger) ageJobs(aging Aging) Effect {
 	if aging.Revision < l.AgingRevision {
 		return Effect{} // Another command may have counted the same time.
@@ -41,10 +60,20 @@ func (l *Ledger) ageJobs(aging Aging) Effect {
 		}
 	}
 	// Without a current job that has not passed, the rest of its batch would pass.
-	isExpired := func(record *Job) bool {
+	mayExpire := func(record *Job) bool {
 		isOfEarlierRelease := record.Batch != "" && record.EngineVersion == "" // It may have no Input.
 		decidesBatch := (record.isReplaceable() || isOfEarlierRelease) && record.ReplacedBy == "" && !record.hasPassed()
 		return isPastRetention(record) && (!decidesBatch || !isBatchRetained[[2]string{record.Developer, record.Batch}])
+	}
+	// Without its job, an unchanged input would be taken for a moved sibling, and replace that.
+	isSiblingRetained := map[siblingKey]bool{}
+	for _, record := range l.Jobs {
+		for _, key := range record.listSiblingKeys() {
+			isSiblingRetained[key] = isSiblingRetained[key] || !mayExpire(record)
+		}
+	}
+	isExpired := func(record *Job) bool {
+		return mayExpire(record) && !slices.ContainsFunc(record.listSiblingKeys(), func(key siblingKey) bool { return isSiblingRetained[key] })
 	}
 	l.Uptime += aging.Elapsed
 	if !slices.ContainsFunc(l.Jobs, isExpired) {
