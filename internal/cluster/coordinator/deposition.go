@@ -23,15 +23,19 @@ type leadershipMonitor struct {
 
 // isDeposed takes one reply per coordinator, which is zero if there was none. own is the view of the leader.
 func (m *leadershipMonitor) isDeposed(own api.Leader, replies []api.Leader) bool {
-	supporterCount := 0
+	supporterCount, hasLaterTerm := 0, false
 	for _, reply := range replies {
 		if reply.Term > own.Term {
-			return true
+			hasLaterTerm = true
 		} else if reply.Term == own.Term && reply.Address == own.Address {
 			supporterCount++
 		}
 	}
-	if m.unconfirmedCount++; supporterCount > len(replies)/2 || m.term != own.Term {
+	hasMajority := supporterCount > len(replies)/2
+	if hasLaterTerm && !hasMajority { // The later term of a minority may belong to a history that a restore has abandoned.
+		return true
+	}
+	if m.unconfirmedCount++; hasMajority || m.term != own.Term {
 		m.term, m.unconfirmedCount = own.Term, 0
 	}
 	return m.unconfirmedCount >= unconfirmedCheckCount

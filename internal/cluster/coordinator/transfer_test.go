@@ -43,3 +43,13 @@ func TestLeaderWithoutAMajorityIsDeposed(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterTermOfAMinorityDeposesNoLeader(t *testing.T) {
+	own := api.Leader{Address: "a", Term: 3}
+	var monitor leadershipMonitor
+	for range 2 * unconfirmedCheckCount {
+		if monitor.isDeposed(own, []api.Leader{own, own, {Term: 9}}) {
+			t.Fatal("a leader with 2 of 3 supporters is deposed")
+		}
+	}
+}
