@@ -20,6 +20,8 @@ type TermRecord struct {
 	Term, FirstIndex uint64
 	// LeaderNonce is the Config.Nonce of the term's leader, or 0 until the log has a command of that term.
 	LeaderNonce uint64
+	// IsPartial means that FirstIndex is that of a snapshot, before which the term may have begun.
+	IsPartial bool
 }
 
 // recordTerms returns the records of a log after entries have replaced its end. It does not modify records.
@@ -55,8 +57,9 @@ func (e *Envelope) contradictsLog(other *Envelope) bool {
 		if index < 0 {
 			return len(other.Terms) > 0 && other.Terms[0].FirstIndex <= record.FirstIndex && record.FirstIndex <= sharedIndex
 		}
-		nonce := other.Terms[index].LeaderNonce
-		return other.Terms[index].FirstIndex != record.FirstIndex || nonce != record.LeaderNonce && nonce != 0 && record.LeaderNonce != 0
+		peer := other.Terms[index]
+		return peer.FirstIndex < record.FirstIndex && !record.IsPartial || record.FirstIndex < peer.FirstIndex && !peer.IsPartial ||
+			peer.LeaderNonce != record.LeaderNonce && peer.LeaderNonce != 0 && record.LeaderNonce != 0
 	})
 }
 

@@ -1,0 +1,45 @@
+package replication
+
+import (
+	"errors"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// contradictsVersion1Disk compares a peer's records with a disk that has a snapshot at index 20 of term 3, and then entries.
+func contradictsVersion1Disk(t *testing.T, record TermRecord, entries ...*raftpb.Entry) bool {
+	state := State{Members: make([]Member, 3), Snapshot: Snapshot{Position: Position{Term: 3, Index: 20}}, Entries: entries}
+	log := testutil.RequireValue(newMemoryLog(state))(t)
+	own := &Envelope{Term: 3, Position: log.getPosition(), CommitIndex: log.hardState.Commit, Terms: log.terms}
+	peer := &Envelope{Term: record.Term, Position: Position{Term: record.Term, Index: 30}, CommitIndex: 30, Terms: []TermRecord{record}}
+	return own.contradictsLog(peer) || peer.contradictsLog(own)
+}
+
+func TestVersion1DiskContradictsOnlyAnotherHistory(t *testing.T) {
+	id := requestID{7: 1}
+	command := &raftpb.Entry{Term: new(uint64(3)), Index: new(uint64(21)), Data: id[:]}
+	for record, expected := range map[TermRecord]bool{
+		{Term: 3, FirstIndex: 10, LeaderNonce: 1}:                  false,
+		{Term: 3, FirstIndex: 15, LeaderNonce: 1, IsPartial: true}: false,
+		{Term: 3, FirstIndex: 25, LeaderNonce: 1, IsPartial: true}: false,
+		{Term: 4, FirstIndex: 25, LeaderNonce: 2, IsPartial: true}: false,
+		{Term: 3, FirstIndex: 10, LeaderNonce: 2}:                  true,
+		{Term: 3, FirstIndex: 25}:                                  true,
+		{Term: 4, FirstIndex: 10}:                                  true,
+	} {
+		if actual := contradictsVersion1Disk(t, record, command); actual != expected {
+			t.Errorf("the contradiction with %+v is %t, expected %t", record, actual, expected)
+		}
+	}
+}
+
+func TestVersion1DiskThatEndsAtItsSnapshotContradictsAnotherHistory(t *testing.T) {
+	var violation error
+	if !contradictsVersion1Disk(t, TermRecord{Term: 3, FirstIndex: 10, LeaderNonce: 2}) {
+		violation = errors.New("the disk joins a history that has reused its term")
+	}
+	testutil.ExpectKnownBug(t, "an earlier release's disk of an abandoned history can rejoin if its log ends at a snapshot", violation)
+}
