@@ -6,7 +6,7 @@ Two copies acknowledged a blob for any number of coordinators, and repair counte
 many copies as a majority has members, and repair computes the owners among the nodes that answer. The leader also trusted any blob that it had
 stored in the last 1.5 s (K31); that shortcut is deleted.
 
-Cost: with five coordinators, three nodes need free space. Each restart of a node gives some blobs a further copy until they expire. Each
+Cost: with five coordinators, three nodes need free space. Each restart of a node gives some blobs a further copy until it is back. Each
 result with an uploaded blob takes one more round trip.
 
 Tests: `TestAcknowledgedBlobSurvivesTwoOfFiveCoordinators`, `TestRepairDoesNotWaitForAnUnreachableOwner`, `TestResultWithALostBlobIsNeitherReusedNorCommitted`.

@@ -190,3 +190,25 @@ func TestCacheDetectsDamageThatKeepsSizeAndTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSurplusCopyIsRemovedOnceAllOwnersHaveOne(t *testing.T) {
+	cluster := startCluster(t, 4)
+	content := cluster.findContent(1000, cluster.nodes[:3])
+	hash, substitute := digest.HashBytes(content), cluster.nodes[3]
+	cluster.liveBlobs = []digest.Hash{hash}
+	for _, node := range slices.Backward(cluster.nodes) {
+		putTestCopy(t, node.store.putSmallCopy, content)
+		if err := substitute.maintainCopies(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if node != cluster.nodes[0] && !substitute.store.hasCopy(hash) {
+			t.Fatal("the surplus copy was removed while an owner had none")
+		}
+	}
+	for deadline := time.Now().Add(slowTimeout); substitute.store.hasCopy(hash) && time.Now().Before(deadline); {
+		cluster.runMaintenance()
+	}
+	if cluster.runMaintenance(); substitute.store.hasCopy(hash) || cluster.countCopies(hash) != targetCopyCount {
+		t.Errorf("the blob has %d copies, expected only those of its %d owners", cluster.countCopies(hash), targetCopyCount)
+	}
+}

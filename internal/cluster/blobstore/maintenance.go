@@ -85,9 +85,13 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 		s.config.Logger.Error("blob garbage collection failed", "error", err)
 	}
 	scrubFailures := s.scrubCopies(ctx, live.Hashes, maximumAge)
-	s.repair.finishRound(scannedAt, slices.Concat(s.repairCopies(ctx, isLive), baseFailures, scrubFailures))
+	responsiveNodes := slices.Collect(maps.Keys(s.CollectStatuses(ctx, 0)))
+	s.repair.finishRound(scannedAt, slices.Concat(s.repairCopies(ctx, isLive, responsiveNodes), baseFailures, scrubFailures))
 	if maximumAge == 0 && ctx.Err() == nil {
 		s.repair.finishVerification()
+	}
+	if err := s.removeSurplusCopies(ctx, isLive, responsiveNodes, scannedAt); err != nil {
+		s.config.Logger.Error("the removal of surplus blob copies failed", "error", err)
 	}
 	return nil
 }
@@ -112,11 +116,10 @@ func (s *Service) scrubCopies(ctx context.Context, hashes []digest.Hash, maximum
 
 // repairCopies fetches the live blobs that this node owns and lacks. Nodes that do not answer own nothing, so their share goes
 // to the others. It returns the result of each fetch.
-func (s *Service) repairCopies(ctx context.Context, isLive map[digest.Hash]bool) []error {
-	nodes := slices.Collect(maps.Keys(s.CollectStatuses(ctx, 0)))
+func (s *Service) repairCopies(ctx context.Context, isLive map[digest.Hash]bool, responsiveNodes []string) []error {
 	var missing []digest.Hash
 	for hash := range isLive {
-		if !s.store.hasCopy(hash) && slices.Contains(s.client.getOwners(rendezvous.RankNodes(hash, nodes)), s.config.Address) {
+		if !s.store.hasCopy(hash) && slices.Contains(s.client.getOwners(rendezvous.RankNodes(hash, responsiveNodes)), s.config.Address) {
 			missing = append(missing, hash)
 		}
 	}

@@ -352,12 +352,29 @@ func (s *store) collectGarbage(isLive map[digest.Hash]bool, revision uint64, ret
 		if isLive[hash] || state.revision > revision || !state.retainedAt.Before(retainedBefore) {
 			continue
 		}
-		if err := os.Remove(s.getPath(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.removeCopyLocked(hash); err != nil {
 			failure = err
 			continue
 		}
-		s.forgetLocked(hash)
 		removedCount++
 	}
 	return removedCount, failure
+}
+
+// removeCopy removes a copy, unless it has been retained since retainedBefore.
+func (s *store) removeCopy(hash digest.Hash, retainedBefore time.Time) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.copies[hash]; state == nil || !state.retainedAt.Before(retainedBefore) {
+		return nil
+	}
+	return s.removeCopyLocked(hash)
+}
+
+func (s *store) removeCopyLocked(hash digest.Hash) error {
+	if err := os.Remove(s.getPath(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.forgetLocked(hash)
+	return nil
 }
