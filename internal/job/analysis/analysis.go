@@ -115,7 +115,7 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 
 // executeRootUnit runs the first unit of spec.Options.Engine, and adds the job's configuration to its result.
 func executeRootUnit(ctx context.Context, spec job.Spec, tracePath string, environment job.Environment) (result job.Result, err error) {
-	graph, err := graphsWithoutData.getGraph(spec.Trace, tracePath)
+	graph, err := graphsWithoutData.getGraph(spec, tracePath)
 	if err != nil {
 		return describeInputError(err)
 	}
@@ -134,7 +134,7 @@ func executeExplicitUnit(ctx context.Context, spec job.Spec, unit job.Unit, envi
 	if err != nil {
 		return job.Result{}, err
 	}
-	graph, err := graphs.getGraph(spec.Trace, tracePath)
+	graph, err := graphs.getGraph(spec, tracePath)
 	if err != nil {
 		return describeInputError(err)
 	}

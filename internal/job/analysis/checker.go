@@ -112,7 +112,7 @@ func (u *classUnit) startCheckerSearch(state checkerState) (job.Result, error) {
 // openSource returns the files that the checker sees: the recovered ones of the target, or else the disks.
 func (c *checkerUnit) openSource() (readset.Source, error) {
 	if c.Files.IsZero() {
-		g, err := graphs.getGraph(c.spec.Trace, c.tracePath)
+		g, err := graphs.getGraph(c.spec, c.tracePath)
 		if err != nil {
 			return nil, err
 		}

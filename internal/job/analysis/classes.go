@@ -87,7 +87,7 @@ func executeClassUnit(
 		return job.Result{}, err
 	}
 	u := &classUnit{ctx: ctx, spec: spec, environment: environment, tracePath: tracePath, blobs: unit.Blobs}
-	if u.graph, err = graphsWithoutData.getGraph(spec.Trace, tracePath); err != nil {
+	if u.graph, err = graphsWithoutData.getGraph(spec, tracePath); err != nil {
 		return describeInputError(err)
 	}
 	result, err := execute(u)
@@ -214,7 +214,7 @@ func (u *classUnit) finishExplanation(explanation *explain.Explanation, samples 
 
 // countExplanation starts the tally of a complete, audited explanation.
 func (u *classUnit) countExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
-	graphsWithoutData.removeGraph(u.spec.Trace) // No later unit of the job asks for it.
+	graphsWithoutData.removeGraph(newGraphKey(u.spec)) // No later unit of the job asks for it.
 	u.closeAuditor()
 	if u.spec.Options.SkipCounting {
 		return summarizeLimits(explanation), nil

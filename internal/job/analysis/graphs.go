@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
@@ -19,7 +20,16 @@ const graphLifetime = 3 * time.Second
 type graphCache struct {
 	read    func(tracePath string) (*persistence.Graph, error)
 	mutex   sync.Mutex
-	entries map[digest.Hash]*graphEntry
+	entries map[graphKey]*graphEntry
+}
+
+type graphKey struct {
+	trace           digest.Hash
+	isOfOlderEngine bool
+}
+
+func newGraphKey(spec job.Spec) graphKey {
+	return graphKey{spec.Trace, version.IsOlderEngine(spec.EngineVersion)}
 }
 
 type graphEntry struct {
@@ -28,35 +38,42 @@ type graphEntry struct {
 }
 
 var (
-	graphs            = graphCache{read: persistence.ReadGraph, entries: map[digest.Hash]*graphEntry{}}
-	graphsWithoutData = graphCache{read: persistence.ReadGraphWithoutData, entries: map[digest.Hash]*graphEntry{}}
+	graphs            = graphCache{read: persistence.ReadGraph, entries: map[graphKey]*graphEntry{}}
+	graphsWithoutData = graphCache{read: persistence.ReadGraphWithoutData, entries: map[graphKey]*graphEntry{}}
 )
 
-func (c *graphCache) getGraph(hash digest.Hash, path string) (*persistence.Graph, error) {
+func (c *graphCache) getGraph(spec job.Spec, path string) (*persistence.Graph, error) {
+	key := newGraphKey(spec)
 	c.mutex.Lock()
-	entry := c.entries[hash]
+	entry := c.entries[key]
 	if entry == nil {
 		entry = &graphEntry{
-			load:   sync.OnceValues(func() (*persistence.Graph, error) { return c.read(path) }),
-			expiry: time.AfterFunc(graphLifetime, func() { c.removeGraph(hash) }),
+			load: sync.OnceValues(func() (*persistence.Graph, error) {
+				graph, err := c.read(path)
+				if err == nil {
+					graph.Trace.KeepsFormerFindings = key.isOfOlderEngine
+				}
+				return graph, err
+			}),
+			expiry: time.AfterFunc(graphLifetime, func() { c.removeGraph(key) }),
 		}
-		c.entries[hash] = entry
+		c.entries[key] = entry
 	}
 	entry.expiry.Reset(graphLifetime)
 	c.mutex.Unlock()
 	graph, err := entry.load()
 	if err != nil {
-		c.removeGraph(hash)
+		c.removeGraph(key)
 	}
 	return graph, err
 }
 
-func (c *graphCache) removeGraph(hash digest.Hash) {
+func (c *graphCache) removeGraph(key graphKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[hash]; entry != nil {
+	if entry := c.entries[key]; entry != nil {
 		entry.expiry.Stop()
-		delete(c.entries, hash)
+		delete(c.entries, key)
 	}
 }
 

@@ -52,7 +52,7 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 			return result, err
 		}
 		if header.ExecutionCount == 1 {
-			if graph, err := graphsWithoutData.getGraph(spec.Trace, tracePath); err == nil && graph.Trace.Execution.IsDeferred() {
+			if graph, err := graphsWithoutData.getGraph(spec, tracePath); err == nil && graph.Trace.Execution.IsDeferred() {
 				return job.Result{Children: listDeferredUnits(selectionArguments{Trace: spec.Trace})}, nil
 			}
 		}

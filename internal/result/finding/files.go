@@ -23,8 +23,8 @@ func IsFileCertain(failure task.Failure) bool {
 // SelectFiles returns the sorted paths that matter to failures, whose causes are those of examples. dependencies are
 // further nodes that the failures depend on.
 //
-// The file that a check read last counts only if a call at a site of a cause changes it. If another one is dropped,
-// the files of the operations that the witnesses lack replace it.
+// The file that a check read last counts only if a call at a site of a cause changes it, and the witness does not have it
+// intact. If another one is dropped, the files of the operations that the witnesses lack replace it.
 func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failure, dependencies []persistence.Node) []string {
 	var files, uncertain []string
 	for _, failure := range failures {
@@ -32,6 +32,9 @@ func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failu
 			files = append(files, failure.File)
 		} else {
 			uncertain = append(uncertain, failure.File)
+		}
+		if !g.Trace.KeepsFormerFindings && strings.Contains(failure.Message, "fail: "+failure.File+" ") {
+			files = append(files, failure.File) // It is the subject of the message.
 		}
 	}
 	if len(uncertain) == 0 {
@@ -46,7 +49,7 @@ func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failu
 			missing = example.Cause.Second
 		}
 		for _, node := range []persistence.Node{example.Cause.First, example.Cause.Second} {
-			if node == NoNode || !g.IsPersist(node) {
+			if node == NoNode || !g.IsPersist(node) || node != missing && example.Cause.Kind == report.Order && isIntact(g, example.Witness, node) {
 				continue
 			}
 			_, moves := renames.listNames(g.Trace, g.GetEvent(node))
@@ -73,6 +76,25 @@ func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failu
 		}
 	}
 	return sortDistinct(files)
+}
+
+// isIntact reports whether the client call of node removes nothing, and witness has all changes to its file up to that call.
+func isIntact(g *persistence.Graph, witness persistence.Set, node persistence.Node) bool {
+	callIndex := g.Trace.Events[g.GetEvent(node)].Call
+	if witness == nil || callIndex == trace.None || g.Trace.KeepsFormerFindings {
+		return false
+	}
+	last := &g.Trace.Calls[callIndex]
+	if !last.Created && last.Name != "write" && last.Name != "rename" {
+		return false
+	}
+	for other := range g.NewPersistSet().GetNodes() {
+		index := g.Trace.Events[g.GetEvent(other)].Call
+		if index != trace.None && g.Trace.Calls[index].FileID == last.FileID && g.Trace.Calls[index].Begin <= last.Begin && !witness.Contains(other) {
+			return false
+		}
+	}
+	return true
 }
 
 func hasPathOrAncestor(paths map[string]bool, filePath string) bool {

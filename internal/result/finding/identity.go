@@ -52,7 +52,7 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 
 // bindRestart binds id to the restart function of the workload of t, which decides what a crash damages in the end.
 func bindRestart(t *trace.Trace, id string) string {
-	return bindScope(id, script.ParseWorkload(t.Workload).ListReachableLogic("restart"))
+	return bindScope(t, id, script.ParseWorkload(t.Workload).ListReachableLogic("restart"))
 }
 
 // workloadChange is what an ID retains of a client call.
@@ -173,7 +173,7 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 		result.formerID = hashFields(describeSite(frames, siteCount), context, patterns)
 	}
 	if role == earlyRole && o.first.event != nil {
-		result.id = bindScope(result.id, listOvertakenChanges(t, call))
+		result.id = bindScope(t, result.id, listOvertakenChanges(t, call))
 	}
 	return result
 }
@@ -208,7 +208,7 @@ func countEarlierSites(t *trace.Trace, call *trace.Call) (siteCount, equalSiteCo
 		return fmt.Sprint(source.ListIdentifiers(site.File, site.Line), source.FormatConstantOffset(site))
 	}
 	for index := range earlierSites {
-		if formatStatement(t.Sites[index]) == formatStatement(site) {
+		if t.KeepsFormerFindings || formatStatement(t.Sites[index]) == formatStatement(site) {
 			equalSiteCount++
 		}
 	}
@@ -289,7 +289,7 @@ func (s side) getFinalPath(t *trace.Trace) string {
 // getPublishedPath is getFinalPath after the later renames of its directories, whose temporary names may be random too.
 func (s side) getPublishedPath(t *trace.Trace) string {
 	final := s.getFinalPath(t)
-	if !path.IsAbs(final) {
+	if !path.IsAbs(final) || t.KeepsFormerFindings {
 		return final
 	}
 	return path.Join(listRenames(t).getFinalName(path.Dir(final), s.Event), path.Base(final))

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # requires: python3
 cd "$(dirname "$0")" || exit 2
 exit_status=0
