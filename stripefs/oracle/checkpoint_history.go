@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -25,12 +26,16 @@ type savedStep struct {
 	isPending bool
 	// started and returned are met if the call of any rank has.
 	started, returned condition
+	// reusesNumber delays started until the first change of a file. Before that, number still denotes an earlier step.
+	reusesNumber bool
 	// durable is met if the library has promised the step, and superseded if it has promised a later one.
 	durable, superseded condition
 	// objectIDs holds the files and directories that the library has created or written for the step.
 	objectIDs map[uint64]bool
 	// abandoned is met if the program has itself begun to move, remove or change a part of the step, or a directory above it.
 	abandoned condition
+	// isMoved is whether the step was saved under another path, and a rename has brought it here. It is never promised.
+	isMoved bool
 }
 
 // savedData is one rank's call.
@@ -45,6 +50,8 @@ type savedData struct {
 type checkpointDirectory struct {
 	path  string
 	steps []*savedStep
+	// movedOutCount is the number of leading steps that the renames indexed so far have moved to another path.
+	movedOutCount int
 	// anyDurable is met if the library has promised a step.
 	anyDurable condition
 }
@@ -73,6 +80,9 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 			directories[call.Path].addDeclaration(call)
 		}
 	}
+	maps.DeleteFunc(directories, func(_ string, directory *checkpointDirectory) bool {
+		return !slices.ContainsFunc(directory.steps, func(step *savedStep) bool { return !step.isMoved })
+	})
 	for _, directory := range directories {
 		h.indexSteps(directory)
 	}
@@ -87,21 +97,54 @@ func changesObject(call *trace.Call) bool {
 func (h *history) indexChange(directories map[string]*checkpointDirectory, call *trace.Call, parent *savedStep) {
 	if parent != nil {
 		parent.objectIDs[call.FileID] = true
+		if parent.reusesNumber {
+			parent.started.addEvent(call.Begin)
+		}
 		return
 	}
 	if call.Parent != trace.None || call.Site != trace.None && strings.HasPrefix(h.trace.Sites[call.Site].Function, "checkpoint.") {
 		return // The library completes a pending step.
 	}
 	isChanged := func(step *savedStep) bool { return step.objectIDs[call.FileID] || step.objectIDs[call.ReplacedID] }
-	for _, directory := range directories {
+	for _, directory := range slices.Collect(maps.Values(directories)) {
+		steps := directory.listStoredSteps()
+		if len(steps) == 0 {
+			continue
+		}
+		isMoved := call.Name == "rename" && call.NewPath != call.Path && strings.HasPrefix(directory.path+"/", call.Path+"/")
 		// The latest step has the manifest that lists the others.
-		changesAll := isChanged(directory.steps[len(directory.steps)-1]) ||
-			call.Name == "rename" && call.NewPath != call.Path && strings.HasPrefix(directory.path+"/", call.Path+"/")
-		for _, step := range directory.steps {
+		changesAll := isMoved || isChanged(steps[len(steps)-1])
+		for _, step := range steps {
 			if changesAll || isChanged(step) {
 				step.abandoned.addEvent(call.Begin)
 			}
 		}
+		if isMoved {
+			newPath := call.NewPath + directory.path[len(call.Path):]
+			if directories[newPath] == nil {
+				directories[newPath] = &checkpointDirectory{path: newPath}
+			}
+			directories[newPath].addMovedSteps(steps, call)
+			directory.movedOutCount += len(steps)
+		}
+	}
+}
+
+// listStoredSteps omits the last step while it has no file: some ranks have entered Save, and wait for the others.
+func (d *checkpointDirectory) listStoredSteps() []*savedStep {
+	if count := len(d.steps); count > 0 && len(d.steps[count-1].objectIDs) == 0 {
+		return d.steps[d.movedOutCount : count-1]
+	}
+	return d.steps[d.movedOutCount:]
+}
+
+// addMovedSteps adds the steps that rename brings to d, which the library may list from then on.
+func (d *checkpointDirectory) addMovedSteps(steps []*savedStep, rename *trace.Call) {
+	for _, step := range steps {
+		moved := &savedStep{number: step.number, ranks: step.ranks, layout: step.layout, objectIDs: step.objectIDs, isMoved: true}
+		moved.started.addEvent(rename.Begin)
+		moved.abandoned.addEvent(rename.Begin)
+		d.steps = slices.Insert(d.steps, d.movedOutCount+len(d.listStoredSteps()), moved)
 	}
 }
 
@@ -142,8 +185,10 @@ func (d *checkpointDirectory) addCall(call *trace.Call) *savedStep {
 	if len(d.steps) > 0 {
 		step = d.steps[len(d.steps)-1]
 	}
-	if step == nil || step.number != call.Offset || rank < len(step.ranks) && step.ranks[rank].call != nil {
+	if step == nil || step.number != call.Offset || step.returned.isAlwaysMet && call.Begin != trace.None ||
+		rank < len(step.ranks) && step.ranks[rank].call != nil {
 		step = &savedStep{number: call.Offset, objectIDs: map[uint64]bool{}}
+		step.reusesNumber = slices.ContainsFunc(d.steps, func(earlier *savedStep) bool { return earlier.number == call.Offset })
 		d.steps = append(d.steps, step)
 	}
 	for len(step.ranks) <= rank {
@@ -151,7 +196,9 @@ func (d *checkpointDirectory) addCall(call *trace.Call) *savedStep {
 	}
 	// The data of a trace is immutable, so the blob can share its memory.
 	step.ranks[rank] = savedData{call: call, getBlob: sync.OnceValue(func() *fsview.Blob { return fsview.NewBlob(viewString(call.Data)) })}
-	step.started.addEvent(call.Begin)
+	if !step.reusesNumber {
+		step.started.addEvent(call.Begin)
+	}
 	step.returned.addEvent(call.End)
 	return step
 }

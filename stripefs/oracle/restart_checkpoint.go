@@ -59,20 +59,16 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 	return []task.Scenario{saveAgain, newScenario("save-later", (*checkpointRestart).describeLeftovers, (*checkpointRestart).saveLater)}
 }
 
-// newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned a step.
+// newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned the last durable step.
 func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Restart) *checkpointRestart {
 	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Restart: recovered}}
 	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
 		steps := directories[directoryPath].steps
-		hasNotStarted := func(step *savedStep) bool {
-			return !step.started.isAlwaysMet && !slices.ContainsFunc(step.started.events, recovered.HasExecuted)
-		}
+		hasNotStarted := func(step *savedStep) bool { return !r.hasMet(step.started) }
 		if count := slices.IndexFunc(steps, hasNotStarted); count >= 0 {
 			steps = steps[:count]
 		}
-		isAbandoned := func(step *savedStep) bool {
-			return step.abandoned.isAlwaysMet || slices.ContainsFunc(step.abandoned.events, recovered.HasExecuted)
-		}
+		isAbandoned := func(step *savedStep) bool { return r.hasMet(step.abandoned) && !r.hasMet(step.superseded) }
 		if slices.ContainsFunc(steps, isAbandoned) {
 			continue
 		}
@@ -81,6 +77,11 @@ func (h *history) newCheckpointRestart(directories map[string]*checkpointDirecto
 		}
 	}
 	return r
+}
+
+// hasMet reports whether the first crash meets c, which has no pairs.
+func (r *checkpointRestart) hasMet(c condition) bool {
+	return c.isAlwaysMet || slices.ContainsFunc(c.events, r.HasExecuted)
 }
 
 func (r *checkpointRestart) getLastStep() *savedStep { return r.started[len(r.started)-1] }
@@ -160,10 +161,12 @@ func (r *checkpointRestart) addListedSteps() (err error) {
 				continue
 			}
 			for _, saved := range step.ranks {
-				r.calls = append(r.calls, *saved.call)
+				call := *saved.call
+				call.Path = r.directory.path // They differ for a moved step.
+				r.calls = append(r.calls, call)
 			}
-			isDurable := step.durable.isAlwaysMet || slices.ContainsFunc(step.durable.events, r.HasExecuted)
-			if !isDurable && (r.latest == nil || r.latest.Number != step.number) {
+			isPromised := r.hasMet(step.durable) && !r.hasMet(step.abandoned)
+			if !isPromised && (r.latest == nil || r.latest.Number != step.number) {
 				r.calls = append(r.calls, trace.Call{Name: checkpoint.PendingCall, Path: r.directory.path, Offset: step.number})
 			}
 			break
@@ -234,6 +237,9 @@ func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 	}
 	var names []string
 	for _, step := range r.started {
+		if r.hasMet(step.abandoned) {
+			continue
+		}
 		for rank := range step.ranks {
 			names = append(names, step.getDataPath(r.directory.path, rank))
 		}

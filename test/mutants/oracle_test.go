@@ -19,6 +19,21 @@ def run(io, rank):
         io.checkpoint("/restart", step, io.pattern("%%d.%%d" %% (rank, step), 1000), keep = %d)
 `
 
+const savedSetupSource = `def setup(io):
+    io.checkpoint("/restart", 1, "initial")
+`
+
+// archiveSource takes the directory and the number of the step after the rename.
+const archiveSource = savedSetupSource + `ranks = 4
+def run(io, rank):
+    if rank == 0:
+        io.mkdir("/archive")
+        io.rename("/restart", "/archive/restart")
+        io.fsync_dir("/archive")
+        io.fsync_dir("/")
+    io.checkpoint(%q, %d, str(rank))
+`
+
 // rewriteSource takes the number of writes, their length and a last statement.
 const rewriteSource = `def run(io, rank):
     file = io.create("/field", stripe_count = 2, stripe_size = 4096)
@@ -69,6 +84,12 @@ func TestOracleCoversAllRanksOptionsAndSizes(t *testing.T) {
 	}{
 		{"only rank 0 is pruned", fmt.Sprintf(stepsSource, 1), "step not pruned", newEdit("checkpoint/prune.go", "pruneSteps",
 			"if err := removeStep(", `if _ = session.Unlink(path.Join(directory, name, "rank-0")); isStep { continue }; if err := removeStep(`)},
+		{"nothing is pruned after an abandoned step", fmt.Sprintf(stepsSource, 1) + savedSetupSource + `    io.rename("/restart", "/old")`, "step not pruned",
+			newEdit("checkpoint/prune.go", "pruneSteps", "!isStep", "!isStep || len(keptSteps) > 0")},
+		{"ranks wait in Save during a rename", fmt.Sprintf(archiveSource, "/restart", 2), "checkpoint lost",
+			newEdit(saveFile, "makeDurablePath", "return s.session.SyncDirectory(path.Dir(directory))", "return nil")},
+		{"read after a large hole", fmt.Sprintf(rewriteSource, 1, 10, `io.write(file, 20 << 20, "x" * 20000); io.fsync(file)`), "wrong read result",
+			newReadEdit("if offset > 1<<20 { buffer = buffer[:min(len(buffer), 10000)] }")},
 		{"only keep=1 prunes", fmt.Sprintf(stepsSource, 2), "step not pruned",
 			newEdit("checkpoint/prune.go", "pruneSteps", "!isStep", "!isStep || len(keptSteps) > 1")},
 		{"keep is lowered before its declaration", fmt.Sprintf(stepsSource, 4), "retained step lost",
@@ -90,6 +111,22 @@ func TestOracleCoversAllRanksOptionsAndSizes(t *testing.T) {
 				t.Errorf("the findings are %+v, expected the damage %q", result.Findings, test.damage)
 			}
 		})
+	}
+}
+
+func TestSaveAfterAnAbandonedStepPasses(t *testing.T) {
+	t.Parallel()
+	const prefix = savedSetupSource + "def run(io, rank):\n    "
+	for name, source := range map[string]string{
+		"old path":    fmt.Sprintf(archiveSource, "/restart", 2),
+		"same number": fmt.Sprintf(archiveSource, "/restart", 1),
+		"new path":    fmt.Sprintf(archiveSource, "/archive/restart", 2),
+		"swap": prefix + `io.checkpoint("/new", 2, "a"); io.rename("/restart", "/old"); io.rename("/new", "/restart")
+    io.checkpoint("/restart", 3, "b")`,
+		"listed step without data": prefix + `io.unlink("/restart/" + io.list_dir("/restart")[1] + "/rank-0")
+    io.checkpoint("/restart", 2, "b", keep = 4)`,
+	} {
+		t.Run(name, func(t *testing.T) { runCheck(t, exitPassed, "--skip-fix-tests", writeWorkload(t, source)) })
 	}
 }
 
