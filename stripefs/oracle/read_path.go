@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -26,6 +27,9 @@ const shortReadLength = 200
 // probedHoleLength is the number of bytes after the last write that checkLongReads reads. It exceeds one row of the default layout.
 const probedHoleLength = 704 << 10
 
+// leadingHoleLength bounds the bytes of holes in the read of checkLongReads from offset 0. Later writes get their own reads.
+const leadingHoleLength = 16 << 20
+
 // selectReadProbes marks one file of each size that can be durable in its final state.
 func (h *history) selectReadProbes() {
 	files := slices.DeleteFunc(slices.Clone(h.objectList), func(file *object) bool {
@@ -39,9 +43,7 @@ func (h *history) selectReadProbes() {
 	slices.SortStableFunc(files, func(a, b *object) int { return cmp.Compare(sizes[b], sizes[a]) })
 	files = slices.CompactFunc(files, func(a, b *object) bool { return sizes[a] == sizes[b] })
 	for _, file := range files {
-		file.getProbeBytes = sync.OnceValue(func() string {
-			return viewString(file.content.getFinalBytes(min(sizes[file], file.content.writtenEnd+probedHoleLength)))
-		})
+		file.listProbeExtents = sync.OnceValue(file.content.listFinalExtents)
 	}
 }
 
@@ -55,15 +57,35 @@ func (c *content) getFinalSize() (size int64) {
 	return size
 }
 
-// getFinalBytes returns the first length bytes after all updates, in the order in which they began.
-func (c *content) getFinalBytes(length int64) []byte {
-	data := make([]byte, length)
+// listFinalExtents returns the content after all updates, in the order in which they began, without the interior of large holes.
+// The first extent has offset 0.
+func (c *content) listFinalExtents() (extents []contentExtent) {
+	var writes []contentExtent
+	leadingLength, size := leadingHoleLength, int(c.getFinalSize())
 	for _, current := range c.segments {
-		if last := current.updates[len(current.updates)-1]; current.start < length && last.data != nil {
-			copy(data[current.start:min(current.end, length)], last.data[current.start-last.call.Offset:])
+		if last := current.updates[len(current.updates)-1]; last.data != nil {
+			data := last.data[current.start-last.call.Offset : current.end-last.call.Offset]
+			writes, leadingLength = append(writes, contentExtent{int(current.start), data}), leadingLength+len(data)
 		}
 	}
-	return data
+	ranges := [][2]int{{0, min(leadingLength, int(c.writtenEnd))}}
+	for _, write := range writes {
+		start, end := (write.offset/pageSize-1)*pageSize, min(write.offset+len(write.data)+pageSize, int(c.writtenEnd))
+		if last := &ranges[len(ranges)-1]; start <= last[1] {
+			last[1] = max(last[1], end)
+		} else {
+			ranges = append(ranges, [2]int{start, end})
+		}
+	}
+	ranges[len(ranges)-1][1] += probedHoleLength
+	for _, bounds := range ranges {
+		data := make([]byte, min(bounds[1], size)-bounds[0])
+		for ; len(writes) > 0 && writes[0].offset < bounds[1]; writes = writes[1:] {
+			copy(data[writes[0].offset-bounds[0]:], writes[0].data)
+		}
+		extents = append(extents, contentExtent{bounds[0], data})
+	}
+	return extents
 }
 
 // checkLongReads requires that reads of several sectors agree with reads of single ones.
@@ -79,20 +101,27 @@ func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
 	if recoveredSize, err := client.GetSize(handle); recoveredSize != size || err != nil {
 		return err
 	}
-	expected := file.getProbeBytes()
-	if isFinal, err := j.startsWith(file, handle, expected); !isFinal || err != nil {
+	extents := file.listProbeExtents()
+	leading := extents[0].data
+	if isFinal, err := j.startsWith(file, handle, viewString(leading)); !isFinal || err != nil {
 		return err
 	}
-	length, buffer := int64(len(expected)), make([]byte, len(expected))
-	for _, extent := range [][2]int64{{0, length}, {handle.Layout.StripeSize - shortReadLength/2, shortReadLength}} {
-		start, end := min(extent[0], length), min(extent[0]+extent[1], length)
-		clear(buffer[:end-start])
-		count, err := client.Read(handle, buffer[:end-start], start)
+	sectors := j.newSectorReader(handle).sectors
+	for _, extent := range extents[1:] {
+		key := encodeKey('f', handle.String(), int64(extent.offset))
+		if isFinal, err := sectors.HoldsData(j.context, key, int64(extent.offset), viewString(extent.data)); !isFinal || err != nil {
+			return err
+		}
+	}
+	start := min(int(handle.Layout.StripeSize)-shortReadLength/2, len(leading))
+	for _, extent := range append(slices.Clip(extents), contentExtent{start, leading[start:min(start+shortReadLength, len(leading))]}) {
+		buffer, offset := make([]byte, len(extent.data)), int64(extent.offset)
+		count, err := client.Read(handle, buffer, offset)
 		if err != nil {
 			return err
 		}
-		if string(buffer[:count]) != expected[start:end] {
-			return attributeError(fsview.NewWrongReadFailure(file.path, start, end-start), (*stripefs.Client).ReadSparse)
+		if !bytes.Equal(buffer[:count], extent.data) {
+			return attributeError(fsview.NewWrongReadFailure(file.path, offset, int64(len(buffer))), (*stripefs.Client).ReadSparse)
 		}
 	}
 	remaining := min(size, shortReadLength) / 2
