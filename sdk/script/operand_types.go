@@ -14,6 +14,10 @@ type lineAnalysis struct {
 	isConstantError map[string]bool
 	// unpacksArguments holds the name of the callee of each call whose arguments may vary with the files, or "" if that is a variable.
 	unpacksArguments map[string]bool
+	// hasUnpackingCall holds the FILE:LINE of those calls.
+	hasUnpackingCall map[string]bool
+	// isUsedAsValue holds the names of the functions that a variable may refer to.
+	isUsedAsValue map[string]bool
 }
 
 // A sample of an expression is a value of the type that it has in every state, or nil if the files may decide that type.
@@ -50,13 +54,14 @@ type sampler struct {
 }
 
 func analyzeLines(loaded *Script) lineAnalysis {
-	s, lines := newSampler(loaded), lineAnalysis{map[string]bool{}, map[string]bool{}}
+	s, lines := newSampler(loaded), lineAnalysis{map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{"lambda": true}}
 	addError := func(position syntax.Position, err error) {
 		if err != nil {
 			lines.isConstantError[FormatSource(position)+": "+err.Error()] = true
 		}
 	}
 	for _, module := range loaded.Modules {
+		lines.addUnpackingCalls(s, module.Syntax)
 		syntax.Walk(module.Syntax, func(node syntax.Node) bool {
 			switch node := node.(type) {
 			case *syntax.BinaryExpr:
@@ -69,19 +74,38 @@ func analyzeLines(loaded *Script) lineAnalysis {
 				}
 			case *syntax.CallExpr:
 				addError(node.Lparen, s.findCallError(node))
-				if slices.ContainsFunc(node.Args, isUnpacked) {
-					name := getCalleeName(node)
-					if function, isCallable := s.getGlobal(node.Fn).(starlark.Callable); isCallable {
-						name = function.Name()
-					}
-					lines.unpacksArguments[name] = true
-				}
 				return getCalleeName(node) != failName // The state fails with or without an error in the message.
 			}
 			return true
 		})
 	}
 	return lines
+}
+
+// addUnpackingCalls indexes the calls with * or ** below root, and their possible callees.
+func (l lineAnalysis) addUnpackingCalls(s *sampler, root syntax.Node) {
+	isCalleeOrDefinition := map[syntax.Expr]bool{}
+	syntax.Walk(root, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.DefStmt:
+			isCalleeOrDefinition[node.Name] = true
+		case *syntax.Ident:
+			if !isCalleeOrDefinition[node] {
+				l.isUsedAsValue[node.Name] = true
+			}
+		case *syntax.CallExpr:
+			if !slices.ContainsFunc(node.Args, isUnpacked) {
+				isCalleeOrDefinition[node.Fn] = true
+				break
+			}
+			name := getCalleeName(node)
+			if function, isCallable := s.getGlobal(node.Fn).(starlark.Callable); isCallable {
+				name = function.Name()
+			}
+			l.unpacksArguments[name], l.hasUnpackingCall[FormatSource(node.Lparen)] = true, true
+		}
+		return true
+	})
 }
 
 func isUnpacked(argument syntax.Expr) bool {

@@ -62,7 +62,11 @@ func (c *ErrorClassifier) IsScriptError(located string) bool {
 		return true
 	}
 	if match := getSignaturePattern().FindStringSubmatch(message); match != nil {
-		return !c.getLines().unpacksArguments[match[1]+match[2]] && !c.getLines().unpacksArguments[""]
+		lines, function := c.getLines(), match[2]
+		if function == "" { // Only the error of a built-in function has the line of the call.
+			return !lines.hasUnpackingCall[strings.TrimSuffix(sourcePattern.FindString(located), ": ")]
+		}
+		return !lines.unpacksArguments[function] && (!lines.unpacksArguments[""] || !lines.isUsedAsValue[function])
 	}
 	if match := attributePattern.FindStringSubmatch(message); match != nil {
 		owners := []starlark.HasAttrs{starlark.String(""), starlark.Bytes(""), new(starlark.List), new(starlark.Dict), new(starlark.Set)}

@@ -42,6 +42,14 @@ func (e *evaluator) callIOMethod(builtin *starlark.Builtin, positional []value, 
 			positional, keywords = append(slices.Clip(positional), keywords[0][1]), nil
 		}
 	}
+	for name == "for_each" && len(positional) < 2 {
+		parameter := []starlark.String{"items", "function"}[len(positional)]
+		index := slices.IndexFunc(keywords, func(keyword starlark.Tuple) bool { return keyword[0] == parameter })
+		if index < 0 {
+			break
+		}
+		positional, keywords = append(slices.Clip(positional), keywords[index][1]), slices.Concat(keywords[:index], keywords[index+1:])
+	}
 	switch algorithm, isChecksum := findAlgorithm(name); {
 	case len(keywords) > 0:
 	case isChecksum && len(positional) == 1:
