@@ -204,7 +204,7 @@ func (m *model) observeSize(t *thread, c *call, d descriptor, size int64) {
 		s.minimumSize = size
 	}
 	// The C library asks for the size of each file that it opens, also of one that the program only writes.
-	if d.description != nil && (!d.description.isReadable || d.description.isAppend && c.name == "lseek") {
+	if d.description != nil && (!d.description.isReadable || d.description.isAppend && c.name == "lseek" && !d.description.hasSeekedToEnd) {
 		return
 	}
 	for f != nil && size != f.size {

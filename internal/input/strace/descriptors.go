@@ -24,6 +24,8 @@ type openDescription struct {
 	run         *writeRun
 	writeEnd    int64
 	isListening bool
+	// hasSeekedToEnd is set after the first lseek with SEEK_END.
+	hasSeekedToEnd bool
 	// isReceived marks a description from SCM_RIGHTS, whose offset and flags are not known.
 	isReceived bool
 }

@@ -142,6 +142,7 @@ func (m *model) seekFile(t *thread, c *call) {
 	}
 	if c.hasFlag(2, "SEEK_END") && d.isFile() {
 		m.observeSize(t, c, d, c.getResult()-c.getInteger(1))
+		description.hasSeekedToEnd = true
 	}
 }
 
@@ -367,8 +368,9 @@ func (m *model) allocateFile(t *thread, c *call) {
 	case f == nil || mode == "FALLOC_FL_KEEP_SIZE":
 	case mode != "0" && mode != "FALLOC_FL_ALLOCATE_RANGE":
 		c.rejectChange(mode, m.getAbsolutePath(f))
-	case c.getInteger(2)+c.getInteger(3) > f.size:
-		m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate, Offset: c.getInteger(2) + c.getInteger(3)})
+	case c.getInteger(2)+c.getInteger(3) > f.size || m.history != nil: // In another schedule of a history, the file may be shorter.
+		c.placement.allocationEnd = c.getInteger(2) + c.getInteger(3)
+		m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate, Offset: max(f.size, c.placement.allocationEnd)})
 	}
 }
 

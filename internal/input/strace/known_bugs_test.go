@@ -29,3 +29,42 @@ poller = select.epoll(); poller.register(reader); poller.poll(); os.mkdir('b/y')
 	}
 	testutil.ExpectKnownBug(t, "epoll_wait without a read orders nothing", violation)
 }
+
+func TestTimedWaitDoesNotOrderJob(t *testing.T) {
+	t.Parallel()
+	testutil.RequirePrograms(t, "bash")
+	var violation error
+	recorded := testutil.RequireValue(recordCommand(t, "mkfifo fifo", []string{"bash", "-c", "mkdir a/x & read -t 8 <>fifo; mkdir b/y"}))(t)
+	if actual := listOrderedPairs(t, recorded); len(actual) > 0 {
+		violation = fmt.Errorf("ordered pairs %q, expected none", actual)
+	}
+	testutil.ExpectKnownBug(t, "a shell's job that ends during a timed wait counts as awaited", violation)
+}
+
+func TestPolledFileOrdersProcesses(t *testing.T) {
+	programPath := compileProgram(t, "testdata/synchronize.c", "-lutil")
+	for _, mechanism := range []string{"modification-time", "hard-link"} {
+		t.Run(mechanism, func(t *testing.T) {
+			recorded := testutil.RequireValue(recordCommand(t, "echo 12345678 >log; ln log alias; touch -d @1 log", []string{programPath, mechanism}))(t)
+			var violation error
+			if actual := strings.Join(listOrderedPairs(t, recorded), " "); actual != "x<y" {
+				violation = fmt.Errorf("ordered pairs %q, expected x<y", actual)
+			}
+			testutil.ExpectKnownBug(t, "polling st_mtime or another hard link of an untraced file orders nothing", violation)
+		})
+	}
+}
+
+func TestSignalDoesNotInterruptSyncOfStaticProgram(t *testing.T) {
+	_, err := recordCommand(t, "", []string{compileProgram(t, "-static", "-DSTEP_COUNT=30000", "testdata/signals.c")})
+	if err != nil && !strings.Contains(err.Error(), "Interrupted system call") {
+		t.Fatal(err)
+	}
+	testutil.ExpectKnownBug(t, "without the preloaded library, fsync can fail with EINTR", err)
+}
+
+func TestSerialRankHasNoMPISymbols(t *testing.T) {
+	programPath := compileProgram(t, "testdata/optional_mpi.c")
+	_, err := recordCommand(t, "ln -s /usr/bin/env mpiexec", []string{"./mpiexec", programPath})
+	testutil.ExpectKnownBug(t, "a launcher's descendant without MPI has the symbols of the profile", err)
+}

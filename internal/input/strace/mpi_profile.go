@@ -1,13 +1,8 @@
 package strace
 
 import (
-	"bytes"
-	"context"
 	_ "embed"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
@@ -26,20 +21,6 @@ const mpiStepFormat = "/crashcut-mpi/%s %d %d %d %d %d %d"
 
 // The peers that are no ranks.
 const allRanks, noRank = -1, -2
-
-// installMPIProfile compiles the library in directory if program may start MPI ranks, and returns the variables that load it.
-// listMPICoverage reports a failure.
-func installMPIProfile(ctx context.Context, directory, program string) []string {
-	if _, err := exec.LookPath("mpiexec"); err != nil && !launcherPattern.MatchString(filepath.Base(program)) {
-		return nil
-	}
-	libraryPath := filepath.Join(directory, "profile.so")
-	compiler := exec.CommandContext(ctx, "cc", "-std=gnu11", "-shared", "-fPIC", "-o", libraryPath, "-x", "c", "-", "-ldl")
-	if compiler.Stdin = bytes.NewReader(mpiProfileSource); compiler.Run() != nil {
-		return nil
-	}
-	return []string{"LD_PRELOAD=" + os.Getenv("LD_PRELOAD") + ":" + libraryPath, "ASAN_OPTIONS=verify_asan_link_order=0:" + os.Getenv("ASAN_OPTIONS")}
-}
 
 // mpiRoute identifies a sequence of messages, or that of the collectives of a communicator.
 type mpiRoute struct {

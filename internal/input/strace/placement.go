@@ -15,6 +15,8 @@ type placement struct {
 	file *file
 	// isTruncatingOpen marks the truncate of O_TRUNC, which a schedule omits if the file is empty.
 	isTruncatingOpen bool
+	// allocationEnd is set for the truncate of fallocate, which a schedule omits unless the file is shorter.
+	allocationEnd int64
 }
 
 // writeRun is a sequence of writes at one file position, with no other call that moves it.
@@ -47,7 +49,7 @@ func (b *historyBuilder) addPlacementConflicts(conflicts [][]int) [][]int {
 }
 
 // placeCalls gives calls, which are b.Calls in order, the offsets that they have in that order. It returns them without the
-// truncating opens that have no effect.
+// truncating opens and allocations that have no effect.
 func (b *historyBuilder) placeCalls(calls []sdktrace.HistoryCall, order []int) []sdktrace.HistoryCall {
 	sizes, runLengths, isOmitted := map[int]int64{}, map[*writeRun]int64{}, make([]bool, len(calls))
 	// offsets is indexed like b.Calls.
@@ -61,6 +63,8 @@ func (b *historyBuilder) placeCalls(calls []sdktrace.HistoryCall, order []int) [
 		switch {
 		case p.isAppend:
 			call.Offset = size
+		case p.allocationEnd > 0:
+			call.Offset = max(size, p.allocationEnd)
 		case p.run != nil:
 			call.Offset = p.run.start + runLengths[p.run]
 			runLengths[p.run] += int64(len(call.Data))
@@ -71,7 +75,7 @@ func (b *historyBuilder) placeCalls(calls []sdktrace.HistoryCall, order []int) [
 		case "write":
 			sizes[call.FileID] = max(size, call.Offset+int64(len(call.Data)))
 		case "truncate":
-			sizes[call.FileID], isOmitted[position] = call.Offset, p.isTruncatingOpen && size == 0
+			sizes[call.FileID], isOmitted[position] = call.Offset, (p.isTruncatingOpen || p.allocationEnd > 0) && size == call.Offset
 		}
 	}
 	return omitCalls(calls, isOmitted)

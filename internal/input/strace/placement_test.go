@@ -41,6 +41,8 @@ func TestSchedulesHaveExactlyThePossibleResults(t *testing.T) {
 	opened := formatOpen(1, "O_WRONLY")
 	for _, test := range []struct{ log, expected string }{
 		{fork + formatOpen(1, "O_WRONLY|O_TRUNC") + formatOpen(2, "O_WRONLY|O_TRUNC") + firstWrite, "a@0; a@0 truncate"},
+		{opened + fork + "1 fallocate(3<`/d/f`>, 0, 0, 1) = 0\n" + secondWrite, "bb@0; truncate bb@0"},
+		{opened + fork + secondWrite + "1 fallocate(3<`/d/f`>, 0, 0, 1) = 0\n", "bb@0; truncate bb@0"},
 		{appends, "a@0 bb@1; bb@0 a@2"},
 		{appends + "2 lseek(3<`/d/f`>, 0, SEEK_CUR) = 3\n", "a@0 bb@1"},
 		{opened + fork + firstWrite + secondWrite, "a@0 bb@1; bb@0 a@2"},

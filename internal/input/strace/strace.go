@@ -201,7 +201,7 @@ func (o Options) runCommand(ctx context.Context, r *recording, logPath string) e
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = o.WorkingDirectory, o.Stdin, writer, o.Stderr
 	// The last value of a variable counts.
 	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment, []string{pythonPath},
-		installMPIProfile(ctx, filepath.Dir(logPath), o.Command[0]))
+		installLibraries(ctx, filepath.Dir(logPath), o.Command[0]))
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
 	stopDelays, err := startWithDelays(command.Start, o.isHistory)

@@ -1,27 +1,19 @@
 package strace
 
 import (
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSynchronizationOrdersProcesses(t *testing.T) {
-	testutil.RequirePrograms(t, "cc")
-	programPath := filepath.Join(t.TempDir(), "synchronize")
-	if output, err := exec.Command("cc", "-w", "-o", programPath, "testdata/synchronize.c", "-lutil").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	programPath := compileProgram(t, "testdata/synchronize.c", "-lutil")
 	for expected, mechanisms := range map[string]string{
 		"": `sleep other-name other-lock other-eventfd unread-tcp unread-late-accept unread-terminal unread-datagram
 			disjoint-lock shared-lock other-kind-of-lock incidental-reaping unchanged-size other-range`,
 		"x<y": `bound-tcp wildcard-tcp late-accept connect udp fifo fifo-open eventfd vmsplice pipe-close poll select flock flock-exit
 			record-lock access untraced-name removed-name size content listing inotify signal semaphore shared-memory
 			terminal terminal-input terminal-close refused-lock wait-after-command polling-wait ignored-child child-handler child-signal
-			seek-end truncate truncating-open mapped-content broken-pipe connection-reset truncated-datagram`,
+			seek-end append-seek-end truncate truncating-open mapped-content broken-pipe connection-reset truncated-datagram`,
 	} {
 		for mechanism := range strings.FieldsSeq(mechanisms) {
 			t.Run(mechanism, func(t *testing.T) {

@@ -156,6 +156,11 @@ int main(int argument_count, char **arguments) {
 	MECHANISM("other-range", send_message(ends[0] = open_file("log")), send_message(ends[0]),
 	          usleep(100000); receive_message(open_file("log")))
 	MECHANISM("seek-end", ends[0] = open_file("log"), send_message(open_file("log")), WAIT_UNTIL(lseek(ends[0], 0, SEEK_END) > 0))
+	MECHANISM("append-seek-end", lseek(ends[0] = open("log", O_RDWR | O_CREAT | O_APPEND, 0644), 0, SEEK_END),
+	          send_message(open_file("log")), WAIT_UNTIL(lseek(ends[0], 0, SEEK_END) > 0))
+	MECHANISM("modification-time", stat("log", &status), send_message(open("log", O_WRONLY)),
+	          WAIT_UNTIL(stat("log", &status) == 0 && status.st_mtime > 1))
+	MECHANISM("hard-link", , truncate("alias", 0), WAIT_UNTIL(stat("log", &status) == 0 && status.st_size == 0))
 	MECHANISM("truncate", send_message(open_file("log")), truncate("log", 0), WAIT_UNTIL(stat("log", &status) == 0 && status.st_size == 0))
 	MECHANISM("truncating-open", send_message(ends[0] = open_file("log")), open("log", O_WRONLY | O_TRUNC),
 	          WAIT_UNTIL(pread(ends[0], &message, 1, 0) == 0))

@@ -1,0 +1,36 @@
+package strace
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// compileProgram returns the path of the program that cc builds from arguments.
+func compileProgram(t *testing.T, arguments ...string) string {
+	t.Helper()
+	testutil.RequirePrograms(t, "cc")
+	programPath := filepath.Join(t.TempDir(), "program")
+	if output, err := exec.Command("cc", append(arguments, "-w", "-o", programPath)...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return programPath
+}
+
+func TestSignalDoesNotInterruptSync(t *testing.T) {
+	if _, err := recordCommand(t, "", []string{compileProgram(t, "-DSTEP_COUNT=300", "testdata/signals.c")}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSerialProgramHasNoMPISymbols(t *testing.T) {
+	programPath := compileProgram(t, "testdata/optional_mpi.c")
+	requireSuccess(os.Symlink(programPath, filepath.Join(filepath.Dir(programPath), "mpiexec")))
+	t.Setenv("PATH", filepath.Dir(programPath)+":"+os.Getenv("PATH"))
+	if _, err := recordCommand(t, "", []string{programPath}); err != nil {
+		t.Error(err)
+	}
+}
