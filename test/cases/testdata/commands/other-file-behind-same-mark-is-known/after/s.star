@@ -1,0 +1,17 @@
+def setup(io):
+    io.close(io.create("/LOCK"))
+
+def run(io, rank):
+    io.fsync_dir("/")
+    io.mark("done")
+    io.close(io.create("/preview"))
+    io.unlink("/LOCK")
+    io.mkdir("/next")
+    io.fsync_dir("/")
+
+def check(io):
+    if io.reached("done"):
+        if io.exists("/LOCK") or not io.exists("/next"):
+            fail("the next run cannot start")
+        if not io.exists("/preview"):
+            fail("no preview")

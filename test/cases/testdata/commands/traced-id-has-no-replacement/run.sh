@@ -1,0 +1,15 @@
+#!/bin/bash
+# known-bug
+# A traced program that renames a directory gets a new ID, and no replacement is printed.
+# Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
+work_directory=$(mktemp -d) || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+cp -r "$(dirname "$0")"/. "$work_directory" && cd "$work_directory" || exit 2
+unset CRASHCUT_CONFIG
+# x.trace and risks.txt were made by 0f8e7ff.
+crashcut check -q x.trace --target "$(command -v stripefs)" --accepted-risks risks.txt >report.txt 2>&1; status=$?
+grep -E 'note|^[A-Z]' report.txt
+[ $status = 0 ] && exit 0
+[ $status = 1 ] || exit 2
+grep -q "$(cut -d' ' -f1 risks.txt) is now" report.txt && exit 0
+echo "BUG: the ID has changed, and no replacement is printed"; exit 1
