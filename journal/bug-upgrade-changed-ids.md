@@ -5,4 +5,5 @@ Found by the upgrade run of the fault test at 0ef30c0.
 - **Showed:** an unfinished job of 0f8e7ff reported its finding under the new ID. It could then list one cause under both.
 - **Cause:** the worker, not the target, derives IDs and `Files`, and the fixes of accepted risks had changed them.
 - **Fix:** a job of an older engine keeps the earlier rules. IDs that depended on a docstring still change.
+- **What failed:** taking every job without an engine version for an old one gave a new target the earlier IDs. Such a job now asks its target.
 - **Test:** `make test-upgrade`.

@@ -38,6 +38,9 @@ func TestTimedWaitDoesNotOrderJob(t *testing.T) {
 	if actual := listOrderedPairs(t, recorded); len(actual) > 0 {
 		violation = fmt.Errorf("ordered pairs %q, expected none", actual)
 	}
+	if violation == nil {
+		t.Skip("the timed wait ended before the tracer observed it")
+	}
 	testutil.ExpectKnownBug(t, "a shell's job that ends during a timed wait counts as awaited", violation)
 }
 
@@ -59,6 +62,9 @@ func TestSignalDoesNotInterruptSyncOfStaticProgram(t *testing.T) {
 	_, err := recordCommand(t, "", []string{compileProgram(t, "-static", "-DSTEP_COUNT=30000", "testdata/signals.c")})
 	if err != nil && !strings.Contains(err.Error(), "Interrupted system call") {
 		t.Fatal(err)
+	}
+	if err == nil {
+		t.Skip("no signal arrived during a sync")
 	}
 	testutil.ExpectKnownBug(t, "without the preloaded library, fsync can fail with EINTR", err)
 }

@@ -30,6 +30,10 @@ func ExecuteUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment 
 	runtime.LockOSThread() // The thread's processor time is then the unit's.
 	defer runtime.UnlockOSThread()
 	start := getThreadTime()
+	var err error
+	if spec.EngineVersion, err = resolveEngineVersion(ctx, spec, environment); err != nil {
+		return job.Result{}, err
+	}
 	result, err := dispatchJobUnit(ctx, spec, unit, environment)
 	if err == nil {
 		planFirstUnit(ctx, spec, environment, &result)
