@@ -149,7 +149,7 @@ func (c *checker) checkReports() {
 	}
 	compare := func(source string, actual Result) {
 		submission, isAcknowledged := c.acknowledged[actual.JobID]
-		switch expected := c.References[submission.Workload]; {
+		switch expected := c.getReference(submission); {
 		case !isAcknowledged || submission.HasFaultyTarget:
 		case actual.Status != expected.Status:
 			c.addViolation(Determinism, "%s of job %s has the status %q, expected %q; error: %q",

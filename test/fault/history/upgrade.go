@@ -54,6 +54,28 @@ func (c *checker) checkUpgrade() {
 	}
 }
 
+// getReference returns the element of References for submission. For a job of the next release, each ID is that of the
+// replacement which that release announces. checkUpgrade also compares such a job with NextReferences in every byte.
+func (c *checker) getReference(submission Submission) Result {
+	expected, upgradedAt := c.References[submission.Workload], c.getUpgradeTime()
+	var findings, replacements report.Findings
+	if upgradedAt.IsZero() || submission.Start.Before(upgradedAt) || submission.HasEarlierRelease ||
+		errors.Join(json.Unmarshal(expected.Findings, &findings), json.Unmarshal(c.NextReferences[submission.Workload].Findings, &replacements)) != nil {
+		return expected
+	}
+	for index, found := range findings {
+		isReplacement := func(next report.Finding) bool {
+			return report.IsSameSite(next.ID, found.ID) || next.GetFormerID() == found.ID
+		}
+		if position := slices.IndexFunc(replacements, isReplacement); position >= 0 {
+			findings[index].ID = replacements[position].ID
+			replacements = slices.Delete(replacements, position, position+1)
+		}
+	}
+	expected.Findings = encodeJSON(findings)
+	return expected
+}
+
 // decodeStableFindings returns the part of a list of findings that an upgrade keeps. Another release may choose
 // another witness for a finding, which checkReplays then requires to reproduce.
 func decodeStableFindings(encoded json.RawMessage, usesFormerIDs bool) (findings report.Findings, err error) {
