@@ -4,5 +4,5 @@ Found by an independent test at 0f8e7ff. A `mkdtemp` directory gave a new ID on 
 
 - Cause: Renames of ancestors were not followed.
 - Fix: The ID uses the path after those renames.
-- Cost: Such IDs change once, without a printed replacement.
+- Cost: Such IDs change once.
 - Test: `test/cases/testdata/clients/random-directory-changes-id`.

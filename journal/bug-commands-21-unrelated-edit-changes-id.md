@@ -4,5 +4,5 @@ Found by an independent test at 0f8e7ff. Deleting an unrelated write changed bot
 
 - Cause: They held the position among all writes to the file.
 - Fix: Only lines with equal identifiers and offset count.
-- Cost: Where that changes the ID, `former_id` is that of 0f8e7ff instead of 36b1068.
+- Cost: Where that changes the ID, `engine4_id` is that of 0f8e7ff.
 - Test: `test/cases/testdata/commands/unrelated-edit-makes-cause-new`.

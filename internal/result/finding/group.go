@@ -5,7 +5,6 @@ import (
 	"path"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -150,6 +149,6 @@ func listSufficientSyncs(g *persistence.Graph, layer task.Layer, cause Cause) []
 	if GetSyncName(call) != "fsync" {
 		syncedPath = path.Dir(cmp.Or(call.NewPath, call.Path))
 	}
-	pattern := findConstantNames(script.ParseWorkload(g.Trace.Workload)).getPattern(syncedPath)
+	pattern := findConstantNames(g.Trace).getPattern(syncedPath)
 	return append(syncs, MissingSync{layer: layer, sites: GetSites(g, layer, cause.Second), isBefore: true, pathPattern: pattern})
 }

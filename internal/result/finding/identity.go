@@ -16,12 +16,15 @@ import (
 )
 
 // identity holds the fields of report.Finding with these names; see journal/finding-identity.md.
-type identity struct{ id, causeID, formerID string }
+type identity struct{ id, causeID, formerID, engine4ID string }
 
 // AssignIDs gives found the IDs of failure and cause.
 func AssignIDs(g *persistence.Graph, failure task.Failure, cause Cause, found *report.Finding) {
 	i := getIdentity(g, failure, cause)
-	found.ID, found.CauseID, found.FormerID = i.id, i.causeID, i.formerID
+	found.ID, found.CauseID, found.FormerID, found.Engine4ID = i.id, i.causeID, i.formerID, ""
+	if !report.IsSameSite(i.engine4ID, i.id) {
+		found.Engine4ID = i.engine4ID
+	}
 }
 
 func hashFields(fields ...[]string) string {
@@ -89,7 +92,7 @@ func bindCause(t *trace.Trace, causeID string) identity {
 
 // BindToWorkload derives the ID of found, which was built from the trace of a restart, from the workload of t.
 func BindToWorkload(t *trace.Trace, found *report.Finding) {
-	found.ID = bindCause(t, found.GetFormerID()).id
+	found.ID, found.Engine4ID = bindCause(t, found.GetFormerID()).id, ""
 	if found.Layer == string(task.Application) {
 		found.ID = bindRestart(t, found.ID)
 	}
@@ -114,19 +117,24 @@ func (o ordering) listFunctions() []string {
 // several consequences, and which of them a witness shows depends on the schedule, so the ID omits it.
 func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string) identity {
 	t, source := g.Trace, script.ParseWorkload(g.Trace.Workload)
-	getPattern := findConstantNames(source).getPattern
+	getPattern := findConstantNames(t).getPattern
 	role, s := selectFaultySide(g, o)
 	if s.event == nil {
 		return bindCause(t, hashFields(prefix, []string{digest.HashBytes(t.Checker).String(), source.FormatReachableCode("check")}))
 	}
 	if !hasSourceLine(t, s.call) {
 		// Without source lines, one side cannot tell two mistakes on one file apart, and base names stand for the code site.
-		hashPaths := func(convert func(string) string) string {
-			paths := []string{convert(o.first.getPublishedPath(t)), convert(o.second.getPublishedPath(t)) + o.getEarlyStructure()}
+		hashPaths := func(getPath func(side, *trace.Trace) string, convert func(string) string) string {
+			paths := []string{convert(getPath(o.first, t)), convert(getPath(o.second, t)) + o.getEarlyStructure()}
 			return hashFields(prefix, o.listFunctions(), paths)
 		}
 		getBasePattern := func(filePath string) string { return path.Base(GetPathPattern(filePath)) }
-		return identity{hashPaths(getPattern), hashPaths(getBasePattern), hashPaths(GetPathPattern)}
+		return identity{
+			id:        hashPaths(side.getPublishedPath, getPattern),
+			causeID:   hashPaths(side.getPublishedPath, getBasePattern),
+			formerID:  hashPaths(side.getFinalPath, GetPathPattern),
+			engine4ID: hashPaths(side.getFinalPath, findEngine4ConstantNames(t).getPattern),
+		}
 	}
 	return identifyCall(t, o, prefix, role, s.call)
 }
@@ -134,19 +142,22 @@ func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string)
 // identifyCall returns the identity of the mistake that role and the site of call describe.
 func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, call *trace.Call) identity {
 	source := script.ParseWorkload(t.Workload)
-	getPattern := findConstantNames(source).getPattern
 	call = findCanonicalCall(t, call)
 	if role == unsyncedRole {
 		call = findCanonicalCall(t, findFirstUnsyncedCall(t, call))
 	}
 	frames := t.Sites[call.Site].ListFrames()
 	siteCount, equalSiteCount := countEarlierSites(t, call)
-	describeSite := func(frames []trace.Site, position int) []string {
+	formerPosition, position := fmt.Sprint(siteCount), fmt.Sprint(equalSiteCount)
+	if equalSiteCount > 0 && !t.KeepsFormerFindings {
+		position += " equal" // The number alone can be the formerPosition of another line, and so give its ID.
+	}
+	describeSite := func(frames []trace.Site, position string) []string {
 		fields := []string{string(role), call.Name}
 		for _, frame := range frames {
 			fields = append(fields, frame.Function, strings.Join(source.ListIdentifiers(frame.File, frame.Line), " "))
 		}
-		return slices.Concat(prefix, fields, []string{fmt.Sprint(position)})
+		return slices.Concat(prefix, fields, []string{position})
 	}
 	all := listCallsAtSite(t, call)
 	faulty := all
@@ -154,23 +165,25 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 		faulty = selectUnsyncedCalls(t, all)
 	}
 	enclosing := frames[:countEnclosingFrames(t, o, frames)]
-	context := []string{source.FormatConstantOffset(frames[0]), "", ""}
-	if commit, _ := findCommitCall(t, all[slices.IndexFunc(all, func(index int) bool { return &t.Calls[index] == call })]); commit != nil {
-		context[1], context[2] = commit.Name, getPattern(commit.Path)
+	offset := source.FormatConstantOffset(frames[0])
+	commit, _ := findCommitCall(t, all[slices.IndexFunc(all, func(index int) bool { return &t.Calls[index] == call })])
+	hashCall := func(position string, names constantNames) string {
+		context := []string{offset, "", ""}
+		if commit != nil {
+			context[1], context[2] = commit.Name, names.getPattern(commit.Path)
+		}
+		return hashFields(describeSite(frames, position), context, listPathPatterns(t, faulty, names.getPattern))
 	}
 	// A function of a loaded file is shared between programs. Those of unrelated main files often have equal names.
 	program := path.Base(enclosing[len(enclosing)-1].File)
 	if enclosing[len(enclosing)-1].File == t.Workload.Main {
 		program = strings.Join(source.ListReachableIdentifiers("check"), " ")
 	}
-	patterns := listPathPatterns(t, faulty, getPattern)
 	result := identity{
-		id:       hashFields(describeSite(frames, equalSiteCount), context, patterns),
-		causeID:  hashFields(describeSite(enclosing, equalSiteCount), []string{context[0], program}),
-		formerID: hashFields(describeSite(frames, siteCount), listPathPatterns(t, all, GetPathPattern)),
-	}
-	if siteCount != equalSiteCount { // Engine version 4 used siteCount in the ID.
-		result.formerID = hashFields(describeSite(frames, siteCount), context, patterns)
+		id:        hashCall(position, findConstantNames(t)),
+		causeID:   hashFields(describeSite(enclosing, position), []string{offset, program}),
+		formerID:  hashFields(describeSite(frames, formerPosition), listPathPatterns(t, all, GetPathPattern)),
+		engine4ID: hashCall(formerPosition, findEngine4ConstantNames(t)),
 	}
 	if role == earlyRole && o.first.event != nil {
 		result.id = bindScope(t, result.id, listOvertakenChanges(t, call))

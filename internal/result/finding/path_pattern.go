@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // variablePart matches what differs between the ranks, steps and runs of one program: hashes with
@@ -42,9 +43,21 @@ func getComponentPrefix(filePath string, end int) string {
 // constantNames holds each prefix of a path component that ends in a number and occurs in a string literal of a script.
 type constantNames map[string]bool
 
-func findConstantNames(source *script.Script) constantNames {
+func findConstantNames(t *trace.Trace) constantNames {
+	if t.KeepsFormerFindings {
+		return findEngine4ConstantNames(t)
+	}
+	return parseConstantNames(script.ParseWorkload(t.Workload).ListReachableStrings("run"))
+}
+
+// findEngine4ConstantNames also reads docstrings and messages, as engine version 4 did.
+func findEngine4ConstantNames(t *trace.Trace) constantNames {
+	return parseConstantNames(script.ParseWorkload(t.Workload).ListAllReachableStrings("run"))
+}
+
+func parseConstantNames(literals []string) constantNames {
 	names := constantNames{}
-	for _, literal := range source.ListReachableStrings("run") {
+	for _, literal := range literals {
 		for _, span := range variablePart.FindAllStringIndex(literal, -1) {
 			if span[0] > 0 {
 				names[getComponentPrefix(literal, span[0])+literal[span[0]:span[1]]] = true

@@ -43,7 +43,7 @@ func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) 
 		name, pattern string
 	}
 	source, renames, isVisited := script.ParseWorkload(t.Workload), listRenames(t), map[change]bool{}
-	getPattern, checkedNames := findConstantNames(source).getPattern, source.ListReachableStrings("check")
+	getPattern, checkedNames := findConstantNames(t).getPattern, source.ListReachableStrings("check")
 	for index := range t.Calls {
 		call := &t.Calls[index]
 		// Only a write can announce one part of its own file and not another.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -18,7 +17,7 @@ func formatSubject(g *persistence.Graph, o ordering) string {
 	case s.event == nil || o.layer == task.Filesystem:
 		return ""
 	case o.layer == task.Application && s.Path != "":
-		return " (" + findConstantNames(script.ParseWorkload(g.Trace.Workload)).getPattern(s.getFinalPath(g.Trace)) + ")"
+		return " (" + findConstantNames(g.Trace).getPattern(s.getFinalPath(g.Trace)) + ")"
 	case o.libraryFunction != "":
 		return " (" + o.libraryFunction + ")"
 	case o.layer == task.Checkpoint && s.call != nil && s.call.Parent == trace.None && o.first.Function != "":

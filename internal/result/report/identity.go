@@ -12,7 +12,7 @@ const IDLength = 12
 // GetCauseID returns CauseID, or ID for a finding that was stored without one.
 func (f Finding) GetCauseID() string { return cmp.Or(f.CauseID, f.ID) }
 
-// GetFormerID returns the ID that the finding has in a report of an earlier release.
+// GetFormerID returns the ID that the finding has in a report of engine version 3.
 func (f Finding) GetFormerID() string { return cmp.Or(f.FormerID, f.GetCauseID()) }
 
 // GetAcceptanceID returns the ID that an accepted risk must name.

@@ -66,7 +66,9 @@ type Finding struct {
 	// executions with the cause, so a further bug at the same code site changes it. It grows like FailedStates.
 	AcceptanceID string `json:"acceptance_id,omitempty"`
 	// FormerID is empty if GetFormerID returns CauseID.
-	FormerID     string `json:"former_id,omitempty"`
+	FormerID string `json:"former_id,omitempty"`
+	// Engine4ID is the ID in a report of engine version 4. It is empty if it has the site prefix of ID.
+	Engine4ID    string `json:"engine4_id,omitempty"`
 	Layer        string `json:"layer"`
 	Title        string `json:"title"`
 	FailedStates Count  `json:"failed_states"`

@@ -157,7 +157,7 @@ func indexFindings(reports ...report.Report) findingIndex {
 	for _, jobReport := range reports {
 		for _, finding := range jobReport.Findings {
 			index.ids[finding.ID], index.causeIDs[finding.GetCauseID()], index.formerIDs[finding.GetFormerID()] = true, true, true
-			index.ids[getSiteKey(finding)] = true
+			index.ids[getSiteKey(finding)], index.formerIDs[cmp.Or(finding.Engine4ID, finding.ID)] = true, true
 		}
 	}
 	return index
@@ -165,7 +165,8 @@ func indexFindings(reports ...report.Report) findingIndex {
 
 // hasFinding also matches a finding with one that an earlier release reported.
 func (i findingIndex) hasFinding(finding report.Finding) bool {
-	return i.ids[finding.ID] || i.ids[getSiteKey(finding)] || i.ids[finding.GetFormerID()] || i.formerIDs[finding.ID]
+	return i.ids[finding.ID] || i.ids[getSiteKey(finding)] || i.ids[finding.GetFormerID()] || i.ids[finding.Engine4ID] ||
+		i.formerIDs[finding.ID]
 }
 
 func (i findingIndex) hasCause(finding report.Finding) bool {

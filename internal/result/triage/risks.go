@@ -50,7 +50,8 @@ func (r Risks) ListReplacements(reports []report.Report) (replacements []string)
 		for _, finding := range jobReport.Findings {
 			newID := finding.GetAcceptanceID()
 			for id := range r {
-				if r.IsAccepted(id) && !r.IsAccepted(newID) && (id == finding.GetFormerID() || report.IsSameSite(id, newID)) {
+				isReplaced := id == finding.GetFormerID() || id == finding.Engine4ID || report.IsSameSite(id, newID)
+				if isReplaced && r.IsAccepted(id) && !r.IsAccepted(newID) {
 					replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", id, newID, finding.Title))
 				}
 			}

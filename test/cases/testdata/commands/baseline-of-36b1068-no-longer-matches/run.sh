@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# Baselines, witnesses and acceptance files of 36b1068 no longer match a second write to a file.
+# The bug: Baselines, witnesses and acceptance files of 36b1068 no longer match a second write to a file.
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT

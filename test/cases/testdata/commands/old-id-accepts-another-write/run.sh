@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# An acceptance file of 0f8e7ff accepts another write's missing fsync (status 0).
+# The bug: An acceptance file of 0f8e7ff accepts another write's missing fsync (status 0).
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT

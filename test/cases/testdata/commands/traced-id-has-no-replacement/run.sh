@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# A traced program that renames a directory gets a new ID, and no replacement is printed.
+# The bug: A traced program that renames a directory gets a new ID, and no replacement is printed.
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT
