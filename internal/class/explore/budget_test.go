@@ -150,3 +150,19 @@ func TestContinuationRunsOnlyTheRemainingPaths(t *testing.T) {
 		t.Errorf("%d runs gave %v, expected one failure from about %d", continued.RunCount, continued.Leaves, 1<<sectorCount-runBudget)
 	}
 }
+
+func TestEndsPhaseAtLimitSkipsTheRemainingTasks(t *testing.T) {
+	for endsPhase, expectedCount := range map[bool]int{false: 3, true: 1} {
+		program, hasRun := buildReader(1, 1, ""), map[string]bool{}
+		program.Oracle[0].Keys = []string{"0", "1", "2"}
+		program.Oracle[0].Run = func(_ task.Context, key string) error {
+			hasRun[key] = true
+			return &task.LimitError{Reason: "step limit"}
+		}
+		table := guard.NewTable(graphtest.BuildOverwriteGraph(t, 1))
+		result := exploreAndImport(t, table, program, explore.Options{EndsPhaseAtLimit: endsPhase})
+		if len(hasRun) != expectedCount || len(result.Leaves) == 0 || result.Leaves[0].Limit == nil {
+			t.Errorf("EndsPhaseAtLimit=%v: %d tasks and leaves %+v, expected %d tasks and a limit", endsPhase, len(hasRun), result.Leaves, expectedCount)
+		}
+	}
+}

@@ -65,7 +65,7 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 	keepRun := func() {
 		if err != nil {
 			onError(x.scope.runIndex, x.engine.GetPath(), err)
-			if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit && limit.EndsPhase && x.mode == classMode {
+			if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit && (limit.EndsPhase || x.options.EndsPhaseAtLimit) && x.mode == classMode {
 				x.phaseLimit, x.scope.isCancelled, x.scope.checksRepeat = limit, true, false
 			}
 		} else if initial.onSuccess != nil {

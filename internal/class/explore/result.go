@@ -30,6 +30,8 @@ type Options struct {
 	IsOracleValid bool
 	// SkipsLossSearch leaves all paths past the run budget unexplored, also those on which few operations are lost.
 	SkipsLossSearch bool
+	// EndsPhaseAtLimit treats every task.LimitError that a task returns as one with EndsPhase.
+	EndsPhaseAtLimit bool `cbor:"-"`
 	// CrossCheckBudget scales the comparison of each phase with its task.Phase.RunReference. 0 omits it.
 	CrossCheckBudget audit.Cost
 	// DisablesTemplates explores each sector by itself. It is off because that gives the same classes in several times

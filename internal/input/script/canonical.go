@@ -58,16 +58,30 @@ func (s *Script) listStrings(names []string, omitsMessages bool) (literals []str
 	return literals
 }
 
-// ListReachableLogic returns the result of ListReachableStrings, and the canonical form of each function among those statements
+// ListReachableLogic returns the result of ListReachableStrings, and the canonical form of each of those statements with hasLogic,
 // without its docstrings and messages. Numbers outside functions, such as sizes and rank counts, do not change the result.
 func (s *Script) ListReachableLogic(names ...string) []string {
 	parts := s.ListReachableStrings(names...)
 	for statement := range s.findReachableStatements(names) {
-		if _, isDefinition := statement.(*syntax.DefStmt); isDefinition {
+		if hasLogic(statement) {
 			parts = append(parts, formatSyntaxTree(statement, true))
 		}
 	}
 	return parts
+}
+
+// hasLogic reports whether statement contains a function or a Boolean constant.
+func hasLogic(statement syntax.Stmt) (isFound bool) {
+	syntax.Walk(statement, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.DefStmt, *syntax.LambdaExpr:
+			isFound = true
+		case *syntax.Ident:
+			isFound = isFound || node.Name == "True" || node.Name == "False"
+		}
+		return !isFound
+	})
+	return isFound
 }
 
 // isDocumentation reports whether node is a docstring or a print statement.

@@ -123,6 +123,7 @@ func (m *maskedSearch) skipFailures(found report.Finding, earlierSources []strin
 // The others are further consequences of a known finding, and get its ID.
 func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isComplete bool) {
 	options := explore.Options{RunBudget: max(1, cmp.Or(m.runBudget, explore.DefaultRunBudget)/maskedBudgetDivisor), SkipsLossSearch: true}
+	options.EndsPhaseAtLimit = true // Otherwise a loop over a rejected count reaches the step limit in every task.
 	classes, err := explore.FindClasses(m.table, m.program, options)
 	if m.err, m.result.RunCount = err, m.result.RunCount+classes.RunCount; err != nil {
 		return nil, false
@@ -150,9 +151,10 @@ func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isCom
 	return revealed, !slices.ContainsFunc(leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil })
 }
 
-// isConsequence reports whether found has the call at fault of known.
+// isConsequence reports whether found has the call at fault of known. One line of a shared function can write unrelated files.
 func isConsequence(found, known report.Finding) bool {
+	first := found.Orderings[0].First
 	return known.ID == found.ID || slices.ContainsFunc(known.Orderings, func(ordering report.Ordering) bool {
-		return ordering.First.Source == found.Orderings[0].First.Source
+		return ordering.First.Source == first.Source && finding.GetPathPattern(ordering.First.Path) == finding.GetPathPattern(first.Path)
 	})
 }

@@ -46,8 +46,9 @@ func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) 
 	getPattern, checkedNames := findConstantNames(t).getPattern, source.ListReachableStrings("check")
 	for index := range t.Calls {
 		call := &t.Calls[index]
-		// Only a write can announce one part of its own file and not another.
-		isOwnFile := call.FileID == early.FileID && (early.Name != "write" || isSameSite(call, early))
+		// Only a write or a rename can announce one part of its own file and not another.
+		isAnnounced := early.Name == "write" && !isSameSite(call, early) || early.Name == "rename" && call.Name == "write"
+		isOwnFile := call.FileID == early.FileID && !isAnnounced
 		if call.Begin == trace.None || call.Parent != trace.None || !HasEffect(call) || call.Name == "mark" || isOwnFile {
 			continue
 		}

@@ -65,7 +65,7 @@ func (c *checker) getReference(submission Submission) Result {
 	}
 	for index, found := range findings {
 		isReplacement := func(next report.Finding) bool {
-			return report.IsSameSite(next.ID, found.ID) || next.GetFormerID() == found.ID
+			return report.IsSameSite(next.ID, found.ID) || next.GetFormerID() == found.ID || next.Engine4ID == found.ID
 		}
 		if position := slices.IndexFunc(replacements, isReplacement); position >= 0 {
 			findings[index].ID = replacements[position].ID

@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# An accepted late timestamp after a rename accepts the whole payload after that rename (status 0, `known`).
+# The bug: An accepted late timestamp after a rename accepts the whole payload after that rename (status 0, `known`).
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT

@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# A masked bug whose write shares a helper with a known one is dropped, and marked `fixed` (status 0).
+# The bug: A masked bug whose write shares a helper with a known one is dropped, and marked `fixed` (status 0).
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT

@@ -1,0 +1,15 @@
+#!/bin/bash
+# known-bug
+# An accepted mistake of `restart` in one file accepts one in another file (status 0, `known`).
+# Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
+work_directory=$(mktemp -d) || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+cp -r "$(dirname "$0")"/. "$work_directory" && cd "$work_directory" || exit 2
+unset CRASHCUT_CONFIG
+list_risks() { grep -oE '\{"id":"[0-9a-f]{12}"' "$1" | cut -d'"' -f4 | sed 's/$/ 2999-12-31 Accepted./'; }
+crashcut check -q --json accepted/s.star >baseline.json; [ $? = 1 ] || exit 2
+grep -q '"files":\["/preview"\]' baseline.json || exit 2
+list_risks baseline.json >risks.txt
+crashcut check -q regression/s.star >/dev/null; [ $? = 1 ] || exit 2
+crashcut check -q regression/s.star --accepted-risks risks.txt --baseline baseline.json
+case $? in 0) echo "BUG: the entry for /preview accepts the loss of /state"; exit 1;; 1) exit 0;; *) exit 2;; esac
