@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // getUpgradeTime returns the time at which the nodes of the previous release were killed, or zero.
@@ -54,7 +55,7 @@ func (c *checker) checkUpgrade() {
 	}
 }
 
-// getReference returns the element of References for submission. For a job of the next release, each ID is that of the
+// getReference returns the element of References for submission. For a job of the next release, each application ID is that of the
 // replacement which that release announces. checkUpgrade also compares such a job with NextReferences in every byte.
 func (c *checker) getReference(submission Submission) Result {
 	expected, upgradedAt := c.References[submission.Workload], c.getUpgradeTime()
@@ -63,13 +64,19 @@ func (c *checker) getReference(submission Submission) Result {
 		errors.Join(json.Unmarshal(expected.Findings, &findings), json.Unmarshal(c.NextReferences[submission.Workload].Findings, &replacements)) != nil {
 		return expected
 	}
+	isUsed := map[string]bool{}
+	for _, found := range findings {
+		isUsed[found.ID] = true
+	}
 	for index, found := range findings {
 		isReplacement := func(next report.Finding) bool {
-			return report.IsSameSite(next.ID, found.ID) || next.GetFormerID() == found.ID || next.Engine4ID == found.ID
+			return found.Layer == string(task.Application) && !isUsed[next.ID] && next.FailedStates.String() == found.FailedStates.String() &&
+				slices.Equal(next.Files, found.Files) &&
+				(report.IsSameSite(next.ID, found.ID) || next.GetFormerID() == found.ID || next.Engine4ID == found.ID)
 		}
 		if position := slices.IndexFunc(replacements, isReplacement); position >= 0 {
 			findings[index].ID = replacements[position].ID
-			replacements = slices.Delete(replacements, position, position+1)
+			isUsed[findings[index].ID] = true
 		}
 	}
 	expected.Findings = encodeJSON(findings)

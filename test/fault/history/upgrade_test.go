@@ -40,3 +40,37 @@ func TestOnlyTheWitnessOfAJobThatSpansTheUpgradeMayDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestJobOfTheNextReleaseMayHaveOnlyAnnouncedIDs(t *testing.T) {
+	const first, second = "aaaaaaa00001", "aaaaaaa00002"
+	for _, test := range []struct {
+		layer, firstID, secondID string
+		isValid                  bool
+	}{
+		{"application", first, second, true},
+		{"application", "aaaaaaa00009", "aaaaaaa00008", true},
+		{"application", "bbbbbbb00001", second, false},
+		{"application", second, first, false},
+		{"application", "aaaaaaa00009", "aaaaaaa00009", false},
+		{"filesystem", "aaaaaaa00009", second, false},
+	} {
+		newResult := func(firstID, secondID string) Result {
+			return Result{JobID: "job", Findings: encodeJSON([]report.Finding{
+				{ID: firstID, CauseID: "a", Layer: test.layer, Files: []string{"/a"}},
+				{ID: secondID, CauseID: "b", Layer: test.layer, Files: []string{"/b"}},
+			})}
+		}
+		actual := newResult(test.firstID, test.secondID)
+		violations := Check(History{
+			HasUpgrade:     true,
+			Faults:         []Fault{{Name: "upgrade", WorkerDeaths: []Death{{Time: time.Unix(100, 0)}}}},
+			References:     map[string]Result{"w": newResult(first, second)},
+			NextReferences: map[string]Result{"w": actual},
+			Submissions:    []Submission{{Interval: Interval{Start: time.Unix(200, 0)}, Name: "name", JobID: "job", Workload: "w"}},
+			Reports:        []Result{actual},
+		})
+		if (len(violations) == 0) != test.isValid {
+			t.Errorf("%+v: the violations are %v", test, violations)
+		}
+	}
+}
