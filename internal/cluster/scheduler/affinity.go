@@ -138,12 +138,12 @@ func (s *Scheduler) grantQueuedUnits(w *worker) {
 	}
 	for len(w.request.response.Grants) < w.request.unitCount+w.request.queueCount && s.readyUnitCount > len(s.workers)*w.slotCount {
 		session := s.selectSession(&s.root, w)
-		active := w.selectJob(session.readyJobs)
+		u := w.selectJob(session.readyJobs).readyUnits.Front().Value.(*unit)
 		// A session with few jobs waits for their critical paths, and for fair shares its first slots must be free ones.
-		if session.readyJobCount < 3 || session.leaseCount == 0 || len(active.failedWorkers) > 0 {
+		if session.readyJobCount < 3 || session.leaseCount == 0 || u.needsEligibilityTest() {
 			return
 		}
-		s.grantUnit(active.readyUnits.Front().Value.(*unit), w)
+		s.grantUnit(u, w)
 	}
 }
 

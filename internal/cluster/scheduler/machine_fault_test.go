@@ -38,3 +38,24 @@ func TestFullStorageSuspendsNoWorkerAndEndsNoJob(t *testing.T) {
 		l.advanceTime(maximumSuspension)
 	}
 }
+
+func TestWorkerDoesNotConfirmItsOwnErrorThroughItsQueue(t *testing.T) {
+	l := newTestLeader(t)
+	for cost := range 20 {
+		l.submitJob("ada", "night", 1+cost)
+	}
+	l.getWorker("second")
+	l.pollUnits("first", 20)
+	for _, id := range l.workers["first"].Running {
+		l.Scheduler.FailUnit(api.FailRequest{WorkerName: "first", ID: id, HasResultError: true})
+	}
+	l.workers["first"].Running = nil
+	l.advanceTime(time.Second)
+	id := l.submitJob("ada", "night", 21)
+	var grants []api.Grant
+	_, err := l.Scheduler.RequestUnits(api.LeaseRequest{Worker: *l.workers["first"], UnitCount: 1, QueueCount: 1},
+		func(response api.LeaseResponse) { grants = response.Grants })
+	if l.requireNoError(err); len(grants) != 1 || grants[0].ID != id {
+		t.Errorf("worker first has %d grants, expected only the new unit %v", len(grants), id)
+	}
+}
