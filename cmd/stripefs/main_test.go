@@ -160,9 +160,12 @@ func TestServersExitWithTheRecorder(t *testing.T) {
 		requireNoError(t, errors.Join(err, command.Start()))
 		_, err = bufio.NewReader(stderr).ReadString('\n')
 		requireNoError(t, err)
+		// The recorder would end the loop by itself during a slow scan of /proc.
+		requireNoError(t, command.Process.Signal(syscall.SIGSTOP))
 		if count := len(listServerProcesses(t, directory)); count != stripefs.ServerCount {
 			t.Errorf("%d server processes, expected %d", count, stripefs.ServerCount)
 		}
+		requireNoError(t, command.Process.Signal(syscall.SIGCONT))
 		requireNoError(t, command.Process.Signal(signal))
 		if err := command.Wait(); err == nil {
 			t.Errorf("exit status 0 after %v", signal)
