@@ -32,6 +32,8 @@ type memoryMonitor struct {
 	timer       *time.Timer
 	// allocatedBytes is the total of the process at the last poll that found hasResumed.
 	allocatedBytes uint64
+	// heapLimit and allocationLimit are copies of the limits, because a poll can outlast its job.
+	heapLimit, allocationLimit uint64
 }
 
 // addThread starts polling, until each thread has called release.
@@ -40,6 +42,7 @@ func (m *memoryMonitor) addThread(thread *starlark.Thread) (release func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.threadCount == 0 {
+		m.heapLimit, m.allocationLimit = maximumHeapBytes, maximumAllocatedBytes
 		m.timer = time.AfterFunc(memoryPollInterval, m.pollMemory)
 	}
 	m.threadCount++
@@ -68,11 +71,11 @@ func (m *memoryMonitor) pollMemory() {
 	}
 	const advice = "check for a loop that does not terminate"
 	switch {
-	case samples[0].Value.Uint64() > maximumHeapBytes:
-		m.runningThread.Load().Cancel(fmt.Sprintf("the recording exceeds the limit of %d MiB of memory; %s", maximumHeapBytes>>20, advice))
-	case samples[1].Value.Uint64() > m.allocatedBytes+maximumAllocatedBytes:
+	case samples[0].Value.Uint64() > m.heapLimit:
+		m.runningThread.Load().Cancel(fmt.Sprintf("the recording exceeds the limit of %d MiB of memory; %s", m.heapLimit>>20, advice))
+	case samples[1].Value.Uint64() > m.allocatedBytes+m.allocationLimit:
 		const format = "the script exceeds the limit of %d MiB allocated between two io calls; %s, and use join instead of += on long strings"
-		m.runningThread.Load().Cancel(fmt.Sprintf(format, maximumAllocatedBytes>>20, advice))
+		m.runningThread.Load().Cancel(fmt.Sprintf(format, m.allocationLimit>>20, advice))
 	}
 	if m.threadCount > 0 {
 		m.timer.Reset(memoryPollInterval)
