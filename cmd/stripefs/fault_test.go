@@ -19,8 +19,7 @@ import (
 )
 
 const (
-	rowSize = 10 * 64 << 10
-	// largeWriteSize needs two requests to each storage server.
+	rowSize        = 10 * 64 << 10
 	largeWriteSize = 65 << 20
 )
 
@@ -124,9 +123,12 @@ func TestLargeWriteAndTruncateTakeEffectInOneOrder(t *testing.T) {
 	truncater, _ := cluster.connectClient()
 	writer, network := cluster.connectClient()
 	file, data := createFile(t, writer, "/file", nil), bytes.Repeat([]byte("a"), largeWriteSize)
-	network.interceptExchange(2, func() error { return truncater.Truncate(file, 0) })
-	requireNoError(t, writer.Write(file, data, 0))
-	requireNoError(t, compareContent(t, writer, file, nil, data))
+	for _, exchangeIndex := range []int{1, 2} {
+		network.interceptExchange(exchangeIndex, func() error { return truncater.Truncate(file, 0) })
+		requireNoError(t, writer.Write(file, data, 0))
+		network.intercept = nil
+		requireNoError(t, compareContent(t, writer, file, nil, data))
+	}
 }
 
 func TestLargeOverlappingWritesAreAtomic(t *testing.T) {
@@ -138,7 +140,12 @@ func TestLargeOverlappingWritesAreAtomic(t *testing.T) {
 	data, secondData := bytes.Repeat([]byte("a"), largeWriteSize), bytes.Repeat([]byte("b"), largeWriteSize)
 	network.interceptExchange(1, func() error { return secondWriter.Write(file, secondData, 0) })
 	requireNoError(t, writer.Write(file, data, 0))
-	testutil.ExpectKnownBug(t, "overlapping writes of over 64 MiB interleave", compareContent(t, writer, file, data, secondData))
+	requireNoError(t, compareContent(t, writer, file, data, secondData))
+
+	if err := writer.Write(file, make([]byte, 1<<30+1), 0); !errors.Is(err, syscall.EMSGSIZE) {
+		t.Errorf("a write above the limit of one request returned %v, expected EMSGSIZE", err)
+	}
+	requireNoError(t, compareContent(t, writer, file, data, secondData))
 }
 
 func TestWriteDetectsTruncateAfterMetadataRestart(t *testing.T) {

@@ -101,9 +101,9 @@ func TestOracleCoversAllRanksOptionsAndSizes(t *testing.T) {
 		{"truncate races with two writes", fmt.Sprintf(truncateRaceSource, 3000, `io.write(file, 3000, "tail")`), "racing calls in neither order",
 			getEdits("write-ignores-racing-truncate")},
 		{"truncate races with a write of two transfers", fmt.Sprintf(truncateRaceSource, 64<<20+100, "pass"), "racing calls in neither order",
-			newEdit("stripefs/client_data.go", "Write", "return c.writeSegment(", `for len(data) > maximumTransferSize {
-				if err := c.writeSegment(file, data[:maximumTransferSize], offset); err != nil { return err }
-				data, offset = data[maximumTransferSize:], offset+maximumTransferSize }; return c.writeSegment(`)},
+			newEdit("stripefs/client_data.go", "Write", "return c.writeSegment(", `for len(data) > (64<<20) {
+				if err := c.writeSegment(file, data[:(64<<20)], offset); err != nil { return err }
+				data, offset = data[(64<<20):], offset+(64<<20) }; return c.writeSegment(`)},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			result := runCheck(t, exitFailed, "--skip-fix-tests", "--target", buildEditedTarget(t, test.edits), writeWorkload(t, test.source))[0]
