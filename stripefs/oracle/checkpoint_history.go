@@ -185,7 +185,7 @@ func (d *checkpointDirectory) addCall(call *trace.Call) *savedStep {
 	if len(d.steps) > 0 {
 		step = d.steps[len(d.steps)-1]
 	}
-	if step == nil || step.number != call.Offset || step.returned.isAlwaysMet && call.Begin != trace.None ||
+	if step == nil || step.isMoved || step.number != call.Offset || step.returned.isAlwaysMet && call.Begin != trace.None ||
 		rank < len(step.ranks) && step.ranks[rank].call != nil {
 		step = &savedStep{number: call.Offset, objectIDs: map[uint64]bool{}}
 		step.reusesNumber = slices.ContainsFunc(d.steps, func(earlier *savedStep) bool { return earlier.number == call.Offset })

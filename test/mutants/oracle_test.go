@@ -34,6 +34,19 @@ def run(io, rank):
     io.checkpoint(%q, %d, str(rank))
 `
 
+// transitSource takes a statement between the renames and the next step.
+const transitSource = savedSetupSource + `ranks = 2
+def run(io, rank):
+    if rank == 0:
+        io.rename("/restart", "/current")
+        io.rename("/current", "/previous")
+        io.fsync_dir("/")
+    %s
+    if rank == 0:
+        io.mkdir("/logs")
+    io.checkpoint("/current", 1, str(rank))
+`
+
 // rewriteSource takes the number of writes, their length and a last statement.
 const rewriteSource = `def run(io, rank):
     file = io.create("/field", stripe_count = 2, stripe_size = 4096)
@@ -121,6 +134,8 @@ func TestSaveAfterAnAbandonedStepPasses(t *testing.T) {
 		"old path":    fmt.Sprintf(archiveSource, "/restart", 2),
 		"same number": fmt.Sprintf(archiveSource, "/restart", 1),
 		"new path":    fmt.Sprintf(archiveSource, "/archive/restart", 2),
+		"number of a step that was moved twice": fmt.Sprintf(transitSource, "io.barrier()"),
+		"ranks wait during both moves":          fmt.Sprintf(transitSource, "pass"),
 		"swap": prefix + `io.checkpoint("/new", 2, "a"); io.rename("/restart", "/old"); io.rename("/new", "/restart")
     io.checkpoint("/restart", 3, "b")`,
 		"listed step without data": prefix + `io.unlink("/restart/" + io.list_dir("/restart")[1] + "/rank-0")
