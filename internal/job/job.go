@@ -130,11 +130,14 @@ type Result struct {
 // disagreementPattern matches the errors of audits and of detected nondeterminism. Targets send them only as text.
 var disagreementPattern = regexp.MustCompile(`audit failed: |is (non|not )deterministic|keep the checker deterministic`)
 
+// IsDisagreement reports whether message is the error of a failed audit or of detected nondeterminism.
+func IsDisagreement(message string) bool { return disagreementPattern.MatchString(message) }
+
 // HasRetryableError reports whether the result has an error that an attempt without one refutes. That excludes a
 // disagreement between two runs, which a nondeterministic target need not repeat.
 func (r Result) HasRetryableError() bool {
 	message := r.Error + r.Summary.DeferredError
-	return message != "" && !disagreementPattern.MatchString(message)
+	return message != "" && !IsDisagreement(message)
 }
 
 // GetArtifactName returns the name under which a job stores an artifact of one execution.

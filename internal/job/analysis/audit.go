@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -267,4 +268,12 @@ const engineDefectAdvice = "the class engine has a defect, which --engine explic
 func (u *classUnit) describeCrash(pair persistence.Set) string {
 	crash := u.graph.EncodeCrash(pair)
 	return fmt.Sprintf("the crash with the cut %v and %d lost ranges", crash.Cut, len(crash.Lost))
+}
+
+// convertDisagreement ends the job if err is a failed audit or detected nondeterminism, and otherwise returns its arguments.
+func convertDisagreement(result job.Result, err error) (job.Result, error) {
+	if isTargetError(err) && job.IsDisagreement(err.Error()) {
+		return job.Result{Summary: result.Summary, Error: err.Error()}, nil
+	}
+	return result, err
 }

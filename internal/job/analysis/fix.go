@@ -115,7 +115,7 @@ func newFixHandler[T any](kind job.Kind[T], execute func(*fixUnit, T, job.Unit) 
 			u.source = script.ParseWorkload(u.original.Workload)
 			result, err = execute(u, arguments, unit)
 			result.Summary.Statistics = u.statistics
-			return result, err
+			return convertDisagreement(result, err)
 		})
 }
 

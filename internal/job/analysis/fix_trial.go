@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -158,9 +159,13 @@ func (u *fixUnit) evaluateTrial(join job.Unit) (*repair.Trial, error) {
 	if err != nil || summary.Coverage.HasKind(untestedFixes) {
 		return nil, err
 	}
+	message := join.Nested.GetFinalError()
+	if job.IsDisagreement(message) { // It discredits the engine or the target, and so the verdicts of the unchanged script.
+		return nil, &protocol.TargetError{Message: "test of a fix: " + message}
+	}
 	trial := &repair.Trial{
 		Request:    request,
-		IsRejected: join.Nested.GetFinalError() != "",
+		IsRejected: message != "",
 		IsPartial:  slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings),
 		LacksMarks: summary.Coverage.HasKind(report.UnmarkedLabels) &&
 			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),

@@ -2,13 +2,14 @@ package analysis
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -29,15 +30,21 @@ func TestFailedAuditEndsASuite(t *testing.T) {
 		}
 		u := &suiteUnit{ctx: ctx, spec: spec, environment: e, client: client}
 		err = u.addWorkload(0, suite.Workload{}, protocol.ScreenResult{Executions: []protocol.ScreenedExecution{{TracePath: tracePath}}}, nil)
-		return job.Result{Summary: u.summary}, err
+		return convertDisagreement(job.Result{Summary: u.summary}, err)
 	})
 	result := testutil.RequireValue(runner.Execute(t.Context(), newSpec("/inconsistent"), job.Unit{}))(t)
-	var violation error
-	if result.Error == "" {
-		if result.Summary.DeferredError == "" {
-			t.Fatal("the unit has no error, expected a failed audit")
-		}
-		violation = fmt.Errorf("the error is deferred: %s", result.Summary.DeferredError)
+	if !strings.HasPrefix(result.Error, "workload 0000000: audit failed") {
+		t.Errorf("the error is %q and the deferred error %q, expected a failed audit that ends the job", result.Error, result.Summary.DeferredError)
 	}
-	testutil.ExpectKnownBug(t, "a suite continues after a failed audit or detected nondeterminism", violation)
+}
+
+func TestFailedAuditOfAFixTrialEndsItsJob(t *testing.T) {
+	runner, newSpec := newPooledRunner(t, ExecuteUnit)
+	for message, expected := range map[string]string{"audit failed: a crash": "test of a fix: audit failed: a crash", "deadlock": ""} {
+		join := trialJoinKind.NewUnit(repair.Request{})
+		join.Nested = &job.NestedJob{Error: message}
+		if result := testutil.RequireValue(runner.Execute(t.Context(), newSpec("/correct"), join))(t); result.Error != expected {
+			t.Errorf("the error is %q, expected %q", result.Error, expected)
+		}
+	}
 }
