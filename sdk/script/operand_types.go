@@ -12,12 +12,8 @@ import (
 type lineAnalysis struct {
 	// isConstantError holds, after its FILE:LINE, the error of each operation that fails whatever the files contain.
 	isConstantError map[string]bool
-	// unpacksArguments holds the name of the callee of each call whose arguments may vary with the files, or "" if that is a variable.
-	unpacksArguments map[string]bool
-	// hasUnpackingCall holds the FILE:LINE of those calls.
+	// hasUnpackingCall holds the FILE:LINE of each call with * or **, whose arguments may vary with the files.
 	hasUnpackingCall map[string]bool
-	// isUsedAsValue holds the names of the functions that a variable may refer to.
-	isUsedAsValue map[string]bool
 }
 
 // A sample of an expression is a value of the type that it has in every state, or nil if the files may decide that type.
@@ -54,14 +50,14 @@ type sampler struct {
 }
 
 func analyzeLines(loaded *Script) lineAnalysis {
-	s, lines := newSampler(loaded), lineAnalysis{map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{"lambda": true}}
+	s, lines := newSampler(loaded), lineAnalysis{map[string]bool{}, map[string]bool{}}
 	addError := func(position syntax.Position, err error) {
 		if err != nil {
 			lines.isConstantError[FormatSource(position)+": "+err.Error()] = true
 		}
 	}
 	for _, module := range loaded.Modules {
-		lines.addUnpackingCalls(s, module.Syntax)
+		syntax.Walk(module.Syntax, lines.addUnpackingCall)
 		syntax.Walk(module.Syntax, func(node syntax.Node) bool {
 			switch node := node.(type) {
 			case *syntax.BinaryExpr:
@@ -82,30 +78,12 @@ func analyzeLines(loaded *Script) lineAnalysis {
 	return lines
 }
 
-// addUnpackingCalls indexes the calls with * or ** below root, and their possible callees.
-func (l lineAnalysis) addUnpackingCalls(s *sampler, root syntax.Node) {
-	isCalleeOrDefinition := map[syntax.Expr]bool{}
-	syntax.Walk(root, func(node syntax.Node) bool {
-		switch node := node.(type) {
-		case *syntax.DefStmt:
-			isCalleeOrDefinition[node.Name] = true
-		case *syntax.Ident:
-			if !isCalleeOrDefinition[node] {
-				l.isUsedAsValue[node.Name] = true
-			}
-		case *syntax.CallExpr:
-			if !slices.ContainsFunc(node.Args, isUnpacked) {
-				isCalleeOrDefinition[node.Fn] = true
-				break
-			}
-			name := getCalleeName(node)
-			if function, isCallable := s.getGlobal(node.Fn).(starlark.Callable); isCallable {
-				name = function.Name()
-			}
-			l.unpacksArguments[name], l.hasUnpackingCall[FormatSource(node.Lparen)] = true, true
-		}
-		return true
-	})
+// addUnpackingCall adds the line of node if that is a call with * or **. It returns true, for syntax.Walk.
+func (l lineAnalysis) addUnpackingCall(node syntax.Node) bool {
+	if call, isCall := node.(*syntax.CallExpr); isCall && slices.ContainsFunc(call.Args, isUnpacked) {
+		l.hasUnpackingCall[FormatSource(call.Lparen)] = true
+	}
+	return true
 }
 
 func isUnpacked(argument syntax.Expr) bool {
@@ -171,13 +149,55 @@ func (s *sampler) inferSample(expression syntax.Expr) starlark.Value {
 		return new(starlark.Dict)
 	case *syntax.SliceExpr:
 		return generalizeSample(s.getSample(expression.X))
+	case *syntax.IndexExpr:
+		if global, isDict := s.getGlobal(expression.X).(*starlark.Dict); isDict {
+			return s.getValueSample(global, expression.Y)
+		}
+		return s.getElementSample(expression.X)
 	case *syntax.CallExpr:
+		if function, isFunction := s.getGlobal(expression.Fn).(*starlark.Function); isFunction {
+			return s.inferResult(s.definitions[function.Position().String()])
+		}
 		return resultSamples[getCalleeName(expression)]
 	case *syntax.BinaryExpr:
 		result, _ := s.applyOperator(expression.Op, expression.X, expression.Y)
 		return result
 	}
 	return nil
+}
+
+// getValueSample returns the sample of global[key].
+func (s *sampler) getValueSample(global *starlark.Dict, key syntax.Expr) starlark.Value {
+	if _, isLiteral := key.(*syntax.Literal); isLiteral {
+		stored, isPresent, _ := global.Get(s.getSample(key)) // A literal is hashable.
+		if isPresent {
+			return stored
+		}
+	}
+	var samples []starlark.Value
+	for _, stored := range global.Entries() {
+		samples = append(samples, stored)
+	}
+	return mergeSamples(samples)
+}
+
+// inferResult returns the sample that all results of definition have in common. definition may be nil.
+func (s *sampler) inferResult(definition *syntax.DefStmt) starlark.Value {
+	if definition == nil {
+		return nil
+	}
+	var results []syntax.Expr
+	if _, endsWithReturn := definition.Body[len(definition.Body)-1].(*syntax.ReturnStmt); !endsWithReturn {
+		return nil
+	}
+	syntax.Walk(definition, func(node syntax.Node) bool {
+		if statement, isReturn := node.(*syntax.ReturnStmt); isReturn {
+			results = append(results, statement.Result)
+		}
+		_, isDefinition := node.(*syntax.DefStmt)
+		return !isDefinition || node == definition
+	})
+	return mergeSamples(s.listSamples(results, nil))
 }
 
 // inferVariable returns the sample that all origins of variable have in common.

@@ -37,10 +37,10 @@ var (
 	}
 	// Compiling it at the start would take a tenth of the life of a short server process.
 	getScriptErrorPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?:` + strings.Join(scriptErrors, "|") + `)`) })
-	// getSignaturePattern matches the errors in the number or the keywords of arguments. One of its groups is the callee.
+	// getSignaturePattern matches the errors in the number or the keywords of arguments.
 	getSignaturePattern = sync.OnceValue(func() *regexp.Regexp {
-		return regexp.MustCompile(`^(?:(?:\w+\.)?(\w+): (?:got \d+ arguments, want |missing argument for |unexpected keyword argument|` +
-			`got multiple values for )|function (\w+) (?:accepts |missing \d+ argument|got an unexpected keyword|got multiple values))`)
+		return regexp.MustCompile(`^(?:(?:\w+\.)?\w+: (?:got \d+ arguments, want |missing argument for |unexpected keyword argument|` +
+			`got multiple values for )|function \w+ (?:accepts |missing \d+ argument|got an unexpected keyword|got multiple values))`)
 	})
 )
 
@@ -61,12 +61,8 @@ func (c *ErrorClassifier) IsScriptError(located string) bool {
 	case c.getLines().isConstantError[located]:
 		return true
 	}
-	if match := getSignaturePattern().FindStringSubmatch(message); match != nil {
-		lines, function := c.getLines(), match[2]
-		if function == "" { // Only the error of a built-in function has the line of the call.
-			return !lines.hasUnpackingCall[strings.TrimSuffix(sourcePattern.FindString(located), ": ")]
-		}
-		return !lines.unpacksArguments[function] && (!lines.unpacksArguments[""] || !lines.isUsedAsValue[function])
+	if getSignaturePattern().MatchString(message) {
+		return !c.getLines().hasUnpackingCall[strings.TrimSuffix(sourcePattern.FindString(located), ": ")]
 	}
 	if match := attributePattern.FindStringSubmatch(message); match != nil {
 		owners := []starlark.HasAttrs{starlark.String(""), starlark.Bytes(""), new(starlark.List), new(starlark.Dict), new(starlark.Set)}

@@ -6,6 +6,7 @@ import (
 	"go.starlark.net/starlark"
 
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestOnlyErrorsThatNoContentAvoidsAreScriptErrors(t *testing.T) {
@@ -14,7 +15,16 @@ def f(x): pass
 def parse(text): return json.decode(text)
 def get_path(rank): return "/rank." + rank
 def join_path(name): return "/" + name
+def forward(function, *arguments): return function(*arguments)
+def get_step(text): return int(text)
+def find_step(text):
+    if text: return int(text)
+def find_name(text):
+    if not text: return
+    return str(text)
 NAMES = [join_path("")]
+OPTIONS = {"step": 1, "name": "a"}
+forward(f, 1)
 `
 	io := NewCheckModule(func(*starlark.Thread) Checker { return nil })
 	for expected, statements := range map[bool][]string{
@@ -25,12 +35,15 @@ NAMES = [join_path("")]
 			`["/step." + step for step in range(2)]`, `"%d.%d" % 3`, `"%d" % (parse("1"), 2)`, `"%d" % str(parse("1"))`, `get_path(len([]))`,
 			`"{} {}".format(parse("1"))`, `count = int(parse("1")); "n" + count`, `range("2")`, `len(1)`, `str(parse("1")) < 2`,
 			`None + 1`, `NAMES.append(1)`, `1 // 0`, `len(1 + len(""))`,
+			`"n" + get_step("1")`, `NAMES[0] + 1`, `"n" + OPTIONS["step"]`, `"1,2".split(",")[0] + 1`,
 		},
 		false: {
 			`None.get("a")`, `(1).items()`, `None["a"]`, `parse("null") + 1`, `{}["a"]`, `[][0]`, `int("")`, `json.decode("{")`, `1 // int("0")`,
 			`len(parse("null"))`, `io.crc32(None)`, `fail("bytes has no .x field or method")`, `fail("got 2 arguments, want 3")`,
 			`f(*"a,b".split(","))`, `f(**parse("{}"))`, `len(*[])`, `"a" + parse("1")`, `"%d" % parse("null")`, `str(parse("1")) % 1`,
 			`x = "a"; x = parse("1"); x + "b"`, `join_path(parse("1"))`, `fail("step " + 1)`, `"%(a)s" % {}`,
+			`forward(f, *parse("[]"))`, `find_step("") + 1`, `find_name("") + "a"`, `"n" + OPTIONS[parse('"step"')]`, `"n" + parse("[1]")[0]`,
+			`1 // get_step("0")`,
 		},
 	} {
 		for _, statement := range statements {
@@ -45,4 +58,14 @@ NAMES = [join_path("")]
 			}
 		}
 	}
+}
+
+func TestTypeErrorOfLocalListElementIsScriptError(t *testing.T) {
+	source := []byte(`def check(io): steps = [1, 2]; "step" + steps[0]`)
+	loaded := testutil.RequireValue(Load(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": source}}))(t)
+	_, violation := starlark.Call(new(starlark.Thread), loaded.GetFunction(CheckName), starlark.Tuple{starlark.None}, nil)
+	if NewErrorClassifier(loaded).IsScriptError(LocateError(violation).Error()) {
+		violation = nil
+	}
+	testutil.ExpectKnownBug(t, "a type error whose operand came from a local container is a finding", violation)
 }

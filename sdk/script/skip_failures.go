@@ -21,7 +21,7 @@ func GetErrorSource(err error) string {
 	if !isEvalError {
 		return ""
 	}
-	site := GetSite(evalError.CallStack)
+	site := getErrorSite(evalError)
 	return site.File + ":" + strconv.Itoa(site.Line)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -50,13 +51,22 @@ func GetSite(stack starlark.CallStack) trace.Site {
 	return trace.Site{}
 }
 
+// getErrorSite returns the line of evalError. The interpreter reports wrong arguments in the callee, but they belong to the call.
+func getErrorSite(evalError *starlark.EvalError) trace.Site {
+	stack := evalError.CallStack
+	if len(stack) > 1 && strings.HasPrefix(evalError.Msg, "function ") && getSignaturePattern().MatchString(evalError.Msg) {
+		stack.Pop()
+	}
+	return GetSite(stack)
+}
+
 // LocateError prefixes an error of the interpreter with its file and line.
 func LocateError(err error) error {
 	evalError, isEvalError := err.(*starlark.EvalError) //nolint:errorlint // A wrapped one has its location already.
 	if !isEvalError {
 		return err
 	}
-	return &locatedError{GetSite(evalError.CallStack), err}
+	return &locatedError{getErrorSite(evalError), err}
 }
 
 // locatedError formats without package fmt, because a check can fail on several paths of every image.

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
-# known-bug
 input_directory=$(cd "$(dirname "$0")" && pwd)
 fail_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || fail_harness mktemp
