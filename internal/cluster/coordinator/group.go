@@ -32,6 +32,8 @@ type groupDescription struct {
 	// Members is empty if the coordinator has no slot yet. Peers is then its sorted Config.Peers.
 	Members []replication.Member `json:"members"`
 	Peers   []string             `json:"peers"`
+	// IsQuerying is replication.Status.IsQuerying.
+	IsQuerying bool `json:"is_querying,omitempty"`
 }
 
 func (s *Server) sendEnvelopes(ctx context.Context, address string, envelopes []replication.Envelope) ([]replication.Member, error) {
@@ -50,7 +52,8 @@ func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.E
 }
 
 func (s *Server) describeGroup(context.Context, api.Empty) (groupDescription, error) {
-	return groupDescription{Members: s.getStatus().GetMembers(), Peers: slices.Compact(slices.Sorted(slices.Values(s.config.Peers)))}, nil
+	status, peers := s.getStatus(), slices.Compact(slices.Sorted(slices.Values(s.config.Peers)))
+	return groupDescription{Members: status.GetMembers(), Peers: peers, IsQuerying: status.IsQuerying}, nil
 }
 
 // discoverGroup finds the slot of a coordinator with an empty disk. It joins the group that any peer
@@ -99,6 +102,7 @@ func (s *Server) addAnnouncedPeers(peers []string) []string {
 // collectMembers returns the latest membership that any of peers knows, or nil. The error is what
 // prevents the founding of a group.
 func (s *Server) collectMembers(ctx context.Context, peers []string) (members []replication.Member, foundingError error) {
+	var memberships, unverifiedMemberships [][]replication.Member
 	for _, address := range peers {
 		if address == s.config.Address || address == s.config.ReplacedAddress {
 			continue
@@ -111,10 +115,21 @@ func (s *Server) collectMembers(ctx context.Context, peers []string) (members []
 			foundingError = errors.Join(foundingError, err)
 		case len(description.Members) == 0 && !slices.Equal(description.Peers, peers):
 			foundingError = errors.Join(foundingError, fmt.Errorf("coordinator %s has the peers %v, expected %v", address, description.Peers, peers))
-		case members == nil:
-			members = description.Members
-		case len(members) == len(description.Members):
-			for slot, member := range description.Members {
+		case description.IsQuerying:
+			unverifiedMemberships = append(unverifiedMemberships, description.Members)
+		case len(description.Members) > 0:
+			memberships = append(memberships, description.Members)
+		}
+	}
+	// A peer that is still querying may have the members of an abandoned history, so a running majority overrules it.
+	if len(memberships) == 0 || len(memberships) <= len(memberships[0])/2 {
+		memberships = append(memberships, unverifiedMemberships...)
+	}
+	for _, membership := range memberships {
+		if members == nil {
+			members = membership
+		} else if len(members) == len(membership) {
+			for slot, member := range membership {
 				members[slot] = slices.MaxFunc([]replication.Member{members[slot], member}, replication.Member.Compare)
 			}
 		}

@@ -51,6 +51,47 @@ func TestDiskOfAnAbandonedHistoryAnswersNothing(t *testing.T) {
 	requireNoError(t, err)
 }
 
+func TestReplacementInAnAbandonedHistoryStopsNobody(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for the timeout of a read")
+	}
+	t.Parallel()
+	c := newTestCluster(t, 5, nil)
+	c.waitForLeader()
+	originals := c.nodes[:5]
+	c.copyDirectories(originals, "", ".monday")
+	originals[4].stop()
+	replacement := c.addNode()
+	replacement.config.ReplacedAddress = originals[4].config.Address
+	c.startNode(replacement)
+	c.submitJobs(c.operator, "abandoned", c.newSubmissions(1, 1))
+	c.waitForLeader()
+	replacement.stop()
+	c.copyDirectories(originals[:1], "", ".tuesday")
+	c.copyDirectories(originals, ".monday", "")
+	c.operator = c.newClient(c.issueCredential(credentials.Operator, "operator"))
+	var query api.JobQuery
+	query.JobIDs = c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))
+	c.waitForLeader()
+
+	c.copyDirectories(originals[:1], ".tuesday", "")
+	c.wipeNode(originals[1])
+	c.startNode(originals[1])
+	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
+	defer httpClient.CloseIdleConnections()
+	_, err := api.GetJobs.Call(c.ctx, httpClient, originals[0].config.Address, query)
+	requireCode(t, err, api.Unavailable)
+	if len(originals[4].result) > 0 {
+		t.Fatalf("an intact coordinator stopped: %v", <-originals[4].result)
+	}
+	for _, node := range originals[1:] {
+		c.waitUntil("each other coordinator has the job", func() bool {
+			_, err := api.GetJobs.Call(c.ctx, httpClient, node.config.Address, query)
+			return err == nil
+		})
+	}
+}
+
 func TestWaitThatSpansARestoreEnds(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, nil)

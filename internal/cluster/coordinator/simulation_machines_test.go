@@ -76,9 +76,15 @@ func (c *simulatedCoordinator) startProcess() {
 		StateMachine:      c,
 		Nonce:             c.simulation.random.Uint64(),
 		SnapshotThreshold: 4096,
-		Logger:            slog.New(slog.DiscardHandler),
+		Logger:            slog.New(slog.NewTextHandler(c, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
 	c.simulation.requireCondition(err == nil, "start of %s: %v", c.address, err)
+}
+
+// Write receives the errors that the node logs. Only a disk of another history may cause one.
+func (c *simulatedCoordinator) Write(line []byte) (int, error) {
+	c.simulation.requireCondition(c.simulation.counts["abandoned disk"] > 0 || c.simulation.staleLimit > len(c.disk.Members)/2, "%s", line)
+	return len(line), nil
 }
 
 // crashProcess kills the process. It restarts after a while, maybe with an empty or an old disk.
@@ -160,6 +166,9 @@ func (c *simulatedCoordinator) flushNode() {
 	}
 	for _, envelope := range envelopes {
 		destination := s.hosts[envelope.Members[envelope.To].Address]
+		if destination == nil {
+			continue // A member of an abandoned history.
+		}
 		s.sendMessage(c.address, destination.address, func() {
 			destination.runInput(func() error { return destination.node.Receive(envelope) })
 		})

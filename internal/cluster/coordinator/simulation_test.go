@@ -229,6 +229,44 @@ func TestSimulationWithLeadershipTransfers(t *testing.T) {
 	}
 }
 
+// startAbandonedDisk restarts an original coordinator with one of its disks in abandoned. An operator empties it later.
+func (s *simulation) startAbandonedDisk(abandoned *simulation) {
+	c := s.selectFaultTarget()
+	if !s.drawFault(40) || s.observedRevision == 0 || c.node == nil || c.isStale || !c.canLoseState() || c.disk.Members[c.slot].Generation > 0 {
+		return
+	}
+	backups := abandoned.hosts[c.address].backups
+	disk := backups[s.random.IntN(len(backups))]
+	if disk.HardState.Commit == 0 {
+		return
+	}
+	s.counts["abandoned disk"]++
+	ownBackups := c.backups
+	c.disk, c.isStale = disk, true
+	c.startProcess()
+	s.scheduleEvent(s.drawDuration(10*time.Second), func() {
+		if c.backups = ownBackups; c.isStale {
+			c.crashProcess()
+			c.disk = c.backups[0]
+		}
+	})
+}
+
+func TestSimulationWithDisksOfAnAbandonedHistory(t *testing.T) {
+	diskCount := 0
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 2); seed++ {
+		slotCount := []int{3, 5}[seed%2]
+		abandoned, _ := runSimulation(t, ^seed, slotCount, slotCount/2)
+		s, failure := runSimulation(t, seed, slotCount, slotCount/2, func(s *simulation) { s.startAbandonedDisk(abandoned) })
+		if diskCount += s.counts["abandoned disk"]; failure != "" {
+			t.Errorf("seed %d: %s", seed, failure)
+		}
+	}
+	if diskCount == 0 {
+		t.Error("no seed started an abandoned disk")
+	}
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	first, _ := runSimulation(t, 7, 3, 1)
 	second, _ := runSimulation(t, 7, 3, 1)

@@ -1,20 +1,17 @@
 package replication
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // newRestoredNode returns a member whose peers have reported, and whose log has one committed entry of term 1.
 func newRestoredNode(t *testing.T, memberCount int) *Node {
 	node := newTestNode(t, State{
 		Members: make([]Member, memberCount), HardState: HardState{Term: 1, Commit: 1},
-		Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1))}},
+		Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: []byte{7: 1}}},
 	})
 	for slot := 1; slot < memberCount; slot++ {
 		exchangeMessage(t, node, Envelope{From: slot, Term: 1, Position: Position{1, 1}}, nil)
@@ -26,31 +23,49 @@ func TestAbandonedHistoryWithoutOverlappingTermsIsIgnored(t *testing.T) {
 	node := newRestoredNode(t, 3)
 	abandoned := Envelope{
 		From: 1, Term: 9, Position: Position{9, 90}, CommitIndex: 90,
-		Terms: []TermRecord{{Term: 9, FirstIndex: 80, LeaderNonce: 2, IsPartial: true}},
+		Terms: []TermRecord{{Term: 9, FirstIndex: 80, LeaderNonce: 2, IsPartial: true, IsLegacy: true}},
 	}
 	request := &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: new(uint64(10)), LogTerm: new(uint64(9)), Index: new(uint64(90))}
-	var violation error
 	for _, reply := range exchangeMessage(t, node, abandoned, request) {
 		if reply.GetType() == raftpb.MsgVoteResp && !reply.GetReject() {
-			violation = errors.New("the member voted for a log that has no term record in common with its own")
+			t.Error("the member voted for a log that has no term record in common with its own")
 		}
 	}
-	testutil.ExpectKnownBug(t, "a disk of an abandoned history whose term records begin after the restored log can overwrite it", violation)
 }
 
 func TestEmptyDiskDoesNotRelayTheMembersOfAnAbandonedHistory(t *testing.T) {
-	intactNode, emptyNode := newRestoredNode(t, 5), newTestNode(t, State{Members: make([]Member, 5)})
+	intactNode, emptyNode := newRestoredNode(t, 5), newTestNode(t, State{Slot: 3, Members: make([]Member, 5)})
 	abandoned := Envelope{
 		From: 4, Term: 2, Position: Position{2, 9}, CommitIndex: 9, Terms: []TermRecord{{Term: 2, FirstIndex: 1}},
-		Members: slices.Repeat([]Member{{Incarnation: 9}}, 5),
+		Members: slices.Repeat([]Member{{Incarnation: 9}}, 5), IsQuerying: true,
 	}
 	if exchangeMessage(t, intactNode, abandoned, nil); intactNode.raft == nil {
 		t.Fatal("the intact member did not ignore the envelope of the abandoned history")
 	}
+	abandoned.To = 3
 	exchangeMessage(t, emptyNode, abandoned, nil)
-	var violation error
 	if exchangeMessage(t, intactNode, Envelope{From: 3, Members: emptyNode.members}, nil); intactNode.raft == nil {
-		violation = errors.New("the relayed incarnations stopped the intact member")
+		t.Error("the relayed incarnations stopped the intact member")
 	}
-	testutil.ExpectKnownBug(t, "with five coordinators, a disk of an abandoned history and an empty one stop the other three", violation)
+}
+
+func TestTermRecordsOutlastAnyNumberOfElections(t *testing.T) {
+	var entries []*raftpb.Entry
+	for term := range uint64(1000) {
+		entries = append(entries, &raftpb.Entry{Term: new(term + 1), Index: new(term + 1), Data: []byte{7: 2}})
+	}
+	directory := t.TempDir()
+	disk, _, err := OpenDisk(directory)
+	requireNoError(t, err)
+	for _, termCount := range []int{1, 1000, 1000} {
+		requireNoError(t, disk.Save(Update{Members: make([]Member, 3), Terms: recordTerms(nil, entries[:termCount])}))
+	}
+	requireNoError(t, disk.Close())
+	disk, state, err := OpenDisk(directory)
+	requireNoError(t, err)
+	defer disk.Close()
+	abandoned := &Envelope{From: 1, Members: state.Members, Position: Position{1000, 1000}, CommitIndex: 1000, Terms: state.Terms}
+	if len(state.Terms) != 1000 || !newRestoredNode(t, 3).hasOtherHistory(abandoned) {
+		t.Errorf("the disk has %d term records, expected 1000 that contradict the restored log", len(state.Terms))
+	}
 }

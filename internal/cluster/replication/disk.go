@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -23,7 +24,7 @@ import (
 )
 
 const (
-	diskFormatVersion = 2
+	diskFormatVersion = 3
 	logFileName       = "log.db"
 	temporarySuffix   = ".new"
 	snapshotPattern   = "snapshot-%020d"
@@ -35,18 +36,21 @@ const (
 var (
 	headerBucket = []byte("header")
 	headerKey    = []byte("header")
+	termsBucket  = []byte("terms")
+	termsKey     = []byte("terms")
 	entryBucket  = []byte("entries")
 	crcTable     = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// diskHeader is all of a State but the entries and the snapshot's data.
+// diskHeader is all of a State but the entries, the terms and the snapshot's data.
 type diskHeader struct {
-	Version   int          `json:"version"`
-	Slot      int          `json:"slot"`
-	Members   []Member     `json:"members"`
-	HardState HardState    `json:"hard_state"`
-	Snapshot  Position     `json:"snapshot"`
-	Terms     []TermRecord `json:"terms,omitempty"`
+	Version   int       `json:"version"`
+	Slot      int       `json:"slot"`
+	Members   []Member  `json:"members"`
+	HardState HardState `json:"hard_state"`
+	Snapshot  Position  `json:"snapshot"`
+	// Terms is set only in version 2. Version 3 has them at termsKey, which is written when they change.
+	Terms []TermRecord `json:"terms,omitempty"`
 }
 
 // Disk is a Storage in a directory: a bbolt database, and one file for the snapshot that it names.
@@ -58,6 +62,8 @@ type Disk struct {
 	directory string
 	database  *bbolt.DB
 	snapshot  Position
+	// terms is the value that this process last wrote at termsKey.
+	terms []TermRecord
 	// reservedFrom is the size of the database when space was last reserved.
 	reservedFrom int64
 }
@@ -155,7 +161,19 @@ func (d *Disk) loadState() (state State, err error) {
 			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, diskFormatVersion)
 		}
 		state = State{Slot: header.Slot, Members: header.Members, HardState: header.HardState, Snapshot: Snapshot{Position: header.Snapshot}}
-		state.Terms = header.Terms
+		for _, record := range header.Terms {
+			record.IsLegacy = true
+			state.Terms = append(state.Terms, record)
+		}
+		if header.Version == diskFormatVersion {
+			if transaction.Bucket(termsBucket) == nil {
+				return errors.New("the bucket of the term records is missing")
+			}
+			if err := decodeRecord(transaction.Bucket(termsBucket).Get(termsKey),
+				func(data []byte) error { return json.Unmarshal(data, &state.Terms) }); err != nil {
+				return fmt.Errorf("term records: %w", err)
+			}
+		}
 		return transaction.Bucket(entryBucket).ForEach(func(key, record []byte) error {
 			entry, expectedIndex := &raftpb.Entry{}, header.Snapshot.Index+uint64(len(state.Entries))+1
 			if err := decodeRecord(record, func(data []byte) error { return proto.Unmarshal(data, entry) }); err != nil {
@@ -192,7 +210,6 @@ func (d *Disk) Save(update Update) error {
 		Members:   update.Members,
 		HardState: update.HardState,
 		Snapshot:  d.snapshot,
-		Terms:     update.Terms,
 	}
 	if update.Snapshot.Index > 0 {
 		header.Snapshot = update.Snapshot
@@ -202,15 +219,19 @@ func (d *Disk) Save(update Update) error {
 		size = transaction.Size()
 		headers, headerError := transaction.CreateBucketIfNotExists(headerBucket)
 		entries, entryError := transaction.CreateBucketIfNotExists(entryBucket)
-		data, encodeError := json.Marshal(header)
-		if err := errors.Join(headerError, entryError, encodeError); err != nil {
+		terms, termsError := transaction.CreateBucketIfNotExists(termsBucket)
+		if err := errors.Join(headerError, entryError, termsError); err != nil {
 			return err
 		}
-		return errors.Join(headers.Put(headerKey, appendChecksum(data)), updateEntries(entries, update))
+		if len(d.terms) == 0 || !slices.Equal(d.terms, update.Terms) {
+			termsError = putJSON(terms, termsKey, update.Terms)
+		}
+		return errors.Join(termsError, putJSON(headers, headerKey, header), updateEntries(entries, update))
 	})
 	if err != nil {
 		return fmt.Errorf("write %s: %w", d.database.Path(), err)
 	}
+	d.terms = update.Terms
 	if d.reservedFrom == 0 || size > d.reservedFrom+reserveSize/8 {
 		d.reserveSpace(size)
 	}
@@ -219,6 +240,14 @@ func (d *Disk) Save(update Update) error {
 	}
 	d.snapshot = header.Snapshot
 	return d.removeOldSnapshots()
+}
+
+func putJSON(bucket *bbolt.Bucket, key []byte, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return bucket.Put(key, appendChecksum(data))
 }
 
 func updateEntries(bucket *bbolt.Bucket, update Update) error {

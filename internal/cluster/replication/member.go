@@ -53,9 +53,12 @@ type Envelope struct {
 	Members  []Member `json:"members"`
 	Term     uint64   `json:"term"`
 	Position Position `json:"position"`
-	// CommitIndex and Terms describe the sender's log. Terms is empty between members that have caught up, unless HasSnapshot.
+	// CommitIndex and Terms describe the sender's log from TermsIndex on, which the sender has committed. It is 0 if HasSnapshot.
 	CommitIndex uint64       `json:"commit_index,omitempty"`
+	TermsIndex  uint64       `json:"terms_index,omitempty"`
 	Terms       []TermRecord `json:"terms,omitempty"`
+	// IsQuerying means that the sender has not completed its peer state query.
+	IsQuerying bool `json:"is_querying,omitempty"`
 	// IsCurrent means that the sender has caught up since it started.
 	IsCurrent bool `json:"is_current"`
 	// NeedsReply asks for an envelope in return, even an empty one.

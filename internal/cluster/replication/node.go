@@ -94,6 +94,8 @@ type Node struct {
 	isUnsaved bool
 	// appliedSize is the size in bytes of the entries that were applied since the last snapshot.
 	appliedSize int
+	// capturedIndex is the applied index at the latest attempt to write a snapshot.
+	capturedIndex uint64
 	// snapshotTerms is Envelope.Terms of the latest snapshot that Raft has accepted.
 	snapshotTerms []TermRecord
 }
@@ -158,20 +160,26 @@ func (n *Node) Receive(envelope Envelope) error {
 		n.config.Logger.Warn("dropped an envelope of another group", "from", envelope.From, "to", envelope.To, "members", envelope.Members)
 		return nil
 	}
-	if n.hasOtherHistory(&envelope) {
+	isComparable := envelope.TermsIndex <= n.log.hardState.Commit
+	if isComparable && n.hasOtherHistory(&envelope) {
 		n.peers[envelope.From].owesReply = envelope.NeedsReply
 		return nil // Its members belong to that history too.
 	}
-	if err := n.mergeMembers(envelope.Members); err != nil {
-		return err
+	if isComparable || n.raft == nil { // An old disk may lack the address for the reply.
+		if err := n.mergeMembers(n.selectTrustedMembers(&envelope)); err != nil {
+			return err
+		}
 	}
 	sender := &n.peers[envelope.From]
-	if envelope.Members[envelope.From] != n.members[envelope.From] || envelope.Members[n.slot] != n.members[n.slot] {
+	if !isComparable || envelope.Members[envelope.From] != n.members[envelope.From] || envelope.Members[n.slot] != n.members[n.slot] {
 		// The envelope is from or for a former incarnation. The reply corrects the sender.
 		sender.owesReply = true
 		return nil
 	}
 	sender.owesReply = sender.owesReply || envelope.NeedsReply
+	if !slices.EqualFunc(envelope.Members, n.members, func(reported, known Member) bool { return reported.Compare(known) <= 0 }) {
+		return nil // The report would count beside that of an occupant which the sender knows to be superseded.
+	}
 	messages := envelope.Messages
 	envelope.Messages = nil
 	sender.report, sender.reportTick = &envelope, n.tick
@@ -227,6 +235,7 @@ func (n *Node) Flush() ([]Envelope, error) {
 	n.submitRequests()
 	for n.raft != nil && n.raft.HasReady() {
 		ready := n.raft.Ready()
+		ready.Entries = n.addLeaderNonces(ready.Entries)
 		// Committed entries are durable on a quorum, so their proposers need not wait for this write.
 		if err := n.applyReady(ready); err != nil {
 			return nil, err
@@ -250,11 +259,13 @@ func (n *Node) Flush() ([]Envelope, error) {
 	for slot, envelope := range envelopes {
 		if slot != n.slot && (len(envelope.Messages) > 0 || n.peers[slot].owesReply || n.isPeerQueryDue) {
 			envelope.From, envelope.To, envelope.Members = n.slot, slot, slices.Clone(n.members)
-			envelope.Term, envelope.Position = n.log.hardState.Term, n.log.getPosition()
+			envelope.Term, envelope.IsQuerying = n.log.hardState.Term, n.raft == nil
 			envelope.IsCurrent, envelope.NeedsReply = n.isCurrent, n.isPeerQueryDue
-			if report := n.peers[slot].report; !n.isCurrent || report == nil || !report.IsCurrent || envelope.HasSnapshot {
-				envelope.CommitIndex, envelope.Terms = n.log.hardState.Commit, n.log.terms
+			var termsIndex uint64
+			if destination := n.peers[slot]; destination.report != nil && !destination.isConflictLogged && !envelope.HasSnapshot {
+				termsIndex = min(destination.report.CommitIndex, n.log.hardState.Commit)
 			}
+			n.describeLog(&envelope, termsIndex)
 			outgoing = append(outgoing, envelope)
 		}
 		n.peers[slot].owesReply, n.peers[slot].isNew = false, false
@@ -344,6 +355,7 @@ func (n *Node) packMessages(messages []*raftpb.Message, envelopes []Envelope) er
 			}
 			continue
 		}
+		message.Entries = n.addLeaderNonces(message.GetEntries())
 		data, err := proto.Marshal(message)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,6 +27,8 @@ type recovery struct {
 	isPeerQueryDue   bool
 	// caughtUpTick is when isCurrent was set.
 	caughtUpTick int
+	// initialTerm is the term in which Raft was started. This incarnation can lead only later ones.
+	initialTerm uint64
 }
 
 func (n *Node) beginPeerQuery(incarnation uint64) {
@@ -35,6 +38,17 @@ func (n *Node) beginPeerQuery(incarnation uint64) {
 	n.peers = make([]peer, len(n.members))
 	n.recovery = recovery{isPeerQueryDue: true}
 	n.isUnsaved = true
+}
+
+// selectTrustedMembers returns the occupants to adopt from envelope. Until it has completed its query, the sender may have
+// the members of an abandoned history. It is then trusted only for its own slot and for the incarnation of the receiver.
+func (n *Node) selectTrustedMembers(envelope *Envelope) []Member {
+	if !envelope.IsQuerying {
+		return envelope.Members
+	}
+	members := slices.Clone(n.members)
+	members[envelope.From], members[n.slot] = envelope.Members[envelope.From], envelope.Members[n.slot]
+	return members
 }
 
 // mergeMembers adopts each occupant in members that supersedes the known one.
@@ -86,25 +100,21 @@ func (n *Node) evaluatePeerReports() error {
 	if n.isCurrent {
 		return nil
 	}
-	var reportCount, currentCount int
+	reporters := slices.DeleteFunc(slices.Clone(n.peers), func(p peer) bool { return p.report == nil || !p.report.IsCurrent })
+	if len(reporters) <= len(n.members)/2 {
+		if reporters = slices.DeleteFunc(slices.Clone(n.peers), func(p peer) bool { return p.report == nil }); len(reporters) < len(n.members)-1 {
+			return nil
+		}
+	}
 	var term uint64
 	var recoveryPosition Position
-	for _, peer := range n.peers {
-		if peer.report == nil {
-			continue
-		}
-		reportCount++
-		if peer.report.IsCurrent {
-			currentCount++
-		}
+	for _, peer := range reporters {
 		term = max(term, peer.report.Term)
 		if recoveryPosition.isBefore(peer.report.Position) {
 			recoveryPosition = peer.report.Position
 		}
 	}
 	switch {
-	case reportCount < len(n.members)-1 && currentCount <= len(n.members)/2:
-		return nil
 	case n.raft == nil:
 		n.recoveryPosition = recoveryPosition
 		return n.startRaft(term)
@@ -121,6 +131,7 @@ func (n *Node) startRaft(highestPeerTerm uint64) (err error) {
 		state.Term, state.Vote = max(state.Term, highestPeerTerm), toRaftID(n.slot)
 		n.isUnsaved = true
 	}
+	n.initialTerm = state.Term
 	n.config.Logger.Info("queried the other coordinators", "term", state.Term, "recovery_position", n.recoveryPosition,
 		"position", n.log.getPosition())
 	n.raft, err = raft.NewRawNode(&raft.Config{

@@ -69,10 +69,13 @@ func (r *Replica) TransferLeadership(ctx context.Context, slot int) error {
 	return r.enqueueInput(ctx, func() error { r.node.TransferLeadership(slot); return nil })
 }
 
-// Deliver queues envelopes from another replica. It returns the known members, because no envelope goes
-// to the address of a member that has been replaced.
-func (r *Replica) Deliver(ctx context.Context, envelopes []Envelope) ([]Member, error) {
-	return r.GetStatus().GetMembers(), r.enqueueInput(ctx, func() error {
+// Deliver queues envelopes from another replica. After the peer state query it returns the known members, because
+// no envelope goes to the address of a member that has been replaced.
+func (r *Replica) Deliver(ctx context.Context, envelopes []Envelope) (members []Member, err error) {
+	if status := r.GetStatus(); !status.IsQuerying {
+		members = status.GetMembers()
+	}
+	return members, r.enqueueInput(ctx, func() error {
 		for _, envelope := range envelopes {
 			if err := r.node.Receive(envelope); err != nil {
 				return err

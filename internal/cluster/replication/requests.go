@@ -90,7 +90,7 @@ func (n *Node) submitRequests() {
 
 func (n *Node) applyEntry(entry *raftpb.Entry) error {
 	data := entry.GetData()
-	if len(data) == 0 {
+	if len(data) == 0 || len(data) == leaderNonceSize {
 		return nil // A leader's first entry.
 	}
 	if len(data) < len(requestID{}) {

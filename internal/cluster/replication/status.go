@@ -18,6 +18,8 @@ type Status struct {
 	// Leader is the address of the presumed leader, or empty.
 	Leader       string
 	AppliedIndex uint64
+	// IsQuerying is Envelope.IsQuerying.
+	IsQuerying bool
 	// Members is indexed by slot.
 	Members []MemberStatus
 }
@@ -50,7 +52,7 @@ func (s Status) GetAddresses() []string {
 func (n *Node) GetStatus() Status {
 	status := Status{Slot: n.slot, Term: n.log.hardState.Term, AppliedIndex: n.applied.Index, Members: make([]MemberStatus, len(n.members))}
 	leaderSlot := -1
-	if n.raft != nil {
+	if status.IsQuerying = n.raft == nil; !status.IsQuerying {
 		leaderSlot = toSlot(n.raft.BasicStatus().Lead)
 	}
 	for slot, member := range n.members {

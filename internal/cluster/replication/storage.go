@@ -69,7 +69,7 @@ type memoryLog struct {
 func newMemoryLog(state State) (*memoryLog, error) {
 	log := &memoryLog{MemoryStorage: raft.NewMemoryStorage(), confState: newConfState(len(state.Members)), hardState: state.HardState}
 	if position := state.Snapshot.Position; len(state.Terms) == 0 && position.Index > 0 { // Version 1 of Disk has no Terms.
-		state.Terms = []TermRecord{{Term: position.Term, FirstIndex: position.Index, IsPartial: true}}
+		state.Terms = []TermRecord{{Term: position.Term, FirstIndex: position.Index, IsPartial: true, IsLegacy: true}}
 	}
 	log.terms = recordTerms(state.Terms, state.Entries)
 	// A change of the commit index alone is not saved, so it may be behind the snapshot.

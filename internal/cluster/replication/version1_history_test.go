@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,6 +29,7 @@ func TestVersion1DiskContradictsOnlyAnotherHistory(t *testing.T) {
 		{Term: 3, FirstIndex: 25}:                                  true,
 		{Term: 4, FirstIndex: 10}:                                  true,
 	} {
+		record.IsLegacy = true
 		if actual := contradictsVersion1Disk(t, record, command); actual != expected {
 			t.Errorf("the contradiction with %+v is %t, expected %t", record, actual, expected)
 		}
@@ -37,9 +37,26 @@ func TestVersion1DiskContradictsOnlyAnotherHistory(t *testing.T) {
 }
 
 func TestVersion1DiskThatEndsAtItsSnapshotContradictsAnotherHistory(t *testing.T) {
-	var violation error
 	if !contradictsVersion1Disk(t, TermRecord{Term: 3, FirstIndex: 10, LeaderNonce: 2}) {
-		violation = errors.New("the disk joins a history that has reused its term")
+		t.Error("the disk joins a history that has reused its term")
 	}
-	testutil.ExpectKnownBug(t, "an earlier release's disk of an abandoned history can rejoin if its log ends at a snapshot", violation)
+	if !contradictsVersion1Disk(t, TermRecord{Term: 2, FirstIndex: 25, LeaderNonce: 2}) {
+		t.Error("the disk can win an election against a longer history with earlier terms")
+	}
+}
+
+func TestLegacyEntriesAreNotKeptForAnotherLog(t *testing.T) {
+	node := newTestNode(t, State{
+		Members: make([]Member, 1), HardState: HardState{Term: 3}, Snapshot: Snapshot{Position: Position{3, 20}},
+	})
+	node.config.SnapshotThreshold = 1 << 30
+	testutil.RequireValue(node.Flush())(t)
+	write := node.BeginSnapshot()
+	if write == nil || node.BeginSnapshot() != nil {
+		t.Fatal("the first term after the upgrade did not begin exactly one snapshot")
+	}
+	requireNoError(t, node.FinishSnapshot(testutil.RequireValue(write())(t)))
+	if _, err := node.log.Term(20); err == nil {
+		t.Error("the leader can extend any log that ends at index 20 of term 3")
+	}
 }
