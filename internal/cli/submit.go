@@ -99,6 +99,8 @@ type sourceSubmitter struct {
 	output   *reporter
 	preparer input.Preparer
 	batch    string
+	// relativePaths is the result of hashRelativePaths for all sources.
+	relativePaths map[string]digest.Hash
 	// existingCount is the number of sources whose job an earlier command had submitted.
 	existingCount atomic.Int64
 }
@@ -108,6 +110,7 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 	// After one source has found the service unreachable, the others need not wait for their own timeouts.
 	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
 	defer abortUploads(nil)
+	s.relativePaths = hashRelativePaths(sources)
 	results := make([]chan string, len(sources))
 	for index := range results {
 		results[index] = make(chan string, 1)
@@ -184,6 +187,7 @@ func (s *sourceSubmitter) identifyInput(ctx context.Context, source input.Source
 	path, pathError := filepath.Abs(source.Path)
 	identity, err := s.preparer.IdentifySource(ctx, source, prepared.Spec)
 	return api.Input{
-		Path: digest.HashBytes([]byte(path)), Settings: identity.Settings, FormerSettings: identity.FormerSettings, CheckHash: identity.CheckHash,
+		Path: digest.HashBytes([]byte(path)), RelativePath: s.relativePaths[path],
+		Settings: identity.Settings, FormerSettings: identity.FormerSettings, CheckHash: identity.CheckHash,
 	}, cmp.Or(pathError, err)
 }

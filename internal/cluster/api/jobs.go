@@ -54,6 +54,9 @@ type Submission struct {
 type Input struct {
 	// Path is the hash of the file's absolute path.
 	Path digest.Hash `json:"path"`
+	// RelativePath is zero unless one command has named several files with the job's name, valid or not. It is then the
+	// hash of the path below their common directory.
+	RelativePath digest.Hash `json:"relative_path,omitzero"`
 	// Settings is the hash of the flags that select the states and their verdicts, such as the seed and the models.
 	Settings digest.Hash `json:"settings"`
 	// FormerSettings is the Settings that a job of ledger version 3 has for the same flags.

@@ -17,7 +17,7 @@ import (
 
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks
 // decode as zero, so its log replays to the same state, and no later submission reuses its results.
-const formatVersion, oldestFormatVersion = 4, 1
+const formatVersion, oldestFormatVersion = 5, 1
 
 // version3 is the last version whose commands derive replacements, and resume all jobs of a batch or none.
 const version3 = 3

@@ -16,6 +16,8 @@ type pathSubmission struct {
 	Path      digest.Hash `json:"path"`
 	Session   string      `json:"session"`
 	IsCurrent bool        `json:"is_current,omitempty"`
+	// RelativePath is that of the api.Input.
+	RelativePath digest.Hash `json:"relative_path,omitzero"`
 }
 
 // versionKey is equal for the jobs of which one may replace another.
@@ -36,13 +38,25 @@ func (j *Job) hasSameCheck(other *Job) bool {
 // listSubmissions returns a copy of the job's submissions, the oldest first.
 func (j *Job) listSubmissions() []pathSubmission {
 	if len(j.Submissions) == 0 {
-		return []pathSubmission{{j.Input.Path, j.Session, j.ReplacedBy == ""}}
+		return []pathSubmission{{j.Input.Path, j.Session, j.ReplacedBy == "", j.Input.RelativePath}}
 	}
 	return slices.Clone(j.Submissions)
 }
 
 func hasSubmission(submissions []pathSubmission, path digest.Hash, session string) bool {
 	return slices.ContainsFunc(submissions, func(s pathSubmission) bool { return s.Path == path && s.Session == session })
+}
+
+// findRelativePath returns the RelativePath of a current submission of path, or zero.
+func (l *Ledger) findRelativePath(key versionKey, path digest.Hash) digest.Hash {
+	for _, record := range l.jobVersions[key] {
+		for _, submission := range record.listSubmissions() {
+			if submission.IsCurrent && submission.Path == path && submission.RelativePath != (digest.Hash{}) {
+				return submission.RelativePath
+			}
+		}
+	}
+	return digest.Hash{}
 }
 
 // resubmitJob renews the retention of an existing job, and makes it the current one of input.
@@ -53,7 +67,7 @@ func (l *Ledger) resubmitJob(record *Job, input api.Input, session string) {
 		return // A delayed duplicate must not undo a later submission.
 	}
 	record.Submissions = nil
-	for index, submission := range append(submissions, pathSubmission{path, session, true}) {
+	for index, submission := range append(submissions, pathSubmission{path, session, true, cmp.Or(input, record.Input).RelativePath}) {
 		if index == 0 || submission.IsCurrent || index > len(submissions)-recentSubmissionCount {
 			record.Submissions = append(record.Submissions, submission)
 		}
@@ -67,28 +81,28 @@ func (l *Ledger) resubmitJob(record *Job, input api.Input, session string) {
 
 // replaceJobs records that session has submitted record in place of the current submissions of other sessions with the same
 // settings and path. Without any, the input is taken for a moved file. It then replaces the other paths of its own job and,
-// unless that was current, the jobs with its check.
+// unless that was current, the jobs with its check. A move keeps the RelativePath.
 func (l *Ledger) replaceJobs(record *Job, session string, wasCurrent bool) {
 	if !record.isReplaceable() {
 		return
 	}
-	if !l.replaceSubmissions(record, session, func(_ *Job, path digest.Hash) bool { return path == record.Input.Path }) {
-		l.replaceSubmissions(record, session, func(other *Job, _ digest.Hash) bool {
-			return other == record || !wasCurrent && record.hasSameCheck(other)
+	if !l.replaceSubmissions(record, session, func(_ *Job, submission pathSubmission) bool { return submission.Path == record.Input.Path }) {
+		l.replaceSubmissions(record, session, func(other *Job, submission pathSubmission) bool {
+			return submission.RelativePath == record.Input.RelativePath && (other == record || !wasCurrent && record.hasSameCheck(other))
 		})
 	}
 }
 
 // replaceSubmissions replaces the selected current submissions that have the settings of record and a path that session has
 // not submitted for their job. It reports whether there was one.
-func (l *Ledger) replaceSubmissions(record *Job, session string, isSelected func(*Job, digest.Hash) bool) (hasReplaced bool) {
+func (l *Ledger) replaceSubmissions(record *Job, session string, isSelected func(*Job, pathSubmission) bool) (hasReplaced bool) {
 	for _, other := range l.jobVersions[record.getVersionKey()] {
 		if settings := other.Input.Settings; other.ReplacedBy != "" || settings != record.Input.Settings && settings != record.Input.FormerSettings {
 			continue
 		}
 		submissions := other.listSubmissions()
 		for index, submission := range submissions {
-			if submission.IsCurrent && isSelected(other, submission.Path) && !hasSubmission(submissions, submission.Path, session) {
+			if submission.IsCurrent && isSelected(other, submission) && !hasSubmission(submissions, submission.Path, session) {
 				submissions[index].IsCurrent, other.Submissions, hasReplaced = false, submissions, true
 			}
 		}

@@ -1,26 +1,34 @@
 package ledger
 
 import (
-	"fmt"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/test/testutil"
+	"lakemoor.example/crashcut/internal/base/digest"
 )
+
+// submitSibling is submitInput for a command that names several files "save".
+func (l *testLedger) submitSibling(session string, path, relativePath, content byte) string {
+	command := newInputSubmit(session, path, content)
+	command.Submit.Request.Submissions[0].Input.RelativePath = digest.Hash{relativePath}
+	return l.applyCommand(command).Submitted[0].JobID
+}
 
 func TestInputAtAFormerPathKeepsItsFailedSibling(t *testing.T) {
 	l := newTestLedger(t)
-	l.finishJob(l.submitInput("first", 1, 1), failedSummary)
-	l.finishJob(l.submitInput("first", 2, 2), report.Summary{})
+	failed, passed := l.finishJob(l.submitSibling("first", 1, 1, 1), failedSummary), l.submitSibling("first", 2, 2, 2)
+	l.submitSibling("second", 1, 1, 1)
+	added := l.submitSibling("second", 3, 3, 3)
+	l.submitInput("third", 2, 2)
+	l.requireBatch(failed, passed, added)
+}
+
+func TestSiblingThatIsEditedAloneKeepsItsRelativePath(t *testing.T) {
+	l := newTestLedger(t)
+	l.submitSibling("first", 1, 1, 1)
 	l.submitInput("second", 1, 1)
-	l.finishJob(l.submitInput("second", 3, 3), report.Summary{})
-	failed := l.Jobs[0]
-	if failed.ReplacedBy != "" {
-		t.Fatalf("job %s replaced the failed job of its own session", failed.ReplacedBy)
-	}
-	var violation error
-	if l.submitInput("third", 2, 2); failed.ReplacedBy != "" {
-		violation = fmt.Errorf("job %s of path 2 replaced the failed job of path 1", failed.ReplacedBy)
-	}
-	testutil.ExpectKnownBug(t, "an input whose path has no current job in the batch replaces a failed sibling with the same check", violation)
+	l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
+	edited := l.submitInput("third", 1, 2)
+	sibling := l.submitInput("fourth", 2, 3)
+	l.requireBatch(edited, sibling)
+	l.requireBatch(sibling, l.submitSibling("moved", 3, 1, 4))
 }

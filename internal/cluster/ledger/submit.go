@@ -62,6 +62,9 @@ func (s Submit) getJobID(index int) string {
 func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect Effect) {
 	effect.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
 	for index, submission := range submit.Request.Submissions {
+		if input := &submission.Input; input.RelativePath == (digest.Hash{}) {
+			input.RelativePath = l.findRelativePath(versionKey{submit.Developer, submit.Request.Batch, submission.Name}, input.Path)
+		}
 		id := submit.getJobID(index)
 		rejection, existing := submit.Rejections[index], l.jobsByID[id]
 		record := existing
