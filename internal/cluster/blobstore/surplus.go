@@ -21,8 +21,9 @@ func (s *Service) removeSurplusCopies(ctx context.Context, isLive map[digest.Has
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.MaintenanceInterval+statusTimeout) // The next repair must not wait long.
 	defer cancel()
-	nodes := s.getNodes()
-	cannotConfirm := func(owner string) bool { return owner == s.config.Address || !slices.Contains(responsiveNodes, owner) }
+	nodes := slices.DeleteFunc(slices.Clone(s.getNodes()), func(node string) bool {
+		return node != s.config.Address && !slices.Contains(responsiveNodes, node) // As in repairCopies, it owns nothing.
+	})
 	var group errgroup.Group
 	group.SetLimit(maximumConcurrentBlobs)
 	for hash := range isLive {
@@ -30,7 +31,7 @@ func (s *Service) removeSurplusCopies(ctx context.Context, isLive map[digest.Has
 			continue
 		}
 		owners := s.client.getOwners(rendezvous.RankNodes(hash, nodes))
-		if len(owners) < targetCopyCount || slices.ContainsFunc(owners, cannotConfirm) {
+		if len(owners) < targetCopyCount || slices.Contains(owners, s.config.Address) {
 			continue
 		}
 		lacksCopy := func(owner string) bool {

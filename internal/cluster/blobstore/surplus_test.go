@@ -1,12 +1,10 @@
 package blobstore
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSurplusCopyIsRemovedWhileAnOwnerIsDead(t *testing.T) {
@@ -25,11 +23,7 @@ func TestSurplusCopyIsRemovedWhileAnOwnerIsDead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var violation error
-	if copyCount := cluster.countCopies(hash); copyCount < targetCopyCount {
-		t.Fatalf("the blob has %d copies, expected at least %d", copyCount, targetCopyCount)
-	} else if copyCount > targetCopyCount {
-		violation = fmt.Errorf("the responsive nodes have %d copies, expected %d", copyCount, targetCopyCount)
+	if copyCount := cluster.countCopies(hash); copyCount != targetCopyCount {
+		t.Errorf("the responsive nodes have %d copies, expected %d", copyCount, targetCopyCount)
 	}
-	testutil.ExpectKnownBug(t, "the extra copies of an outage stay while one of a blob's storage nodes is dead", violation)
 }
