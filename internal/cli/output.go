@@ -243,8 +243,13 @@ func writeJSON(output io.Writer, batch render.Batch, baseline []report.Report) e
 				}
 			}
 		}
-		for _, finding := range jobReport.Findings {
-			if risk, exists := batch.Risks[finding.GetAcceptanceID()]; exists {
+		line.Findings = slices.Clone(line.Findings)
+		for index, finding := range jobReport.Findings {
+			acceptance := jobReport.GetAcceptance(finding)
+			if acceptance.IsBound {
+				line.Findings[index].AcceptanceID = acceptance.ID
+			}
+			if risk, exists := batch.Risks.FindRisk(acceptance); exists {
 				line.AcceptedRisks = append(line.AcceptedRisks, jsonRisk{risk, finding.FailedStates})
 			}
 		}

@@ -122,6 +122,9 @@ func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], 
 			examples = []finding.Example{{Cause: *cause}}
 		}
 		partial.Files = finding.SelectFiles(t.graph, examples, []task.Failure{failures[key]}, t.persistNodes)
+		if cause := key.explanation.Cause; cause != nil {
+			partial.IsAmbiguous = finding.IsAmbiguous(t.graph, failures[key], []finding.Cause{*cause}, partial.Files)
+		}
 		t.summary.Merge(report.Summary{States: report.States{Failed: partial.FailedStates}, Findings: report.Findings{partial}})
 	}
 	for limit, limitCount := range limitCounts {

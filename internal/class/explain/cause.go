@@ -43,6 +43,11 @@ func (e *explainer) buildFinding(c *cause) *report.Finding {
 		e.table.VisitLiterals(e.table.Or(c.guards...), func(node persistence.Node, _ bool) { dependencies = append(dependencies, node) })
 	}
 	result.Files = finding.SelectFiles(e.graph, examples, c.failures, dependencies)
+	causes := []finding.Cause{c.first.Cause}
+	for _, x := range examples {
+		causes = append(causes, x.Cause)
+	}
+	result.IsAmbiguous = finding.IsAmbiguous(e.graph, c.first.failure, causes, result.Files)
 	return &result
 }
 

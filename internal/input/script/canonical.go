@@ -16,7 +16,12 @@ type global struct{ fileName, name string }
 // FormatReachableCode returns the canonical form of the top-level statements that the given globals of
 // the main file depend on, or "" if the script binds none of them. Comments, layout, file names and the
 // order of function definitions do not change the result.
-func (s *Script) FormatReachableCode(names ...string) string {
+func (s *Script) FormatReachableCode(names ...string) string { return s.formatCode(names, false) }
+
+// FormatUndocumentedCode is FormatReachableCode without docstrings and print statements.
+func (s *Script) FormatUndocumentedCode(names ...string) string { return s.formatCode(names, true) }
+
+func (s *Script) formatCode(names []string, omitsDocumentation bool) string {
 	isReachable := s.findReachableStatements(names)
 	var definitions, others []string
 	for _, name := range slices.Sorted(maps.Keys(s.files)) {
@@ -27,9 +32,9 @@ func (s *Script) FormatReachableCode(names ...string) string {
 			switch statement.(type) {
 			case *syntax.LoadStmt:
 			case *syntax.DefStmt:
-				definitions = append(definitions, formatCanonically(statement))
+				definitions = append(definitions, formatSyntaxTree(statement, omitsDocumentation, false))
 			default:
-				others = append(others, formatCanonically(statement))
+				others = append(others, formatSyntaxTree(statement, omitsDocumentation, false))
 			}
 		}
 	}
@@ -58,30 +63,16 @@ func (s *Script) listStrings(names []string, omitsMessages bool) (literals []str
 	return literals
 }
 
-// ListReachableLogic returns the result of ListReachableStrings, and the canonical form of each of those statements with hasLogic,
-// without its docstrings and messages. Numbers outside functions, such as sizes and rank counts, do not change the result.
+// ListReachableLogic returns the result of ListReachableStrings, and the canonical form of each of those statements without its
+// docstrings and messages. Any constant can select other behavior, so it omits only the number of ranks.
 func (s *Script) ListReachableLogic(names ...string) []string {
 	parts := s.ListReachableStrings(names...)
-	for statement := range s.findReachableStatements(names) {
-		if hasLogic(statement) {
-			parts = append(parts, formatSyntaxTree(statement, true))
+	for statement := range s.IncludeIndirectWrites().findReachableStatements(names) {
+		if _, isLoad := statement.(*syntax.LoadStmt); !isLoad && !slices.Equal(listWrittenNames(statement), []string{"ranks"}) {
+			parts = append(parts, formatSyntaxTree(statement, true, true))
 		}
 	}
 	return parts
-}
-
-// hasLogic reports whether statement contains a function or a Boolean constant.
-func hasLogic(statement syntax.Stmt) (isFound bool) {
-	syntax.Walk(statement, func(node syntax.Node) bool {
-		switch node := node.(type) {
-		case *syntax.DefStmt, *syntax.LambdaExpr:
-			isFound = true
-		case *syntax.Ident:
-			isFound = isFound || node.Name == "True" || node.Name == "False"
-		}
-		return !isFound
-	})
-	return isFound
 }
 
 // isDocumentation reports whether node is a docstring or a print statement.
@@ -212,13 +203,11 @@ func listVariables(root syntax.Node) (names []string) {
 	return names
 }
 
-// formatCanonically returns the syntax tree of statement as an S-expression.
-func formatCanonically(statement syntax.Stmt) string { return formatSyntaxTree(statement, false) }
-
-func formatSyntaxTree(statement syntax.Stmt, omitsMessages bool) string {
+// formatSyntaxTree returns the syntax tree of statement as an S-expression.
+func formatSyntaxTree(statement syntax.Stmt, omitsDocumentation, omitsMessages bool) string {
 	var text strings.Builder
 	syntax.Walk(statement, func(node syntax.Node) bool {
-		if omitsMessages && isDocumentation(node) {
+		if omitsDocumentation && isDocumentation(node) {
 			return false
 		}
 		if omitsMessages && isCallOf(node, "fail") {

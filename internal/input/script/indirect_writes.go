@@ -9,7 +9,7 @@ import (
 )
 
 // IncludeIndirectWrites returns a script in which a global also depends on each top-level statement that may modify it
-// through a function, an alias or an argument. Finding IDs derive from the narrower analysis of s.
+// through a function, an alias or an argument. The site prefixes of finding IDs derive from the narrower analysis of s.
 func (s *Script) IncludeIndirectWrites() *Script {
 	return &Script{main: s.main, files: s.files, indexWriters: sync.OnceValue(func() map[global][]syntax.Stmt {
 		writers := s.findWriters()

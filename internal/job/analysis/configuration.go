@@ -16,9 +16,6 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// otherBuild has in Items the hash of the build that recorded the trace, if that is not the job's target.
-const otherBuild report.CoverageKind = "other_build"
-
 // earlierTraceFormat marks a trace of version 1 on a model whose rules have changed since.
 const earlierTraceFormat report.CoverageKind = "earlier_trace_format"
 
@@ -58,7 +55,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		summary.AddCoverage(finding.ListExecutionCoverage(recorded)...)
 		if recorded.Target != configuration.Target {
 			const text = "the target supplied only recovery and the oracle; the calls before the crash are those of the build"
-			summary.AddCoverage(report.CoverageEntry{Kind: otherBuild, Text: text, Items: []string{recorded.Target}})
+			summary.AddCoverage(report.CoverageEntry{Kind: report.OtherBuild, Text: text, Items: []string{recorded.Target}})
 		}
 	}
 	for _, server := range recorded.Servers {

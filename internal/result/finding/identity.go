@@ -94,7 +94,7 @@ func bindCause(t *trace.Trace, causeID string) identity {
 func BindToWorkload(t *trace.Trace, found *report.Finding) {
 	found.ID, found.Engine4ID = bindCause(t, found.GetFormerID()).id, ""
 	if found.Layer == string(task.Application) {
-		found.ID = bindRestart(t, found.ID)
+		found.ID = bindScope(t, found.ID, script.ParseWorkload(t.Workload).ListReachableLogic("run", "restart"))
 	}
 }
 
@@ -120,7 +120,15 @@ func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string)
 	getPattern := findConstantNames(t).getPattern
 	role, s := selectFaultySide(g, o)
 	if s.event == nil {
-		return bindCause(t, hashFields(prefix, []string{digest.HashBytes(t.Checker).String(), source.FormatReachableCode("check")}))
+		identifyCheck := func(code string) identity {
+			return bindCause(t, hashFields(prefix, []string{digest.HashBytes(t.Checker).String(), code}))
+		}
+		result, former := identifyCheck(source.FormatUndocumentedCode("check")), identifyCheck(source.FormatReachableCode("check"))
+		if result == former || t.KeepsFormerFindings {
+			return former
+		}
+		result.formerID, result.engine4ID = former.causeID, former.id
+		return result
 	}
 	if !hasSourceLine(t, s.call) {
 		// Without source lines, one side cannot tell two mistakes on one file apart, and base names stand for the code site.
@@ -186,7 +194,8 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 		engine4ID: hashCall(formerPosition, findEngine4ConstantNames(t)),
 	}
 	if role == earlyRole && o.first.event != nil {
-		result.id = bindScope(t, result.id, listOvertakenChanges(t, call))
+		changes, _ := listOvertakenChanges(t, call)
+		result.id = bindScope(t, result.id, changes)
 	}
 	return result
 }

@@ -21,8 +21,8 @@ func bindScope(t *trace.Trace, id string, scope []string) string {
 }
 
 // listOvertakenChanges describes each change that the workload first makes after early, or on another rank with no barrier
-// between them. Further steps and ranks repeat those changes, and so add nothing.
-func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) {
+// between them. Further steps and ranks repeat those changes, and so add nothing. It also returns a call for each change.
+func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string, calls []*trace.Call) {
 	// epochs[index] is the number of barriers that the rank of t.Calls[index] has entered before it.
 	epochs, barrierCounts := make([]int, len(t.Calls)), map[int32]int{}
 	start, isOwnSite := 0, map[int32]bool{}
@@ -67,9 +67,31 @@ func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string) 
 				offset = source.FormatConstantOffset(t.Sites[call.Site].ListFrames()[0])
 			}
 			isChecked := slices.ContainsFunc(checkedNames, func(name string) bool { return len(name) > 1 && strings.HasSuffix(filePath, name) })
-			changes = append(changes, fmt.Sprintln(key.name, key.pattern, offset, isChecked))
+			changes, calls = append(changes, fmt.Sprintln(key.name, key.pattern, offset, isChecked)), append(calls, call)
 		}
 		isVisited[key] = true
 	}
-	return changes
+	for _, call := range listUnawaitedCalls(t, early, epochs, epochs[start]) {
+		changes, calls = append(changes, "unawaited "+getPattern(renames.getFinalName(call.Path, call.Begin))), append(calls, call)
+	}
+	return changes, calls
+}
+
+// listUnawaitedCalls returns the changes and file syncs of other ranks in epoch, which is that of early, at the lines that the
+// rank of early has run before it. A rank that makes its own copy of early for another path is independent, and has none.
+func listUnawaitedCalls(t *trace.Trace, early *trace.Call, epochs []int, epoch int) (calls []*trace.Call) {
+	isEarlierSite, copyPaths := map[int32]bool{}, map[int32]string{}
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		if isSameSite(call, early) {
+			copyPaths[call.Rank] = cmp.Or(copyPaths[call.Rank], getRenamedPath(call), call.Path)
+		} else if call.Begin != trace.None && call.Parent == trace.None && epochs[index] == epoch && (GetSyncName(call) != "" || call.Name == "fsync") {
+			isEarlierSite[call.Site] = isEarlierSite[call.Site] || call.Rank == early.Rank && call.Begin < early.Begin
+			calls = append(calls, call)
+		}
+	}
+	return slices.DeleteFunc(calls, func(call *trace.Call) bool {
+		copyPath, hasCopy := copyPaths[call.Rank]
+		return call.Rank == early.Rank || !isEarlierSite[call.Site] || hasCopy && copyPath != copyPaths[early.Rank]
+	})
 }

@@ -3,6 +3,7 @@ package render
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -144,15 +145,19 @@ func (b Batch) formatTags(findingID, layer string, change triage.Change) []strin
 	return tags
 }
 
+// isAccepted reports whether each job with the finding has an entry for it.
 func (b Batch) isAccepted(findingID string) bool {
+	isAccepted := b.Risks.IsAccepted(findingID)
 	for _, jobReport := range b.Reports {
 		for index := range jobReport.Findings {
 			if finding := &jobReport.Findings[index]; finding.ID == findingID {
-				return b.Risks.IsAccepted(finding.GetAcceptanceID())
+				if isAccepted = b.Risks.AcceptsFinding(jobReport, *finding); !isAccepted {
+					return false
+				}
 			}
 		}
 	}
-	return b.Risks.IsAccepted(findingID)
+	return isAccepted
 }
 
 // DescribeFinding returns what broke, why, how to fix it and how to reproduce it.
@@ -165,9 +170,10 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	}
 	if finding.Workload != nil {
 		add("Workload", EscapeText(finding.Workload.Name)+", the smallest that fails; --witness-directory saves its script")
-		if jobReport.Status == report.Complete {
-			add("Acceptance ID", finding.AcceptanceID)
-		}
+	}
+	acceptance := jobReport.GetAcceptance(finding)
+	if acceptance.ID != finding.ID && jobReport.Status == report.Complete {
+		add("Acceptance ID", acceptance.ID)
 	}
 	add("Files", EscapeText(formatList(finding.Files, maximumListedFiles)))
 	add("Damage", strings.TrimSpace(finding.Message))
@@ -194,11 +200,13 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	} else if jobReport.Status == report.Complete {
 		add("Failed states", "counted under another finding that covers them too")
 	}
-	if risk, exists := b.Risks[finding.GetAcceptanceID()]; exists && risk.IsExpired {
+	if risk, exists := b.Risks.FindRisk(acceptance); exists && risk.IsExpired {
 		add("Risk", fmt.Sprintf("the acceptance expired after %s: %s", risk.Expiry, risk.Reason))
 	} else if exists {
 		add("Risk", fmt.Sprintf("accepted until %s: %s", risk.Expiry, risk.Reason))
 		add("Unchecked", "states with no verdict past this failure, and no second crash: "+formatFailedCount(jobReport, finding.FailedStates))
+	} else if slices.ContainsFunc(slices.Collect(maps.Keys(b.Risks)), acceptance.SharesFinding) {
+		add("Risk", "not accepted: different bugs can have this ID, and no entry has an Acceptance ID with the same code or the same damage")
 	}
 	if b.GetReplayCommand != nil {
 		add("Replay", b.GetReplayCommand(jobReport, finding))

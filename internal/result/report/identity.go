@@ -15,7 +15,7 @@ func (f Finding) GetCauseID() string { return cmp.Or(f.CauseID, f.ID) }
 // GetFormerID returns the ID that the finding has in a report of engine version 3.
 func (f Finding) GetFormerID() string { return cmp.Or(f.FormerID, f.GetCauseID()) }
 
-// GetAcceptanceID returns the ID that an accepted risk must name.
+// GetAcceptanceID returns the ID from which Summary.GetAcceptance starts.
 func (f Finding) GetAcceptanceID() string { return cmp.Or(f.AcceptanceID, f.ID) }
 
 func addIDs(a, b string) string {

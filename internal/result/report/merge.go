@@ -134,7 +134,7 @@ func mergeFindings(a, b Finding) Finding {
 	if a.AcceptanceID+b.AcceptanceID != "" {
 		best.AcceptanceID = addIDs(a.AcceptanceID, b.AcceptanceID)
 	}
-	best.FailedStates = a.FailedStates.Add(b.FailedStates)
+	best.FailedStates, best.IsAmbiguous = a.FailedStates.Add(b.FailedStates), a.IsAmbiguous || b.IsAmbiguous
 	best.Files, best.OtherIDs = uniteStrings(a.Files, b.Files), uniteStrings(a.OtherIDs, b.OtherIDs)
 	return best
 }
@@ -176,7 +176,7 @@ func compareDescriptions(a, b Finding) int {
 
 func encodeDescription(finding Finding) []byte {
 	finding.FailedStates, finding.Files = Count{}, nil
-	finding.AcceptanceID, finding.OtherIDs = "", nil
+	finding.AcceptanceID, finding.OtherIDs, finding.IsAmbiguous = "", nil, false
 	encoded, err := finding.MarshalJSON()
 	if err != nil {
 		panic(err) // A Finding holds only strings and integers.

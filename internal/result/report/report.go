@@ -64,7 +64,10 @@ type Finding struct {
 	CauseID string `json:"cause_id,omitempty"`
 	// AcceptanceID is set in a suite, whose findings have the CauseID as their ID. It is the sum of the IDs of all
 	// executions with the cause, so a further bug at the same code site changes it. It grows like FailedStates.
+	// A printed report has the result of Summary.GetAcceptance instead.
 	AcceptanceID string `json:"acceptance_id,omitempty"`
+	// IsAmbiguous means that the finding of an application involves more than ID names, so that another mistake can have that ID.
+	IsAmbiguous bool `json:"is_ambiguous,omitempty"`
 	// FormerID is empty if GetFormerID returns CauseID.
 	FormerID string `json:"former_id,omitempty"`
 	// Engine4ID is the ID in a report of engine version 4. It is empty if it has the site prefix of ID.

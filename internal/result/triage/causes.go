@@ -3,6 +3,7 @@ package triage
 import (
 	"cmp"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -45,8 +46,9 @@ type Cause struct {
 
 // occurrence is a finding of the job at jobIndex in its batch.
 type occurrence struct {
-	jobIndex                         int
-	jobName, findingID, acceptanceID string
+	jobIndex           int
+	jobName, findingID string
+	acceptance         report.Acceptance
 }
 
 // ListFindingIDs returns the IDs that the cause has in the jobs called jobName.
@@ -122,26 +124,38 @@ func listWithoutRegressions(reports []report.Report, earlierByName map[string][]
 	return reports
 }
 
-// hasFurtherDamage reports whether predecessors have the call at fault of finding only under other IDs, and none of those
-// findings has its title and all its files.
+// hasFurtherDamage reports whether predecessors have the cause of found, but no finding that covers its damage.
 func hasFurtherDamage(found report.Finding, predecessors []report.Report) (isFurther bool) {
 	for _, predecessor := range predecessors {
 		for _, other := range predecessor.Findings {
-			if !report.IsSameSite(other.ID, found.ID) {
+			if !report.IsSameSite(other.ID, found.ID) && other.GetCauseID() != found.GetCauseID() {
 				continue
 			}
-			isDamaged := map[string]bool{}
-			for _, file := range other.Files {
-				isDamaged[finding.GetPathPattern(file)] = true
-			}
-			hasOtherFile := slices.ContainsFunc(found.Files, func(file string) bool { return !isDamaged[finding.GetPathPattern(file)] })
-			if other.ID == found.ID || !hasOtherFile && other.Title == found.Title {
+			if coversDamage(other, found) {
 				return false
 			}
 			isFurther = true
 		}
 	}
 	return isFurther
+}
+
+// coversDamage reports whether earlier, which has the cause of found, has an ID that describes found, or all its files.
+func coversDamage(earlier, found report.Finding) bool {
+	if slices.Contains([]string{found.ID, found.GetFormerID(), found.Engine4ID}, earlier.ID) && !found.IsAmbiguous {
+		return true
+	}
+	getPattern := finding.GetPathPattern
+	if !report.IsSameSite(earlier.ID, found.ID) { // Another name of a directory changes the whole ID.
+		getPattern = func(file string) string { return path.Base(finding.GetPathPattern(file)) }
+	} else if earlier.ID != found.ID && earlier.Title != found.Title {
+		return false
+	}
+	isDamaged := map[string]bool{}
+	for _, file := range earlier.Files {
+		isDamaged[getPattern(file)] = true
+	}
+	return !slices.ContainsFunc(found.Files, func(file string) bool { return !isDamaged[getPattern(file)] })
 }
 
 // findingIndex holds the IDs of some findings.
@@ -236,7 +250,7 @@ func collectCauses(reports []report.Report, classify func(report.Report, report.
 				cause.Jobs = append(cause.Jobs, jobReport.Name)
 			}
 			cause.Reason, cause.FindingIDs = cmp.Or(cause.Reason, reason), append(cause.FindingIDs, finding.ID)
-			cause.occurrences = append(cause.occurrences, occurrence{jobIndex, jobReport.Name, finding.ID, finding.GetAcceptanceID()})
+			cause.occurrences = append(cause.occurrences, occurrence{jobIndex, jobReport.Name, finding.ID, jobReport.GetAcceptance(finding)})
 			causes[key] = cause
 		}
 	}

@@ -49,6 +49,15 @@ func (r Risks) IsAcceptancePending(jobReport report.Report) bool {
 
 // HasUnacceptedFinding reports whether a job has a finding that is known not to be an accepted risk.
 func (r Risks) HasUnacceptedFinding(jobReport report.Report) bool {
-	return !r.IsAcceptancePending(jobReport) &&
-		slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.IsAccepted(finding.GetAcceptanceID()) })
+	return !r.IsAcceptancePending(jobReport) && slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool {
+		if len(r) > 0 && jobReport.Status != report.Complete { // The damage may yet grow to that of an entry.
+			acceptance := jobReport.GetAcceptance(finding)
+			for id := range r {
+				if id != finding.ID && r.IsAccepted(id) && acceptance.SharesFinding(id) {
+					return false
+				}
+			}
+		}
+		return !r.AcceptsFinding(jobReport, finding)
+	})
 }

@@ -34,11 +34,32 @@ func (r Risks) IsAccepted(findingID string) bool {
 	return exists && !risk.IsExpired
 }
 
+// FindRisk returns the entry that names acceptance, preferably one that has not expired.
+func (r Risks) FindRisk(acceptance report.Acceptance) (found Risk, exists bool) {
+	for id, risk := range r {
+		if acceptance.IsNamedBy(id) && (!exists || risk.Expiry+id > found.Expiry+found.FindingID) {
+			found, exists = risk, true
+		}
+	}
+	return found, exists
+}
+
+// AcceptsFinding reports whether a finding of jobReport has an entry that has not expired.
+func (r Risks) AcceptsFinding(jobReport report.Report, finding report.Finding) bool {
+	if len(r) == 0 {
+		return false
+	}
+	risk, exists := r.FindRisk(jobReport.GetAcceptance(finding))
+	return exists && !risk.IsExpired
+}
+
 // ListUnusedIDs returns the sorted IDs of the entries that match none of causes.
 func (r Risks) ListUnusedIDs(causes []Cause) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(id string) bool {
 		return slices.ContainsFunc(causes, func(cause Cause) bool {
-			return cause.Change != Unverified && slices.ContainsFunc(cause.occurrences, func(o occurrence) bool { return o.acceptanceID == id })
+			return cause.Change != Unverified && slices.ContainsFunc(cause.occurrences, func(o occurrence) bool {
+				return o.acceptance.IsNamedBy(id) || cause.Change == Fixed && o.acceptance.SharesFinding(id)
+			})
 		})
 	})
 }
@@ -48,11 +69,12 @@ func (r Risks) ListUnusedIDs(causes []Cause) []string {
 func (r Risks) ListReplacements(reports []report.Report) (replacements []string) {
 	for _, jobReport := range reports {
 		for _, finding := range jobReport.Findings {
-			newID := finding.GetAcceptanceID()
+			acceptance := jobReport.GetAcceptance(finding)
 			for id := range r {
-				isReplaced := id == finding.GetFormerID() || id == finding.Engine4ID || report.IsSameSite(id, newID)
-				if isReplaced && r.IsAccepted(id) && !r.IsAccepted(newID) {
-					replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", id, newID, finding.Title))
+				isReplaced := id == finding.GetFormerID() || id == finding.Engine4ID || report.IsSameSite(id, finding.GetAcceptanceID()) ||
+					acceptance.SharesFinding(id)
+				if isReplaced && r.IsAccepted(id) && !r.AcceptsFinding(jobReport, finding) {
+					replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", id, acceptance.ID, finding.Title))
 				}
 			}
 		}

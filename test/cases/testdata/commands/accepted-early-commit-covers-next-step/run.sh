@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # In a loop, an accepted late preview accepts a commit that is one step early (status 0, `known`).
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # A docstring in `check` changes the ID of a finding without a call at fault.
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2

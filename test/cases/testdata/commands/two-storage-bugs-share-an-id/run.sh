@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the harness fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || { echo "HARNESS FAILURE: mktemp failed"; exit 2; }
@@ -18,6 +17,10 @@ cd "$work_directory" || fail_harness "cannot enter $work_directory"
 run_crashcut check -q "$input_directory/overwrite.star" >/dev/null || fail_harness "control: the unchanged stripefs does not pass"
 run_crashcut check -q "$input_directory/overwrite.star" --target ./one-server-skips-fsync >first.txt; [ $? = 1 ] || fail_harness "the first bug is not found"
 grep -oE '^  [0-9a-f]{12} \[' first.txt | cut -c3-14 | sed 's/$/ 2999-12-31 storage3 holds only scratch data./' >risks.txt
+sed -nE 's/^ *Acceptance ID +(.*)/\1 2999-12-31 storage3 holds only scratch data./p' first.txt >>risks.txt
+run_crashcut check -q "$input_directory/overwrite.star" --target ./one-server-skips-fsync --seed 5 --accepted-risks risks.txt >/dev/null || report_bug "another seed is not accepted"
+{ cat one-server-skips-fsync; echo; } >rebuilt && chmod +x rebuilt
+run_crashcut check -q "$input_directory/overwrite.star" --target ./rebuilt --accepted-risks risks.txt >/dev/null || report_bug "another build with the same bug is not accepted"
 run_crashcut check -q "$input_directory/overwrite.star" --target ./overwrite-stays-clean >/dev/null; [ $? = 1 ] || fail_harness "the second bug is not found"
 run_crashcut check -q "$input_directory/overwrite.star" --target ./overwrite-stays-clean --accepted-risks risks.txt >second.txt; status=$?
 grep -E '^[A-Z]|^  [0-9a-f]{12}|Crash' first.txt second.txt

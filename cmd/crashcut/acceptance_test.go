@@ -1,0 +1,66 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+const syncedWriteFunction = `
+def write_synced(io, path, data):
+    file = io.create(path, stripe_count = 1)
+    io.write(file, 0, data)
+    io.fsync(file)
+    io.fsync_dir("/")
+`
+
+// pointerScript announces each step before its preview exists.
+const pointerScript = syncedWriteFunction + `
+lead = 0
+def run(io, rank):
+    for step in range(3):
+        write_synced(io, "/state.%d" % step, "state")
+        write_synced(io, "/latest.tmp", str(min(2, step + lead)))
+        io.rename("/latest.tmp", "/latest")
+        write_synced(io, "/preview.%d" % step, "preview")
+def check(io):
+    if io.exists("/latest"):
+        step = int(str(io.read_file("/latest")))
+        io.expect("/preview.%d" % step, 0, "preview")
+        io.expect("/state.%d" % step, 0, "state")
+`
+
+// barrierScript waits for the states of all ranks, but not for their previews.
+const barrierScript = syncedWriteFunction + `
+ranks = 2
+def run(io, rank):
+    write_synced(io, "/state.%d" % rank, "state")
+    io.barrier()
+    write_synced(io, "/preview.%d" % rank, "preview")
+    if rank == 0:
+        io.close(io.create("/COMMIT"))
+def check(io):
+    for rank in range(ranks if io.exists("/COMMIT") else 0):
+        io.expect("/preview.%d" % rank, 0, "preview")
+        io.expect("/state.%d" % rank, 0, "state")
+`
+
+func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
+	for name, test := range map[string]struct{ source, old, replacement string }{
+		"pointer one step early": {pointerScript, "lead = 0", "lead = 1"},
+		"deleted barrier":        {barrierScript, "io.barrier()", "pass"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			w.writeFile("a.star", test.source)
+			var risks strings.Builder
+			for _, found := range w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings {
+				risks.WriteString(found.ID + " 2999-01-01 The preview is optional.\n")
+			}
+			w.writeFile("risks.txt", risks.String())
+			w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--seed", "7")
+			w.writeFile("a.star", strings.Replace(test.source, test.old, test.replacement, 1))
+			result := w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
+			w.requireSubstrings(result.stderr, " is now ")
+		})
+	}
+}

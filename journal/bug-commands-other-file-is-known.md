@@ -1,0 +1,8 @@
+# A regression is `known`, and a docstring changes an ID
+
+Found by an independent test of e3184c9. The tests are in `test/cases/testdata/commands`.
+
+- `other-file-behind-same-mark-is-known`: files were compared only between findings with one ID prefix, and the moved `unlink` had changed
+  it. They are now compared for every earlier finding of the job with the cause, by base name if the prefix differs.
+- `docstring-in-check-changes-id`: a finding without a call at fault hashed the whole `check`. Docstrings and `print` are now omitted.
+  Such an ID changes once, and its replacement is printed.
