@@ -30,6 +30,8 @@ type Restart struct {
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
 	// ChangePhase, unless empty, is the argument of task.Scenario.BuildClassifier.
 	ChangePhase string
+	// ListsArguments also tells the writes of one call stack apart by their offset and data.
+	ListsArguments bool
 	// Group, unless nil, confines the restart and the check. ArgumentLists then has one element per rank.
 	Group *RankGroup
 }
@@ -97,7 +99,9 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 			restart.Group.isDependent = restart.Group.owners == nil
 		}
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: restart.Group.getFilter()}
-		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, ListsChanges: restart.ChangePhase != ""}
+		options := lazy.RestartOptions{
+			AcceptsCreate: restart.AcceptsCreate, ListsChanges: restart.ChangePhase != "", ListsArguments: restart.ListsArguments,
+		}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
 		if restart.Group != nil && len(result.Failures)+len(result.Abandoned) > 0 {
 			restart.Group.isDependent = true

@@ -22,6 +22,8 @@ type RestartOptions struct {
 	// ListsChanges makes Result.Spawns hold a key for each kind of change or sync: its call site and path without digits,
 	// together with those of the change or sync before it. A sync that follows neither has no key.
 	ListsChanges bool
+	// ListsArguments adds a key for each distinct offset and data of the writes of one call site; see recordArguments.
+	ListsArguments bool
 }
 
 // restartState is what an evaluator of restart has besides the Overlay.
@@ -33,6 +35,8 @@ type restartState struct {
 	calls []recordedCall
 	// precedingCall is the latest call before the running method, whose flows are disjoint and record at most one call each.
 	precedingCall recordedCall
+	// argumentHashes holds the arguments that have a key, by call stack.
+	argumentHashes map[string][]uint64
 	// attemptFrame is that of the innermost running io.attempt, or nil.
 	attemptFrame *frame
 }
@@ -88,7 +92,7 @@ func (p *Program) EvaluateRestart(
 			IsBypassed: never, entries: map[string]map[string]value{}, versions: map[string][]fileVersion{},
 			contents: map[string]*text{}, isNewDirectory: map[string]bool{}, sourceFiles: e.files, increments: e.increments,
 		}
-		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}}
+		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}, argumentHashes: map[string][]uint64{}}
 		indexes := make(starlark.Tuple, len(argumentLists))
 		for index := range indexes {
 			indexes[index] = starlark.MakeInt(index)

@@ -1,10 +1,12 @@
 package lazy
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 
+	"github.com/zeebo/xxh3"
 	"go.starlark.net/starlark"
 )
 
@@ -62,4 +64,24 @@ func (e *evaluator) recordCall(name, path string, isChange bool) value {
 	latest := e.selectValue(e.getSelector(), current, r.getLatestCall().latest)
 	r.calls = append(r.calls, recordedCall{slices.Clone(selector), current, latest})
 	return starlark.None
+}
+
+// argumentKeyLimit is the number of distinct arguments of one call stack that get a key. A counter has one value per step.
+const argumentKeyLimit = 64
+
+// recordArguments precedes a write of data. Only stock data is told apart: a copy of a file has a value for each set of lost sectors.
+func (e *evaluator) recordArguments(offset int64, data value) {
+	r := e.restart
+	if !r.ListsChanges || !r.ListsArguments {
+		return
+	}
+	content, _, _ := asString(data)
+	stack, hash := e.describeCallStack(), xxh3.HashStringSeed(content, uint64(offset))
+	if known := r.argumentHashes[stack]; !slices.Contains(known, hash) {
+		if len(known) == argumentKeyLimit {
+			return
+		}
+		r.argumentHashes[stack] = append(known, hash)
+	}
+	e.spawnTask(fmt.Sprint("arguments\x00", stack, " ", hash), always)
 }

@@ -81,6 +81,7 @@ func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) v
 		if !isText {
 			return e.abandonFlow()
 		}
+		e.recordArguments(offset, argument)
 		return e.forkOnCondition(data.length.testAtLeast(1), func() value {
 			narrowed := e.narrowText(data)
 			e.changeContent(handle.file, versions, narrowed.length.maximum, func(content *text, isWritten condition) *text {
