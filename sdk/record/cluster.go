@@ -26,7 +26,7 @@ func StartInProcess[F ClusterStarter](servers []Server, start F) ([]Endpoint, er
 	if err != nil {
 		return nil, err
 	}
-	return startOnDisks(servers, disks, start)
+	return startOnDisks(servers, disks, start, sharedTimerTracking)
 }
 
 // NewEmptyDisks returns an empty in-memory disk for each server.
@@ -38,10 +38,10 @@ func NewEmptyDisks(servers []Server) ([]disk.Disk, error) {
 	return buildFinalDisks(empty)
 }
 
-func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F) ([]Endpoint, error) {
+func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F, tracking *timerTracking) ([]Endpoint, error) {
 	endpoints := make([]Endpoint, len(servers))
 	for index, server := range servers {
-		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index))
+		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index), tracking)
 		if err != nil {
 			return nil, err
 		}
@@ -181,8 +181,8 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 	if os.Getenv(TemporaryDiskVariable) != "" {
 		served = temporaryDisk{local}
 	}
-	isTrackingTimers, runtime.MemProfileRate = true, 0
-	server, err := startTracedServer(served, convertServerStarter(start))
+	runtime.MemProfileRate = 0
+	server, err := startTracedServer(served, convertServerStarter(start), newTimerTracking(trackedRequestCount))
 	for socket := newStepSocket(inheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()
 		if errors.Is(receiveErr, io.EOF) {
@@ -192,7 +192,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		}
 		pinner.pinThread(processor)
 		if string(message) == resetMessage {
-			server, err = startTracedServer(served, convertServerStarter(start))
+			server, err = startTracedServer(served, convertServerStarter(start), newTimerTracking(trackedRequestCount))
 		} else {
 			message, err = server.handleStep(message)
 		}

@@ -128,7 +128,9 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	if err := addPlans(min(limit, defaultLimit)); err != nil {
 		return err
 	}
-	for _, addRequired := range []func(context.Context) error{s.addRoleExecutions, s.addDictatedExecutions, s.addConflictExecutions} {
+	for _, addRequired := range []func(context.Context) error{
+		s.addLateBackgroundExecution, s.addRoleExecutions, s.addDictatedExecutions, s.addConflictExecutions,
+	} {
 		if err := addRequired(ctx); err != nil {
 			return err
 		}
@@ -154,24 +156,14 @@ func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded
 
 // addProfiledExecution is addExecution, and returns the execution with its profile, or nil if it was not recorded.
 func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) (*Trace, *profile, error) {
-	if s.isFull {
-		return nil, nil, nil
-	}
-	endpoints, err := s.job.startServers()
-	if err != nil {
-		return nil, nil, err
-	}
-	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
-	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
 	if s.signatures == nil {
 		s.addSignature(s.executions[0])
 	}
-	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
-	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
-		s.addError(err.Error())
-		return nil, nil, nil
+	recorded, recordedProfile, endpoints, err := s.recordPlan(ctx, selected)
+	if recorded == nil {
+		return nil, nil, err
 	}
-	if err == nil && s.addSignature(recorded) {
+	if s.addSignature(recorded) {
 		if !isNeeded(recorded) {
 			return recorded, recordedProfile, nil
 		}
@@ -188,6 +180,27 @@ func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, 
 		return nil, nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
 	}
 	return recorded, recordedProfile, nil
+}
+
+// recordPlan returns no trace after an error, including one that it only notes.
+func (s *executionSet) recordPlan(ctx context.Context, selected plan) (*Trace, *profile, []Endpoint, error) {
+	if s.isFull {
+		return nil, nil, nil, nil
+	}
+	endpoints, err := s.job.startServers()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
+	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
+	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
+	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
+		s.addError(err.Error())
+		return nil, nil, nil, nil
+	} else if err != nil {
+		return nil, nil, nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
+	}
+	return recorded, recordedProfile, endpoints, nil
 }
 
 // addSignature reports whether no earlier execution has the signature of recorded.

@@ -137,6 +137,9 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 	if task.segment != nil && len(action.Events) > 0 {
 		task.segment.usesDisk, r.ranks[task.segment.rank].idleExchangeCount = true, 0
 	}
+	if task.generation > 0 && !r.isSetup {
+		r.profile.addBackgroundCalls(server, task.generation, action.Events)
+	}
 	switch action.Kind {
 	case diskAction:
 		r.addEventsAfterSyncs(int32(server), task.call, action.Events)

@@ -21,6 +21,9 @@ type plan struct {
 	// directoryServers and fileServers place new objects.
 	directoryServers, fileServers assignment
 	timers                        timerPolicy
+	// extraGenerationCount prolongs the periodic tasks. isProbe stops them at probeBudget.
+	extraGenerationCount int
+	isProbe              bool
 	// reversesServerWaits reorders the requests between servers and their concurrent syncs.
 	reversesServerWaits bool
 	// stallSeed, unless 0, selects random long delays.
@@ -105,6 +108,7 @@ func (p plan) describeDifferences() string {
 		{p.timers == lateTimers, "background work runs last"},
 		{p.timers == randomTimers, "background work runs after random requests"},
 		{p.timers == reversedTimers, "the longest timer of each server fires after every request"},
+		{p.extraGenerationCount > 0, "periodic tasks continue long after the last call"},
 	} {
 		if difference.applies {
 			parts = append(parts, difference.text)

@@ -51,6 +51,13 @@ type profile struct {
 	// hasBackgroundWork is whether a timer has fired, and hasServerWaits whether a server has waited for
 	// another one or for a concurrent sync.
 	hasBackgroundWork, hasServerWaits bool
+	// backgroundCost counts the timers, disk calls and written pages of periodic tasks after the ranks have returned.
+	backgroundCost int
+	// hasPeriodicTask is whether a timer was left at the end.
+	hasPeriodicTask bool
+	// lastNewGeneration is the highest origin.generation that has added to backgroundCalls.
+	backgroundCalls   map[backgroundCall]bool
+	lastNewGeneration int
 }
 
 // addExchange returns the rank's current segment, with requests added to it.

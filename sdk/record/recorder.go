@@ -186,7 +186,7 @@ type recorder struct {
 
 // beginPlan ends the setup.
 func (r *recorder) beginPlan(selected plan) {
-	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}}
+	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}, backgroundCalls: map[backgroundCall]bool{}}
 	r.plan, r.races, r.clock.hasStalls = selected, map[segmentID]*activeRace{}, selected.stallSeed != 0
 	for _, planned := range selected.races {
 		active := &activeRace{race: planned}

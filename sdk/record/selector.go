@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"fmt"
 	"reflect"
 	"slices"
 
@@ -105,6 +106,13 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 	if s.omittedCount > 0 {
 		const text = "further executions in which the servers did nothing new, and which were not evaluated"
 		addEntry(trace.RedundantExecutions, text, s.omittedCount)
+	}
+	if s.profile.hasPeriodicTask {
+		text := fmt.Sprintf("periodic tasks were followed for %d timers, disk calls and pages after the last call", probeBudget)
+		if s.job.RunsOnce {
+			text = fmt.Sprintf("periodic tasks ran only %d times after the last call", finalGenerationCount)
+		}
+		addEntry("periodic_tasks", text, 0)
 	}
 	if s.selector != nil && s.selector.CoversApplication() {
 		addEntry("relaxed_graph", "for other schedules and placements, only the application was evaluated, on a graph of its calls", 0)

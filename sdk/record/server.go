@@ -65,7 +65,7 @@ type stepOutput struct {
 // StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
 // The server may use its disk only while it starts, and in the tasks of its wire.Host.
 func StartTracedServer[F ServerStarter](local disk.Disk, start F) (wire.Handler, error) {
-	server, err := startTracedServer(local, convertServerStarter(start))
+	server, err := startTracedServer(local, convertServerStarter(start), sharedTimerTracking)
 	return server.handleBorrowedStep, err
 }
 
@@ -85,8 +85,8 @@ type tracedServer struct {
 	actions    []serverAction
 }
 
-func startTracedServer(local disk.Disk, start hostedStartFunction) (s *tracedServer, err error) {
-	s = &tracedServer{monitor: newOrderMonitor(), current: &serverTask{}}
+func startTracedServer(local disk.Disk, start hostedStartFunction, tracking *timerTracking) (s *tracedServer, err error) {
+	s = &tracedServer{monitor: newOrderMonitor(tracking), current: &serverTask{}}
 	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, checksStack: true, logEvent: s.logEvent}
 	s.monitor.runOrdered(nil, func() { s.handler, err = start(s.disk, s) })
 	return s, err

@@ -74,6 +74,7 @@ func TestExecutionsVaryWhenTimersFire(t *testing.T) {
 }
 
 func TestPeriodicTaskEndsWithTheRecording(t *testing.T) {
+	skipProbeIfShort(t)
 	histories := listHistories(t, func(_ int, local disk.Disk, host wire.Host, _ string) error {
 		var syncPeriodically func() error
 		syncPeriodically = func() error {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 const (
 	// minimumTimerDelay lets virtual time pass between the timers of a periodic task.
 	minimumTimerDelay = 10 * time.Microsecond
-	// finalGenerationCount is how often a periodic task runs after the ranks have returned.
+	// finalGenerationCount is how often a periodic task runs after the ranks have returned, and after plan.extraGenerationCount.
 	finalGenerationCount = 16
+	// probeBudget is the profile.backgroundCost at which the search for late background work ends.
+	probeBudget = 100_000
 	// A wait that only timers can end is given holdTimerCount of them before a hold is released, and
 	// deadlockTimerCount in all.
 	holdTimerCount, deadlockTimerCount = 64, 1 << 20
@@ -46,8 +49,8 @@ func (r *recorder) addTimer(server int, action *serverAction, generation int) {
 	if r.runningRankCount == 0 {
 		timer.generation = generation + 1
 	}
-	if timer.generation > finalGenerationCount {
-		r.parkedTimers = append(r.parkedTimers, timer)
+	if timer.generation > finalGenerationCount+r.plan.extraGenerationCount || r.plan.isProbe && r.profile.backgroundCost > probeBudget {
+		r.parkedTimers, r.profile.hasPeriodicTask = append(r.parkedTimers, timer), true
 		return
 	}
 	timer.deadline += r.clock.now
@@ -56,6 +59,38 @@ func (r *recorder) addTimer(server int, action *serverAction, generation int) {
 		index--
 	}
 	r.timers = slices.Insert(r.timers, index, timer)
+}
+
+// backgroundCall is the disk calls that one line makes on one server after the ranks have returned, on paths that differ only in numbers.
+type backgroundCall struct {
+	server      int
+	op          trace.Op
+	site        Site
+	pathPattern string
+}
+
+// addBackgroundCalls updates p.lastNewGeneration with the disk calls of a task.
+func (p *profile) addBackgroundCalls(server, generation int, events []diskEvent) {
+	for _, event := range events {
+		p.backgroundCost += 1 + len(event.Data)/trace.PageSize
+		call := backgroundCall{server, event.Op, event.Site, numberPattern.ReplaceAllString(event.Path, "0")}
+		if !p.backgroundCalls[call] {
+			p.backgroundCalls[call], p.lastNewGeneration = true, max(p.lastNewGeneration, generation)
+		}
+	}
+}
+
+// addLateBackgroundExecution probes the periodic tasks for far more than finalGenerationCount runs, because a server measures
+// age in them. It adds an execution that lasts until the last new kind of disk call.
+func (s *executionSet) addLateBackgroundExecution(ctx context.Context) error {
+	if !s.profile.hasPeriodicTask || s.job.RunsOnce {
+		return nil
+	}
+	_, probed, _, err := s.recordPlan(ctx, plan{extraGenerationCount: probeBudget, isProbe: true})
+	if probed == nil || probed.lastNewGeneration <= finalGenerationCount {
+		return err
+	}
+	return s.addExecution(ctx, plan{extraGenerationCount: probed.lastNewGeneration}, func(*Trace) bool { return true })
 }
 
 // restartParkedTimers continues the periodic tasks that were stopped at the end of the setup.
@@ -84,6 +119,7 @@ func (r *recorder) fireTimer(index int) error {
 		r.clock.now = max(r.clock.now, timer.deadline)
 	}
 	task := r.addTask(activeTask{origin: origin{call: trace.None, generation: timer.generation}})
+	r.profile.backgroundCost += min(timer.generation, 1)
 	r.profile.hasBackgroundWork = true // A timer without an effect here may have one at another time.
 	return r.runStep(timer.server, stepInput{Kind: timerStep, Task: task, Timer: timer.id})
 }

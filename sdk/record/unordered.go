@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,6 +28,8 @@ const (
 	// Tracking timers slows every allocation, so it covers only the first trackedRequestCount requests that start
 	// with the same operationPrefixLength bytes. A later timer is still detected if it uses the disk during the recording.
 	trackedRequestCount, operationPrefixLength = 32, 2
+	// sharedTrackedRequestCount is that number for all servers of StartInProcess together, which slow their whole process.
+	sharedTrackedRequestCount = 256
 )
 
 // callOrdered calls function. Its frame on a stack shows that the recorder has scheduled the code above it.
@@ -59,17 +62,19 @@ type orderMonitor struct {
 	// initialGoroutineCount is that of the process before the server started.
 	initialGoroutineCount int
 	checkCount            int
-	requestCounts         map[string]int
-	isRunning             atomic.Bool
-	violation             atomic.Pointer[error]
+	// tracking is nil if timers are not tracked, and hasTracked is whether it has selected a function of this server.
+	tracking   *timerTracking
+	hasTracked bool
+	isRunning  atomic.Bool
+	violation  atomic.Pointer[error]
 }
 
 var monitorCount atomic.Int64
 
-func newOrderMonitor() *orderMonitor {
+func newOrderMonitor(tracking *timerTracking) *orderMonitor {
 	id := strconv.FormatInt(monitorCount.Add(1), 10)
 	labels := pprof.WithLabels(context.Background(), pprof.Labels(serverLabel, id))
-	return &orderMonitor{id: id, labels: labels, requestCounts: map[string]int{}, initialGoroutineCount: runtime.NumGoroutine()}
+	return &orderMonitor{id: id, labels: labels, tracking: tracking, initialGoroutineCount: runtime.NumGoroutine()}
 }
 
 // runOrdered runs a function of the server, which may use the disk from the calling goroutine. request is
@@ -77,20 +82,13 @@ func newOrderMonitor() *orderMonitor {
 func (m *orderMonitor) runOrdered(request []byte, function func()) {
 	pprof.SetGoroutineLabels(m.labels)
 	defer pprof.SetGoroutineLabels(context.Background())
-	if isTrackingTimers && m.countRequest(request) <= trackedRequestCount {
-		runtime.MemProfileRate = 1
-		defer func() { runtime.MemProfileRate = 0 }()
+	if m.tracking != nil && m.tracking.beginRequest(request) {
+		m.hasTracked = true
+		defer endTrackedRequest()
 	}
 	m.isRunning.Store(true)
 	defer m.isRunning.Store(false)
 	callOrdered(function)
-}
-
-// countRequest returns the number of requests so far that have the prefix of request.
-func (m *orderMonitor) countRequest(request []byte) int {
-	prefix := string(request[:min(len(request), operationPrefixLength)])
-	m.requestCounts[prefix]++
-	return m.requestCounts[prefix]
 }
 
 // checkCall returns an error, which also ends the recording, unless the caller runs inside runOrdered.
@@ -150,13 +148,57 @@ func (m *orderMonitor) findGoroutine() (site Site, isFound bool) {
 	return site, true
 }
 
-// isTrackingTimers is set in a server process. Go lists no timers, but a complete heap profile has their allocations.
-var isTrackingTimers bool
+// timerTracking selects the requests that run with a complete heap profile. Go lists no timers, but that has their allocations.
+type timerTracking struct {
+	// requestLimit bounds the tracked requests per key of requestCounts, which is their prefix.
+	requestLimit  int
+	requestCounts map[string]int
+}
+
+func newTimerTracking(requestLimit int) *timerTracking {
+	return &timerTracking{requestLimit, map[string]int{}}
+}
+
+var sharedTimerTracking = newTimerTracking(sharedTrackedRequestCount)
+
+// heapProfile guards runtime.MemProfileRate and each timerTracking. outerRate is the rate while activeCount is 0.
+var heapProfile struct {
+	sync.Mutex
+	activeCount, outerRate int
+}
+
+// beginRequest reports whether request is tracked. If so, endTrackedRequest must follow it.
+func (t *timerTracking) beginRequest(request []byte) bool {
+	heapProfile.Lock()
+	defer heapProfile.Unlock()
+	prefix := request[:min(len(request), operationPrefixLength)]
+	if t.requestCounts[string(prefix)] == t.requestLimit {
+		return false
+	}
+	t.requestCounts[string(prefix)]++
+	if heapProfile.activeCount++; heapProfile.activeCount == 1 {
+		heapProfile.outerRate, runtime.MemProfileRate = runtime.MemProfileRate, 1
+	}
+	return true
+}
+
+func endTrackedRequest() {
+	heapProfile.Lock()
+	defer heapProfile.Unlock()
+	if heapProfile.activeCount--; heapProfile.activeCount == 0 {
+		runtime.MemProfileRate = heapProfile.outerRate
+	}
+}
+
+// isOutsideServers reports whether stack is complete, and lacks callOrdered.
+func isOutsideServers(stack []uintptr) bool {
+	return runtime.FuncForPC(stack[len(stack)-1]-1).Name() == "runtime.goexit" && !slices.Contains(stack, orderedCallAddress)
+}
 
 // findTimer returns a call of time.AfterFunc inside runOrdered. That of a context's deadline runs no code of the server.
 func (m *orderMonitor) findTimer() (site Site, isFound bool) {
 	// The check after the recording covers the start too.
-	if m.checkCount++; !isTrackingTimers || m.checkCount == 1 {
+	if m.checkCount++; !m.hasTracked || m.checkCount == 1 {
 		return Site{}, false
 	}
 	var records []runtime.MemProfileRecord
@@ -171,7 +213,7 @@ func (m *orderMonitor) findTimer() (site Site, isFound bool) {
 			if runtime.FuncForPC(address-1).Name() != "time.AfterFunc" {
 				continue
 			}
-			if site := getSite(stack[depth+1]); !strings.HasPrefix(site.Function, "context.") {
+			if site := getSite(stack[depth+1]); !strings.HasPrefix(site.Function, "context.") && !isOutsideServers(stack) {
 				return site, true
 			}
 		}

@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,9 +13,12 @@ import (
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const serverVariable = "RECORD_TEST_SERVER"
+
+var handledRequestCount int
 
 // concurrencyCases are handlers with the error that each causes, as a regular expression, or "" for none.
 var concurrencyCases = map[string]struct {
@@ -30,6 +34,11 @@ var concurrencyCases = map[string]struct {
 	"timer": {func(local disk.Disk) {
 		time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
 	}, `unordered_test.go:\d+: the time.AfterFunc`},
+	"late timer": {func(local disk.Disk) {
+		if handledRequestCount++; handledRequestCount > trackedRequestCount {
+			time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
+		}
+	}, ""},
 	"joined goroutine that writes": {func(local disk.Disk) {
 		var group sync.WaitGroup
 		group.Go(func() { _ = local.Create("/parallel") })
@@ -63,21 +72,40 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// recordOnProcess sends requestCount requests to a process with the server concurrencyCases[name].
+func recordOnProcess(t *testing.T, name string, requestCount int) error {
+	servers := []Server{{Name: "server", Model: "unordered", SectorSize: 512}}
+	cluster, err := StartProcesses(t.Context(), servers, t.TempDir(), func(_ int, directory string) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), ExecutablePath, directory)
+		command.Env = append(os.Environ(), serverVariable+"="+name)
+		return command
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Stop()
+	_, err = Record(t.Context(), cluster.Endpoints, Job{RankCount: 1, Run: func(rank Rank) (err error) {
+		for index := 0; err == nil && index < requestCount; index++ {
+			err = createFile(rank, "/file")
+		}
+		return err
+	}})
+	return err
+}
+
+func TestAfterFuncOfALateRequestIsRefused(t *testing.T) {
+	var violation error
+	if recordOnProcess(t, "late timer", trackedRequestCount+1) == nil {
+		violation = errors.New("the recording has succeeded")
+	}
+	testutil.ExpectKnownBug(t, "only the first requests are searched for time.AfterFunc", violation)
+}
+
 func TestWorkThatCannotBeOrderedIsRefused(t *testing.T) {
 	for name, testCase := range concurrencyCases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			servers := []Server{{Name: "server", Model: "unordered", SectorSize: 512}}
-			cluster, err := StartProcesses(t.Context(), servers, t.TempDir(), func(_ int, directory string) *exec.Cmd {
-				command := exec.CommandContext(t.Context(), ExecutablePath, directory)
-				command.Env = append(os.Environ(), serverVariable+"="+name)
-				return command
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer cluster.Stop()
-			_, err = Record(t.Context(), cluster.Endpoints, Job{RankCount: 1, Run: func(rank Rank) error { return createFile(rank, "/file") }})
+			err := recordOnProcess(t, name, 1)
 			if (err == nil) != (testCase.expected == "") || err != nil && !regexp.MustCompile(testCase.expected).MatchString(err.Error()) {
 				t.Errorf("got %v, expected %q", err, testCase.expected)
 			}

@@ -185,7 +185,6 @@ var secondMutants = []Mutant{
 	{
 		Name: "shared-file-synced-by-rank-0", Description: "only rank 0 syncs a shared file, without waiting for the writes of the others",
 		Edits: newEdit("checkpoint/save.go", "writeData", "return file.Sync()", "if s.step.Layout == SharedFile && s.session.GetRank() != 0 {\nreturn nil\n}\nreturn file.Sync()"),
-		// In other schedules every write reaches its server before the sync does.
-		Flags: []string{"--seed", "2"}, Workload: "second/restarts.star", Expected: CheckpointFinding, Ordering: "order write/(setxattr|write) rename/rename",
+		Workload: "second/restarts.star", Expected: CheckpointFinding, Ordering: "order write/(setxattr|write) rename/rename",
 	},
 }

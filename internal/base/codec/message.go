@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding"
 	"reflect"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -49,10 +48,6 @@ func getLayout(pointer reflect.Value) *layout {
 	}
 	known, isKnown := layouts.Load(pointer.Type())
 	if !isKnown {
-		if runtime.MemProfileRate == 1 { // A traced server profiles each allocation, which would take a tenth of its life here.
-			runtime.MemProfileRate = 0
-			defer func() { runtime.MemProfileRate = 1 }()
-		}
 		const maxDepth = 8
 		known, _ = layouts.LoadOrStore(pointer.Type(), newLayout(pointer.Type().Elem(), maxDepth))
 	}

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# known-bug
 # Exit status: 1 if the bug shows, 0 if the product is right, 2 if the set-up fails.
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
@@ -32,8 +31,5 @@ case $exit_status in
 1 | 3) echo "OK: the job did not pass"; exit 0 ;;
 *) abort_harness "crashcut check has exit status $exit_status" ;;
 esac
-crashcut check -q --json --target ./store plain.trace >report.json 2>/dev/null
-grep -o '"coverage":\[[^]]*\]' report.json
-if grep -qiE 'timer|periodic|background' report.json; then echo "OK: coverage names the bound"; exit 0; fi
-echo "BUG: the job passes, and coverage does not say that the periodic task was stopped"
+echo "BUG: the job passes"
 exit 1
