@@ -28,20 +28,37 @@ func (w *workspace) verifyStoredBatch(storedReport string) {
 	}
 }
 
+// verifyStoredJobs requires the current, the replaced and the queued job of storedStatus.
+func (w *workspace) verifyStoredJobs(storedStatus string) {
+	const jobCount = 3
+	opened := w.parseReports(w.runCommand(0, "status", "--json").stdout, jobCount)
+	if actual, expected := w.encodeResults(opened...), w.encodeResults(w.parseReports(storedStatus, jobCount)...); actual != expected {
+		w.Errorf("the jobs opened as\n%s\nexpected\n%s", actual, expected)
+	}
+}
+
 func TestBatchesOfEarlierReleasesOpenAndDoNotPass(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, w *workspace) {
-		var storedReport, queuedID string
+		var storedReport, storedStatus, queuedID string
 		t.Run("previous release", func(t *testing.T) {
 			old := &workspace{T: t, directory: w.directory, programDirectory: w.getPath("release")}
 			old.startCluster()
 			storedReport = old.storeBatch()
 			old.runCommand(0, "nodes", "drain", "worker-1", "worker-2")
 			queuedID = strings.TrimSpace(old.runCommand(0, "submit", "--detach", "in/fixed.star", "--seed", "1").stdout)
+			storedStatus = old.runCommand(0, "status", "--json").stdout
 		})
 		if t.Failed() {
 			return
 		}
+		// The first start replays the log and replaces it with a snapshot, which the second start reads.
+		t.Run("first start", func(t *testing.T) {
+			first := &workspace{T: t, directory: w.directory}
+			first.startCluster()
+			first.verifyStoredJobs(storedStatus)
+		})
 		w.startCluster()
+		w.verifyStoredJobs(storedStatus)
 		w.runCommand(0, "nodes", "undrain", "worker-1", "worker-2")
 		w.verifyStoredBatch(storedReport)
 		w.requireText(w.runCommand(3, "wait", queuedID).stdout, "UNKNOWN", "Submit it again")

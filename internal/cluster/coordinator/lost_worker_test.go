@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,10 +9,11 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
-func TestLostWorkerStaysListedUnderTheNextLeader(t *testing.T) {
-	t.Parallel()
+// startClusterWithLostWorker also returns a function that reports whether the worker is listed.
+func startClusterWithLostWorker(t *testing.T) (*testCluster, func() bool) {
 	c := newTestCluster(t, 3, nil)
 	c.waitForLeader()
 	peer := httptest.NewServer(http.NotFoundHandler())
@@ -25,6 +27,23 @@ func TestLostWorkerStaysListedUnderTheNextLeader(t *testing.T) {
 	}
 	c.waitUntil("the worker is lost", isListed)
 	time.Sleep(api.HeartbeatInterval)
+	return c, isListed
+}
+
+func TestLostWorkerStaysListedUnderTheNextLeader(t *testing.T) {
+	t.Parallel()
+	c, isListed := startClusterWithLostWorker(t)
 	c.waitForLeader().stop()
 	c.waitUntil("the next leader lists the worker", isListed)
+}
+
+func TestLostWorkerStaysListedAfterAllCoordinatorsRestart(t *testing.T) {
+	t.Parallel()
+	c, isListed := startClusterWithLostWorker(t)
+	c.copyDirectories(c.nodes, "", ".backup")
+	var violation error
+	if c.waitForLeader(); !isListed() {
+		violation = errors.New("the list of lost workers is empty")
+	}
+	testutil.ExpectKnownBug(t, "a restart of all coordinators empties the list of lost workers", violation)
 }

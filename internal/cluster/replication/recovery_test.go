@@ -128,6 +128,35 @@ func TestCandidateDiscardsVoteOfFormerIncarnation(t *testing.T) {
 	}
 }
 
+// forgetPeer relies on an effect of ApplyConfChange that the library documents only for committed entries.
+func TestLeaderDiscardsAcknowledgementOfFormerIncarnation(t *testing.T) {
+	for _, restartsFollower := range []bool{false, true} {
+		node := newTestNode(t, State{Members: make([]Member, 5)})
+		for slot := 1; slot < 5; slot++ {
+			exchangeMessage(t, node, Envelope{From: slot}, nil)
+		}
+		requireNoError(t, node.raft.Campaign())
+		members := slices.Clone(node.members)
+		sendResponses := func(kind raftpb.MessageType, slots ...int) {
+			for _, slot := range slots {
+				exchangeMessage(t, node, Envelope{From: slot, Members: slices.Clone(members)},
+					&raftpb.Message{Type: kind.Enum(), Term: new(uint64(1)), Index: new(uint64(1))})
+			}
+		}
+		sendResponses(raftpb.MsgPreVoteResp, 1, 2)
+		sendResponses(raftpb.MsgVoteResp, 1, 2)
+		if sendResponses(raftpb.MsgAppResp, 1); restartsFollower {
+			members[1].Incarnation++
+		}
+		if sendResponses(raftpb.MsgAppResp, 2); (node.applied.Index == 1) == restartsFollower {
+			t.Errorf("restartsFollower is %t and the applied index is %d", restartsFollower, node.applied.Index)
+		}
+		if sendResponses(raftpb.MsgAppResp, 1); node.applied.Index != 1 {
+			t.Errorf("restartsFollower is %t, and the acknowledgement of the present incarnation did not count", restartsFollower)
+		}
+	}
+}
+
 type countingMachine struct {
 	nullMachine
 	appliedCount int
