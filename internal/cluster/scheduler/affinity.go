@@ -151,7 +151,8 @@ func (s *Scheduler) grantQueuedUnits(w *worker) {
 func (w *worker) selectJob(jobs []*activeJob) *activeJob {
 	best, bestAffinity := jobs[0], w.getAffinity(jobs[0])
 	for _, active := range jobs[1:min(len(jobs), localityWindow)] {
-		if affinity := w.getAffinity(active); cmp.Or(best.getPriority().CompareRounds(active.getPriority()), affinity-bestAffinity) > 0 {
+		affinity := w.getAffinity(active)
+		if affinity >= 0 && cmp.Or(best.getPriority().CompareRounds(active.getPriority()), affinity-bestAffinity) > 0 {
 			best, bestAffinity = active, affinity
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
 )
 
 func TestErrorIsConfirmedOnAnotherWorkerIfThereIsOne(t *testing.T) {
@@ -57,5 +58,36 @@ func TestWorkerDoesNotConfirmItsOwnErrorThroughItsQueue(t *testing.T) {
 		func(response api.LeaseResponse) { grants = response.Grants })
 	if l.requireNoError(err); len(grants) != 1 || grants[0].ID != id {
 		t.Errorf("worker first has %d grants, expected only the new unit %v", len(grants), id)
+	}
+}
+
+func TestErrorWaitsForTheOtherWorker(t *testing.T) {
+	for _, state := range []string{"drained", "lost", "failed"} {
+		t.Run(state, func(t *testing.T) {
+			l := newTestLeader(t)
+			id := l.submitJob("ada", "night", 1)
+			switch l.getWorker("second"); state {
+			case "drained":
+				l.applyCommand(ledger.Command{Drain: &api.DrainRequest{WorkerName: "second", IsDraining: true}})
+			case "lost":
+				l.advanceTime(time.Second)
+				delete(l.workers, "second")
+			case "failed":
+				l.requireGrants("second", id)
+				l.Scheduler.FailUnit(api.FailRequest{WorkerName: "second", ID: id})
+				l.workers["second"].Running = nil
+			}
+			l.advanceTime(2 * workerTimeout)
+			l.requireGrants("first", id)
+			l.Scheduler.FailUnit(api.FailRequest{WorkerName: "first", ID: id, HasResultError: true})
+			l.workers["first"].Running = nil
+			l.advanceTime(absenceTimeout / 2)
+			l.requireGrants("first")
+			if l.advanceTime(absenceTimeout); state == "failed" {
+				l.requireGrants("second", id)
+			} else {
+				l.requireGrants("first", id)
+			}
+		})
 	}
 }
