@@ -232,5 +232,10 @@ func computeSignature(t *Trace) xxh3.Uint128 {
 			}
 		}
 	}
+	for index := range t.Calls {
+		if call := &t.Calls[index]; call.Name == "mkdir" && call.Begin == trace.None { // A restart can use a directory that run does not.
+			histories[0] = binary.AppendUvarint(histories[0], call.FileID)
+		}
+	}
 	return xxh3.Hash128(slices.Concat(histories...))
 }
