@@ -3,6 +3,7 @@
 - **Found by:** the independent test of the fixes to tracing.
 - **Symptom:** with `mpiexec` on `PATH`, `if (MPI_Finalize) MPI_Finalize();` gave a segmentation fault.
 - **Cause:** the MPI profile, which defines the symbol, was preloaded into every process.
-- **Fix:** only a launcher adds the profile to `LD_PRELOAD`.
-- **Open:** such a program still crashes if a launcher starts it (`TestSerialRankHasNoMPISymbols`).
-- **Test:** `TestSerialProgramHasNoMPISymbols`.
+- **Fix:** only a launcher adds the profile to `LD_PRELOAD`. In a process without an MPI library, the profile clears the weak references to its symbols.
+- **Rejected:** indirect functions, whose resolvers would run before the profile is relocated, and `LD_AUDIT`, which loads a second C library everywhere.
+- **Open:** under a launcher, `dlsym` still finds the symbols (`TestSerialRankLooksUpNoMPISymbol`). They must exist before Python loads MPI.
+- **Test:** `TestSerialProgramHasNoMPISymbols`, `TestSerialRankHasNoMPISymbols`.

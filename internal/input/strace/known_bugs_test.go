@@ -2,6 +2,8 @@ package strace
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -58,19 +60,23 @@ func TestPolledFileOrdersProcesses(t *testing.T) {
 	}
 }
 
-func TestSignalDoesNotInterruptSyncOfStaticProgram(t *testing.T) {
-	_, err := recordCommand(t, "", []string{compileProgram(t, "-static", "-DSTEP_COUNT=30000", "testdata/signals.c")})
-	if err != nil && !strings.Contains(err.Error(), "Interrupted system call") {
-		t.Fatal(err)
-	}
+func TestSignalDoesNotInterruptSyncWithoutCompiler(t *testing.T) {
+	programPath := compileProgram(t, "-DSTEP_COUNT=3000", "testdata/signals.c")
+	requireSuccess(os.Symlink("/bin/false", filepath.Join(filepath.Dir(programPath), "cc")))
+	t.Setenv("PATH", filepath.Dir(programPath)+":"+os.Getenv("PATH"))
+	_, err := recordCommand(t, "", []string{programPath})
 	if err == nil {
 		t.Skip("no signal arrived during a sync")
 	}
-	testutil.ExpectKnownBug(t, "without the preloaded library, fsync can fail with EINTR", err)
+	if !strings.Contains(err.Error(), "Interrupted system call") {
+		t.Fatal(err)
+	}
+	testutil.ExpectKnownBug(t, "without the library in strace, fsync can fail with EINTR", err)
 }
 
-func TestSerialRankHasNoMPISymbols(t *testing.T) {
-	programPath := compileProgram(t, "testdata/optional_mpi.c")
-	_, err := recordCommand(t, "ln -s /usr/bin/env mpiexec", []string{"./mpiexec", programPath})
-	testutil.ExpectKnownBug(t, "a launcher's descendant without MPI has the symbols of the profile", err)
+func TestSerialRankLooksUpNoMPISymbol(t *testing.T) {
+	testutil.RequirePrograms(t, "cc", "python3")
+	const program = "import ctypes; assert not hasattr(ctypes.CDLL(None), 'MPI_Finalize')"
+	_, err := recordCommand(t, "ln -s /usr/bin/env mpiexec", []string{"./mpiexec", "python3", "-S", "-c", program})
+	testutil.ExpectKnownBug(t, "dlsym finds the symbols of the profile in a launcher's descendant without MPI", err)
 }

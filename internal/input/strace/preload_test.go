@@ -34,3 +34,15 @@ func TestSerialProgramHasNoMPISymbols(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestSignalDoesNotInterruptSyncOfStaticProgram(t *testing.T) {
+	if _, err := recordCommand(t, "", []string{"env", "-i", compileProgram(t, "-static", "-DSTEP_COUNT=3000", "testdata/signals.c")}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSerialRankHasNoMPISymbols(t *testing.T) {
+	if _, err := recordCommand(t, "ln -s /usr/bin/env mpiexec", []string{"./mpiexec", compileProgram(t, "testdata/optional_mpi.c")}); err != nil {
+		t.Error(err)
+	}
+}

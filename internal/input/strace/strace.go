@@ -95,13 +95,14 @@ func (r *recording) traceCommand(ctx context.Context, options Options, scratchDi
 	if r.workingDirectory, err = getRealPath(options.WorkingDirectory); err != nil {
 		return nil, err
 	}
-	if realPath, err := getRealPath(scratchDirectory); err != nil || r.locatePath(realPath).server != untraced {
+	realPath, err := getRealPath(scratchDirectory)
+	if err != nil || r.locatePath(realPath).server != untraced {
 		return nil, fmt.Errorf("the temporary directory %s is in a traced directory; set TMPDIR to another", scratchDirectory)
 	}
 	if r.setup, err = takeSnapshot(r.roots, options.Exclusions); err != nil {
 		return nil, err
 	}
-	logPath := filepath.Join(scratchDirectory, "log")
+	logPath := filepath.Join(realPath, "log")
 	r.startTime, r.input = time.Now(), describeInput(options.Stdin)
 	if err := options.runCommand(ctx, r, logPath); err != nil {
 		return nil, err
@@ -193,15 +194,17 @@ func (o Options) runCommand(ctx context.Context, r *recording, logPath string) e
 		return fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
 	}
 	defer reader.Close()
-	arguments := append(listStraceArguments(logPath), o.Command...)
+	var libraries librarySet
+	defer libraries.Close()
+	variables, arguments := libraries.installLibraries(ctx, filepath.Dir(logPath), o.Command[0])
+	arguments = slices.Concat(arguments, listStraceArguments(logPath), o.Command)
 	if o.RecordsStacks {
 		arguments = slices.Insert(arguments, 0, "-k")
 	}
 	command := exec.CommandContext(ctx, stracePath, arguments...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = o.WorkingDirectory, o.Stdin, writer, o.Stderr
 	// The last value of a variable counts.
-	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment, []string{pythonPath},
-		installLibraries(ctx, filepath.Dir(logPath), o.Command[0]))
+	command.Env = slices.Concat(listMPIEnvironment(ctx, o.Command[0]), command.Environ(), terminalEnvironment, []string{pythonPath}, variables)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = time.Second
 	stopDelays, err := startWithDelays(command.Start, o.isHistory)

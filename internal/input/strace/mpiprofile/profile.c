@@ -8,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 typedef intptr_t word;
@@ -26,6 +27,29 @@ static void *find_symbol(const char *name) {
 		if (library != NULL) symbol = dlsym(library, name);
 	}
 	return symbol;
+}
+
+static ElfW(Addr) get_dynamic_entry(struct link_map *object, ElfW(Sxword) tag) {
+	ElfW(Dyn) *entry = object->l_ld;
+	while (entry->d_tag != DT_NULL && entry->d_tag != tag) entry++;
+	return entry->d_tag == tag ? entry->d_un.d_ptr : 0;
+}
+
+// A serial program may detect MPI by a weak reference, which must stay null although this library defines the symbol.
+__attribute__((constructor)) static void clear_weak_references(void) {
+	for (struct link_map *object = _r_debug.r_map; object != NULL; object = object->l_next) {
+		ElfW(Rela) *relocations = (void *)get_dynamic_entry(object, DT_RELA);
+		ElfW(Sym) *symbols = (void *)get_dynamic_entry(object, DT_SYMTAB);
+		char *names = (void *)get_dynamic_entry(object, DT_STRTAB);
+		if ((ElfW(Addr))relocations < object->l_addr) continue; // The loader leaves offsets in a read-only dynamic section.
+		for (size_t index = get_dynamic_entry(object, DT_RELASZ) / sizeof *relocations; index-- > 0;) {
+			ElfW(Sym) *symbol = symbols + ELF64_R_SYM(relocations[index].r_info);
+			char *name = names + symbol->st_name;
+			if (ELF64_ST_BIND(symbol->st_info) != STB_WEAK || symbol->st_shndx != SHN_UNDEF || !strstr(name, "MPI_") || find_symbol(name)) continue;
+			word address = object->l_addr + relocations[index].r_offset;
+			if (*(word *)address && mprotect((void *)(address & -getpagesize()), 1, PROT_READ | PROT_WRITE) == 0) *(word *)address = 0;
+		}
+	}
 }
 
 static int call_function(mpi_function function, word *a) {
