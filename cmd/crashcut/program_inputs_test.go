@@ -34,10 +34,17 @@ func TestGoProgramKeepsItsLogFile(t *testing.T) {
 		"logs/run.log": {"-log", "logs/run.log"},
 		"absolute.log": {"-log=" + w.getPath("absolute.log")},
 		"derived.log":  {"-log=derived", "-log-suffix=.log"},
+		"logs/a.log":   {"-log=" + w.getPath("logs"), "-log-suffix=/a.log"},
+		"logs/b.log":   {"-log", "logs/b", "-log-suffix=.log"},
 	} {
 		w.runCommand(0, append([]string{"record", "--output", "log.trace", "--", "./fields", "-fields=2"}, arguments...)...)
 		w.requireText(w.runCommand(1, "check", "log.trace").stdout, "field 1 is damaged")
 		w.runShell("grep saved " + logPath)
+	}
+	w.writeFile("logs/settings", "x")
+	for _, prefix := range []string{"run", "logs/run"} {
+		refusal := w.runCommand(2, "record", "--output", "log.trace", "--", "./fields", "-log="+prefix, "-log-suffix=.log", "logs/settings")
+		w.requireText(refusal.stderr, "depends on its working directory")
 	}
 }
 

@@ -43,58 +43,102 @@ func addArguments(executions []*Trace, arguments []string) {
 	}
 }
 
-// verifyEnvironment returns an error if the check of a program needs its environment or its working directory. A trace
-// stores neither, because they can hold secrets.
-func verifyEnvironment(recorded *Trace) error {
+// probeFiles selects the local files of a probe. The program's main function runs again, and must not change the user's.
+type probeFiles int
+
+const (
+	readOnlyFiles probeFiles = iota
+	mirroredFiles
+	// noFiles is an empty working directory, as a target has.
+	noFiles
+)
+
+// prober runs the check of a program on its trace.
+type prober struct {
+	system    *sdktrace.System
+	tracePath string
+	// arguments are those of the target.
+	arguments []string
+	err       error
+}
+
+// runProbe returns the results of invocation.RunProbe. It does nothing after an error.
+func (p *prober) runProbe(files probeFiles, environment []string) (digest string, output []byte) {
+	original := p.system.Invocation
+	scratchDirectory, err := os.MkdirTemp(filepath.Dir(p.tracePath), "")
+	command := exec.Command(p.system.ProgramPath, original.Arguments...) //nolint:noctx // WriteTrace has no context.
+	command.Dir, command.Env = original.Directory, append(slices.Clip(environment), "TMPDIR="+scratchDirectory)
+	switch p.err = cmp.Or(p.err, err); {
+	case p.err != nil || files == readOnlyFiles:
+	case files == noFiles:
+		command.Dir, command.Args = scratchDirectory, append(command.Args[:1], p.arguments...)
+	default:
+		root, writablePaths := scratchDirectory+"/root", []string{original.Directory}
+		if !slices.Equal(p.arguments, original.Arguments) {
+			command.Args = append(command.Args[:1], replaceOutputDirectories(original, func(directory string) string {
+				writablePaths = append(writablePaths, directory)
+				return root + directory
+			})...)
+		}
+		command.Dir, p.err = root+original.Directory, createMirror(root, writablePaths)
+	}
+	if p.err == nil {
+		p.err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output = invocation.RunProbe(command, p.tracePath) })
+	}
+	return digest, output
+}
+
+// verifyEnvironment returns the arguments of the target, or an error if the check of a program needs its environment or its working
+// directory. A trace stores neither, because they can hold secrets.
+func verifyEnvironment(recorded *Trace) ([]string, error) {
 	directory, err := os.MkdirTemp("", "crashcut-probe-")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	tracePath, err := filepath.Abs(filepath.Join(directory, "trace"))
-	if err == nil {
-		err = trace.WriteFile(tracePath, recorded)
+	if directory, err = filepath.Abs(directory); err == nil {
+		directory, err = filepath.EvalSymlinks(directory)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	original := recorded.System.Invocation
-	// The program's main function runs again, and must not change the user's files. An empty workingDirectory is a new one.
-	runProbe := func(workingDirectory string, environment []string) (digest string, output []byte) {
-		var scratchDirectory string
-		if scratchDirectory, err = os.MkdirTemp(filepath.Dir(tracePath), ""); err != nil {
-			return "", nil
-		}
-		command := exec.Command(recorded.System.ProgramPath, original.Arguments...) //nolint:noctx // WriteTrace has no context.
-		command.Dir, command.Env = cmp.Or(workingDirectory, scratchDirectory), append(slices.Clip(environment), "TMPDIR="+scratchDirectory)
-		err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output = invocation.RunProbe(command, tracePath) })
-		return digest, output
+	p := &prober{system: &recorded.System, tracePath: filepath.Join(directory, "trace"), arguments: recorded.System.Invocation.Arguments}
+	p.err = trace.WriteFile(p.tracePath, recorded)
+	if err = p.compareProbes(); errors.Is(p.err, errors.ErrUnsupported) {
+		return recorded.System.Invocation.Arguments, nil
 	}
-	workingDirectory := original.Directory
-	expected, output := runProbe(workingDirectory, original.Environment)
-	if expected == "" { // main may create a file in its working directory.
-		workingDirectory = ""
-		expected, output = runProbe(workingDirectory, original.Environment)
+	return p.arguments, cmp.Or(p.err, err)
+}
+
+// compareProbes sets p.arguments, and returns an error unless the check behaves in a target as in the recorded process.
+func (p *prober) compareProbes() error {
+	original := p.system.Invocation
+	actual, output := p.runProbe(noFiles, nil)
+	if actual == "" { // main may create a file in a directory that an argument names.
+		p.arguments = replaceOutputDirectories(original, func(string) string { return "." })
+		actual, output = p.runProbe(noFiles, nil)
 	}
-	switch {
-	case errors.Is(err, errors.ErrUnsupported):
+	files := readOnlyFiles
+	expected, failure := p.runProbe(files, original.Environment)
+	if expected == "" {
+		files = mirroredFiles
+		expected, _ = p.runProbe(files, original.Environment)
+	}
+	if expected == "" {
+		return fmt.Errorf("the program's restart fails with read-only local files; write them in Run, not before application.Main\n%.1000s", failure)
+	}
+	if actual == expected {
 		return nil
-	case err != nil:
-		return err
-	case expected == "":
-		return fmt.Errorf("the program's restart fails with read-only local files; write them in Run, not before application.Main\n%.1000s", output)
-	}
-	actual, output := runProbe("", nil)
-	if err != nil || actual == expected {
-		return err
 	}
 	cause := "its working directory"
 	if count := sort.Search(len(original.Environment), func(count int) bool {
-		actual, _ := runProbe(workingDirectory, original.Environment[:count])
+		actual, _ := p.runProbe(files, original.Environment[:count])
 		return actual == expected
 	}); count > 0 {
 		name, _, _ := strings.Cut(original.Environment[count-1], "=")
 		cause = "the environment variable " + name
+	} else if !slices.Equal(p.arguments, original.Arguments) {
+		cause += " or its output directory"
 	}
 	return fmt.Errorf("the program's restart depends on %s, which a trace does not store; pass the setting as an argument\n%.1000s", cause, output)
 }

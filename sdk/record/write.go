@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/recordbatch"
@@ -39,11 +40,12 @@ func WriteTrace(path string, recorded *Trace, furtherExecutions ...*Trace) error
 		recorded.Target = targetHash.String()
 	}
 	executions := append([]*Trace{recorded}, furtherExecutions...)
-	if declared := recorded.System.Invocation; declared != nil {
-		addArguments(executions, declared.Arguments)
-		if err := verifyEnvironment(recorded); err != nil {
+	if recorded.System.Invocation != nil {
+		arguments, err := verifyEnvironment(recorded)
+		if err != nil {
 			return err
 		}
+		addArguments(executions, arguments)
 	}
 	return trace.WriteFile(path, executions...)
 }
@@ -55,7 +57,7 @@ func DeclareTarget(rank Rank, diskFormat string) error {
 	if err != nil {
 		return err
 	}
-	directory, err := os.Getwd()
+	directory, err := syscall.Getwd() // Unlike that of os.Getwd, its result has no symbolic links.
 	if err != nil {
 		return err
 	}
