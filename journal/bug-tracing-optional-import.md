@@ -2,6 +2,11 @@
 
 - **Found by:** the independent test of the fixes for traced programs. A regression from bug-tracing-K09-file-times.md.
 - **Cause:** each failed import after the last file access of a failing checker counted as missing software.
-- **Fix:** it does not if a handler for import errors alone ends with an assignment, import, definition, `pass` or computed result.
-- **Limit:** the test is syntactic. A fallback under `except Exception` still gives no verdict (case `tracing/broad-import-fallback`).
-- **Test:** `TestImportWithFallbackKeepsTheVerdict`.
+- **Failed first:** a purely syntactic test of the handler. It took `status = 2` and `module = None` for fallbacks, which gave false findings, and
+  missed `except Exception`.
+- **Fix:** a module is optional if the checker passes the files of the uncrashed run after the same failed import, or if the handler binds the
+  imported name to a substitute. Imports before the fork point count too.
+- **Cost:** two more runs per checker process that lacks a module and fails. Without a substitute, an import that only damage reaches, or a
+  failure of the uncrashed run, gives no verdict.
+- **Test:** `TestImportWithFallbackKeepsTheVerdict`, cases `regressions/02` and `tracing/broad-import-fallback`. `TestCaughtImportErrorIsNoVerdict`
+  now expects no verdict from a checker that ignores the error and always fails.

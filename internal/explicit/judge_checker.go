@@ -84,7 +84,7 @@ func (j *checkerJudge) JudgeImages(ctx context.Context, probes []persistence.Set
 		if err != nil {
 			return nil, err
 		}
-		j.runner = runner
+		j.runner, runner.Reference = runner, checker.Reference{Graph: j.graph, BuildFiles: j.builder.Build}
 	}
 	outcomes := make([]explore.Outcome, len(probes))
 	for index, probe := range probes {

@@ -63,6 +63,8 @@ type Runner struct {
 	HasWidenedReads, NeedsExactReads bool
 	// IgnoresAccesses is that of observer.Request.
 	IgnoresAccesses bool
+	// Reference, unless it is zero, decides which missing Python modules are optional.
+	Reference Reference
 
 	// The directories are open before the checker first runs, so that it cannot redirect them.
 	directory      *os.Root
@@ -79,6 +81,8 @@ type Runner struct {
 	// firstRequest is that of the first run on each image.
 	firstRequest observer.Request
 	accesses     []image.Access
+	// optionalModules were missing in a run that has passed.
+	optionalModules []string
 }
 
 // exchangeFunc makes the server run the checker once.
@@ -159,6 +163,9 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses
 	if err != nil || variation.first.Status == 0 {
+		return nil, err
+	}
+	if err := r.rejectMissingModules(img, output, variation.first); err != nil {
 		return nil, err
 	}
 	if err := checkQuota(r.directory); err != nil {
@@ -252,18 +259,21 @@ func (r *Runner) Close() (cpuSeconds float64) {
 
 // Replay builds the image of the down-closed set crash at directory, and runs the trace's checker there.
 func Replay(ctx context.Context, launcher protocol.Launcher, g *persistence.Graph, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
-	return ReplayImage(ctx, launcher, g, crash, image.NewBuilder(g).Build(crash), directory)
+	builder := image.NewBuilder(g)
+	return ReplayImage(ctx, launcher, Reference{g, builder.Build}, crash, builder.Build(crash), directory)
 }
 
 // ReplayImage is Replay for the given files of crash.
 func ReplayImage(
-	ctx context.Context, launcher protocol.Launcher, g *persistence.Graph, crash persistence.Set, files *image.Image, directory string,
+	ctx context.Context, launcher protocol.Launcher, reference Reference, crash persistence.Set, files *image.Image, directory string,
 ) (protocol.ReplayResult, error) {
+	g := reference.Graph
 	runner, err := Start(ctx, launcher, g.Trace.Checker, directory)
 	if err != nil {
 		return protocol.ReplayResult{}, err
 	}
 	defer runner.Close()
+	runner.Reference = reference
 	failure, err := runner.Run(files, AppendOutput(nil, g, ListMarks(g), crash))
 	if failure == nil {
 		return protocol.ReplayResult{}, err

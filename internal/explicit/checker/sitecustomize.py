@@ -17,15 +17,19 @@ def report_missing_module() -> None:
 
 
 def has_fallback(frame) -> bool:
-    """Returns whether the import in frame has a handler for import errors alone, which continues without the module."""
+    """Returns whether the import in frame has a handler that ends by binding an imported name to a substitute."""
     import ast
 
-    def is_fallback(handler) -> bool:
-        names = {getattr(node, "id", None) for node in getattr(handler.type, "elts", [handler.type])}
-        last = handler.body[-1]
-        return names <= {"ImportError", "ModuleNotFoundError"} and (
-            isinstance(last, (ast.Assign, ast.Import, ast.ImportFrom, ast.FunctionDef, ast.ClassDef, ast.Pass))
-            or isinstance(last, ast.Return) and isinstance(last.value, (ast.Call, ast.Attribute)))
+    def list_bound_names(statement) -> list:
+        if isinstance(statement, (ast.Import, ast.ImportFrom)):
+            return [alias.asname or alias.name for alias in statement.names]
+        if isinstance(statement, ast.Assign) and isinstance(statement.value, (ast.Name, ast.Attribute, ast.Lambda)):
+            return [getattr(target, "id", "") for target in statement.targets]
+        return [statement.name] if isinstance(statement, (ast.FunctionDef, ast.ClassDef)) else []
+
+    def is_fallback(node, handler) -> bool:
+        imports = [statement for statement in node.body if isinstance(statement, (ast.Import, ast.ImportFrom))]
+        return any(name in list_bound_names(handler.body[-1]) for statement in imports for name in list_bound_names(statement))
 
     try:
         with open(frame.f_code.co_filename, "rb") as source:
@@ -33,7 +37,7 @@ def has_fallback(frame) -> bool:
     except (OSError, SyntaxError, ValueError):
         return False
     return any(
-        node.lineno <= frame.f_lineno < node.handlers[0].lineno and is_fallback(handler)
+        node.lineno <= frame.f_lineno < node.handlers[0].lineno and is_fallback(node, handler)
         for node in ast.walk(tree) if isinstance(node, ast.Try) for handler in node.handlers)
 
 

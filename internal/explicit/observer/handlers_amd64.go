@@ -3,6 +3,7 @@ package observer
 import (
 	"encoding/binary"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -207,7 +208,7 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 		c.recordLookup(file, use)
 	}
 	if module, isSearched := strings.CutPrefix(filePath, SearchedModulePrefix); isSearched {
-		c.lastSearch = "the Python module " + module
+		c.searchedModules = append(slices.Clip(c.searchedModules), module)
 	}
 	c.useFile(file, use)
 }

@@ -24,6 +24,8 @@ type machineEvidence struct {
 	// lastSearch is what the checker has searched in vain, unless it has found a file or used an input since. Libraries
 	// search for optional programs, so it counts only if the checker then fails.
 	lastSearch string
+	// searchedModules is Run.SearchedModules.
+	searchedModules []string
 	// previousMissingName is the last name of the latest missing path.
 	previousMissingName string
 	// executesInput is whether the checker has tried to execute a path of the image, which explains an exit status of 127.
@@ -42,7 +44,7 @@ func (m *machineEvidence) describeMachine(result *Run, createdPaths pathSet) {
 			m.addMissingSoftware(missingPath)
 		}
 	}
-	result.MissingSoftware, result.ResourceError = m.missingSoftware, uintptr(m.resourceError)
+	result.MissingSoftware, result.SearchedModules, result.ResourceError = m.missingSoftware, m.searchedModules, uintptr(m.resourceError)
 	if result.Status != 0 {
 		result.MissingSoftware = cmp.Or(m.missingSoftware, m.lastSearch)
 	}

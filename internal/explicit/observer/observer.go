@@ -102,6 +102,8 @@ type Run struct {
 	MissingPaths []MissingPath
 	// MissingSoftware, unless empty, names a program, library, module or file that the checker needed and did not find.
 	MissingSoftware string
+	// SearchedModules are the Python modules that the checker has imported in vain, without a substitute.
+	SearchedModules []string
 	// ResourceError, unless zero, is the errno of a call that failed for lack of space, processes or open files.
 	ResourceError uintptr
 	// MachineFault, unless empty, describes a signal from outside, an I/O error or a short write in any process of the checker.

@@ -136,8 +136,9 @@ type template struct {
 	output []byte
 	// createdPaths are the files that it had created when it asked to be forked.
 	createdPaths pathSet
-	// ownCPULimit is that of the suspended process.
-	ownCPULimit *unix.Rlimit
+	// ownCPULimit and searchedModules are those of the suspended process.
+	ownCPULimit     *unix.Rlimit
+	searchedModules []string
 }
 
 // sharedMappingPattern matches a writable shared mapping in /proc/PID/maps.

@@ -231,7 +231,7 @@ func (e *execution) forkRoot() (err error) {
 		return fmt.Errorf("fork the checker: %s", err.Error()) // ESRCH is fatal here, so it is not wrapped.
 	}
 	e.tasks = map[int]*process{e.rootID: e.root}
-	e.root.ownCPULimit = source.ownCPULimit
+	e.root.ownCPULimit, e.searchedModules = source.ownCPULimit, source.searchedModules
 	return nil
 }
 
@@ -304,7 +304,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 			return err
 		}
 		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths, ownCPULimit: e.root.ownCPULimit}
-		e.root, e.createdPaths = &process{}, pathSet{}
+		e.warmed.searchedModules, e.root, e.createdPaths = e.searchedModules, &process{}, pathSet{}
 		return e.forkRoot()
 	}
 	if c.usesPosition && len(e.tasks) > 1 {

@@ -145,6 +145,7 @@ func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []by
 		if r.checker, err = checker.StartForking(ctx, r.environment, r.graph.Trace.Checker, r.environment.GetScratchDirectory()); err != nil {
 			return result, err
 		}
+		r.checker.Reference = checker.Reference{Graph: r.graph, BuildFiles: r.source.Build}
 	}
 	r.ReplayCount++
 	r.checker.IgnoresAccesses = ignoresAccesses

@@ -309,7 +309,8 @@ func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result prot
 	}
 	if request.Directory != "" {
 		c.summary.Statistics.ReplayCount++
-		return checker.ReplayImage(c.ctx, c.environment, c.graph, request.Set, files, filepath.Join(request.Directory, checker.FilesName))
+		reference := checker.Reference{Graph: c.graph, BuildFiles: c.source.Build}
+		return checker.ReplayImage(c.ctx, c.environment, reference, request.Set, files, filepath.Join(request.Directory, checker.FilesName))
 	}
 	failure, err := c.runner.CheckImage(c.ctx, request.Set, files)
 	if failure != nil {

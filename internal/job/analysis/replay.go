@@ -66,7 +66,12 @@ func Replay(
 		request := protocol.ReplayRequest{Set: set, Directory: recovered, Restart: crash.Restart}
 		verdict, files, err = checker.ReplayOnTarget(client, graph, fileview.NewSectorTable(graph.Trace), request)
 		if files != nil {
-			verdict, err = checker.ReplayImage(ctx, launcher, graph, set, files, filepath.Join(recovered, checker.FilesName))
+			reference := checker.Reference{Graph: graph, BuildFiles: func(pair persistence.Set) *image.Image {
+				// After an error, each missing module counts as required.
+				_, files, _ := checker.ReplayOnTarget(client, graph, fileview.NewSectorTable(graph.Trace), protocol.ReplayRequest{Set: pair})
+				return files
+			}}
+			verdict, err = checker.ReplayImage(ctx, launcher, reference, set, files, filepath.Join(recovered, checker.FilesName))
 		}
 	}
 	if err == nil && len(verdict.Failures) == 0 && len(verdict.Limits) > 0 {

@@ -1,0 +1,42 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// Reference gives the files of the run without a crash. A checker does not need a module without which it passes those.
+type Reference struct {
+	Graph *persistence.Graph
+	// BuildFiles returns nil if the recovery has no result.
+	BuildFiles func(pair persistence.Set) *image.Image
+}
+
+// rejectMissingModules returns an error if failed, the run on img and output, may have failed for lack of a Python module.
+func (r *Runner) rejectMissingModules(img *image.Image, output []byte, failed runResult) error {
+	isRequired := func(module string) bool { return !slices.Contains(r.optionalModules, module) }
+	if g := r.Reference.Graph; g != nil && slices.ContainsFunc(failed.SearchedModules, isRequired) {
+		pair := g.NewSet()
+		for node := range persistence.Node(g.GetNodeCount()) {
+			pair.Add(node)
+		}
+		if files := r.Reference.BuildFiles(pair); files != nil {
+			reference, err := r.runOnce(files, AppendOutput(nil, g, ListMarks(g), pair), r.firstRequest)
+			if err == nil && reference.Status == 0 {
+				r.optionalModules = reference.SearchedModules
+				_, err = r.runOnce(img, output, r.firstRequest) // A replay leaves its own image.
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if index := slices.IndexFunc(failed.SearchedModules, isRequired); index >= 0 {
+		return fmt.Errorf("%w: it needs the Python module %s: %s", job.ErrMissingProgram, failed.SearchedModules[index], failed.output)
+	}
+	return nil
+}
