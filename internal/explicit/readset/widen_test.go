@@ -22,7 +22,7 @@ func TestWidenedReadsKeepTheClassesOfExactOnes(t *testing.T) {
 		"dd if=synced ibs=2": 1, "dd if=f ibs=2": 2, "dd if=f ibs=1 count=5000": 1, "dd if=synced ibs=2; cat f": 2,
 	} {
 		g := buildGraph(t, trace.DefaultModel, formatDigestChecker(command+" >$TMPDIR/copy; cat $TMPDIR/copy"), setup, events)
-		runner := NewRunner(g, nil, job.Spec{}, newEnvironment(t))
+		runner := NewRunner(g, image.NewBuilder(g), job.Spec{}, newEnvironment(t))
 		_, err := runner.CheckImage(t.Context(), g.NewSet(), image.NewBuilder(g).Build(g.NewSet()))
 		if runner.Close(); err != nil || !runner.checker.HasWidenedReads {
 			t.Fatalf("%s: the reads were not widened (%v)", command, err)
@@ -38,7 +38,7 @@ func TestAuditKeepsItsVerdictsOnceReadsAreWidened(t *testing.T) {
 	setup := []trace.Event{{Op: trace.Create, Path: "/f"}, {Op: trace.Write, Path: "/f", Data: bytes.Repeat([]byte("o"), 5000)}}
 	const program = "#!/bin/sh\ncd \"$1\"/* && dd if=f ibs=1 of=$TMPDIR/copy && test -s $TMPDIR/copy\n"
 	g := buildGraph(t, trace.DefaultModel, program, setup, []trace.Event{{Op: trace.Truncate, Path: "/f"}})
-	runner, pair := NewRunner(g, nil, job.Spec{}, newEnvironment(t)), g.NewSet()
+	runner, pair := NewRunner(g, image.NewBuilder(g), job.Spec{}, newEnvironment(t)), g.NewSet()
 	defer runner.Close()
 	for _, isTruncated := range []bool{false, true} {
 		failure, err := runner.CheckImage(t.Context(), pair, image.NewBuilder(g).Build(pair))
