@@ -34,7 +34,7 @@ type openClass struct {
 // equal size, ends the search, and calls onError with the limit that defers each.
 func (x *explorer) splitPaths(run func(), onError func(runIndex int, path branch.Path, err error)) {
 	runWork := x.measureRunWork()
-	if runWork == 0 || len(x.scope.abandoned) > 0 || !x.engine.HasRemainingPaths() || x.isRepeatingPhase() {
+	if runWork == 0 || len(x.scope.abandoned) > 0 || !x.engine.HasRemainingPaths() || x.isRepeatingPhase() || x.getPhase().SharesQueries {
 		return
 	}
 	// Any other function takes its callers or the whole program along, which pays only beyond the default run budget.

@@ -43,3 +43,27 @@ func TestLoopWithSharedQueriesIsDividedOnlyIfTheyAreCheap(t *testing.T) {
 		requireEquivalentLeaves(t, table, divided.Leaves, exploreAndImport(t, table, program, explore.Options{}).Leaves)
 	}
 }
+
+func TestPathsOfIndexWithSharedQueriesAreNotDivided(t *testing.T) {
+	const sectorCount = 6
+	run := func(context task.Context, _ string) error {
+		context.ForEach(1, func(context task.Context, _ int) error {
+			letters := ""
+			for index := range sectorCount {
+				letter, _ := context.EvaluateElement(getLetterElement(index))
+				letters += letter
+			}
+			_, err := context.Evaluate(letters[sectorCount-2:], func(context task.Context) (string, error) {
+				context.(task.SymbolicContext).ChargeWork(200 * millisecond)
+				return "", nil
+			})
+			return err
+		})
+		return nil
+	}
+	program := task.Program{Oracle: []task.Phase{{Name: "check", SharesQueries: true, Keys: []string{""}, Run: run}}}
+	table := guard.NewTable(graphtest.BuildOverwriteGraph(t, sectorCount))
+	if _, partCount := exploreParts(t, table, program, explore.Options{WorkBudget: explore.DefaultWorkBudget}); partCount > 0 {
+		t.Errorf("%d parts repeat the queries, expected none", partCount)
+	}
+}
