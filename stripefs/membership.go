@@ -86,6 +86,7 @@ func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterI
 	if m.handler, err = StartServer(server, local, host, model); err != nil {
 		return nil, err
 	}
+	m.handler = newFencingHandler(m.handler)
 	if stored != nil {
 		m.membership = *stored
 		return m.handleMessage, nil
@@ -161,6 +162,8 @@ type memberNetwork struct {
 	wire.Network
 	// clusterID is empty before the handshake.
 	clusterID string
+	// fence is nil unless the client holds one.
+	fence *fence
 }
 
 // NewMemberNetwork returns a view of network whose requests the servers from StartMember accept.
@@ -184,6 +187,13 @@ func (n *memberNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 			return nil, err
 		}
 	}
+	if n.fence != nil {
+		return n.fence.exchangeRequests(n.exchangeWithMembers, requests)
+	}
+	return n.exchangeWithMembers(requests)
+}
+
+func (n *memberNetwork) exchangeWithMembers(requests []wire.Request) ([][]byte, error) {
 	for index, request := range requests {
 		requests[index].Message = appendAddressee(request.Message, n.clusterID, request.Server)
 	}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	"lakemoor.example/crashcut/checkpoint"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// pausedRank calls runSuccessor before its exchange with the index remainingCount.
+type pausedRank struct {
+	record.Rank
+	remainingCount int
+	runSuccessor   func()
+}
+
+func (r *pausedRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	if r.remainingCount--; r.remainingCount == -1 {
+		r.runSuccessor()
+	}
+	return r.Rank.Exchange(requests)
+}
+
+func TestPausedSaveChangesNoStepOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []checkpoint.Layout{checkpoint.FilePerRank, checkpoint.SharedFile} {
+		for pausedIndex := range 2 {
+			t.Run(fmt.Sprint(layout, pausedIndex), func(t *testing.T) {
+				t.Parallel()
+				cluster, exchangeIndex := startCluster(t, t.TempDir()), 0
+				for runPausedSave(cluster, layout, pausedIndex, exchangeIndex) {
+					exchangeIndex++
+				}
+				if exchangeIndex < 5 {
+					t.Errorf("rank %d made %d exchanges, expected a whole Save", pausedIndex, exchangeIndex)
+				}
+			})
+		}
+	}
+}
+
+// runPausedSave lets a second job save two steps while a rank is paused, and reports whether that rank has reached exchangeIndex.
+func runPausedSave(cluster *processCluster, layout checkpoint.Layout, pausedIndex, exchangeIndex int) bool {
+	t, directory := cluster.t, fmt.Sprint("/", exchangeIndex)
+	saveStep := func(jobName string, step int64, wrapRank func(record.Rank) record.Rank) error {
+		return record.RunUntraced(t.Context(), cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
+			options := checkpoint.Options{Directory: directory, Step: step, Layout: layout, Keep: 3}
+			return checkpoint.Save(stripefs.NewSession(wrapRank(rank)), []byte(jobName), options)
+		}})
+	}
+	keepRank := func(rank record.Rank) record.Rank { return rank }
+	requireNoError(t, saveStep("old", 1, keepRank))
+	expected := map[int64]string{1: "old", 2: "old"}
+	_ = saveStep("old", 2, func(rank record.Rank) record.Rank { // A superseded Save fails.
+		if rank.GetIndex() != pausedIndex {
+			return rank
+		}
+		return &pausedRank{rank, exchangeIndex, func() {
+			for step := int64(2); step <= 3; step++ {
+				if err := saveStep("new", step, keepRank); err == nil {
+					expected[step] = "new"
+				} else if step == 3 { // The paused job may have committed step 2.
+					t.Errorf("pause at exchange %d: %v", exchangeIndex, err)
+				}
+			}
+		}}
+	})
+	network := testutil.RequireValue(wire.Dial(t.Context(), cluster.addresses[:]))(t)
+	defer network.Close()
+	client, actual := stripefs.NewClient(network), map[int64]string{}
+	for _, step := range testutil.RequireValue(checkpoint.ListSteps(client, directory))(t) {
+		data, _ := checkpoint.ReadExtent(client, step.GetExtent(directory, pausedIndex)) // An error gives other data.
+		actual[step.Number] = string(data)
+	}
+	if fmt.Sprint(actual) != fmt.Sprint(expected) {
+		t.Errorf("pause at exchange %d: the steps are %v, expected %v", exchangeIndex, actual, expected)
+	}
+	return len(expected) == 3
+}
