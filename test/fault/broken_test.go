@@ -35,7 +35,7 @@ var brokenBuilds = []struct {
 	},
 	{"votes with an empty disk", []overlay.Edit{{
 		File: "internal/cluster/replication/recovery.go", Function: "evaluatePeerReports",
-		Old: "case reportCount < len(n.members)-1 && currentCount <= len(n.members)/2:", New: "case reportCount == 0:",
+		Old: "len(reporters) < len(n.members)-1", New: "len(reporters) == 0",
 	}}, "wipe-disk", []history.Promise{history.Durability, history.Linearizability, history.Authorization}},
 	{"drops what it refuses", []overlay.Edit{{
 		File: "internal/cluster/ledger/submit.go", Function: "addJob", Old: "return refusal", New: "return nil",

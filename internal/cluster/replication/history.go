@@ -41,7 +41,7 @@ type TermRecord struct {
 // addLeaderNonces returns entries with Config.Nonce in the empty ones that the library has created for this process.
 func (n *Node) addLeaderNonces(entries []*raftpb.Entry) []*raftpb.Entry {
 	for index, entry := range entries {
-		if len(entry.GetData()) == 0 && entry.GetTerm() > n.initialTerm {
+		if len(entry.GetData()) == 0 && entry.GetTerm() > n.foreignTerm {
 			entries = slices.Clone(entries)
 			entries[index] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: binary.BigEndian.AppendUint64(nil, n.config.Nonce)}
 		}

@@ -198,6 +198,11 @@ func (n *Node) Receive(envelope Envelope) error {
 }
 
 func (n *Node) stepMessage(message *raftpb.Message, senderTerms []TermRecord) {
+	for _, entry := range message.GetEntries() {
+		if len(entry.GetData()) == 0 {
+			n.foreignTerm = max(n.foreignTerm, entry.GetTerm())
+		}
+	}
 	commitIndex := n.raft.BasicStatus().GetCommit()
 	_ = n.raft.Step(message) // Step fails only for messages that are to be dropped.
 	if message.GetType() == raftpb.MsgSnap && n.raft.BasicStatus().GetCommit() > commitIndex {

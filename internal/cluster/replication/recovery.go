@@ -27,8 +27,8 @@ type recovery struct {
 	isPeerQueryDue   bool
 	// caughtUpTick is when isCurrent was set.
 	caughtUpTick int
-	// initialTerm is the term in which Raft was started. This incarnation can lead only later ones.
-	initialTerm uint64
+	// foreignTerm is the term in which Raft was started, or a later one whose leader has sent an empty entry, as earlier releases do.
+	foreignTerm uint64
 }
 
 func (n *Node) beginPeerQuery(incarnation uint64) {
@@ -131,7 +131,7 @@ func (n *Node) startRaft(highestPeerTerm uint64) (err error) {
 		state.Term, state.Vote = max(state.Term, highestPeerTerm), toRaftID(n.slot)
 		n.isUnsaved = true
 	}
-	n.initialTerm = state.Term
+	n.foreignTerm = state.Term
 	n.config.Logger.Info("queried the other coordinators", "term", state.Term, "recovery_position", n.recoveryPosition,
 		"position", n.log.getPosition())
 	n.raft, err = raft.NewRawNode(&raft.Config{

@@ -60,3 +60,13 @@ func TestLegacyEntriesAreNotKeptForAnotherLog(t *testing.T) {
 		t.Error("the leader can extend any log that ends at index 20 of term 3")
 	}
 }
+
+func TestFollowerAddsNoNonceToTheTermOfAnEarlierRelease(t *testing.T) {
+	node := newTestNode(t, State{Members: make([]Member, 3)})
+	exchangeMessage(t, node, Envelope{From: 2}, nil)
+	entries := []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1))}}
+	exchangeMessage(t, node, Envelope{From: 1}, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(1)), Entries: entries})
+	if expected := (TermRecord{Term: 1, FirstIndex: 1, IsLegacy: true}); len(node.log.terms) != 1 || node.log.terms[0] != expected {
+		t.Errorf("the term records are %+v, expected %+v", node.log.terms, expected)
+	}
+}
