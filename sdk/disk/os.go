@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path"
 	"slices"
@@ -43,11 +44,14 @@ func (d *OS) Close() error {
 	return unix.Close(descriptor)
 }
 
+// ErrResource matches each result of GetResourceError.
+var ErrResource = errors.New("a call on the local disk failed")
+
 // GetResourceError returns the first error of any call that came from the machine instead of the
 // directory's content, such as a full disk, or nil.
 func (d *OS) GetResourceError() error {
 	if errno := d.resourceErrno.Load(); errno != 0 {
-		return unix.Errno(errno)
+		return fmt.Errorf("%w: %w", ErrResource, unix.Errno(errno))
 	}
 	return nil
 }
@@ -59,7 +63,9 @@ func (d *OS) runSystemCall(call func() error) error {
 		switch errno, _ := errors.AsType[unix.Errno](err); errno {
 		case unix.EINTR:
 			continue
-		case unix.ENOSPC, unix.EDQUOT, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EIO, unix.EROFS:
+		case 0, unix.ENOENT, unix.EEXIST, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.ENODATA, unix.EINVAL, unix.ENAMETOOLONG,
+			unix.ERANGE, unix.E2BIG, unix.EPERM, unix.EBUSY, unix.EXDEV, unix.ELOOP, unix.EOPNOTSUPP, unix.ENXIO: // The arguments or the content cause these.
+		default:
 			d.resourceErrno.CompareAndSwap(0, uintptr(errno))
 		}
 		return err

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/sdk/disk"
 )
 
 // RetryVariable is set for a recorder whose caller retries it after the exit status sandbox.ExitAborted.
@@ -14,7 +15,7 @@ const RetryVariable = "CRASHCUT_RETRIES_RECORDER"
 
 // machineErrnos depend on no script, trace or image.
 var machineErrnos = []error{
-	syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EAGAIN, syscall.EIO, syscall.EROFS,
+	syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EAGAIN, syscall.EIO, syscall.EROFS, disk.ErrResource,
 }
 
 // IsMachineError reports whether err comes from a failing or exhausted resource, or from a child process that was killed or aborted.
