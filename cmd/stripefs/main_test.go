@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -156,9 +157,12 @@ func TestServersExitWithTheRecorder(t *testing.T) {
 		directory := t.TempDir()
 		command := exec.CommandContext(t.Context(), stripefsPath, "record", "--output", filepath.Join(directory, "output.trace"), script)
 		command.Env = append(os.Environ(), "TMPDIR="+directory)
+		// A process group that is orphaned while a member is stopped gets SIGHUP. This one keeps its parent.
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		stderr, err := command.StderrPipe()
 		requireNoError(t, errors.Join(err, command.Start()))
-		_, err = bufio.NewReader(stderr).ReadString('\n')
+		reader := bufio.NewReader(stderr)
+		firstLine, err := reader.ReadString('\n')
 		requireNoError(t, err)
 		// The recorder would end the loop by itself during a slow scan of /proc.
 		requireNoError(t, command.Process.Signal(syscall.SIGSTOP))
@@ -167,9 +171,12 @@ func TestServersExitWithTheRecorder(t *testing.T) {
 		}
 		requireNoError(t, command.Process.Signal(syscall.SIGCONT))
 		requireNoError(t, command.Process.Signal(signal))
+		laterLines, err := io.ReadAll(reader)
+		requireNoError(t, err)
 		if err := command.Wait(); err == nil {
 			t.Errorf("exit status 0 after %v", signal)
 		}
+		t.Logf("%v after %v, with the output:\n%s%s", command.ProcessState, signal, firstLine, laterLines)
 		for deadline := time.Now().Add(waitTimeout); len(listServerProcesses(t, directory)) > 0; time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("servers are still running %v after %v", waitTimeout, signal)

@@ -77,7 +77,7 @@ func (b *traceBuilder) addDiskEvents(server, call int32, events []diskEvent) {
 			event.Data = b.retainPayload(server, call, event.Data)
 		}
 		b.appendEvent(list, &trace.Event{
-			Op: event.Op, Process: server, Call: call, Site: b.getSiteIndex(event.Site),
+			Op: event.Op, Process: server, Call: call, Site: b.getSiteIndex(event.Site), Handle: event.handle,
 			Path: event.Path, NewPath: event.NewPath, Name: event.Name, Offset: event.Offset, Length: event.Length, Data: event.Data,
 		})
 	}

@@ -15,37 +15,42 @@ type pendingSync struct {
 	begin int
 }
 
-// finishSync appends the events of pending, unless that has happened.
+// finishSync appends the events of pending.
 func (r *recorder) finishSync(pending *pendingSync) {
-	if index := slices.Index(r.pendingSyncs, pending); index >= 0 {
-		r.pendingSyncs = slices.Delete(r.pendingSyncs, index, index+1)
-		r.addConcurrentSyncs(pending.server, pending.call, pending.events, pending.begin)
-	}
+	r.pendingSyncs = slices.DeleteFunc(r.pendingSyncs, func(other *pendingSync) bool { return other == pending })
+	r.addConcurrentSyncs(pending.server, pending.call, pending.events, pending.begin)
 }
 
 // addEventsAfterSyncs is addDiskEvents. An event names its file by path, so a concurrent sync follows the renames of
-// its file, and finishes before the file loses its name.
+// its file, and gets a handle when the file loses its name.
 func (r *recorder) addEventsAfterSyncs(server, call int32, events []diskEvent) {
-	for index, event := range events {
-		for _, pending := range slices.Clone(r.pendingSyncs) {
-			if pending.server == server && slices.ContainsFunc(pending.events, event.removesPathOf) {
-				r.finishSync(pending)
-			} else if pending.server == server && event.Op == trace.Rename {
-				pending.renamePaths(event.Path, event.NewPath)
+	for index := range events {
+		for _, pending := range r.pendingSyncs {
+			if pending.server == server {
+				pending.followEvent(&events[index], &r.handleCount)
 			}
 		}
-		r.addDiskEvents(server, call, events[index:index+1])
 	}
+	r.addDiskEvents(server, call, events)
 }
 
-func (e diskEvent) removesPathOf(other diskEvent) bool {
-	return e.Op == trace.Rename && e.NewPath == other.Path || (e.Op == trace.Unlink || e.Op == trace.Rmdir) && e.Path == other.Path
+func (e *diskEvent) removesPath(path string) bool {
+	return e.Op == trace.Rename && e.NewPath == path || (e.Op == trace.Unlink || e.Op == trace.Rmdir) && e.Path == path
 }
 
-func (p *pendingSync) renamePaths(oldPath, newPath string) {
-	for index, event := range p.events {
-		if strings.HasPrefix(event.Path+"/", oldPath+"/") {
-			p.events[index].Path = newPath + event.Path[len(oldPath):]
+// followEvent keeps the files of p addressable after event. It may give event a new handle, which increments *handleCount.
+func (p *pendingSync) followEvent(event *diskEvent, handleCount *int32) {
+	for index := range p.events {
+		switch sync := &p.events[index]; {
+		case sync.handle != 0:
+		case event.removesPath(sync.Path):
+			if event.handle == 0 {
+				*handleCount++
+				event.handle = *handleCount
+			}
+			sync.handle = event.handle
+		case event.Op == trace.Rename && strings.HasPrefix(sync.Path+"/", event.Path+"/"):
+			sync.Path = event.NewPath + sync.Path[len(event.Path):]
 		}
 	}
 }

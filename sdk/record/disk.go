@@ -20,6 +20,8 @@ type diskEvent struct {
 	Site                Site
 	// isRetained is whether Data is the result of tracedDisk.retainPayload in this process.
 	isRetained bool
+	// handle is trace.Event.Handle. The recorder sets it.
+	handle int32
 }
 
 // tracedDisk logs all calls but reads.

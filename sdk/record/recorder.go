@@ -163,6 +163,7 @@ type recorder struct {
 	taskCount    int
 	stepBuffer   []byte
 	pendingSyncs []*pendingSync
+	handleCount  int32
 	// isWaiting has the last stepOutput.IsWaiting of each server.
 	isWaiting []bool
 	// A timer is parked, with its delay as its deadline, if it exceeds finalGenerationCount.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -111,6 +112,20 @@ func TestConcurrentSyncDoesNotCoverLaterCalls(t *testing.T) {
 		}
 		return local.Create(path)
 	}, []string{"/a", "/b"}), "[[create/a create/b syncfs(concurrent)] []]", "[[create/a create/b syncfs] []]")
+}
+
+func TestConcurrentSyncOutlastsTheRemovalOfItsFile(t *testing.T) {
+	requireHistories(t, listHistories(t, func(_ int, local disk.Disk, host wire.Host, path string) error {
+		if path == "/remove" {
+			return local.Unlink("/a")
+		}
+		syncFiles := func() error { return errors.Join(local.Fsync("/b"), local.Fsync("/a")) }
+		host.StartTimer(0, func() error {
+			_ = host.SyncConcurrently(syncFiles) // It fails in the executions in which it follows the removal.
+			return nil
+		})
+		return errors.Join(local.Create("/a"), local.Create("/b"))
+	}, []string{"/create", "/remove"}), "[[create/a create/b unlink/a fsync/b(concurrent) fsync/a(concurrent)] []]")
 }
 
 func TestMisusedHostNamesTheLine(t *testing.T) {
