@@ -24,6 +24,11 @@ type network struct {
 	listNodes func() []*Node
 	relays    sync.WaitGroup
 
+	// sockets is the machine's TCP table, from a listing that began at listedAt.
+	listingMutex sync.Mutex
+	sockets      procfs.NetTCP
+	listedAt     time.Time
+
 	mutex       sync.Mutex
 	changed     *sync.Cond
 	filter      Filter
@@ -101,7 +106,8 @@ func (n *network) relayConnection(incoming net.Conn, server *Node) {
 		return
 	}
 	// The search takes milliseconds, and only a filter needs it.
-	getClient := sync.OnceValues(func() (*Node, error) { return n.findClient(incoming) })
+	acceptedAt := time.Now()
+	getClient := sync.OnceValues(func() (*Node, error) { return n.findClient(incoming, acceptedAt) })
 	var directions sync.WaitGroup
 	directions.Go(func() { n.relayData(incoming, outgoing, getClient, server, false) })
 	n.relayData(outgoing, incoming, getClient, server, true)
@@ -140,7 +146,7 @@ func (n *network) waitForFilter(client, server *Node, isReply bool) {
 
 // findClient returns the node whose process has the other end of incoming, or nil. All nodes know a peer
 // by the same address, so only the kernel can tell.
-func (n *network) findClient(incoming net.Conn) (*Node, error) {
+func (n *network) findClient(incoming net.Conn, listedAfter time.Time) (*Node, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
@@ -148,7 +154,7 @@ func (n *network) findClient(incoming net.Conn) (*Node, error) {
 	clientPort, serverPort := uint64(incoming.RemoteAddr().(*net.TCPAddr).Port), uint64(incoming.LocalAddr().(*net.TCPAddr).Port)
 	// A listing can miss a socket while others open or close.
 	for range 3 {
-		sockets, err := proc.NetTCP() //nolint:staticcheck // Netlink is faster, which a test does not need.
+		sockets, err := n.listSockets(proc, listedAfter)
 		if err != nil {
 			return nil, err
 		}
@@ -158,8 +164,24 @@ func (n *network) findClient(incoming net.Conn) (*Node, error) {
 			}
 		}
 		time.Sleep(time.Millisecond)
+		listedAfter = time.Now()
 	}
 	return nil, fmt.Errorf("the client at %s has closed its socket", incoming.RemoteAddr())
+}
+
+// listSockets returns a listing that began after listedAfter. With one for each connection, a filter would stall all
+// connections on a machine with many sockets.
+func (n *network) listSockets(proc procfs.FS, listedAfter time.Time) (procfs.NetTCP, error) {
+	n.listingMutex.Lock()
+	defer n.listingMutex.Unlock()
+	if startedAt := time.Now(); n.listedAt.Before(listedAfter) {
+		sockets, err := proc.NetTCP() //nolint:staticcheck // Netlink is faster, which a test does not need.
+		if err != nil {
+			return nil, err
+		}
+		n.sockets, n.listedAt = sockets, startedAt
+	}
+	return n.sockets, nil
 }
 
 func (n *network) findOwner(proc procfs.FS, inode uint64) *Node {
