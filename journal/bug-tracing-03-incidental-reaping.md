@@ -11,7 +11,8 @@
 - **Failed on the way:** Go's monitor thread never blocks during a `vfork`, so each Go parent waited for the timeout. A `vfork` now counts
   as a wait for its child.
 - **Cost:** less parallelism while tracing, and up to 10 s once per recording if an observer never blocks. The delays then end, and
-  `unverified_waits` in the coverage says so, as it does before Linux 5.19. A signal without SA_RESTART in the microseconds before the
-  recorder receives a call can interrupt it.
-- **Still open:** other work of more than 10 s, and `a & b & wait $a_pid`, in which the shell reaps `b` first.
+  `unverified_waits` in the coverage says so, as it does before Linux 5.19.
+- **Still open:** other work of more than 10 s, and `a & b & wait $a`, in which the shell reaps `b` first (`TestWaitForOneJobDoesNotOrderAnother`).
+  Under strace, dash then makes the same calls as for the correct `wait $a; wait $b`. Ending `a` first would hide the more common `wait $b`
+  instead. A plain `wait` differs by one `wait4`, but telling all of them apart needs a second run of the program.
 - **Test:** `TestSynchronizationOrdersProcesses`: `incidental-reaping`, with `wait-after-command` and `polling-wait` as controls.

@@ -6,5 +6,4 @@
 - **Cause:** only descriptor 1 was a source; and forwarders were detected under the total order of one disk, in which the driver's wait
   changed no clock.
 - **Fix:** descriptor 2 is a source if the process or its launcher has merged it, and a history detects forwarders with its own clocks.
-- **Still open:** a filter that changes the lines, such as `sed`.
 - **Test:** `TestErrorLinesBelongToTheirRanksIfTheLauncherMergesThem`, `TestParentThatWaitsForAnotherChildIsNoForwarder`.

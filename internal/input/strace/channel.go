@@ -120,10 +120,43 @@ func (m *model) observeReadiness(t *thread, c *call) {
 		if !isReady[int64(d.number)] {
 			continue
 		}
-		if ended := m.findProcess(c, d); ended != nil {
-			t.process.clock.mergeClock(ended.clock)
-		}
 		d.description = t.descriptors[d.number].description
-		m.peekDescriptor(t, d)
+		m.observeReadable(t, c, d)
 	}
+}
+
+var epollEventPattern = regexp.MustCompile(`events=([^,]*), data=\{(.*?)\}`)
+
+// changeInterest models epoll_ctl. A runtime such as that of Go registers each descriptor as edge-triggered, without waiting for it.
+func (*model) changeInterest(_ *thread, c *call) {
+	instance, match := c.getDescriptor(0).description, epollEventPattern.FindStringSubmatch(c.getArgument(3))
+	if instance == nil || match == nil {
+		return
+	}
+	if instance.interests == nil {
+		instance.interests = map[string]descriptor{}
+	}
+	if delete(instance.interests, match[2]); !strings.Contains(match[1], "EPOLLET") {
+		instance.interests[match[2]] = c.getDescriptor(2)
+	}
+}
+
+// observeEvents is observeReadiness for epoll_wait.
+func (m *model) observeEvents(t *thread, c *call) {
+	instance := cmp.Or(c.getDescriptor(0).description, &openDescription{})
+	for _, match := range epollEventPattern.FindAllStringSubmatch(c.getArgument(1), -1) {
+		if d, exists := instance.interests[match[2]]; exists && (strings.Contains(match[1], "EPOLLIN") || strings.Contains(match[1], "HUP")) {
+			if d.description != nil && getProtocol(d.target) != "" { // The socket may have been connected since.
+				d.target = d.description.target
+			}
+			m.observeReadable(t, c, d)
+		}
+	}
+}
+
+func (m *model) observeReadable(t *thread, c *call, d descriptor) {
+	if ended := m.findProcess(c, d); ended != nil {
+		t.process.clock.mergeClock(ended.clock)
+	}
+	m.peekDescriptor(t, d)
 }

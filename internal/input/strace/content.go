@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -22,6 +24,8 @@ type fileState struct {
 	// The other fields are those of an untraced file. minimumSize is its size as far as the log shows it.
 	minimumSize int64
 	writes      []rangeClock
+	// linkKey holds the device and the inode if the file has several names after the command.
+	linkKey [2]uint64
 	// replica has the file's content, or is nil if the log does not determine that.
 	replica *file
 	// deferredReads load what the replica has copied from unchanged files, which may be large and is rarely needed.
@@ -40,7 +44,13 @@ func (m *model) findPathState(absolutePath string) *fileState {
 		return &cmp.Or(m.findFile(l), &file{}).state
 	}
 	if m.untracedFiles[absolutePath] == nil {
-		m.untracedFiles[absolutePath] = &fileState{}
+		added := &fileState{}
+		var status unix.Stat_t
+		if unix.Lstat(absolutePath, &status) == nil && status.Mode&unix.S_IFMT == unix.S_IFREG && status.Nlink > 1 {
+			added.linkKey = [2]uint64{status.Dev, status.Ino}
+			m.hardLinks[added.linkKey] = append(m.hardLinks[added.linkKey], added)
+		}
+		m.untracedFiles[absolutePath] = added
 	}
 	return m.untracedFiles[absolutePath]
 }
@@ -213,6 +223,9 @@ func (m *model) observeSize(t *thread, c *call, d descriptor, size int64) {
 		}
 	}
 	t.process.clock.mergeClock(s.sizeClock)
+	for _, link := range m.hardLinks[s.linkKey] {
+		t.process.clock.mergeClock(link.sizeClock)
+	}
 }
 
 func (m *model) isResizeOf(c *call, f *file) bool {

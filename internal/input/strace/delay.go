@@ -232,7 +232,8 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 			// Another delayed call precedes c if a task waits for it, and if c is an exit, unless it is that of the parent.
 			own, awaited := d.calls[task.threadID], d.calls[task.awaitedID]
 			isJoined := awaited != nil && (c.isExit || canAwait && awaited.processID == c.processID)
-			if !task.isBlocked || isJoined || c.isExit && own != nil && (!own.isExit || own.processID != c.parentID) {
+			isPaused := c.isExit && task.processID == c.parentID && isShellPause(task, c.processID)
+			if !task.isBlocked || isPaused || isJoined || c.isExit && own != nil && (!own.isExit || own.processID != c.parentID) {
 				return nil, false, false
 			}
 		}

@@ -28,6 +28,8 @@ type openDescription struct {
 	hasSeekedToEnd bool
 	// isReceived marks a description from SCM_RIGHTS, whose offset and flags are not known.
 	isReceived bool
+	// interests holds the level-triggered descriptors of an epoll instance, by the text of their data.
+	interests map[string]descriptor
 }
 
 // descriptorEntry is one slot of a descriptor table.

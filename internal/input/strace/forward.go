@@ -18,6 +18,8 @@ type relayState struct {
 	writes   []streamWrite
 	// waitClock is what the process has waited for apart from stream. readClock includes stream, but not what only poll has shown.
 	waitClock, readClock clock
+	// filter is nil unless the process may be a filter.
+	filter *filterRun
 }
 
 // outputTracker attributes the output of forwarders to its sources, by content.
@@ -29,6 +31,8 @@ type outputTracker struct {
 	tagCall *call
 	// outputs holds the part of the command's standard output that comes from each call.
 	outputs map[*call][]byte
+	// filters have reached the ends of their streams, in this order.
+	filters []*filterRun
 }
 
 // fragment is the part of one line that one call has written, without carriage returns.
@@ -65,15 +69,21 @@ func (o *outputTracker) observeRead(p *process, c *call, s *stream, length int64
 	}
 	if p.isLauncher {
 		o.addSources(r)
+	} else {
+		o.observeFilterRead(r, c.getResult())
 	}
 }
 
 // observeReturn updates r after c, which has moved the clock of its process from previous to current.
 func (r *relayState) observeReturn(c *call, previous, current clock) {
-	if slices.Equal(previous, current) || strings.Contains(c.name, "poll") || strings.Contains(c.name, "select") {
+	// In a history, a sync has moved the clock when it began.
+	if slices.Equal(previous, current) && (!handlers[c.name].isSync || slices.Equal(r.readClock, current)) ||
+		strings.Contains(c.name, "poll") || strings.Contains(c.name, "select") {
 		return
 	}
-	r.readClock = slices.Clone(current)
+	if r.readClock = slices.Clone(current); r.lastRead != c && !c.isOutput {
+		r.filter = nil
+	}
 	if r.lastRead != c && !c.isForwarding && !c.thread.process.isLauncher {
 		r.lastRead, r.waitClock = nil, r.readClock
 	}
@@ -87,7 +97,9 @@ func (o *outputTracker) observeWrite(p *process, c *call) {
 		c.isForwarding = true
 		o.addSources(r)
 	}
-	r.lastRead = nil
+	if r.lastRead = nil; r.filter != nil {
+		r.filter.prints = append(r.filter.prints, filterPrint{c, len(r.filter.readEnds) - 1})
+	}
 }
 
 // addSources registers the writes to a standard output among those of the last read.

@@ -179,6 +179,10 @@ func listCommunicationHandlers() map[string]handler {
 
 		"poll ppoll select pselect6": {exit: (*model).observeReadiness, ignoresZeroResult: true},
 
+		"epoll_create epoll_create1":          {exit: (*model).createDescriptor},
+		"epoll_ctl":                           {enter: (*model).changeInterest},
+		"epoll_wait epoll_pwait epoll_pwait2": {exit: (*model).observeEvents, ignoresZeroResult: true},
+
 		"kill tkill tgkill rt_sigqueueinfo rt_tgsigqueueinfo pidfd_send_signal": {
 			enter: (*model).sendSignal, fail: (*model).observeMissingProcess,
 		},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 
@@ -34,6 +35,8 @@ type historyBuilder struct {
 	initialSizes map[int]int64
 	// creations and removals hold the index in Calls at which each file gets and loses its name.
 	creations, removals map[*file]int
+	// largestSizes holds the largest size that each changed or removed file has had with a name.
+	largestSizes map[*file]int64
 	// isConcurrentSync is the result of findConcurrentSyncs.
 	isConcurrentSync map[*call]bool
 	// agents holds the sync agent of each concurrent sync, and idleAgents those of each process that have none.
@@ -61,7 +64,7 @@ func RecordHistory(ctx context.Context, options Options) ([]*sdktrace.History, e
 func (r *recording) modelHistory(calls []*call, root string) (*model, error) {
 	b := &historyBuilder{
 		root: root, isOpen: map[rankFile]bool{}, initialEntries: map[trace.Inode]fileName{}, creations: map[*file]int{},
-		placements: map[int]placement{}, initialSizes: map[int]int64{}, removals: map[*file]int{},
+		placements: map[int]placement{}, initialSizes: map[int]int64{}, removals: map[*file]int{}, largestSizes: map[*file]int64{},
 		isConcurrentSync: findConcurrentSyncs(calls), agents: map[*call]*process{}, idleAgents: map[*process][]*process{},
 	}
 	initialDisks, err := newDisks(r)
@@ -136,9 +139,11 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 	case event.Op == trace.Link || event.Op == trace.Symlink || event.Op == trace.Setxattr:
 		c.setError("%w", describeUnsupportedCall(added.Name, m.getAbsolutePath(f)))
 	case event.Handle != 0:
-		// No crash state shows a file without a name, so the call matters only if it can precede the removal.
+		// The call matters only if it can precede the removal, or changes bytes that a crash which loses the removal shows.
 		if removal := b.removals[f]; c.thread.process.clock[b.Calls[removal].Rank] <= removal {
 			c.setError("%w", describeUnsupportedCall(added.Name+" after a concurrent removal", m.getAbsolutePath(f)))
+		} else if !event.Op.IsSync() && event.Offset < b.largestSizes[f] && !b.isRemovalDurable(removal, c.thread.process) {
+			c.setError("%w", describeUnsupportedCall(added.Name+" before an fsync of its directory makes its removal durable", m.getAbsolutePath(f)))
 		}
 		return
 	case event.Op.IsSync() && m.namespace.GetKind(f.inode) == disk.Directory:
@@ -170,10 +175,29 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 	b.addCall(rank, added)
 	b.entryChanges[len(b.Calls)-1] = m.getEntryChange(event)
 	if event.Op == trace.Write || event.Op == trace.Truncate {
-		b.placements[len(b.Calls)-1] = c.placement
+		b.placements[len(b.Calls)-1], b.largestSizes[f] = c.placement, max(b.largestSizes[f], f.size)
 	} else if added.RemovedID != 0 {
 		b.removals[c.removedFile] = len(b.Calls) - 1
+		b.largestSizes[c.removedFile] = max(b.largestSizes[c.removedFile], b.initialSizes[added.RemovedID])
 	}
+}
+
+// isRemovalDurable reports whether p follows a sync of the directory of b.Calls[removal] that follows that call.
+func (b *historyBuilder) isRemovalDurable(removal int, p *process) bool {
+	directory := cmp.Or(b.entryChanges[removal].newEntry, b.entryChanges[removal].entry).directory
+	// firstSuccessors holds the first call of each rank that follows the removal, plus 1.
+	firstSuccessors := map[int]int{b.Calls[removal].Rank: removal + 1}
+	isSuccessor := func(index int) bool { return cmp.Or(firstSuccessors[b.Calls[index].Rank], math.MaxInt) <= index+1 }
+	for index := removal + 1; index < len(b.Calls); index++ {
+		later := &b.Calls[index]
+		if !isSuccessor(index) && slices.ContainsFunc(later.Predecessors, isSuccessor) {
+			firstSuccessors[later.Rank] = index + 1
+		}
+		if later.Name == "fsync_dir" && later.FileID == int(directory) && isSuccessor(index) && p.clock[later.Rank] > index {
+			return true
+		}
+	}
+	return false
 }
 
 // addCreatingOpen adds an open with O_CREAT that has found f at filePath. If another process has created f there,

@@ -160,3 +160,27 @@ func TestParentThatWaitsForAnotherChildIsNoForwarder(t *testing.T) {
 1 write(1<'/out'>, "'a'\x0a", 2) = 2
 `, "0:mkdir()[] 1:mkdir()[] 2:mark(a\n)[1 0]")
 }
+
+func TestFilteredLinesKeepTheirTimes(t *testing.T) {
+	const log = `1 fork() = 2
+1 fork() = 3
+2 write(1<pipe:[2]>, "'a'\x0a", 2) = 2
+2 mkdir("'/d/x'", 0755) = 0
+%d write(1<pipe:[2]>, "'b'\x0a", 2) = 2
+1 read(0<pipe:[2]>, "", 9) = 4
+`
+	const end = "1 read(0<pipe:[2]>, \"\", 9) = 0\n"
+	formatPrint := func(text string) string {
+		return fmt.Sprintf(`1 write(1<'/out'>, "'%s'\x0a", %d) = %[2]d`+"\n", text, len(text)+1)
+	}
+	oneWriter, twoWriters := fmt.Sprintf(log, 2), fmt.Sprintf(log, 3)
+	requireHistoryCalls(t, oneWriter+formatPrint("1")+formatPrint("2")+end, "0:mark(1\n)[] 0:mkdir()[] 0:mark(2\n)[]")
+	requireHistoryCalls(t, oneWriter+formatPrint("a")+end, "0:mark(a\n)[] 0:mkdir()[]")
+	requireHistoryCalls(t, oneWriter+formatPrint("all")+end, "0:mkdir()[] 1:mark(all\n)[0]")
+	requireHistoryCalls(t, oneWriter+end+formatPrint("a")+formatPrint("b"), "0:mkdir()[] 1:mark(a\n)[0] 1:mark(b\n)[]")
+	requireHistoryCalls(t, twoWriters+formatPrint(">a")+formatPrint(">b")+end, "0:mark(>a\n)[] 0:mkdir()[] 1:mark(>b\n)[]")
+	counted := strings.Replace(twoWriters, "2 write", "2 mkdir(\"'/d/y'\", 0755) = 0\n2 write", 1) + formatPrint("1") + formatPrint("2") + end
+	requireHistoryCalls(t, counted, "0:mkdir()[] 0:mark(1\n)[] 0:mkdir()[] 1:mark(2\n)[1]")
+	const sync = "1 open(\"'/d'\", O_RDONLY) = 3<'/d'>\n1 fsync(3<'/d'>) = 0\n"
+	requireHistoryCalls(t, oneWriter+sync+formatPrint("a")+end, "0:mkdir()[] 1:fsync_dir()[0] 1:mark(a\n)[]")
+}

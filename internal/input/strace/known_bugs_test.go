@@ -18,46 +18,14 @@ func TestWaitForOneJobDoesNotOrderAnother(t *testing.T) {
 	testutil.ExpectKnownBug(t, "a shell's wait for one job also counts for its younger jobs", violation)
 }
 
-func TestEpollOrdersProcesses(t *testing.T) {
-	testutil.RequirePrograms(t, "python3")
-	const program = `import os, select
-reader, writer = os.pipe()
-if os.fork() == 0: os.mkdir('a/x'); os.write(writer, b'x'); os._exit(0)
-poller = select.epoll(); poller.register(reader); poller.poll(); os.mkdir('b/y')`
-	recorded := testutil.RequireValue(recordCommand(t, "", []string{"python3", "-S", "-c", program}))(t)
+func TestPolledFileOrdersProcesses(t *testing.T) {
+	command := []string{compileProgram(t, "testdata/synchronize.c", "-lutil"), "modification-time"}
+	recorded := testutil.RequireValue(recordCommand(t, "echo 12345678 >log; touch -d @1 log", command))(t)
 	var violation error
 	if actual := strings.Join(listOrderedPairs(t, recorded), " "); actual != "x<y" {
 		violation = fmt.Errorf("ordered pairs %q, expected x<y", actual)
 	}
-	testutil.ExpectKnownBug(t, "epoll_wait without a read orders nothing", violation)
-}
-
-func TestTimedWaitDoesNotOrderJob(t *testing.T) {
-	t.Parallel()
-	testutil.RequirePrograms(t, "bash")
-	var violation error
-	recorded := testutil.RequireValue(recordCommand(t, "mkfifo fifo", []string{"bash", "-c", "mkdir a/x & read -t 8 <>fifo; mkdir b/y"}))(t)
-	if actual := listOrderedPairs(t, recorded); len(actual) > 0 {
-		violation = fmt.Errorf("ordered pairs %q, expected none", actual)
-	}
-	if violation == nil {
-		t.Skip("the timed wait ended before the tracer observed it")
-	}
-	testutil.ExpectKnownBug(t, "a shell's job that ends during a timed wait counts as awaited", violation)
-}
-
-func TestPolledFileOrdersProcesses(t *testing.T) {
-	programPath := compileProgram(t, "testdata/synchronize.c", "-lutil")
-	for _, mechanism := range []string{"modification-time", "hard-link"} {
-		t.Run(mechanism, func(t *testing.T) {
-			recorded := testutil.RequireValue(recordCommand(t, "echo 12345678 >log; ln log alias; touch -d @1 log", []string{programPath, mechanism}))(t)
-			var violation error
-			if actual := strings.Join(listOrderedPairs(t, recorded), " "); actual != "x<y" {
-				violation = fmt.Errorf("ordered pairs %q, expected x<y", actual)
-			}
-			testutil.ExpectKnownBug(t, "polling st_mtime or another hard link of an untraced file orders nothing", violation)
-		})
-	}
+	testutil.ExpectKnownBug(t, "polling st_mtime orders nothing", violation)
 }
 
 func TestSignalDoesNotInterruptSyncWithoutCompiler(t *testing.T) {

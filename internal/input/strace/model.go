@@ -69,7 +69,9 @@ type model struct {
 	fifos                        map[string]bool
 	// untracedFiles is indexed by the current paths of the files that the log has shown.
 	untracedFiles map[string]*fileState
-	forwarded     outputTracker
+	// hardLinks is indexed by fileState.linkKey.
+	hardLinks map[[2]uint64][]*fileState
+	forwarded outputTracker
 }
 
 // logTime is a point in the log. rank orders the points of one line.
@@ -99,7 +101,7 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 		disks: initialDisks, timeline: newTimeline(len(r.roots) + 1), nameChangeLines: map[string]int{},
 		sockets: newSocketPeers(calls), streams: map[string]*stream{}, channels: map[any]clock{}, regions: map[string]*sharedRegion{},
 		originalPaths: map[string]string{}, untracedLinks: map[string]string{}, fifos: map[string]bool{},
-		untracedFiles: map[string]*fileState{}, forwarded: outputTracker{outputs: map[*call][]byte{}},
+		untracedFiles: map[string]*fileState{}, hardLinks: map[[2]uint64][]*fileState{}, forwarded: outputTracker{outputs: map[*call][]byte{}},
 	}
 	if err != nil || len(calls) == 0 {
 		return m, err
@@ -128,6 +130,7 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 			return nil, m.err
 		}
 	}
+	m.forwarded.attributeFilteredOutput(r.outputTarget)
 	return m, nil
 }
 

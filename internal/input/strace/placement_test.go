@@ -37,6 +37,7 @@ func TestSchedulesHaveExactlyThePossibleResults(t *testing.T) {
 	const fork, firstWrite, secondWrite = "1 fork() = 2\n", "1 write(3<`/d/f`>, \"`a`\", 1) = 1\n", "2 write(3<`/d/f`>, \"`bb`\", 2) = 2\n"
 	const status, mkdir = "2 stat(\"`/d/f`\", {st_size=1}) = 0\n", "2 mkdir(\"`/d/x`\", 0755) = 0\n"
 	const overwrite = "1 pwrite64(3<`/d/f`>, \"`c`\", 1, 0) = 1\n"
+	const unlink = "1 unlink(\"`/d/f`\") = 0\n"
 	appends := fork + formatOpen(1, "O_WRONLY|O_APPEND") + formatOpen(2, "O_WRONLY|O_APPEND") + firstWrite + secondWrite
 	opened := formatOpen(1, "O_WRONLY")
 	for _, test := range []struct{ log, expected string }{
@@ -48,7 +49,9 @@ func TestSchedulesHaveExactlyThePossibleResults(t *testing.T) {
 		{opened + fork + firstWrite + secondWrite, "a@0 bb@1; bb@0 a@2"},
 		{opened + fork + firstWrite + status + mkdir, "a@0 mkdir"},
 		{opened + firstWrite + fork + overwrite + status + mkdir, "a@0 c@0 mkdir; a@0 mkdir c@0"},
-		{opened + "1 unlink(\"`/d/f`\") = 0\n" + firstWrite, "unlink"},
+		{opened + unlink + firstWrite, "unlink"},
+		{opened + firstWrite + unlink + overwrite, ""},
+		{opened + firstWrite + unlink + "1 open(\"`/d`\", O_RDONLY) = 4<`/d`>\n1 fsync(4<`/d`>) = 0\n" + overwrite, "a@0 unlink fsync_dir"},
 	} {
 		r := &recording{roots: []string{"/d"}, setup: []trace.Event{{Op: trace.Create, Path: "/f"}}, workingDirectory: "/"}
 		calls := requireValue(parseTestLog(test.log))

@@ -3,6 +3,8 @@ package strace
 import (
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSynchronizationOrdersProcesses(t *testing.T) {
@@ -28,4 +30,31 @@ func TestSynchronizationOrdersProcesses(t *testing.T) {
 			})
 		}
 	}
+}
+
+func requireOrderedPairs(t *testing.T, expected, setup string, command ...string) {
+	t.Helper()
+	testutil.RequirePrograms(t, command[0])
+	if actual := strings.Join(listOrderedPairs(t, testutil.RequireValue(recordCommand(t, setup, command))(t)), " "); actual != expected {
+		t.Errorf("%q has the ordered pairs %q, expected %q", command, actual, expected)
+	}
+}
+
+func TestEpollOrdersProcesses(t *testing.T) {
+	const program = `import os, select
+reader, writer = os.pipe()
+if os.fork() == 0: os.mkdir('a/x'); os.write(writer, b'x'); os._exit(0)
+poller = select.epoll(); poller.register(reader); poller.poll(); os.mkdir('b/y')`
+	requireOrderedPairs(t, "x<y", "", "python3", "-S", "-c", program)
+}
+
+func TestPolledHardLinkOrdersProcesses(t *testing.T) {
+	requireOrderedPairs(t, "x<y", "echo 12345678 >log; ln log alias", compileProgram(t, "testdata/synchronize.c", "-lutil"), "hard-link")
+}
+
+func TestTimedWaitDoesNotOrderJob(t *testing.T) {
+	t.Parallel()
+	requireOrderedPairs(t, "", "mkfifo fifo", "bash", "-c", "mkdir a/x & read -t 2 <>fifo; mkdir b/y")
+	requireOrderedPairs(t, "x<y", "mkfifo fifo", "bash", "-c", "mkdir a/x & read -t 0.5 <>fifo; wait $!; mkdir b/y")
+	requireOrderedPairs(t, "x<y", "", "bash", "-c", "read -t 9 < <(mkdir a/x); [ $? = 1 ] && mkdir b/y")
 }

@@ -2,7 +2,9 @@ package strace
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -18,8 +20,10 @@ type taskStatus struct {
 	// isBlocked is whether the thread waits for another, or has ended. One that only sleeps continues by itself.
 	isBlocked bool
 	// awaitedID is the process or thread whose end it waits for, or 0.
-	awaitedID   int
-	switchCount int
+	awaitedID int
+	// timedDescriptorCount is the first argument of a pselect6 with a timeout, or 0.
+	timedDescriptorCount int
+	switchCount          int
 }
 
 // readTaskFile returns "" if the thread has ended.
@@ -56,6 +60,9 @@ func readTaskStatus(threadID int) taskStatus {
 				arguments[index] = uint64(values[index+1])
 			}
 			s.isBlocked = state == "S" && !isSleep(values[0], arguments)
+			if values[0] == unix.SYS_PSELECT6 && arguments[4] != 0 {
+				s.timedDescriptorCount = int(arguments[0])
+			}
 			if s.isBlocked {
 				s.awaitedID = getAwaitedID(threadID, values[0], arguments)
 			} else if children := listThreadChildren(threadID); isFork(values[0]) && len(children) > 0 {
@@ -68,6 +75,27 @@ func readTaskStatus(threadID int) taskStatus {
 
 func isSleep(number int, arguments [6]uint64) bool {
 	return number == unix.SYS_NANOSLEEP || number == unix.SYS_CLOCK_NANOSLEEP || number == unix.SYS_PSELECT6 && arguments[0] == 0
+}
+
+// isShellPause reports whether task is a shell in "read -t" that the exit of the process childID cannot end. Such a
+// shell continues by itself, although its handler of SIGCHLD would reap the child meanwhile.
+func isShellPause(task taskStatus, childID int) bool {
+	if task.timedDescriptorCount == 0 {
+		return false
+	}
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", task.processID)) // The process may have ended.
+	inputPath := fmt.Sprintf("/proc/%d/fd/%d", task.processID, task.timedDescriptorCount-1)
+	input, err := os.Stat(inputPath)
+	if err != nil || !slices.Contains([]string{"bash", "zsh"}, filepath.Base(program)) || input.Mode().Type() == fs.ModeSocket {
+		return false
+	}
+	isWriter := func(descriptorPath string) bool {
+		link, linkErr := os.Lstat(descriptorPath)
+		target, err := os.Stat(descriptorPath)
+		return linkErr == nil && err == nil && link.Mode()&unix.S_IWUSR != 0 && os.SameFile(target, input)
+	}
+	childPaths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", childID)) // The pattern is valid.
+	return input.Mode().Type() != fs.ModeNamedPipe || isWriter(inputPath) || !slices.ContainsFunc(childPaths, isWriter)
 }
 
 // isFork reports whether a system call can be a vfork, which blocks until the child executes a program or ends.

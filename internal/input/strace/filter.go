@@ -1,0 +1,160 @@
+package strace
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A filter, such as sed or grep, reads one stream to its end, and prints at most one line for each before it reads on. It could
+// have read each line alone, so that line belongs to the write of its source, as with a forwarder.
+
+// filterRun holds the calls of a process since it began to read stream. It has waited for nothing else.
+type filterRun struct {
+	stream     *stream
+	startClock clock
+	writes     []streamWrite
+	// readEnds holds the offset in the stream after each read.
+	readEnds []int64
+	prints   []filterPrint
+}
+
+// filterPrint is a write to the standard output that follows the read readIndex.
+type filterPrint struct {
+	call      *call
+	readIndex int
+}
+
+// filterLine is a line that ends in the read readIndex, or after it. source is set for an input line.
+type filterLine struct {
+	text      []byte
+	readIndex int
+	source    streamWrite
+}
+
+// observeFilterRead adds the read of length bytes that observeRead has stored in r.
+func (o *outputTracker) observeFilterRead(r *relayState, length int64) {
+	if r.filter == nil || r.filter.stream != r.stream {
+		r.filter = &filterRun{stream: r.stream, startClock: r.readClock}
+	}
+	f := r.filter
+	for _, write := range r.writes {
+		if write.call != nil {
+			f.writes = append(f.writes, write)
+		}
+	}
+	if length == 0 {
+		o.filters, r.filter = append(o.filters, f), nil
+	} else if last := len(f.readEnds) - 1; last >= 0 {
+		f.readEnds = append(f.readEnds, f.readEnds[last]+length)
+	} else {
+		f.readEnds = []int64{length}
+	}
+}
+
+// appendLines adds the lines of data, the first of which may continue the last of lines. describeLine gets the end of each in data.
+func appendLines(lines []filterLine, data []byte, describeLine func(end int) filterLine) []filterLine {
+	end := 0
+	for text := range bytes.Lines(data) {
+		end += len(text)
+		line := describeLine(end)
+		if last := len(lines) - 1; last >= 0 && !bytes.HasSuffix(lines[last].text, []byte("\n")) {
+			line.text, lines = lines[last].text, lines[:last]
+		}
+		line.text = append(line.text, text...)
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// listInputLines returns nil unless f has read whole writes to a standard output.
+func (f *filterRun) listInputLines() (lines []filterLine) {
+	var offset int64
+	for _, write := range f.writes {
+		if !write.call.isOutput {
+			return nil
+		}
+		lines = appendLines(lines, write.call.getWrittenBytes(), func(end int) filterLine {
+			readIndex, _ := slices.BinarySearch(f.readEnds, offset+int64(end))
+			return filterLine{readIndex: readIndex, source: write}
+		})
+		offset += write.call.getResult()
+	}
+	if len(lines) == 0 || offset != f.readEnds[len(f.readEnds)-1] {
+		return nil
+	}
+	return lines
+}
+
+// listFilterSources returns the call that each printed line of f comes from, or nil for one that stays with the filter.
+func (o *outputTracker) listFilterSources(f *filterRun) []*call {
+	var printed []filterLine
+	for _, write := range f.prints {
+		printed = appendLines(printed, write.call.getWrittenBytes(), func(int) filterLine { return filterLine{readIndex: write.readIndex} })
+	}
+	inputs, isPrinted := f.listInputLines(), map[string]bool{}
+	for _, line := range printed {
+		isPrinted[string(line.text)] = true
+	}
+	for index, line := range inputs {
+		if !line.source.call.thread.process.isLauncher {
+			continue
+		}
+		if source, length := o.findSource(removeCarriageReturns(line.text)); source != nil {
+			writer := source.removeFragments(length)
+			inputs[index].source = streamWrite{call: writer, clock: writer.sentClock}
+		}
+	}
+	if len(inputs) > len(printed) {
+		inputs = slices.DeleteFunc(inputs, func(line filterLine) bool { return !isPrinted[string(line.text)] })
+	}
+	if !slices.EqualFunc(inputs, printed, func(a, b filterLine) bool { return a.readIndex == b.readIndex }) {
+		return nil
+	}
+	sources, readClock := make([]*call, len(inputs)), slices.Clone(f.startClock)
+	for index, line := range inputs {
+		readClock = joinClocks(line.source.clock, readClock)
+		// A line without the text of its source may depend on the earlier ones, as a count does.
+		waitClock := readClock
+		if bytes.Contains(printed[index].text, bytes.TrimSpace(line.text)) {
+			waitClock = f.startClock
+		}
+		if !slices.Clone(line.source.clock).mergeClock(waitClock) {
+			sources[index] = line.source.call
+		}
+	}
+	return sources
+}
+
+// attributeFilteredOutput moves the output of filters to their sources, from the end of each pipeline to its start.
+func (o *outputTracker) attributeFilteredOutput(outputTarget string) {
+	isDirect := func(c *call) bool { return !c.isForwarding && c.getDescriptor(0).target == outputTarget }
+	for _, f := range slices.Backward(o.filters) {
+		if !slices.ContainsFunc(f.prints, func(write filterPrint) bool { return isDirect(write.call) || o.outputs[write.call] != nil }) {
+			continue
+		}
+		sources := o.listFilterSources(f)
+		if sources == nil {
+			continue
+		}
+		for _, write := range f.prints {
+			c, data := write.call, write.call.getWrittenBytes()
+			if isDirect(c) {
+				c.isForwarding, o.outputs[c] = true, data
+			}
+			o.moveOutput(c, sources[:len(slices.Collect(bytes.Lines(data)))])
+			sources = sources[bytes.Count(data, []byte("\n")):]
+		}
+	}
+}
+
+// moveOutput gives the output of c to the sources of its lines, unless a later filter has dropped some.
+func (o *outputTracker) moveOutput(c *call, sources []*call) {
+	lines := slices.Collect(bytes.Lines(o.outputs[c]))
+	if len(lines) != len(sources) || slices.Contains(sources, nil) {
+		return
+	}
+	delete(o.outputs, c)
+	for index, source := range sources {
+		o.outputs[source] = append(o.outputs[source], lines[index]...)
+	}
+}
