@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -112,6 +113,17 @@ func getBudgets(options job.Options) (complete, sample int64) {
 
 // AddRuns adds the results of the leading requests of s.Round.
 func (s *Search) AddRuns(runs []Run) { s.Runs, s.Round = append(s.Runs, runs...), s.Round[len(runs):] }
+
+// HasEarlyFailure reports whether a round has ended, a run has failed, and many runs are left.
+func (s *Search) HasEarlyFailure() bool {
+	const minOpenCount, minWidth = 32, 8
+	if len(s.Round) > 0 || !slices.ContainsFunc(s.Runs, func(run Run) bool { return run.Damage != "" }) {
+		return false
+	}
+	s.indexRuns()
+	_, openCount := s.findOpenLevel()
+	return openCount >= minOpenCount || openCount > 0 && s.maxWidth >= minWidth
+}
 
 // PlanRound fills s.Round if it is empty. It stays empty if the search has ended.
 func (s *Search) PlanRound(g *persistence.Graph, options job.Options) {

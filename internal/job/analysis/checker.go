@@ -22,6 +22,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 const (
@@ -54,6 +55,8 @@ type checkerState struct {
 	Files digest.Hash
 	// Replays holds the whole images of the explanation and the audit so far, by the hash of the request.
 	Replays map[digest.Hash]protocol.ReplayResult
+	// HasEarlyFindings is set by publishEarlyFindings.
+	HasEarlyFindings bool
 }
 
 // checkerRuns selects the requests from First up to End in the round of a checkerState.
@@ -210,6 +213,9 @@ func (c *checkerUnit) splitRuns(whole checkerRuns, partLength int) (units []job.
 // continueSearch runs small rounds itself, and leaves the first large one to other units.
 func (c *checkerUnit) continueSearch() (job.Result, error) {
 	for {
+		if !c.HasEarlyFindings && c.Search.HasEarlyFailure() {
+			return c.publishEarlyFindings()
+		}
 		if c.Search.PlanRound(c.graph, c.spec.Options); len(c.Search.Round) == 0 {
 			return c.explainSearch()
 		}
@@ -243,6 +249,33 @@ func (c *checkerUnit) storeState(partLength int) (job.Result, error) {
 		return job.Result{Children: []job.Unit{step}}, err
 	}
 	return job.Result{Children: c.splitRuns(checkerRuns{hash, 0, len(c.Search.Round)}, partLength), Join: &step}, err
+}
+
+// publishEarlyFindings reports the confirmed findings of the runs so far. explainSearch adds their states.
+func (c *checkerUnit) publishEarlyFindings() (job.Result, error) {
+	table := guard.NewTable(c.graph)
+	var explorations []explore.ExportedResult
+	for _, explored := range c.Shards {
+		explorations = append(explorations, explored.Exploration)
+	}
+	classes, err := explore.ImportShards(table, append(explorations, c.Search.GetClasses(table, c.spec.Options).Export(table))...)
+	if err != nil {
+		return job.Result{}, &protocol.TargetError{Message: err.Error()}
+	}
+	c.replayWithChecker = c.replayOnce
+	coverage := c.summary.Coverage
+	explanation, err := c.explainClasses(table, classes, nil)
+	if c.summary.Coverage = coverage; err == nil && !explanation.IsOverReplayBudget {
+		err = c.confirmFindings(slices.DeleteFunc(explanation.Categories, func(category explain.Category) bool {
+			return category.Finding == nil || category.Finding.Layer != string(task.Application)
+		}))
+	}
+	if c.HasEarlyFindings = err == nil; errors.Is(err, errUnitDeadline) {
+		c.summary.Findings = nil
+	} else if err != nil {
+		return job.Result{}, err
+	}
+	return c.storeState(0)
 }
 
 // explainSearch joins the classes of the checker with those of the target. The explanation is deterministic, so a
