@@ -179,3 +179,24 @@ func TestDependenceOnTimesIsRefused(t *testing.T) {
 		enterImage + `echo x >>c; test "$(ls -t | head -n 1)" = c`: "pass",
 	})
 }
+
+func TestUseOfTimesAndBlockCountsIsSeen(t *testing.T) {
+	testutil.RequirePrograms(t, "/usr/bin/python3")
+	files := []image.File{{Path: "/disk", IsDirectory: true}, {Path: "/disk/a", Size: 1, Sectors: [][]byte{{1}}}}
+	const enterImage = python + "import shutil; os.chdir(sys.argv[1] + '/disk'); "
+	for program, expected := range map[string][2]bool{
+		shell + `ls -t "$1/disk"`:                                            {true, false},
+		shell + `stat -c %b "$1/disk/a"`:                                     {false, true},
+		shell + `ls -l "$1/disk"`:                                            {},
+		enterImage + "os.path.getmtime('a')":                                 {true, false},
+		enterImage + "os.stat('a').st_blocks":                                {false, true},
+		enterImage + "open('a').read(); import json; shutil.copy2('a', 'b')": {},
+	} {
+		launcher := sandbox.Launcher{ScratchDirectory: t.TempDir()}
+		runner := testutil.RequireValue(StartForking(t.Context(), launcher, []byte(program), launcher.ScratchDirectory))(t)
+		run, err := runner.runOnce(testutil.RequireValue(image.NewFromFiles(files, 4096))(t), nil, runner.firstRequest)
+		if runner.Close(); err != nil || run.Status != 0 || [2]bool{run.UsesTimes, run.UsesBlocks} != expected {
+			t.Errorf("%s\ngives %+v and the error %v, expected the use of times and blocks %v", program, run, err, expected)
+		}
+	}
+}

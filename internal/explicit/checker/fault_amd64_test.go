@@ -1,7 +1,10 @@
 package checker
 
 import (
+	"context"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -28,7 +31,7 @@ func TestSignalFromOutsideToAChildGivesNoVerdict(t *testing.T) {
 				_ = syscall.Kill(id, signal)
 			}
 		}()
-		program := []byte(shell + "sleep 30 & echo $! >" + pipePath + "; wait $! || exit 1")
+		program := []byte(shell + "timeout -s KILL 0.01 sleep 30; sleep 30 & echo $! >" + pipePath + "; wait $! || exit 1")
 		runner := testutil.RequireValue(Start(t.Context(), launcher, program, filepath.Join(launcher.ScratchDirectory, "image")))(t)
 		if actual, _ := describeRun(runner, img); !strings.HasPrefix(actual, machineFault) {
 			t.Errorf("the signal %q gives %q, expected %q", signal, actual, machineFault)
@@ -82,4 +85,46 @@ func TestCheckerMayRemoveItsWorkingDirectory(t *testing.T) {
 		useDirectory + ` && mkdir "$HOME"`: "pass",
 		python + useImage + "os.mkdir('copy'); os.rmdir('copy'); os.rmdir(os.environ['HOME'])": "pass",
 	})
+}
+
+// limitedLauncher starts its commands after "ulimit" with these arguments.
+type limitedLauncher string
+
+func (l limitedLauncher) NewCommand(ctx context.Context, _ string, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "sh", append([]string{"-c", "ulimit " + string(l) + `; exec "$0" "$@"`, os.Args[0]}, arguments...)...)
+}
+
+func describeLimitedRun(t *testing.T, launcher limitedLauncher, command string) string {
+	t.Helper()
+	img := testutil.RequireValue(image.NewFromFiles([]image.File{{Path: "/disk", IsDirectory: true}, {Path: "/disk/f", Size: 5000, Sectors: make([][]byte, 2)}}, 4096))(t)
+	runner := testutil.RequireValue(Start(t.Context(), launcher, []byte(shell+command+" || exit 3"), filepath.Join(t.TempDir(), "image")))(t)
+	defer runner.Close()
+	description, _ := describeRun(runner, img)
+	return description
+}
+
+func TestResourceLimitOfTheWorkerGivesNoVerdict(t *testing.T) {
+	const exhausted = "retry: the checker exhausted a resource"
+	for _, test := range []struct {
+		launcher          limitedLauncher
+		command, expected string
+	}{
+		{"-d 900000", "dd if=/dev/null bs=1G", exhausted},
+		{"-d 900000", "dd if=/dev/null bs=64T", "status 3"},
+		{"-d 900000", "ulimit -d 9000; dd if=/dev/null bs=1G", "status 3"},
+		{"-f 9000", "truncate -s 1G copy", exhausted},
+		{"-n 64", "paste $(yes /dev/null | head -n 64)", exhausted},
+	} {
+		if actual := describeLimitedRun(t, test.launcher, test.command); !strings.HasPrefix(actual, test.expected) {
+			t.Errorf("%q under ulimit %s gives %q, expected %q", test.command, test.launcher, actual, test.expected)
+		}
+	}
+}
+
+func TestReadErrorAfterManyReadsGivesNoVerdict(t *testing.T) {
+	var violation error
+	if actual := describeLimitedRun(t, "-c 0", `dd if="$1/disk/f" of=/dev/null ibs=1; cat /proc/self/mem`); !strings.HasPrefix(actual, machineFault) {
+		violation = errors.New(actual)
+	}
+	testutil.ExpectKnownBug(t, "an I/O error of a checker with over 4,096 reads is a finding", violation)
 }

@@ -17,7 +17,7 @@ import (
 const maxNamedFileCount = 4
 
 // maxAlwaysNewestCount is the number of files up to which each is the newest in one run. The cost is quadratic, so with more
-// files that happens only if reversing their times changes which of them the checker opens.
+// files that happens only if the checker is known to use times, or reversing them changes which files it opens.
 const maxAlwaysNewestCount = 16
 
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
@@ -34,9 +34,13 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	if v.first, err = v.runChecker(request); err != nil {
 		return err
 	}
+	if v.first.UsesBlocks && len(v.first.OtherBlocks) > 0 {
+		request.Blocks = observer.ExactBlocks
+		return v.varyMetadata(request)
+	}
 	v.accesses = v.first.Accesses
 	timedPaths := v.first.TimedPaths
-	rotatesTimes := len(timedPaths) <= maxAlwaysNewestCount
+	rotatesTimes := len(timedPaths) <= maxAlwaysNewestCount || v.first.UsesTimes
 	for _, variant := range listVariants(request, v.first.Run) {
 		if variant.NewestPath != "" && !rotatesTimes {
 			break

@@ -53,5 +53,5 @@ func TestSelectingNewestOfManyOpenedFilesIsRefused(t *testing.T) {
 	if _, err := varyManyFiles("/37", false); err == nil {
 		violation = errors.New("the dependence on times is missed")
 	}
-	testutil.ExpectKnownBug(t, "A checker that opens more than 16 files and judges only the newest can pass", violation)
+	testutil.ExpectKnownBug(t, "A compiled checker that opens more than 16 files and judges only the newest can pass", violation)
 }

@@ -53,6 +53,23 @@ class SearchReporter:
             os.access("/crashcut/searched-module/" + name, os.F_OK)
 
 
+def report_field_use(name: str, path: str) -> None:
+    """Makes each use of the field name of a status look up path. Importers and copying functions only pass times on."""
+    field = getattr(os.stat_result, name)
+    passing_packages = ("importlib", "_frozen_importlib_external", "zipimport", "linecache", "shutil")
+
+    def get_field(status):
+        if sys._getframe(1).f_globals.get("__name__", "").partition(".")[0] not in passing_packages:
+            os.access(path, os.F_OK)
+        return field.__get__(status)
+
+    setattr(os.stat_result, name, property(get_field))
+
+
+if sys.version_info >= (3, 8):  # The type is immutable in earlier versions.
+    report_field_use("st_blocks", "/crashcut/used-blocks")
+    for time_name in "st_atime", "st_mtime", "st_ctime", "st_atime_ns", "st_mtime_ns", "st_ctime_ns":
+        report_field_use(time_name, "/crashcut/used-times")
 sys.meta_path.append(SearchReporter)
 atexit.register(report_missing_module)
 # Continue with the installation's own module of this name. The caller ignores the ImportError if there is none.

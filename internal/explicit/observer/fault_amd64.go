@@ -18,6 +18,9 @@ import (
 // The values of si_code: SI_USER, SI_QUEUE, SI_TKILL, and for SIGBUS, BUS_ADRERR and BUS_MCEERR_AO.
 const userSignalCode, queuedSignalCode, threadSignalCode, addressErrorCode, lastBusErrorCode = 0, -1, -6, 2, 5
 
+// allProcesses is the target of a kill that reaches every process.
+const allProcesses = -1
+
 // maxTransferLength is the number of bytes after which Linux ends any write.
 const maxTransferLength = 0x7ffff000
 
@@ -32,9 +35,8 @@ type faultEvidence struct {
 	endedTasks []int
 	// endingSignals has the signal that ended each of those, or -1.
 	endingSignals []unix.Signal
-	// killedProcesses are those for which the checker has requested SIGKILL. With mayKillAnyProcess, they are unknown.
-	killedProcesses   []*process
-	mayKillAnyProcess bool
+	// killedProcesses are those for which the checker has requested SIGKILL, and the children that they were creating.
+	killedProcesses []*process
 }
 
 // signalInformation is siginfo_t. source holds si_addr, or si_pid in its lower half.
@@ -50,23 +52,37 @@ func (f *faultEvidence) addFault(format string, arguments ...any) {
 
 // recordKillRequest notes the targets of the checker's own SIGKILL, because ptrace does not show the sender of that signal.
 func (c *call) recordKillRequest() {
-	signalIndex, target := 1, c.tasks[int(int32(c.getArgument(0)))]
-	isTargetKnown := int32(c.getArgument(0)) > 0
+	signalIndex, targetID := 1, int(int32(c.getArgument(0)))
 	switch c.registers.Orig_rax {
 	case unix.SYS_KILL, unix.SYS_TKILL, unix.SYS_RT_SIGQUEUEINFO:
 	case unix.SYS_TGKILL, unix.SYS_RT_TGSIGQUEUEINFO:
 		signalIndex = 2
 	case unix.SYS_PIDFD_SEND_SIGNAL:
-		isTargetKnown = false
+		information, _ := os.ReadFile(fmt.Sprint(c.getTaskDirectory(), "/fdinfo/", targetID))
+		_, text, _ := strings.Cut(string(information), "\nPid:")
+		if _, err := fmt.Sscan(text, &targetID); err != nil || c.getArgument(3) != 0 {
+			targetID = allProcesses
+		}
 	case unix.SYS_PRCTL:
-		if target = c.owner; c.getArgument(0) != unix.PR_SET_PDEATHSIG {
+		if targetID = c.taskID; c.getArgument(0) != unix.PR_SET_PDEATHSIG {
 			return
 		}
 	default:
 		return
 	}
-	if unix.Signal(int32(c.getArgument(signalIndex))) == unix.SIGKILL {
-		c.killedProcesses, c.mayKillAnyProcess = append(c.killedProcesses, target), c.mayKillAnyProcess || !isTargetKnown
+	if unix.Signal(int32(c.getArgument(signalIndex))) != unix.SIGKILL {
+		return
+	}
+	if targetID == 0 {
+		groupID, _ := unix.Getpgid(c.taskID) // The task may have been killed.
+		targetID = -groupID
+	} else if c.warmed != nil && targetID == -c.warmed.pid {
+		targetID = -c.rootID
+	}
+	for id, owner := range c.tasks {
+		if groupID, _ := unix.Getpgid(id); targetID == id || targetID == -groupID || targetID == allProcesses {
+			c.killedProcesses = append(c.killedProcesses, owner)
+		}
 	}
 }
 
@@ -100,7 +116,7 @@ func (e *execution) recordSignal(stop taskStatus) {
 	case owner == e.root: // Run.Status has its signal.
 	case owner.ownCPULimit != nil && 2*stop.cpuTime.Seconds() >= float64(owner.ownCPULimit.Cur): // The kernel only samples the time for a limit.
 	case status.Signal() == unix.SIGXCPU,
-		status.Signal() == unix.SIGKILL && !e.mayKillAnyProcess && !slices.Contains(e.killedProcesses, owner):
+		status.Signal() == unix.SIGKILL && !slices.Contains(e.killedProcesses, owner):
 		e.addFault("one of its processes was ended by the signal %q", status.Signal())
 	}
 }
@@ -145,7 +161,8 @@ func isPastEndOfFile(id int, address uint64) bool {
 // watchResult extends c.handleReturn, so that it also detects an I/O error or a short write.
 func (c *call) watchResult() {
 	number, handleReturn := c.registers.Orig_rax, c.handleReturn
-	if handlers[number] == nil || number == unix.SYS_LSEEK || number == unix.SYS_MMAP && c.getArgument(3)&unix.MAP_ANONYMOUS != 0 {
+	isAnonymous := number == unix.SYS_MMAP && c.getArgument(3)&unix.MAP_ANONYMOUS != 0
+	if handlers[number] == nil || number == unix.SYS_LSEEK || isAnonymous && !c.hasInheritedLimit(unix.RLIMIT_AS, unix.RLIMIT_DATA) {
 		return
 	}
 	c.handleReturn = func(registers *unix.PtraceRegs) error {
@@ -153,6 +170,8 @@ func (c *call) watchResult() {
 		case errno == unix.EIO && !c.hasFileType(unix.S_IFCHR), // A terminal gives EIO when its other end is closed.
 			errno == unix.ESTALE, errno == unix.EUCLEAN, errno == unix.EBADMSG, errno == unix.ENFILE:
 			c.addFault("a system call failed with %q", errno.Error())
+		case c.exceedsInheritedLimit(errno):
+			c.resourceError = errno
 		case registers.Rax < c.getWriteLength() && c.hasFileType(unix.S_IFREG):
 			c.addFault("a write stored only %d bytes, for lack of space", registers.Rax)
 		case c.widensReads && int64(registers.Rax) >= 0 && (number == unix.SYS_OPEN || number == unix.SYS_OPENAT || number == unix.SYS_OPENAT2):

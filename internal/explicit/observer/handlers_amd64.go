@@ -200,6 +200,10 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 		descriptor = int32(c.getArgument(descriptorIndex))
 	}
 	c.asksForFork = filePath == ForkPointPath && c.taskID == c.rootID
+	if filePath == UsedBlocksPath || filePath == UsedTimesPath {
+		c.usesBlocks, c.usesTimes = c.usesBlocks || c.isTouched && filePath == UsedBlocksPath, c.usesTimes || c.isTouched && filePath == UsedTimesPath
+		return
+	}
 	if module, isMissing := strings.CutPrefix(filePath, MissingModulePrefix); isMissing {
 		c.addMissingSoftware("the Python module " + module)
 	}

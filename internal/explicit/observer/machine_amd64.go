@@ -154,3 +154,22 @@ func (c *call) recordAllocation(registers *unix.PtraceRegs) error {
 	}
 	return nil
 }
+
+// hasInheritedLimit reports whether the worker limits one of resources, and the checker has not lowered that limit for the task.
+func (c *call) hasInheritedLimit(resources ...int) bool {
+	return slices.ContainsFunc(resources, func(resource int) bool {
+		var inherited, current unix.Rlimit
+		return unix.Prlimit(c.launcher.pid, resource, nil, &inherited) == nil && inherited.Cur != unix.RLIM_INFINITY &&
+			unix.Prlimit(c.taskID, resource, nil, &current) == nil && current.Cur >= inherited.Cur
+	})
+}
+
+// exceedsInheritedLimit reports whether a resource limit of the worker explains errno. It does not explain a mapping that is
+// larger than the machine's memory, such as one with a damaged length.
+func (c *call) exceedsInheritedLimit(errno unix.Errno) bool {
+	if errno == unix.ENOMEM && c.registers.Orig_rax == unix.SYS_MMAP {
+		var machine unix.Sysinfo_t
+		return c.hasInheritedLimit(unix.RLIMIT_AS, unix.RLIMIT_DATA) && unix.Sysinfo(&machine) == nil && c.getArgument(1) <= machine.Totalram
+	}
+	return errno == unix.EMFILE && c.hasInheritedLimit(unix.RLIMIT_NOFILE) || errno == unix.EFBIG && c.hasInheritedLimit(unix.RLIMIT_FSIZE)
+}

@@ -84,6 +84,10 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 			return
 		}
 		c.file.target.isStatusRead = true
+		if mask := c.getArgument(3); c.registers.Orig_rax == unix.SYS_STATX && mask&unix.STATX_UID == 0 { // Otherwise it asks for all fields.
+			c.usesBlocks = c.usesBlocks || mask&unix.STATX_BLOCKS != 0
+			c.usesTimes = c.usesTimes || mask&(unix.STATX_ATIME|unix.STATX_MTIME|unix.STATX_CTIME|unix.STATX_BTIME) != 0
+		}
 		c.handleReturn = func(registers *unix.PtraceRegs) error {
 			switch address := c.getArgument(bufferIndex); {
 			case registers.Rax != 0:

@@ -24,6 +24,10 @@ const (
 	MissingModulePrefix = "/crashcut/missing-module/"
 	// SearchedModulePrefix is its counterpart for any import of the checker that fails, which may be optional.
 	SearchedModulePrefix = "/crashcut/searched-module/"
+	// UsedBlocksPath is looked up when a Python checker uses the block count of a status.
+	UsedBlocksPath = "/crashcut/used-blocks"
+	// UsedTimesPath is its counterpart for the times.
+	UsedTimesPath = "/crashcut/used-times"
 	// SourceSuffix turns the path of a checker that is only a wrapper into that of the user's script.
 	SourceSuffix = "-source"
 
@@ -95,6 +99,8 @@ type Run struct {
 	OpenedPaths []string
 	// OtherBlocks holds the modes that would give other block counts, if the checker has received one that Accesses do not determine.
 	OtherBlocks []BlockMode
+	// UsesBlocks and UsesTimes are set if the checker is known to use those fields of a status. It may do so without them.
+	UsesBlocks, UsesTimes bool
 	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.
 	HasWidenedReads bool
 	isAbandoned     bool

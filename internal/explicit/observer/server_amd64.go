@@ -128,6 +128,8 @@ type execution struct {
 	listings map[listingKey][][]byte
 	// hasSideEffect is whether the checker has done something that a fork would not repeat.
 	hasSideEffect, asksForFork, mustRepeat bool
+	// usesBlocks and usesTimes are those of Run.
+	usesBlocks, usesTimes bool
 	// unfinishedCalls holds the call that each task is making, if its result is needed.
 	unfinishedCalls map[int]*call
 	// createdPaths are removed after the run.
@@ -194,7 +196,7 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
 		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), OtherBlocks: e.listOtherBlocks(),
-		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault,
+		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault, UsesBlocks: e.usesBlocks, UsesTimes: e.usesTimes,
 	}
 	e.recordMissingInterpreter()
 	e.missingArguments = slices.DeleteFunc(e.missingArguments, e.isOwnMissingFile)
@@ -275,6 +277,9 @@ func (e *execution) addTask(creatorID, id int) error {
 		owner.hasThreads = true
 	} else {
 		owner = owner.addChild()
+	}
+	if slices.Contains(e.killedProcesses, e.tasks[creatorID]) {
+		e.killedProcesses = append(e.killedProcesses, owner)
 	}
 	e.tasks[id] = owner
 	if !e.earlyTasks[id] {
