@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -17,6 +19,11 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 	refusal = w.runCommand(2, "record", "--output", "file.trace", "--", "./fields", w.getPath("settings"))
 	w.requireText(refusal.stderr, "--sandbox-read")
 	w.runCommand(0, "record", "--sandbox-read", "settings", "--output", "file.trace", "--", "./fields", w.getPath("settings"))
+	checkArguments := []string{"check", "--sandbox-read", "settings", "--cache-directory", "cache", "file.trace"}
+	w.requireText(w.runCommand(1, checkArguments...).stdout, "field 1 is damaged")
+	w.requireText(w.runCommand(3, "check", "file.trace").stdout, "--sandbox-read")
+	w.writeFile("settings", "")
+	w.runCommand(3, checkArguments...)
 
 	w.writeFile("check.star", "def check(io):\n    if io.reached('saved'):\n        io.expect('/field.1', 0, b'hello')\n")
 	w.runCommand(0, "record", "--output", "check.trace", "check.star", "--", "./fields", "-fields=3")
@@ -41,6 +48,7 @@ func TestGoProgramKeepsItsLogFile(t *testing.T) {
 		w.requireText(w.runCommand(1, "check", "log.trace").stdout, "field 1 is damaged")
 		w.runShell("grep saved " + logPath)
 	}
+	w.runCommand(0, "record", "--output", "log.trace", "--", "./fields", "-log="+w.getPath("absolute.log"), fmt.Sprint("-log-flag=", os.O_APPEND))
 	w.writeFile("logs/settings", "x")
 	for _, prefix := range []string{"run", "logs/run"} {
 		refusal := w.runCommand(2, "record", "--output", "log.trace", "--", "./fields", "-log="+prefix, "-log-suffix=.log", "logs/settings")

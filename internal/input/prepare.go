@@ -82,6 +82,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	}
 	prepared.NeedsSandbox = header.HasChecker || !prepared.IsTargetTrusted
 	prepared.Spec.HasChecker = header.HasChecker && !prepared.Spec.Target.IsZero()
+	prepared.Spec.IsProgram = header.ProgramPath != ""
 	// The defaults are spelled out, so that equal jobs have equal specs.
 	if prepared.Spec.Options.Contract, err = p.Targets.SelectContract(ctx, target, p.Options.Contract); err != nil {
 		return Job{}, err

@@ -28,6 +28,8 @@ type Spec struct {
 	EngineVersion string `json:"engine_version,omitempty"`
 	// HasChecker is set if the trace carries a checker in addition to Target.
 	HasChecker bool `json:"has_checker,omitempty"`
+	// IsProgram is set if Target is a Go program with its own check, which may read files of the machine.
+	IsProgram bool `json:"is_program,omitempty"`
 	// Continuation, unless zero, is a blob with what an earlier job has explored of the same trace.
 	Continuation digest.Hash `json:"continuation,omitzero"`
 	// Execution is set only inside the units of a further execution, where Trace holds that execution alone.
@@ -36,7 +38,7 @@ type Spec struct {
 
 // IsHermetic reports whether the spec names all the code that produces its verdicts. A checker calls
 // programs of the machine, which can change, so its results are valid only within one job.
-func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker }
+func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker && !s.IsProgram }
 
 // Resolve returns the spec of the same job with the trace that summary has recorded, or else s.
 func (s Spec) Resolve(summary *report.Summary) Spec {

@@ -80,7 +80,7 @@ func (p *prober) runProbe(files probeFiles, environment []string) (digest string
 				return root + directory
 			})...)
 		}
-		command.Dir, p.err = root+original.Directory, createMirror(root, writablePaths)
+		command.Dir, p.err = root+original.Directory, createMirror(original, root, writablePaths)
 	}
 	if p.err == nil {
 		p.err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output = invocation.RunProbe(command, p.tracePath) })

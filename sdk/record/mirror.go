@@ -15,7 +15,7 @@ var recorderStartTime = time.Now()
 
 // createMirror builds a tree of symbolic links to the local files below root, in which main can create its outputs again. The real
 // paths writablePaths, and their subdirectories with outputs, are directories without the entries that the recording has changed.
-func createMirror(root string, writablePaths []string) error {
+func createMirror(original *sdktrace.Invocation, root string, writablePaths []string) error {
 	// isWritable also has the ancestors, so that a path with ".." keeps its meaning.
 	isWritable := map[string]bool{}
 	for _, directory := range writablePaths {
@@ -27,7 +27,7 @@ func createMirror(root string, writablePaths []string) error {
 	for _, directory := range writablePaths {
 		isWritable[directory] = true
 		for _, entry := range listEntries(directory) {
-			if path := filepath.Join(directory, entry.Name()); entry.IsDir() && hasOutput(path, "") {
+			if path := filepath.Join(directory, entry.Name()); entry.IsDir() && hasOutput(original, path, "") {
 				isWritable[path] = true
 			}
 		}
@@ -38,7 +38,7 @@ func createMirror(root string, writablePaths []string) error {
 		}
 		for _, entry := range listEntries(directory) {
 			path := filepath.Join(directory, entry.Name())
-			if _, isDirectory := isWritable[path]; isDirectory || omitsOutputs && isOutput(entry) {
+			if _, isDirectory := isWritable[path]; isDirectory || omitsOutputs && isOutput(original, path) {
 				continue
 			}
 			if err := os.Symlink(path, root+path); err != nil {
@@ -54,14 +54,14 @@ func listEntries(directory string) []os.DirEntry {
 	return entries
 }
 
-func isOutput(entry os.DirEntry) bool {
-	info, err := entry.Info()
-	return err == nil && info.ModTime().After(recorderStartTime) && !info.ModTime().After(time.Now())
+func isOutput(original *sdktrace.Invocation, path string) bool {
+	info, err := os.Lstat(path)
+	return slices.Contains(original.OutputPaths, path) || err == nil && info.ModTime().After(recorderStartTime) && !info.ModTime().After(time.Now())
 }
 
-func hasOutput(directory, namePrefix string) bool {
+func hasOutput(original *sdktrace.Invocation, directory, namePrefix string) bool {
 	return slices.ContainsFunc(listEntries(directory), func(entry os.DirEntry) bool {
-		return strings.HasPrefix(entry.Name(), namePrefix) && isOutput(entry)
+		return strings.HasPrefix(entry.Name(), namePrefix) && isOutput(original, filepath.Join(directory, entry.Name()))
 	})
 }
 
@@ -78,7 +78,7 @@ func replaceOutputDirectories(original *sdktrace.Invocation, replace func(direct
 		if _, err := os.Lstat(directory); err != nil && strings.Contains(argument[start:], "/") {
 			directory, namePrefix = filepath.Split(directory)
 		}
-		if directory, err := filepath.EvalSymlinks(directory); err == nil && start < len(argument) && hasOutput(directory, namePrefix) {
+		if directory, err := filepath.EvalSymlinks(directory); err == nil && start < len(argument) && hasOutput(original, directory, namePrefix) {
 			replaced[index] = argument[:start] + replace(directory) + "/" + namePrefix
 		}
 	}

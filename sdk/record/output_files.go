@@ -1,6 +1,7 @@
 package record
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -15,11 +16,10 @@ var startTime = time.Now().Add(-20 * time.Millisecond)
 
 // redirectOutputFiles returns arguments with os.DevNull for each PATH or NAME=PATH that names an open output file, such as a log.
 // main runs again with the result in each target process.
-func redirectOutputFiles(arguments []string) []string {
-	outputFiles := listOutputFiles()
+func redirectOutputFiles(arguments []string, outputFiles map[string]os.FileInfo) []string {
 	isOutputFile := func(path string) bool {
 		info, err := os.Stat(path)
-		return err == nil && slices.ContainsFunc(outputFiles, func(output os.FileInfo) bool { return os.SameFile(info, output) })
+		return err == nil && slices.ContainsFunc(slices.Collect(maps.Values(outputFiles)), func(output os.FileInfo) bool { return os.SameFile(info, output) })
 	}
 	redirected := slices.Clone(arguments)
 	for index, argument := range arguments {
@@ -32,8 +32,10 @@ func redirectOutputFiles(arguments []string) []string {
 	return redirected
 }
 
-// listOutputFiles returns the open regular files that are write-only, or writable and modified after startTime.
-func listOutputFiles() (files []os.FileInfo) {
+// listOutputFiles returns the open regular files by their paths, if they are write-only, or writable and empty, modified after
+// startTime, or unread and open for appending.
+func listOutputFiles() map[string]os.FileInfo {
+	files := map[string]os.FileInfo{}
 	const directory = "/proc/self/fd/"
 	entries, _ := os.ReadDir(directory) // verifyEnvironment reports an output file that is missed.
 	for _, entry := range entries {
@@ -43,8 +45,11 @@ func listOutputFiles() (files []os.FileInfo) {
 		if flagsErr != nil || err != nil || !info.Mode().IsRegular() {
 			continue
 		}
-		if mode := flags & unix.O_ACCMODE; mode == unix.O_WRONLY || mode == unix.O_RDWR && info.ModTime().After(startTime) {
-			files = append(files, info)
+		offset, _ := unix.Seek(descriptor, 0, unix.SEEK_CUR) // The file is regular.
+		isOutput := info.Size() == 0 || info.ModTime().After(startTime) || flags&unix.O_APPEND != 0 && offset == 0
+		path, err := os.Readlink(directory + entry.Name())
+		if mode := flags & unix.O_ACCMODE; err == nil && (mode == unix.O_WRONLY || mode == unix.O_RDWR && isOutput) {
+			files[path] = info
 		}
 	}
 	return files

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -61,7 +62,11 @@ func DeclareTarget(rank Rank, diskFormat string) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := wire.Encode(sdktrace.Invocation{Arguments: redirectOutputFiles(initialArguments), Environment: os.Environ(), Directory: directory})
+	outputFiles := listOutputFiles()
+	encoded, err := wire.Encode(sdktrace.Invocation{
+		Arguments: redirectOutputFiles(initialArguments, outputFiles), Environment: os.Environ(), Directory: directory,
+		OutputPaths: slices.Sorted(maps.Keys(outputFiles)),
+	})
 	if err != nil {
 		return err
 	}

@@ -38,10 +38,10 @@ type connection struct {
 	input  io.Reader
 	output *os.File
 	// received and sentLength describe the exchange until hasTrace is set.
-	received                  []byte
-	sentLength, omittedLength int
-	hasTrace, isResumed       bool
-	arguments                 []byte
+	received                     []byte
+	sentLength, omittedLength    int
+	hasTrace, isResumed, isProbe bool
+	arguments                    []byte
 }
 
 // newConnection moves the protocol from the standard output, which then leads to the standard error.
@@ -80,11 +80,11 @@ func (c *connection) Write(data []byte) (int, error) {
 }
 
 // restoreArguments takes the content of invocation.ArgumentsFile. It does not return if it replaces the process.
-func (c *connection) restoreArguments(arguments []byte) error {
+func (c *connection) restoreArguments(arguments []byte, hasProgram bool) error {
 	if c.hasTrace && !bytes.Equal(arguments, c.arguments) {
 		return protocol.MarkTransient(errors.New("the target process has the arguments of another trace"))
 	}
-	if c.hasTrace, c.arguments = true, arguments; len(arguments) == 0 || c.isResumed {
+	if c.hasTrace, c.arguments = true, arguments; len(arguments) == 0 && hasProgram || c.isResumed {
 		return nil
 	}
 	if _, err := unix.FcntlInt(c.output.Fd(), unix.F_SETFD, 0); err != nil {
@@ -98,10 +98,24 @@ func (c *connection) restoreArguments(arguments []byte) error {
 	return unix.Exec(record.ExecutablePath, strings.Split(os.Args[0]+string(arguments), "\x00"), append(os.Environ(), state))
 }
 
-// printProbe prints a digest of the disk calls and the results of the tasks on the initial disks, and on the final ones
-// with and without the changes that are not synced.
 func (d Definition) printProbe(tracePath string) error {
-	s, hash := &service{definition: d, connection: &connection{isResumed: true}}, sha256.New()
+	_, err := fmt.Fprintln(os.Stdout, invocation.ProbePrefix+d.computeProbe(tracePath))
+	return err
+}
+
+// verifyProbe takes the content of invocation.ProbeFile, which may be empty.
+func (s *service) verifyProbe(request protocol.OpenRequest, expected []byte) error {
+	if len(expected) == 0 || s.connection.isProbe || request.IsOtherBuild || s.definition.computeProbe(request.TracePath) == string(expected) {
+		return nil
+	}
+	return protocol.MarkTransient(errors.New("a local file of the program's restart is hidden or has changed since the recording; " +
+		"pass the same --sandbox-read PATH to check, replay or the workers, or record again"))
+}
+
+// computeProbe returns a digest of the disk calls and the results of the tasks on the initial disks, and on the final ones
+// with and without the changes that are not synced.
+func (d Definition) computeProbe(tracePath string) string {
+	s, hash := &service{definition: d, connection: &connection{isResumed: true, isProbe: true}}, sha256.New()
 	var states []persistence.Set
 	if _, err := s.Open(protocol.OpenRequest{TracePath: tracePath}); err != nil {
 		fmt.Fprintln(hash, err) // The job reports it.
@@ -121,6 +135,5 @@ func (d Definition) printProbe(tracePath string) error {
 		failures, limits := task.RunProgram(s.program, disks, func(int32) bool { return index > 0 })
 		fmt.Fprintln(hash, len(failures), len(limits))
 	}
-	_, err := fmt.Fprintf(os.Stdout, "%s%x\n", invocation.ProbePrefix, hash.Sum(nil))
-	return err
+	return fmt.Sprintf("%x", hash.Sum(nil))
 }

@@ -39,7 +39,8 @@ func Serve(buildProgram ProgramBuilder) error {
 }
 
 // Serve answers crashcut's requests on standard input and output until the input ends. What the
-// program prints to standard output goes to standard error.
+// program prints to standard output goes to standard error. Without BuildProgram, the program executes itself
+// again with the arguments of the first trace.
 func (d Definition) Serve() error {
 	if tracePath := os.Getenv(invocation.ProbeVariable); tracePath != "" {
 		return d.printProbe(tracePath)
@@ -95,7 +96,10 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 			return declarations, err
 		}
 	}
-	if err := s.connection.restoreArguments(t.Workload.Files[invocation.ArgumentsFile]); err != nil {
+	if err := s.connection.restoreArguments(t.Workload.Files[invocation.ArgumentsFile], s.definition.BuildProgram != nil); err != nil {
+		return declarations, err
+	}
+	if err := s.verifyProbe(request, t.Workload.Files[invocation.ProbeFile]); err != nil {
 		return declarations, err
 	}
 	if err = s.openTrace(trace.Indexed{Trace: t, Patterns: patterns}, request.Contract); err == nil {

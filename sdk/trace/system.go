@@ -16,6 +16,8 @@ type System struct {
 type Invocation struct {
 	Arguments, Environment []string
 	Directory              string
+	// OutputPaths name the files that the program has open for output.
+	OutputPaths []string
 }
 
 // CallType is one call of a storage system's client.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"slices"
 	"strconv"
 
@@ -29,6 +30,17 @@ type Program struct {
 	Restart func(client *stripefs.Client) error
 	// AfterMark, unless empty, limits Restart to the crashes after a Session.Mark with this label.
 	AfterMark string
+}
+
+// init serves a new target until it has a trace, because main may fail without the recorded arguments.
+func init() {
+	if len(os.Args) != 2 || os.Args[1] != target.Subcommand {
+		return
+	}
+	if err := (target.Definition{DiskFormat: diskFormat, Contracts: oracle.ListContracts()}).Serve(); err != nil {
+		log.Fatal(err)
+	}
+	os.Exit(0)
 }
 
 // Main runs the program as one rank, or as the target of its own traces if crashcut has started it as one.

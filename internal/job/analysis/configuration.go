@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -27,7 +28,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		checker = recorded.Checker
 	}
 	if recorded.System.ProgramPath != "" {
-		checker = slices.Concat(checker, spec.Target[:])
+		checker = slices.Concat(checker, spec.Target[:], recorded.Workload.Files[invocation.ArgumentsFile])
 	}
 	checkerHash, workload := hashCode(checker), []byte(source.FormatReachableCode("ranks", "setup", "run", "restart"))
 	if source.FormatReachableCode("run") == "" {

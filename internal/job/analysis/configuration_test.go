@@ -3,6 +3,7 @@ package analysis
 import (
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -28,5 +29,16 @@ func TestSuiteRecordsItsModels(t *testing.T) {
 	result := executeSuiteRoot(job.Spec{Options: job.Options{Suite: suite.Quick, SuiteStorageModel: "ext4-journal"}})
 	if models := result.Summary.Configuration.Models; len(models) != 1 || models["storage"] != "ext4-journal" {
 		t.Errorf("Models = %v, expected only that of the storage servers", models)
+	}
+}
+
+func TestCheckHashCoversTheArgumentsOfAProgram(t *testing.T) {
+	hashArguments := func(arguments string) string {
+		recorded := &trace.Trace{Workload: trace.Workload{Files: map[string][]byte{invocation.ArgumentsFile: []byte(arguments)}}}
+		recorded.System.ProgramPath = "/program"
+		return SummarizeInputs(recorded, job.Spec{}).Configuration.CheckHash
+	}
+	if hashArguments("\x00-strict") == hashArguments("") {
+		t.Error("other arguments give the same CheckHash")
 	}
 }
