@@ -77,25 +77,19 @@ func (h *history) listObservations() (observations []*observation) {
 }
 
 func (h *history) observeBytes(file *object) (observations []*observation) {
+	var sector *causalSector
 	for index := range file.content.segments {
 		s := &file.content.segments[index]
-		for next := s.start; next < s.end && !s.updates[len(s.updates)-1].isInitial(); {
-			start, end := next, min(s.end, roundUp(next+1, h.sectorSize))
-			next = end
-			o := &observation{damage: damageDataLost, path: file.path, updates: s.updates, superseders: s.updates, file: file}
-			o.supersedes = h.precedesUpdate
-			o.listCandidates = func(context task.Context) []*update {
-				handle, hasName := findHandle(context, file)
-				if !hasName {
-					return nil
-				}
-				recovered, err := context.EvaluateElement(h.newSectorReader(handle).sectors.GetRange(start, end))
-				if err != nil {
-					return nil
-				}
-				return s.selectUpdates(h.matches.appendMatches(nil, s, start, viewBytes(recovered), len(s.updates)))
+		for start := s.start; start < s.end && !s.updates[len(s.updates)-1].isInitial(); start = roundUp(start+1, h.sectorSize) {
+			if sector == nil || sector.ranges[0].start/h.sectorSize != start/h.sectorSize {
+				sector = &causalSector{history: h, file: file}
 			}
-			observations = append(observations, o)
+			current, position := sector, len(sector.ranges)
+			sector.ranges = append(sector.ranges, sectorRange{s, start, min(s.end, roundUp(start+1, h.sectorSize))})
+			observations = append(observations, &observation{
+				damage: damageDataLost, path: file.path, updates: s.updates, superseders: s.updates, file: file, supersedes: h.precedesUpdate,
+				listCandidates: func(context task.Context) []*update { return current.listCandidates(context, position) },
+			})
 		}
 	}
 	return observations

@@ -162,6 +162,21 @@ def run(io, rank):
 	})
 }
 
+// If only the second sector of the last write persists, the first has that write's "a" beside the "b" of the setup.
+func TestCausalContractRejectsAMixtureOfRanges(t *testing.T) {
+	const script = `def setup(io):
+    io.write(io.create("/f", stripe_count = 1), 4094, "abcd")
+def run(io, rank):
+    file = io.open("/f")
+    io.write(file, 4094, "x")
+    io.write(file, 4094, %q)
+`
+	runScenarios(t, []scenario{
+		{name: "mixture", contract: "causal", script: fmt.Sprintf(script, "aBCD"), expected: []string{dataLost}},
+		{name: "whole sector", contract: "causal", script: fmt.Sprintf(script, "abCD")},
+	})
+}
+
 // Either rank's write to /shared explains its bytes, and implies that rank's earlier write.
 func TestCausalContractAcceptsEitherOfTwoRacingSurvivors(t *testing.T) {
 	const script = `ranks = 2

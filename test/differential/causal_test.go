@@ -67,12 +67,73 @@ func (j *naiveJudge) explainsRanges(s *snapshot, started []*trace.Call) bool {
 	return true
 }
 
+// sectorContent is the recovered ranges of one sector, without the zeros at its end that a lost size explains.
+type sectorContent struct {
+	id     uint64
+	data   []byte
+	ranges []byteRange
+}
+
+// listWholeSectors returns the sectors with several ranges that hold the result of some calls. The others are torn.
+func (c *testCase) listWholeSectors(s *snapshot) (sectors []sectorContent) {
+	all := &naiveJudge{testCase: c}
+	for index := range c.trace.Calls {
+		all.started = append(all.started, &c.trace.Calls[index])
+	}
+	for id, file := range s.files {
+		rangesBySector := map[int64][]byteRange{}
+		for _, r := range slices.Backward(file.ranges) {
+			mayBeUnwritten := true
+			for _, call := range all.started {
+				if all.changesData(call, id) && getWrittenByte(call, r.start) >= 0 {
+					mayBeUnwritten = call.Name != "write" || mayBeUnwritten && call.Begin != trace.None
+				}
+			}
+			isZero := !slices.ContainsFunc(file.data[r.start:r.end], func(value byte) bool { return value != 0 })
+			if index := r.start / int64(c.options.SectorSize); rangesBySector[index] != nil || !isZero || !mayBeUnwritten {
+				rangesBySector[index] = append(rangesBySector[index], r)
+			}
+		}
+		for _, ranges := range rangesBySector {
+			if sector := (sectorContent{id, file.data, ranges}); len(ranges) > 1 && all.explainsSector(sector) {
+				sectors = append(sectors, sector)
+			}
+		}
+	}
+	return sectors
+}
+
+// explainsSector reports whether a prefix of some order of the calls of j, with all durable ones, gives the sector its content.
+func (j *naiveJudge) explainsSector(sector sectorContent) bool {
+	isSelected := func(call *trace.Call) bool {
+		return j.changesData(call, sector.id) &&
+			slices.ContainsFunc(sector.ranges, func(r byteRange) bool { return getWrittenByte(call, r.start) >= 0 })
+	}
+	return j.isLegalInSomeOrder(isSelected, func(order []*trace.Call) bool {
+		isEqual, isExplained := make([]bool, len(sector.ranges)), false
+		for _, call := range append([]*trace.Call{{Name: "create"}}, order...) {
+			for index, r := range sector.ranges {
+				if getWrittenByte(call, r.start) < 0 {
+					continue
+				}
+				isEqual[index] = true
+				for offset := r.start; offset < r.end && isEqual[index]; offset++ {
+					isEqual[index] = getWrittenByte(call, offset) == int(sector.data[offset])
+				}
+			}
+			isExplained = !slices.Contains(isEqual, false) || isExplained && !j.isDataDurable(call)
+		}
+		return isExplained
+	})
+}
+
 const causalViolation = "no set of surviving calls explains the files"
 
 // hasCausalExplanation tries every set of survivors that has the durable calls and is closed under
 // happens-before. Only survivors have an effect, and the calls before a survivor are durable.
 func (j *naiveJudge) hasCausalExplanation(s *snapshot) bool {
 	updates := slices.DeleteFunc(slices.Clone(j.started), func(call *trace.Call) bool { return !changesName(call) && !j.changesData(call, call.FileID) })
+	sectors := j.listWholeSectors(s)
 	var extend func(survivors, lost, remaining []*trace.Call) bool
 	extend = func(survivors, lost, remaining []*trace.Call) bool {
 		if len(remaining) == 0 {
@@ -80,7 +141,8 @@ func (j *naiveJudge) hasCausalExplanation(s *snapshot) bool {
 			for _, call := range survivors {
 				causal.isDurable[call] = j.isDurable[call] || slices.ContainsFunc(survivors, func(later *trace.Call) bool { return j.returnsBefore(call, later) })
 			}
-			return causal.findViolation(s) == "" && causal.explainsRanges(s, j.started)
+			return causal.findViolation(s) == "" && causal.explainsRanges(s, j.started) &&
+				!slices.ContainsFunc(sectors, func(sector sectorContent) bool { return !causal.explainsSector(sector) })
 		}
 		next := remaining[0]
 		canSurvive := !slices.ContainsFunc(lost, func(earlier *trace.Call) bool { return j.returnsBefore(earlier, next) })
