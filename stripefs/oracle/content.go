@@ -30,6 +30,8 @@ type content struct {
 	// largestSize is explained by the updates that make the file at least as long as the recovered size.
 	largestSize   register
 	truncateRaces []truncateRace
+	// samplesHoles limits the sectors of a hole that are judged to those near its ends. Only a second trace sets it.
+	samplesHoles bool
 }
 
 // segment is a maximal range of bytes that each update covers completely or not at all.

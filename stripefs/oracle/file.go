@@ -38,7 +38,7 @@ func (h *history) isZeroBeyond(context task.Context, handle stripefs.Entry, stor
 	offsets := h.listPieceOffsets(&cmp.Or(reader.file, h.root).content, storedEnd)
 	return context.HoldsForAll(key, len(offsets)-1, func(context task.Context, index int) (bool, error) {
 		offset := offsets[index]
-		recovered, err := reader.ReadPiece(context, offset, offsets[index+1]-offset)
+		recovered, err := reader.ReadPiece(context, offset, min(offsets[index+1]-offset, h.sectorSize))
 		length := len(strings.TrimRight(recovered, "\x00"))
 		if length == 0 || err != nil {
 			return err == nil, err
@@ -73,9 +73,10 @@ func (j judge) checkFileSize(file *object, handle stripefs.Entry) error {
 const maxJointSegmentCount, maxJointUpdateCount = 4, 32
 
 // listPieceOffsets returns the offsets that divide the bytes below end into the pieces that are read by themselves.
+// With samplesHoles a piece can exceed a sector, and only its first one is read.
 func (h *history) listPieceOffsets(c *content, end int64) []int64 {
-	offsets := make([]int64, 0, end/h.sectorSize+1)
-	for offset, segments := int64(0), c.segments; offset < end; offset += h.sectorSize {
+	offsets := make([]int64, 0, min(end, readHoleSizeLimit)/h.sectorSize+1)
+	for offset, segments := int64(0), c.segments; offset < end; offset = c.skipHole(offset+h.sectorSize, end) {
 		offsets = append(offsets, offset)
 		count, updateCount := len(offsets), 0
 		for ; len(segments) > 0 && segments[0].start < min(end, offset+h.sectorSize); segments = segments[1:] {
@@ -88,6 +89,21 @@ func (h *history) listPieceOffsets(c *content, end int64) []int64 {
 		}
 	}
 	return append(offsets, end)
+}
+
+// skipHole returns the first sector from offset on that is judged, among those below end.
+func (c *content) skipHole(offset, end int64) int64 {
+	if !c.samplesHoles {
+		return offset
+	}
+	hole := &segment{start: c.writtenEnd, end: end}
+	if offset < c.writtenEnd {
+		hole = &c.segments[c.findSegment(offset)]
+	}
+	if offset < hole.start+extensionLimit || !hole.isHole() {
+		return offset
+	}
+	return max(offset, roundUp(hole.end-extensionLimit, pageSize))
 }
 
 // startsWith reports whether a file stores expected from offset 0, in pieces that checkFileData reads too.
@@ -105,7 +121,7 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 	offsets := h.listPieceOffsets(&file.content, file.content.writtenEnd)
 	j.context.ForEach(len(offsets)-1, func(context task.Context, index int) error {
 		offset := offsets[index]
-		recovered, err := context.EvaluateElement(reader.sectors.GetRange(offset, offsets[index+1]))
+		recovered, err := context.EvaluateElement(reader.sectors.GetRange(offset, min(offsets[index+1], offset+h.sectorSize)))
 		if err == nil {
 			err = judge{history: h, context: context}.checkSector(file, offset, viewBytes(recovered))
 		}

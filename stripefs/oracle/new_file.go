@@ -35,7 +35,7 @@ func (j judge) checkNewFiles() error {
 	client := stripefs.NewClient(j.newLocalRank(j.context))
 	directoryPath, directory := "", stripefs.RootID
 	isServerChecked := map[int]bool{}
-	for range probeDirectoryLimit {
+	for depth := range probeDirectoryLimit {
 		if !isServerChecked[directory.GetServer()] {
 			isServerChecked[directory.GetServer()] = true
 			if err := j.checkNewFile(client, directoryPath+"/"+name+".file"); err != nil {
@@ -46,7 +46,13 @@ func (j judge) checkNewFiles() error {
 			break
 		}
 		directoryPath += "/" + name
-		change, err := client.Mkdir(directoryPath)
+		makeDirectory := client.Mkdir
+		if depth >= stripefs.MetadataServerCount { // The build's own placement avoids a server.
+			makeDirectory = func(name string) (stripefs.Change, error) {
+				return client.MkdirOnServer(name, depth%stripefs.MetadataServerCount)
+			}
+		}
+		change, err := makeDirectory(directoryPath)
 		if err != nil {
 			return err
 		}

@@ -14,17 +14,10 @@ import (
 // A read has a result for each pair of live updates, so it runs in windows of windowUpdateCount updates that overlap by half.
 const windowUpdateCount = 16
 
-// selectBoundaryProbes marks one file of each length that each line creates.
+// selectBoundaryProbes marks each file that can have a stripe boundary.
 func (h *history) selectBoundaryProbes() {
-	type fileKind struct {
-		writtenEnd int64
-		source     string
-	}
-	isSelected := map[fileKind]bool{}
 	for _, file := range h.objectList {
-		if kind := (fileKind{file.content.writtenEnd, file.source}); kind.writtenEnd > stripefs.StripeAlignment && !isSelected[kind] {
-			file.isBoundaryProbe, isSelected[kind] = true, true
-		}
+		file.isBoundaryProbe = file.content.writtenEnd > stripefs.StripeAlignment
 	}
 }
 

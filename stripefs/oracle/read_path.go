@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -30,18 +29,12 @@ const probedHoleLength = 704 << 10
 // leadingHoleLength bounds the bytes of holes in the read of checkLongReads from offset 0. Later writes get their own reads.
 const leadingHoleLength = 16 << 20
 
-// selectReadProbes marks one file of each size that can be durable in its final state.
+// selectReadProbes marks each file that can be durable in its final state.
 func (h *history) selectReadProbes() {
 	files := slices.DeleteFunc(slices.Clone(h.objectList), func(file *object) bool {
 		return file.content.writtenEnd == 0 || file.removals.isPossible() ||
 			slices.ContainsFunc(file.content.updates, func(u *update) bool { return !u.durability.isPossible() })
 	})
-	sizes := map[*object]int64{}
-	for _, file := range files {
-		sizes[file] = file.content.getFinalSize()
-	}
-	slices.SortStableFunc(files, func(a, b *object) int { return cmp.Compare(sizes[b], sizes[a]) })
-	files = slices.CompactFunc(files, func(a, b *object) bool { return sizes[a] == sizes[b] })
 	for _, file := range files {
 		file.listProbeExtents = sync.OnceValue(file.content.listFinalExtents)
 	}

@@ -16,9 +16,24 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// usedHoleSizeLimit bounds the bytes that no call has written in an old file that a scenario selects. The oracle of a
-// scenario reads every sector, and a sparse file can have 1 TiB.
-const usedHoleSizeLimit = 256 << 20
+// readHoleSizeLimit bounds the bytes that no call has written in a file of which a scenario and its oracle read every
+// sector. A sparse file can have 1 TiB.
+const readHoleSizeLimit = 256 << 20
+
+// exceedsHoleLimit reports whether more than readHoleSizeLimit of the bytes below end are in no write.
+func (c *content) exceedsHoleLimit(end int64) bool {
+	holeSize := end
+	for index := 0; end > readHoleSizeLimit && index < len(c.segments); index++ {
+		if s := &c.segments[index]; !s.isHole() {
+			holeSize -= max(0, min(s.end, end)-s.start)
+		}
+	}
+	return holeSize > readHoleSizeLimit
+}
+
+func (s *segment) isHole() bool {
+	return !slices.ContainsFunc(s.updates, func(u *update) bool { return u.data != nil })
+}
 
 // snapshot is the file system that the clients of restarted servers find. The contract makes all of it durable.
 type snapshot struct {
@@ -62,21 +77,33 @@ func (s *snapshot) addDirectory(client *stripefs.Client, directoryPath string, d
 	return nil
 }
 
-// addContent reads an old file, and reports whether it is readable and within usedHoleSizeLimit.
+// addContent reads an old file, and reports whether it is readable. The contract has required zeros in the holes that it omits.
 func (c *restartedCluster) addContent(client *stripefs.Client, filePath string) bool {
 	file := c.entries[filePath]
 	size, err := client.GetSize(file)
-	holeSize := size
-	for _, current := range c.objects[uint64(file.ID)].content.updates {
-		holeSize -= int64(len(current.data))
-	}
-	if err != nil || holeSize > usedHoleSizeLimit {
+	if err != nil {
 		return false
 	}
-	content, err := c.recentContents.readPages(client, file, int(size))
-	c.contents[filePath] = new(fileContent)
-	c.contents[filePath].writeRange(0, content)
-	c.calls = append(c.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Data: content})
+	c.contents[filePath] = &fileContent{size: int(size)}
+	addWrite := func(offset int64, data []byte) {
+		c.contents[filePath].writeRange(int(offset), data)
+		c.calls = append(c.calls, trace.Call{Name: "write", Path: filePath, FileID: uint64(file.ID), Offset: offset, Data: data})
+	}
+	written := &c.objects[uint64(file.ID)].content
+	if !written.exceedsHoleLimit(size) {
+		data, err := c.recentContents.readPages(client, file, int(size))
+		addWrite(0, data)
+		return err == nil
+	}
+	c.calls = append(c.calls, trace.Call{Name: "truncate", Path: filePath, FileID: uint64(file.ID), Offset: size})
+	addWrite(0, nil) // A write makes the oracle judge the file.
+	for index := range written.segments {
+		if s := &written.segments[index]; s.start < size && !s.isHole() {
+			data, readErr := readPageRange(client, file, s.start, min(s.end, size))
+			addWrite(s.start, data)
+			err = cmp.Or(err, readErr)
+		}
+	}
 	return err == nil
 }
 
@@ -148,11 +175,8 @@ func (h *history) buildRecoveryScenario() task.Scenario {
 			record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }},
 		)
 	}
-	buildOracle := func(_ *trace.Trace, restart task.Restart) ([]task.Phase, error) {
-		isFile := func(candidate *object) bool { return !candidate.isDirectory }
-		files := h.listRelevantObjects(restart, sampledFileCount, isFile)
-		files = append(files, h.listRelevantObjects(task.Restart{HasExecuted: restart.HasExecuted}, sampledFileCount, isFile)...)
-		return h.buildSampledPhases(func(file *object) bool { return slices.Contains(files, file) }), nil
+	buildOracle := func(*trace.Trace, task.Restart) ([]task.Phase, error) {
+		return h.buildSampledPhases(func(*object) bool { return true }), nil
 	}
 	return task.Scenario{
 		Name: "recover-again", Layer: task.Filesystem, FollowsRecovery: true, ListFeatures: h.describeRecentData,

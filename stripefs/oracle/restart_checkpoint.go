@@ -50,7 +50,7 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 				if r.directory == nil {
 					return r.recordJob(record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }})
 				}
-				return r.recordUse(r.getRankCount(), r.addListedSteps, func(session *stripefs.Session) error { return run(r, session) })
+				return r.recordUse(len(r.getLastStep().ranks), r.addListedSteps, func(session *stripefs.Session) error { return run(r, session) })
 			},
 		}
 	}
@@ -85,15 +85,6 @@ func (r *checkpointRestart) hasMet(c condition) bool {
 }
 
 func (r *checkpointRestart) getLastStep() *savedStep { return r.started[len(r.started)-1] }
-
-// getRankCount returns the number of ranks after the restart. A large job restarts with two, unless
-// all ranks have to complete a pending step.
-func (r *checkpointRestart) getRankCount() int {
-	if last := r.getLastStep(); last.isPending || len(last.ranks) <= sampledRankCount {
-		return len(last.ranks)
-	}
-	return 2
-}
 
 func (s *savedStep) getLayout() checkpoint.Layout { return cmp.Or(s.layout, checkpoint.FilePerRank) }
 
@@ -184,9 +175,6 @@ func (r *checkpointRestart) saveStep(session *stripefs.Session, number int64, ke
 	if err == nil {
 		return nil
 	}
-	if r.failedCallSite == (record.Site{}) && session.GetRankCount() != len(r.getLastStep().ranks) {
-		return &task.LimitError{Reason: "the library refuses a restart with fewer ranks", Source: "checkpoint.Save"}
-	}
 	failure := newFailure(damageSaveFailed, r.directory.path, "no error", fmt.Sprintf("the error %q", err))
 	failure.Site = cmp.Or(r.failedCallSite, record.GetFunctionSite(checkpoint.Save))
 	return failure
@@ -224,7 +212,7 @@ func (r *checkpointRestart) saveAgain(session *stripefs.Session) error {
 func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 	last := r.getLastStep()
 	keep := min(max(last.keep, 1), len(r.directory.steps))
-	if last.number > math.MaxInt64-int64(keep+2) {
+	if last.number > math.MaxInt64-int64(keep+4) {
 		return nil // No later step exists.
 	}
 	for index := range int64(keep + 2) {
@@ -232,9 +220,44 @@ func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 			return err
 		}
 	}
-	if session.GetRank() != 0 {
-		return nil
+	if session.GetRank() == 0 {
+		if err := r.checkPruning(session); err != nil {
+			return err
+		}
 	}
+	if r.trace.Workload.Main != "" {
+		return nil // io.checkpoint records its own argument.
+	}
+	return r.checkDeclaredKeep(session, last.number+int64(keep+3))
+}
+
+// checkDeclaredKeep saves two steps from number on, with more than the declared keep and with the least. A Go program calls
+// Save directly, so its trace has only the keep that the library declares.
+func (r *checkpointRestart) checkDeclaredKeep(session *stripefs.Session, number int64) error {
+	defer session.SetCallAmender(nil)
+	for index, keep := range []int{min(r.getLastStep().keep, math.MaxInt-1) + 1, 1} {
+		declared := keep
+		session.SetCallAmender(func(call *record.Call) {
+			if call.Name == checkpoint.OptionsCall {
+				declared = int(call.Offset)
+			}
+		})
+		if err := r.saveStep(session, number+int64(index), keep, nil); err != nil {
+			return nil //nolint:nilerr // A library may refuse a value that the program has not used.
+		}
+		if declared != keep {
+			damage := damageRetainedStepLost
+			if declared > keep {
+				damage = damageStepNotPruned
+			}
+			failure := newFailure(damage, r.directory.path, fmt.Sprintf("keep=%d, as the caller has asked", keep), fmt.Sprintf("keep=%d", declared))
+			return attributeError(failure, checkpoint.Save)
+		}
+	}
+	return nil
+}
+
+func (r *checkpointRestart) checkPruning(session *stripefs.Session) error {
 	var names []string
 	for _, step := range r.started {
 		if r.hasMet(step.abandoned) {

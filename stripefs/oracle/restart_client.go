@@ -135,7 +135,8 @@ func (c *checkedClient) syncFile(file *stripefs.File) {
 	for _, offset := range slices.Compact([]int{0, max(0, content.size+1-readBackLength)}) {
 		c.runCall(name, (*stripefs.Client).ReadAll, func() error {
 			data, err := c.session.GetClient().ReadAll(entry, int64(offset), readBackLength)
-			if err != nil || bytes.Equal(data, content.readRange(offset, readBackLength)) {
+			expected := content.readRange(offset, readBackLength)
+			if err != nil || bytes.Equal(data, expected) {
 				return err
 			}
 			// If the stored pages are wrong too, the second crashes show which call damaged them.
@@ -143,7 +144,7 @@ func (c *checkedClient) syncFile(file *stripefs.File) {
 			if size, err := local.GetSize(entry); size != int64(content.size) {
 				return err
 			}
-			if stored, err := c.recentContents.readPages(local, entry, content.size); !bytes.Equal(stored, content.readAll()) {
+			if stored, err := readPageRange(local, entry, int64(offset), int64(offset+len(expected))); !bytes.Equal(stored, expected) {
 				return err
 			}
 			return newFailure(damageWrongRead, name, "the stored bytes from a read of several stripes", "different bytes")

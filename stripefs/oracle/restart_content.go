@@ -81,3 +81,12 @@ func (c *contentCache) readPages(client *stripefs.Client, file stripefs.Entry, s
 	c.files = append(slices.Delete(c.files, 0, max(0, len(c.files)+1-recentObjectCount)), cachedContent{file.ID, content})
 	return content[:size:size], nil
 }
+
+// readPageRange reads the bytes from start to end, with one call per page.
+func readPageRange(client *stripefs.Client, file stripefs.Entry, start, end int64) (data []byte, err error) {
+	data = make([]byte, end-start)
+	for offset := start; offset < end && err == nil; offset = roundUp(offset+1, pageSize) {
+		err = client.ReadSparse(file, data[offset-start:min(end, roundUp(offset+1, pageSize))-start], offset)
+	}
+	return data, err
+}

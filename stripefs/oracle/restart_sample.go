@@ -8,42 +8,6 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// After a second crash the oracle evaluates all names, but the data of a few files only: most of an image
-// is the same in all its second crashes, and has been evaluated after the first.
-const (
-	// sampledFileCount is the number of old files whose data is evaluated.
-	sampledFileCount = 3
-	// sampledSectorCount and sampledRankCount limit the sectors of one file, and the ranks of one checkpoint step.
-	sampledSectorCount, sampledRankCount = 32, 4
-)
-
-// samplingContext limits a ForEach to limit indexes: a quarter at the start, a half at the end and the rest in between.
-type samplingContext struct {
-	task.Context
-	limit int
-}
-
-func (c samplingContext) ForEach(count int, check func(task.Context, int) error) {
-	c.Context.ForEach(min(count, c.limit), func(context task.Context, index int) error {
-		switch quarter := c.limit / 4; {
-		case count <= c.limit || index < quarter:
-		case index < 2*quarter:
-			index += (count - c.limit) * (index - quarter + 1) / (quarter + 1)
-		default:
-			index += count - c.limit
-		}
-		return check(context, index)
-	})
-}
-
-// sampleIndexes returns the context for one task. A whole image is cheap, and is evaluated completely.
-func sampleIndexes(context task.Context, limit int) task.Context {
-	if task.IsConcrete(context) {
-		return context
-	}
-	return samplingContext{context, limit}
-}
-
 // buildSampledPhases returns the phases of the file system's layer, with the data of the selected files only.
 func (h *history) buildSampledPhases(isSelected func(file *object) bool) []task.Phase {
 	phases := append(h.buildFileSystemPhases(), h.buildNewFilePhase())
@@ -56,7 +20,7 @@ func (h *history) buildSampledPhases(isSelected func(file *object) bool) []task.
 		case decoded.text != "" && !isSelected(h.objectList[decoded.numbers[0]]):
 			return nil
 		}
-		return run(sampleIndexes(context, sampledSectorCount), key)
+		return run(context, key)
 	}
 	return phases
 }
@@ -70,6 +34,9 @@ func buildFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 	h, err := buildHistory(indexed, commitContract, uint64(stripefs.RootID))
 	if err != nil {
 		return nil, err
+	}
+	for _, file := range h.objectList {
+		file.content.samplesHoles = file.content.exceedsHoleLimit(file.content.writtenEnd)
 	}
 	hasKnownContent := map[uint64]bool{}
 	for _, call := range t.Calls {
@@ -91,15 +58,7 @@ func buildCheckpointOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error)
 		return nil, err
 	}
 	h.trace = t
-	phases := []task.Phase{h.buildStartPhase()}
-	for _, phase := range h.buildCheckpointPhases(h.indexCheckpoints()) {
-		run := phase.Run
-		phase.Run = func(context task.Context, key string) error {
-			return run(sampleIndexes(context, sampledRankCount), key)
-		}
-		phases = append(phases, phase)
-	}
-	return phases, nil
+	return append([]task.Phase{h.buildStartPhase()}, h.buildCheckpointPhases(h.indexCheckpoints())...), nil
 }
 
 // listRelevantObjects returns the objects that recovery has trimmed or written, then those that it has

@@ -29,6 +29,7 @@ func (h *history) describeRestart(loaded *workload.Script, changePhase string) c
 	return check.Restart{
 		Function: function, ArgumentLists: argumentLists,
 		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, ChangePhase: changePhase,
+		ListsArguments: h.replacement == nil, // On a relaxed graph, each key would get its own schedules.
 	}
 }
 
