@@ -18,6 +18,8 @@ type Placement struct {
 	// StorageCount and GetFirstStorage are the same for the server on which the data of a file starts.
 	StorageCount    int
 	GetFirstStorage func(fileID uint64) int
+	// IncludesUnchangedDirectories places those of the setup apart too, for a job that can change them after a crash.
+	IncludesUnchangedDirectories bool
 }
 
 // creationKey identifies a file or directory in every execution: it is the object with that index among those created at path.
@@ -107,7 +109,15 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 	}
 	// A directory without a key, such as the root, cannot move. It gets the number 0.
 	keys, groups := listCreations(t, false), make([][]creationKey, p.ServerCount)
-	for _, id := range listChangedDirectories(t) {
+	directoryIDs := listChangedDirectories(t)
+	for _, call := range t.Calls {
+		for _, id := range []uint64{call.DirectoryID, call.FileID} {
+			if p.IncludesUnchangedDirectories && call.Name == "mkdir" && !slices.Contains(directoryIDs, id) {
+				directoryIDs = append(directoryIDs, id)
+			}
+		}
+	}
+	for _, id := range directoryIDs {
 		if server, key := p.GetServer(id), keys[id]; key.path == "" {
 			groups[server] = append([]creationKey{key}, groups[server]...)
 		} else {

@@ -116,7 +116,9 @@ func RecordOnEndpoints(ctx context.Context, endpoints []record.Endpoint, job rec
 	for index, endpoint := range endpoints {
 		servers[index] = endpoint.Server
 	}
-	job.Seed, job.Placement, job.Workload = source.Seed, stripefs.GetPlacement(), source
+	placement := stripefs.GetPlacement()
+	placement.IncludesUnchangedDirectories = job.Placement.IncludesUnchangedDirectories
+	job.Seed, job.Placement, job.Workload = source.Seed, placement, source
 	startServers := func() ([]record.Endpoint, error) { return StartServers(servers) }
 	return record.RecordExecutions(ctx, endpoints, startServers, job, source.ExecutionLimit)
 }

@@ -44,6 +44,7 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 		},
 		Run:       func(rank record.Rank) error { return s.runRank(ctx, rank, state) },
 		RankCount: s.RankCount,
+		Placement: record.Placement{IncludesUnchangedDirectories: s.GetFunction(RestartName) != nil},
 	}
 }
 

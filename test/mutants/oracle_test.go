@@ -192,3 +192,30 @@ func TestHoleSurvivesARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestScenariosUseAFileWithALargeHole(t *testing.T) {
+	t.Parallel()
+	targetPath := buildMutant(t, "peak-size-not-loaded")
+	const prefix = "def run(io, rank):\n    io.mkdir('/other')\ndef setup(io):\n    file = io.create('/sparse')\n    io.write(file, 0, 'header')\n    "
+	for _, statement := range []string{"io.truncate(file, 257 << 20)", "io.truncate(file, 1 << 40)"} {
+		path := writeWorkload(t, prefix+statement)
+		runCheck(t, exitPassed, path)
+		runCheck(t, exitPassed, "--model", "ext4-writeback", path)
+		if found := runCheck(t, exitFailed, "--target", targetPath, path)[0].Findings[0]; !slices.Contains(found.Files, "/sparse") {
+			t.Errorf("%s: the finding %q has the files %q, expected /sparse", statement, found.Title, found.Files)
+		}
+	}
+}
+
+func TestLibraryThatChangesTheKeepOfAGoProgramFails(t *testing.T) {
+	edits := newEdit(saveFile, "Save", "options.Directory = details.Path", "options.Directory, options.Keep = details.Path, 1")
+	targetPath := buildEditedTarget(t, edits)
+	programPath, tracePath := targetPath+".program", targetPath+".trace"
+	if err := overlay.Build(t.Context(), "./examples/goprogram", edits, programPath); err != nil {
+		t.Fatal(err)
+	}
+	runCrashcut(t, exitPassed, "record", "--target", targetPath, "--ranks", "2", "--output", tracePath, "--", programPath)
+	if found := requireOneFinding(t, "--target", targetPath, tracePath); found.Damage != "retained step lost" {
+		t.Errorf("the finding is %q, expected a lost step", found.Title)
+	}
+}

@@ -1,6 +1,7 @@
 package mutants
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -129,4 +130,31 @@ func TestRestartSearchInSeveralUnits(t *testing.T) {
 func TestRealisticRestartsAreFullyJudged(t *testing.T) {
 	t.Parallel()
 	runCheck(t, exitPassed, "--executions", "1", "testdata/restarts/correct")
+}
+
+// queueSource takes the last statement of setup, the first of run, and the first of restart.
+const queueSource = `def setup(io):
+    io.mkdir("/pending")
+    io.mkdir("/input")
+    %s
+def run(io, rank):
+    %s
+    io.create("/pending/job")
+    io.fsync_dir("/pending")
+    io.mark("queued")
+def restart(io):
+    %s
+    if io.exists("/pending/job"):
+        io.create("/done/job")
+        io.unlink("/pending/job")
+def check(io):
+    if io.reached("queued") and not io.exists("/done/job"):
+        fail("the job is in neither directory")
+`
+
+func TestDirectoriesOfRestartArePlacedApart(t *testing.T) {
+	t.Parallel()
+	for _, statement := range []string{"pass", `io.create("/done/earlier")`} {
+		requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(queueSource, `io.mkdir("/done")`, statement, "pass")))
+	}
 }

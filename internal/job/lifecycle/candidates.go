@@ -34,21 +34,27 @@ type callArguments struct {
 
 // listCandidates yields one crash per path through a recovery task. In the first execution of a workload,
 // it continues with those around the first occurrences of each callPoint, and those after the last event.
+// It ends with one per path through the rest of Recover.
 func (s *search) listCandidates() iter.Seq[persistence.Set] {
 	return func(yield func(persistence.Set) bool) {
 		yieldAll := func(crashes []persistence.Set) bool {
 			return !slices.ContainsFunc(crashes, func(crash persistence.Set) bool { return !yield(crash) })
 		}
 		events, isFirstSearch := s.selectEvents(), s.addFeature("any trace")
-		if len(events) == 0 && !isFirstSearch || !yieldAll(s.findPathCrashes()) || s.isFurtherExecution() {
+		if len(events) == 0 && !isFirstSearch || !yieldAll(s.findPathCrashes()) {
 			return
 		}
-		for _, event := range events {
-			if !yieldAll(buildEventCrashes(s.graph, event)) {
+		if !s.isFurtherExecution() {
+			for _, event := range events {
+				if !yieldAll(buildEventCrashes(s.graph, event)) {
+					return
+				}
+			}
+			if !yieldAll(buildFinalCrashes(s.graph)) {
 				return
 			}
 		}
-		yieldAll(buildFinalCrashes(s.graph))
+		yieldAll(s.findEntryPointCrashes())
 	}
 }
 

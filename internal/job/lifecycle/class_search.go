@@ -88,10 +88,7 @@ func (s *search) newClassSearch(scenario *task.Scenario, budget int64) *classSea
 func (s *search) searchClasses(scenario *task.Scenario) {
 	runBudget := min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<30)
 	c := s.newClassSearch(scenario, runBudget*int64(baseCostPerRun+s.graph.GetNodeCount()/nodesPerCost))
-	var allSubsets [][]persistence.Node
-	if !s.isFurtherExecution() {
-		allSubsets = listAllSubsets(s.graph, slices.AppendSeq(slices.Clone(c.markNodes), c.persistNodes.GetNodes()), exhaustiveCrashLimit)
-	}
+	allSubsets := listAllSubsets(s.graph, c.listIndependentNodes()[0], exhaustiveCrashLimit)
 	if s.program.SelectRanks != nil && allSubsets == nil && !s.result.Progress.HasDependentRanks {
 		c.ranks, c.hasRankState = newRankIndex(s.graph), map[rankState]bool{}
 	}
@@ -112,10 +109,6 @@ func (c *classSearch) listMembers(selector *memberSelector, allSubsets [][]persi
 	if len(selector.classes) == 0 {
 		return nil
 	}
-	if c.isFurtherExecution() {
-		c.divideByRank([]classMember{{crash: c.graph.NewSet()}}) // The first execution has this crash too.
-		return c.removeDuplicates(selector.listExamples())
-	}
 	members = c.removeDuplicates(append(selector.listBoundaryMembers(), selector.listExamples()...))
 	addCrash := func(crash persistence.Set) {
 		if !c.hasNewRankState(crash) {
@@ -129,7 +122,7 @@ func (c *classSearch) listMembers(selector *memberSelector, allSubsets [][]persi
 	for _, subset := range allSubsets {
 		addCrash(buildSmallestCrash(c.graph, subset))
 	}
-	if allSubsets != nil {
+	if allSubsets != nil || c.isFurtherExecution() {
 		return members
 	}
 	if addCrash(c.graph.NewSet()); c.ranks != nil {
@@ -143,7 +136,23 @@ func (c *classSearch) listMembers(selector *memberSelector, allSubsets [][]persi
 	for crash := range iterateLostCallCrashes(c.graph) {
 		addCrash(crash)
 	}
+	for _, nodes := range c.listIndependentNodes() {
+		for _, crash := range listWholeCallCrashes(c.graph, nodes, exhaustiveCrashLimit) {
+			addCrash(crash)
+		}
+	}
 	return members
+}
+
+// listIndependentNodes returns the marks and persist nodes on which each independent rank depends, or else one list of all.
+func (c *classSearch) listIndependentNodes() (lists [][]persistence.Node) {
+	if c.ranks == nil {
+		return append(lists, slices.AppendSeq(slices.Clone(c.markNodes), c.persistNodes.GetNodes()))
+	}
+	for rank := range c.ranks.sizes {
+		lists = append(lists, slices.Concat(c.ranks.nodes[rank], c.ranks.nodes[len(c.ranks.sizes)]))
+	}
+	return lists
 }
 
 func (r *Runner) runClassifier(table *guard.Table, scenario *scenarioView, runBudget int64) (explore.Result, error) {

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -178,5 +179,125 @@ func TestScenariosStayWithinTheLimitsOfPathsAndSteps(t *testing.T) {
 		if result := runSearch(t, graph, program); len(result.Findings)+len(result.Limits) > 0 {
 			t.Errorf("%s has %d findings and the limits %v, expected none", name, len(result.Findings), result.Limits)
 		}
+	}
+}
+
+func holdsText(disks []disk.Disk, path, text string) bool {
+	client := stripefs.NewLocalClient(task.Restart{Disks: disks})
+	entry, _ := client.LookupPath(path)
+	data, _ := client.ReadAll(entry, 0, -1)
+	return string(data) == text
+}
+
+func TestRecoverThatDependsOnFileContentDoesNotPass(t *testing.T) {
+	const source = `def setup(io):
+    io.write(io.create("/state", stripe_count = 1), 0, "0")
+def run(io, rank):
+    state, log = io.open("/state"), io.create("/log")
+    for step in range(1, 10):
+        io.write(state, 0, str(step))
+        io.fsync(state)
+        io.write(log, step, "x")
+        io.fsync(log)
+`
+	refuseStep := func(disks []disk.Disk, text string) error {
+		if holdsText(disks, "/state", text) {
+			return errors.New("refused")
+		}
+		return nil
+	}
+	for name, recoverDisks := range map[string]func(disks []disk.Disk, text string) error{
+		"before the phases": func(disks []disk.Disk, text string) error {
+			return errors.Join(refuseStep(disks, text), stripefs.Recover(disks))
+		},
+		"after the phases": func(disks []disk.Disk, text string) error {
+			return errors.Join(stripefs.Recover(disks), refuseStep(disks, text))
+		},
+		"without the phases": func(disks []disk.Disk, text string) error {
+			if holdsText(disks, "/state", text) {
+				return nil
+			}
+			return stripefs.Recover(disks)
+		},
+	} {
+		for expected, text := range []string{"none", "6"} {
+			graph, program := recordScript(t, source)
+			program.Scenarios, program.Recover = nil, func(disks []disk.Disk) error { return recoverDisks(disks, text) }
+			if result := runSearch(t, graph, program); len(result.Findings) != expected || len(result.Limits) > 0 {
+				t.Errorf("%s: got %d findings and the limits %v, expected %d and none", name, len(result.Findings), result.Limits, expected)
+			}
+		}
+	}
+}
+
+func TestScenariosContinueAfterAFindingOfTheirLayer(t *testing.T) {
+	newScenario := func(name, damage string) task.Scenario {
+		run := func(task.Restart) (*trace.Trace, error) { return nil, &task.Failure{Damage: damage} }
+		return task.Scenario{Name: name, Layer: task.Filesystem, Run: run}
+	}
+	for _, test := range []struct {
+		failedLayer              task.Layer
+		secondDamage             string
+		findingCount, limitCount int
+	}{{task.Filesystem, "unusable", 0, 2}, {"", "unusable", 1, 0}, {"", "unreadable", 1, 1}} {
+		graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
+		program.Scenarios = []task.Scenario{newScenario("first", "unusable"), newScenario("second", test.secondDamage)}
+		result := testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{FailedLayer: test.failedLayer}, Features{}))(t)
+		if len(result.Findings) != test.findingCount || len(result.Limits) != test.limitCount {
+			t.Errorf("%+v: got %d findings and the limits %v", test, len(result.Findings), result.Limits)
+		}
+	}
+}
+
+func TestRestartWhoseDataDependsOnSeveralLossesDoesNotPass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each script has over a hundred restarts")
+	}
+	script := readScript(t, "copied_flags")
+	for name, source := range map[string]string{
+		"few calls":  strings.Replace(script, "COUNT = 11", "COUNT = 6", 1),
+		"few values": strings.Replace(script, "store_index(io, flags)", `store_index(io, FATAL if flags == FATAL else "check")`, 1),
+	} {
+		graph, program := recordScript(t, source)
+		program.Scenarios = program.Scenarios[len(program.Scenarios)-1:]
+		if result := runSearch(t, graph, program); len(result.Findings) == 0 {
+			t.Errorf("%s: got no finding and the limits %v, expected a finding", name, result.Limits)
+		}
+	}
+}
+
+func TestScenarioWithoutRecoverIsALimit(t *testing.T) {
+	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
+	if program.Recover = nil; len(runSearch(t, graph, program).Limits) == 0 {
+		t.Error("the search has no limit")
+	}
+}
+
+func TestSecondCrashesCoverAllRanksFilesAndSectors(t *testing.T) {
+	const rankCount = 8
+	graph, program := recordScript(t, strings.Replace(fmt.Sprintf(moveSource, rankCount, 1, 10), "100000", "400000", 1))
+	runner, crash := NewRunner(graph, program), buildFinalCrashes(graph)[0]
+	recordScenario := func(name string) *secondTrace {
+		index := slices.IndexFunc(program.Scenarios, func(scenario task.Scenario) bool { return scenario.Name == name })
+		second, _ := runner.recordRestart(crash, runner.builder.Build(crash).GetDisks(), runner.selectRanks(&program.Scenarios[index], nil))
+		return second
+	}
+	if !slices.ContainsFunc(recordScenario("save-again").recorded.Calls, func(call trace.Call) bool { return call.Rank == rankCount-1 }) {
+		t.Error("the last rank does not restart")
+	}
+	// The damaged sector is the 17th of a middle rank's file.
+	writes := slices.DeleteFunc(slices.Clone(graph.Trace.Events), func(event trace.Event) bool {
+		return event.Op != trace.Write || graph.Trace.Calls[event.Call].Rank != 3 ||
+			!bytes.HasPrefix(event.Data, graph.Trace.Calls[event.Call].Data[16*4096:][:4096])
+	})
+	second := recordScenario("recover-again")
+	second.recovered = runner.builder.Build(crash)
+	local := second.recovered.GetDisks()[writes[0].Process]
+	if err := errors.Join(local.WriteAt(writes[0].Path, []byte("damage"), writes[0].Offset), second.buildGraph()); err != nil {
+		t.Fatal(err)
+	}
+	second.program.Recover = nil
+	if category, _, err := second.findFailure(); category.Finding == nil {
+		t.Errorf("the result is %+v with the error %v, expected a finding", category, err)
 	}
 }

@@ -199,20 +199,9 @@ func buildSmallestCrash(graph *persistence.Graph, nodes []persistence.Node) pers
 // the next change of its rank, and the other all later changes that can persist without it.
 func iterateLostCallCrashes(graph *persistence.Graph) iter.Seq[persistence.Set] {
 	return func(yield func(persistence.Set) bool) {
-		nodesByCall := make([][]persistence.Node, len(graph.Trace.Calls))
-		for node := range graph.NewPersistSet().GetNodes() {
-			if call := graph.Trace.Events[graph.GetEvent(node)].Call; call != trace.None {
-				nodesByCall[call] = append(nodesByCall[call], node)
-			}
-		}
 		complete := buildFinalCrashes(graph)[0]
-		for _, nodes := range nodesByCall {
-			if len(nodes) == 0 {
-				continue
-			}
-			if data := slices.DeleteFunc(slices.Clone(nodes), func(node persistence.Node) bool { return !setsSector(graph, node) }); len(data) > 0 {
-				nodes = data
-			}
+		for _, nodes := range groupNodesByCall(graph, graph.NewPersistSet().GetNodes()) {
+			nodes = selectLostNodes(graph, nodes)
 			lost, latest := graph.NewSet(), slices.Clone(complete)
 			for _, node := range nodes {
 				lost.Add(node)
@@ -225,6 +214,49 @@ func iterateLostCallCrashes(graph *persistence.Graph) iter.Seq[persistence.Set] 
 			}
 		}
 	}
+}
+
+// groupNodesByCall returns the persist nodes among nodes for each client call that has any.
+func groupNodesByCall(graph *persistence.Graph, nodes iter.Seq[persistence.Node]) [][]persistence.Node {
+	groups := make([][]persistence.Node, len(graph.Trace.Calls))
+	for node := range nodes {
+		if call := graph.Trace.Events[graph.GetEvent(node)].Call; call != trace.None && graph.IsPersist(node) {
+			groups[call] = append(groups[call], node)
+		}
+	}
+	return slices.DeleteFunc(groups, func(group []persistence.Node) bool { return group == nil })
+}
+
+// selectLostNodes returns the data among the nodes of a call, or all of them if it has none.
+func selectLostNodes(graph *persistence.Graph, nodes []persistence.Node) []persistence.Node {
+	if data := slices.DeleteFunc(slices.Clone(nodes), func(node persistence.Node) bool { return !setsSector(graph, node) }); len(data) > 0 {
+		return data
+	}
+	return nodes
+}
+
+// listWholeCallCrashes returns a crash for each combination of the marks and whole client calls among nodes, or nil if there
+// are more than limit.
+func listWholeCallCrashes(graph *persistence.Graph, nodes []persistence.Node, limit int) (crashes []persistence.Set) {
+	groups, choices := groupNodesByCall(graph, slices.Values(nodes)), slices.DeleteFunc(slices.Clone(nodes), graph.IsPersist)
+	losses := make([][]persistence.Node, len(groups))
+	for index, group := range groups {
+		losses[index] = selectLostNodes(graph, group)
+		choices = append(choices, losses[index][0])
+	}
+	for _, required := range listAllSubsets(graph, choices, limit) {
+		var excluded []persistence.Node
+		chosen := slices.Clone(required)
+		for index, lost := range losses {
+			if _, isKept := slices.BinarySearch(chosen, lost[0]); isKept {
+				required = append(required, groups[index]...)
+			} else {
+				excluded = append(excluded, lost...)
+			}
+		}
+		crashes = append(crashes, buildCrash(graph, required, excluded))
+	}
+	return crashes
 }
 
 func setsSector(graph *persistence.Graph, node persistence.Node) bool {

@@ -15,7 +15,7 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// addFinding records a finding, and ends the search in its layer. One bug would otherwise show in every scenario.
+// addFinding records a finding, and marks its layer as failed.
 func (s *search) addFinding(found report.Finding) {
 	if found.FormerID == "" || found.Crash.Restart != nil { // Otherwise the ID is that of a call of the first trace.
 		finding.BindToWorkload(s.graph.Trace, &found)
@@ -32,18 +32,23 @@ func (s *search) hasFinding(id string) bool {
 	return slices.Contains(s.knownIDs, id) || slices.ContainsFunc(s.result.Findings, func(found report.Finding) bool { return found.ID == id })
 }
 
-// admitFailure reports whether a failure of scenario after crash can be a finding of its own. If a finding
-// of a lower layer may be its cause, crash is unexplorable instead.
-func (s *search) admitFailure(crash persistence.Set, scenario *scenarioView) bool {
-	layer := scenario.Layer.GetIndex()
-	if scenario.BuildClassifier == nil {
-		return layer < s.layerLimit
+// admitFailure reports whether found, a failure of scenario after crash, can be a finding of its own. One bug shows in many
+// scenarios, so crash is unexplorable instead if an earlier finding may be the cause, and is not known to be.
+func (s *search) admitFailure(crash persistence.Set, scenario *scenarioView, found report.Finding) bool {
+	limit := task.LimitError{Reason: "a restart fails, perhaps because of a finding in a lower layer", Source: scenario.Name}
+	if s.followsFinding(*scenario.Scenario) {
+		isCause := func(known report.Finding) bool { return finding.RepeatsCause(known, found) }
+		if slices.ContainsFunc(s.firstFindings, isCause) || slices.ContainsFunc(s.result.Findings, isCause) {
+			return false
+		}
+		limit.Reason = "a restart fails, perhaps because of another finding"
+		// The state of crash may be that of a witness, and so count as failed.
+		s.addSkippedScenario("restart scenarios that fail, and have no verdict until the findings are fixed", 0, scenario.Scenario)
+	} else if scenario.Layer.GetIndex() <= s.layerLimit {
+		return true
 	}
-	if layer > s.layerLimit {
-		limit := task.LimitError{Reason: "a restart fails, perhaps because of a finding in a lower layer", Source: scenario.Name}
-		s.addLimit(limit, s.table.NewSingleton(crash))
-	}
-	return layer <= s.layerLimit
+	s.addLimit(limit, s.table.NewSingleton(crash))
+	return false
 }
 
 // explainFailure returns the finding for the smallest crash near crash that evaluate rejects with the
@@ -70,7 +75,7 @@ func (s *search) explainFailure(
 // checkEntryPoint adds a finding if the file system's oracle rejects crash after Recover, and not after the recovery phases.
 // If Recover exceeds a limit that the phases do not, they do not stand for it, and no state has a verdict from them.
 func (s *search) checkEntryPoint(crash persistence.Set) {
-	if s.layerLimit == 0 {
+	if s.hasRecoveryLimit || s.hasEntryPointFinding {
 		return
 	}
 	program := s.program
@@ -97,15 +102,19 @@ func (s *search) checkEntryPoint(crash persistence.Set) {
 		found := s.explainFailure(crash, failure, site, evaluate)
 		attributeToEntryPoint(&found, program)
 		s.addFinding(found)
+		s.hasEntryPointFinding = true
 	}
 }
 
 // addScenarioFinding reports a scenario that fails without a second crash.
 func (s *search) addScenarioFinding(crash persistence.Set, scenario *scenarioView, failure task.Failure) {
-	if !s.admitFailure(crash, scenario) {
+	var found report.Finding
+	site := cmp.Or(failure.Site, record.GetFunctionSite(scenario.Run))
+	finding.AttributeToSite(&found, task.Failure{Layer: failure.Layer, Damage: failure.Damage, Site: site})
+	if !s.admitFailure(crash, scenario, found) {
 		return
 	}
-	found := s.explainFailure(crash, failure, record.GetFunctionSite(scenario.Run), func(crash persistence.Set) []task.Failure {
+	found = s.explainFailure(crash, failure, site, func(crash persistence.Set) []task.Failure {
 		_, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
 		return result.Failures
 	})
@@ -176,7 +185,7 @@ func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding)
 // addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
 func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
 	finding.BindToWorkload(s.graph.Trace, &found)
-	if !s.admitFailure(second.firstCrash, second.scenario) || s.hasFinding(found.ID) {
+	if !s.admitFailure(second.firstCrash, second.scenario, found) || s.hasFinding(found.ID) {
 		return
 	}
 	// Many parts may have the same finding. A last request, which may not split, shrinks the one that is reported.

@@ -23,9 +23,13 @@ var pathSolverBudget = classSolverBudget
 
 // findPathCrashes explores recovery on lazy disks, and returns one crash per distinct sequence of
 // changes and syncs that a task of each phase makes.
-func (s *search) findPathCrashes() (crashes []persistence.Set) {
-	// Each run fails with its path as the damage, so the leaves are the paths. In an oracle phase a failure ends nothing.
-	var program task.Program
+func (s *search) findPathCrashes() []persistence.Set {
+	return s.solvePaths(s.explorePaths(s.buildPathPhases()))
+}
+
+// buildPathPhases returns the recovery phases as oracle phases, in which a failure ends nothing.
+// Each run fails with its path as the damage, so the leaves are the paths.
+func (s *search) buildPathPhases() (phases []task.Phase) {
 	for _, phase := range s.program.Recovery {
 		run, name := phase.Run, phase.Name
 		phase.AllowsWrites, phase.Run = true, func(context task.Context, key string) error {
@@ -35,12 +39,21 @@ func (s *search) findPathCrashes() (crashes []persistence.Set) {
 			}
 			return &task.Failure{Damage: name + " " + strings.Join(logged.calls, " ")}
 		}
-		program.Oracle = append(program.Oracle, phase)
+		phases = append(phases, phase)
 	}
-	classes, err := explore.FindClasses(s.table, program, explore.Options{RunBudget: s.runBudget})
+	return phases
+}
+
+func (s *search) explorePaths(phases []task.Phase) []explore.Leaf {
+	classes, err := explore.FindClasses(s.table, task.Program{Oracle: phases}, explore.Options{RunBudget: s.runBudget})
 	s.err, s.result.RunCount = errors.Join(s.err, err), s.result.RunCount+classes.RunCount
+	return classes.Leaves
+}
+
+// solvePaths returns one crash for each new path among leaves.
+func (s *search) solvePaths(leaves []explore.Leaf) (crashes []persistence.Set) {
 	solver := s.table.NewSolver()
-	for _, leaf := range classes.Leaves {
+	for _, leaf := range leaves {
 		if leaf.Limit != nil {
 			s.addLimit(*leaf.Limit, leaf.Guard)
 		}

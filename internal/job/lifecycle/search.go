@@ -40,10 +40,14 @@ type search struct {
 	seed uint64
 	// layerLimit is the index of the lowest layer with a finding.
 	layerLimit int
+	// firstFindings are those of the first crashes.
+	firstFindings []report.Finding
 	// hasRecoveryLimit is set once Recover has exceeded a limit, which ends the search.
 	hasRecoveryLimit bool
-	runBudget        int64
-	table            *guard.Table
+	// hasEntryPointFinding is set once Recover has failed where the phases pass. All such failures have one ID.
+	hasEntryPointFinding bool
+	runBudget            int64
+	table                *guard.Table
 	// With maySplit, costly required members become parts. knownIDs is that of the request's part, if isPart is set.
 	maySplit, isPart bool
 	knownIDs         []string
@@ -72,6 +76,7 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
 		maySplit: request.MaySplit, initialSize: measureInitialSize(r.graph.Trace),
 	}
+	s.firstFindings = request.Findings
 	rejected, err := s.table.Import(request.Rejected)
 	if err != nil {
 		return s.result, err
@@ -127,6 +132,9 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 		if s.graph.Trace.Target != "" {
 			s.addCoverage("second crashes were not searched, because the target declares no Recover function", 0, "")
 		}
+		for _, scenario := range s.program.Scenarios {
+			s.addLimit(task.LimitError{Reason: "a scenario needs task.Program.Recover", Source: scenario.Name}, guard.True)
+		}
 		return
 	}
 	if request.FailedLayer != "" {
@@ -139,14 +147,14 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 		s.checkEntryPoint(crash)
 	}
 	progress := &s.result.Progress
-	if *progress = request.Progress; progress.HasPassedScenarios && !slices.ContainsFunc(s.program.Scenarios, s.isEnded) {
+	if *progress = request.Progress; progress.HasPassedScenarios {
 		s.summary.AddCoverage(progress.Coverage...)
 		s.result.RunCount += progress.RunCount
-	} else if s.layerLimit > 0 {
+	} else if !s.hasRecoveryLimit {
 		s.firstSyncs = indexFirstSyncs(s.graph.Trace)
 		s.selectRepresentatives()
 		s.runScenarios()
-		progress.HasPassedScenarios = len(s.result.Findings)+len(s.limits) == 0 && !slices.ContainsFunc(s.program.Scenarios, s.isEnded)
+		progress.HasPassedScenarios = len(s.result.Findings)+len(s.limits) == 0 && !slices.ContainsFunc(s.program.Scenarios, s.followsFinding)
 		progress.RunCount = s.result.RunCount
 		for _, entry := range s.summary.Coverage {
 			entry.Items = slices.Clone(entry.Items)
@@ -170,7 +178,7 @@ func (s *search) selectRepresentatives() {
 			continue
 		}
 		earlier = append(earlier, crash)
-		if s.evaluateCandidate(crash, s.initialSize+int64(crash.CountNodes())); s.layerLimit == 0 || s.err != nil {
+		if s.evaluateCandidate(crash, s.initialSize+int64(crash.CountNodes())); s.hasRecoveryLimit || s.err != nil {
 			return
 		}
 	}
@@ -182,7 +190,7 @@ func (s *search) runScenarios() {
 		hasMore = false
 		for index, list := range s.representatives {
 			scenario := &s.program.Scenarios[index]
-			if round >= len(list) || scenario.Layer.GetIndex() >= s.layerLimit || s.err != nil {
+			if round >= len(list) || s.hasRecoveryLimit || s.err != nil {
 				continue
 			}
 			hasMore = true
@@ -244,20 +252,12 @@ func (s *search) addClassLimit(limit task.LimitError, member classMember) {
 	}
 }
 
-func (s *search) isEnded(scenario task.Scenario) bool {
+// followsFinding reports whether scenario is built in, and its layer or a lower one has a finding.
+func (s *search) followsFinding(scenario task.Scenario) bool {
 	return scenario.Layer.GetIndex() >= s.layerLimit && scenario.BuildClassifier == nil
 }
 
-// setFailedLayer ends the scenarios of layer and of those above it, which would show the same bug again.
-// A scenario with a classifier is part of the workload, and goes on.
-func (s *search) setFailedLayer(layer task.Layer) {
-	s.layerLimit = min(s.layerLimit, layer.GetIndex())
-	for _, scenario := range s.program.Scenarios {
-		if s.isEnded(scenario) {
-			s.addSkippedScenario("restart scenarios that are not searched until the findings are fixed", 0, &scenario)
-		}
-	}
-}
+func (s *search) setFailedLayer(layer task.Layer) { s.layerLimit = min(s.layerLimit, layer.GetIndex()) }
 
 // evaluateCandidate recovers crash, and makes it a representative of the scenarios for which it has a new feature.
 func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
@@ -268,12 +268,12 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 			return
 		}
 	}
-	restart := s.newRestart(crash, nil, calls)
+	restart, isPassing := s.newRestart(crash, nil, calls), s.table.Evaluate(s.passing, crash)
 	changes := s.listChanges(crash, calls)
 	changes = append(changes, s.listVolatileChanges(crash, calls, changes)...)
 	for index := range s.program.Scenarios {
 		scenario := &s.program.Scenarios[index]
-		if scenario.BuildClassifier != nil || scenario.Layer.GetIndex() >= s.layerLimit || s.isFurtherExecution() && !scenario.KeepsFirstCut {
+		if scenario.BuildClassifier != nil || !isPassing && s.followsFinding(*scenario) || s.isFurtherExecution() && !scenario.KeepsFirstCut {
 			continue
 		}
 		features := []string{""}

@@ -71,3 +71,13 @@ func coversCause(first, second report.Finding) bool {
 		})
 	})
 }
+
+// RepeatsCause reports whether found, a finding of any layer in a second trace, has the cause of known.
+func RepeatsCause(known, found report.Finding) bool {
+	if known.GetCauseID() == found.GetCauseID() {
+		return true
+	}
+	hasOrderingAsCause := HasScheduleDependentID(found)
+	found.Layer, found.Crash, found.Orderings = known.Layer, known.Crash, found.Orderings[:min(1, len(found.Orderings))]
+	return hasOrderingAsCause && coversCause(known, found)
+}

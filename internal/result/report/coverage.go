@@ -21,7 +21,7 @@ const (
 	Executions CoverageKind = "executions"
 	// SecondCrashes describes the search for failures after a crash during or after recovery.
 	SecondCrashes CoverageKind = "second_crashes"
-	// SkippedScenarios lists in Items the restart scenarios that a finding has left out, in whole or in part.
+	// SkippedScenarios lists in Items the restart scenarios that a finding has left without a verdict. Such a job is never accepted.
 	SkippedScenarios CoverageKind = "skipped_scenarios"
 	// HidingFindings lists in Items the findings past whose failure the check was not evaluated.
 	HidingFindings CoverageKind = "hiding_findings"
