@@ -44,9 +44,14 @@ def check(io):
         io.expect("/state.%d" % rank, 0, "state")
 `
 
+// stoppingPointerScript ends its check at the missing preview.
+var stoppingPointerScript = strings.NewReplacer(`io.expect("/preview`, `io.exists("/preview`, `step, 0, "preview")`, `step) or fail("none")`).
+	Replace(pointerScript)
+
 func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
 	for name, test := range map[string]struct{ source, old, replacement string }{
 		"pointer one step early": {pointerScript, "lead = 0", "lead = 1"},
+		"behind a fail":          {stoppingPointerScript, "lead = 0", "lead = 1"},
 		"deleted barrier":        {barrierScript, "io.barrier()", "pass"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +66,7 @@ func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
 			w.writeFile("a.star", strings.Replace(test.source, test.old, test.replacement, 1))
 			result := w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
 			w.requireSubstrings(result.stderr, " is now ")
+			w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--engine", "explicit")
 		})
 	}
 }

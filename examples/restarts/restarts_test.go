@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	result "lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -17,6 +18,14 @@ var includeSlowWorkloads = flag.Bool("all", false, "also check slowWorkloads")
 
 // slowWorkloads together take more CPU time than all others.
 var slowWorkloads = []string{"containerd-10655.fail.star", "samod-19.fail.star", "samod-19.pass.star"}
+
+// damagedFiles has the files of workloads whose cause involves others.
+var damagedFiles = map[string]string{
+	"1fichier-dl-12.fail.star": "/downloads/0 /downloads/1",
+	"femto-32.fail.star":       "/md/trajectory.0 /md/trajectory.1 /md/trajectory.2 /md/trajectory.3",
+	"slatedb-1625.fail.star":   "/db/manifest /db/tables/3.sst /db/tables/5.sst",
+	"tenzir-2394.fail.star":    "/db/index",
+}
 
 var programDirectory string
 
@@ -51,7 +60,7 @@ func checkVerdict(t *testing.T, path string) {
 	var report struct {
 		Status   string
 		States   struct{ Unexplorable string }
-		Findings []struct{ Layer, Message string }
+		Findings result.Findings
 	}
 	if err := json.Unmarshal(output, &report); err != nil {
 		t.Fatalf("decode report: %v; command error: %v; stderr: %s", err, runErr, &stderr)
@@ -66,6 +75,7 @@ func checkVerdict(t *testing.T, path string) {
 	if report.Status != "complete" || report.States.Unexplorable != "0" {
 		t.Errorf("status = %q with %s unexplorable states, expected complete with 0", report.Status, report.States.Unexplorable)
 	}
+	testutil.CheckDamagedFiles(t, path, report.Findings, damagedFiles[path])
 	for _, finding := range report.Findings {
 		if finding.Layer != "application" {
 			t.Errorf("layer = %q, expected application: %s", finding.Layer, finding.Message)

@@ -243,13 +243,9 @@ func writeJSON(output io.Writer, batch render.Batch, baseline []report.Report) e
 				}
 			}
 		}
-		line.Findings = slices.Clone(line.Findings)
-		for index, finding := range jobReport.Findings {
-			acceptance := jobReport.GetAcceptance(finding)
-			if acceptance.IsBound {
-				line.Findings[index].AcceptanceID = acceptance.ID
-			}
-			if risk, exists := batch.Risks.FindRisk(acceptance); exists {
+		line.Findings = jobReport.ListPrintedFindings()
+		for _, finding := range jobReport.Findings {
+			if risk, exists := batch.Risks.FindRisk(jobReport.GetAcceptance(finding)); exists {
 				line.AcceptedRisks = append(line.AcceptedRisks, jsonRisk{risk, finding.FailedStates})
 			}
 		}

@@ -142,5 +142,10 @@ func (e *Evaluator) confirmFinding(ctx context.Context, expected *task.Failure, 
 			"recovery or its check is not deterministic: a crash failed with %q on the file %q, and its replay in real directories gave the failures %v",
 			expected.Damage, expected.File, verdict.Failures)}
 	}
-	return finding.Build(e.graph, *failure, witness, []finding.Cause{cause}), nil
+	found := finding.Build(e.graph, *failure, witness, []finding.Cause{cause})
+	if target, isTarget := e.judge.(*targetJudge); isTarget && found.Comparison != nil {
+		verdict, err = target.sendReplay(ctx, protocol.ReplayRequest{Set: witness, References: found.Comparison.References})
+	}
+	found.Files, found.Comparison = finding.AddDamagedFiles(found, verdict.DamagedFiles), nil
+	return found, err
 }

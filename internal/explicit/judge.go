@@ -58,12 +58,16 @@ func (j *targetJudge) JudgeImages(ctx context.Context, probes []persistence.Set)
 
 // Replay uses a new process, so that state which a target keeps between images cannot confirm its own failures.
 func (j *targetJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
+	return j.sendReplay(ctx, protocol.ReplayRequest{Set: crash, Directory: directory})
+}
+
+func (j *targetJudge) sendReplay(ctx context.Context, request protocol.ReplayRequest) (protocol.ReplayResult, error) {
 	client, err := protocol.AcquireTrace(ctx, j.environment, j.spec, j.graph, protocol.Witness)
 	if err != nil {
 		return protocol.ReplayResult{}, err
 	}
 	defer j.closeTarget(client)
-	return client.Replay(protocol.ReplayRequest{Set: crash, Directory: directory})
+	return client.Replay(request)
 }
 
 func (j *targetJudge) Close() float64 {

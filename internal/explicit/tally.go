@@ -123,7 +123,9 @@ func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], 
 		}
 		partial.Files = finding.SelectFiles(t.graph, examples, []task.Failure{failures[key]}, t.persistNodes)
 		if cause := key.explanation.Cause; cause != nil {
-			partial.IsAmbiguous = finding.IsAmbiguous(t.graph, failures[key], []finding.Cause{*cause}, partial.Files)
+			// A state shows only its first failure, which can hide that of any later file.
+			files := append(finding.ListLaterFiles(t.graph, *cause), partial.Files...)
+			partial.IsAmbiguous = finding.IsAmbiguous(t.graph, failures[key], []finding.Cause{*cause}, files)
 		}
 		t.summary.Merge(report.Summary{States: report.States{Failed: partial.FailedStates}, Findings: report.Findings{partial}})
 	}

@@ -63,7 +63,7 @@ func TestInvalidArgumentsDoNotStopTheOthers(t *testing.T) {
 
 func TestExtractWorkloadStaysInItsDirectory(t *testing.T) {
 	directory := t.TempDir()
-	recorded := &trace.Trace{Workload: trace.Workload{Main: "../a.star", Files: map[string][]byte{"../a.star": nil}}}
+	recorded := &trace.Trace{Workload: trace.Workload{Main: "../a.star", Files: map[string][]byte{"../a.star": []byte("def run(): pass")}}}
 	if _, _, err := ExtractWorkload(recorded, filepath.Join(directory, "workload")); err == nil {
 		t.Error("a name outside the directory was accepted")
 	}

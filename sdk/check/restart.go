@@ -83,7 +83,7 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 	}
 	return append([]task.Phase{{
 		Name: restartPhaseName, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: runRestart,
-		Validate: c.usage.validateUsage,
+		Validate: c.usage.validateUsage, HashFiles: c.hashFiles,
 	}}, phases...)
 }
 

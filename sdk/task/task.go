@@ -69,6 +69,8 @@ type Phase struct {
 	// show that the phase is misused, such as a check that cannot fail. A job ends with the error if it
 	// remains after all tasks have run.
 	Validate func() error
+	// HashFiles, if set in an oracle phase with AllowsWrites, returns a digest of each file of the application by its path.
+	HashFiles func(context Context) (map[string]string, error)
 }
 
 // Program is what runs on a crashed image. The first recovery task that does not return nil ends

@@ -4,6 +4,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const (
@@ -30,6 +33,7 @@ func TestReportedBugs(t *testing.T) {
 			getPath := func(form string) string { return filepath.Join(knownBugDirectory, test.directory, form+".star") }
 			requireCause := func(form, expectedOrdering string, expectedServerCount int) {
 				finding := requireOneFinding(t, getPath(form))
+				testutil.CheckDamagedFiles(t, form, report.Findings{finding}, "")
 				if ordering := formatOrdering(finding.Orderings[0]); finding.Layer != "application" || ordering != expectedOrdering || len(finding.CrashedServers) != expectedServerCount {
 					t.Errorf("%s: layer %s, ordering %q and crashed servers %q, expected application, %q and %d servers",
 						form, finding.Layer, ordering, finding.CrashedServers, expectedOrdering, expectedServerCount)

@@ -33,16 +33,23 @@ type cause struct {
 
 func (e *explainer) buildFinding(c *cause) *report.Finding {
 	var examples []finding.Example
+	fails := e.table.Or(c.guards...)
 	for _, x := range c.examples {
+		if x.failure.Layer == task.Application {
+			x.Missing = finding.ListMissingNodes(e.graph, x.Example, func(set persistence.Set) bool { return e.table.Evaluate(fails, set) })
+		}
 		examples = append(examples, x.Example)
 	}
 	result := finding.BuildFromExamples(e.graph, c.examples[0].failure, examples)
 	finding.AssignIDs(e.graph, c.first.failure, c.first.Cause, &result)
 	var dependencies []persistence.Node
 	if c.first.failure.Layer == task.Application {
-		e.table.VisitLiterals(e.table.Or(c.guards...), func(node persistence.Node, _ bool) { dependencies = append(dependencies, node) })
+		e.table.VisitLiterals(fails, func(node persistence.Node, _ bool) { dependencies = append(dependencies, node) })
 	}
 	result.Files = finding.SelectFiles(e.graph, examples, c.failures, dependencies)
+	if result.Comparison != nil {
+		result.Comparison.ReadFiles = finding.ListReadFiles(c.failures)
+	}
 	causes := []finding.Cause{c.first.Cause}
 	for _, x := range examples {
 		causes = append(causes, x.Cause)

@@ -47,6 +47,8 @@ func (e *explainer) explainRemainder(
 		found := finding.Example{Witness: crash, Cause: next}
 		if len(atomicNodes) == 0 {
 			found.Witness, found.Cause = finding.Explain(g, crash, func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
+		} else if layer == task.Application && !e.isRemovedWithAtomicity(layer, atomicNodes, next) && e.table.Evaluate(leaf.Guard, crash) {
+			found = e.shrinkWithinLeaf(leaf, found, atomicNodes)
 		}
 		if ordering = found.Cause; e.isRemovedWithAtomicity(layer, atomicNodes, ordering) {
 			break
@@ -65,6 +67,14 @@ func (e *explainer) explainRemainder(
 		}
 	}
 	return others
+}
+
+// shrinkWithinLeaf drops from the witness of x an unrelated update between atomicNodes, which the edges have completed.
+func (e *explainer) shrinkWithinLeaf(leaf explore.Leaf, x finding.Example, atomicNodes []persistence.Node) finding.Example {
+	if !e.graph.Trace.KeepsFormerFindings && e.sharesFile(atomicNodes, x.Cause.Second) {
+		x.Witness, x.Cause = finding.Explain(e.graph, x.Witness, func(set persistence.Set) bool { return e.table.Evaluate(leaf.Guard, set) })
+	}
+	return x
 }
 
 // isRemovedWithAtomicity reports whether the fix of the atomicities between atomicNodes also removes ordering.

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -71,9 +72,9 @@ func (u *classUnit) replaySamples(pairs []persistence.Set) ([]sample, error) {
 	return samples, nil
 }
 
-func (u *classUnit) replayOnDisk(witness persistence.Set, restart *report.Restart) (protocol.ReplayResult, error) {
+func (u *classUnit) replayOnDisk(witness persistence.Set, restart *report.Restart, references ...report.Crash) (protocol.ReplayResult, error) {
 	return protocol.ReplayInScratch(u.environment.GetScratchDirectory(), func(directory string) (protocol.ReplayResult, error) {
-		return u.replayImage(protocol.ReplayRequest{Set: witness, Directory: directory, Restart: restart})
+		return u.replayImage(protocol.ReplayRequest{Set: witness, Directory: directory, Restart: restart, References: references})
 	})
 }
 
@@ -178,15 +179,17 @@ func (u *classUnit) confirmFindings(categories []explain.Category) error {
 		if category.Finding == nil || slices.ContainsFunc(u.summary.Findings, isConfirmed) {
 			continue
 		}
+		confirmed := *category.Finding
+		confirmed.Comparison = nil
 		if u.spec.Options.SkipCounting { // The finding of a fix trial is not published, and can only reject a fix.
-			u.summary.Findings = append(u.summary.Findings, *category.Finding)
+			u.summary.Findings = append(u.summary.Findings, confirmed)
 			continue
 		}
-		verdict, err := u.replayOnDisk(category.Witness, category.Finding.Crash.Restart)
+		verdict, err := u.replayOnDisk(category.Witness, confirmed.Crash.Restart, category.Finding.Comparison.GetReferences()...)
 		if err != nil {
 			return err
 		}
-		confirmed := *category.Finding
+		confirmed.Files = finding.AddDamagedFiles(*category.Finding, verdict.DamagedFiles)
 		if failure := findFailure(verdict.Failures, confirmed); failure != nil {
 			confirmed.Message, confirmed.Expected, confirmed.Recovered = failure.Message, failure.Expected, failure.Recovered
 			u.summary.Findings = append(u.summary.Findings, confirmed)

@@ -8,7 +8,6 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
-	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
@@ -89,7 +88,7 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	if err != nil {
 		return result, err
 	}
-	isUnchanged, err := u.compareEffects(request.Insertions, changed, tracePath)
+	isUnchanged, err := u.compareEffects(tracePath)
 	if err != nil {
 		return result, err
 	}
@@ -108,23 +107,17 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	return result.WrapUnits(trialUnit{Trace: hash}.wrapUnit), nil
 }
 
-// comparedByteLimit is the size up to which the data of a trial that inserts only syncs is compared. Above it only the lengths
-// are, because the arguments of a sync provably have no side effect. A barrier can also change the result of a read.
-const comparedByteLimit = 16 << 20
-
-// compareEffects is repair.HaveSameEffects for changed, which is the first execution at changedPath without its data.
-func (u *fixUnit) compareEffects(insertions repair.Change, changed *trace.Trace, changedPath string) (isUnchanged bool, err error) {
-	if countWrittenBytes(changed) > comparedByteLimit && !slices.ContainsFunc(insertions, script.Insertion.IsBarrier) {
-		return repair.HaveSameEffects(u.original, changed), nil
-	}
+// compareEffects is repair.HaveSameEffects for the first execution at changedPath.
+func (u *fixUnit) compareEffects(changedPath string) (isUnchanged bool, err error) {
 	originalPath, err := u.environment.GetBlobPath(u.ctx, u.spec.Trace)
 	if err != nil {
 		return false, err
 	}
 	original, err := trace.ReadExecutionWithData(originalPath, 0)
-	if err == nil {
-		changed, err = trace.ReadExecutionWithData(changedPath, 0)
+	if err != nil {
+		return false, err
 	}
+	changed, err := trace.ReadExecutionWithData(changedPath, 0)
 	return err == nil && repair.HaveSameEffects(original, changed), err
 }
 

@@ -139,7 +139,8 @@ func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isCom
 			if found.Layer != string(task.Application) {
 				continue
 			}
-			if index := slices.IndexFunc(m.known, func(known report.Finding) bool { return isConsequence(found, known) }); index >= 0 {
+			finding.SeparateAmbiguousFinding(m.graph.Trace, &found, m.known)
+			if index := slices.IndexFunc(m.known, func(known report.Finding) bool { return m.isConsequence(found, known) }); index >= 0 {
 				found.ID = m.known[index].ID
 			} else {
 				found.Crash.Restart = &report.Restart{SkippedSources: slices.Clone(m.skippedSources)}
@@ -152,9 +153,12 @@ func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isCom
 }
 
 // isConsequence reports whether found has the call at fault of known. One line of a shared function can write unrelated files.
-func isConsequence(found, known report.Finding) bool {
+func (m *maskedSearch) isConsequence(found, known report.Finding) bool {
+	if found.IsAmbiguous && !known.IsAmbiguous {
+		return false
+	}
 	first := found.Orderings[0].First
 	return known.ID == found.ID || slices.ContainsFunc(known.Orderings, func(ordering report.Ordering) bool {
-		return ordering.First.Source == first.Source && finding.GetPathPattern(ordering.First.Path) == finding.GetPathPattern(first.Path)
+		return finding.AreCopies(m.graph.Trace, ordering.First, first)
 	})
 }

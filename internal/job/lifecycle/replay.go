@@ -9,7 +9,6 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -48,14 +47,14 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 		return protocol.ReplayResult{ApplicationVerdicts: r.replayApplication(request.ApplicationPairs)}, nil
 	}
 	if request.Restart == nil {
-		return replayImage(r.builder.Build(request.Set), request.Directory, r.program, newCutPredicate(r.graph, request.Set))
+		return replayWitness(r.graph, r.builder, request, r.program, nil)
 	}
 	if len(request.Restart.SkippedSources) > 0 {
 		program, err := r.buildContinuedProgram(request.Restart.SkippedSources)
 		if err != nil {
 			return result, err
 		}
-		return replayImage(r.builder.Build(request.Set), request.Directory, program, newCutPredicate(r.graph, request.Set))
+		return replayWitness(r.graph, r.builder, request, program, nil)
 	}
 	index := slices.IndexFunc(r.program.Scenarios, func(s task.Scenario) bool { return s.Name == request.Restart.Scenario })
 	if index < 0 || r.program.Recover == nil {
@@ -69,14 +68,13 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 	if err != nil || second == nil || second.scenario.BuildOracle == nil {
 		return result, err
 	}
-	return second.replayCrash(&r.program.Scenarios[index], request.Restart, request.Directory)
+	return second.replayCrash(&r.program.Scenarios[index], request)
 }
 
 // replayCrash performs the second crash of restart. If that belongs to another trace, because the
 // target has changed, it performs any second crash that fails. The oracle is that of whole, for all ranks.
-func (s *secondTrace) replayCrash(
-	whole *task.Scenario, restart *report.Restart, directory string,
-) (result protocol.ReplayResult, err error) {
+func (s *secondTrace) replayCrash(whole *task.Scenario, request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	restart := request.Restart
 	if err := s.buildGraph(); err != nil {
 		return result, err
 	}
@@ -99,14 +97,10 @@ func (s *secondTrace) replayCrash(
 			return result, err
 		}
 	}
-	if directory != "" {
-		directory = filepath.Join(directory, secondImageName)
+	if request.Set = crash; request.Directory != "" {
+		request.Directory = filepath.Join(request.Directory, secondImageName)
 	}
-	hasExecuted := s.hasExecuted
-	if hasExecuted == nil {
-		hasExecuted = newCutPredicate(s.graph, crash)
-	}
-	return replayImage(image.NewBuilder(s.graph).Build(crash), directory, s.program, hasExecuted)
+	return replayWitness(s.graph, image.NewBuilder(s.graph), request, s.program, s.hasExecuted)
 }
 
 func replayImage(

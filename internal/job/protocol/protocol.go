@@ -83,6 +83,8 @@ type ReplayRequest struct {
 	// ApplicationPairs, if not empty, are replayed instead of Set, in memory and without the file system's oracle. The target
 	// of a stored job may ignore the field; it then replays Set, and returns no ApplicationVerdicts.
 	ApplicationPairs []persistence.Set
+	// References are those of report.Comparison.
+	References []report.Crash `cbor:",omitempty"`
 }
 
 // ApplicationVerdict is the result for one of ReplayRequest.ApplicationPairs.
@@ -186,4 +188,6 @@ type ReplayResult struct {
 	Limits   []task.LimitError
 	// ApplicationVerdicts answers ReplayRequest.ApplicationPairs. It is empty if the file system's oracle is the only one.
 	ApplicationVerdicts []ApplicationVerdict
+	// DamagedFiles are the files of the first of ReplayRequest.References that differ from those of all of them.
+	DamagedFiles []string `cbor:",omitempty"`
 }

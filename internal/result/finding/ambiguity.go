@@ -3,8 +3,10 @@ package finding
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -21,6 +23,9 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 	role, faulty := selectFaultySide(g, resolveCause(g, failure.Layer, causes[0]))
 	if role != unsyncedRole && t.System.ProgramPath != "" {
 		return true // The mistake may be in the compiled Restart.
+	}
+	if faulty.event != nil && !script.IsRecordingOfRun(t) && hasNumberedSibling(t, faulty) {
+		return true
 	}
 	if role != earlyRole || !hasSourceLine(t, faulty.call) {
 		return false
@@ -54,4 +59,58 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 	})
 	// No later call repairs a state that fails to the end of the trace, so none that the ID names explains it. An ID covers restart.
 	return hasOtherFile || !runsRestart(t, failure.Layer) && slices.ContainsFunc(causes, func(cause Cause) bool { return cause.Second == NoNode })
+}
+
+// hasNumberedSibling reports whether t changes a file whose path differs from that of s only in numbers. Without a script,
+// such a number may be a constant, as in so2.nc and so4.nc.
+func hasNumberedSibling(t *trace.Trace, s side) bool {
+	renames := listRenames(t)
+	getFinalName := func(event int32) string {
+		names, _ := renames.listNames(t, event)
+		return names[len(names)-1]
+	}
+	own, isVisited := getFinalName(s.Event), map[string]bool{}
+	pattern := GetPathPattern(own)
+	for index := 0; pattern != own && index < len(t.Events); index++ {
+		event := &t.Events[index]
+		filePath := event.Path
+		if event.Call != trace.None {
+			filePath = t.Calls[event.Call].Path
+		}
+		if event.Op != s.event.Op || isVisited[filePath] {
+			continue
+		}
+		isVisited[filePath] = true
+		if name := getFinalName(int32(index)); name != own && GetPathPattern(name) == pattern {
+			return true
+		}
+	}
+	return false
+}
+
+// SeparateAmbiguousFinding gives found another ID if it is ambiguous, and one of known has its ID and is not.
+// An entry for that one would accept both.
+func SeparateAmbiguousFinding(t *trace.Trace, found *report.Finding, known []report.Finding) {
+	if found.IsAmbiguous && slices.ContainsFunc(known, func(other report.Finding) bool { return other.ID == found.ID && !other.IsAmbiguous }) {
+		found.ID = bindScope(t, found.ID, []string{"ambiguous"})
+	}
+}
+
+// AreCopies reports whether a and b, which are operations of the application in t, differ only in their rank and step.
+func AreCopies(t *trace.Trace, a, b report.Operation) bool {
+	first, second := resolveEvent(t, task.Application, a.Event, false, ""), resolveEvent(t, task.Application, b.Event, false, "")
+	getPattern := findConstantNames(t).getPattern
+	return a.Source == b.Source && getPattern(a.Path) == getPattern(b.Path) &&
+		(!hasSourceLine(t, first.call) || !hasSourceLine(t, second.call) || t.Sites[first.call.Site].Callers == t.Sites[second.call.Site].Callers)
+}
+
+// ListLaterFiles returns the paths that the trace changes after the node of cause that a witness has.
+func ListLaterFiles(g *persistence.Graph, cause Cause) (files []string) {
+	_, present := cause.splitNodes()
+	for index := 0; present != NoNode && index < len(g.Trace.Calls); index++ {
+		if call := &g.Trace.Calls[index]; call.Begin > g.GetEvent(present) && GetSyncName(call) != "" {
+			files = append(files, call.Path)
+		}
+	}
+	return files
 }

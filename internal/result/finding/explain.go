@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // scanStepCount is the number of steps in which the shrinker moves a crash point over the trace.
@@ -176,8 +177,20 @@ func (s *shrinker) findRepairingNode() []persistence.Node {
 			nodes = append(nodes, node)
 		}
 	}
-	index := findFirstPass(len(nodes), func(index int) bool {
-		return s.fails(addNodes(s.graph, s.witness, nodes[:index+1]...))
-	})
+	fails := func(index int) bool { return s.fails(addNodes(s.graph, s.witness, nodes[:index+1]...)) }
+	// With many ranks, the scan can miss the short interval around a barrier that separates the failures of two steps.
+	if index := s.findBarrierEnd(nodes); index >= 0 && !s.graph.Trace.KeepsFormerFindings && !fails(index) {
+		nodes = nodes[:index+1]
+	}
+	index := findFirstPass(len(nodes), fails)
 	return nodes[index:min(index+1, len(nodes))]
+}
+
+// findBarrierEnd returns the index of the first of nodes that is the return of a barrier after the witness, or -1.
+func (s *shrinker) findBarrierEnd(nodes []persistence.Node) int {
+	latest := slices.Max(append(slices.Collect(s.witness.GetNodes()), NoNode))
+	return slices.IndexFunc(nodes, func(node persistence.Node) bool {
+		event := getEvent(s.graph, node)
+		return node > latest && event.Op == trace.CallEnd && s.graph.Trace.Calls[event.Call].Name == "barrier"
+	})
 }

@@ -3,12 +3,12 @@ package finding
 import (
 	"cmp"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -20,73 +20,64 @@ func IsFileCertain(failure task.Failure) bool {
 	return failure.Damage != checkDamage || strings.Contains(failure.Message, failure.File+": ")
 }
 
-// SelectFiles returns the sorted paths that matter to failures, whose causes are those of examples. dependencies are
+// messageSubject matches the path with which the message of a fail call or of a failed io call begins.
+var messageSubject = regexp.MustCompile(`^[^:]*:\d+: \w+:? (/[^\s:,]*)`)
+
+// SelectFiles returns the sorted paths that failures damage, whose causes are those of examples. dependencies are
 // further nodes that the failures depend on.
 //
-// The file that a check read last counts only if a call at a site of a cause changes it, and the witness does not have it
-// intact. If another one is dropped, the files of the operations that the witnesses lack replace it.
+// If a failure does not name its file, the result has those of which the witnesses lack a change that matters. The file that
+// the check read last counts only if it is one of them, or if a call of a cause has left it incomplete.
 func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failure, dependencies []persistence.Node) []string {
-	var files, uncertain []string
+	if g.Trace.KeepsFormerFindings {
+		return selectFormerFiles(g, examples, failures, dependencies)
+	}
+	var files []string
+	var uncertain []task.Failure
 	for _, failure := range failures {
-		if IsFileCertain(failure) {
+		if IsFileCertain(failure) && (failure.File != "" || failure.Layer != task.Application) {
 			files = append(files, failure.File)
 		} else {
-			uncertain = append(uncertain, failure.File)
-		}
-		if !g.Trace.KeepsFormerFindings && strings.Contains(failure.Message, "fail: "+failure.File+" ") {
-			files = append(files, failure.File) // It is the subject of the message.
+			uncertain = append(uncertain, failure)
 		}
 	}
 	if len(uncertain) == 0 {
 		return sortDistinct(files)
 	}
-	renames, events := listRenames(g.Trace), groupEventsBySites(g, dependencies)
-	isChanged := map[string]bool{}
-	var replacements []string
+	d := newDamage(g, failures, dependencies)
+	for _, failure := range uncertain {
+		if strings.Contains(failure.Message, "fail: "+failure.File+" ") {
+			files = append(files, failure.File)
+		}
+		if subject := messageSubject.FindStringSubmatch(failure.Message); subject != nil && d.isKnownPath[subject[1]] {
+			files = append(files, subject[1])
+		}
+	}
+	d.omitsOlderVersions = len(files) > 0 && runsRestart(g.Trace, task.Application)
 	for _, example := range examples {
-		missing := example.Cause.First
-		if example.Cause.Second != NoNode && (example.Cause.Kind == report.Atomicity || missing == NoNode) {
-			missing = example.Cause.Second
-		}
-		for _, node := range []persistence.Node{example.Cause.First, example.Cause.Second} {
-			if node == NoNode || !g.IsPersist(node) || node != missing && example.Cause.Kind == report.Order && isIntact(g, example.Witness, node) {
-				continue
-			}
-			_, moves := renames.listNames(g.Trace, g.GetEvent(node))
-			moveCount := len(slices.DeleteFunc(moves, func(event int32) bool {
-				return example.Witness == nil || !example.Witness.Contains(g.GetEventNode(event))
-			}))
-			for _, event := range append([]int32{g.GetEvent(node)}, events[GetSites(g, task.Application, node)]...) {
-				names, _ := renames.listNames(g.Trace, event)
-				for _, name := range names {
-					// The check of a traced program sees each disk as a directory.
-					isChanged[name], isChanged["/"+g.Trace.Processes[g.Trace.Events[event].Process]+name] = true, true
-				}
-				if node == missing && example.Witness != nil {
-					replacements = append(replacements, names[min(moveCount, len(names)-1)])
-				}
-			}
+		d.addExample(example)
+	}
+	for _, failure := range uncertain {
+		if hasPathOrAncestor(d.isChanged, failure.File) || len(d.isChanged) == 0 {
+			files = append(files, failure.File)
 		}
 	}
-	for _, file := range uncertain {
-		if hasPathOrAncestor(isChanged, file) || len(isChanged) == 0 {
-			files = append(files, file)
-		} else {
-			files, replacements = append(files, replacements...), nil
-		}
-	}
-	return sortDistinct(files)
+	return sortDistinct(append(files, d.files...))
 }
 
 // isIntact reports whether the client call of node removes nothing, and witness has all changes to its file up to that call.
+// A nil witness has them.
 func isIntact(g *persistence.Graph, witness persistence.Set, node persistence.Node) bool {
 	callIndex := g.Trace.Events[g.GetEvent(node)].Call
-	if witness == nil || callIndex == trace.None || g.Trace.KeepsFormerFindings {
+	if callIndex == trace.None {
 		return false
 	}
 	last := &g.Trace.Calls[callIndex]
 	if !last.Created && last.Name != "write" && last.Name != "rename" {
 		return false
+	}
+	if witness == nil {
+		return true
 	}
 	for other := range g.NewPersistSet().GetNodes() {
 		index := g.Trace.Events[g.GetEvent(other)].Call

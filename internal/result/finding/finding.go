@@ -14,13 +14,15 @@ import (
 type Example struct {
 	Witness persistence.Set
 	Cause   Cause
+	// Missing has further micro-operations whose absence from Witness makes it fail.
+	Missing []persistence.Node
 }
 
 // Build is BuildFromExamples for causes that all have one witness.
 func Build(g *persistence.Graph, failure task.Failure, witness persistence.Set, causes []Cause) report.Finding {
 	var examples []Example
 	for _, cause := range causes {
-		examples = append(examples, Example{witness, cause})
+		examples = append(examples, Example{Witness: witness, Cause: cause})
 	}
 	return BuildFromExamples(g, failure, examples)
 }
@@ -43,10 +45,11 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 	}
 	AssignIDs(g, failure, examples[0].Cause, &result)
 	result.Files = SelectFiles(g, examples, []task.Failure{failure}, nil)
-	// A failure that names no file, such as a checker's, is reported for the file of the lost operation.
+	// A failure of a lower layer that names no file is reported for the file of the lost operation.
 	if file := primary.getDamagedPath(); len(result.Files) == 0 && file != "" {
 		result.Files = []string{file}
 	}
+	result.Comparison = newComparison(g, failure, examples[0])
 	var orderings []ordering
 	for index, example := range examples {
 		o := resolveCause(g, failure.Layer, example.Cause)

@@ -16,12 +16,15 @@ import (
 )
 
 // identity holds the fields of report.Finding with these names; see journal/finding-identity.md.
-type identity struct{ id, causeID, formerID, engine4ID string }
+type identity struct{ id, causeID, formerID, engine4ID, siteID string }
 
 // AssignIDs gives found the IDs of failure and cause.
 func AssignIDs(g *persistence.Graph, failure task.Failure, cause Cause, found *report.Finding) {
 	i := getIdentity(g, failure, cause)
 	found.ID, found.CauseID, found.FormerID, found.Engine4ID = i.id, i.causeID, i.formerID, ""
+	if found.SiteID = ""; runsRestart(g.Trace, failure.Layer) {
+		found.SiteID = i.siteID
+	}
 	if !report.IsSameSite(i.engine4ID, i.id) {
 		found.Engine4ID = i.engine4ID
 	}
@@ -93,7 +96,11 @@ func bindCause(t *trace.Trace, causeID string) identity {
 // BindToWorkload derives the ID of found, which was built from the trace of a restart, from the workload of t.
 func BindToWorkload(t *trace.Trace, found *report.Finding) {
 	found.ID, found.Engine4ID = bindCause(t, found.GetFormerID()).id, ""
-	if found.Layer == string(task.Application) {
+	// Each first crash leaves other files for the restart to write, so their paths would split one mistake.
+	if found.SiteID != "" && !t.KeepsFormerFindings {
+		found.ID, found.Engine4ID = bindCause(t, found.SiteID).id, found.ID
+	}
+	if found.IsAmbiguous = false; found.Layer == string(task.Application) {
 		found.ID = bindScope(t, found.ID, script.ParseWorkload(t.Workload).ListReachableLogic("run", "restart"))
 	}
 }
@@ -192,6 +199,7 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 		causeID:   hashFields(describeSite(enclosing, position), []string{offset, program}),
 		formerID:  hashFields(describeSite(frames, formerPosition), listPathPatterns(t, all, GetPathPattern)),
 		engine4ID: hashCall(formerPosition, findEngine4ConstantNames(t)),
+		siteID:    hashFields(describeSite(frames, formerPosition)),
 	}
 	if role == earlyRole && o.first.event != nil {
 		changes, _ := listOvertakenChanges(t, call)

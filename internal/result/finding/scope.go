@@ -3,6 +3,7 @@ package finding
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -77,21 +78,23 @@ func listOvertakenChanges(t *trace.Trace, early *trace.Call) (changes []string, 
 	return changes, calls
 }
 
-// listUnawaitedCalls returns the changes and file syncs of other ranks in epoch, which is that of early, at the lines that the
-// rank of early has run before it. A rank that makes its own copy of early for another path is independent, and has none.
+// listUnawaitedCalls returns the writes, renames and file syncs of the rank of early between its last barrier and early. They stand
+// for their copies on other ranks, which a race can end sooner. Ranks that each make early for another path are independent.
 func listUnawaitedCalls(t *trace.Trace, early *trace.Call, epochs []int, epoch int) (calls []*trace.Call) {
-	isEarlierSite, copyPaths := map[int32]bool{}, map[int32]string{}
+	copyPaths, isPrivate := map[int32]string{}, false
 	for index := range t.Calls {
-		call := &t.Calls[index]
-		if isSameSite(call, early) {
+		switch call := &t.Calls[index]; {
+		case isSameSite(call, early):
 			copyPaths[call.Rank] = cmp.Or(copyPaths[call.Rank], getRenamedPath(call), call.Path)
-		} else if call.Begin != trace.None && call.Parent == trace.None && epochs[index] == epoch && (GetSyncName(call) != "" || call.Name == "fsync") {
-			isEarlierSite[call.Site] = isEarlierSite[call.Site] || call.Rank == early.Rank && call.Begin < early.Begin
+		case call.Rank != early.Rank || call.Begin == trace.None || call.Begin > early.Begin || call.Parent != trace.None || epochs[index] != epoch:
+		case call.FileID == early.FileID && (isPrivate || call.Name == "create"):
+			isPrivate = true
+		case call.Name == "write" || call.Name == "rename" || call.Name == "fsync":
 			calls = append(calls, call)
 		}
 	}
-	return slices.DeleteFunc(calls, func(call *trace.Call) bool {
-		copyPath, hasCopy := copyPaths[call.Rank]
-		return call.Rank == early.Rank || !isEarlierSite[call.Site] || hasCopy && copyPath != copyPaths[early.Rank]
-	})
+	if len(t.Processes) < len(t.Servers)+2 || len(sortDistinct(slices.Collect(maps.Values(copyPaths)))) > 1 {
+		return nil
+	}
+	return calls
 }

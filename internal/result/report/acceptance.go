@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 )
@@ -14,32 +15,43 @@ const OtherBuild CoverageKind = "other_build"
 // applicationLayer is task.Application.
 const applicationLayer = "application"
 
-// acceptancePartLength is the number of digits in each of the three parts of a bound Acceptance.
-const acceptancePartLength = IDLength / 3
-
 var lineNumber = regexp.MustCompile(`(\.go|\.star):\d+`)
 
 // Acceptance is what an accepted risk must name for one finding of one job.
 type Acceptance struct {
 	ID string
-	// IsBound means that different bugs can have the ID of the finding. ID then consists of a prefix of that ID,
-	// a hash of the job's code and a hash of the finding's damage. Either hash shows that the bug is the same.
+	// IsBound means that different bugs can have the ID of the finding. ID then has the form FINDING_ID-CODE-DAMAGE, and either
+	// hash shows that the bug is the same. A suite, whose workloads are constant, has only DAMAGE.
 	IsBound bool
 }
 
 // GetAcceptance returns the Acceptance of found, which is one of s.Findings. Its damage is final once the job is complete.
 func (s *Summary) GetAcceptance(found Finding) Acceptance {
-	if found.Layer == applicationLayer && !found.IsAmbiguous || len(found.ID) != IDLength {
+	if found.Layer == applicationLayer && !found.IsAmbiguous {
 		return Acceptance{ID: found.GetAcceptanceID()}
 	}
 	hashPart := func(description string) string {
-		return digest.HashBytes([]byte(found.GetAcceptanceID() + description)).String()[:acceptancePartLength]
+		return digest.HashBytes([]byte(found.GetAcceptanceID() + description)).String()[:IDLength]
 	}
 	code, damage := s.describeCode(found), s.describeDamage(found)
 	if !s.countsAllStates(found) {
 		damage += code
 	}
-	return Acceptance{found.ID[:acceptancePartLength] + hashPart(code) + hashPart(damage), true}
+	if found.Workload != nil {
+		return Acceptance{hashPart(damage), true}
+	}
+	return Acceptance{found.ID + "-" + hashPart(code) + "-" + hashPart(damage), true}
+}
+
+// ListPrintedFindings returns s.Findings with the AcceptanceID of each bound Acceptance.
+func (s *Summary) ListPrintedFindings() Findings {
+	findings := slices.Clone(s.Findings)
+	for index, found := range s.Findings {
+		if acceptance := s.GetAcceptance(found); acceptance.IsBound {
+			findings[index].AcceptanceID = acceptance.ID
+		}
+	}
+	return findings
 }
 
 // countsAllStates is false if other findings or limits cover the states of found, or if the coverage lists it. A finding of a
@@ -71,12 +83,12 @@ func (s *Summary) describeDamage(found Finding) string {
 
 // IsNamedBy reports whether an entry with entryID accepts the finding.
 func (a Acceptance) IsNamedBy(entryID string) bool {
-	const damageStart = 2 * acceptancePartLength
-	return entryID == a.ID ||
-		a.SharesFinding(entryID) && (entryID[:damageStart] == a.ID[:damageStart] || entryID[damageStart:] == a.ID[damageStart:])
+	entry, own := strings.Split(entryID, "-"), strings.Split(a.ID, "-")
+	return entryID == a.ID || len(entry) == 3 && len(own) == 3 && entry[0] == own[0] && (entry[1] == own[1] || entry[2] == own[2])
 }
 
-// SharesFinding reports whether a is bound, and entryID names a finding with the same ID, whatever its code and damage.
+// SharesFinding reports whether a.ID has three parts, and entryID begins with the first.
 func (a Acceptance) SharesFinding(entryID string) bool {
-	return a.IsBound && len(entryID) == IDLength && entryID[:acceptancePartLength] == a.ID[:acceptancePartLength]
+	findingID, _, _ := strings.Cut(entryID, "-")
+	return strings.HasPrefix(a.ID, findingID+"-")
 }

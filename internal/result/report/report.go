@@ -96,6 +96,26 @@ type Finding struct {
 	Workload *GeneratedWorkload `json:"workload,omitempty"`
 	// Crash is the witness. It is nil in a partial result that only adds to FailedStates or Files.
 	Crash *Crash `json:"crash,omitempty"`
+	// SiteID is the ID without paths, in the process that builds a finding of a script with a restart function.
+	SiteID string `json:"-"`
+	// Comparison is nil once the witness is confirmed.
+	Comparison *Comparison `json:"-" cbor:"comparison,omitempty"`
+}
+
+// Comparison says how to find the files that are damaged after the restart function has run on a witness.
+type Comparison struct {
+	// References are the nearest crashes without the cause, in the trace of the last crash of the witness.
+	References []Crash
+	// ReadFiles are those that the check has read last in any state of the finding.
+	ReadFiles []string
+}
+
+// GetReferences returns nil for a nil Comparison.
+func (c *Comparison) GetReferences() []Crash {
+	if c == nil {
+		return nil
+	}
+	return c.References
 }
 
 // Crash identifies one cut and one crash state of a trace.

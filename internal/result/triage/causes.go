@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -49,6 +50,8 @@ type occurrence struct {
 	jobIndex           int
 	jobName, findingID string
 	acceptance         report.Acceptance
+	// printedAcceptanceID replaces acceptance for a finding of a printed report.
+	printedAcceptanceID string
 }
 
 // ListFindingIDs returns the IDs that the cause has in the jobs called jobName.
@@ -131,7 +134,10 @@ func hasFurtherDamage(found report.Finding, predecessors []report.Report) (isFur
 			if !report.IsSameSite(other.ID, found.ID) && other.GetCauseID() != found.GetCauseID() {
 				continue
 			}
-			if coversDamage(other, found) {
+			// An earlier release has derived other files and suffixes from the same states.
+			isUnchanged := version.IsOlderEngine(predecessor.Configuration.EngineVersion) && predecessor.Configuration.EngineVersion != "" &&
+				report.IsSameSite(other.ID, found.ID) && other.Title == found.Title && other.Message == found.Message
+			if isUnchanged || coversDamage(other, found) {
 				return false
 			}
 			isFurther = true
@@ -250,7 +256,8 @@ func collectCauses(reports []report.Report, classify func(report.Report, report.
 				cause.Jobs = append(cause.Jobs, jobReport.Name)
 			}
 			cause.Reason, cause.FindingIDs = cmp.Or(cause.Reason, reason), append(cause.FindingIDs, finding.ID)
-			cause.occurrences = append(cause.occurrences, occurrence{jobIndex, jobReport.Name, finding.ID, jobReport.GetAcceptance(finding)})
+			entry := occurrence{jobIndex, jobReport.Name, finding.ID, jobReport.GetAcceptance(finding), finding.AcceptanceID}
+			cause.occurrences = append(cause.occurrences, entry)
 			causes[key] = cause
 		}
 	}

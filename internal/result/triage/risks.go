@@ -58,7 +58,7 @@ func (r Risks) ListUnusedIDs(causes []Cause) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(id string) bool {
 		return slices.ContainsFunc(causes, func(cause Cause) bool {
 			return cause.Change != Unverified && slices.ContainsFunc(cause.occurrences, func(o occurrence) bool {
-				return o.acceptance.IsNamedBy(id) || cause.Change == Fixed && o.acceptance.SharesFinding(id)
+				return o.acceptance.IsNamedBy(id) || cause.Change == Fixed && o.printedAcceptanceID == id
 			})
 		})
 	})
@@ -71,8 +71,7 @@ func (r Risks) ListReplacements(reports []report.Report) (replacements []string)
 		for _, finding := range jobReport.Findings {
 			acceptance := jobReport.GetAcceptance(finding)
 			for id := range r {
-				isReplaced := id == finding.GetFormerID() || id == finding.Engine4ID || report.IsSameSite(id, finding.GetAcceptanceID()) ||
-					acceptance.SharesFinding(id)
+				isReplaced := id == finding.GetFormerID() || id == finding.Engine4ID || report.IsSameSite(id, finding.GetAcceptanceID())
 				if isReplaced && r.IsAccepted(id) && !r.AcceptsFinding(jobReport, finding) {
 					replacements = append(replacements, fmt.Sprintf("%s is now %s (%s)", id, acceptance.ID, finding.Title))
 				}
@@ -84,7 +83,7 @@ func (r Risks) ListReplacements(reports []report.Report) (replacements []string)
 }
 
 var (
-	findingIDPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
+	findingIDPattern = regexp.MustCompile(`^[0-9a-f]{12}((-[0-9a-f]{12}){2})?$`)
 	lineEnding       = regexp.MustCompile(`\r\n?|\n`)
 )
 
@@ -124,7 +123,7 @@ func parseRisk(fields []string, now time.Time) (Risk, error) {
 	}
 	findingID := strings.ToLower(fields[0])
 	if !findingIDPattern.MatchString(findingID) {
-		return Risk{}, fmt.Errorf("finding ID %.80q is not 12 hexadecimal digits", fields[0])
+		return Risk{}, fmt.Errorf("finding ID %.80q is not 12 hexadecimal digits, or a whole Acceptance ID", fields[0])
 	}
 	lastDay, err := time.Parse(time.DateOnly, fields[1])
 	if err != nil {

@@ -47,7 +47,7 @@ func (c *checker) checkUpgrade() {
 			submission.IsScript && submission.HasEarlierRelease {
 			continue
 		}
-		states, findings := encodeJSON(actual.States), encodeJSON(actual.Findings)
+		states, findings := encodeJSON(actual.States), encodeJSON(actual.ListPrintedFindings())
 		if !bytes.Equal(states, expected.States) || !bytes.Equal(findings, expected.Findings) {
 			c.addViolation(Determinism, "job %s, submitted after the upgrade, has %.400s and %.2000s, expected %.400s and %.2000s",
 				submission.Name, states, findings, expected.States, expected.Findings)

@@ -1,0 +1,241 @@
+package finding
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// maximumMissingTestCount limits the evaluations of ListMissingNodes.
+const maximumMissingTestCount = 64
+
+// buildRepairedCrash returns the nearest crash to the witness without its cause: it loses nothing, and completes the missing call.
+func buildRepairedCrash(g *persistence.Graph, x Example) persistence.Set {
+	repaired := x.Witness
+	if missing, _ := x.Cause.splitNodes(); missing != NoNode && !isLost(g, x.Witness, missing) {
+		repaired = addNodes(g, repaired, missing)
+		if call := GetCall(g, task.Application, missing); call != nil && call.End != trace.None {
+			repaired = addNodes(g, repaired, g.GetEventNode(call.End))
+		}
+	}
+	return addNodes(g, repaired, listLostNodes(g, repaired)...)
+}
+
+// splitNodes returns the node that a witness lacks, and the one that it has.
+func (c Cause) splitNodes() (missing, present persistence.Node) {
+	if c.Kind == report.Atomicity || c.First == NoNode {
+		return c.Second, c.First
+	}
+	return c.First, c.Second
+}
+
+// ListMissingNodes returns Example.Missing: for each file, the first node of the repaired crash that the witness lacks, if
+// that crash fails again without the nodes of the file. fails must accept a set that is not down-closed.
+func ListMissingNodes(g *persistence.Graph, x Example, fails func(persistence.Set) bool) (missing []persistence.Node) {
+	repaired := buildRepairedCrash(g, x)
+	if fails(repaired) {
+		return nil
+	}
+	var fileIDs []uint64
+	nodes := map[uint64][]persistence.Node{}
+	for node := range repaired.GetNodes() {
+		if call := GetCall(g, task.Application, node); call != nil && g.IsPersist(node) && !x.Witness.Contains(node) {
+			if nodes[call.FileID] == nil {
+				fileIDs = append(fileIDs, call.FileID)
+			}
+			nodes[call.FileID] = append(nodes[call.FileID], node)
+		}
+	}
+	for _, fileID := range fileIDs[:min(len(fileIDs), maximumMissingTestCount)] {
+		incomplete := slices.Clone(repaired)
+		for _, node := range nodes[fileID] {
+			incomplete.Remove(node)
+		}
+		if fails(incomplete) {
+			missing = append(missing, nodes[fileID][0])
+		}
+	}
+	return missing
+}
+
+// newComparison returns nil unless a restart function can spread the damage of x to other files.
+func newComparison(g *persistence.Graph, failure task.Failure, x Example) *report.Comparison {
+	if g.Trace.KeepsFormerFindings || !runsRestart(g.Trace, failure.Layer) {
+		return nil
+	}
+	comparison := &report.Comparison{}
+	if repaired := buildRepairedCrash(g, x); !slices.Equal(repaired, x.Witness) {
+		comparison.References = append(comparison.References, g.EncodeCrash(repaired))
+	}
+	// A later crash also has newer versions of intact files.
+	missing, _ := x.Cause.splitNodes()
+	if nodes := slices.Collect(x.Witness.GetNodes()); len(nodes) > 0 && (missing == NoNode || !isLost(g, x.Witness, missing)) {
+		comparison.References = append(comparison.References, g.EncodeCrash(removeNodes(g, x.Witness, nodes[len(nodes)-1])))
+	}
+	return comparison
+}
+
+// ListReadFiles returns report.Comparison.ReadFiles.
+func ListReadFiles(failures []task.Failure) (files []string) {
+	for _, failure := range failures {
+		files = append(files, failure.File)
+	}
+	return sortDistinct(files)
+}
+
+// AddDamagedFiles returns the files of found with damaged, which are those of its witness, and their copies in other ranks and steps.
+func AddDamagedFiles(found report.Finding, damaged []string) []string {
+	if found.Comparison == nil {
+		return found.Files
+	}
+	isDamaged := map[string]bool{}
+	for _, file := range damaged {
+		isDamaged[GetPathPattern(file)] = true
+	}
+	copies := slices.DeleteFunc(slices.Clone(found.Comparison.ReadFiles), func(file string) bool { return !isDamaged[GetPathPattern(file)] })
+	return sortDistinct(slices.Concat(found.Files, damaged, copies))
+}
+
+// damage collects the files that differ between some witnesses and their repaired crashes.
+type damage struct {
+	graph   *persistence.Graph
+	renames renameList
+	// events has the calls that the failures depend on.
+	events map[Sites][]int32
+	// isReadPattern has the patterns of the files that the check has read last, and isKnownPath the paths of all calls.
+	isReadPattern, isKnownPath map[string]bool
+	// omitsOlderVersions omits a file that a pending call would rename or remove. It is a valid input of a restart function.
+	omitsOlderVersions bool
+
+	files []string
+	// isChanged has all names of files, and those of further files that count only if the check has read them last.
+	isChanged map[string]bool
+}
+
+func newDamage(g *persistence.Graph, failures []task.Failure, dependencies []persistence.Node) *damage {
+	d := &damage{
+		graph: g, renames: listRenames(g.Trace), events: groupEventsBySites(g, dependencies),
+		isReadPattern: map[string]bool{}, isKnownPath: map[string]bool{}, isChanged: map[string]bool{},
+	}
+	for _, file := range ListReadFiles(failures) {
+		d.isReadPattern[GetPathPattern(file)] = true
+	}
+	for index := range g.Trace.Calls {
+		call := &g.Trace.Calls[index]
+		d.isKnownPath[call.Path], d.isKnownPath[call.NewPath] = true, true
+	}
+	return d
+}
+
+// addExample adds only to isChanged if x has no witness.
+func (d *damage) addExample(x Example) {
+	g := d.graph
+	missing, present := x.Cause.splitNodes()
+	nodes := append([]persistence.Node{missing}, x.Missing...)
+	if x.Witness != nil { // The shrinker has persisted each of these that the failure does not need.
+		nodes = append(nodes, (&shrinker{graph: g, witness: x.Witness}).listRootLostNodes()...)
+	}
+	isVisited := map[MissingSync]bool{}
+	for _, node := range nodes {
+		if sync := GetMissingSync(g, task.Application, node); node != NoNode && g.IsPersist(node) && !isVisited[sync] {
+			isVisited[sync] = true
+			call := GetCall(g, task.Application, node)
+			isOlder := call != nil && x.Cause.Kind == report.Atomicity && (call.Name == "rename" || call.Name == "unlink")
+			d.addCalls(x, node, !d.omitsOlderVersions || !isOlder && (node == missing || x.Cause.Kind != report.Atomicity))
+		}
+	}
+	if present == NoNode || !g.IsPersist(present) {
+		return
+	}
+	call, isAtomicity := GetCall(g, task.Application, present), x.Cause.Kind == report.Atomicity
+	switch {
+	case missing == NoNode || call != nil && (isAtomicity && call.Name == "unlink" || isUpdateIncomplete(g, x.Witness, present)):
+		d.addCalls(x, present, true)
+	case !isIntact(g, x.Witness, present):
+		d.addCalls(x, present, false)
+	}
+}
+
+// isUpdateIncomplete reports whether node belongs to a write of which witness lacks a part, or that its rank continues with its next call.
+func isUpdateIncomplete(g *persistence.Graph, witness persistence.Set, node persistence.Node) bool {
+	index := getEvent(g, node).Call
+	call, later := &g.Trace.Calls[index], g.Trace.Calls[index+1:]
+	if witness == nil || call.Name != "write" {
+		return false
+	}
+	next := slices.IndexFunc(later, func(other trace.Call) bool { return other.Rank == call.Rank })
+	isIncomplete := next >= 0 && later[next].Name == "write" && later[next].FileID == call.FileID
+	for other := range g.NewPersistSet().GetNodes() {
+		event := getEvent(g, other)
+		isIncomplete = isIncomplete || event.Call == index && event.Op == trace.Write && !witness.Contains(other)
+	}
+	return isIncomplete
+}
+
+// addCalls adds the file of node, and those of the other calls at its site that the failures depend on.
+func (d *damage) addCalls(x Example, node persistence.Node, isDamaged bool) {
+	g, t := d.graph, d.graph.Trace
+	own := g.GetEvent(node)
+	isSynced := func(event int32) (isSynced bool) {
+		if call := t.Events[event].Call; call != trace.None {
+			_, isSynced = findCommitCall(t, int(call))
+		}
+		return isSynced
+	}
+	lacksSync, moveCount := x.Witness != nil && isLost(g, x.Witness, node) && !isSynced(own), 0
+	if isDamaged = isDamaged && x.Witness != nil; isDamaged {
+		moveCount = d.countMoves(x.Witness, node)
+	}
+	for _, event := range append([]int32{own}, d.events[GetSites(g, task.Application, node)]...) {
+		if lacksSync && isSynced(event) {
+			continue
+		}
+		names, _ := d.renames.listNames(t, findOpeningEvent(t, event))
+		for index := range names {
+			if len(t.Calls) == 0 && t.Workload.Main != "" { // The check of a traced program sees each disk as a directory.
+				names[index] = "/" + t.Processes[t.Events[event].Process] + names[index]
+			}
+			d.isChanged[names[index]] = true
+		}
+		if names = names[min(moveCount, len(names)-1):]; isDamaged {
+			index := slices.IndexFunc(names, func(name string) bool { return d.isReadPattern[GetPathPattern(name)] })
+			d.files = append(d.files, names[max(0, index)])
+		}
+	}
+}
+
+// countMoves returns the number of renames after which the file of node has the name under which witness lacks its change.
+func (d *damage) countMoves(witness persistence.Set, node persistence.Node) int {
+	g := d.graph
+	opening := findOpeningEvent(g.Trace, g.GetEvent(node))
+	_, moves := d.renames.listNames(g.Trace, opening)
+	count := len(slices.DeleteFunc(moves, func(event int32) bool { return !witness.Contains(g.GetEventNode(event)) }))
+	if g.Trace.Events[opening].Call == trace.None {
+		if g.Trace.Events[opening].Op == trace.Rename {
+			return max(count, 1)
+		}
+		return count
+	}
+	// A file that does not exist yet is missed under the name that publishes it.
+	if call := &g.Trace.Calls[g.Trace.Events[opening].Call]; call.Name == "rename" || call.Created && !witness.Contains(g.GetEventNode(call.Begin)) {
+		return max(count, 1)
+	}
+	return count
+}
+
+// findOpeningEvent returns the start of the call that opened the handle on which the call of event acts, or else event.
+func findOpeningEvent(t *trace.Trace, event int32) int32 {
+	index := t.Events[event].Call
+	if index == trace.None || t.Calls[index].Name != "write" && t.Calls[index].Name != "truncate" {
+		return event
+	}
+	for call := &t.Calls[index]; index >= 0 && t.Calls[index].Begin != trace.None; index-- {
+		if other := &t.Calls[index]; (other.Name == "create" || other.Name == "open") && other.FileID == call.FileID && other.Path == call.Path {
+			return other.Begin
+		}
+	}
+	return event
+}
