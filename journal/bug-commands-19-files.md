@@ -7,5 +7,5 @@ Found by the independent test of the commands at 0f8e7ff.
 - **Fix:** the survivor's file does not count if the witness has all its changes. The file of the lost call replaces it. A file that is the subject of
   the `fail` message always stays.
 - **What failed:** the same rule for atomicity causes dropped the damaged trajectories of `femto-32`.
-- **Still open:** `Files` comes from the cause, not from the image, so it can omit a file that only `restart` damages (`commands/files-after-restart`).
+- **Later:** bug-commands-files-from-image.md derives `Files` from the image.
 - **Test:** `commands/files-names-intact-file` in `test/cases`.

@@ -31,7 +31,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		checker = slices.Concat(checker, spec.Target[:], recorded.Workload.Files[invocation.ArgumentsFile])
 	}
 	checkerHash, workload := hashCode(checker), []byte(source.FormatReachableCode("ranks", "setup", "run", "restart"))
-	if source.FormatReachableCode("run") == "" {
+	if !script.IsRecordingOfRun(recorded) {
 		workload = append(workload, formatCalls(recorded)...)
 	}
 	configuration := report.Configuration{

@@ -65,7 +65,7 @@ func (u *classUnit) startEarlyTrials(findings report.Findings) (trials []job.Sub
 		return nil
 	}
 	recorded, source := u.graph.Trace, script.ParseWorkload(u.graph.Trace.Workload)
-	if source.FormatReachableCode("run") == "" || countWrittenBytes(recorded) > maximumWrittenBytes {
+	if !script.IsRecordingOfRun(recorded) || countWrittenBytes(recorded) > maximumWrittenBytes {
 		return nil
 	}
 	for _, found := range findings {
@@ -132,7 +132,7 @@ func (u *fixUnit) readExecution(hash digest.Hash, execution int) (*trace.Trace, 
 
 func (u *fixUnit) startSearch(findings report.Findings, unit job.Unit) (result job.Result, err error) {
 	search := newFixSearch(findings, u.original)
-	if u.source.FormatReachableCode("run") == "" {
+	if !script.IsRecordingOfRun(u.original) {
 		return job.Result{Advice: search.Untested}, nil
 	}
 	if countWrittenBytes(u.original) > maximumWrittenBytes {
