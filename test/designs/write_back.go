@@ -26,7 +26,7 @@ var clientCache = Design{
 		{File: clientFile, Old: "type Client struct {", New: "type Client struct {\ncache writeCache"},
 		{File: clientFile, Function: "callAll", Old: "if c.network ==", New: formatCheckedCall("c.flushCache()") + "if c.network =="},
 		{File: sessionFile, Function: "Barrier", Old: "_, err :=", New: flushSessionCache + "_, err :="},
-		{File: sessionFile, Function: "AllGather", Old: "values, err = s.rank", New: flushSessionCache + "values, err = s.rank"},
+		{File: sessionFile, Function: "AllGather", Old: "values, err =", New: flushSessionCache + "values, err ="},
 		{File: sessionFile, Function: "Close", Old: "return nil", New: "return f.session.client.flushCache()"},
 	},
 	Bugs: []mutants.Mutant{{
