@@ -81,3 +81,23 @@ func runPausedSave(cluster *processCluster, layout checkpoint.Layout, pausedInde
 	}
 	return len(expected) == 3
 }
+
+func TestRestoreDuringSaveReturnsOneStep(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	options := checkpoint.Options{Directory: "/", Layout: checkpoint.FilePerRank, Keep: 1}
+	saveStep := func() error {
+		options.Step++
+		return record.RunUntraced(t.Context(), cluster.addresses[:], record.Job{RankCount: 1, Run: func(rank record.Rank) error {
+			return checkpoint.Save(stripefs.NewSession(rank), fmt.Append(nil, options.Step), options)
+		}})
+	}
+	requireNoError(t, saveStep())
+	client, network := cluster.connectClient()
+	for exchangeIndex := 0; int64(exchangeIndex) < options.Step; exchangeIndex++ {
+		network.interceptExchange(exchangeIndex, saveStep)
+		if step, data, err := checkpoint.Restore(client, "/", 0); err != nil || string(data) != fmt.Sprint(step.Number) {
+			t.Errorf("Save before exchange %d: Restore returned %+v, %q and %v, expected a step with its data", exchangeIndex, step, data, err)
+		}
+	}
+}
