@@ -16,7 +16,7 @@ const (
 	Error Conclusion = "error"
 	// Failed means that a finding is not an accepted risk.
 	Failed Conclusion = "failed"
-	// Unknown means that the job is not complete, has unexplorable states, or was finished with an older engine.
+	// Unknown means that the job is not complete, has unexplorable states or scenarios, or was finished with an older engine.
 	Unknown Conclusion = "unknown"
 	// Accepted means that every finding is an accepted risk.
 	Accepted Conclusion = "accepted"
@@ -31,7 +31,8 @@ func (r Risks) GetConclusion(jobReport report.Report) Conclusion {
 		return Error
 	case r.HasUnacceptedFinding(jobReport) || !hasFindings && !jobReport.States.Failed.IsZero():
 		return Failed
-	case jobReport.Status != report.Complete || !jobReport.States.Unexplorable.IsZero() || jobReport.Coverage.HasKind(report.OlderEngine):
+	case jobReport.Status != report.Complete || !jobReport.States.Unexplorable.IsZero() ||
+		jobReport.Coverage.HasKind(report.SkippedScenarios) || jobReport.Coverage.HasKind(report.OlderEngine):
 		return Unknown
 	case hasFindings:
 		return Accepted

@@ -131,6 +131,8 @@ func TestPossiblyHiddenFindingIsNotFixed(t *testing.T) {
 
 func TestGetConclusion(t *testing.T) {
 	risks := Risks{"accepted": {}, "expired": {IsExpired: true}}
+	skipping := newReport("accepted but a scenario has no verdict", report.Complete, "accepted")
+	skipping.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios})
 	for _, testCase := range []struct {
 		report   report.Report
 		expected Conclusion
@@ -141,6 +143,7 @@ func TestGetConclusion(t *testing.T) {
 		{newReport("one of two accepted", report.Complete, "accepted", "other"), Failed},
 		{newReport("accepted but stopped", report.Incomplete, "accepted"), Unknown},
 		{addUnexplorable(newReport("accepted but limited", report.Complete, "accepted"), "run budget"), Unknown},
+		{skipping, Unknown},
 		{newReport("running", report.Running), Unknown},
 		{newReport("failed and cancelled", report.Cancelled, "other"), Failed},
 		{newReport("error", report.Error, "other"), Error},
