@@ -102,11 +102,11 @@ func (j judge) hasIntactLaterStep(directory *checkpointDirectory, latest *checkp
 func (j judge) findStartedStep(directory *checkpointDirectory, found *checkpoint.Step) (*savedStep, error) {
 	// A number repeats only if the program removed the checkpoint in between.
 	for _, step := range slices.Backward(directory.steps) {
-		if step.number != found.Number {
+		if !step.hasNumber(found.Number) {
 			continue
 		}
 		switch hasStarted, err := j.isMet(&step.started); {
-		case hasStarted && len(found.Sizes) != len(step.ranks):
+		case hasStarted && !step.isImported && len(found.Sizes) != len(step.ranks):
 			expected := fmt.Sprintf("%d ranks in step %d", len(step.ranks), step.number)
 			return nil, newFailure(damageCheckpointCorrupt, directory.path, expected, fmt.Sprint(len(found.Sizes), " ranks"))
 		case hasStarted || err != nil:

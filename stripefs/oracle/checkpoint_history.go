@@ -36,6 +36,8 @@ type savedStep struct {
 	abandoned condition
 	// isMoved is whether the step was saved under another path, and a rename has brought it here. It is never promised.
 	isMoved bool
+	// isImported means that the step stands for all up to number, which the program has brought here file by file.
+	isImported bool
 }
 
 // savedData is one rank's call.
@@ -59,6 +61,7 @@ type checkpointDirectory struct {
 func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 	directories := map[string]*checkpointDirectory{}
 	stepsByCall := map[int32]*savedStep{}
+	programPlacements := map[uint64]*trace.Call{} // By file ID.
 	for index := range h.trace.Calls {
 		call := &h.trace.Calls[index]
 		step := stepsByCall[call.Parent]
@@ -66,6 +69,10 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 			h.indexChange(directories, call, step)
 		}
 		switch {
+		case (call.Created || call.Name == "rename") && !h.isLibraryCall(call):
+			programPlacements[call.FileID] = call
+		case call.Name == "rename" && step != nil && programPlacements[call.ReplacedID] != nil:
+			directories[h.trace.Calls[call.Parent].Path].addImportedSteps(step, programPlacements[call.ReplacedID])
 		case call.Name == "checkpoint":
 			if directories[call.Path] == nil {
 				directories[call.Path] = &checkpointDirectory{path: call.Path}
@@ -93,6 +100,22 @@ func changesObject(call *trace.Call) bool {
 	return slices.Contains([]string{"mkdir", "create", "write", "truncate", "rename", "unlink", "rmdir"}, call.Name)
 }
 
+func (h *history) isLibraryCall(call *trace.Call) bool {
+	return call.Parent != trace.None || call.Site != trace.None && strings.HasPrefix(h.trace.Sites[call.Site].Function, "checkpoint.")
+}
+
+// addImportedSteps precedes next, whose Save replaces a file that the program has placed. That manifest can list any earlier step.
+func (d *checkpointDirectory) addImportedSteps(next *savedStep, placement *trace.Call) {
+	imported := &savedStep{number: next.number - 1, ranks: next.ranks, isPending: true, isMoved: true, isImported: true}
+	imported.started.addEvent(placement.Begin)
+	imported.abandoned.addEvent(placement.Begin)
+	d.steps = slices.Insert(d.steps, slices.Index(d.steps, next), imported)
+}
+
+func (s *savedStep) hasNumber(number int64) bool {
+	return number == s.number || s.isImported && number < s.number
+}
+
 // indexChange adds a call of the library to the objectIDs of parent, and one of the program to the steps that it abandons.
 func (h *history) indexChange(directories map[string]*checkpointDirectory, call *trace.Call, parent *savedStep) {
 	if parent != nil {
@@ -102,7 +125,7 @@ func (h *history) indexChange(directories map[string]*checkpointDirectory, call 
 		}
 		return
 	}
-	if call.Parent != trace.None || call.Site != trace.None && strings.HasPrefix(h.trace.Sites[call.Site].Function, "checkpoint.") {
+	if h.isLibraryCall(call) {
 		return // The library completes a pending step.
 	}
 	isChanged := func(step *savedStep) bool { return step.objectIDs[call.FileID] || step.objectIDs[call.ReplacedID] }

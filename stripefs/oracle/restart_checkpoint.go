@@ -148,17 +148,17 @@ func (r *checkpointRestart) addListedSteps() (err error) {
 	}
 	for _, found := range listed {
 		for _, step := range slices.Backward(r.started) {
-			if step.number != found.Number {
+			if !step.hasNumber(found.Number) {
 				continue
 			}
-			for _, saved := range step.ranks {
-				call := *saved.call
-				call.Path = r.directory.path // They differ for a moved step.
+			for rank := range found.Sizes {
+				call := *step.ranks[rank%len(step.ranks)].call
+				call.Path, call.Offset, call.Rank = r.directory.path, found.Number, int32(rank) // They differ for a moved or imported step.
 				r.calls = append(r.calls, call)
 			}
 			isPromised := r.hasMet(step.durable) && !r.hasMet(step.abandoned)
 			if !isPromised && (r.latest == nil || r.latest.Number != step.number) {
-				r.calls = append(r.calls, trace.Call{Name: checkpoint.PendingCall, Path: r.directory.path, Offset: step.number})
+				r.calls = append(r.calls, trace.Call{Name: checkpoint.PendingCall, Path: r.directory.path, Offset: found.Number})
 			}
 			break
 		}

@@ -131,11 +131,20 @@ func TestSaveAfterAnAbandonedStepPasses(t *testing.T) {
 	t.Parallel()
 	const prefix = savedSetupSource + "def run(io, rank):\n    "
 	for name, source := range map[string]string{
-		"old path":    fmt.Sprintf(archiveSource, "/restart", 2),
-		"same number": fmt.Sprintf(archiveSource, "/restart", 1),
-		"new path":    fmt.Sprintf(archiveSource, "/archive/restart", 2),
+		"old path":                              fmt.Sprintf(archiveSource, "/restart", 2),
+		"same number":                           fmt.Sprintf(archiveSource, "/restart", 1),
+		"new path":                              fmt.Sprintf(archiveSource, "/archive/restart", 2),
 		"number of a step that was moved twice": fmt.Sprintf(transitSource, "io.barrier()"),
 		"ranks wait during both moves":          fmt.Sprintf(transitSource, "pass"),
+		"copy": savedSetupSource + `ranks = 2
+def run(io, rank):
+    if rank == 0:
+        io.mkdir("/branch")
+        io.mkdir("/branch/step-1.checkpoint")
+        for name in ["/step-1.checkpoint/rank-0", "/manifest.checkpoint"]:
+            io.write(io.create("/branch" + name), 0, io.read_file("/restart" + name))
+    for step in [5, 6]:
+        io.checkpoint("/branch", step, str(rank))`,
 		"swap": prefix + `io.checkpoint("/new", 2, "a"); io.rename("/restart", "/old"); io.rename("/new", "/restart")
     io.checkpoint("/restart", 3, "b")`,
 		"listed step without data": prefix + `io.unlink("/restart/" + io.list_dir("/restart")[1] + "/rank-0")

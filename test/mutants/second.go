@@ -184,7 +184,7 @@ var secondMutants = []Mutant{
 	},
 	{
 		Name: "shared-file-synced-by-rank-0", Description: "only rank 0 syncs a shared file, without waiting for the writes of the others",
-		Edits: newEdit("checkpoint/save.go", "writeData", "return file.Sync()", "if s.step.Layout == SharedFile && s.session.GetRank() != 0 {\nreturn nil\n}\nreturn file.Sync()"),
+		Edits:    newEdit("checkpoint/save.go", "writeData", "return file.Sync()", "if s.step.Layout == SharedFile && s.session.GetRank() != 0 {\nreturn nil\n}\nreturn file.Sync()"),
 		Workload: "second/restarts.star", Expected: CheckpointFinding, Ordering: "order write/(setxattr|write) rename/rename",
 	},
 }
