@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,11 +14,41 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 	for name, flags := range map[string]string{
 		"same_path": "", "single_rank_rename": "--executions 1", "joined_directories": "", "shared_storage": "--model ext4-journal",
 		"role_from_reads": "", "role_in_helper": "", "middle_rank_last": "--executions 12", "read_before_sync": "", "cleanup_race": "",
+		"late_suspect": "", "inner_iteration": "", "late_race_restart": "", "sync_after_write": "--model ext4-writeback",
+		"conditional_rename": "", "conditional_shared_storage": "--model ext4-journal",
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
-			w.writeFile("input.star", string(testutil.RequireValue(os.ReadFile(filepath.Join("testdata", "further_executions", name+".star")))(t)))
+			w.writeFile("input.star", readFurtherExecutionsCase(t, name))
 			w.runCommand(1, append([]string{"check", "input.star", "--skip-fix-tests"}, strings.Fields(flags)...)...)
 		})
 	}
+}
+
+func readFurtherExecutionsCase(t *testing.T, name string) string {
+	return string(testutil.RequireValue(os.ReadFile(filepath.Join("testdata", "further_executions", name+".star")))(t))
+}
+
+func TestLimitOfTheRelaxedGraphIsUnknownUntilTheRunBudgetRises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the relaxed graph has 131,072 listings")
+	}
+	w := newWorkspace(t)
+	w.writeFile("input.star", readFurtherExecutionsCase(t, "many_listings"))
+	w.requireText(w.runCommand(3, "check", "input.star").stdout, "--run-budget")
+	w.runCommand(1, "check", "input.star", "--skip-fix-tests", "--run-budget", "1000000")
+}
+
+func TestRecorderJudgesALateRaceUnderTheContractOfTheJob(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("input.star", readFurtherExecutionsCase(t, "late_race_contract"))
+	w.runCommand(0, "check", "input.star")
+	w.runCommand(1, "check", "input.star", "--skip-fix-tests", "--contract", "close")
+}
+
+func TestRestartThatEnumeratesOnTheRelaxedGraphDoesNotPass(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1))
+	w.runCommand(0, "check", "input.star", "--skip-fix-tests")
+	testutil.ExpectKnownBug(t, "the relaxed graph cannot interpret restart", errors.New("the job passes"))
 }

@@ -2,13 +2,17 @@ package record
 
 import (
 	"context"
+	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
 	// A job with retainedExecutionCount executions retains that of another race only if the selector does not pass it.
 	retainedExecutionCount = 32
-	// repetitionEventBudget bounds the events of the executions that race a conflict with the inner iterations of a loop.
+	// repetitionEventBudget bounds the events of the executions that race a conflict with the inner iterations of a loop,
+	// and are all judged. addRepetitionExecutions takes the remaining iterations.
 	repetitionEventBudget = 200_000
 )
 
@@ -35,26 +39,77 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 			plans = append(plans, placed.packConflictRaces(placed.listConflictRaces(placed.listConflicts(isListed)), servers)...)
 		}
 	}
-	lateRaces := s.profile.listLateRaces(conflicts, repetitionEventBudget/(len(first.Events)+1))
+	lateRaces, remainingRaces := s.profile.listLateRaces(conflicts, repetitionEventBudget/(len(first.Events)+1))
 	for _, planned := range append(plans, s.profile.packConflictRaces(lateRaces, nil)...) {
 		if err := s.addRaceExecutions(ctx, planned); err != nil {
+			return err
+		}
+	}
+	for _, races := range remainingRaces {
+		if err := s.addRepetitionExecutions(ctx, races); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// addRepetitionExecutions records races with consecutive iterations of a loop, and judges those after which the ranks make other calls than
+// after the earlier ones. The others differ only in the order of the same calls, for which a relaxed graph stands.
+func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race) error {
+	plans, isJudged := s.profile.packConflictRaces(races, nil), map[xxh3.Uint128]bool{}
+	// A rank that still waits for something else during the last iteration does so during all.
+	if last, _, _, err := s.recordPlan(ctx, plans[len(plans)-1]); last == nil || len(last.Execution.Races) == 0 {
+		return err
+	}
+	for _, planned := range plans {
+		if site := s.profile.getSite(races[0].lateChange); s.selector.IsOverBudget() {
+			s.addLimit(fmt.Sprintf("%s:%d: the races with the iterations of this call exceeded the run budget", site.File, site.Line))
+			return nil
+		}
+		recorded, _, _, err := s.recordPlan(ctx, planned)
+		if recorded == nil {
+			return err
+		}
+		if hash := hashCalls(recorded); !isJudged[hash] {
+			if isJudged[hash], err = true, s.addRaceExecutions(ctx, planned); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hashCalls returns a hash of the calls of each rank, apart from those that polling repeats.
+func hashCalls(t *Trace) xxh3.Uint128 {
+	histories := make([][]byte, len(t.Processes))
+	for index := range t.Calls {
+		if c := &t.Calls[index]; c.Name != "open" && c.Name != "read" && c.Name != "close" {
+			histories[c.Rank] = fmt.Appendln(histories[c.Rank], c.Rank, c.Name, c.Path, c.NewPath, c.Offset, xxh3.Hash(c.Data))
+		}
+	}
+	return xxh3.Hash128(slices.Concat(histories...))
+}
+
+// hasNewFailure is that of the selector, and counts the executions without one.
+func (s *executionSet) hasNewFailure(recorded *Trace) bool {
+	hasFailure := s.selector.HasNewFailure(recorded)
+	if !hasFailure {
+		s.judgedCount++
+	}
+	return hasFailure
+}
+
 // addRaceExecutions records planned. A race can make a rank change other directories than in the first execution, so one in which
 // a rank continues is repeated with those placed apart.
 func (s *executionSet) addRaceExecutions(ctx context.Context, planned plan) error {
 	recorded, _, err := s.addProfiledExecution(ctx, planned, func(recorded *Trace) bool {
-		return s.isNotRedundant(recorded) && (len(s.executions) < retainedExecutionCount || s.selector.HasNewFailure(recorded))
+		return s.isNotRedundant(recorded) && (len(s.executions) < retainedExecutionCount || s.hasNewFailure(recorded))
 	})
 	if recorded == nil || planned.directoryServers != nil || !slices.ContainsFunc(planned.races, func(r race) bool { return r.isExtended }) {
 		return err
 	}
 	for _, planned.directoryServers = range s.job.Placement.listAssignments(recorded) {
-		if err := s.addExecution(ctx, planned, s.selector.HasNewFailure); err != nil {
+		if err := s.addExecution(ctx, planned, s.hasNewFailure); err != nil {
 			return err
 		}
 	}
@@ -84,8 +139,8 @@ func (p *profile) listConflictRaces(conflicts []conflict) (races []race) {
 }
 
 // listLateRaces returns races that run a repetition of the change of each conflict after all third ranks, and its user directly after it:
-// the first, the last, and up to innerLimit others in all.
-func (p *profile) listLateRaces(conflicts []conflict, innerLimit int) (races []race) {
+// the first, the last, and up to innerLimit others in all. remainingRaces has the rest, in one list per conflict.
+func (p *profile) listLateRaces(conflicts []conflict, innerLimit int) (races []race, remainingRaces [][]race) {
 	var innerRaces []race
 	for _, current := range conflicts {
 		var repeated []race
@@ -98,12 +153,15 @@ func (p *profile) listLateRaces(conflicts []conflict, innerLimit int) (races []r
 			}
 		}
 		if last := len(repeated) - 1; last > 1 {
-			innerRaces = append(innerRaces, repeated[1:last]...)
+			end := min(last, 1+innerLimit-len(innerRaces))
+			if innerRaces = append(innerRaces, repeated[1:end]...); end < last {
+				remainingRaces = append(remainingRaces, slices.Clone(repeated[end:last]))
+			}
 			repeated = slices.Delete(repeated, 1, last)
 		}
 		races = append(races, repeated...)
 	}
-	return append(races, innerRaces[:min(len(innerRaces), innerLimit)]...)
+	return append(races, innerRaces...), remainingRaces
 }
 
 // findNextSegment returns the segment that follows current in its rank and phase, or nil.

@@ -67,6 +67,11 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	return set.executions, err
 }
 
+type plannedExecution struct {
+	plan
+	recorded *Trace
+}
+
 // executionSet collects the distinct executions of one job.
 type executionSet struct {
 	job        Job
@@ -78,6 +83,12 @@ type executionSet struct {
 	selector     Selector
 	canOmit      bool
 	omittedCount int
+	// judgedCount counts the executions that only the selector has judged, and hasLimit is whether addLimit was called.
+	judgedCount int
+	hasLimit    bool
+	// roles holds the sets of call sites that a rank has had. branches are the executions that have added one, until they are dictated from.
+	roles    []map[Site]bool
+	branches []plannedExecution
 	// errors are those of the schedules that could not be recorded.
 	errors []string
 	// isFull is whether a needed execution has exceeded trace.MaxExecutionCount.
@@ -115,6 +126,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 		plans = append(plans, plan{rankOrder: 1}, plan{rankOrder: -1}) // No relaxed graph stands for the other orders of the marks.
 	}
 	first.Execution.UntriedRaceCount = classCount
+	s.addRoles(first)
 	addPlans := func(limit int) error {
 		for ; len(plans) > 0 && len(s.executions)+s.omittedCount < limit; plans = plans[1:] {
 			assignments = slices.DeleteFunc(assignments, func(other assignment) bool { return maps.Equal(other, plans[0].directoryServers) })
@@ -129,13 +141,17 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 		return err
 	}
 	for _, addRequired := range []func(context.Context) error{
-		s.addLateBackgroundExecution, s.addRoleExecutions, s.addDictatedExecutions, s.addConflictExecutions,
+		s.addLateBackgroundExecution, s.addWaitExecutions, s.addRoleExecutions,
+		s.addDictatedExecutions, s.addConflictExecutions, s.addBranchExecutions,
 	} {
 		if err := addRequired(ctx); err != nil {
 			return err
 		}
 	}
 	err := addPlans(limit) // A higher limit only adds to the executions of the default.
+	if err == nil {
+		err = s.addBranchExecutions(ctx)
+	}
 	first.Execution.Coverage = s.describeCoverage(len(assignments))
 	return err
 }
@@ -164,14 +180,18 @@ func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, 
 		return nil, nil, err
 	}
 	if s.addSignature(recorded) {
-		if !isNeeded(recorded) {
+		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
+		isBranch := s.selector != nil && s.addRoles(recorded)
+		if isBranch {
+			s.branches = append(s.branches, plannedExecution{selected, recorded})
+		}
+		if !isNeeded(recorded) && !isBranch {
 			return recorded, recordedProfile, nil
 		}
 		if s.isFull = len(s.executions) == trace.MaxExecutionCount; s.isFull {
 			s.addError(fmt.Sprintf("the races of the workload need more than %d executions; order some calls with a barrier", trace.MaxExecutionCount))
 			return nil, nil, nil
 		}
-		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
 		if s.executions, err = append(s.executions, recorded), verifyDisks(recorded, endpoints); s.selector != nil {
 			s.selector.RetainExecution(recorded)
 		}
@@ -199,6 +219,9 @@ func (s *executionSet) recordPlan(ctx context.Context, selected plan) (*Trace, *
 		return nil, nil, nil, nil
 	} else if err != nil {
 		return nil, nil, nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
+	}
+	if s.selector != nil {
+		s.selector.ChargeRecording(recorded)
 	}
 	return recorded, recordedProfile, endpoints, nil
 }

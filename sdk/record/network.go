@@ -23,6 +23,8 @@ type activeTask struct {
 	origin
 	// sendResponse is nil for a timer.
 	sendResponse func([]byte)
+	// resumeCount counts the exchanges and syncs that the task has waited for.
+	resumeCount int
 }
 
 // exchange is a set of concurrent requests of one process.
@@ -78,12 +80,27 @@ func (r *recorder) handleRequest(e *exchange, index int) error {
 			return e.resumeSender()
 		})
 	}
-	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{e.origin, sendResponse}), Messages: [][]byte{request.Message}}
-	input.pieces = request.Pieces
+	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{origin: e.origin, sendResponse: sendResponse})}
+	input.Messages, input.pieces = [][]byte{request.Message}, request.Pieces
 	if err := r.runStep(request.Server, input); err != nil || e.segment == nil {
 		return err
 	}
-	return r.fireEarlyTimers(request.Server)
+	return r.fireEarlyTimers(request.Server, r.plan.timers)
+}
+
+// resumeTask ends an exchange or a sync of the task with the given ID.
+func (r *recorder) resumeTask(server, id int, responses [][]byte) error {
+	err := r.runStep(server, stepInput{Kind: resumeStep, Task: id, Messages: responses})
+	task := r.tasks[id]
+	if err != nil || task.segment == nil { // The task has ended, or is background work.
+		return err
+	}
+	task.resumeCount++
+	r.tasks[id], r.profile.resumeCount = task, max(r.profile.resumeCount, task.resumeCount)
+	if task.resumeCount == r.plan.timerResumeCount {
+		return r.fireEarlyTimers(server, earlyTimers)
+	}
+	return nil
 }
 
 func (r *recorder) addTask(task activeTask) int {
@@ -155,9 +172,14 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 		r.pendingSyncs = append(r.pendingSyncs, pending)
 		completeSync := func() error {
 			r.finishSync(pending)
-			return r.runStep(server, stepInput{Kind: resumeStep, Task: action.Task})
+			return r.resumeTask(server, action.Task, nil)
 		}
-		r.scheduleServerWait(begin, func() { r.clock.scheduleAfter(syncLatency, completeSync) })
+		if len(action.Events) == 0 && !r.plan.delaysSyncStarts {
+			r.clock.scheduleAfter(0, completeSync)
+		} else {
+			r.profile.hasConcurrentSyncs = true
+			r.scheduleServerWait(begin, func() { r.clock.scheduleAfter(syncLatency, completeSync) })
+		}
 	case exchangeAction:
 		e, err := r.sendRequests(int32(server), task.origin, action.Requests)
 		if err != nil {
@@ -166,7 +188,7 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 		// Peers get the latest request first, and the sender the response to its earliest, so their orders differ.
 		begin := len(r.trace.Events)
 		resume := func() error {
-			return r.runStep(server, stepInput{Kind: resumeStep, Task: action.Task, Messages: e.responses})
+			return r.resumeTask(server, action.Task, e.responses)
 		}
 		e.resumeSender = func() error {
 			r.scheduleServerWait(-begin, func() { r.clock.scheduleAfter(0, resume) })

@@ -26,6 +26,10 @@ type plan struct {
 	isProbe              bool
 	// reversesServerWaits reorders the requests between servers and their concurrent syncs.
 	reversesServerWaits bool
+	// delaysSyncStarts extends that to the time before a concurrent sync resolves its first path.
+	delaysSyncStarts bool
+	// timerResumeCount, unless 0, fires a server's timers when a request waits again after that many waits.
+	timerResumeCount int
 	// stallSeed, unless 0, selects random long delays.
 	stallSeed uint64
 	// idleExchangeLimit is that of recorder.detectPolling.
@@ -105,9 +109,11 @@ func (p plan) describeDifferences() string {
 		{len(p.directoryServers) > 0, "directories are placed on other servers"},
 		{len(p.fileServers) > 0, "files start on other storage servers"},
 		{p.timers == earlyTimers, "background work runs after every request"},
-		{p.timers == lateTimers, "background work runs last"},
+		{p.timers == lateTimers && p.timerResumeCount == 0, "background work runs last"},
 		{p.timers == randomTimers, "background work runs after random requests"},
 		{p.timers == reversedTimers, "the longest timer of each server fires after every request"},
+		{p.delaysSyncStarts, "concurrent syncs start late"},
+		{p.timerResumeCount > 0, fmt.Sprintf("background work runs during wait %d of a request", p.timerResumeCount+1)},
 		{p.extraGenerationCount > 0, "periodic tasks continue long after the last call"},
 	} {
 		if difference.applies {

@@ -51,6 +51,9 @@ type profile struct {
 	// hasBackgroundWork is whether a timer has fired, and hasServerWaits whether a server has waited for
 	// another one or for a concurrent sync.
 	hasBackgroundWork, hasServerWaits bool
+	hasConcurrentSyncs                bool
+	// resumeCount is the highest activeTask.resumeCount.
+	resumeCount int
 	// backgroundCost counts the timers, disk calls and written pages of periodic tasks after the ranks have returned.
 	backgroundCost int
 	// hasPeriodicTask is whether a timer was left at the end.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // addRoleExecutions lets a rank of each role run first and last, where no relaxed graph stands for that. The two rank
@@ -39,4 +41,27 @@ func (p *profile) listMiddleRoles(rankCount int) (ranks []int) {
 		}
 	}
 	return ranks[2:]
+}
+
+// addRoles reports whether the call sites of some rank in recorded differ from those of every rank in the earlier executions.
+// An execution in which a rank ends with an error has its finding, and adds none.
+func (s *executionSet) addRoles(recorded *Trace) (isNew bool) {
+	if slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.IsRankError() }) {
+		return false
+	}
+	roles := make([]map[Site]bool, s.job.RankCount)
+	for rank := range roles {
+		roles[rank] = map[Site]bool{}
+	}
+	for index := range recorded.Calls {
+		if call := &recorded.Calls[index]; call.Begin != trace.None {
+			roles[call.Rank][recorded.Sites[call.Site]] = true
+		}
+	}
+	for _, role := range roles {
+		if !slices.ContainsFunc(s.roles, func(known map[Site]bool) bool { return maps.Equal(known, role) }) {
+			s.roles, isNew = append(s.roles, role), true
+		}
+	}
+	return isNew
 }

@@ -9,10 +9,6 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// Each assertion that fails on the relaxed graph gets at least minimumDictationCount schedules if it has that many, and
-// more, up to maximumDictationCount, while they have at most dictationEventBudget events.
-const minimumDictationCount, maximumDictationCount, dictationEventBudget = 3, 12, 50_000
-
 // Selector judges the executions of one workload with its oracle. target.Definition.NewSelector returns one.
 type Selector interface {
 	// CoversApplication reports whether the application has no bug in any schedule or placement that the first
@@ -24,14 +20,19 @@ type Selector interface {
 	IsRedundant(recorded *Trace) bool
 	// RetainExecution notes that the job has the further execution recorded.
 	RetainExecution(recorded *Trace)
-	// DictateSchedule returns a new schedule that may have a failure which no retained execution has. Each assertion gets
-	// up to attemptLimit schedules.
-	DictateSchedule(attemptLimit int) (schedule trace.Schedule, isFound bool)
+	// DictateSchedule returns a schedule that may have a failure which no retained execution has. The previous one must have been
+	// recorded. If it has confirmed no failure, the crashes that it was dictated for are refuted.
+	DictateSchedule() (schedule trace.Schedule, isFound bool)
 	// IsSuspect reports whether a trace.Schedule.Assertion is not yet known to fail in a retained execution.
 	IsSuspect(assertion string) bool
-	// ListUntriedAssertions returns those that may fail, but for which DictateSchedule has found no schedule.
-	ListUntriedAssertions() []string
-	// HasNewFailure explores all first crashes of recorded. It reports whether an assertion fails that has failed in no earlier
+	// ListLimits describes what the run budget has left neither confirmed nor refuted, once DictateSchedule finds no more.
+	ListLimits() []string
+	// ReplaceFirstExecution makes the other methods refer to the relaxed graph of the retained execution recorded.
+	ReplaceFirstExecution(recorded *Trace)
+	// ChargeRecording counts the work of recording an execution, and IsOverBudget reports whether all work exceeds the run budget.
+	ChargeRecording(recorded *Trace)
+	IsOverBudget() bool
+	// HasNewFailure explores the crashes and restarts of recorded. It reports whether an assertion fails that has failed in no earlier
 	// call, or whether that is too costly to tell.
 	HasNewFailure(recorded *Trace) bool
 	// ConfirmFailures reports whether recorded has such a failure, or is too costly to tell.
@@ -50,51 +51,77 @@ func (s *executionSet) addDictatedExecutions(ctx context.Context) error {
 	if s.selector == nil {
 		return nil
 	}
-	attemptLimit := min(max(dictationEventBudget/(len(s.executions[0].Events)+1), minimumDictationCount), maximumDictationCount)
-	triedPlans, hasMovedFiles := []plan{{}}, map[string]bool{}
-	for schedule, isFound := s.selector.DictateSchedule(attemptLimit); isFound; schedule, isFound = s.selector.DictateSchedule(attemptLimit) {
-		if hasMovedFiles[schedule.Assertion] {
-			schedule.LossyFileIDs = nil
-		} else {
-			hasMovedFiles[schedule.Assertion] = len(schedule.LossyFileIDs) > 0
+	return s.dictateExecutions(ctx, plannedExecution{recorded: s.executions[0]})
+}
+
+// addBranchExecutions is addDictatedExecutions for the executions in which a rank takes a new branch of its program.
+func (s *executionSet) addBranchExecutions(ctx context.Context) error {
+	for ; len(s.branches) > 0; s.branches = s.branches[1:] {
+		if s.selector.IsOverBudget() {
+			s.addLimit("the schedules and placements of the calls that depend on a race exceeded the run budget")
+			return nil
 		}
-		isConfirmed := false
-		confirmFailures := func(recorded *Trace) bool {
-			isNeeded := s.selector.ConfirmFailures(recorded)
-			isConfirmed = !s.selector.IsSuspect(schedule.Assertion)
-			return isNeeded
+		s.selector.ReplaceFirstExecution(s.branches[0].recorded)
+		if err := s.dictateExecutions(ctx, s.branches[0]); err != nil {
+			return err
 		}
-		for _, dictated := range s.listDictatedPlans(schedule) {
-			if isConfirmed || slices.ContainsFunc(triedPlans, func(tried plan) bool { return reflect.DeepEqual(tried, dictated) }) {
-				continue
-			}
-			triedPlans = append(triedPlans, dictated)
-			if err := s.addExecution(ctx, dictated, confirmFailures); err != nil {
-				return err
-			}
-		}
-	}
-	for _, assertion := range s.selector.ListUntriedAssertions() {
-		s.addError(assertion + ": the search for a schedule with this failure exceeded the solver's budget")
 	}
 	return nil
 }
 
+// dictateExecutions records the schedules of the selector, whose first execution must be base.
+func (s *executionSet) dictateExecutions(ctx context.Context, base plannedExecution) error {
+	triedPlans := []plan{base.plan}
+	for schedule, isFound := s.selector.DictateSchedule(); isFound; schedule, isFound = s.selector.DictateSchedule() {
+		for _, dictated := range s.listDictatedPlans(base, schedule) {
+			isTried := func(tried plan) bool { return reflect.DeepEqual(tried, dictated) }
+			if !s.selector.IsSuspect(schedule.Assertion) || slices.ContainsFunc(triedPlans, isTried) {
+				continue
+			}
+			triedPlans = append(triedPlans, dictated)
+			if err := s.addExecution(ctx, dictated, s.selector.ConfirmFailures); err != nil {
+				return err
+			}
+		}
+	}
+	for _, message := range s.selector.ListLimits() {
+		s.addLimit(message)
+	}
+	return nil
+}
+
+// addLimit is addError for work that a higher run budget would do.
+func (s *executionSet) addLimit(message string) {
+	s.addError(message)
+	s.hasLimit = true
+}
+
 // listDictatedPlans returns schedule in each placement that may be needed to show its failure.
-func (s *executionSet) listDictatedPlans(schedule trace.Schedule) (plans []plan) {
-	first, dictated := s.executions[0], plan{}
-	if s.profile.hasBackgroundWork {
-		dictated.timers = lateTimers
+func (s *executionSet) listDictatedPlans(base plannedExecution, schedule trace.Schedule) (plans []plan) {
+	pauseLists := [][]trace.Pause{schedule.Pauses}
+	if s.job.RankCount == 1 {
+		pauseLists[0] = nil
+	} else if len(schedule.SyncedPauses) > 0 {
+		pauseLists = append(pauseLists, schedule.SyncedPauses)
 	}
-	if s.job.RankCount > 1 {
-		dictated.pauses = schedule.Pauses
+	if base.recorded != s.executions[0] { // Other pauses can keep the rank from taking its branch.
+		pauseLists = append(pauseLists, base.pauses)
 	}
-	for _, dictated.directoryServers = range s.job.Placement.listLossyAssignments(first, schedule.SeparatedDirectoryIDs) {
-		plans = append(plans, dictated)
-	}
-	dictated = plans[0]
-	for _, dictated.fileServers = range s.job.Placement.listFileAssignments(first, schedule.LossyFileIDs) {
-		plans = append(plans, dictated)
+	for _, pauses := range pauseLists {
+		dictated, firstIndex := base.plan, len(plans)
+		if dictated.pauses = pauses; s.profile.hasBackgroundWork {
+			dictated.timers = lateTimers
+		}
+		for _, dictated.directoryServers = range s.job.Placement.listLossyAssignments(base.recorded, schedule.SeparatedDirectoryIDs) {
+			if dictated.directoryServers == nil {
+				dictated.directoryServers = base.directoryServers
+			}
+			plans = append(plans, dictated)
+		}
+		dictated = plans[firstIndex]
+		for _, dictated.fileServers = range s.job.Placement.listFileAssignments(base.recorded, schedule.LossyFileIDs) {
+			plans = append(plans, dictated)
+		}
 	}
 	return plans
 }
@@ -106,6 +133,12 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 	if s.omittedCount > 0 {
 		const text = "further executions in which the servers did nothing new, and which were not evaluated"
 		addEntry(trace.RedundantExecutions, text, s.omittedCount)
+	}
+	if s.judgedCount > 0 {
+		addEntry(trace.RedundantExecutions, "further races that the recorder has judged, and whose states are not counted", s.judgedCount)
+	}
+	if s.hasLimit {
+		addEntry(trace.SelectionLimit, "the selection of schedules needs a higher --run-budget", 0)
 	}
 	if s.profile.hasPeriodicTask {
 		text := fmt.Sprintf("periodic tasks were followed for %d timers, disk calls and pages after the last call", probeBudget)

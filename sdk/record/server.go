@@ -42,7 +42,7 @@ const (
 	endAction
 	exchangeAction
 	timerAction
-	// syncAction begins the Events, which complete before the task resumes.
+	// syncAction begins the Events, which complete before the task resumes. The first of a SyncConcurrently has none.
 	syncAction
 )
 
@@ -98,8 +98,12 @@ func (s *tracedServer) addAction(action serverAction) {
 }
 
 func (s *tracedServer) logEvent(event diskEvent) {
+	if s.current.isSyncing {
+		s.waitForSync(event)
+		return
+	}
 	last := len(s.actions) - 1
-	if !s.current.isSyncing && (last < 0 || s.actions[last].Kind != diskAction || s.actions[last].Task != s.current.id) {
+	if last < 0 || s.actions[last].Kind != diskAction || s.actions[last].Task != s.current.id {
 		s.addAction(serverAction{Kind: diskAction})
 		last++
 	}

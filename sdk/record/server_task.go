@@ -28,6 +28,8 @@ type serverTask struct {
 	site      Site
 	responses [][]byte
 	isSyncing bool
+	// syncError is that of the last wait inside SyncConcurrently.
+	syncError error
 }
 
 func (s *tracedServer) startTask(id int, function func() ([]byte, error)) error {
@@ -133,15 +135,23 @@ func (s *tracedServer) SyncConcurrently(sync func() error) error {
 	if err := s.checkCanWait(); err != nil {
 		return err
 	}
-	index := len(s.actions)
-	s.addAction(serverAction{Kind: syncAction})
-	s.current.isSyncing = true
-	err := sync()
-	s.current.isSyncing = false
-	for _, event := range s.actions[index].Events {
-		if !event.Op.IsSync() {
-			s.monitor.violation.CompareAndSwap(nil, new(fmt.Errorf("%s:%d: %v inside SyncConcurrently", event.Site.File, event.Site.Line, event.Op)))
-		}
+	task := s.current
+	s.addAction(serverAction{Kind: syncAction}) // Other tasks can run before the first path is resolved.
+	if err := s.suspendTask(); err != nil {
+		return err
 	}
-	return cmp.Or(s.suspendTask(), err)
+	task.isSyncing = true
+	err := sync()
+	task.isSyncing = false
+	return cmp.Or(task.syncError, err)
+}
+
+// waitForSync logs a disk call inside SyncConcurrently, and lets other tasks run until that call has ended.
+func (s *tracedServer) waitForSync(event diskEvent) {
+	if !event.Op.IsSync() {
+		s.monitor.violation.CompareAndSwap(nil, new(fmt.Errorf("%s:%d: %v inside SyncConcurrently", event.Site.File, event.Site.Line, event.Op)))
+	}
+	task := s.current
+	s.addAction(serverAction{Kind: syncAction, Events: []diskEvent{event}})
+	task.syncError = s.suspendTask()
 }

@@ -119,13 +119,13 @@ func TestConcurrentSyncOutlastsTheRemovalOfItsFile(t *testing.T) {
 		if path == "/remove" {
 			return local.Unlink("/a")
 		}
-		syncFiles := func() error { return errors.Join(local.Fsync("/b"), local.Fsync("/a")) }
+		syncFiles := func() error { return errors.Join(local.Fsync("/a"), local.Fsync("/b")) }
 		host.StartTimer(0, func() error {
 			_ = host.SyncConcurrently(syncFiles) // It fails in the executions in which it follows the removal.
 			return nil
 		})
 		return errors.Join(local.Create("/a"), local.Create("/b"))
-	}, []string{"/create", "/remove"}), "[[create/a create/b unlink/a fsync/b(concurrent) fsync/a(concurrent)] []]")
+	}, []string{"/create", "/remove"}), "[[create/a create/b unlink/a fsync/a(concurrent) fsync/b] []]")
 }
 
 func TestMisusedHostNamesTheLine(t *testing.T) {

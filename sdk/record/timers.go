@@ -90,7 +90,22 @@ func (s *executionSet) addLateBackgroundExecution(ctx context.Context) error {
 	if probed == nil || probed.lastNewGeneration <= finalGenerationCount {
 		return err
 	}
-	return s.addExecution(ctx, plan{extraGenerationCount: probed.lastNewGeneration}, func(*Trace) bool { return true })
+	return s.addExecution(ctx, plan{extraGenerationCount: probed.lastNewGeneration}, s.isNotRedundant)
+}
+
+// addWaitExecutions fires the timers during each later wait of a request, and lets requests precede the start of a concurrent sync.
+func (s *executionSet) addWaitExecutions(ctx context.Context) (err error) {
+	var plans []plan
+	for count := 1; count <= s.profile.resumeCount && s.profile.hasBackgroundWork; count++ {
+		plans = append(plans, plan{timers: lateTimers, timerResumeCount: count})
+	}
+	if s.profile.hasConcurrentSyncs {
+		plans = append(plans, plan{reversesServerWaits: true, delaysSyncStarts: true})
+	}
+	for index := 0; err == nil && index < len(plans) && !s.job.RunsOnce; index++ {
+		err = s.addExecution(ctx, plans[index], s.isNotRedundant)
+	}
+	return err
 }
 
 // restartParkedTimers continues the periodic tasks that were stopped at the end of the setup.
@@ -124,9 +139,8 @@ func (r *recorder) fireTimer(index int) error {
 	return r.runStep(timer.server, stepInput{Kind: timerStep, Task: task, Timer: timer.id})
 }
 
-// fireEarlyTimers applies the timer policy after a server has received a request.
-func (r *recorder) fireEarlyTimers(server int) error {
-	policy := r.plan.timers
+// fireEarlyTimers applies policy after a step of a request on server.
+func (r *recorder) fireEarlyTimers(server int, policy timerPolicy) error {
 	if policy != earlyTimers && policy != reversedTimers && (policy != randomTimers || r.clock.random.Uint64()%randomTimerPeriod != 0) {
 		return nil
 	}

@@ -35,6 +35,15 @@ func TestLongTimerFiresBeforeShortTimer(t *testing.T) {
 	}, []string{"/a"}), "[[create/a syncfs unlink/a] []]", "[[create/a unlink/a syncfs] []]")
 }
 
+func TestTimerFiresBeforeAndDuringEachConcurrentSync(t *testing.T) {
+	histories := listHistories(t, func(_ int, local disk.Disk, host wire.Host, path string) error {
+		host.StartTimer(time.Hour, func() error { return local.Create("/timer") })
+		return errors.Join(local.Create(path), host.SyncConcurrently(func() error { return errors.Join(local.Fsync(path), local.Fsync("/")) }))
+	}, []string{"/a"})
+	requireHistories(t, histories, "[[create/a create/timer fsync/a fsync/] []]",
+		"[[create/a create/timer fsync/a(concurrent) fsync/] []]", "[[create/a fsync/a create/timer fsync/(concurrent)] []]")
+}
+
 func skipProbeIfShort(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the probe of a periodic task is slow under the race detector")

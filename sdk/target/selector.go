@@ -7,7 +7,9 @@ import (
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/selection"
+	"lakemoor.example/crashcut/internal/job/lifecycle"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -39,10 +41,29 @@ func getWorkBudget(first *Trace) explore.Work {
 
 func (d Definition) getOracle() selection.Oracle {
 	buildProgram := func(t trace.Indexed) (task.Program, error) {
-		contract, _ := d.selectContract("") // The default is valid.
+		contract, err := d.selectContract(t.Workload.Contract)
+		if err != nil {
+			return task.Program{}, err
+		}
 		return d.BuildProgram(t, contract)
 	}
-	return selection.Oracle{BuildProgram: buildProgram, BuildClientPhases: d.BuildClientPhases}
+	return selection.Oracle{BuildProgram: buildProgram, BuildClientPhases: d.BuildClientPhases, SearchRestarts: d.newRestartSearch()}
+}
+
+// newRestartSearch returns a selection.Oracle.SearchRestarts whose calls skip the representatives that they have in common.
+func (d Definition) newRestartSearch() func(*persistence.Graph, task.Program) ([]string, int64, error) {
+	features := lifecycle.Features{}
+	return func(g *persistence.Graph, program task.Program) (causes []string, runCount int64, err error) {
+		d.declareSystem(g.Trace)
+		searched, err := lifecycle.NewRunner(g, program).Search(protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget}, features)
+		for _, found := range searched.Findings {
+			causes = append(causes, found.CauseID)
+		}
+		for _, limit := range searched.Limits {
+			causes = append(causes, limit.Error())
+		}
+		return causes, searched.RunCount, err
+	}
 }
 
 // NewSelector is a record.Job.NewSelector. It needs BuildClientPhases.

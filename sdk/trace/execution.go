@@ -1,5 +1,7 @@
 package trace
 
+import "slices"
+
 // MaxExecutionCount limits the executions in one trace file.
 const MaxExecutionCount = 256
 
@@ -28,6 +30,9 @@ type ScheduleCoverage struct {
 // RedundantExecutions is the ScheduleCoverage.Kind that counts the executions which the recorder has omitted.
 const RedundantExecutions = "redundant_executions"
 
+// SelectionLimit is the ScheduleCoverage.Kind which says that a higher Workload.RunBudget may remove some Execution.Errors.
+const SelectionLimit = "selection_limit"
+
 // DeferredExecutions and UnrecordedExecutions are the ScheduleCoverage.Kind for which IsDeferred and IsUnrecorded hold.
 const (
 	DeferredExecutions   = "deferred_executions"
@@ -39,6 +44,11 @@ func (e Execution) IsDeferred() bool { return e.hasOnlyCoverage(DeferredExecutio
 
 // IsUnrecorded reports whether the trace of e has only the script and the servers, from which a job must still record all executions.
 func (e Execution) IsUnrecorded() bool { return e.hasOnlyCoverage(UnrecordedExecutions) }
+
+// HasSelectionLimit reports whether e is a first execution with the coverage SelectionLimit.
+func (e Execution) HasSelectionLimit() bool {
+	return slices.ContainsFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == SelectionLimit })
+}
 
 func (e Execution) hasOnlyCoverage(kind string) bool {
 	return len(e.Coverage) == 1 && e.Coverage[0].Kind == kind

@@ -4,6 +4,8 @@ package trace
 type Schedule struct {
 	// Pauses end in their order, each when nothing else can run.
 	Pauses []Pause
+	// SyncedPauses, unless empty, is an alternative that also runs syncs after the writes that must survive.
+	SyncedPauses []Pause
 	// SeparatedDirectoryIDs, unless empty, are directories of the first execution that share a server with no other.
 	SeparatedDirectoryIDs map[uint64]bool
 	// LossyFileIDs are the files of the first execution that must lose data.

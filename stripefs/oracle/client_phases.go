@@ -36,7 +36,7 @@ func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem, changePha
 	application := check.New(loaded, t, replacement)
 	if loaded.GetFunction(workload.RestartName) != nil {
 		restart := h.describeRestart(&workload.Script{Script: loaded}, changePhase)
-		restart.Interpret = func(fsview.View) error { return &task.LimitError{Reason: "restart needs the servers"} }
+		restart.Interpret = func(fsview.View) error { return &task.LimitError{Reason: fsview.NeedsServersReason} }
 		return append(phases, application.GetPhasesWithRestart(restart)...), isComplete
 	}
 	return append(phases, application.GetPhases()...), isComplete

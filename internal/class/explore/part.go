@@ -24,8 +24,6 @@ type Part struct {
 	RunBudget int64
 	// Depth is the number of explorations that have led to the part.
 	Depth int
-	// Quota is the number of parts that may descend from this one, for a caller that limits them. The exploration ignores it.
-	Quota int
 	// IsContinuation marks the result of PlanContinuation, and its parts.
 	IsContinuation bool
 }

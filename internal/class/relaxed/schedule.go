@@ -19,28 +19,100 @@ type crash struct {
 	// executed has the innermost calls of the cut, by phase and rank. next has the first call of each rank beyond the cut.
 	executed [][][]*call
 	next     []*call
+	// syncedWrites is the result of addSyncs, or nil.
+	syncedWrites map[*call][]*call
 }
 
 // DictateSchedule returns a schedule in which the calls of the smallest cut of cube run first. Among them, a call that
 // must be lost waits for those of other ranks that would force it.
 func (g *Graph) DictateSchedule(cube guard.Cube) (schedule trace.Schedule) {
 	c := g.newCrash(cube)
+	schedule = trace.Schedule{Pauses: g.listPauses(c), SeparatedDirectoryIDs: c.lossyDirectories, LossyFileIDs: c.lossyFiles}
+	if synced, syncedWrites := g.addSyncs(c, cube); len(syncedWrites) > 0 {
+		c = g.newCrash(synced)
+		c.syncedWrites = syncedWrites
+		schedule.SyncedPauses = g.listPauses(c)
+	}
+	return schedule
+}
+
+// BuildScheduleGuard returns the crashes that differ from cube only in which sectors of a call persist. They need the same schedule.
+func (g *Graph) BuildScheduleGuard(cube guard.Cube) guard.Guard {
+	type sectorGuards struct{ some, all guard.Guard }
+	sectors := map[persistence.Node]*sectorGuards{}
+	for _, node := range slices.Concat(cube.In, cube.Out) {
+		sectors[node] = &sectorGuards{g.Table.NewLiteral(node), g.Table.NewLiteral(node)}
+	}
+	for index := range g.history.calls {
+		changes := g.history.calls[index].changes
+		isNamed := func(made *change) bool { return made.journalIDs == nil && sectors[made.node] != nil }
+		if g.history.calls[index].isSetup() || !slices.ContainsFunc(changes, isNamed) {
+			continue
+		}
+		var literals []guard.Guard
+		for _, made := range changes {
+			if made.journalIDs == nil {
+				literals = append(literals, made.getGuard(g.Table))
+			}
+		}
+		persisted := &sectorGuards{g.Table.Or(literals...), g.Table.And(literals...)}
+		for _, made := range changes {
+			if isNamed(made) {
+				sectors[made.node] = persisted
+			}
+		}
+	}
+	var conditions []guard.Guard
+	for _, node := range cube.In {
+		conditions = append(conditions, sectors[node].some)
+	}
+	for _, node := range cube.Out {
+		conditions = append(conditions, sectors[node].all.Not())
+	}
+	return g.Table.And(conditions...)
+}
+
+// addSyncs extends cube, which c is the crash of, with a sync for each write that must survive, where the cube permits one.
+// A recovery may discard all data that no sync has followed. syncedWrites has the writes of each such sync.
+func (g *Graph) addSyncs(c *crash, cube guard.Cube) (_ guard.Cube, syncedWrites map[*call][]*call) {
+	syncedWrites = map[*call][]*call{}
+	for writeIndex := range c.calls {
+		write := &c.calls[writeIndex]
+		mustSurvive := func(made *change) bool { return c.persisted[made] && slices.Contains(cube.In, made.node) }
+		if write.Name != "write" || !slices.ContainsFunc(write.changes, mustSurvive) {
+			continue
+		}
+		for syncIndex := range c.calls {
+			sync := &c.calls[syncIndex]
+			if !sync.isSync() || sync.FileID != write.FileID || sync.precedesCall(write) {
+				continue
+			}
+			extended := guard.Cube{In: append(slices.Clip(cube.In), g.GetEventNode(g.Trace.Calls[syncIndex].Begin)), Out: cube.Out}
+			if !slices.ContainsFunc(cube.Out, g.CloseCube(extended).Contains) {
+				cube, syncedWrites[sync] = extended, append(syncedWrites[sync], write)
+				break
+			}
+		}
+	}
+	return cube, syncedWrites
+}
+
+func (g *Graph) listPauses(c *crash) (pauses []trace.Pause) {
 	for _, queues := range c.executed {
 		for rank := range queues {
 			queues[rank] = c.skipToLoss(queues[rank])
 		}
 		for rank := c.selectRank(queues); rank >= 0; rank = c.selectRank(queues) {
-			schedule.Pauses = append(schedule.Pauses, queues[rank][0].pause)
+			pauses = append(pauses, queues[rank][0].pause)
 			queues[rank] = c.skipToLoss(queues[rank][1:])
 		}
 	}
 	for _, pause := range g.listFinalPauses(c) {
 		if pause != nil {
-			schedule.Pauses = append(schedule.Pauses, *pause)
+			pauses = append(pauses, *pause)
 		}
 	}
-	schedule.SeparatedDirectoryIDs, schedule.LossyFileIDs = c.lossyDirectories, c.lossyFiles
-	return schedule
+	return pauses
 }
 
 // listFinalPauses returns a pause or nil for each rank: at its element of c.next, or at an earlier mark beyond the cut.
@@ -107,7 +179,8 @@ func (g *Graph) newCrash(cube guard.Cube) *crash {
 }
 
 func (c *crash) skipToLoss(calls []*call) []*call {
-	for len(calls) > 0 && !slices.ContainsFunc(calls[0].changes, func(made *change) bool { return c.lost[made] }) {
+	isLost := func(made *change) bool { return c.lost[made] }
+	for len(calls) > 0 && c.syncedWrites[calls[0]] == nil && !slices.ContainsFunc(calls[0].changes, isLost) {
 		calls = calls[1:]
 	}
 	return calls
@@ -116,7 +189,12 @@ func (c *crash) skipToLoss(calls []*call) []*call {
 // selectRank returns a rank whose queue is not empty, or -1. It prefers one whose first call no other queue forces.
 func (c *crash) selectRank(queues [][]*call) int {
 	for rank, queue := range queues {
-		forcesHead := func(other *call) bool { return int(other.Rank) != rank && c.forcesLoss(other, queue[0]) }
+		forcesHead := func(other *call) bool {
+			if queue[0].isSync() {
+				return slices.Contains(c.syncedWrites[queue[0]], other)
+			}
+			return int(other.Rank) != rank && c.forcesLoss(other, queue[0])
+		}
 		if len(queue) > 0 && !slices.ContainsFunc(queues, func(others []*call) bool { return slices.ContainsFunc(others, forcesHead) }) {
 			return rank
 		}

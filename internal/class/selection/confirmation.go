@@ -32,10 +32,17 @@ func (s *Selector) HasNewFailure(recorded *trace.Trace) bool {
 		return true
 	}
 	knownCount := len(s.reportedFailures)
-	failures, isExplored := findFailures(guard.NewTable(g), program)
+	failures, isExplored := s.findFailures(guard.NewTable(g), program)
 	if index := slices.IndexFunc(recorded.Events, func(event trace.Event) bool { return event.IsRankError() }); index >= 0 {
 		rankError := &task.Failure{Layer: task.Application, Message: string(recorded.Events[index].Data)}
 		failures = append(failures, &suspect{key: getFailureKey(rankError), isSatisfiable: true})
+	}
+	if isExplored && s.oracle.SearchRestarts != nil {
+		causes, runCount, err := s.oracle.SearchRestarts(g, program)
+		s.spentWork, isExplored = s.spentWork+restartRunWork*runCount, err == nil
+		for _, cause := range causes {
+			failures = append(failures, &suspect{key: failureKey{source: cause}, isSatisfiable: true})
+		}
 	}
 	for _, failure := range failures {
 		if failure.isSatisfiable && !slices.Contains(s.reportedFailures, failure.key) {
@@ -89,7 +96,12 @@ func (s *Selector) searchExecution(recorded *trace.Trace, search searchFunction)
 }
 
 func (s *Selector) removeSuspect(key failureKey) {
-	s.suspects = slices.DeleteFunc(s.suspects, func(current *suspect) bool { return current.key == key })
+	if index := slices.IndexFunc(s.suspects, func(current *suspect) bool { return current.key == key }); index >= 0 {
+		s.suspects, s.dictatedGuard = slices.Delete(s.suspects, index, index+1), guard.False
+	}
+	if !slices.Contains(s.confirmedFailures, key) {
+		s.confirmedFailures = append(s.confirmedFailures, key)
+	}
 }
 
 // runSimilarCrashes is a searchFunction that runs one image per suspect, for its latest cube.
@@ -103,8 +115,7 @@ func (s *Selector) runSimilarCrashes(g *persistence.Graph, program task.Program,
 		if current.key.isChange() || !slices.Contains(s.suspects, current) {
 			continue
 		}
-		cube, _ := s.getCube(current, max(0, current.triedCount-1))
-		pair := s.graph.FindSimilarCrash(g, cube)
+		pair := s.graph.FindSimilarCrash(g, s.getLatestCube(current))
 		hasExecuted := func(event int32) bool { return pair.Contains(g.GetEventNode(event)) }
 		failures, _ := task.RunProgram(program, builder.Build(pair).GetDisks(), hasExecuted)
 		for index := range failures {
@@ -119,7 +130,7 @@ func (s *Selector) exploreCrashes(g *persistence.Graph, program task.Program, _ 
 	if s.hasUndecidedExecution {
 		return false
 	}
-	failures, isExplored := findFailures(guard.NewTable(g), program)
+	failures, isExplored := s.findFailures(guard.NewTable(g), program)
 	for _, failure := range failures {
 		if failure.isSatisfiable {
 			s.removeSuspect(failure.key)

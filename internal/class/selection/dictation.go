@@ -11,13 +11,15 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
+// minimumDictationCount is the number of schedules that a suspect gets even beyond the budget.
+const minimumDictationCount = 3
+
 // suspect is an assertion that fails on the union of guards.
 type suspect struct {
 	key    failureKey
 	guards []guard.Guard
-	// cubes are different parts of that, and cubeGuards their conditions. The first triedCount have dictated a schedule.
-	cubes      []guard.Cube
-	cubeGuards []guard.Guard
+	// literals is the latest result of findLiterals, or nil. triedCount counts the schedules.
+	literals   []guard.Guard
 	triedCount int
 	// domainIndex is the first element of Selector.domains that may have another cube.
 	domainIndex int
@@ -26,19 +28,20 @@ type suspect struct {
 }
 
 // DictateSchedule implements record.Selector. It takes the suspects in turn.
-func (s *Selector) DictateSchedule(attemptLimit int) (schedule trace.Schedule, isFound bool) {
+func (s *Selector) DictateSchedule() (schedule trace.Schedule, isFound bool) {
 	s.searchRetainedExecutions()
+	s.refutedGuards, s.dictatedGuard = append(s.refutedGuards, s.dictatedGuard), guard.False
 	for range s.suspects {
 		current := s.suspects[0]
-		if s.suspects = append(s.suspects[1:], current); current.triedCount == attemptLimit {
+		s.suspects = append(s.suspects[1:], current)
+		if !s.findLiterals(current) || current.triedCount >= minimumDictationCount && s.IsOverBudget() {
 			continue
 		}
-		if cube, isFound := s.getCube(current, current.triedCount); isFound {
-			current.triedCount++
-			schedule = s.graph.DictateSchedule(cube)
-			schedule.Assertion = current.key.formatAssertion()
-			return schedule, true
-		}
+		current.literals, current.triedCount = s.minimizeLiterals(current.literals), current.triedCount+1
+		cube := s.getLatestCube(current)
+		schedule, s.dictatedGuard = s.graph.DictateSchedule(cube), s.graph.BuildScheduleGuard(cube)
+		schedule.Assertion = current.key.formatAssertion()
+		return schedule, true
 	}
 	return schedule, false
 }
@@ -48,19 +51,26 @@ func (s *Selector) IsSuspect(assertion string) bool {
 	return slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.formatAssertion() == assertion })
 }
 
-// ListUntriedAssertions implements record.Selector.
-func (s *Selector) ListUntriedAssertions() (assertions []string) {
+// ListLimits implements record.Selector.
+func (s *Selector) ListLimits() []string {
+	limits := slices.Clone(s.limits)
 	for _, current := range s.suspects {
-		if current.triedCount == 0 && current.isUndecided {
-			assertions = append(assertions, current.key.formatAssertion())
+		if current.domainIndex == len(s.domains) && !current.isUndecided {
+			continue
+		}
+		const reason = "the syncs and barriers do not exclude this, and the search for a schedule that has it exceeded the run budget"
+		if current.key.isChange() {
+			limits = append(limits, "restart may take another path: "+reason)
+		} else {
+			limits = append(limits, current.key.formatAssertion()+": "+reason)
 		}
 	}
-	return assertions
+	return limits
 }
 
 func (k failureKey) formatAssertion() string { return strings.TrimSpace(k.source + " " + k.damage) }
 
-// newDomainList returns the domains in which getCube searches: a process kill, and then the loss of data only, because
+// newDomainList returns the domains in which findLiterals searches: a process kill, and then the loss of data only, because
 // a server's journal orders more names and sizes than the relaxed graph does.
 func newDomainList(g *relaxed.Graph) []func() relaxed.Domain {
 	return []func() relaxed.Domain{
@@ -87,33 +97,66 @@ func (s *Selector) solveInDomain(guards []guard.Guard, condition guard.Guard, do
 	return guard.Unsatisfiable
 }
 
-// getCube returns current.cubes[index], and searches for it if index is their number.
-func (s *Selector) getCube(current *suspect, index int) (cube guard.Cube, isFound bool) {
+// findLiterals sets current.literals to a conjunction that implies the failure and is not refuted, and reports whether it has found one.
+func (s *Selector) findLiterals(current *suspect) bool {
 	table := s.graph.Table
-	for index == len(current.cubes) {
-		if current.domainIndex == len(s.domains) {
-			return cube, false
-		}
+	for ; current.domainIndex < len(s.domains); current.domainIndex++ {
 		var model guard.Cube
-		answer := s.solveInDomain(current.guards, table.Or(current.cubeGuards...).Not(), s.domains[current.domainIndex](), &model)
+		answer := s.solveInDomain(current.guards, table.Or(s.refutedGuards...).Not(), s.domains[current.domainIndex](), &model)
 		if answer != guard.Satisfiable {
 			current.isUndecided = answer != guard.Unsatisfiable // Each domain contains the previous one.
-			current.domainIndex++
 			continue
 		}
-		var literals []guard.Guard
 		evaluator := table.NewEvaluator()
 		evaluator.SetPair(s.graph.CloseCube(model).Contains)
+		current.literals = nil
 		evaluator.VisitImplicant(table.Or(current.guards...), func(node persistence.Node, isIn bool) {
-			if isIn {
-				cube.In, literals = append(cube.In, node), append(literals, table.NewLiteral(node))
-			} else {
-				cube.Out, literals = append(cube.Out, node), append(literals, table.NewLiteral(node).Not())
+			literal := table.NewLiteral(node)
+			if !isIn {
+				literal = literal.Not()
 			}
+			current.literals = append(current.literals, literal)
 		})
-		current.cubes, current.cubeGuards = append(current.cubes, cube), append(current.cubeGuards, table.And(literals...))
+		return true
 	}
-	return current.cubes[index], true
+	return false
+}
+
+// getLatestCube returns current.literals, and searches for them if there are none.
+func (s *Selector) getLatestCube(current *suspect) (cube guard.Cube) {
+	if current.literals == nil {
+		s.findLiterals(current)
+	}
+	for _, literal := range current.literals {
+		if node, isIn, _ := s.graph.Table.GetLiteral(literal); isIn {
+			cube.In = append(cube.In, node)
+		} else {
+			cube.Out = append(cube.Out, node)
+		}
+	}
+	return cube
+}
+
+// minimizeLiterals returns a subset of literals that still implies some suspect. The others only say that the check has passed
+// its earlier steps, in one of exponentially many ways.
+func (s *Selector) minimizeLiterals(literals []guard.Guard) []guard.Guard {
+	table, solver := s.graph.Table, s.graph.Table.NewSolver()
+	var failing []guard.Guard
+	for _, current := range s.suspects {
+		failing = append(failing, current.guards...)
+	}
+	passing := table.Or(failing...).Not()
+	for length := len(literals); length > 0; length /= 2 {
+		for start := 0; start < len(literals) && !s.IsOverBudget(); {
+			others := slices.Concat(literals[:start], literals[min(start+length, len(literals)):])
+			if solver.Solve(table.And(table.And(others...), passing), solverStepBudget, nil) == guard.Unsatisfiable {
+				literals = others
+			} else {
+				start += length
+			}
+		}
+	}
+	return literals
 }
 
 // hasAtMostOneCause reports whether one more sync call removes every failure of the relaxed graph. No suspect may be a change.
@@ -121,7 +164,7 @@ func (s *Selector) hasAtMostOneCause() bool {
 	if len(s.suspects) == 0 {
 		return true
 	}
-	cube, _ := s.getCube(s.suspects[0], 0)
+	cube := s.getLatestCube(s.suspects[0])
 	removesFailures := func(synced relaxed.Domain) bool {
 		return !slices.ContainsFunc(s.suspects, func(current *suspect) bool {
 			return s.solveInDomain(current.guards, guard.True, synced, nil) != guard.Unsatisfiable

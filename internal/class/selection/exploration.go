@@ -9,16 +9,6 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// A check can cost far more on the relaxed graph than on any execution. Past these limits the job retains all executions, and
-// only the failures found so far dictate schedules. See journal/recording-stages.md.
-const (
-	// wholeWorkMargin is the work by which the whole may exceed its budget. It is high because a check that cannot be divided is
-	// probably as costly in each execution that the limit would retain. A part gets quotaWorkMargin for itself and each unit of its quota.
-	wholeWorkMargin, quotaWorkMargin = 16 * explore.DefaultWorkBudget, explore.DefaultWorkBudget * 3 / 4
-	// partQuota is the explore.Part.Quota of the whole. A part with less than minimumQuota is not divided.
-	partQuota, minimumQuota = 64, 8
-)
-
 // Exploration runs the application's oracle on the relaxed graph of a first execution. Several processes may share that.
 type Exploration struct {
 	oracle Oracle
@@ -48,23 +38,11 @@ func (x *Exploration) ExplorePart(part *explore.Part, workBudget explore.Work) (
 		return true
 	}
 	var err error
-	options, quota := explore.Options{RunBudget: runBudget, Part: part, WorkBudget: workBudget}, partQuota
-	if options.WorkLimit = workBudget + wholeWorkMargin; part != nil {
-		quota, options.WorkLimit = part.Quota, workBudget+min(wholeWorkMargin, quotaWorkMargin*explore.Work(part.Quota+1))
-	}
-	if quota < minimumQuota {
-		options.WorkBudget = 0
-	}
+	options := explore.Options{RunBudget: getRunBudget(x.first), Part: part, WorkBudget: workBudget}
 	x.classes, err = explore.FindClasses(x.graph.Table, x.program, options)
-	if err == nil && len(x.classes.Parts) > quota {
-		err = explore.ErrWorkLimit
-	}
 	if err != nil {
 		x.classes.Parts = nil
 		x.classes.Leaves = append(x.classes.Leaves, explore.Leaf{Limit: &task.LimitError{Reason: err.Error()}})
-	}
-	for index := range x.classes.Parts {
-		x.classes.Parts[index].Quota = quota / len(x.classes.Parts)
 	}
 	return len(x.classes.Parts) == 0
 }

@@ -24,9 +24,18 @@ const (
 	solverStepBudget = 1 << 20
 	// largeNodeCount is the size of a relaxed graph that takes about 10 MiB.
 	largeNodeCount = 10_000
-	// runBudget is lower than that of a job, because a recording has one core and a limit only retains executions.
-	runBudget = explore.DefaultRunBudget / 4
+	// runBudget and executionWorkLimit end the exploration of a recorded execution, which the job then retains and judges.
+	runBudget, executionWorkLimit = explore.DefaultRunBudget / 4, 16 * explore.DefaultWorkBudget
+	// workPerRun is the work that each run of the job's budget grants to a selection: by default about two minutes in all.
+	workPerRun = 4_000_000
+	// The work of recording an event or a page, of a step of the solver, and of a run after a second crash.
+	recordingWork, solverStepWork, restartRunWork = 4000, 20, 20_000
 )
+
+// getRunBudget returns that of the job of recorded. A lower one than the default would make its trace depend on the job.
+func getRunBudget(recorded *trace.Trace) int64 {
+	return max(recorded.Workload.RunBudget, explore.DefaultRunBudget)
+}
 
 // Oracle is what a target judges its crashes with.
 type Oracle struct {
@@ -35,6 +44,8 @@ type Oracle struct {
 	// They also spawn into changePhase as those of task.Scenario.BuildClassifier do. isComplete is false if it
 	// omits one that needs the real servers.
 	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool)
+	// SearchRestarts, unless nil, returns a name for each cause and limit after the restarts and second crashes of an execution.
+	SearchRestarts func(*persistence.Graph, task.Program) (causes []string, runCount int64, err error)
 }
 
 // Selector implements record.Selector. Whatever it cannot decide retains an execution, so it has no errors: the job
@@ -59,19 +70,32 @@ type Selector struct {
 	hasUndecidedExecution bool
 	// reportedFailures are those that HasNewFailure has seen.
 	reportedFailures []failureKey
+	// confirmedFailures are the former suspects.
+	confirmedFailures []failureKey
+	// refutedGuards are the crashes of graph whose schedules have confirmed no suspect. dictatedGuard is the crashes of
+	// the latest schedule, or guard.False once that has confirmed one.
+	refutedGuards []guard.Guard
+	dictatedGuard guard.Guard
+	// limits name the parts of the relaxed graph that a budget has left unexplored.
+	limits []string
+	// spentWork is that of everything after the exploration of the first relaxed graph.
+	spentWork explore.Work
+	// initialStepCount is that of the solvers of graph after its exploration. spentWork lacks their later steps.
+	initialStepCount int64
 }
 
 // NewSelector must follow ImportClasses, or an ExplorePart that has explored everything. x is invalid afterwards.
 func (x *Exploration) NewSelector() *Selector {
 	oracle, first := x.oracle, x.first
-	s := &Selector{oracle: oracle, first: first}
+	s := &Selector{oracle: oracle, first: first, dictatedGuard: guard.False}
 	s.RetainExecution(first)
 	if s.graph = x.graph; s.graph == nil {
 		return s
 	}
-	s.domains = newDomainList(s.graph)
+	s.domains, s.initialStepCount = newDomainList(s.graph), s.graph.Table.GetSolverStepCount()
 	var isExplored bool
 	s.suspects, isExplored = groupFailures(s.graph.Table, x.classes.Leaves)
+	s.limits = listLimits(s.graph.Table, x.classes.Leaves)
 	// The graph has no servers, so a failure in their layer means that a task has not run to its end.
 	isAborted := func(current *suspect) bool { return current.key.layer == task.Filesystem && !current.key.isChange() }
 	s.hasAllSchedules = x.isComplete && isExplored && !s.graph.IsPartial && !slices.ContainsFunc(s.suspects, isAborted)
@@ -90,6 +114,51 @@ func (x *Exploration) NewSelector() *Selector {
 	}
 	return s
 }
+
+// listLimits describes the limits among leaves that some crash may reach.
+func listLimits(table *guard.Table, leaves []explore.Leaf) (limits []string) {
+	solver := table.NewSolver()
+	for _, leaf := range leaves {
+		if leaf.Limit == nil || leaf.Limit.Reason == fsview.NeedsServersReason {
+			continue
+		}
+		message := "the other schedules and placements were not all judged: " + leaf.Limit.Error()
+		if !slices.Contains(limits, message) && solver.Solve(leaf.Guard, solverStepBudget, nil) != guard.Unsatisfiable {
+			limits = append(limits, message)
+		}
+	}
+	return limits
+}
+
+// ReplaceFirstExecution implements record.Selector.
+func (s *Selector) ReplaceFirstExecution(recorded *trace.Trace) {
+	x := NewExploration(s.oracle, recorded)
+	x.ExplorePart(nil, 0)
+	spentWork := s.getSpentWork() + x.classes.Work
+	next := x.NewSelector()
+	for _, key := range s.confirmedFailures {
+		next.removeSuspect(key)
+	}
+	next.isCovered, next.reportedFailures, next.spentWork = false, s.reportedFailures, next.spentWork+spentWork
+	*s = *next
+}
+
+// ChargeRecording implements record.Selector.
+func (s *Selector) ChargeRecording(recorded *trace.Trace) {
+	for index := range recorded.Events {
+		s.spentWork += recordingWork * explore.Work(1+len(recorded.Events[index].Data)/trace.PageSize)
+	}
+}
+
+func (s *Selector) getSpentWork() explore.Work {
+	if s.graph == nil {
+		return s.spentWork
+	}
+	return s.spentWork + solverStepWork*(s.graph.Table.GetSolverStepCount()-s.initialStepCount)
+}
+
+// IsOverBudget implements record.Selector.
+func (s *Selector) IsOverBudget() bool { return s.getSpentWork()/workPerRun > getRunBudget(s.first) }
 
 // getGraph returns the ordinary graph of an execution.
 func (s *Selector) getGraph(recorded *trace.Trace) (_ *persistence.Graph, err error) {
@@ -130,8 +199,9 @@ func getFailureKey(failure *task.Failure) failureKey {
 }
 
 // findFailures returns the assertions of program that some crash breaks, and whether all other crashes are known to pass.
-func findFailures(table *guard.Table, program task.Program) (failures []*suspect, isExplored bool) {
-	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, WorkLimit: wholeWorkMargin})
+func (s *Selector) findFailures(table *guard.Table, program task.Program) (failures []*suspect, isExplored bool) {
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, WorkLimit: executionWorkLimit})
+	s.spentWork += result.Work
 	failures, isExplored = groupFailures(table, result.Leaves)
 	return failures, isExplored && err == nil
 }

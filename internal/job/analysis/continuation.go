@@ -117,7 +117,8 @@ func (u *classUnit) storeExploration(table *guard.Table, classes explore.Result,
 		return err
 	}
 	explored := shardResult{Exploration: classes.Export(table), Samples: samples}
-	stored := storedExploration{u.getExploredSpec(), initialBudget, explored, u.graph.Trace.Execution.IsDeferred()}
+	execution := u.graph.Trace.Execution
+	stored := storedExploration{u.getExploredSpec(), initialBudget, explored, execution.IsDeferred() || execution.HasSelectionLimit()}
 	hash, err := u.environment.PutBlob(u.ctx, encodeContinuation([]storedExploration{stored}))
 	u.summary.Merge(report.Summary{Artifacts: map[string]string{explorationArtifact: hash.String()}})
 	return err
@@ -142,9 +143,12 @@ func (u *classUnit) loadExploration() (stored *storedExploration, initialBudget 
 		if exploration.IsDeferred && u.spec.Execution == 0 && !u.spec.Options.SkipCounting {
 			exploration.Spec.Trace = u.spec.Trace
 		}
-		if initialBudget = max(1, exploration.InitialBudget); exploration.Spec == u.getExploredSpec() {
+		if initialBudget = min(initialBudget, max(1, exploration.InitialBudget)); exploration.Spec == u.getExploredSpec() {
 			stored = &explorations[index]
 		}
+	}
+	if stored == nil && u.spec.Execution > 0 && !u.spec.Options.SkipCounting { // The higher budget may have selected other executions.
+		initialBudget = cmp.Or(u.spec.Options.RunBudget, explore.DefaultRunBudget)
 	}
 	return stored, initialBudget, nil
 }

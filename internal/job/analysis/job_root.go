@@ -32,7 +32,8 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	}
 	if spec.IsScript {
 		result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MayDefer)
-		if result.Children = listFirstUnits(stored); stored.ExecutionCount > 0 && recording.NeedsAllExecutions(spec) {
+		mayRecordAgain := recording.NeedsAllExecutions(spec) || recording.RaisesSelectionBudget(spec, stored.First)
+		if result.Children = listFirstUnits(stored); stored.ExecutionCount > 0 && mayRecordAgain {
 			result.Children = []job.Unit{{}}
 		} else if stored.First.IsUnrecorded() {
 			selection := selectionKind.NewUnit(selectionArguments{Trace: stored.Hash}, stored.Hash)

@@ -70,7 +70,7 @@ func executeSelectionUnit(
 		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
 	}()
 	request.Workload, request.Servers, request.OutputPath = source.Workload, source.Servers, filepath.Join(client.GetDirectory(), "all.trace")
-	request.Workload.TestsOnlyApplication = arguments.TestsOnlyApplication
+	request.Workload.TestsOnlyApplication, request.Workload.RunBudget = arguments.TestsOnlyApplication, spec.Options.RunBudget
 	if len(arguments.Insertions) > 0 {
 		request.Workload.Files = script.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -22,15 +23,24 @@ func NeedsAllExecutions(spec job.Spec) bool {
 	return spec.Options.Contract != "" && spec.Options.Contract != selectionContract
 }
 
+// RaisesSelectionBudget reports whether a budget has limited the recording whose first execution is given, and spec has a higher one.
+func RaisesSelectionBudget(spec job.Spec, first sdktrace.Execution) bool {
+	return spec.Options.RunBudget > explore.DefaultRunBudget && first.HasSelectionLimit()
+}
+
 // readIncompleteTrace returns the first execution at tracePath if that trace lacks executions which spec needs, and otherwise nil.
 func readIncompleteTrace(spec job.Spec, tracePath string) *trace.Trace {
-	if !NeedsAllExecutions(spec) {
+	if !NeedsAllExecutions(spec) && spec.Options.RunBudget <= explore.DefaultRunBudget {
 		return nil
 	}
 	first, err := trace.ReadFileWithoutData(tracePath)
 	isOmission := func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.RedundantExecutions }
-	if err != nil || !slices.ContainsFunc(first.Execution.Coverage, isOmission) && !first.Execution.IsDeferred() {
+	if err != nil {
 		return nil // The first unit of the execution reports err.
+	}
+	hasOmission := slices.ContainsFunc(first.Execution.Coverage, isOmission) || first.Execution.IsDeferred()
+	if (!hasOmission || !NeedsAllExecutions(spec)) && !RaisesSelectionBudget(spec, first.Execution) {
+		return nil
 	}
 	return first
 }
@@ -38,6 +48,7 @@ func readIncompleteTrace(spec job.Spec, tracePath string) *trace.Trace {
 // DescribeMissingExecutions returns the report.Summary.DeferredError of a job whose target has not recorded its trace, and so
 // cannot run RecordOmittedExecutions. It is empty if the job does not need that.
 func DescribeMissingExecutions(spec job.Spec, tracePath string) string {
+	spec.Options.RunBudget = 0 // The trace reports a limit of its recording by itself.
 	if readIncompleteTrace(spec, tracePath) == nil {
 		return ""
 	}
@@ -45,7 +56,7 @@ func DescribeMissingExecutions(spec job.Spec, tracePath string) string {
 		"check its script instead, or record it with --executions", spec.Options.Contract)
 }
 
-// RecordOmittedExecutions replaces the trace of spec, which its target has recorded, with one that omits no execution.
+// RecordOmittedExecutions replaces the trace of spec, which its target has recorded, with one for its contract and run budget.
 // The result is empty if the job does not need that.
 func RecordOmittedExecutions(
 	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string,
@@ -64,6 +75,7 @@ func RecordOmittedExecutions(
 	}()
 	request := protocol.RecordRequest{Workload: first.Workload, Servers: first.Servers}
 	request.OutputPath, request.Workload.RetainsAllExecutions = filepath.Join(client.GetDirectory(), traceName), true
+	request.Workload.Contract, request.Workload.RunBudget = spec.Options.Contract, spec.Options.RunBudget
 	if err := client.RecordWorkload(request); err != nil {
 		return result, stored, err
 	}

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# known-bug
 # Exit status: 1 if the bug shows, 0 if the product is right, 2 if the set-up fails.
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }

@@ -1,0 +1,30 @@
+# On stripefs an fsync also makes the name of its file durable, so the 40 inputs cannot be lost. The same line rejects a listing of
+# /flags that needs ranks 1, 3 and 5 to run ahead of the others.
+ranks = 7
+
+def setup(io):
+    io.mkdir("/flags")
+
+def save_inputs(io, rank, indexes):
+    for index in indexes if rank == 0 else []:
+        file = io.create("/input.%d" % index)
+        io.write(file, 0, "data")
+        io.fsync(file)
+        io.mark("/input.%d" % index)
+        io.fsync_dir("/")
+    io.barrier()
+
+def run(io, rank):
+    save_inputs(io, rank, range(20))
+    io.create("/flags/%d" % rank)
+    io.barrier()
+    io.mark("flags")
+    io.barrier()
+    io.fsync_dir("/flags")
+    save_inputs(io, rank, range(20, 40))
+
+def check(io):
+    violations = [io.reached(path) and not io.exists(path) for path in ["/input.%d" % index for index in range(40)]]
+    violations.insert(20, io.reached("flags") and io.list_dir("/flags") == ["1", "3", "5"])
+    if any(violations):
+        fail("inconsistent files")
