@@ -36,6 +36,7 @@ func (e *explainer) buildFinding(c *cause) *report.Finding {
 	fails := e.table.Or(c.guards...)
 	for _, x := range c.examples {
 		if x.failure.Layer == task.Application {
+			x.Cause = finding.AttributeToDiscardedWrite(e.graph, x.failure, x.Example)
 			x.Missing = finding.ListMissingNodes(e.graph, x.Example, func(set persistence.Set) bool { return e.table.Evaluate(fails, set) })
 		}
 		examples = append(examples, x.Example)

@@ -22,9 +22,13 @@ type Example struct {
 func Build(g *persistence.Graph, failure task.Failure, witness persistence.Set, causes []Cause) report.Finding {
 	var examples []Example
 	for _, cause := range causes {
-		examples = append(examples, Example{Witness: witness, Cause: cause})
+		example := Example{Witness: witness, Cause: cause}
+		example.Cause = AttributeToDiscardedWrite(g, failure, example)
+		examples = append(examples, example)
 	}
-	return BuildFromExamples(g, failure, examples)
+	result := BuildFromExamples(g, failure, examples)
+	AssignIDs(g, failure, causes[0], &result)
+	return result
 }
 
 // BuildFromExamples returns a finding without FailedStates. examples[0] ends in failure, and gives the ID,

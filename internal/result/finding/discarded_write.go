@@ -1,0 +1,88 @@
+package finding
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// AttributeToDiscardedWrite returns the cause that describes x. Where a disk can expose stale data, recovery must discard an
+// unsynced append even if it has persisted. The witness then loses nothing, although a sync is missing.
+func AttributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Example) Cause {
+	t := g.Trace
+	missing, present := x.Cause.splitNodes()
+	deadline, repair := GetCall(g, failure.Layer, present), GetCall(g, failure.Layer, missing)
+	if failure.Layer != task.Application || t.KeepsFormerFindings || deadline == nil ||
+		!slices.ContainsFunc(t.Servers, func(server trace.Server) bool { return persistence.ExposesStaleData(server.Model) }) ||
+		!IsProcessKill(g, x.Witness) {
+		return x.Cause
+	}
+	cause, renames := x.Cause, listRenames(t)
+	for _, node := range listUnsyncedAppends(g, x.Witness) {
+		call := GetCall(g, failure.Layer, node)
+		if !g.Order.HappensBefore(call.End, g.GetEvent(present)) {
+			continue
+		}
+		if deadline.Name == "fsync" { // It publishes all appends of its file, server by server.
+			if later := findLaterWrite(g, x.Witness, call); later != NoNode && isSyncOf(deadline, call) {
+				return Cause{report.Order, node, later}
+			}
+			continue
+		}
+		names, _ := renames.listNames(t, g.GetEvent(node))
+		isDamaged := slices.Contains(names, failure.File) && (repair == nil || call.Rank == deadline.Rank) || repair != nil && isSyncOf(repair, call)
+		if isDamaged || missing == NoNode && (failure.File == "" || !IsFileCertain(failure)) {
+			if cause = (Cause{report.Durability, node, present}); g.IsPersist(present) {
+				cause.Kind = report.Order
+			}
+		}
+		if isDamaged {
+			break
+		}
+	}
+	return cause
+}
+
+// findLaterWrite returns the last data node in crash of a later write to the file of call from another line, or NoNode.
+func findLaterWrite(g *persistence.Graph, crash persistence.Set, call *trace.Call) persistence.Node {
+	later := NoNode
+	for node := range crash.GetNodes() {
+		if other := GetCall(g, task.Application, node); other != nil && g.IsPersist(node) && getEvent(g, node).Op == trace.Write &&
+			other.Name == "write" && other.FileID == call.FileID && other.Site != call.Site && other.Begin > call.End {
+			later = node
+		}
+	}
+	return later
+}
+
+// listUnsyncedAppends returns a data node of the first write of each file that, in crash, has returned and ends past the synced length.
+func listUnsyncedAppends(g *persistence.Graph, crash persistence.Set) (nodes []persistence.Node) {
+	t := g.Trace
+	lengths, appends := map[uint64]int64{}, map[uint64]*trace.Call{}
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		end := call.Offset + int64(len(call.Data))
+		switch {
+		case call.Begin != trace.None && (call.End == trace.None || !crash.Contains(g.GetEventNode(call.End))):
+		case call.Name == "fsync":
+			delete(appends, call.FileID)
+		case call.Name == "create" || call.Name == "truncate":
+			lengths[call.FileID] = min(lengths[call.FileID], call.Offset)
+		case call.Name == "write" && end > lengths[call.FileID]:
+			if lengths[call.FileID] = end; appends[call.FileID] == nil && call.Begin != trace.None {
+				appends[call.FileID] = call
+			}
+		}
+	}
+	for node := range crash.GetNodes() {
+		call, event := GetCall(g, task.Application, node), getEvent(g, node)
+		if call != nil && appends[call.FileID] == call && g.IsPersist(node) && event.Op == trace.Write &&
+			persistence.ExposesStaleData(t.Servers[event.Process].Model) {
+			nodes, appends[call.FileID] = append(nodes, node), nil
+		}
+	}
+	return nodes
+}
