@@ -185,12 +185,12 @@ func TestUseOfTimesAndBlockCountsIsSeen(t *testing.T) {
 	files := []image.File{{Path: "/disk", IsDirectory: true}, {Path: "/disk/a", Size: 1, Sectors: [][]byte{{1}}}}
 	const enterImage = python + "import shutil; os.chdir(sys.argv[1] + '/disk'); "
 	for program, expected := range map[string][2]bool{
-		shell + `ls -t "$1/disk"`:                                            {true, false},
-		shell + `stat -c %b "$1/disk/a"`:                                     {false, true},
-		shell + `ls -l "$1/disk"`:                                            {},
-		enterImage + "os.path.getmtime('a')":                                 {true, false},
-		enterImage + "os.stat('a').st_blocks":                                {false, true},
-		enterImage + "open('a').read(); import json; shutil.copy2('a', 'b')": {},
+		shell + `ls -t "$1/disk"`:             {true, false},
+		shell + `stat -c %b "$1/disk/a"`:      {false, true},
+		shell + `ls -l "$1/disk"`:             {},
+		enterImage + "os.path.getmtime('a')":  {true, false},
+		enterImage + "os.stat('a').st_blocks": {false, true},
+		enterImage + "open('a').read(); import filecmp; filecmp.cmp('a', shutil.copy2('a', 'b'))": {},
 	} {
 		launcher := sandbox.Launcher{ScratchDirectory: t.TempDir()}
 		runner := testutil.RequireValue(StartForking(t.Context(), launcher, []byte(program), launcher.ScratchDirectory))(t)

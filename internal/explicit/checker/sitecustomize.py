@@ -54,12 +54,14 @@ class SearchReporter:
 
 
 def report_field_use(name: str, path: str) -> None:
-    """Makes each use of the field name of a status look up path. Importers and copying functions only pass times on."""
+    """Makes each use of the field name of a status look up path. Installed libraries mostly pass the fields on, so they are exempt."""
     field = getattr(os.stat_result, name)
-    passing_packages = ("importlib", "_frozen_importlib_external", "zipimport", "linecache", "shutil")
 
     def get_field(status):
-        if sys._getframe(1).f_globals.get("__name__", "").partition(".")[0] not in passing_packages:
+        frame = sys._getframe(1)
+        if frame.f_globals.get("__name__") == "genericpath":
+            frame = frame.f_back or frame
+        if not frame.f_code.co_filename.startswith("<frozen") and "/python3" not in frame.f_code.co_filename:
             os.access(path, os.F_OK)
         return field.__get__(status)
 

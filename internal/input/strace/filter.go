@@ -85,16 +85,31 @@ func (f *filterRun) listInputLines() (lines []filterLine) {
 	return lines
 }
 
+// selectInputLines returns the inputs that equal a printed line, or else those that a printed line ends with.
+func selectInputLines(inputs, printed []filterLine) []filterLine {
+	const maxPrefixLength = 256
+	isPrinted := map[string]bool{}
+	for _, line := range inputs {
+		isPrinted[string(line.text)] = false
+	}
+	for _, line := range printed {
+		for start := range min(max(len(line.text)-1, 1), maxPrefixLength) {
+			if _, isInput := isPrinted[string(line.text[start:])]; isInput {
+				isPrinted[string(line.text[start:])] = true
+				break
+			}
+		}
+	}
+	return slices.DeleteFunc(inputs, func(line filterLine) bool { return !isPrinted[string(line.text)] })
+}
+
 // listFilterSources returns the call that each printed line of f comes from, or nil for one that stays with the filter.
 func (o *outputTracker) listFilterSources(f *filterRun) []*call {
 	var printed []filterLine
 	for _, write := range f.prints {
 		printed = appendLines(printed, write.call.getWrittenBytes(), func(int) filterLine { return filterLine{readIndex: write.readIndex} })
 	}
-	inputs, isPrinted := f.listInputLines(), map[string]bool{}
-	for _, line := range printed {
-		isPrinted[string(line.text)] = true
-	}
+	inputs := f.listInputLines()
 	for index, line := range inputs {
 		if !line.source.call.thread.process.isLauncher {
 			continue
@@ -104,8 +119,9 @@ func (o *outputTracker) listFilterSources(f *filterRun) []*call {
 			inputs[index].source = streamWrite{call: writer, clock: writer.sentClock}
 		}
 	}
-	if len(inputs) > len(printed) {
-		inputs = slices.DeleteFunc(inputs, func(line filterLine) bool { return !isPrinted[string(line.text)] })
+	isSelection := len(inputs) > len(printed)
+	if isSelection {
+		inputs = selectInputLines(inputs, printed)
 	}
 	if !slices.EqualFunc(inputs, printed, func(a, b filterLine) bool { return a.readIndex == b.readIndex }) {
 		return nil
@@ -115,7 +131,7 @@ func (o *outputTracker) listFilterSources(f *filterRun) []*call {
 		readClock = joinClocks(line.source.clock, readClock)
 		// A line without the text of its source may depend on the earlier ones, as a count does.
 		waitClock := readClock
-		if bytes.Contains(printed[index].text, bytes.TrimSpace(line.text)) {
+		if text := printed[index].text; bytes.Equal(text, line.text) || !isSelection && bytes.Contains(text, bytes.TrimSpace(line.text)) {
 			waitClock = f.startClock
 		}
 		if !slices.Clone(line.source.clock).mergeClock(waitClock) {

@@ -176,6 +176,7 @@ func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 	oneWriter, twoWriters := fmt.Sprintf(log, 2), fmt.Sprintf(log, 3)
 	requireHistoryCalls(t, oneWriter+formatPrint("1")+formatPrint("2")+end, "0:mark(1\n)[] 0:mkdir()[] 0:mark(2\n)[]")
 	requireHistoryCalls(t, oneWriter+formatPrint("a")+end, "0:mark(a\n)[] 0:mkdir()[]")
+	requireHistoryCalls(t, oneWriter+formatPrint("#1:a")+end, "0:mark(#1:a\n)[] 0:mkdir()[]")
 	requireHistoryCalls(t, oneWriter+formatPrint("all")+end, "0:mkdir()[] 1:mark(all\n)[0]")
 	requireHistoryCalls(t, oneWriter+end+formatPrint("a")+formatPrint("b"), "0:mkdir()[] 1:mark(a\n)[0] 1:mark(b\n)[]")
 	requireHistoryCalls(t, twoWriters+formatPrint(">a")+formatPrint(">b")+end, "0:mark(>a\n)[] 0:mkdir()[] 1:mark(>b\n)[]")
