@@ -85,10 +85,14 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 		s.config.Logger.Error("blob garbage collection failed", "error", err)
 	}
 	scrubFailures := s.scrubCopies(ctx, live.Hashes, maximumAge)
-	responsiveNodes := slices.Collect(maps.Keys(s.CollectStatuses(ctx, 0)))
+	statuses := s.CollectStatuses(ctx, 0)
+	responsiveNodes := slices.Collect(maps.Keys(statuses))
 	s.repair.finishRound(scannedAt, slices.Concat(s.repairCopies(ctx, isLive, responsiveNodes), baseFailures, scrubFailures))
 	if maximumAge == 0 && ctx.Err() == nil {
 		s.repair.finishVerification()
+	}
+	if err := s.fetchSubstituteCopies(ctx, isLive, statuses); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("a blob that another node lacks was not copied", "error", err)
 	}
 	if err := s.removeSurplusCopies(ctx, isLive, responsiveNodes, scannedAt); err != nil {
 		s.config.Logger.Error("the removal of surplus blob copies failed", "error", err)

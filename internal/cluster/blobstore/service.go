@@ -74,6 +74,8 @@ type Service struct {
 	restorations singleflight.Group
 	// scrubOffset is the position in the live blobs at which the next round of scrubbing starts.
 	scrubOffset int
+	// incompleteRoundCounts has the number of consecutive rounds in which each other node has lacked a part of its share.
+	incompleteRoundCounts map[string]int
 	// copySlots maps the address of a node to the *semaphore.Weighted of the large copies for it.
 	copySlots sync.Map
 	// configuredNodes maps the address of a node to the Credential.StorageNodes of its latest status.

@@ -34,10 +34,7 @@ func (s *Service) removeSurplusCopies(ctx context.Context, isLive map[digest.Has
 		if len(owners) < targetCopyCount || slices.Contains(owners, s.config.Address) {
 			continue
 		}
-		lacksCopy := func(owner string) bool {
-			hasCopy, err := s.client.getProbeQueue(owner).ProcessItem(ctx, probe{Hash: hash, abandoned: ctx.Done()})
-			return err != nil || !hasCopy
-		}
+		lacksCopy := func(owner string) bool { return !s.confirmsCopy(ctx, owner, hash) }
 		group.Go(func() error {
 			if slices.ContainsFunc(owners, lacksCopy) {
 				return nil
