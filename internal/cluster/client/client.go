@@ -19,7 +19,7 @@ import (
 const (
 	// DefaultRetryTimeout is the initial value of Client.RetryTimeout.
 	DefaultRetryTimeout = 30 * time.Second
-	// attemptTimeout bounds one attempt, beyond the time that a long poll asks for.
+	// attemptTimeout bounds the wait for each part of a response, beyond the time that a long poll asks for.
 	attemptTimeout = 20 * time.Second
 	// leaderResponseTimeout is how long the current coordinator may answer no call before the client asks
 	// the others who leads. It exceeds api.HeartbeatInterval, so healthy workers never ask.
@@ -135,19 +135,23 @@ func callMethod[Request, Response any](
 		current := c.route
 		c.mutex.Unlock()
 
-		attemptContext, cancel := context.WithTimeout(ctx, wait+attemptTimeout)
-		stopAborting := context.AfterFunc(current.ctx, cancel)
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		timer := time.AfterFunc(wait+attemptTimeout, func() { cancel(context.DeadlineExceeded) })
+		stopAborting := context.AfterFunc(current.ctx, func() { cancel(nil) })
 		c.probeWhileUnresponsive(attemptContext, current, func(isUnresponsive bool) {
 			// Probes are counted instead of time, so that a pause of this process ends no call.
 			if !isUnresponsive {
 				silence.Store(0)
 			} else if time.Duration(silence.Add(int64(probeInterval))) > silenceTimeout {
-				cancel()
+				cancel(nil)
 			}
 		})
-		response, err := method.Call(attemptContext, c.httpClient, current.address, request)
+		// On a slow link, the probes wait behind a large response.
+		httpClient := &http.Client{Transport: progressTransport{c.httpClient.Transport, func() { silence.Store(0); timer.Reset(attemptTimeout) }}}
+		response, err := method.Call(attemptContext, httpClient, current.address, request)
 		stopAborting()
-		cancel()
+		timer.Stop()
+		cancel(nil)
 
 		if err == nil {
 			c.mutex.Lock()

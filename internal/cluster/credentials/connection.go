@@ -7,13 +7,22 @@ import (
 	"time"
 )
 
-const handshakeTimeout = 10 * time.Second
+const (
+	handshakeTimeout  = 10 * time.Second
+	minimumFrameBytes = 16 << 10
+)
 
 // Timeouts configures the connections of a client. A connection that has received nothing for ReadIdle
 // and then misses a ping for Ping is closed, so that no request waits on a peer that lost power.
-type Timeouts struct{ Dial, ReadIdle, Ping, Idle time.Duration }
+type Timeouts struct {
+	Dial, ReadIdle, Ping, Idle time.Duration
+	// frameBytes is the size of an HTTP/2 frame, which must arrive whole within ReadIdle and Ping. Zero means minimumFrameBytes.
+	frameBytes int
+}
 
-var transferTimeouts = Timeouts{Dial: 5 * time.Second, ReadIdle: 10 * time.Second, Ping: 10 * time.Second, Idle: 5 * time.Minute}
+var transferTimeouts = Timeouts{
+	Dial: 5 * time.Second, ReadIdle: 10 * time.Second, Ping: 10 * time.Second, Idle: 5 * time.Minute, frameBytes: transferBufferBytes,
+}
 
 // NewServerTLS returns a configuration that accepts only clients with a certificate of this cluster.
 func (c *Credential) NewServerTLS() *tls.Config {
@@ -61,7 +70,7 @@ func (t Timeouts) newTransport(tlsConfig *tls.Config) *http.Transport {
 		// Without a limit each attempt on a slow peer starts another handshake, which slows it further.
 		MaxConnsPerHost: 1,
 		IdleConnTimeout: t.Idle,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: t.ReadIdle, PingTimeout: t.Ping, MaxReadFrameSize: transferBufferBytes},
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: t.ReadIdle, PingTimeout: t.Ping, MaxReadFrameSize: max(t.frameBytes, minimumFrameBytes)},
 	}
 }
 
