@@ -3,9 +3,9 @@
 - **Found by:** the independent test of the fixes to tracing.
 - **Symptom:** `program | sed s/^/rank:/` passed although the program prints `saved` before its sync.
 - **Cause:** a filter that reads late prints after all that it has read, and only exact copies were attributed to their writers.
-- **Fix:** a process that reads one stream to its end, and prints one line per line or a selection with at most a prefix before it reads on, is a filter. Its lines
-  belong to their sources. A line without the text of its source moves only if that source follows all earlier ones, since it may be a count.
-  A sync between the read and the print now ends both a filter and a forwarder.
-- **Rejected:** deciding per read, which takes a driver that prints after its second child for a filter.
-- **Still open:** a filter that both selects and changes lines (case `tracing/selecting-filter`).
-- **Test:** `TestFilteredLinesKeepTheirTimes`, case `tracing/filtered-output`.
+- **Failed first:** taking any process for a filter that prints one line per line. The independent test of that fix got false findings from a progress
+  counter, from `grep -B1`, and from a reader that waits through shared memory.
+- **Fix:** the command line identifies stateless uses of `sed`, `grep`, `tr`, `cut`, `ts`, `tee` and `cat`, whose lines belong to their sources. A sync
+  between the read and the print now ends both a filter and a forwarder.
+- **Still open:** other filters, such as `awk`, and one that both selects and rewrites lines (case `tracing/selecting-filter`).
+- **Test:** `TestFilteredLinesKeepTheirTimes`, `TestOnlyStatelessCommandsAreFilters`, case `tracing/filtered-output`.

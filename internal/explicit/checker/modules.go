@@ -36,7 +36,8 @@ func (r *Runner) rejectMissingModules(img *image.Image, output []byte, failed ru
 		}
 	}
 	if index := slices.IndexFunc(failed.SearchedModules, isRequired); index >= 0 {
-		return fmt.Errorf("%w: it needs the Python module %s: %s", job.ErrMissingProgram, failed.SearchedModules[index], failed.output)
+		const format = "%w: it needs the Python module %s (if it does not, remove the import): %s"
+		return fmt.Errorf(format, job.ErrMissingProgram, failed.SearchedModules[index], failed.output)
 	}
 	return nil
 }

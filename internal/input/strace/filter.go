@@ -2,11 +2,35 @@ package strace
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
+	"strings"
 )
 
-// A filter, such as sed or grep, reads one stream to its end, and prints at most one line for each before it reads on. It could
-// have read each line alone, so that line belongs to the write of its source, as with a forwarder.
+// A filter prints at most one line for each that it reads, whatever the other lines are. It could have read each line alone, so
+// the result belongs to the write of its source, as with a forwarder. System calls cannot tell it from a program that counts lines.
+
+// filterPattern matches the command line of a filter, with a newline after each argument.
+var filterPattern = func() *regexp.Regexp {
+	sedCommands := []string{"p", "d"}
+	for _, delimiter := range strings.Split("/|#,:@", "") {
+		sedCommands = append(sedCommands, strings.ReplaceAll(`s[~]((\\.|[^~\\\n])*[~]){2}[gpiI]*`, "~", delimiter))
+	}
+	sedScript := `( *(/[^/\n]*/!?)?(` + strings.Join(sedCommands, "|") + `);?)+`
+	return regexp.MustCompile(`^(cat\n|(cut|tee|tr|ts)\n(.*\n)*|[ef]?grep\n((-[EFGPaeivwx]+|--line-buffered|--color.*|[^-].*)\n)*|` +
+		`sed\n((-[Eenru]+|--unbuffered|` + sedScript + `)\n)*)$`)
+}()
+
+// isFilterCommand takes an execve of program whose argument vectorIndex is the command line.
+func (c *call) isFilterCommand(program string, vectorIndex int) bool {
+	lines := []string{program}
+	for index, text := range strings.Split(c.getArgument(vectorIndex), `"`) {
+		if argument := make([]byte, len(text)/escapeLength); index > 1 && index%2 == 1 && decodeEscapes(argument, text) {
+			lines = append(lines, string(argument))
+		}
+	}
+	return filterPattern.MatchString(strings.Join(lines, "\n") + "\n")
+}
 
 // filterRun holds the calls of a process since it began to read stream. It has waited for nothing else.
 type filterRun struct {
@@ -126,15 +150,9 @@ func (o *outputTracker) listFilterSources(f *filterRun) []*call {
 	if !slices.EqualFunc(inputs, printed, func(a, b filterLine) bool { return a.readIndex == b.readIndex }) {
 		return nil
 	}
-	sources, readClock := make([]*call, len(inputs)), slices.Clone(f.startClock)
+	sources := make([]*call, len(inputs))
 	for index, line := range inputs {
-		readClock = joinClocks(line.source.clock, readClock)
-		// A line without the text of its source may depend on the earlier ones, as a count does.
-		waitClock := readClock
-		if text := printed[index].text; bytes.Equal(text, line.text) || !isSelection && bytes.Contains(text, bytes.TrimSpace(line.text)) {
-			waitClock = f.startClock
-		}
-		if !slices.Clone(line.source.clock).mergeClock(waitClock) {
+		if !slices.Clone(line.source.clock).mergeClock(f.startClock) {
 			sources[index] = line.source.call
 		}
 	}

@@ -18,7 +18,7 @@ type relayState struct {
 	writes   []streamWrite
 	// waitClock is what the process has waited for apart from stream. readClock includes stream, but not what only poll has shown.
 	waitClock, readClock clock
-	// filter is nil unless the process may be a filter.
+	// filter is nil unless the process is a filter.
 	filter *filterRun
 }
 
@@ -69,7 +69,7 @@ func (o *outputTracker) observeRead(p *process, c *call, s *stream, length int64
 	}
 	if p.isLauncher {
 		o.addSources(r)
-	} else {
+	} else if p.isFilter {
 		o.observeFilterRead(r, c.getResult())
 	}
 }

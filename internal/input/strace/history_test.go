@@ -164,6 +164,7 @@ func TestParentThatWaitsForAnotherChildIsNoForwarder(t *testing.T) {
 func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 	const log = `1 fork() = 2
 1 fork() = 3
+1 execve("'/bin/sed'", ["'sed'", "'-n'", "'s|^|>|p'"], 0) = 0
 2 write(1<pipe:[2]>, "'a'\x0a", 2) = 2
 2 mkdir("'/d/x'", 0755) = 0
 %d write(1<pipe:[2]>, "'b'\x0a", 2) = 2
@@ -180,8 +181,19 @@ func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 	requireHistoryCalls(t, oneWriter+formatPrint("all")+end, "0:mkdir()[] 1:mark(all\n)[0]")
 	requireHistoryCalls(t, oneWriter+end+formatPrint("a")+formatPrint("b"), "0:mkdir()[] 1:mark(a\n)[0] 1:mark(b\n)[]")
 	requireHistoryCalls(t, twoWriters+formatPrint(">a")+formatPrint(">b")+end, "0:mark(>a\n)[] 0:mkdir()[] 1:mark(>b\n)[]")
-	counted := strings.Replace(twoWriters, "2 write", "2 mkdir(\"'/d/y'\", 0755) = 0\n2 write", 1) + formatPrint("1") + formatPrint("2") + end
-	requireHistoryCalls(t, counted, "0:mkdir()[] 0:mark(1\n)[] 0:mkdir()[] 1:mark(2\n)[1]")
+	counted := strings.Replace(oneWriter, "s|^|>|p", "=", 1) + formatPrint("1") + formatPrint("2") + end
+	requireHistoryCalls(t, counted, "0:mkdir()[] 1:mark(1\n)[0] 1:mark(2\n)[]")
 	const sync = "1 open(\"'/d'\", O_RDONLY) = 3<'/d'>\n1 fsync(3<'/d'>) = 0\n"
 	requireHistoryCalls(t, oneWriter+sync+formatPrint("a")+end, "0:mkdir()[] 1:fsync_dir()[0] 1:mark(a\n)[]")
+}
+
+func TestOnlyStatelessCommandsAreFilters(t *testing.T) {
+	for command, expected := range map[string]bool{
+		"grep -v x": true, "sed -u -e s/a\\/b/c/g;/x/d": true, "tr a b": true,
+		"grep -B1 OK": false, "sed N;s/a/b/": false, "sed 2d": false, "cat -n": false, "python3 save.py": false,
+	} {
+		if actual := filterPattern.MatchString(strings.ReplaceAll(command+" ", " ", "\n")); actual != expected {
+			t.Errorf("%q is a filter: %v, expected %v", command, actual, expected)
+		}
+	}
 }

@@ -27,6 +27,8 @@ type process struct {
 	// mpiCaller is nil until the process makes a profiled call.
 	mpiCaller *mpiCaller
 	relay     relayState
+	// isFilter is whether the command line matches filterPattern.
+	isFilter bool
 }
 
 // thread holds the state that clone either shares or copies.
@@ -121,7 +123,7 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 		p, wasLauncher := t.process, t.process.isLauncher
 		p.program, p.mappings, p.threadCount = path.Base(string(c.getBytes(pathIndex))), nil, 1
 		clear(p.signalHandlers)
-		p.isLauncher = launcherPattern.MatchString(p.program)
+		p.isLauncher, p.isFilter = launcherPattern.MatchString(p.program), c.isFilterCommand(p.program, pathIndex+1)
 		if wasLauncher && !p.isLauncher {
 			p.mpiRank = p
 		} else if p.isLauncher && !wasLauncher && p.mpiRank == nil {

@@ -1,0 +1,25 @@
+#!/bin/bash
+# An unused optional import must not remove the verdict of a program whose uncrashed run is damaged too.
+# requires: strace python3
+# known-bug
+work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+python3 -c 'import sys; print("#!" + sys.executable)' >check.py || exit 2
+cat >>check.py <<'END'
+import sys
+try:
+    import absent_progress_bar
+except ImportError:
+    absent_progress_bar = None
+sys.exit(open(sys.argv[1] + "/disk/file").read() not in ("old value", "new"))
+END
+sed s/absent_progress_bar/json/ check.py >control.py && chmod +x check.py control.py || exit 2
+check_job() {
+	rm -rf data && mkdir data && printf 'old value' >data/file || exit 2
+	crashcut trace --server disk=data --checker "$1" --output job.trace -- sh -c 'printf new 1<>data/file' || exit 2
+	crashcut check --quiet job.trace
+}
+check_job control.py
+[ $? = 1 ] || exit 2
+check_job check.py
+case $? in 1) exit 0 ;; 5) exit 1 ;; *) exit 2 ;; esac
