@@ -187,7 +187,7 @@ func TestUseOfTimesAndBlockCountsIsSeen(t *testing.T) {
 	for program, expected := range map[string][2]bool{
 		shell + `ls -t "$1/disk"`:             {true, false},
 		shell + `stat -c %b "$1/disk/a"`:      {false, true},
-		shell + `ls -l "$1/disk"`:             {},
+		shell + `cd "$1/disk"; ls -l; ls -s`:  {},
 		enterImage + "os.path.getmtime('a')":  {true, false},
 		enterImage + "os.stat('a').st_blocks": {false, true},
 		enterImage + "open('a').read(); import filecmp; filecmp.cmp('a', shutil.copy2('a', 'b'))": {},

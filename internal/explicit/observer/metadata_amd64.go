@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"time"
@@ -85,7 +86,9 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 		}
 		c.file.target.isStatusRead = true
 		if mask := c.getArgument(3); c.registers.Orig_rax == unix.SYS_STATX && mask&unix.STATX_UID == 0 { // Otherwise it asks for all fields.
-			c.usesBlocks = c.usesBlocks || mask&unix.STATX_BLOCKS != 0
+			program, _ := os.Readlink(c.getTaskDirectory() + "/exe") // The task may have been killed.
+			// The output of "ls -s" is usually just a log.
+			c.usesBlocks = c.usesBlocks || mask&unix.STATX_BLOCKS != 0 && path.Base(program) != "ls"
 			c.usesTimes = c.usesTimes || mask&(unix.STATX_ATIME|unix.STATX_MTIME|unix.STATX_CTIME|unix.STATX_BTIME) != 0
 		}
 		c.handleReturn = func(registers *unix.PtraceRegs) error {
