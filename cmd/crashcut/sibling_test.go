@@ -34,4 +34,11 @@ func TestInputReplacesNoSiblingWithItsNameAndCheck(t *testing.T) {
 	submitScripts("third", 0, 3, writeScript("ocean", ""), writeScript("ice", ""))
 	submitScripts("third", 0, 3, writeScript("land", ""))
 	submitScripts("third", 0, 3, writeScript("checkout/ocean", ""), writeScript("checkout/land", ""))
+
+	submitScripts("fourth", 0, 1, writeScript("ocean", ""))
+	submitScripts("fourth", 2, 1, writeScript("ocean", syntaxError), writeScript("land", syntaxError))
+	submitScripts("fourth", 0, 2, writeScript("land", ""))
+
+	submitScripts("fifth", 2, 1, writeScript("ocean", ""), "river/save.star")
+	submitScripts("fifth", 0, 2, writeScript("river", ""))
 }

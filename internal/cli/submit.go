@@ -52,7 +52,8 @@ func newSubmitCommand() *cobra.Command {
 				output.startSources(sources, !isDetached)
 				s := sourceSubmitter{
 					Submitter: cluster.NewSubmitter(command.Context(), batch),
-					output:    output, batch: batch, preparer: newPreparer(command, inputs, options, directory, output),
+					cluster:   cluster, relativePaths: hashRelativePaths(sources, failures),
+					output: output, batch: batch, preparer: newPreparer(command, inputs, options, directory, output),
 				}
 				s.preparer.ReadsOnlyHeaders = true
 				s.submitSources(sources, inputs.parallelism, isDetached)
@@ -96,10 +97,11 @@ func printJobID(output io.Writer, jobID string) error {
 // sourceSubmitter submits each source as soon as it is prepared, and reports the outcome.
 type sourceSubmitter struct {
 	*submit.Submitter
+	cluster  *connection
 	output   *reporter
 	preparer input.Preparer
 	batch    string
-	// relativePaths is the result of hashRelativePaths for all sources.
+	// relativePaths is the result of hashRelativePaths for all arguments.
 	relativePaths map[string]digest.Hash
 	// existingCount is the number of sources whose job an earlier command had submitted.
 	existingCount atomic.Int64
@@ -110,7 +112,9 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 	// After one source has found the service unreachable, the others need not wait for their own timeouts.
 	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
 	defer abortUploads(nil)
-	s.relativePaths = hashRelativePaths(sources)
+	if err := s.declareSiblings(uploadContext); err != nil {
+		abortUploads(fmt.Errorf("not submitted: %w", err))
+	}
 	results := make([]chan string, len(sources))
 	for index := range results {
 		results[index] = make(chan string, 1)

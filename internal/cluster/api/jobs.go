@@ -35,6 +35,8 @@ type SubmitRequest struct {
 	// their batches and sessions.
 	Session     string       `json:"session,omitempty"`
 	Submissions []Submission `json:"submissions"`
+	// Siblings has the Path and the RelativePath of inputs that need not become jobs. Their earlier jobs get that RelativePath.
+	Siblings []Input `json:"siblings,omitempty"`
 	// EngineVersion is the client's version.Engine. An older client would accept a target with an older engine.
 	EngineVersion string `json:"engine_version,omitempty"`
 }

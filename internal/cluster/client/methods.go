@@ -36,6 +36,12 @@ func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Sub
 	return results, nil
 }
 
+// DeclareSiblings sends api.SubmitRequest.Siblings.
+func (c *Client) DeclareSiblings(ctx context.Context, batch string, siblings []api.Input) error {
+	_, err := callMethod(ctx, c, api.Submit, api.SubmitRequest{Batch: batch, Siblings: siblings}, 0)
+	return err
+}
+
 // GetJobs reads jobs, or waits for them to change.
 func (c *Client) GetJobs(ctx context.Context, query api.JobQuery) (api.JobList, error) {
 	return callMethod(ctx, c, api.GetJobs, query, query.Wait)

@@ -47,6 +47,28 @@ func hasSubmission(submissions []pathSubmission, path digest.Hash, session strin
 	return slices.ContainsFunc(submissions, func(s pathSubmission) bool { return s.Path == path && s.Session == session })
 }
 
+// markSiblings sets the RelativePath of the earlier submissions of submit.Request.Siblings that have none.
+func (l *Ledger) markSiblings(submit Submit) {
+	if len(submit.Request.Siblings) == 0 {
+		return
+	}
+	relativePaths := map[digest.Hash]digest.Hash{}
+	for _, sibling := range submit.Request.Siblings {
+		relativePaths[sibling.Path] = sibling.RelativePath
+	}
+	for _, record := range l.Jobs {
+		if record.Developer != submit.Developer || record.Batch != submit.Request.Batch || !record.isReplaceable() {
+			continue
+		}
+		submissions := record.listSubmissions()
+		for index, submission := range submissions {
+			if relativePath, isSibling := relativePaths[submission.Path]; isSibling && submission.RelativePath.IsZero() {
+				submissions[index].RelativePath, record.Submissions = relativePath, submissions
+			}
+		}
+	}
+}
+
 // findRelativePath returns the RelativePath of a current submission of path, or zero.
 func (l *Ledger) findRelativePath(key versionKey, path digest.Hash) digest.Hash {
 	for _, record := range l.jobVersions[key] {
