@@ -36,9 +36,9 @@ Exit status, the first that applies:
   2  bad usage or input
   4  the service refused a job
   5  the service could not be reached, or a job ended in error
-  1  some state failed
+  1  some state failed, for a finding that is not an accepted risk
   3  some states are unexplorable, or a job is incomplete or cancelled
-  0  all states passed`,
+  0  all other states passed`,
 		Example:       "  crashcut check restart.star",
 		Version:       version.GetVersion(),
 		SilenceErrors: true,

@@ -30,10 +30,10 @@ type verifyFlags struct {
 func newVerifyCommand() *cobra.Command {
 	var flags verifyFlags
 	command := &cobra.Command{
-		Use:   "verify WITNESS --target FILE",
+		Use:   "verify WITNESS [--target FILE]",
 		Short: "Test whether another build fixes a finding",
 		Long: "Record the workload of a witness again with another build, with the same seed and disks, and judge\n" +
-			"every state. The result is fixed (exit status 0), still failing (1) or inconclusive (3).",
+			"every state. The result is fixed (exit status 0), still failing (1) or inconclusive (3, or 5 after an error).",
 		Args:              requireArguments(1, 1),
 		ValidArgsFunction: completeExtensions("witness"),
 		RunE: func(command *cobra.Command, arguments []string) error {
