@@ -265,3 +265,29 @@ func TestSaveAcceptsConcurrentlyCreatedParent(t *testing.T) {
 	job := record.Job{RankCount: 1, Setup: func(record.Rank) error { return nil }, Run: saveStep}
 	requireNoError(t, record.RunUntraced(t.Context(), startCluster(t, t.TempDir()).addresses[:], job))
 }
+
+func TestLargeReadIsDividedToBoundItsMemory(t *testing.T) {
+	t.Parallel()
+	client, network := startCluster(t, t.TempDir()).connectClient()
+	file, exchangeCount := createFile(t, client, "/file", nil), 0
+	network.intercept = func([]wire.Request) error { exchangeCount++; return nil }
+	if requireNoError(t, client.ReadSparse(file, make([]byte, largeWriteSize), 0)); exchangeCount != 2 {
+		t.Errorf("the read took %d exchanges, expected 2", exchangeCount)
+	}
+}
+
+func TestClientThatStopsInsideRmdirBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	stopped, stoppedNetwork := cluster.connectClient()
+	other, otherNetwork := cluster.connectClient()
+	testutil.RequireValue(stopped.Mkdir("/step"))(t)
+	var violation error
+	stoppedNetwork.interceptExchange(1, func() error {
+		otherNetwork.interceptExchange(10, func() error { return errors.New("the listing waits for the lock") })
+		_, violation = other.ListPath("/")
+		return nil
+	})
+	testutil.RequireValue(stopped.Rmdir("/step"))(t)
+	testutil.ExpectKnownBug(t, "a stopped client keeps its lock", violation)
+}
