@@ -52,7 +52,7 @@ func hashFiles(crashed *image.Image, program task.Program, hasExecuted func(int3
 		digests, err = oracle[index].HashFiles(context)
 		return err
 	}
-	program.Oracle = append(oracle[:index+1:index+1], task.Phase{Name: "hash-files", Layer: task.Application, Keys: []string{""}, Run: run})
+	program.Oracle = slices.Concat(oracle[:index+1], []task.Phase{{Name: "hash-files", Layer: task.Application, Keys: []string{""}, Run: run}})
 	task.RunProgram(program.UseEntryPoint(), crashed.GetDisks(), hasExecuted)
 	return digests
 }
