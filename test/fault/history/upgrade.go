@@ -56,7 +56,8 @@ func (c *checker) checkUpgrade() {
 }
 
 // getReference returns the element of References for submission. For a job of the next release, each application ID is that of the
-// replacement which that release announces. checkUpgrade also compares such a job with NextReferences in every byte.
+// replacement which that release announces, which may have further files. checkUpgrade also compares
+// such a job with NextReferences in every byte.
 func (c *checker) getReference(submission Submission) Result {
 	expected, upgradedAt := c.References[submission.Workload], c.getUpgradeTime()
 	var findings, replacements report.Findings
@@ -70,12 +71,13 @@ func (c *checker) getReference(submission Submission) Result {
 	}
 	for index, found := range findings {
 		isReplacement := func(next report.Finding) bool {
-			return found.Layer == string(task.Application) && !isUsed[next.ID] && next.FailedStates.String() == found.FailedStates.String() &&
-				slices.Equal(next.Files, found.Files) &&
+			return found.Layer == string(task.Application) && (next.ID == found.ID || !isUsed[next.ID]) &&
+				next.FailedStates.String() == found.FailedStates.String() &&
+				!slices.ContainsFunc(found.Files, func(file string) bool { return !slices.Contains(next.Files, file) }) &&
 				(report.IsSameSite(next.ID, found.ID) || next.GetFormerID() == found.ID || next.Engine4ID == found.ID)
 		}
 		if position := slices.IndexFunc(replacements, isReplacement); position >= 0 {
-			findings[index].ID = replacements[position].ID
+			findings[index].ID, findings[index].Files = replacements[position].ID, replacements[position].Files
 			isUsed[findings[index].ID] = true
 		}
 	}
