@@ -7,4 +7,6 @@ long read of the second of two files with one size, and a reused identity on a s
 - Fix: the limits are deleted, and the probe names the server that it lacks. A scenario of a target without `Recover` is a limit.
 - Cost, with the other fixes of restarts (one concurrent run each, loaded machine): four large jobs of a night take 61 core-seconds against 44.
   A checkpoint of 256 MiB takes 15 against 9, and 1.1 GB against 0.7. A library that refuses another number of ranks is no longer `UNKNOWN`.
+- The second crashes of both jobs of `TestMediumTraceIsExploredOnceEvenIfItExhaustsTheRunBudget` take about 120,000 more runs. Its limits
+  are again within 1% of the counts.
 - Test: `TestSecondCrashesCoverAllRanksFilesAndSectors`, `TestBoundsOfTheOracle`, `TestScenarioWithoutRecoverIsALimit`.

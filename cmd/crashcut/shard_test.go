@@ -77,8 +77,9 @@ func TestMediumTraceIsExploredOnceEvenIfItExhaustsTheRunBudget(t *testing.T) {
 	w.runCommand(0, "record", "compare.star", "checksum.star", "--sector-size", "512", "--executions", "1", "--output-directory", "traces")
 	output := w.runCommand(3, "check", "traces", "--run-budget", "10000", "--json").stdout
 	// The root alone explores compare. One exploration of checksum takes 172,000 runs, and its parts read some sectors again.
+	// Most other runs are those of second crashes, on all sectors.
 	// runLimits is within 1% of the actual counts, so that a partial repeat exceeds it.
-	runLimits := map[string]int64{"compare": 130_000, "checksum": 261_000}
+	runLimits := map[string]int64{"compare": 251_000, "checksum": 381_500}
 	unitLimits := map[string]int64{"compare": 1, "checksum": 14}
 	for _, actual := range w.parseReports(output, 2) {
 		isChecksum := actual.Name == "checksum"
