@@ -4,5 +4,4 @@
 - **Symptom:** a program with an optional settings file passed, because its restart checked fewer files.
 - **Fix:** `record` runs the probe of bug-tracing-12-program-arguments.md inside and outside the sandbox, and refuses a difference. It takes
   the sandbox's flags for that.
-- **Still open:** a file that is allowed for `record` but not for `check`.
 - **Test:** `TestGoProgramKeepsItsArgumentsAndItsScript`.

@@ -29,41 +29,39 @@ func verifyConfinedRestart(ctx context.Context, flags sandboxFlags, tracePath st
 	}
 	defer os.RemoveAll(directory)
 	limits, requireSupport, err := flags.newConfinement(directory)
-	if err != nil {
+	if limits == nil || requireSupport() != nil { // check reports a machine without sandboxes.
 		return err
 	}
-	runProbe := func(limits *sandbox.Limits, execution int) (string, []byte) {
+	runProbe := func(limits *sandbox.Limits) (string, []byte) {
 		launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: directory, ReadablePaths: []string{tracePath}}
-		command := launcher.NewCommand(ctx, recorded.System.ProgramPath, strings.Split(string(arguments), "\x00")[1:]...)
-		return invocation.RunProbe(command, trace.GetExecutionPath(tracePath, execution))
+		return invocation.RunProbe(launcher.NewCommand(ctx, recorded.System.ProgramPath, strings.Split(string(arguments), "\x00")[1:]...), tracePath)
 	}
-	computeDigest := func(execution int) (digest string, err error) {
-		err = sandbox.RunReadOnly(directory, func() { digest, _ = runProbe(nil, execution) })
-		return digest, err
-	}
-	expected, err := computeDigest(0)
-	if errors.Is(err, errors.ErrUnsupported) {
+	var expected string
+	if err := sandbox.RunReadOnly(directory, func() { expected, _ = runProbe(nil) }); errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if limits != nil && requireSupport() == nil { // check reports a machine without sandboxes.
-		withoutPaths := *limits
-		withoutPaths.ReadablePaths = nil
-		if actual, _ := runProbe(&withoutPaths, 0); actual == expected {
-			return nil
-		}
-		if actual, output := runProbe(limits, 0); actual != expected {
-			const format = "the program's restart depends on a file outside its sandbox; pass --sandbox-read PATH to record and to check\n%.1000s"
-			return errors.Join(fmt.Errorf(format, output), os.Remove(tracePath))
-		}
+	if actual, output := runProbe(limits); actual != expected {
+		const format = "the program's restart depends on a file outside its sandbox; pass --sandbox-read PATH to record and to check\n%.1000s"
+		return errors.Join(fmt.Errorf(format, output), os.Remove(tracePath))
 	}
-	return addProbeDigests(tracePath, computeDigest)
+	return addLocalFiles(tracePath, flags.readablePaths)
 }
 
-// addProbeDigests stores invocation.ProbeFile in each execution of the trace at tracePath.
-func addProbeDigests(tracePath string, computeDigest func(execution int) (string, error)) error {
+// addLocalFiles stores invocation.LocalFilesFile for paths in each execution of the trace at tracePath.
+func addLocalFiles(tracePath string, paths []string) error {
 	header, err := trace.ReadHeader(tracePath)
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	absolutePaths := make([]string, len(paths))
+	for index, path := range paths {
+		if absolutePaths[index], err = filepath.Abs(path); err != nil {
+			return err
+		}
+	}
+	description, err := invocation.DescribeLocalFiles(absolutePaths)
 	if err != nil {
 		return err
 	}
@@ -72,11 +70,7 @@ func addProbeDigests(tracePath string, computeDigest func(execution int) (string
 		if executions[index], err = trace.ReadExecutionWithData(tracePath, index); err != nil {
 			return err
 		}
-		digest, err := computeDigest(index)
-		if err != nil {
-			return err
-		}
-		executions[index].Workload.Files[invocation.ProbeFile] = []byte(digest)
+		executions[index].Workload.Files[invocation.LocalFilesFile] = description
 	}
 	return trace.WriteFile(tracePath, executions...)
 }

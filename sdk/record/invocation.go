@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -82,10 +83,31 @@ func (p *prober) runProbe(files probeFiles, environment []string) (digest string
 		}
 		command.Dir, p.err = root+original.Directory, createMirror(original, root, writablePaths)
 	}
+	for index, path := range original.RedirectedPaths {
+		// The copy shows whether the check depends on the content. The program may have removed the file.
+		copyPath := filepath.Join(scratchDirectory, fmt.Sprint("output", index))
+		if path != "" && files != noFiles && p.err == nil && copyFile(copyPath, path) == nil {
+			command.Args[index+1] = strings.TrimSuffix(original.Arguments[index], os.DevNull) + copyPath
+		}
+	}
 	if p.err == nil {
 		p.err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output = invocation.RunProbe(command, p.tracePath) })
 	}
 	return digest, output
+}
+
+func copyFile(destinationPath, sourcePath string) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	destination, err := os.Create(destinationPath)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(destination, source)
+	return errors.Join(err, destination.Close())
 }
 
 // verifyEnvironment returns the arguments of the target, or an error if the check of a program needs its environment or its working
@@ -139,6 +161,8 @@ func (p *prober) compareProbes() error {
 		cause = "the environment variable " + name
 	} else if !slices.Equal(p.arguments, original.Arguments) {
 		cause += " or its output directory"
+	} else if path := cmp.Or(original.RedirectedPaths...); path != "" {
+		cause += " or its output file " + path
 	}
 	return fmt.Errorf("the program's restart depends on %s, which a trace does not store; pass the setting as an argument\n%.1000s", cause, output)
 }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -16,20 +15,19 @@ var startTime = time.Now().Add(-20 * time.Millisecond)
 
 // redirectOutputFiles returns arguments with os.DevNull for each PATH or NAME=PATH that names an open output file, such as a log.
 // main runs again with the result in each target process.
-func redirectOutputFiles(arguments []string, outputFiles map[string]os.FileInfo) []string {
-	isOutputFile := func(path string) bool {
-		info, err := os.Stat(path)
-		return err == nil && slices.ContainsFunc(slices.Collect(maps.Values(outputFiles)), func(output os.FileInfo) bool { return os.SameFile(info, output) })
-	}
-	redirected := slices.Clone(arguments)
+func redirectOutputFiles(arguments []string, outputFiles map[string]os.FileInfo) (redirected, redirectedPaths []string) {
+	redirected, redirectedPaths = slices.Clone(arguments), make([]string, len(arguments))
 	for index, argument := range arguments {
-		if name, value, _ := strings.Cut(argument, "="); isOutputFile(argument) {
-			redirected[index] = os.DevNull
-		} else if isOutputFile(value) {
-			redirected[index] = name + "=" + os.DevNull
+		for _, start := range []int{strings.Index(argument, "=") + 1, 0} {
+			info, err := os.Stat(argument[start:])
+			for path, output := range outputFiles {
+				if err == nil && os.SameFile(info, output) {
+					redirected[index], redirectedPaths[index] = argument[:start]+os.DevNull, path
+				}
+			}
 		}
 	}
-	return redirected
+	return redirected, redirectedPaths
 }
 
 // listOutputFiles returns the open regular files by their paths, if they are write-only, or writable and empty, modified after

@@ -63,9 +63,10 @@ func DeclareTarget(rank Rank, diskFormat string) error {
 		return err
 	}
 	outputFiles := listOutputFiles()
+	arguments, redirectedPaths := redirectOutputFiles(initialArguments, outputFiles)
 	encoded, err := wire.Encode(sdktrace.Invocation{
-		Arguments: redirectOutputFiles(initialArguments, outputFiles), Environment: os.Environ(), Directory: directory,
-		OutputPaths: slices.Sorted(maps.Keys(outputFiles)),
+		Arguments: arguments, Environment: os.Environ(), Directory: directory,
+		OutputPaths: slices.Sorted(maps.Keys(outputFiles)), RedirectedPaths: redirectedPaths,
 	})
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,7 @@ import (
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 const (
@@ -38,10 +40,10 @@ type connection struct {
 	input  io.Reader
 	output *os.File
 	// received and sentLength describe the exchange until hasTrace is set.
-	received                     []byte
-	sentLength, omittedLength    int
-	hasTrace, isResumed, isProbe bool
-	arguments                    []byte
+	received                  []byte
+	sentLength, omittedLength int
+	hasTrace, isResumed       bool
+	arguments                 []byte
 }
 
 // newConnection moves the protocol from the standard output, which then leads to the standard error.
@@ -98,42 +100,52 @@ func (c *connection) restoreArguments(arguments []byte, hasProgram bool) error {
 	return unix.Exec(record.ExecutablePath, strings.Split(os.Args[0]+string(arguments), "\x00"), append(os.Environ(), state))
 }
 
+// printProbe prints a digest of the disk calls and the results of the tasks on the initial disks, and after each event of
+// listProbedEvents with and without the changes that are not synced.
 func (d Definition) printProbe(tracePath string) error {
-	_, err := fmt.Fprintln(os.Stdout, invocation.ProbePrefix+d.computeProbe(tracePath))
-	return err
-}
-
-// verifyProbe takes the content of invocation.ProbeFile, which may be empty.
-func (s *service) verifyProbe(request protocol.OpenRequest, expected []byte) error {
-	if len(expected) == 0 || s.connection.isProbe || request.IsOtherBuild || s.definition.computeProbe(request.TracePath) == string(expected) {
-		return nil
-	}
-	return protocol.MarkTransient(errors.New("a local file of the program's restart is hidden or has changed since the recording; " +
-		"pass the same --sandbox-read PATH to check, replay or the workers, or record again"))
-}
-
-// computeProbe returns a digest of the disk calls and the results of the tasks on the initial disks, and on the final ones
-// with and without the changes that are not synced.
-func (d Definition) computeProbe(tracePath string) string {
-	s, hash := &service{definition: d, connection: &connection{isResumed: true, isProbe: true}}, sha256.New()
+	s, hash := &service{definition: d, connection: &connection{isResumed: true}}, sha256.New()
 	var states []persistence.Set
 	if _, err := s.Open(protocol.OpenRequest{TracePath: tracePath}); err != nil {
 		fmt.Fprintln(hash, err) // The job reports it.
 	} else {
-		synced := s.graph.NewSet()
-		for event := range int32(len(s.graph.Trace.Events)) {
-			synced.Add(s.graph.GetEventNode(event))
+		states = []persistence.Set{s.graph.NewSet()}
+		for _, lastEvent := range listProbedEvents(s.graph.Trace) {
+			synced, killed := s.graph.NewSet(), s.graph.NewSet()
+			for event := range lastEvent + 1 {
+				synced.Add(s.graph.GetEventNode(event))
+				killed.Add(s.graph.GetEventNode(event))
+				for node, end := s.graph.GetPersistNodes(event); node < end; node++ {
+					killed.Add(node)
+				}
+			}
+			s.graph.CloseDownward(synced)
+			s.graph.CloseDownward(killed)
+			states = append(states, synced, killed)
 		}
-		s.graph.CloseDownward(synced)
-		states = []persistence.Set{s.graph.NewSet(), synced, s.graph.NewPersistSet()}
 	}
-	for index, state := range states {
+	for _, state := range slices.CompactFunc(states, slices.Equal) {
 		var disks []disk.Disk
 		for server, inner := range image.NewBuilder(s.graph).Build(state).GetDisks() {
 			disks = append(disks, &disk.Observed{Inner: inner, Observe: func(call disk.Call) { fmt.Fprintln(hash, server, call) }})
 		}
-		failures, limits := task.RunProgram(s.program, disks, func(int32) bool { return index > 0 })
+		failures, limits := task.RunProgram(s.program, disks, func(event int32) bool { return state.Contains(s.graph.GetEventNode(event)) })
 		fmt.Fprintln(hash, len(failures), len(limits))
 	}
-	return fmt.Sprintf("%x", hash.Sum(nil))
+	_, err := fmt.Fprintf(os.Stdout, "%s%x\n", invocation.ProbePrefix, hash.Sum(nil))
+	return err
+}
+
+// listProbedEvents returns the last event, and the end of the last call at each of the latest source lines.
+func listProbedEvents(t *Trace) []int32 {
+	const maxEventCount = 8
+	events, isListed := []int32{int32(len(t.Events)) - 1}, map[string]bool{}
+	for index := len(t.Events) - 1; index >= 0 && len(events) < maxEventCount; index-- {
+		if event := &t.Events[index]; event.Op == trace.CallEnd {
+			call := &t.Calls[event.Call]
+			if key := fmt.Sprint(call.Name, call.Site); !isListed[key] {
+				events, isListed[key] = append(events, int32(index)), true
+			}
+		}
+	}
+	return events
 }

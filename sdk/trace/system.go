@@ -18,6 +18,8 @@ type Invocation struct {
 	Directory              string
 	// OutputPaths name the files that the program has open for output.
 	OutputPaths []string
+	// RedirectedPaths holds, for each argument, the output file for which it has os.DevNull, or "".
+	RedirectedPaths []string
 }
 
 // CallType is one call of a storage system's client.

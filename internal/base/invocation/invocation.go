@@ -11,8 +11,6 @@ import (
 const (
 	// ArgumentsFile is the key in trace.Workload.Files of the program's arguments. A NUL byte precedes each.
 	ArgumentsFile = ".crashcut-arguments"
-	// ProbeFile is the key of the digest from RunProbe, if the program needs files that a sandbox may hide.
-	ProbeFile = ".crashcut-probe"
 	// ResumeVariable holds the state of a target that has executed itself again with those arguments.
 	ResumeVariable = "CRASHCUT_RESUMED_TARGET"
 	// ProbeVariable holds the path of a trace. The program then prints ProbePrefix and a digest of its check's behavior on it.
