@@ -17,7 +17,7 @@ def report_missing_module() -> None:
 
 
 def has_fallback(frame) -> bool:
-    """Returns whether the import in frame has a handler that ends by binding an imported name to a substitute."""
+    """Returns whether the import in frame has a handler that ends by binding an imported name to a substitute, or if only optional code uses it."""
     import ast
 
     def list_bound_names(statement) -> list:
@@ -27,9 +27,27 @@ def has_fallback(frame) -> bool:
             return [getattr(target, "id", "") for target in statement.targets]
         return [statement.name] if isinstance(statement, (ast.FunctionDef, ast.ClassDef)) else []
 
+    def needs_names(node, names) -> bool:
+        """Returns whether node uses one of names outside an "if NAME:" or "if NAME is not None:" without an else."""
+        if isinstance(node, ast.If) and not node.orelse:
+            is_comparison = isinstance(node.test, ast.Compare) and isinstance(node.test.ops[0], ast.IsNot)
+            if getattr(node.test.left if is_comparison else node.test, "id", None) in names:
+                return False
+        if isinstance(node, ast.Name):
+            return node.id in names and isinstance(node.ctx, ast.Load)
+        return any(needs_names(child, names) for child in ast.iter_child_nodes(node))
+
     def is_fallback(node, handler) -> bool:
         imports = [statement for statement in node.body if isinstance(statement, (ast.Import, ast.ImportFrom))]
-        return any(name in list_bound_names(handler.body[-1]) for statement in imports for name in list_bound_names(statement))
+        names = {name for statement in imports for name in list_bound_names(statement)}
+        if names.intersection(list_bound_names(handler.body[-1])):
+            return True
+        for statement in handler.body:
+            if isinstance(statement, ast.Assign) and repr(getattr(statement.value, "value", "")) in ("None", "False"):
+                names.update(getattr(target, "id", "*") for target in statement.targets)
+            elif not isinstance(statement, ast.Pass):
+                return False
+        return bool(imports) and "*" not in names and not needs_names(tree, {name.partition(".")[0] for name in names})
 
     try:
         with open(frame.f_code.co_filename, "rb") as source:

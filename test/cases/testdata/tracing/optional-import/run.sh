@@ -1,5 +1,5 @@
 #!/bin/bash
-# An unused optional import must not remove the verdict of a program whose uncrashed run is damaged too.
+# An optional import must not remove the verdict of a program whose uncrashed run is damaged too.
 # requires: strace python3
 # known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
@@ -11,6 +11,8 @@ try:
     import absent_progress_bar
 except ImportError:
     absent_progress_bar = None
+if absent_progress_bar is None:
+    print("no progress bar")
 sys.exit(open(sys.argv[1] + "/disk/file").read() not in ("old value", "new"))
 END
 sed s/absent_progress_bar/json/ check.py >control.py && chmod +x check.py control.py || exit 2
