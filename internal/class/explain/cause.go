@@ -36,8 +36,12 @@ func (e *explainer) buildFinding(c *cause) *report.Finding {
 	fails := e.table.Or(c.guards...)
 	for _, x := range c.examples {
 		if x.failure.Layer == task.Application {
-			x.Cause = finding.AttributeToDiscardedWrite(e.graph, x.failure, x.Example)
+			original := x.Cause
+			x.Cause = finding.RefineCause(e.graph, x.failure, x.Example)
 			x.Missing = finding.ListMissingNodes(e.graph, x.Example, func(set persistence.Set) bool { return e.table.Evaluate(fails, set) })
+			if original.First == x.Cause.First && original.Second != x.Cause.Second { // The finding covers both overlapping updates.
+				x.Missing = append(x.Missing, original.Second)
+			}
 		}
 		examples = append(examples, x.Example)
 	}

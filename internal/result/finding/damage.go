@@ -1,8 +1,11 @@
 package finding
 
 import (
+	"path"
 	"slices"
+	"strings"
 
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -22,6 +25,19 @@ func buildRepairedCrash(g *persistence.Graph, x Example) persistence.Set {
 		}
 	}
 	return addNodes(g, repaired, listLostNodes(g, repaired)...)
+}
+
+// buildSmallestWitness returns the earliest crash that has the present node of cause, and loses only the missing one.
+func buildSmallestWitness(g *persistence.Graph, cause Cause) persistence.Set {
+	crash := g.NewSet()
+	missing, present := cause.splitNodes()
+	if present != NoNode {
+		crash = addNodes(g, crash, present)
+	}
+	if crash = addNodes(g, crash, listLostNodes(g, crash)...); missing != NoNode {
+		crash = removeNodes(g, crash, missing)
+	}
+	return crash
 }
 
 // splitNodes returns the node that a witness lacks, and the one that it has.
@@ -130,14 +146,11 @@ func newDamage(g *persistence.Graph, failures []task.Failure, dependencies []per
 	return d
 }
 
-// addExample adds only to isChanged if x has no witness.
 func (d *damage) addExample(x Example) {
 	g := d.graph
 	missing, present := x.Cause.splitNodes()
-	nodes := append([]persistence.Node{missing}, x.Missing...)
-	if x.Witness != nil { // The shrinker has persisted each of these that the failure does not need.
-		nodes = append(nodes, (&shrinker{graph: g, witness: x.Witness}).listRootLostNodes()...)
-	}
+	lost := (&shrinker{graph: g, witness: x.Witness}).listRootLostNodes() // The shrinker has persisted all that the failure does not need.
+	nodes := slices.Concat([]persistence.Node{missing}, x.Missing, lost, d.listPendingCreations(x))
 	isVisited := map[MissingSync]bool{}
 	for _, node := range nodes {
 		if sync := GetMissingSync(g, task.Application, node); node != NoNode && g.IsPersist(node) && !isVisited[sync] {
@@ -152,18 +165,49 @@ func (d *damage) addExample(x Example) {
 	}
 	call, isAtomicity := GetCall(g, task.Application, present), x.Cause.Kind == report.Atomicity
 	switch {
-	case missing == NoNode || call != nil && (isAtomicity && call.Name == "unlink" || isUpdateIncomplete(g, x.Witness, present)):
+	case missing == NoNode || call != nil && (isAtomicity && (call.Name == "unlink" || isTruncation(call)) || isUpdateIncomplete(g, x.Witness, present)):
 		d.addCalls(x, present, true)
 	case !isIntact(g, x.Witness, present):
 		d.addCalls(x, present, false)
 	}
 }
 
+// listPendingCreations returns a node for each file that the check names, and that the rank of the missing call creates between the
+// witness and that call. The missing call implies those creations, so no guard shows whether the failure depends on them.
+func (d *damage) listPendingCreations(x Example) (nodes []persistence.Node) {
+	g := d.graph
+	missing, _ := x.Cause.splitNodes()
+	last := GetCall(g, task.Application, missing)
+	if last == nil || isLost(g, x.Witness, missing) {
+		return nil
+	}
+	literals := script.ParseWorkload(g.Trace.Workload).ListReachableStrings("check")
+	isChecked := func(filePath string) bool {
+		stem, _, _ := strings.Cut(GetPathPattern(path.Base(filePath)), "*")
+		return stem != "" && slices.ContainsFunc(literals, func(literal string) bool { return strings.HasPrefix(path.Base(literal), stem) })
+	}
+	for node := range missing {
+		call := GetCall(g, task.Application, node)
+		if call != nil && call.Created && call.Rank == last.Rank && g.IsPersist(node) && !x.Witness.Contains(g.GetEventNode(call.Begin)) {
+			// A file that replaces another leaves an intact older version.
+			isReplacement := slices.ContainsFunc(g.Trace.Calls, func(other trace.Call) bool { return other.FileID == call.FileID && other.ReplacedID != 0 })
+			if names, _ := d.renames.listNames(g.Trace, g.GetEvent(node)); !isReplacement && slices.ContainsFunc(names, isChecked) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
+}
+
+func isTruncation(call *trace.Call) bool {
+	return call.Name == "create" && !call.Created || call.Name == "truncate" && call.Offset == 0
+}
+
 // isUpdateIncomplete reports whether node belongs to a write of which witness lacks a part, or that its rank continues with its next call.
 func isUpdateIncomplete(g *persistence.Graph, witness persistence.Set, node persistence.Node) bool {
 	index := getEvent(g, node).Call
 	call, later := &g.Trace.Calls[index], g.Trace.Calls[index+1:]
-	if witness == nil || call.Name != "write" {
+	if call.Name != "write" {
 		return false
 	}
 	next := slices.IndexFunc(later, func(other trace.Call) bool { return other.Rank == call.Rank })
@@ -185,10 +229,7 @@ func (d *damage) addCalls(x Example, node persistence.Node, isDamaged bool) {
 		}
 		return isSynced
 	}
-	lacksSync, moveCount := x.Witness != nil && isLost(g, x.Witness, node) && !isSynced(own), 0
-	if isDamaged = isDamaged && x.Witness != nil; isDamaged {
-		moveCount = d.countMoves(x.Witness, node)
-	}
+	lacksSync, moveCount := isLost(g, x.Witness, node) && !isSynced(own), d.countMoves(x.Witness, node)
 	for _, event := range append([]int32{own}, d.events[GetSites(g, task.Application, node)]...) {
 		if lacksSync && isSynced(event) {
 			continue

@@ -9,9 +9,9 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// AttributeToDiscardedWrite returns the cause that describes x. Where a disk can expose stale data, recovery must discard an
+// attributeToDiscardedWrite returns the cause that describes x. Where a disk can expose stale data, recovery must discard an
 // unsynced append even if it has persisted. The witness then loses nothing, although a sync is missing.
-func AttributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Example) Cause {
+func attributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Example) Cause {
 	t := g.Trace
 	missing, present := x.Cause.splitNodes()
 	deadline, repair := GetCall(g, failure.Layer, present), GetCall(g, failure.Layer, missing)

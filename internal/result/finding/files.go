@@ -44,6 +44,9 @@ func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failu
 	if len(uncertain) == 0 {
 		return sortDistinct(files)
 	}
+	if len(examples) == 1 && examples[0].Witness == nil { // The explicit engine has a cause for each call, and no dependencies.
+		examples, dependencies = []Example{{Witness: buildSmallestWitness(g, examples[0].Cause), Cause: examples[0].Cause}}, nil
+	}
 	d := newDamage(g, failures, dependencies)
 	for _, failure := range uncertain {
 		if strings.Contains(failure.Message, "fail: "+failure.File+" ") {
@@ -66,7 +69,6 @@ func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failu
 }
 
 // isIntact reports whether the client call of node removes nothing, and witness has all changes to its file up to that call.
-// A nil witness has them.
 func isIntact(g *persistence.Graph, witness persistence.Set, node persistence.Node) bool {
 	callIndex := g.Trace.Events[g.GetEvent(node)].Call
 	if callIndex == trace.None {
@@ -75,9 +77,6 @@ func isIntact(g *persistence.Graph, witness persistence.Set, node persistence.No
 	last := &g.Trace.Calls[callIndex]
 	if !last.Created && last.Name != "write" && last.Name != "rename" {
 		return false
-	}
-	if witness == nil {
-		return true
 	}
 	for other := range g.NewPersistSet().GetNodes() {
 		index := g.Trace.Events[g.GetEvent(other)].Call

@@ -23,7 +23,7 @@ func Build(g *persistence.Graph, failure task.Failure, witness persistence.Set, 
 	var examples []Example
 	for _, cause := range causes {
 		example := Example{Witness: witness, Cause: cause}
-		example.Cause = AttributeToDiscardedWrite(g, failure, example)
+		example.Cause = RefineCause(g, failure, example)
 		examples = append(examples, example)
 	}
 	result := BuildFromExamples(g, failure, examples)
