@@ -13,19 +13,20 @@ import (
 
 // damagedFiles has the files of forms whose check does not name them.
 var damagedFiles = map[string]string{
-	"directory_rotation-no_fallback":     "/output/current /output/current/step",
-	"gathered_field-no_sync":             "/field/1.0 /field/1.1 /field/2.0 /field/2.1 /field/3.0 /field/3.1",
-	"index_rebuild-stale_index":          "/db/index",
-	"json_slots-no_sync":                 "/state/0.0.json /state/0.1.json /state/1.0.json /state/1.1.json",
-	"manifest_checksums-no_sync":         "/model/shard.1.0 /model/shard.1.1 /model/shard.2.0 /model/shard.2.1 /model/shard.3.0 /model/shard.3.1",
-	"page_scrub-unsynced_copy":           "/doublewrite /table",
-	"pytorch-no_directory_sync":          "/dcp/.metadata",
-	"pytorch-unlink_before_rename":       "/dcp/.metadata",
-	"replica_quorum-late_sync":           "/drive0/object.0 /drive0/object.1 /drive1/object.0 /drive1/object.1 /drive2/object.0 /drive2/object.1",
-	"rollback_journal-unsynced_journal":  "/db/0 /db/0-journal /db/1 /db/1-journal",
-	"trailer_checksum-no_sync":           "/run0/1 /run0/2 /run0/3 /run1/1 /run1/2 /run1/3",
-	"undo_rollback-unsynced_backup":      "/state/0 /state/0.backup /state/1 /state/1.backup",
-	"write_ahead_log-unlink_before_sync": "/state/data.0 /state/data.1 /state/log.0 /state/log.1",
+	"directory_rotation-no_fallback":          "/output/current /output/current/step",
+	"gathered_field-no_sync":                  "/field/1.0 /field/1.1 /field/2.0 /field/2.1 /field/3.0 /field/3.1",
+	"incomplete_directory-lock_removed_first": "/steps/1/part.0 /steps/1/part.1 /steps/2/part.0 /steps/2/part.1 /steps/3/part.0 /steps/3/part.1",
+	"index_rebuild-stale_index":               "/db/index",
+	"json_slots-no_sync":                      "/state/0.0.json /state/0.1.json /state/1.0.json /state/1.1.json",
+	"manifest_checksums-no_sync":              "/model/shard.1.0 /model/shard.1.1 /model/shard.2.0 /model/shard.2.1 /model/shard.3.0 /model/shard.3.1",
+	"page_scrub-unsynced_copy":                "/doublewrite /table",
+	"pytorch-no_directory_sync":               "/dcp/.metadata",
+	"pytorch-unlink_before_rename":            "/dcp/.metadata",
+	"replica_quorum-late_sync":                "/drive0/object.0 /drive0/object.1 /drive1/object.0 /drive1/object.1 /drive2/object.0 /drive2/object.1",
+	"rollback_journal-unsynced_journal":       "/db/0 /db/0-journal /db/1 /db/1-journal",
+	"trailer_checksum-no_sync":                "/run0/1 /run0/2 /run0/3 /run1/1 /run1/2 /run1/3",
+	"undo_rollback-unsynced_backup":           "/state/0 /state/0.backup /state/1 /state/1.backup",
+	"write_ahead_log-unlink_before_sync":      "/state/data.0 /state/data.1 /state/log.0 /state/log.1",
 }
 
 // TestEveryFormOfEveryPattern is what makes a night's manifest trustworthy.

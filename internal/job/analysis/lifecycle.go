@@ -7,6 +7,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -83,5 +84,23 @@ func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result 
 			return &protocol.TargetError{Message: err.Error()}
 		}
 	}
+	for _, damage := range result.Damage {
+		u.addFiles(explanation, damage.ID, damage.Files)
+	}
 	return nil
+}
+
+// addFiles adds files to the finding with findingID, whether or not it is confirmed.
+func (u *classUnit) addFiles(explanation *explain.Explanation, findingID string, files []string) {
+	addTo := func(found *report.Finding) {
+		if found != nil && found.ID == findingID {
+			found.Files = slices.Compact(slices.Sorted(slices.Values(slices.Concat(found.Files, files))))
+		}
+	}
+	for _, category := range explanation.Categories {
+		addTo(category.Finding)
+	}
+	for index := range u.summary.Findings {
+		addTo(&u.summary.Findings[index])
+	}
 }

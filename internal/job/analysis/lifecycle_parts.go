@@ -104,7 +104,7 @@ func (u *classUnit) executeRestart(path []int) (result job.Result, err error) {
 // storeLifecycleResult passes searched to the join, and starts u.lifecycleParts.
 func (u *classUnit) storeLifecycleResult(path []int, searched protocol.LifecycleResult) (result job.Result, err error) {
 	result.Children, err = u.listRestartUnits(path)
-	if err != nil || len(searched.Findings)+len(searched.Limits)+len(searched.ClassLimits) == 0 && !searched.HasDependentRanks {
+	if err != nil || len(searched.Findings)+len(searched.Damage)+len(searched.Limits)+len(searched.ClassLimits) == 0 && !searched.HasDependentRanks {
 		return result, err
 	}
 	searched.Parts = nil
@@ -179,7 +179,7 @@ func (u *classUnit) addRestartOutputs(explanation *explain.Explanation, outputs 
 	}
 	merged := protocol.LifecycleResult{Findings: findings}
 	for _, part := range parts {
-		merged.FinalIDs = append(merged.FinalIDs, part.FinalIDs...)
+		merged.FinalIDs, merged.Damage = append(merged.FinalIDs, part.FinalIDs...), append(merged.Damage, part.Damage...)
 		for _, limit := range part.ClassLimits {
 			if limit.ClassIndex < 0 || limit.ClassIndex >= len(context.Classes.Roots) {
 				return &protocol.TargetError{Message: fmt.Sprintf("the target returned a limit for the unknown class %d", limit.ClassIndex)}

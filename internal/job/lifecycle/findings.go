@@ -185,7 +185,15 @@ func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding)
 // addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
 func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
 	finding.BindToWorkload(s.graph.Trace, &found)
-	if !s.admitFailure(second.firstCrash, second.scenario, found) || s.hasFinding(found.ID) {
+	if !s.admitFailure(second.firstCrash, second.scenario, found) {
+		return
+	}
+	if second.scenario.BuildClassifier != nil && !s.graph.Trace.KeepsFormerFindings {
+		damage := report.Summary{Findings: s.result.Damage}
+		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files}}})
+		s.result.Damage = damage.Findings
+	}
+	if s.hasFinding(found.ID) {
 		return
 	}
 	// Many parts may have the same finding. A last request, which may not split, shrinks the one that is reported.

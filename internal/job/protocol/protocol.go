@@ -165,6 +165,8 @@ type ClassLimit struct {
 // LifecycleResult holds findings whose only known state is that of their witness.
 type LifecycleResult struct {
 	Findings []report.Finding
+	// Damage has only the ID and the Files of each finding of a second crash, united over all first crashes, also for known findings.
+	Damage report.Findings `cbor:",omitempty"`
 	// Parts are the rest of the search, which other requests must do.
 	Parts []LifecyclePart
 	// Limits leave first crashes without a verdict. LimitGuards has one root for each.
