@@ -4,5 +4,7 @@ Found by an independent test of e3184c9. The tests are in `test/cases/testdata/c
 
 - `other-file-behind-same-mark-is-known`: files were compared only between findings with one ID prefix, and the moved `unlink` had changed
   it. They are now compared for every earlier finding of the job with the cause, by base name if the prefix differs.
-- `docstring-in-check-changes-id`: a finding without a call at fault hashed the whole `check`. Docstrings and `print` are now omitted.
+- `docstring-in-check-changes-id`: a finding without a call at fault hashed the whole `check`. Docstrings are now omitted.
   Such an ID changes once, and its replacement is printed.
+- `docstring-revokes-acceptance`, found by the independent test of 01beb19: the code hash of an Acceptance ID had docstrings. The hashes of the
+  workload and the assertions now omit them.

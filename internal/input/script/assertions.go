@@ -17,7 +17,7 @@ func (s *Script) ListAssertionSources(name string) (sources []string) {
 			if !isReachable[statement] {
 				continue
 			}
-			code := formatSyntaxTree(statement, false, false)
+			code := formatSyntaxTree(statement, true, false)
 			syntax.Walk(statement, func(node syntax.Node) bool {
 				if call, isCall := node.(*syntax.CallExpr); isCall {
 					if function, isName := call.Fn.(*syntax.Ident); isName && function.Name == "fail" || listMethodOperands(call, "expect") != nil {

@@ -18,7 +18,7 @@ type global struct{ fileName, name string }
 // order of function definitions do not change the result.
 func (s *Script) FormatReachableCode(names ...string) string { return s.formatCode(names, false) }
 
-// FormatUndocumentedCode is FormatReachableCode without docstrings and print statements.
+// FormatUndocumentedCode is FormatReachableCode without docstrings.
 func (s *Script) FormatUndocumentedCode(names ...string) string { return s.formatCode(names, true) }
 
 func (s *Script) formatCode(names []string, omitsDocumentation bool) string {
@@ -207,7 +207,7 @@ func listVariables(root syntax.Node) (names []string) {
 func formatSyntaxTree(statement syntax.Stmt, omitsDocumentation, omitsMessages bool) string {
 	var text strings.Builder
 	syntax.Walk(statement, func(node syntax.Node) bool {
-		if omitsDocumentation && isDocumentation(node) {
+		if omitsDocumentation && isDocumentation(node) && (omitsMessages || !isCallOf(node.(*syntax.ExprStmt).X, "print")) {
 			return false
 		}
 		if omitsMessages && isCallOf(node, "fail") {

@@ -30,7 +30,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 	if recorded.System.ProgramPath != "" {
 		checker = slices.Concat(checker, spec.Target[:], recorded.Workload.Files[invocation.ArgumentsFile])
 	}
-	checkerHash, workload := hashCode(checker), []byte(source.FormatReachableCode("ranks", "setup", "run", "restart"))
+	checkerHash, workload := hashCode(checker), []byte(source.FormatUndocumentedCode("ranks", "setup", "run", "restart"))
 	if !script.IsRecordingOfRun(recorded) {
 		workload = append(workload, formatCalls(recorded)...)
 	}
@@ -41,12 +41,12 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		Models:         map[string]string{},
 		Contract:       spec.Options.Contract,
 		CheckHash:      hashCode([]byte(source.FormatReachableCode("check", "restart") + checkerHash)),
-		AssertionHash:  hashCode([]byte(source.FormatReachableCode("check") + checkerHash)),
+		AssertionHash:  hashCode([]byte(source.FormatUndocumentedCode("check") + checkerHash)),
 		WorkloadHash:   digest.HashBytes(workload).String(),
 	}
 	configuration.AssertionSources = source.ListAssertionSources("check")
 	if source.FormatReachableCode("restart") != "" {
-		configuration.RestartAssertionHash = hashCode([]byte(source.OmitFileChanges().IncludeIndirectWrites().FormatReachableCode("ranks", "restart")))
+		configuration.RestartAssertionHash = hashCode([]byte(source.OmitFileChanges().IncludeIndirectWrites().FormatUndocumentedCode("ranks", "restart")))
 	}
 	if checkerHash != "" {
 		configuration.MarksHash = hashLabels(ListMarkedLabels(recorded))

@@ -63,7 +63,7 @@ func (s *Summary) countsAllStates(found Finding) bool {
 
 func (s *Summary) describeCode(found Finding) string {
 	c := s.Configuration
-	description := fmt.Sprintln(c.WorkloadHash, c.CheckHash, c.Contract, c.Models, c.SectorSize)
+	description := fmt.Sprintln(c.WorkloadHash, c.AssertionHash, c.Contract, c.Models, c.SectorSize)
 	if found.Layer != applicationLayer {
 		description += fmt.Sprintln(c.Target, s.Coverage.ListItems(OtherBuild))
 	}
