@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -34,7 +35,13 @@ const (
 	markMethod
 	declareTargetMethod
 	declareInvocationMethod
+	// partMethod appends Value to an encoded request, which lastPartMethod completes.
+	partMethod
+	lastPartMethod
 )
+
+// requestPartSize is the size of the parts of a request that exceeds wire.MaximumMessageSize.
+const requestPartSize = 64 << 20
 
 type rankRequest struct {
 	Method       rankMethod
@@ -64,7 +71,8 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 	if err := errors.Join(command.Start(), childSocket.Close()); err != nil {
 		return err
 	}
-	err = wire.ServeConnection(socket, func(message []byte) ([]byte, error) { return applyRankRequest(rank, message) })
+	var parts [][]byte
+	err = wire.ServeConnection(socket, func(message []byte) ([]byte, error) { return applyRankRequest(rank, message, &parts) })
 	if err != nil {
 		_ = command.Process.Kill() // The process may have exited already.
 		_ = command.Wait()
@@ -76,7 +84,7 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 	return nil
 }
 
-func applyRankRequest(rank Rank, message []byte) ([]byte, error) {
+func applyRankRequest(rank Rank, message []byte, parts *[][]byte) ([]byte, error) {
 	var request rankRequest
 	err := wire.Decode(message, &request)
 	if err != nil {
@@ -84,6 +92,11 @@ func applyRankRequest(rank Rank, message []byte) ([]byte, error) {
 	}
 	var values [][]byte
 	switch request.Method {
+	case partMethod:
+		*parts = append(*parts, request.Value)
+	case lastPartMethod:
+		message, *parts = slices.Concat(append(*parts, request.Value)...), nil
+		return applyRankRequest(rank, message, parts)
 	case exchangeMethod:
 		values, err = rank.Exchange(request.Requests)
 	case sleepMethod:
@@ -136,6 +149,12 @@ func (r *remoteRank) forwardRequest(request rankRequest) (values [][]byte) {
 	var message []byte
 	if r.err == nil {
 		message, r.err = wire.Encode(request)
+	}
+	if len(message) > wire.MaximumMessageSize {
+		for ; len(message) > requestPartSize; message = message[requestPartSize:] {
+			r.forwardRequest(rankRequest{Method: partMethod, Value: message[:requestPartSize]})
+		}
+		return r.forwardRequest(rankRequest{Method: lastPartMethod, Value: message})
 	}
 	if r.err == nil {
 		message, r.err = r.connection.Call(message)
