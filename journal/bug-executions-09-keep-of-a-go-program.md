@@ -5,5 +5,6 @@ This is the remainder of bug-executions-09-keep-of-the-caller.md. A `Save` that 
 - Cause: a Go program calls `Save` directly, so only the library sees the argument.
 - Fix: `save-later` calls `Save` with one more than the declared `keep` and with 1, and compares the declarations with its own arguments. That shows any
   bound, constant or offset. It cannot show a change of one other value, which is like a change of the data before its declaration.
-- Cost: two more steps in that scenario, without second crashes, and only for Go programs.
+- On the way: the first fix skipped this for any trace with a script. Its independent test showed that a Go program can have one for `setup`.
+- Cost: two more steps in that scenario, without second crashes.
 - Test: `TestLibraryThatChangesTheKeepOfAGoProgramFails`.

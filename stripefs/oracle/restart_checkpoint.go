@@ -225,9 +225,6 @@ func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 			return err
 		}
 	}
-	if r.trace.Workload.Main != "" {
-		return nil // io.checkpoint records its own argument.
-	}
 	return r.checkDeclaredKeep(session, last.number+int64(keep+3))
 }
 

@@ -223,7 +223,8 @@ func TestLibraryThatChangesTheKeepOfAGoProgramFails(t *testing.T) {
 	if err := overlay.Build(t.Context(), "./examples/goprogram", edits, programPath); err != nil {
 		t.Fatal(err)
 	}
-	runCrashcut(t, exitPassed, "record", "--target", targetPath, "--ranks", "2", "--output", tracePath, "--", programPath)
+	runCrashcut(t, exitPassed, "record", "--target", targetPath, "--ranks", "2", "--output", tracePath,
+		writeWorkload(t, "def setup(io):\n    io.mkdir('/input')\n"), "--", programPath)
 	if found := requireOneFinding(t, "--target", targetPath, tracePath); found.Damage != "retained step lost" {
 		t.Errorf("the finding is %q, expected a lost step", found.Title)
 	}
