@@ -10,7 +10,7 @@ The independent review of 0f8e7ff listed each place where work is skipped, and e
 | a limit after a second crash | Fixed: limits-02. |
 | the budget of scenarios | Fixed: limits-01. |
 | the budget of candidates | Fixed: limits-04. |
-| `Recover` runs only on candidates | Fixed for its code around the phases: review-recover-outside-phases. Open inside them: `TestWrappedDiskThatDependsOnFileContentDoesNotPass`. |
+| `Recover` runs only on candidates | Fixed up to 512 combinations of its own reads: review-recover-outside-phases. Open: `TestRecoverThatDependsOnSeveralOfManyReadsDoesNotPass`. |
 | `Recover` follows second crashes only without calls | Fixed: limits-03. |
 | 5,000 nodes for the paths of recovery | Fixed: limits-05. |
 | 256 runs and 20,000 solver steps for those paths | Fixed: limits-05. Both are limits. |

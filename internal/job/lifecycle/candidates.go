@@ -34,7 +34,7 @@ type callArguments struct {
 
 // listCandidates yields one crash per path through a recovery task. In the first execution of a workload,
 // it continues with those around the first occurrences of each callPoint, and those after the last event.
-// It ends with one per path through the rest of Recover.
+// It ends with those of iterateEntryPointCrashes.
 func (s *search) listCandidates() iter.Seq[persistence.Set] {
 	return func(yield func(persistence.Set) bool) {
 		yieldAll := func(crashes []persistence.Set) bool {
@@ -54,7 +54,7 @@ func (s *search) listCandidates() iter.Seq[persistence.Set] {
 				return
 			}
 		}
-		yieldAll(s.findEntryPointCrashes())
+		s.iterateEntryPointCrashes(yield)
 	}
 }
 

@@ -213,6 +213,11 @@ def run(io, rank):
 		"after the phases": func(disks []disk.Disk, text string) error {
 			return errors.Join(stripefs.Recover(disks), refuseStep(disks, text))
 		},
+		"in a goroutine": func(disks []disk.Disk, text string) error {
+			result := make(chan error)
+			go func() { result <- refuseStep(disks, text) }()
+			return errors.Join(<-result, stripefs.Recover(disks))
+		},
 		"without the phases": func(disks []disk.Disk, text string) error {
 			if holdsText(disks, "/state", text) {
 				return nil
@@ -299,5 +304,44 @@ func TestSecondCrashesCoverAllRanksFilesAndSectors(t *testing.T) {
 	second.program.Recover = nil
 	if category, _, err := second.findFailure(); category.Finding == nil {
 		t.Errorf("the result is %+v with the error %v, expected a finding", category, err)
+	}
+}
+
+// refusingDisk cannot trim a file with the content "0010".
+type refusingDisk struct{ disk.Disk }
+
+func (d refusingDisk) Trim(path string, size int64) error {
+	content := make([]byte, 4)
+	if _, _ = d.ReadAt(path, content, 0); string(content) == "0010" {
+		return errors.New("refused")
+	}
+	return d.Disk.Trim(path, size)
+}
+
+func TestWrappedDiskThatDependsOnFileContentDoesNotPass(t *testing.T) {
+	graph, program := recordScript(t, strings.Replace(readScript(t, "middle_step"), "1100", "20", 1))
+	program.Scenarios, program.Recover = nil, func(disks []disk.Disk) error {
+		var wrapped []disk.Disk
+		for _, local := range disks {
+			wrapped = append(wrapped, refusingDisk{local})
+		}
+		return stripefs.Recover(wrapped)
+	}
+	if result := runSearch(t, graph, program); len(result.Findings) != 1 {
+		t.Errorf("got %d findings, expected 1", len(result.Findings))
+	}
+}
+
+func TestRecoverThatListsAllChunksPasses(t *testing.T) {
+	graph, program := recordScript(t, "def run(io, rank):\n    for name in 'abcd'.elems():\n        io.write(io.create('/' + name), 0, 'x' * 700000)\n")
+	program.Scenarios, program.Recover = nil, func(disks []disk.Disk) error {
+		err := stripefs.Recover(disks)
+		for _, local := range disks {
+			_, _ = local.List("/chunks")
+		}
+		return err
+	}
+	if result := runSearch(t, graph, program); len(result.Findings)+len(result.Limits) > 0 {
+		t.Errorf("got %d findings and the limits %v, expected none", len(result.Findings), result.Limits)
 	}
 }

@@ -1,11 +1,10 @@
 package lifecycle
 
 import (
-	"errors"
 	"fmt"
-	"runtime"
+	"maps"
 	"slices"
-	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,95 +12,149 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// The damage of a path through Recover starts with entryPointPath, and with skippingPath if it does not run the phases.
-const (
-	entryPointPath = "Recover "
-	skippingPath   = entryPointPath + "without phases "
-)
+// entryPointCrashLimit bounds the representatives of the reads of Recover. Their results multiply, also in a correct one.
+const entryPointCrashLimit = 512
 
-// findEntryPointCrashes explores the code of Recover before and after its call of task.RunProgram on lazy disks, and returns
-// one crash per distinct result. Where Recover skips the phases, it returns one for each path that they would have taken.
-func (s *search) findEntryPointCrashes() []persistence.Set {
-	leaves := s.explorePaths(slices.Concat(s.buildEntryPointPhase(false), s.buildPathPhases(), s.buildEntryPointPhase(true)))
-	isPhasePath := func(leaf explore.Leaf) bool {
-		return leaf.Failure != nil && !strings.HasPrefix(leaf.Failure.Damage, entryPointPath)
-	}
-	var paths []explore.Leaf
-	for _, leaf := range leaves {
-		if leaf.Limit == nil && leaf.Guard == guard.True { // Any other candidate is on this path.
-			continue
-		}
-		if paths = append(paths, leaf); leaf.Failure == nil || !strings.HasPrefix(leaf.Failure.Damage, skippingPath) {
-			continue
-		}
-		for _, skipped := range leaves {
-			if isPhasePath(skipped) {
-				failure := &task.Failure{Damage: leaf.Failure.Damage + skipped.Failure.Damage}
-				paths = append(paths, explore.Leaf{Guard: s.table.And(leaf.Guard, skipped.Guard), Failure: failure})
-			}
-		}
-	}
-	return s.solvePaths(paths)
+// serverCall is a call on the disk of one server.
+type serverCall struct {
+	server int
+	disk.Call
 }
 
-// buildEntryPointPhase returns one phase, in which the disk calls of Recover before its phases, or else those after them, are lazy.
-// All other calls go to the initial image: in one task, the choices of the phases would multiply.
-func (s *search) buildEntryPointPhase(followsPhases bool) []task.Phase {
-	site := record.GetFunctionSite(s.program.Recover)
-	name := fmt.Sprint(entryPointPath, followsPhases)
-	run := func(context task.Context, _ string) error {
-		context.SetSource(fmt.Sprint(site.File, ":", site.Line, " (Recover outside its phases)"))
-		disks, hasRunPhases := s.builder.Build(s.graph.NewSet()).GetDisks(), false
-		for server, initial := range disks {
-			routed := &disk.Observed{}
-			routed.Observe = func(disk.Call) {
-				caller := findRecoveryCaller()
-				if caller == phaseCaller {
-					hasRunPhases = true
-				}
-				if routed.Inner = initial; caller == entryPointCaller && hasRunPhases == followsPhases {
-					routed.Inner = context.GetDisk(server)
-				}
-			}
-			disks[server] = routed
-		}
-		calls, err := record.TraceDisks(disks, s.program.Recover)
-		if _, isLimit := errors.AsType[*task.LimitError](err); isLimit {
-			return err
-		}
-		hasher := xxh3.New()
-		for index := range calls {
-			fmt.Fprintln(hasher, calls[index].Event)
-		}
-		prefix := name
-		if !hasRunPhases {
-			prefix = skippingPath
-		}
-		return &task.Failure{Damage: fmt.Sprintln(prefix, hasher.Sum64(), err)}
-	}
-	return []task.Phase{{Name: name, AllowsWrites: true, Keys: []string{""}, Run: run}}
+// entryPointSearch finds the crashes on which the reads that Recover adds to its phases have other results.
+type entryPointSearch struct {
+	*search
+	solver  *guard.Solver
+	crashes []persistence.Set
+	// results holds the guard of each result of a read, before the phases and after them.
+	results map[string][]guard.Guard
 }
 
-// The functions below which a phase and the rest of Recover make their disk calls.
-const (
-	phaseCaller      = "sdk/task.RunProgram"
-	entryPointCaller = "sdk/record.TraceDisks"
-)
-
-// findRecoveryCaller returns the innermost of phaseCaller and entryPointCaller on the stack, or "" in another goroutine.
-func findRecoveryCaller() string {
-	var addresses [64]uintptr
-	frames := runtime.CallersFrames(addresses[:runtime.Callers(0, addresses[:])])
-	for frame, hasMore := frames.Next(); hasMore; frame, hasMore = frames.Next() {
-		for _, caller := range []string{phaseCaller, entryPointCaller} {
-			if strings.HasSuffix(frame.Function, caller) {
-				return caller
+// iterateEntryPointCrashes yields a crash for each result of each such read, and then for each combination of results.
+// Where Recover skips a call of the phases, it yields one for each path through them.
+func (s *search) iterateEntryPointCrashes(yield func(persistence.Set) bool) {
+	e := &entryPointSearch{search: s, solver: s.table.NewSolver(), results: map[string][]guard.Guard{}}
+	e.crashes = buildFinalCrashes(s.graph)[:1]
+	var classes []guard.Guard
+	for index := 0; index < len(e.crashes) && yield(e.crashes[index]); index++ {
+		crash := e.crashes[index]
+		reads, skipsCall := s.listAddedReads(crash)
+		e.exploreReads(reads)
+		var conditions []guard.Guard
+		for _, key := range slices.Sorted(maps.Keys(reads)) {
+			for _, result := range e.results[key] {
+				if s.table.Evaluate(result, crash) {
+					conditions = append(conditions, result)
+				}
 			}
 		}
+		class := s.table.And(conditions...)
+		for _, path := range s.recoveryPaths {
+			if skipsCall {
+				e.addCrash(s.table.And(class, path.Guard))
+			}
+		}
+		if classes = append(classes, class); index == len(e.crashes)-1 {
+			e.addCrash(s.table.Or(classes...).Not())
+		}
 	}
-	return ""
+}
+
+// addCrash adds a crash in class, unless an earlier one is.
+func (e *entryPointSearch) addCrash(class guard.Guard) {
+	if len(e.crashes) == entryPointCrashLimit {
+		e.addCoverage("Recover ran only on representatives of what it reads outside its phases", 0, "")
+		return
+	}
+	if slices.ContainsFunc(e.crashes, func(crash persistence.Set) bool { return e.table.Evaluate(class, crash) }) {
+		return
+	}
+	if crash := e.solvePath(e.solver, class); crash != nil {
+		e.crashes = append(e.crashes, crash)
+	}
+}
+
+// listAddedReads returns the reads that Recover makes on crash more often than the phases do, by their descriptions.
+func (s *search) listAddedReads(crash persistence.Set) (reads map[string]serverCall, skipsCall bool) {
+	counts := s.countCalls(crash, s.program.Recover)
+	for call, count := range s.countCalls(crash, func(disks []disk.Disk) error {
+		task.RunProgram(task.Program{Recovery: s.program.Recovery}, disks, nil)
+		return nil
+	}) {
+		counts[call] -= count
+	}
+	reads = map[string]serverCall{}
+	for call, count := range counts {
+		if skipsCall = skipsCall || count < 0; count > 0 && !call.IsWrite && !call.IsSync() {
+			reads[fmt.Sprint(call)] = call
+		}
+	}
+	return reads, skipsCall
+}
+
+// countCalls runs recoverDisks on crash. A GetSize counts as part of the Trim that follows it, because it has a result per sector.
+func (s *search) countCalls(crash persistence.Set, recoverDisks func([]disk.Disk) error) map[serverCall]int {
+	var mutex sync.Mutex
+	disks, counts := s.builder.Build(crash).GetDisks(), map[serverCall]int{}
+	for server, inner := range disks {
+		var lastRead disk.Call
+		disks[server] = &disk.Observed{Inner: inner, Observe: func(call disk.Call) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if counts[serverCall{server, call}]++; !call.IsWrite && !call.IsSync() {
+				lastRead = call
+			} else if call.Method == "Trim" && lastRead == (disk.Call{Method: "GetSize", Path: call.Path}) {
+				counts[serverCall{server, lastRead}]--
+				lastRead = disk.Call{}
+			}
+		}}
+	}
+	runAsTask("recover", task.Filesystem, disks, recoverDisks) // evaluateCandidate reports its failures and limits.
+	return counts
+}
+
+// exploreReads finds the results of the new ones among reads, and adds a crash for each.
+func (e *entryPointSearch) exploreReads(reads map[string]serverCall) {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(reads)), func(key string) bool { return e.results[key] != nil })
+	if len(keys) == 0 || len(e.crashes) == entryPointCrashLimit {
+		return
+	}
+	buildPhase := func(name string) []task.Phase {
+		return []task.Phase{{Name: name, Keys: keys, Run: func(context task.Context, key string) error {
+			result := describeRead(context.GetDisk(reads[key].server), reads[key].Call)
+			return &task.Failure{Damage: fmt.Sprint(name, xxh3.HashString(key+result)), File: key}
+		}}}
+	}
+	phases := slices.Concat(buildPhase("reads-before"), e.buildPathPhases(), buildPhase("reads-after"))
+	// A read that exceeds the budget has more results than there are representatives. findPathCrashes has the limits of the phases.
+	for _, leaf := range e.explorePaths(phases, explore.Options{RunBudget: 2 * entryPointCrashLimit, SkipsLossSearch: true}) {
+		if leaf.Failure == nil {
+			continue
+		}
+		if _, isRead := reads[leaf.Failure.File]; isRead {
+			e.results[leaf.Failure.File] = append(e.results[leaf.Failure.File], leaf.Guard)
+			e.addCrash(leaf.Guard)
+		}
+	}
+}
+
+// describeRead makes call, and returns its result.
+func describeRead(local disk.Disk, call disk.Call) string {
+	switch call.Method {
+	case "GetKind":
+		return fmt.Sprint(local.GetKind(call.Path))
+	case "GetSize":
+		return fmt.Sprint(local.GetSize(call.Path))
+	case "List":
+		return fmt.Sprint(local.List(call.Path))
+	case "GetAttribute":
+		return fmt.Sprint(local.GetAttribute(call.Path, call.Argument))
+	default:
+		buffer := make([]byte, call.Length)
+		count, err := local.ReadAt(call.Path, buffer, call.Offset)
+		return fmt.Sprint(xxh3.Hash(buffer[:count]), err)
+	}
 }

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -37,25 +38,17 @@ func TestScenarioThatDependsOnFileContentDoesNotPass(t *testing.T) {
 	testutil.ExpectKnownBug(t, "the built-in scenarios follow representatives only", rejectPass(runSearch(t, graph, program)))
 }
 
-// refusingDisk cannot trim a file with the content "0010".
-type refusingDisk struct{ disk.Disk }
-
-func (d refusingDisk) Trim(path string, size int64) error {
-	content := make([]byte, 4)
-	if _, _ = d.ReadAt(path, content, 0); string(content) == "0010" {
-		return errors.New("refused")
-	}
-	return d.Disk.Trim(path, size)
-}
-
-func TestWrappedDiskThatDependsOnFileContentDoesNotPass(t *testing.T) {
-	graph, program := recordScript(t, strings.Replace(readScript(t, "middle_step"), "1100", "20", 1))
+func TestRecoverThatDependsOnSeveralOfManyReadsDoesNotPass(t *testing.T) {
+	graph, program := recordScript(t, strings.Replace(readScript(t, "copied_flags"), "COUNT = 11", "COUNT = 20", 1))
 	program.Scenarios, program.Recover = nil, func(disks []disk.Disk) error {
-		var wrapped []disk.Disk
-		for _, local := range disks {
-			wrapped = append(wrapped, refusingDisk{local})
+		isRefused := true
+		for index, flag := range "01001011010010110100" {
+			isRefused = holdsText(disks, fmt.Sprint("/flag", index), strings.Repeat(string(flag), 8192)) && isRefused
 		}
-		return stripefs.Recover(wrapped)
+		if isRefused {
+			return errors.New("refused")
+		}
+		return stripefs.Recover(disks)
 	}
-	testutil.ExpectKnownBug(t, "what Recover changes inside its phases runs on representatives only", rejectPass(runSearch(t, graph, program)))
+	testutil.ExpectKnownBug(t, "Recover runs on only 512 combinations of its own reads", rejectPass(runSearch(t, graph, program)))
 }

@@ -23,8 +23,22 @@ var pathSolverBudget = classSolverBudget
 
 // findPathCrashes explores recovery on lazy disks, and returns one crash per distinct sequence of
 // changes and syncs that a task of each phase makes.
-func (s *search) findPathCrashes() []persistence.Set {
-	return s.solvePaths(s.explorePaths(s.buildPathPhases()))
+func (s *search) findPathCrashes() (crashes []persistence.Set) {
+	s.recoveryPaths = s.explorePaths(s.buildPathPhases(), explore.Options{RunBudget: s.runBudget})
+	solver := s.table.NewSolver()
+	for _, leaf := range s.recoveryPaths {
+		if leaf.Limit != nil {
+			s.addLimit(*leaf.Limit, leaf.Guard)
+		}
+		if leaf.Failure == nil || s.hasFeature(leaf.Failure.Damage) {
+			continue
+		}
+		if crash := s.solvePath(solver, leaf.Guard); crash != nil {
+			s.addFeature(leaf.Failure.Damage)
+			crashes = append(crashes, crash)
+		}
+	}
+	return crashes
 }
 
 // buildPathPhases returns the recovery phases as oracle phases, in which a failure ends nothing.
@@ -44,33 +58,23 @@ func (s *search) buildPathPhases() (phases []task.Phase) {
 	return phases
 }
 
-func (s *search) explorePaths(phases []task.Phase) []explore.Leaf {
-	classes, err := explore.FindClasses(s.table, task.Program{Oracle: phases}, explore.Options{RunBudget: s.runBudget})
+func (s *search) explorePaths(phases []task.Phase, options explore.Options) []explore.Leaf {
+	classes, err := explore.FindClasses(s.table, task.Program{Oracle: phases}, options)
 	s.err, s.result.RunCount = errors.Join(s.err, err), s.result.RunCount+classes.RunCount
 	return classes.Leaves
 }
 
-// solvePaths returns one crash for each new path among leaves.
-func (s *search) solvePaths(leaves []explore.Leaf) (crashes []persistence.Set) {
-	solver := s.table.NewSolver()
-	for _, leaf := range leaves {
-		if leaf.Limit != nil {
-			s.addLimit(*leaf.Limit, leaf.Guard)
-		}
-		if leaf.Failure == nil || s.hasFeature(leaf.Failure.Damage) {
-			continue
-		}
-		var cube guard.Cube
-		switch solver.Solve(leaf.Guard, pathSolverBudget, &cube) {
-		case guard.Unsatisfiable:
-		case guard.Unknown:
-			s.addLimit(task.LimitError{Reason: undecidedPathReason, Source: "recovery"}, leaf.Guard)
-		case guard.Satisfiable:
-			s.addFeature(leaf.Failure.Damage)
-			crashes = append(crashes, buildCrash(s.graph, cube.In, cube.Out))
-		}
+// solvePath returns a crash on path, or nil.
+func (s *search) solvePath(solver *guard.Solver, path guard.Guard) persistence.Set {
+	var cube guard.Cube
+	switch solver.Solve(path, pathSolverBudget, &cube) {
+	case guard.Unsatisfiable:
+	case guard.Unknown:
+		s.addLimit(task.LimitError{Reason: undecidedPathReason, Source: "recovery"}, path)
+	case guard.Satisfiable:
+		return buildCrash(s.graph, cube.In, cube.Out)
 	}
-	return crashes
+	return nil
 }
 
 // pathContext logs the distinct changes and syncs of one run, each with the top-level name of its path.

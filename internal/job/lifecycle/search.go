@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -59,6 +60,8 @@ type search struct {
 	passing    guard.Guard
 	limits     map[task.LimitError][]guard.Guard
 	firstSyncs map[localPath]int32
+	// recoveryPaths are the leaves of findPathCrashes.
+	recoveryPaths []explore.Leaf
 	// initialSize is the cost of the initial disks and of the client calls.
 	initialSize int64
 	// representatives is indexed as Program.Scenarios.
