@@ -103,6 +103,9 @@ func (s *Server) addAnnouncedPeers(peers []string) []string {
 // prevents the founding of a group.
 func (s *Server) collectMembers(ctx context.Context, peers []string) (members []replication.Member, foundingError error) {
 	var memberships, unverifiedMemberships [][]replication.Member
+	var unverifiedAddresses []string
+	// mentionCounts has the number of memberships with each address.
+	mentionCounts := map[string]int{}
 	for _, address := range peers {
 		if address == s.config.Address || address == s.config.ReplacedAddress {
 			continue
@@ -110,20 +113,31 @@ func (s *Server) collectMembers(ctx context.Context, peers []string) (members []
 		callContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
 		description, err := describeGroup.Call(callContext, s.httpClient, address, api.Empty{})
 		cancel()
+		for _, member := range description.Members {
+			mentionCounts[member.Address]++
+		}
 		switch {
 		case err != nil:
 			foundingError = errors.Join(foundingError, err)
 		case len(description.Members) == 0 && !slices.Equal(description.Peers, peers):
 			foundingError = errors.Join(foundingError, fmt.Errorf("coordinator %s has the peers %v, expected %v", address, description.Peers, peers))
 		case description.IsQuerying:
-			unverifiedMemberships = append(unverifiedMemberships, description.Members)
+			unverifiedMemberships, unverifiedAddresses = append(unverifiedMemberships, description.Members), append(unverifiedAddresses, address)
 		case len(description.Members) > 0:
 			memberships = append(memberships, description.Members)
 		}
 	}
 	// A peer that is still querying may have the members of an abandoned history, so a running majority overrules it.
+	// So do all other peers, if none of them names it.
 	if len(memberships) == 0 || len(memberships) <= len(memberships[0])/2 {
-		memberships = append(memberships, unverifiedMemberships...)
+		for index, address := range unverifiedAddresses {
+			if mentionCounts[address] > 1 {
+				memberships = append(memberships, unverifiedMemberships[index])
+			}
+		}
+	}
+	if len(memberships) == 0 {
+		memberships = unverifiedMemberships
 	}
 	for _, membership := range memberships {
 		if members == nil {

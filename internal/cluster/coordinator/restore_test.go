@@ -92,6 +92,37 @@ func TestReplacementInAnAbandonedHistoryStopsNobody(t *testing.T) {
 	}
 }
 
+func TestEmptyDiskDiscoversNoReplacementOfAnAbandonedHistory(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	originals := c.nodes[:3]
+	c.copyDirectories(originals, "", ".backup")
+	originals[2].stop()
+	replacement := c.addNode()
+	replacement.config.ReplacedAddress = originals[2].config.Address
+	c.startNode(replacement)
+	c.submitJobs(c.operator, "abandoned", c.newSubmissions(1, 1))
+	c.waitForLeader()
+	replacement.stop()
+	c.copyDirectories(originals, ".backup", "")
+	c.operator = c.newClient(c.issueCredential(credentials.Operator, "operator"))
+	c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))
+	c.waitForLeader()
+
+	c.wipeNode(originals[0])
+	c.copyDirectories(originals[1:], "", ".backup") // They then wait for the third.
+	c.startNode(replacement)
+	originals[0].config.Peers = append(slices.Clone(c.authority.Coordinators), replacement.config.Address)
+	originals[0].config.ReplacedAddress = originals[0].config.Address
+	c.startNode(originals[0])
+	nodes, err := c.operator.ListNodes(c.ctx)
+	requireNoError(t, err)
+	if slices.ContainsFunc(nodes.Coordinators, func(member api.Coordinator) bool { return member.Address == replacement.config.Address }) {
+		t.Error("the group has adopted the replacement")
+	}
+}
+
 func TestWaitThatSpansARestoreEnds(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, nil)

@@ -69,3 +69,22 @@ func TestTermRecordsOutlastAnyNumberOfElections(t *testing.T) {
 		t.Errorf("the disk has %d term records, expected 1000 that contradict the restored log", len(state.Terms))
 	}
 }
+
+func TestQueryingReplacementWithALogNeedsASecondMember(t *testing.T) {
+	node := newTestNode(t, State{Members: make([]Member, 3)})
+	members := []Member{{}, {}, {Generation: 1, Address: "replacement"}}
+	requireAdoption := func(isExpected bool, senderSlots ...int) {
+		t.Helper()
+		for _, slot := range senderSlots {
+			exchangeMessage(t, node, Envelope{From: slot, Members: members, Position: Position{2, 9}, IsQuerying: true}, nil)
+		}
+		if isAdopted := node.members[2] == members[2]; isAdopted != isExpected {
+			t.Fatalf("after envelopes of the slots %v, isAdopted is %t", senderSlots, isAdopted)
+		}
+	}
+	for range 2 * electionTicks {
+		node.Tick()
+	}
+	requireAdoption(false, 2, 2)
+	requireAdoption(true, 1, 2)
+}

@@ -107,6 +107,8 @@ type peer struct {
 	reportTick       int
 	owesReply        bool
 	isConflictLogged bool
+	// namedMembers is Envelope.Members of the last envelope that was sent for this slot during a peer state query.
+	namedMembers []Member
 	// isNew means that the messages that Raft has queued for the slot are for a former occupant.
 	isNew bool
 	// appendStart is the leader's term and the preceding index of the last entries sent, at appendTick.

@@ -47,7 +47,18 @@ func (n *Node) selectTrustedMembers(envelope *Envelope) []Member {
 		return envelope.Members
 	}
 	members := slices.Clone(n.members)
-	members[envelope.From], members[n.slot] = envelope.Members[envelope.From], envelope.Members[n.slot]
+	members[n.slot] = envelope.Members[n.slot]
+	// A replacement that has a log was accepted by a majority, so another member names it too, unless its history is abandoned.
+	// The delay lets a running majority answer first.
+	sender := envelope.Members[envelope.From]
+	n.peers[envelope.From].namedMembers = nil
+	isNamed := slices.ContainsFunc(n.peers, func(p peer) bool {
+		return p.namedMembers != nil && p.namedMembers[envelope.From].Address == sender.Address
+	})
+	if sender.Address == members[envelope.From].Address || envelope.Position.Index == 0 || isNamed && n.tick > electionTicks {
+		members[envelope.From] = sender
+	}
+	n.peers[envelope.From].namedMembers = envelope.Members
 	return members
 }
 
