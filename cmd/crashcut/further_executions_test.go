@@ -15,7 +15,8 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 		"same_path": "", "single_rank_rename": "--executions 1", "joined_directories": "", "shared_storage": "--model ext4-journal",
 		"role_from_reads": "", "role_in_helper": "", "middle_rank_last": "--executions 12", "read_before_sync": "", "cleanup_race": "",
 		"late_suspect": "", "inner_iteration": "", "late_race_restart": "", "sync_after_write": "--model ext4-writeback",
-		"conditional_rename": "", "conditional_shared_storage": "--model ext4-journal",
+		"conditional_rename": "", "file_per_iteration": "", "race_in_branch": "",
+		"conditional_shared_storage": "--model ext4-journal",
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)

@@ -21,10 +21,14 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 	if s.selector == nil || !s.profile.hasSharedServer() {
 		return nil
 	}
-	first, isListed, assignments := s.executions[0], map[conflictClass]bool{}, []assignment{}
-	conflicts := s.profile.listConflicts(isListed)
+	first, assignments := s.executions[0], []assignment{}
+	conflicts := s.profile.listConflicts(s.isRaced)
+	if len(conflicts) == 0 {
+		return nil
+	}
+	s.addOutcome(first, s.profile)
 	plans := s.profile.packConflictRaces(s.profile.listConflictRaces(conflicts), nil)
-	if len(plans) > 0 && slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) {
+	if slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) {
 		assignments = append(s.job.Placement.listAssignments(first), s.job.Placement.separateDirectories(first, nil))
 	}
 	for _, servers := range assignments {
@@ -36,18 +40,91 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 			return err
 		}
 		if placed != nil {
-			plans = append(plans, placed.packConflictRaces(placed.listConflictRaces(placed.listConflicts(isListed)), servers)...)
+			plans = append(plans, placed.packConflictRaces(placed.listConflictRaces(placed.listConflicts(s.isRaced)), servers)...)
 		}
 	}
 	lateRaces, remainingRaces := s.profile.listLateRaces(conflicts, repetitionEventBudget/(len(first.Events)+1))
-	for _, planned := range append(plans, s.profile.packConflictRaces(lateRaces, nil)...) {
-		if err := s.addRaceExecutions(ctx, planned); err != nil {
+	for index, planned := range append(plans, s.profile.packConflictRaces(lateRaces, nil)...) {
+		if err := s.addRaceExecutions(ctx, planned, index < len(plans)); err != nil {
 			return err
 		}
+	}
+	if err := s.addRepeatedRaces(ctx, plannedExecution{recorded: first, profile: s.profile}, conflicts); err != nil {
+		return err
 	}
 	for _, races := range remainingRaces {
 		if err := s.addRepetitionExecutions(ctx, races); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// addBranchRaces tries the classes of conflict that only the calls of branch have.
+func (s *executionSet) addBranchRaces(ctx context.Context, branch plannedExecution) error {
+	p, conflicts := branch.profile, branch.profile.listConflicts(s.isRaced)
+	for _, added := range p.packConflictRaces(p.listConflictRaces(conflicts), nil) {
+		if s.reportExceededBudget(p.getSite(added.races[0].inner)) {
+			return nil
+		}
+		if err := s.addRaceExecutions(ctx, branch.appendRaces(added.races), true); err != nil {
+			return err
+		}
+	}
+	return s.addRepeatedRaces(ctx, branch, conflicts)
+}
+
+func (p plan) appendRaces(races []race) plan {
+	p.races = slices.Concat(p.races, races)
+	return p
+}
+
+// reportExceededBudget adds a limit for the races of site if the budget is spent, and reports whether it is.
+func (s *executionSet) reportExceededBudget(site Site) bool {
+	isOverBudget := s.selector.IsOverBudget()
+	if isOverBudget {
+		s.addLimit(fmt.Sprintf("%s:%d: the races of this call exceeded the run budget", site.File, site.Line))
+	}
+	return isOverBudget
+}
+
+// listRepeatedRaces returns, for each race of a conflict, the corresponding one of each repetition.
+func (p *profile) listRepeatedRaces(conflicts []conflict) (lists [][]race) {
+	for _, current := range conflicts {
+		firstIndex := len(lists)
+		for _, repetition := range current.repetitions {
+			for index, added := range p.listConflictRaces([]conflict{repetition}) {
+				if firstIndex+index == len(lists) {
+					lists = append(lists, nil)
+				}
+				added.description = p.describeRace(added)
+				lists[firstIndex+index] = append(lists[firstIndex+index], added)
+			}
+		}
+	}
+	return lists
+}
+
+// addRepeatedRaces runs each race of the conflicts of base on all repetitions in one execution. If one of those disturbs the later
+// ones, each gets its own.
+func (s *executionSet) addRepeatedRaces(ctx context.Context, base plannedExecution, conflicts []conflict) error {
+	for _, races := range base.profile.listRepeatedRaces(conflicts) {
+		plans := []plan{{races: races}}
+		recorded, _, _, err := s.recordPlan(ctx, base.appendRaces(races))
+		if recorded == nil {
+			return err
+		}
+		count := len(recorded.Execution.Races) - len(base.recorded.Execution.Races)
+		if count > 0 && count < len(races) || hashCalls(recorded) != hashCalls(base.recorded) {
+			plans = base.profile.packConflictRaces(races, nil)
+		}
+		for index, planned := range plans {
+			if s.reportExceededBudget(base.profile.getSite(races[0].inner)) {
+				return nil
+			}
+			if err := s.addRaceExecutions(ctx, base.appendRaces(planned.races), index == len(plans)-1); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -62,8 +139,7 @@ func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race
 		return err
 	}
 	for _, planned := range plans {
-		if site := s.profile.getSite(races[0].lateChange); s.selector.IsOverBudget() {
-			s.addLimit(fmt.Sprintf("%s:%d: the races with the iterations of this call exceeded the run budget", site.File, site.Line))
+		if s.reportExceededBudget(s.profile.getSite(races[0].lateChange)) {
 			return nil
 		}
 		recorded, _, _, err := s.recordPlan(ctx, planned)
@@ -71,7 +147,7 @@ func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race
 			return err
 		}
 		if hash := hashCalls(recorded); !isJudged[hash] {
-			if isJudged[hash], err = true, s.addRaceExecutions(ctx, planned); err != nil {
+			if isJudged[hash], err = true, s.addRaceExecutions(ctx, planned, false); err != nil {
 				return err
 			}
 		}
@@ -90,6 +166,22 @@ func hashCalls(t *Trace) xxh3.Uint128 {
 	return xxh3.Hash128(slices.Concat(histories...))
 }
 
+// raceOutcome is what the relaxed graph of an execution depends on: its calls, and the order of the changes that do not commute.
+type raceOutcome struct {
+	callHash  xxh3.Uint128
+	orderHash uint64
+}
+
+// addOutcome reports whether the outcome of recorded is new, and no error of a rank.
+func (s *executionSet) addOutcome(recorded *Trace, recordedProfile *profile) bool {
+	outcome := raceOutcome{hashCalls(recorded), recordedProfile.hashChangeOrder()}
+	if hasRankError(recorded) || slices.Contains(s.outcomes, outcome) {
+		return false
+	}
+	s.outcomes = append(s.outcomes, outcome)
+	return true
+}
+
 // hasNewFailure is that of the selector, and counts the executions without one.
 func (s *executionSet) hasNewFailure(recorded *Trace) bool {
 	hasFailure := s.selector.HasNewFailure(recorded)
@@ -100,11 +192,15 @@ func (s *executionSet) hasNewFailure(recorded *Trace) bool {
 }
 
 // addRaceExecutions records planned. A race can make a rank change other directories than in the first execution, so one in which
-// a rank continues is repeated with those placed apart.
-func (s *executionSet) addRaceExecutions(ctx context.Context, planned plan) error {
-	recorded, _, err := s.addProfiledExecution(ctx, planned, func(recorded *Trace) bool {
+// a rank continues is repeated with those placed apart. With needsGraph, a new outcome of the race gets a relaxed graph.
+func (s *executionSet) addRaceExecutions(ctx context.Context, planned plan, needsGraph bool) error {
+	recorded, recordedProfile, err := s.addProfiledExecution(ctx, planned, func(recorded *Trace) bool {
 		return s.isNotRedundant(recorded) && (len(s.executions) < retainedExecutionCount || s.hasNewFailure(recorded))
 	})
+	if recorded != nil && needsGraph && s.addOutcome(recorded, recordedProfile) &&
+		!slices.ContainsFunc(s.branches, func(branch plannedExecution) bool { return branch.recorded == recorded }) {
+		s.branches = append(s.branches, plannedExecution{planned, recorded, recordedProfile})
+	}
 	if recorded == nil || planned.directoryServers != nil || !slices.ContainsFunc(planned.races, func(r race) bool { return r.isExtended }) {
 		return err
 	}

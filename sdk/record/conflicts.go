@@ -2,11 +2,14 @@ package record
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -45,7 +48,20 @@ type accessClass struct {
 }
 
 // conflict is a segment that changes a resource, and one of another rank that uses it.
-type conflict struct{ changer, user *segment }
+type conflict struct {
+	changer, user *segment
+	// repetitions are the later conflicts of the same class and ranks, one per other object.
+	repetitions []conflict
+}
+
+// addRepetition ignores added if it has other ranks than c, or a segment that c or a repetition has.
+func (c *conflict) addRepetition(added conflict) {
+	sharesSegment := func(other conflict) bool { return other.changer == added.changer || other.user == added.user }
+	if added.changer.rank == c.changer.rank && added.user.rank == c.user.rank &&
+		!sharesSegment(*c) && !slices.ContainsFunc(c.repetitions, sharesSegment) {
+		c.repetitions = append(c.repetitions, added)
+	}
+}
 
 // conflictClass is the conflicts of one phase that run the same code.
 type conflictClass struct {
@@ -135,6 +151,7 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 			}
 		}
 	}
+	conflictIndexes := map[conflictClass]int{}
 	for _, user := range p.segments {
 		_, used := p.listResources(user, fileIDs)
 		for _, key := range used {
@@ -143,14 +160,39 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 				if changer.rank == user.rank || key.kind == pageResource && !haveCommonRange(p.getCall(changer), p.getCall(user)) {
 					continue
 				}
-				if class := (conflictClass{classes[changer.sequence], classes[user.sequence], user.phase}); !isListed[class] {
+				class, added := conflictClass{classes[changer.sequence], classes[user.sequence], user.phase}, conflict{changer: changer, user: user}
+				if index, isKnown := conflictIndexes[class]; isKnown {
+					conflicts[index].addRepetition(added)
+				} else if !isListed[class] {
 					isListed[class], isListed[conflictClass{class.user, class.changer, class.phase}] = true, true
-					conflicts = append(conflicts, conflict{changer, user})
+					conflictIndexes[class], conflicts = len(conflicts), append(conflicts, added)
 				}
 			}
 		}
 	}
 	return conflicts
+}
+
+// hashChangeOrder returns a hash of the version of each resource that each changing call has used.
+func (p *profile) hashChangeOrder() (hash uint64) {
+	changingRanks := map[resource][]int{}
+	for _, current := range slices.SortedFunc(slices.Values(p.segments), func(a, b *segment) int {
+		return cmp.Compare(p.getCall(a).End, p.getCall(b).End)
+	}) {
+		changed, used := p.listResources(current, nil)
+		if len(changed) == 0 {
+			continue
+		}
+		for _, key := range used {
+			if ranks, call := changingRanks[key], p.getCall(current); len(ranks) > 0 { // File IDs depend on the schedule.
+				hash += xxh3.Hash(fmt.Appendln(nil, key.kind, call.Path, call.Rank, p.getSite(current), len(ranks), ranks[len(ranks)-1]))
+			}
+		}
+		for _, key := range changed {
+			changingRanks[key] = append(changingRanks[key], current.rank)
+		}
+	}
+	return hash
 }
 
 func haveCommonRange(a, b *Call) bool {

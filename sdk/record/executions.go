@@ -61,7 +61,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 		return nil, err
 	}
 	job.sizeLimit = 0
-	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}}
+	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}, isRaced: map[conflictClass]bool{}}
 	err = set.addExecutions(ctx, limit)
 	set.addUnrecordedSchedules()
 	return set.executions, err
@@ -70,6 +70,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 type plannedExecution struct {
 	plan
 	recorded *Trace
+	profile  *profile
 }
 
 // executionSet collects the distinct executions of one job.
@@ -86,9 +87,13 @@ type executionSet struct {
 	// judgedCount counts the executions that only the selector has judged, and hasLimit is whether addLimit was called.
 	judgedCount int
 	hasLimit    bool
-	// roles holds the sets of call sites that a rank has had. branches are the executions that have added one, until they are dictated from.
+	// roles holds the sets of call sites that a rank has had. branches are the executions that have added to it or to outcomes,
+	// and have no relaxed graph yet.
 	roles    []map[Site]bool
+	outcomes []raceOutcome
 	branches []plannedExecution
+	// isRaced holds the classes of conflict that have been listed.
+	isRaced map[conflictClass]bool
 	// errors are those of the schedules that could not be recorded.
 	errors []string
 	// isFull is whether a needed execution has exceeded trace.MaxExecutionCount.
@@ -183,7 +188,7 @@ func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, 
 		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
 		isBranch := s.selector != nil && s.addRoles(recorded)
 		if isBranch {
-			s.branches = append(s.branches, plannedExecution{selected, recorded})
+			s.branches = append(s.branches, plannedExecution{selected, recorded, recordedProfile})
 		}
 		if !isNeeded(recorded) && !isBranch {
 			return recorded, recordedProfile, nil

@@ -43,10 +43,14 @@ func (p *profile) listMiddleRoles(rankCount int) (ranks []int) {
 	return ranks[2:]
 }
 
+func hasRankError(t *Trace) bool {
+	return slices.ContainsFunc(t.Events, func(event trace.Event) bool { return event.IsRankError() })
+}
+
 // addRoles reports whether the call sites of some rank in recorded differ from those of every rank in the earlier executions.
 // An execution in which a rank ends with an error has its finding, and adds none.
 func (s *executionSet) addRoles(recorded *Trace) (isNew bool) {
-	if slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.IsRankError() }) {
+	if hasRankError(recorded) {
 		return false
 	}
 	roles := make([]map[Site]bool, s.job.RankCount)

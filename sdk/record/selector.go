@@ -54,7 +54,7 @@ func (s *executionSet) addDictatedExecutions(ctx context.Context) error {
 	return s.dictateExecutions(ctx, plannedExecution{recorded: s.executions[0]})
 }
 
-// addBranchExecutions is addDictatedExecutions for the executions in which a rank takes a new branch of its program.
+// addBranchExecutions is addDictatedExecutions for the executions with a new branch of the program or outcome of a race.
 func (s *executionSet) addBranchExecutions(ctx context.Context) error {
 	for ; len(s.branches) > 0; s.branches = s.branches[1:] {
 		if s.selector.IsOverBudget() {
@@ -63,6 +63,9 @@ func (s *executionSet) addBranchExecutions(ctx context.Context) error {
 		}
 		s.selector.ReplaceFirstExecution(s.branches[0].recorded)
 		if err := s.dictateExecutions(ctx, s.branches[0]); err != nil {
+			return err
+		}
+		if err := s.addBranchRaces(ctx, s.branches[0]); err != nil {
 			return err
 		}
 	}

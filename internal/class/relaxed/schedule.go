@@ -72,29 +72,54 @@ func (g *Graph) BuildScheduleGuard(cube guard.Cube) guard.Guard {
 	return g.Table.And(conditions...)
 }
 
-// addSyncs extends cube, which c is the crash of, with a sync for each write that must survive, where the cube permits one.
-// A recovery may discard all data that no sync has followed. syncedWrites has the writes of each such sync.
+// addSyncs extends cube, which c is the crash of, with a sync for each write that must survive, where the cube permits one: a recovery
+// may discard all data beyond the synced length. syncedWrites has the writes that each such sync must follow.
 func (g *Graph) addSyncs(c *crash, cube guard.Cube) (_ guard.Cube, syncedWrites map[*call][]*call) {
-	syncedWrites = map[*call][]*call{}
-	for writeIndex := range c.calls {
-		write := &c.calls[writeIndex]
-		mustSurvive := func(made *change) bool { return c.persisted[made] && slices.Contains(cube.In, made.node) }
-		if write.Name != "write" || !slices.ContainsFunc(write.changes, mustSurvive) {
-			continue
-		}
-		for syncIndex := range c.calls {
-			sync := &c.calls[syncIndex]
-			if !sync.isSync() || sync.FileID != write.FileID || sync.precedesCall(write) {
-				continue
-			}
-			extended := guard.Cube{In: append(slices.Clip(cube.In), g.GetEventNode(g.Trace.Calls[syncIndex].Begin)), Out: cube.Out}
-			if !slices.ContainsFunc(cube.Out, g.CloseCube(extended).Contains) {
-				cube, syncedWrites[sync] = extended, append(syncedWrites[sync], write)
-				break
+	isRequired, beginNodes, permittedCalls := g.NewSet(), map[*call]persistence.Node{}, map[uint64][]*call{}
+	for _, node := range cube.In {
+		isRequired.Add(node)
+	}
+	for index := range c.calls {
+		if current := &c.calls[index]; !current.isSetup() && (current.Name == "write" || current.Name == "fsync") {
+			begin := g.GetEventNode(g.Trace.Calls[index].Begin)
+			if !slices.ContainsFunc(cube.Out, func(node persistence.Node) bool { return node == begin || g.Precedes(node, begin) }) {
+				beginNodes[current], permittedCalls[current.FileID] = begin, append(permittedCalls[current.FileID], current)
 			}
 		}
 	}
+	cube.In, syncedWrites = slices.Clip(cube.In), map[*call][]*call{}
+	for index := range c.calls {
+		write := &c.calls[index]
+		mustSurvive := func(made *change) bool { return c.persisted[made] && isRequired.Contains(made.node) }
+		if write.Name != "write" || !slices.ContainsFunc(write.changes, mustSurvive) {
+			continue
+		}
+		if extension, sync := c.findSyncedExtension(write, permittedCalls[write.FileID]); sync != nil {
+			cube.In, syncedWrites[sync] = append(cube.In, beginNodes[extension], beginNodes[sync]), append(syncedWrites[sync], extension)
+		}
+	}
 	return cube, syncedWrites
+}
+
+// findSyncedExtension returns write, or else one of calls that ends no earlier in the file, and a sync in calls that can follow it
+// without forcing a lost write. Both are nil if there is none.
+func (c *crash) findSyncedExtension(write *call, calls []*call) (extension, sync *call) {
+	syncs := slices.DeleteFunc(slices.Clone(calls), func(other *call) bool { return !other.isSync() })
+	lostWrites := slices.DeleteFunc(slices.Clone(calls), func(other *call) bool { return !c.hasLoss(other) })
+	for _, extension := range slices.Concat([]*call{write}, calls) {
+		isForced := func(lost *call) bool { return lost.precedesCall(extension) }
+		if extension.Offset+int64(len(extension.Data)) < write.Offset+int64(len(write.Data)) || slices.ContainsFunc(lostWrites, isForced) {
+			continue
+		}
+		if index := slices.IndexFunc(syncs, func(sync *call) bool { return !sync.precedesCall(extension) }); index >= 0 {
+			return extension, syncs[index]
+		}
+	}
+	return nil, nil
+}
+
+func (c *crash) hasLoss(current *call) bool {
+	return slices.ContainsFunc(current.changes, func(made *change) bool { return c.lost[made] })
 }
 
 func (g *Graph) listPauses(c *crash) (pauses []trace.Pause) {
@@ -179,8 +204,7 @@ func (g *Graph) newCrash(cube guard.Cube) *crash {
 }
 
 func (c *crash) skipToLoss(calls []*call) []*call {
-	isLost := func(made *change) bool { return c.lost[made] }
-	for len(calls) > 0 && c.syncedWrites[calls[0]] == nil && !slices.ContainsFunc(calls[0].changes, isLost) {
+	for len(calls) > 0 && c.syncedWrites[calls[0]] == nil && !c.hasLoss(calls[0]) {
 		calls = calls[1:]
 	}
 	return calls
