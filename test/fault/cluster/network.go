@@ -106,8 +106,7 @@ func (n *network) relayConnection(incoming net.Conn, server *Node) {
 		return
 	}
 	// The search takes milliseconds, and only a filter needs it.
-	acceptedAt := time.Now()
-	getClient := sync.OnceValues(func() (*Node, error) { return n.findClient(incoming, acceptedAt) })
+	getClient := sync.OnceValues(func() (*Node, error) { return n.findClient(incoming) })
 	var directions sync.WaitGroup
 	directions.Go(func() { n.relayData(incoming, outgoing, getClient, server, false) })
 	n.relayData(outgoing, incoming, getClient, server, true)
@@ -146,7 +145,7 @@ func (n *network) waitForFilter(client, server *Node, isReply bool) {
 
 // findClient returns the node whose process has the other end of incoming, or nil. All nodes know a peer
 // by the same address, so only the kernel can tell.
-func (n *network) findClient(incoming net.Conn, listedAfter time.Time) (*Node, error) {
+func (n *network) findClient(incoming net.Conn) (*Node, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
@@ -154,7 +153,7 @@ func (n *network) findClient(incoming net.Conn, listedAfter time.Time) (*Node, e
 	clientPort, serverPort := uint64(incoming.RemoteAddr().(*net.TCPAddr).Port), uint64(incoming.LocalAddr().(*net.TCPAddr).Port)
 	// A listing can miss a socket while others open or close.
 	for range 3 {
-		sockets, err := n.listSockets(proc, listedAfter)
+		sockets, err := n.listSockets(proc, time.Now())
 		if err != nil {
 			return nil, err
 		}
@@ -164,7 +163,6 @@ func (n *network) findClient(incoming net.Conn, listedAfter time.Time) (*Node, e
 			}
 		}
 		time.Sleep(time.Millisecond)
-		listedAfter = time.Now()
 	}
 	return nil, fmt.Errorf("the client at %s has closed its socket", incoming.RemoteAddr())
 }
