@@ -8,6 +8,6 @@ From the project's own records. None loses data or changes a verdict today.
 | Another user's page can read the token of `crashcut web` | Open. A script of the same origin can open the page and read it, wherever the token is kept. A cookie would also go to every other port. A host `RANDOM.localhost` per run would work, but only where the browser resolves such names | `TestTokenIsNotInTheStorageOfTheSharedOrigin` |
 | Scratch space is polled | Open. `RLIMIT_FSIZE` limits the offset in one file, so it refuses sparse images and bounds no total. A tmpfs per sandbox would hide the images from the worker, and turn a scratch disk into memory | `TestScratchLimitHoldsBetweenPolls` |
 | A turn can take over 5 s | Open. A unit that hangs looks like any other until it has run. In any order, the last of n developers on s slots waits n/s turns, and a turn cannot be shorter than a heartbeat | `TestShareArrivesInTimeBesideMoreHangingDevelopersThanSlots` |
-| A restart of all coordinators empties the list of lost workers | Open. The list is only displayed. Storing it needs a write for each worker that comes or goes | `TestLostWorkerStaysListedAfterAllCoordinatorsRestart` |
+| A restart of all coordinators empties the list of lost workers | Open. The list is displayed, and lets a failed job wait up to 2 minutes for a worker. Storing it needs a write for each worker that comes or goes | `TestLostWorkerStaysListedAfterAllCoordinatorsRestart` |
 | Disagreements are recognized by their text | Kept. Released targets send only text, so a flag would be a second mechanism. The risk is a reworded message, which a test now finds in the source | `TestEachMessageOfADisagreementIsRecognized` |
 | `ApplyConfChange` outside the log | Kept. The documented alternative is an election at each restart of a follower. A test now pins the effect, so an upgrade of the library cannot lose it silently | `TestLeaderDiscardsAcknowledgementOfFormerIncarnation` |

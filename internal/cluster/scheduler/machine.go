@@ -11,7 +11,7 @@ type Machine struct {
 	Ledger *ledger.Ledger
 	// Scheduler is nil unless the coordinator leads.
 	Scheduler *Scheduler
-	// KnownWorkers is the latest result of ListKnownWorkers on the leader. It affects no decision.
+	// KnownWorkers is the latest result of ListKnownWorkers on the leader. It only lets a failed job wait for them.
 	KnownWorkers []api.Worker
 }
 

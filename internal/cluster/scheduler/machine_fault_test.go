@@ -62,14 +62,14 @@ func TestWorkerDoesNotConfirmItsOwnErrorThroughItsQueue(t *testing.T) {
 }
 
 func TestErrorWaitsForTheOtherWorker(t *testing.T) {
-	for _, state := range []string{"drained", "lost", "failed"} {
+	for _, state := range []string{"drained", "lost", "lost before an election", "failed"} {
 		t.Run(state, func(t *testing.T) {
 			l := newTestLeader(t)
 			id := l.submitJob("ada", "night", 1)
 			switch l.getWorker("second"); state {
 			case "drained":
 				l.applyCommand(ledger.Command{Drain: &api.DrainRequest{WorkerName: "second", IsDraining: true}})
-			case "lost":
+			case "lost", "lost before an election":
 				l.advanceTime(time.Second)
 				delete(l.workers, "second")
 			case "failed":
@@ -77,7 +77,11 @@ func TestErrorWaitsForTheOtherWorker(t *testing.T) {
 				l.Scheduler.FailUnit(api.FailRequest{WorkerName: "second", ID: id})
 				l.workers["second"].Running = nil
 			}
-			l.advanceTime(2 * workerTimeout)
+			if l.advanceTime(2 * workerTimeout); state == "lost before an election" {
+				l.SetLeading(false)
+				l.SetLeading(true)
+				l.advanceTime(2 * workerTimeout)
+			}
 			l.requireGrants("first", id)
 			l.Scheduler.FailUnit(api.FailRequest{WorkerName: "first", ID: id, HasResultError: true})
 			l.workers["first"].Running = nil
