@@ -145,6 +145,14 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	if err := addPlans(min(limit, defaultLimit)); err != nil {
 		return err
 	}
+	if s.job.Placement.IncludesUnchangedDirectories && !s.job.RunsOnce { // No relaxed graph has second crashes.
+		for _, required := range s.job.Placement.listRestartPlans(first, assignments) {
+			if err := s.addExecution(ctx, required, func(*Trace) bool { return true }); err != nil {
+				return err
+			}
+		}
+		assignments = nil
+	}
 	for _, addRequired := range []func(context.Context) error{
 		s.addLateBackgroundExecution, s.addWaitExecutions, s.addRoleExecutions,
 		s.addDictatedExecutions, s.addConflictExecutions, s.addBranchExecutions,
@@ -261,7 +269,7 @@ func computeSignature(t *Trace) xxh3.Uint128 {
 		}
 	}
 	for index := range t.Calls {
-		if call := &t.Calls[index]; call.Name == "mkdir" && call.Begin == trace.None { // A restart can use a directory that run does not.
+		if call := &t.Calls[index]; (call.Name == "mkdir" || call.Created) && call.Begin == trace.None { // A restart can use what run does not.
 			histories[0] = binary.AppendUvarint(histories[0], call.FileID)
 		}
 	}

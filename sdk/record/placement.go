@@ -139,6 +139,26 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 	return assignments
 }
 
+// listRestartPlans returns a plan for each of directoryAssignments. Where a server orders the data of different files, it adds
+// plans such that, of any two files of t, one moves to the next storage server without the other.
+func (p Placement) listRestartPlans(t *Trace, directoryAssignments []assignment) (plans []plan) {
+	for _, servers := range directoryAssignments {
+		plans = append(plans, plan{directoryServers: servers})
+	}
+	if p.StorageCount < 2 || !slices.ContainsFunc(t.Servers, func(server Server) bool { return server.Model == "ext4-journal" }) {
+		return plans
+	}
+	keys := listCreations(t, true)
+	for bit := range bits.Len(uint(max(len(keys), 1) - 1)) {
+		servers := assignment{}
+		for number, id := range slices.Sorted(maps.Keys(keys)) {
+			servers[keys[id]] = (p.GetFirstStorage(id) + number>>bit&1) % p.StorageCount
+		}
+		plans = append(plans, plan{fileServers: servers})
+	}
+	return plans
+}
+
 // separateDirectories returns an assignment that puts the given directories of t on one server, and the others on
 // the next. It returns nil if t has that placement.
 func (p Placement) separateDirectories(t *Trace, isSeparated map[uint64]bool) assignment {

@@ -158,3 +158,25 @@ func TestDirectoriesOfRestartArePlacedApart(t *testing.T) {
 		requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(queueSource, `io.mkdir("/done")`, statement, "pass")))
 	}
 }
+
+func TestPlacementsOfRestartAreRequiredExecutions(t *testing.T) {
+	t.Parallel()
+	requireOneFinding(t, "--skip-fix-tests", "--executions", "1", writeWorkload(t, fmt.Sprintf(queueSource, `io.mkdir("/done")`, "pass", "pass")))
+	// /journal and /data start on one storage server.
+	requireOneFinding(t, "--skip-fix-tests", "--model", "ext4-journal", writeWorkload(t, `def setup(io):
+    for name in ["journal"] + list(range(9)) + ["data"]:
+        io.write(io.create("/%s" % name), 0, "0")
+def run(io, rank):
+    journal = io.open("/journal")
+    io.write(journal, 0, "1")
+    io.fsync(journal)
+    io.mark("committed")
+def restart(io):
+    if io.holds("/journal", 0, "1"):
+        io.write(io.open("/data"), 0, "1")
+        io.write(io.open("/journal"), 0, "0")
+def check(io):
+    if io.reached("committed"):
+        io.expect("/data", 0, "1")
+`))
+}
