@@ -46,6 +46,19 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		return task.Program{}, err
 	}
 	directories, recoveryScenarios := h.indexCheckpoints(), []task.Scenario{h.buildRecoveryScenario()}
+	commitScenarios := slices.Concat(h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories))
+	if selected != commitContract {
+		promised, err := buildHistory(t, commitContract, uint64(stripefs.RootID))
+		if err != nil {
+			return task.Program{}, err
+		}
+		recovery := promised.buildRecoveryScenario()
+		recovery.Name = "recover-commit"
+		commitScenarios = append(commitScenarios, recovery)
+		for index := range commitScenarios {
+			commitScenarios[index].HasWeakerContract = true
+		}
+	}
 	return task.Program{
 		Recovery: stripefs.GetRecoveryPhases(),
 		Oracle: slices.Concat(
@@ -57,9 +70,7 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		Recover:              stripefs.Recover,
 		BuildContinuedOracle: application.BuildContinuedOracle,
 		SelectRanks:          application.SelectRanks,
-		Scenarios: slices.Concat(
-			recoveryScenarios, h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories), application.Scenarios,
-		),
+		Scenarios:            slices.Concat(recoveryScenarios, commitScenarios, application.Scenarios),
 	}, nil
 }
 

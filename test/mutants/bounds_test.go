@@ -90,3 +90,16 @@ def check(io):
 `
 	expectFalsePass(t, "a directory that restart creates has one placement", writeWorkload(t, source))
 }
+
+func TestFirstSaveIntoACopiedCheckpointIsRepeated(t *testing.T) {
+	t.Parallel()
+	const source = savedSetupSource + `    io.mkdir("/branch")
+    io.mkdir("/branch/step-1.checkpoint")
+    for name in ["/step-1.checkpoint/rank-0", "/manifest.checkpoint"]:
+        io.write(io.create("/branch" + name), 0, io.read_file("/restart" + name))
+def run(io, rank):
+    io.checkpoint("/branch", 2, "next")
+`
+	expectFalsePass(t, "no scenario repeats the first Save after a copied or abandoned step",
+		"--target", buildMutant(t, "step-mkdir-unconditional"), writeWorkload(t, source))
+}

@@ -180,3 +180,19 @@ def check(io):
         io.expect("/data", 0, "1")
 `))
 }
+
+func TestFindingsOfAStrongerContractHideNoScenario(t *testing.T) {
+	t.Parallel()
+	hasSkippedScenario := func(flags ...string) bool {
+		flags = append(flags, "--contract", "strict", "--executions", "1", "--skip-fix-tests", filepath.Join(workloadDirectory, lifecycleFiles))
+		return runCheck(t, exitFailed, flags...)[0].Coverage.HasKind(report.SkippedScenarios)
+	}
+	if hasSkippedScenario() {
+		t.Error("a scenario of the unmodified build has no verdict")
+	}
+	for _, name := range []string{"recovery-without-first-sync", "peak-size-not-loaded"} {
+		if !hasSkippedScenario("--target", buildMutant(t, name)) {
+			t.Errorf("%s: all scenarios have a verdict, so the job can be accepted", name)
+		}
+	}
+}

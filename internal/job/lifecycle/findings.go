@@ -38,7 +38,7 @@ func (s *search) admitFailure(crash persistence.Set, scenario *scenarioView, fou
 	limit := task.LimitError{Reason: "a restart fails, perhaps because of a finding in a lower layer", Source: scenario.Name}
 	if s.followsFinding(*scenario.Scenario) {
 		isCause := func(known report.Finding) bool { return finding.RepeatsCause(known, found) }
-		if slices.ContainsFunc(s.firstFindings, isCause) || slices.ContainsFunc(s.result.Findings, isCause) {
+		if !scenario.HasWeakerContract && slices.ContainsFunc(s.firstFindings, isCause) || slices.ContainsFunc(s.result.Findings, isCause) {
 			return false
 		}
 		limit.Reason = "a restart fails, perhaps because of another finding"

@@ -276,7 +276,8 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 	changes = append(changes, s.listVolatileChanges(crash, calls, changes)...)
 	for index := range s.program.Scenarios {
 		scenario := &s.program.Scenarios[index]
-		if scenario.BuildClassifier != nil || !isPassing && s.followsFinding(*scenario) || s.isFurtherExecution() && !scenario.KeepsFirstCut {
+		hasFailed := !isPassing && s.followsFinding(*scenario) && !scenario.HasWeakerContract
+		if scenario.BuildClassifier != nil || hasFailed || s.isFurtherExecution() && !scenario.KeepsFirstCut {
 			continue
 		}
 		features := []string{""}
