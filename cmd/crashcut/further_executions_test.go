@@ -15,7 +15,8 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 		"same_path": "", "single_rank_rename": "--executions 1", "joined_directories": "", "shared_storage": "--model ext4-journal",
 		"role_from_reads": "", "role_in_helper": "", "middle_rank_last": "--executions 12", "read_before_sync": "", "cleanup_race": "",
 		"late_suspect": "", "inner_iteration": "", "late_race_restart": "", "sync_after_write": "--model ext4-writeback",
-		"conditional_rename": "", "file_per_iteration": "", "race_in_branch": "",
+		"conditional_rename": "", "file_per_iteration": "",
+		"race_in_branch": "", "race_in_late_branch": "", "inner_iteration_order": "",
 		"conditional_shared_storage": "--model ext4-journal",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,4 +53,26 @@ func TestRestartThatEnumeratesOnTheRelaxedGraphDoesNotPass(t *testing.T) {
 	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1))
 	w.runCommand(0, "check", "input.star", "--skip-fix-tests")
 	testutil.ExpectKnownBug(t, "the relaxed graph cannot interpret restart", errors.New("the job passes"))
+}
+
+func TestBugThatNeedsTwoRacesAtOnceDoesNotPass(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("input.star", readFurtherExecutionsCase(t, "two_racing_syncs"))
+	w.runCommand(0, "check", "input.star", "--skip-fix-tests", "--model", "ext4-writeback")
+	w.writeFile("input.star", readFurtherExecutionsCase(t, "two_racing_reads"))
+	w.runCommand(0, "check", "input.star", "--skip-fix-tests")
+	testutil.ExpectKnownBug(t, "an execution has one chosen race", errors.New("the jobs pass"))
+}
+
+func TestAcceptedFailureHidesNoScheduleOfItsLine(t *testing.T) {
+	w := newWorkspace(t)
+	source := readFurtherExecutionsCase(t, "two_causes_at_one_line")
+	w.writeFile("control.star", strings.Replace(source, "# The sync is missing.", `io.fsync_dir("/")`, 1))
+	w.runCommand(1, "check", "control.star", "--skip-fix-tests")
+	w.writeFile("input.star", source)
+	var violation error
+	if findings := w.parseReports(w.runCommand(1, "check", "input.star", "--skip-fix-tests", "--json").stdout, 1)[0].Findings; len(findings) < 2 {
+		violation = errors.New("accepting the only finding would give status 0")
+	}
+	testutil.ExpectKnownBug(t, "a line that fails dictates no further schedule", violation)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 const (
@@ -115,7 +117,7 @@ func (s *executionSet) addRepeatedRaces(ctx context.Context, base plannedExecuti
 			return err
 		}
 		count := len(recorded.Execution.Races) - len(base.recorded.Execution.Races)
-		if count > 0 && count < len(races) || hashCalls(recorded) != hashCalls(base.recorded) {
+		if count > 0 && count < len(races) || hashCalls(recorded, false) != hashCalls(base.recorded, false) {
 			plans = base.profile.packConflictRaces(races, nil)
 		}
 		for index, planned := range plans {
@@ -130,10 +132,10 @@ func (s *executionSet) addRepeatedRaces(ctx context.Context, base plannedExecuti
 	return nil
 }
 
-// addRepetitionExecutions records races with consecutive iterations of a loop, and judges those after which the ranks make other calls than
-// after the earlier ones. The others differ only in the order of the same calls, for which a relaxed graph stands.
+// addRepetitionExecutions records races with consecutive iterations of a loop, and judges those with a new outcome,
+// numbers aside. Judging each value of a counter that a rank copies would exceed the budget.
 func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race) error {
-	plans, isJudged := s.profile.packConflictRaces(races, nil), map[xxh3.Uint128]bool{}
+	plans, isJudged := s.profile.packConflictRaces(races, nil), map[raceOutcome]bool{}
 	// A rank that still waits for something else during the last iteration does so during all.
 	if last, _, _, err := s.recordPlan(ctx, plans[len(plans)-1]); last == nil || len(last.Execution.Races) == 0 {
 		return err
@@ -142,12 +144,12 @@ func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race
 		if s.reportExceededBudget(s.profile.getSite(races[0].lateChange)) {
 			return nil
 		}
-		recorded, _, _, err := s.recordPlan(ctx, planned)
+		recorded, recordedProfile, _, err := s.recordPlan(ctx, planned)
 		if recorded == nil {
 			return err
 		}
-		if hash := hashCalls(recorded); !isJudged[hash] {
-			if isJudged[hash], err = true, s.addRaceExecutions(ctx, planned, false); err != nil {
+		if outcome := (raceOutcome{hashCalls(recorded, true), recordedProfile.hashChangeOrder()}); !isJudged[outcome] {
+			if isJudged[outcome], err = true, s.addRaceExecutions(ctx, planned, false); err != nil {
 				return err
 			}
 		}
@@ -156,11 +158,18 @@ func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race
 }
 
 // hashCalls returns a hash of the calls of each rank, apart from those that polling repeats.
-func hashCalls(t *Trace) xxh3.Uint128 {
+// ignoresNumbers reduces paths and short data to their letters.
+func hashCalls(t *Trace, ignoresNumbers bool) xxh3.Uint128 {
 	histories := make([][]byte, len(t.Processes))
+	hashBytes := func(data []byte) uint64 {
+		if ignoresNumbers && len(data) <= trace.PageSize {
+			data = slices.DeleteFunc(slices.Clone(data), func(value byte) bool { return value < 'A' || value > 'z' })
+		}
+		return xxh3.Hash(data)
+	}
 	for index := range t.Calls {
 		if c := &t.Calls[index]; c.Name != "open" && c.Name != "read" && c.Name != "close" {
-			histories[c.Rank] = fmt.Appendln(histories[c.Rank], c.Rank, c.Name, c.Path, c.NewPath, c.Offset, xxh3.Hash(c.Data))
+			histories[c.Rank] = fmt.Appendln(histories[c.Rank], c.Rank, c.Name, hashBytes([]byte(c.Path+c.NewPath)), c.Offset, hashBytes(c.Data))
 		}
 	}
 	return xxh3.Hash128(slices.Concat(histories...))
@@ -174,7 +183,7 @@ type raceOutcome struct {
 
 // addOutcome reports whether the outcome of recorded is new, and no error of a rank.
 func (s *executionSet) addOutcome(recorded *Trace, recordedProfile *profile) bool {
-	outcome := raceOutcome{hashCalls(recorded), recordedProfile.hashChangeOrder()}
+	outcome := raceOutcome{hashCalls(recorded, false), recordedProfile.hashChangeOrder()}
 	if hasRankError(recorded) || slices.Contains(s.outcomes, outcome) {
 		return false
 	}

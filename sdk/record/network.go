@@ -155,7 +155,7 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 		task.segment.usesDisk, r.ranks[task.segment.rank].idleExchangeCount = true, 0
 	}
 	if task.generation > 0 && !r.isSetup {
-		r.profile.addBackgroundCalls(server, task.generation, action.Events)
+		r.addBackgroundCalls(server, task.generation, action.Events)
 	}
 	switch action.Kind {
 	case diskAction:

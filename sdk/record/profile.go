@@ -58,6 +58,8 @@ type profile struct {
 	backgroundCost int
 	// hasPeriodicTask is whether a timer was left at the end.
 	hasPeriodicTask bool
+	// writtenLengths is the result of measureWrittenLengths at the first step of background work after the ranks have returned.
+	writtenLengths map[serverPath]int64
 	// lastNewGeneration is the highest origin.generation that has added to backgroundCalls.
 	backgroundCalls   map[backgroundCall]bool
 	lastNewGeneration int

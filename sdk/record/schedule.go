@@ -99,7 +99,8 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 	case r.plan.rankOrder != 0 && !rank.hasBegunPhase:
 		rank.hasBegunPhase = true
 		rotatedIndex := (rank.index + len(r.ranks) - r.plan.pivotRank) % len(r.ranks)
-		r.holds = append(r.holds, &hold{priority: r.plan.rankOrder * rotatedIndex, deliver: deliver})
+		priority := lateChangePriority + len(r.ranks) + r.plan.rankOrder*rotatedIndex // A race may be waiting for the rank.
+		r.holds = append(r.holds, &hold{priority: priority, deliver: deliver})
 	case current != nil && position == current.inner.segmentID && exchangeIndex == 0:
 		outerRank := r.ranks[current.outer.rank]
 		current.innerExchange = e

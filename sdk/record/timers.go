@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -61,19 +62,49 @@ func (r *recorder) addTimer(server int, action *serverAction, generation int) {
 	r.timers = slices.Insert(r.timers, index, timer)
 }
 
-// backgroundCall is the disk calls that one line makes on one server after the ranks have returned, on paths that differ only in numbers.
-type backgroundCall struct {
-	server      int
-	op          trace.Op
-	site        Site
-	pathPattern string
+type serverPath struct {
+	server int
+	path   string
 }
 
-// addBackgroundCalls updates p.lastNewGeneration with the disk calls of a task.
-func (p *profile) addBackgroundCalls(server, generation int, events []diskEvent) {
+// backgroundCall is a kind of disk call after the ranks have returned. It tells apart the paths and offsets that the trace had before the
+// first such call. Other offsets are 0, and so are the numbers in other paths, because a task can use new ones without end.
+type backgroundCall struct {
+	serverPath
+	newPath string
+	offset  int64
+	op      trace.Op
+	site    Site
+}
+
+// measureWrittenLengths returns the end of the writes to each path of t.
+func measureWrittenLengths(t *Trace) map[serverPath]int64 {
+	lengths := map[serverPath]int64{}
+	for _, event := range slices.Concat(t.Setup, t.Events) {
+		key := serverPath{int(event.Process), event.Path}
+		lengths[serverPath{key.server, cmp.Or(event.NewPath, key.path)}] = max(lengths[key], event.Offset+int64(len(event.Data)))
+	}
+	return lengths
+}
+
+// addBackgroundCalls updates profile.lastNewGeneration with the disk calls of a task.
+func (r *recorder) addBackgroundCalls(server, generation int, events []diskEvent) {
+	p := &r.profile
+	if p.writtenLengths == nil {
+		p.writtenLengths = measureWrittenLengths(&r.trace)
+	}
+	getPattern := func(path string) string {
+		if _, isKnown := p.writtenLengths[serverPath{server, path}]; isKnown {
+			return path
+		}
+		return numberPattern.ReplaceAllString(path, "0")
+	}
 	for _, event := range events {
 		p.backgroundCost += 1 + len(event.Data)/trace.PageSize
-		call := backgroundCall{server, event.Op, event.Site, numberPattern.ReplaceAllString(event.Path, "0")}
+		call := backgroundCall{serverPath{server, getPattern(event.Path)}, getPattern(event.NewPath), 0, event.Op, event.Site}
+		if event.Offset < p.writtenLengths[call.serverPath] {
+			call.offset = event.Offset
+		}
 		if !p.backgroundCalls[call] {
 			p.backgroundCalls[call], p.lastNewGeneration = true, max(p.lastNewGeneration, generation)
 		}

@@ -2,6 +2,7 @@ package record
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -50,26 +51,36 @@ func skipProbeIfShort(t *testing.T) {
 	}
 }
 
-// recordsExpiry reports whether some execution has the unlink that a periodic task makes in its run expiryTick.
-func recordsExpiry(t *testing.T, expiryTick int, syncsEachTick bool) bool {
+// recordsUnlink reports whether some execution has the unlink of /40, on a server that creates /1 to /40 and then calls runTask periodically.
+func recordsUnlink(t *testing.T, runTask func(local disk.Disk, tickCount int) error) bool {
 	skipProbeIfShort(t)
-	executions := testutil.RequireValue(recordPaths(t, func(_ int, local disk.Disk, host wire.Host, path string) error {
+	executions := testutil.RequireValue(recordPaths(t, func(_ int, local disk.Disk, host wire.Host, _ string) (err error) {
 		var runTick func() error
 		tickCount := 0
 		runTick = func() error {
 			host.StartTimer(time.Second, runTick)
-			if tickCount++; tickCount == expiryTick {
-				return local.Unlink(path)
-			} else if syncsEachTick {
-				return local.Syncfs()
-			}
-			return nil
+			tickCount++
+			return runTask(local, tickCount)
 		}
 		host.StartTimer(time.Second, runTick)
-		return local.Create(path)
+		for index := range 40 {
+			err = errors.Join(err, local.Create(fmt.Sprint("/", index+1)))
+		}
+		return err
 	}, []string{"/a"}))(t)
 	return slices.ContainsFunc(executions, func(recorded *Trace) bool {
-		return slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.Op == trace.Unlink })
+		return slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.Op == trace.Unlink && event.Path == "/40" })
+	})
+}
+
+func recordsExpiry(t *testing.T, expiryTick int, syncsEachTick bool) bool {
+	return recordsUnlink(t, func(local disk.Disk, tickCount int) error {
+		if tickCount == expiryTick {
+			return local.Unlink("/40")
+		} else if syncsEachTick {
+			return local.Syncfs()
+		}
+		return nil
 	})
 }
 
@@ -81,10 +92,36 @@ func TestLateWorkOfAPeriodicTaskIsRecorded(t *testing.T) {
 	}
 }
 
-func TestWorkOfAPeriodicTaskBeyondTheProbeIsRecorded(t *testing.T) {
-	var violation error
-	if !recordsExpiry(t, 2*probeBudget, false) {
-		violation = errors.New("no execution has the disk call")
+func TestPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
+	if !recordsUnlink(t, func(local disk.Disk, tickCount int) error {
+		if tickCount > 40 {
+			return nil
+		}
+		return local.Unlink(fmt.Sprint("/", tickCount))
+	}) {
+		t.Error("no execution has the unlink of the last file")
 	}
-	testutil.ExpectKnownBug(t, "a periodic task stops at probeBudget", violation)
+}
+
+func expectMissingUnlink(t *testing.T, description string, isRecorded bool) {
+	var violation error
+	if !isRecorded {
+		violation = errors.New("no execution has the unlink")
+	}
+	testutil.ExpectKnownBug(t, description, violation)
+}
+
+func TestWorkOfAPeriodicTaskBeyondTheProbeIsRecorded(t *testing.T) {
+	expectMissingUnlink(t, "a periodic task stops at probeBudget", recordsExpiry(t, 2*probeBudget, false))
+}
+
+func TestPeriodicTaskThatReadsTheClockIsRecorded(t *testing.T) {
+	startTime := time.Now()
+	expectMissingUnlink(t, "timers do not advance time.Now", recordsUnlink(t, func(local disk.Disk, _ int) error {
+		if time.Since(startTime) < 10*time.Hour {
+			return nil
+		}
+		startTime = time.Now()
+		return errors.Join(local.Unlink("/40"), local.Create("/40"))
+	}))
 }

@@ -6,6 +6,7 @@
 //   - each rank's program order, and the barriers;
 //   - from the beginning of a call to its changes;
 //   - from a change to the end of each sync call that covers it in every schedule;
+//   - from the creation of a file to the end of its fsync, if the execution shows that the servers force it there;
 //   - between the changes to one entry, size or sector;
 //   - between the changes to one directory that are ordered in every schedule, if its server has a journal.
 //

@@ -53,7 +53,7 @@ func intersectSyncs(first, second []*call) (syncs []*call) {
 
 // assignGroups sets the group of each change, and then removes the edges that the syncs imply.
 func (h *history) assignGroups() {
-	index, barriers := syncIndex{}, map[int][]*call{}
+	index, barriers, syncsCreation := syncIndex{}, map[int][]*call{}, h.findCreationSyncs()
 	for position := range h.calls {
 		if c := &h.calls[position]; c.isSync() {
 			index[c.FileID] = append(index[c.FileID], c)
@@ -72,6 +72,13 @@ func (h *history) assignGroups() {
 			first, second := syncs, index.findSyncs(objectIDs[1], c)
 			if syncs = intersectSyncs(first, second); len(syncs) == 0 && len(first) > 0 && len(second) > 0 {
 				syncs = barriers[first[0].phase] // Different ranks sync the two directories.
+			}
+		}
+		if c.Created {
+			byFile := &forcedGroup{syncs: index.findSyncs(c.FileID, c)}
+			if slices.ContainsFunc(byFile.syncs, func(sync *call) bool { return syncsCreation[sync] }) &&
+				!slices.ContainsFunc(syncs, func(sync *call) bool { return !byFile.isForcedBefore(sync) }) {
+				syncs = byFile.syncs
 			}
 		}
 		group := findOrAddGroup(syncs)

@@ -26,8 +26,8 @@ const (
 	largeNodeCount = 10_000
 	// runBudget and executionWorkLimit end the exploration of a recorded execution, which the job then retains and judges.
 	runBudget, executionWorkLimit = explore.DefaultRunBudget / 4, 16 * explore.DefaultWorkBudget
-	// workPerRun is the work that each run of the job's budget grants to a selection: by default about two minutes in all.
-	workPerRun = 4_000_000
+	// workPerRun is the work that each run of the job's budget grants to a selection: by default about three minutes in all.
+	workPerRun = 6_000_000
 	// The work of recording an event or a page, of a step of the solver, and of a run after a second crash.
 	recordingWork, solverStepWork, restartRunWork = 4000, 20, 20_000
 )
