@@ -10,5 +10,5 @@ and night forms showed about 15 more that omitted damaged ranks, steps or files.
 - **What failed:** a later crash alone as the reference named the intact files of other ranks. A file must also differ from the crash just before.
 - **Cost:** two or three more images in memory per finding of a script with `restart`. Replay requests and results gain optional fields.
 - **Changed expectation:** the upgrade test required the files of 0f8e7ff also of a job submitted after the upgrade. For `lightning-unlink_first`
-  those omit the checkpoint that the witness removes. Such a job must now keep all earlier files, and still equal a local run in every byte.
+  those omit the checkpoint that the witness lacks. The test now lists the two added files. Allowing any superset was less strict.
 - **Tests:** `testutil.CheckDamagedFiles`, on all night forms, `examples/restarts` and `examples/known-bugs`; `commands/files-after-restart`.

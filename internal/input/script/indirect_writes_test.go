@@ -38,3 +38,13 @@ func TestOmitFileChangesKeepsAssertions(t *testing.T) {
 		}
 	}
 }
+
+func TestUndocumentedCodeKeepsPrintStatements(t *testing.T) {
+	expected := parseSample().FormatUndocumentedCode("check")
+	for statement, changesCheck := range map[string]bool{`"""Text."""`: false, `print(io.read_file("/f"))`: true} {
+		actual := parseSample("    if read_size", "    "+statement+"\n    if read_size").FormatUndocumentedCode("check")
+		if (actual != expected) != changesCheck {
+			t.Errorf("%s: changesCheck is not %t", statement, changesCheck)
+		}
+	}
+}

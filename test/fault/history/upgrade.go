@@ -55,8 +55,14 @@ func (c *checker) checkUpgrade() {
 	}
 }
 
+// addedFiles maps a workload to the damaged files that the earlier release omits. In the replay of this one's witness, a rank
+// has removed its first checkpoint, and lacks the second.
+var addedFiles = map[string][]string{
+	"classes-s0-029-lightning-unlink_first-2-sector512": {"/member0/epoch=2.ckpt", "/member1/epoch=2.ckpt"},
+}
+
 // getReference returns the element of References for submission. For a job of the next release, each application ID is that of the
-// replacement which that release announces, which may have further files. checkUpgrade also compares
+// replacement which that release announces, with addedFiles. checkUpgrade also compares
 // such a job with NextReferences in every byte.
 func (c *checker) getReference(submission Submission) Result {
 	expected, upgradedAt := c.References[submission.Workload], c.getUpgradeTime()
@@ -70,14 +76,15 @@ func (c *checker) getReference(submission Submission) Result {
 		isUsed[found.ID] = true
 	}
 	for index, found := range findings {
+		found.Files = slices.Sorted(slices.Values(slices.Concat(found.Files, addedFiles[submission.Workload])))
+		findings[index].Files = found.Files
 		isReplacement := func(next report.Finding) bool {
-			return found.Layer == string(task.Application) && (next.ID == found.ID || !isUsed[next.ID]) &&
-				next.FailedStates.String() == found.FailedStates.String() &&
-				!slices.ContainsFunc(found.Files, func(file string) bool { return !slices.Contains(next.Files, file) }) &&
+			return found.Layer == string(task.Application) && !isUsed[next.ID] && next.FailedStates.String() == found.FailedStates.String() &&
+				slices.Equal(next.Files, found.Files) &&
 				(report.IsSameSite(next.ID, found.ID) || next.GetFormerID() == found.ID || next.Engine4ID == found.ID)
 		}
 		if position := slices.IndexFunc(replacements, isReplacement); position >= 0 {
-			findings[index].ID, findings[index].Files = replacements[position].ID, replacements[position].Files
+			findings[index].ID = replacements[position].ID
 			isUsed[findings[index].ID] = true
 		}
 	}

@@ -74,3 +74,35 @@ func TestJobOfTheNextReleaseMayHaveOnlyAnnouncedIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestJobOfTheNextReleaseHasExactlyTheAddedFiles(t *testing.T) {
+	const listed = "classes-s0-029-lightning-unlink_first-2-sector512"
+	added := addedFiles[listed]
+	newResult := func(files ...string) Result {
+		return Result{JobID: "job", Findings: encodeJSON([]report.Finding{{ID: "aaaaaaa00001", CauseID: "a", Layer: "application", Files: files}})}
+	}
+	for _, test := range []struct {
+		workload string
+		files    []string
+		isValid  bool
+	}{
+		{listed, []string{"/a", added[0], added[1]}, true},
+		{listed, []string{"/a", added[0], added[1], "/z"}, false},
+		{listed, []string{"/a"}, false},
+		{listed, added, false},
+		{"other", []string{"/a", added[0], added[1]}, false},
+	} {
+		actual := newResult(test.files...)
+		violations := Check(History{
+			HasUpgrade:     true,
+			Faults:         []Fault{{Name: "upgrade", WorkerDeaths: []Death{{Time: time.Unix(100, 0)}}}},
+			References:     map[string]Result{test.workload: newResult("/a")},
+			NextReferences: map[string]Result{test.workload: actual},
+			Submissions:    []Submission{{Interval: Interval{Start: time.Unix(200, 0)}, Name: "name", JobID: "job", Workload: test.workload}},
+			Reports:        []Result{actual},
+		})
+		if (len(violations) == 0) != test.isValid {
+			t.Errorf("%+v: the violations are %v", test, violations)
+		}
+	}
+}
