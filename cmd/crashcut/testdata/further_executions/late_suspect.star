@@ -1,15 +1,16 @@
-# On stripefs an fsync also makes the rename of its file durable, so the 40 inputs cannot be lost. The same line rejects a listing of
+# On ext4 the fsync of the log also commits the earlier names, so the 40 inputs cannot be lost. The same line rejects a listing of
 # /flags that needs ranks 1, 3 and 5 to run ahead of the others.
 ranks = 7
 
 def setup(io):
     io.mkdir("/flags")
+    io.create("/log")
 
 def save_inputs(io, rank, indexes):
     for index in indexes if rank == 0 else []:
-        file = io.create("/input.tmp")
-        io.write(file, 0, "data")
-        io.rename("/input.tmp", "/input.%d" % index)
+        io.create("/input.%d" % index)
+        file = io.open("/log")
+        io.write(file, 4096 * index, "entry")
         io.fsync(file)
         io.mark("/input.%d" % index)
         io.fsync_dir("/")
