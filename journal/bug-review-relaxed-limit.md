@@ -8,6 +8,7 @@ Found by the developers' own reading of 298be44.
   makes the job `UNKNOWN`. A higher `--run-budget` or `continue` selects again, also for a stored trace of the same build.
 - **On the way:** the new trace did not match the stored explorations of a continued job. The first execution now matches as a deferred one does, and
   the others start with the higher budget.
+  The design `asynchronous-checkpoints` then showed a limit that had been silent: on the relaxed graph, `VerifyRanges` read all sectors. It is now linear there too.
 - **Open:** the graph has no servers on which to interpret a `restart` that the lazy evaluator abandons. Of 1,200 jobs of night seeds 7311 to 7314,
   only `index_rebuild` reaches any limit, and it reaches this one: it encodes a listing of up to 48 unordered names as JSON. Reporting it would make eight correct
   jobs `UNKNOWN`, and no budget covers 2^48 listings. It needs a lazy `json.encode`.

@@ -20,9 +20,17 @@ type ChecksummedRange struct {
 // VerifyRanges reports whether every range exists and has its checksum. The class engine evaluates
 // it in time linear in the data, where a read of n unsynced sectors has 2^n results.
 func (c *Client) VerifyRanges(algorithm checksum.Algorithm, ranges []ChecksummedRange) (bool, error) {
-	if context, isInTask := c.local.disks.(task.Context); isInTask {
+	context, _ := c.local.disks.(task.Context)
+	view, isView := c.network.(viewNetwork)
+	if isView {
+		context = view.Context
+	}
+	if context != nil {
 		key := "stripefs.verify/" + fsview.HashString(fmt.Sprint(algorithm, ranges))
 		return context.HoldsForAll(key, len(ranges), func(context task.Context, index int) (bool, error) {
+			if isView {
+				return NewViewClient(fsview.View{Context: context, FileSystem: view.FileSystem}).verifyRange(algorithm, ranges[index])
+			}
 			return NewLocalClient(context).verifyRange(algorithm, ranges[index])
 		})
 	}
@@ -38,6 +46,10 @@ func (c *Client) verifyRange(algorithm checksum.Algorithm, r ChecksummedRange) (
 	file, err := c.LookupPath(r.Path)
 	if err != nil || file.Kind != disk.File {
 		return false, err
+	}
+	if view, isView := c.network.(viewNetwork); isView && r.Length > 0 {
+		opened := view.FileSystem.OpenFile(fsview.Node{Kind: disk.File, Handle: file.ID.String()})
+		return verified.VerifyRange(view.Context, opened, r.Offset, r.Length, algorithm, r.Sum)
 	}
 	if context, isInTask := c.local.disks.(task.Context); isInTask && r.Length > 0 {
 		sectorSize := verified.OpenDiskFile(context, MetadataServerCount, formatPath).SectorSize
