@@ -7,5 +7,6 @@
   target process compares them.
 - **Failed first:** comparing the digest of the probe. It missed settings that matter only in other states, and depended on the build.
 - **Cost:** each target process hashes those files. Specs have the optional field `is_program`, and traces the workload file `.crashcut-local-files`.
-- **Limit:** of a directory, only the existence is compared. `record --disable-sandbox` lists nothing.
+- **Limit:** of a directory, only the files that inotify shows the probe to open are compared, in up to 4,096 subdirectories. Its existence alone gave a false pass.
+  `record --disable-sandbox` lists nothing.
 - **Test:** `TestGoProgramKeepsItsArgumentsAndItsScript`, `TestCheckHashCoversTheArgumentsOfAProgram`.

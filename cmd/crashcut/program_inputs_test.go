@@ -24,6 +24,10 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 	w.requireText(w.runCommand(3, "check", "file.trace").stdout, "--sandbox-read")
 	w.writeFile("settings", "")
 	w.runCommand(3, checkArguments...)
+	w.runCommand(0, "record", "--sandbox-read", ".", "--output", "directory.trace", "--", "./fields", w.getPath("settings"))
+	w.runCommand(1, "check", "--sandbox-read", ".", "directory.trace")
+	w.runShell("rm settings")
+	w.runCommand(3, "check", "--sandbox-read", ".", "directory.trace")
 
 	w.writeFile("check.star", "def check(io):\n    if io.reached('saved'):\n        io.expect('/field.1', 0, b'hello')\n")
 	w.runCommand(0, "record", "--output", "check.trace", "check.star", "--", "./fields", "-fields=3")

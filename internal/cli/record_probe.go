@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/invocation"
@@ -46,13 +47,28 @@ func verifyConfinedRestart(ctx context.Context, flags sandboxFlags, tracePath st
 		const format = "the program's restart depends on a file outside its sandbox; pass --sandbox-read PATH to record and to check\n%.1000s"
 		return errors.Join(fmt.Errorf(format, output), os.Remove(tracePath))
 	}
-	return addLocalFiles(tracePath, flags.readablePaths)
+	if len(flags.readablePaths) == 0 {
+		return nil
+	}
+	openedPaths, err := invocation.ListOpenedFiles(flags.readablePaths, func() { runProbe(limits) })
+	if err != nil {
+		return err
+	}
+	// The readable directories may also hold the program, its trace and other processes' temporary files.
+	openedPaths = slices.DeleteFunc(openedPaths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || slices.ContainsFunc([]string{tracePath, recorded.System.ProgramPath, sandbox.OwnProgramPath}, func(ownPath string) bool {
+			own, err := os.Stat(ownPath)
+			return err == nil && os.SameFile(info, own)
+		})
+	})
+	return addLocalFiles(tracePath, slices.Concat(flags.readablePaths, openedPaths))
 }
 
 // addLocalFiles stores invocation.LocalFilesFile for paths in each execution of the trace at tracePath.
 func addLocalFiles(tracePath string, paths []string) error {
 	header, err := trace.ReadHeader(tracePath)
-	if err != nil || len(paths) == 0 {
+	if err != nil {
 		return err
 	}
 	absolutePaths := make([]string, len(paths))

@@ -109,7 +109,7 @@ func (d Definition) printProbe(tracePath string) error {
 		fmt.Fprintln(hash, err) // The job reports it.
 	} else {
 		states = []persistence.Set{s.graph.NewSet()}
-		for _, lastEvent := range listProbedEvents(s.graph.Trace) {
+		for _, lastEvent := range listProbedEvents(s.graph) {
 			synced, killed := s.graph.NewSet(), s.graph.NewSet()
 			for event := range lastEvent + 1 {
 				synced.Add(s.graph.GetEventNode(event))
@@ -135,9 +135,10 @@ func (d Definition) printProbe(tracePath string) error {
 	return err
 }
 
-// listProbedEvents returns the last event, and the end of the last call at each of the latest source lines.
-func listProbedEvents(t *Trace) []int32 {
-	const maxEventCount = 8
+// listProbedEvents returns the last event, and the end of the last call at each source line. A large graph has only the latest lines.
+func listProbedEvents(g *persistence.Graph) []int32 {
+	const minEventCount, nodeBudget = 8, 1 << 19
+	t, maxEventCount := g.Trace, max(minEventCount, nodeBudget/(g.GetNodeCount()+1))
 	events, isListed := []int32{int32(len(t.Events)) - 1}, map[string]bool{}
 	for index := len(t.Events) - 1; index >= 0 && len(events) < maxEventCount; index-- {
 		if event := &t.Events[index]; event.Op == trace.CallEnd {

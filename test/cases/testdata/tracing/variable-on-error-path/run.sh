@@ -43,7 +43,15 @@ func runModel(session *stripefs.Session) error {
 		}
 		session.Mark("saved")
 	}
-	return nil
+	if err := session.Mkdir("/report"); err != nil {
+		return err
+	}
+	file, err := session.Create("/report/summary.tmp", stripefs.GetDefaultLayout())
+	if err != nil {
+		return err
+	}
+	err = errors.Join(file.WriteAt([]byte("summary"), 0), file.Sync(), file.Close())
+	return errors.Join(err, session.Rename("/report/summary.tmp", "/report/summary"), session.SyncDirectory("/report"))
 }
 
 func restartModel(client *stripefs.Client) error {
