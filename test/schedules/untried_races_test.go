@@ -1,0 +1,20 @@
+package schedules
+
+import (
+	"fmt"
+	"testing"
+
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestUntriedRaceOfCommutingCallsDoesNotPass(t *testing.T) {
+	t.Parallel()
+	const source = "ranks = 8\ndef run(io, rank):\n  for step in range(1, 4): io.checkpoint('/checkpoints', step, 'data')\n"
+	executions := recordScript(t, source, workload.Options{NewSelector: newSelector})
+	var violation error
+	if count := executions[0].Execution.UntriedRaceCount; count > 0 && len(executions[len(executions)-1].Execution.Errors) == 0 {
+		violation = fmt.Errorf("%d kinds of races are untried, and no state is unexplorable", count)
+	}
+	testutil.ExpectKnownBug(t, "--executions bounds the races inside the storage system", violation)
+}
