@@ -105,12 +105,33 @@ func TestOptionalArgumentsNeedNoEnumeration(t *testing.T) {
 
 func TestListedOperationsNeedNoEnumeration(t *testing.T) {
 	for _, condition := range []string{`text.strip("é") == "Z"`, `text and text in "Z" * 200000`} {
+		t.Run(condition, func(t *testing.T) { requireLazyVerdict(t, formatTextWorkload(condition), false) })
+	}
+}
+
+func TestStripAndMembershipMatchStockInterpreter(t *testing.T) {
+	for _, condition := range []string{
+		`len(text.strip("é█\n")) % 3 == 1`, `text.lstrip("0é").startswith("█")`, `text.rstrip("\né█").endswith("x")`,
+		`text in "Z" + "".join(["é%dé█%s█é\n" % (step, "x" * 300) for step in range(5)])`, `io.read_file("/log", 400) in b"\x00" * 900`,
+	} {
 		t.Run(condition, func(t *testing.T) {
-			var violation error
-			if newFixture(t, formatTextWorkload(condition), workload.Options{}).findClasses(false, 64).usesInterpreter {
-				violation = errors.New("the lazy evaluator left some crashes undecided")
+			f := newFixture(t, fmt.Sprintf(appendingWorkload, 7, `"é%dé█%s█é" % (step, "x" * 300)`, `
+    text = str(io.read_file("/log"))
+    if `+condition+`:
+        fail("selected")`), workload.Options{SectorSize: 512})
+			lazyResult, stockResult := f.findClasses(false, 0), f.findClasses(true, 0)
+			f.requireSameFailures(lazyResult, stockResult)
+			if lazyResult.usesInterpreter || !f.isPossible(stockResult.failed) || f.isPossible(stockResult.unexplored) {
+				t.Error("expected both interpreters to decide all crashes, and some to fail")
 			}
-			testutil.ExpectKnownBug(t, "strip of non-ASCII characters, and file data to the left of in, enumerate", violation)
 		})
 	}
+}
+
+func TestLargeMaxsplitNeedsNoEnumeration(t *testing.T) {
+	var violation error
+	if newFixture(t, formatTextWorkload(`len(text.split("\n", 20)) > 21`), workload.Options{}).findClasses(false, 64).usesInterpreter {
+		violation = errors.New("the lazy evaluator left some crashes undecided")
+	}
+	testutil.ExpectKnownBug(t, "a maxsplit above 16 enumerates", violation)
 }

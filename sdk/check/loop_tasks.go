@@ -98,7 +98,7 @@ func runCopy(loaded *script.Script, tree *syntax.File) starlark.StringDict {
 	predeclared := maps.Clone(loaded.GetFunction(script.CheckName).Module().Predeclared())
 	maps.Copy(predeclared, loaded.Modules[len(loaded.Modules)-1].Globals)
 	predeclared[listFunctionName] = starlark.Universe["list"]
-	program, err := starlark.FileProgram(tree, predeclared.Has)
+	program, err := script.CompileFile(tree, predeclared)
 	if err != nil {
 		return nil
 	}

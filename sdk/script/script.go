@@ -155,7 +155,7 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 	if err != nil {
 		return nil, err
 	}
-	program, err := compileFile(tree, predeclared)
+	program, err := CompileFile(tree, predeclared)
 	if err != nil {
 		return nil, err
 	}

@@ -22,15 +22,14 @@ var SliceOperandWrapper = starlark.NewBuiltin(steppedOperandName,
 		return wrapSliceOperand(arguments[0]), nil
 	})
 
-// compileFile is starlark.FileProgram with wrapped operands. It adds their functions to predeclared, and leaves no call of those in tree.
-func compileFile(tree *syntax.File, predeclared starlark.StringDict) (*starlark.Program, error) {
+// CompileFile is starlark.FileProgram with wrapped operands. It adds their functions to predeclared, and leaves no call of those in tree.
+func CompileFile(tree *syntax.File, predeclared starlark.StringDict) (*starlark.Program, error) {
 	wrapperNames := map[*syntax.Expr]string{}
 	syntax.Walk(tree, func(node syntax.Node) bool {
 		if slice, isSlice := node.(*syntax.SliceExpr); isSlice && slice.Step != nil {
 			wrapperNames[&slice.X] = steppedOperandName
-		} else if product, isBinary := node.(*syntax.BinaryExpr); isBinary && findRepetitionCount(product) != nil {
-			wrapperNames[findRepetitionCount(product)] = repetitionCountName
 		}
+		addLimitWrappers(node, wrapperNames)
 		return true
 	})
 	ends := map[*syntax.Expr]syntax.Position{}
@@ -42,7 +41,10 @@ func compileFile(tree *syntax.File, predeclared starlark.StringDict) (*starlark.
 		end := ends[operand]
 		*operand = &syntax.CallExpr{Fn: &syntax.Ident{NamePos: end, Name: name}, Lparen: end, Args: []syntax.Expr{*operand}, Rparen: end}
 	}
-	predeclared[steppedOperandName], predeclared[repetitionCountName] = SliceOperandWrapper, repetitionCountWrapper
+	predeclared[steppedOperandName] = SliceOperandWrapper
+	for _, wrapper := range limitWrappers {
+		predeclared[wrapper.Name()] = wrapper
+	}
 	return starlark.FileProgram(tree, predeclared.Has)
 }
 

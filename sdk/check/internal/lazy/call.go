@@ -6,6 +6,9 @@ import (
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // messageWork is the budget for computing the message of a call of fail.
@@ -239,6 +242,9 @@ func (e *evaluator) callMethod(receiver value, name string, positional []value, 
 	}
 	operands := append([]value{receiver}, flattenArguments(positional, keywords)...)
 	call := func(operands []value) (value, error) {
+		if script.FillsSet(name) && slices.ContainsFunc(operands, script.IsLongRange) {
+			return nil, new(task.LimitError) // runStock leaves the state to the stock interpreter.
+		}
 		bound, err := getStockAttribute(operands[0], name)
 		if err != nil {
 			return nil, err

@@ -3,8 +3,9 @@ package lazy
 import (
 	"slices"
 
-	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 // appendText returns left+right, given that left has its largest length.
@@ -79,6 +80,16 @@ func listOperands(v value) []*text {
 func (e *evaluator) concatenateStrings(left, right value) value {
 	sample := e.applyBinary(syntax.PLUS, e.getSample(left), e.getSample(right))
 	operands := slices.Concat(listOperands(left), listOperands(right))
+	spanCount := len(operands)
+	for _, operand := range operands {
+		if operand != nil {
+			spanCount += len(operand.spans)
+		}
+	}
+	e.chargeEntries(0, spanCount)
+	if script.ExceedsConcatenationLimit(getLengthLimit(left)-1, getLengthLimit(right)-1) {
+		return e.abandonFlow()
+	}
 	newThunk := func(left value) value {
 		delayed := &thunk{sample: sample, compute: func() value { return e.forkOnValues([]value{left, right}, e.concatenateEagerly) }}
 		delayed.testTruth = func() condition { return e.Or(e.getTruth(left), e.getTruth(right)) }
@@ -111,7 +122,7 @@ func (e *evaluator) concatenateEagerly(operands []value) value {
 	first, isFirstText := asText(operands[0])
 	second, isSecondText := asText(operands[1])
 	if !isFirstText || !isSecondText {
-		return e.applyPure("+", operands, func(stock []value) (value, error) { return starlark.Binary(syntax.PLUS, stock[0], stock[1]) })
+		return e.applyPure("+", operands, func(stock []value) (value, error) { return applyStockBinary(syntax.PLUS, stock[0], stock[1]) })
 	}
 	return e.forkOnNumber(first.length, func(length int64) value {
 		return e.simplifyText(appendText(first.getSubtext(0, newConstant(length)), second))

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 // lazyRange is range(start, stop, step) with a positive step.
@@ -183,6 +185,9 @@ func (e *evaluator) forkOnEntries(iterable value, body func([]guarded) value) va
 		case *table:
 			entries = iterable.keys
 		case *lazyRange:
+			if script.IsLongRange(e.newStockRange(iterable, iterable.stop.maximum)) {
+				return e.abandonFlow()
+			}
 			for element := iterable.start; element < iterable.stop.maximum; element += iterable.step {
 				e.chargeWork(conditionWork)
 				entries = append(entries, guarded{iterable.stop.testAtLeast(element + 1), starlark.MakeInt64(element)})
@@ -190,6 +195,9 @@ func (e *evaluator) forkOnEntries(iterable value, body func([]guarded) value) va
 		case *elementIterator:
 			return e.forkOnStock(iterable, func(stock value) value { return e.forkOnEntries(stock, body) })
 		case starlark.Iterable:
+			if script.IsLongRange(iterable) {
+				return e.abandonFlow()
+			}
 			for element := range starlark.Elements(iterable) {
 				e.chargeWork(conditionWork)
 				entries = append(entries, guarded{always, element})

@@ -1,6 +1,7 @@
 package lazy
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -43,8 +44,7 @@ func applyStockBinary(operator syntax.Token, left, right value) (value, error) {
 		result, err := starlark.Compare(operator, left, right)
 		return starlark.Bool(result), err
 	}
-	if operator == syntax.STAR && (left.Type() == "list" || right.Type() == "list") &&
-		(script.ExceedsRepetitionLimit(left) || script.ExceedsRepetitionLimit(right)) {
+	if script.FindSizeLimit(operator, left, right) != "" {
 		return nil, new(task.LimitError) // runStock leaves the state to the stock interpreter.
 	}
 	return starlark.Binary(operator, left, right)
@@ -53,8 +53,13 @@ func applyStockBinary(operator syntax.Token, left, right value) (value, error) {
 func (e *evaluator) applyBinary(operator syntax.Token, left, right value) value {
 	if isStock(left) && isStock(right) {
 		result, err := applyStockBinary(operator, left, right)
-		if err != nil {
+		if _, isLimit := errors.AsType[*task.LimitError](err); isLimit {
+			return e.abandonFlow()
+		} else if err != nil {
 			return e.failFlow(err.Error())
+		}
+		if stepCount := script.CountCopySteps(result); stepCount > 0 {
+			e.chargeSteps(stepCount)
 		}
 		return result
 	}
@@ -132,6 +137,7 @@ func (e *evaluator) applyLazyBinary(operator syntax.Token, left, right value) va
 	switch left := left.(type) {
 	case starlark.Tuple:
 		if right, isTuple := right.(starlark.Tuple); isTuple && operator == syntax.PLUS {
+			e.chargeEntries(len(right), len(left)+len(right))
 			return append(left[:len(left):len(left)], right...)
 		}
 	case *list:
@@ -202,6 +208,11 @@ func (e *evaluator) testMembership(element, collection value) value {
 			}
 			return starlark.False
 		})
+	case starlark.String, starlark.Bytes:
+		content, isBytes, _ := asString(collection)
+		if t, isText := element.(*text); isText && t.isBytes == isBytes {
+			return e.enumerateCases(func() value { return newBoolean(e.testSubstringOf(t, content)) })
+		}
 	case *text:
 		substring, isBytes, isString := asString(element)
 		if code, isInteger := asInteger(element); isInteger && code == int64(byte(code)) {

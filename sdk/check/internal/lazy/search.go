@@ -315,6 +315,26 @@ func (e *evaluator) testSubstring(t *text, substring string) condition {
 	return e.indexOccurrences(e.findOccurrences(e.narrowSearch(t, substring), substring, true)).testAny()
 }
 
+// testSubstringOf returns the condition that content contains t. It extends only the prefixes of t that content contains.
+func (e *evaluator) testSubstringOf(t *text, content string) condition {
+	prefixes, conditions := []string{""}, alwaysList
+	var matches []condition
+	for _, current := range e.listPieces(t) {
+		matches = append(matches, e.And(e.Or(conditions...), t.length.testAtLeast(current.position+1).Not()))
+		var extended cell
+		for index, prefix := range prefixes {
+			for variant, suffix := range current.variants {
+				if e.chargeWork(conditionWork + len(content)/bytesPerWork); strings.Contains(content, prefix+suffix) {
+					extended.variants = append(extended.variants, prefix+suffix)
+					extended.conditions = append(extended.conditions, e.And(conditions[index], current.conditions[variant]))
+				}
+			}
+		}
+		prefixes, conditions = extended.variants, extended.conditions
+	}
+	return e.Or(append(matches, conditions...)...)
+}
+
 // forkOnSubstring calls onFound with the position of the first or last occurrence of substring, and onAbsent where there is none.
 func (e *evaluator) forkOnSubstring(t *text, substring string, needsLast bool, onFound func(number) value, onAbsent func() value) value {
 	if !needsLast {

@@ -179,7 +179,10 @@ func (e *evaluator) callSubstringMethod(t *text, name, substring string) value {
 	switch name {
 	case "strip", "lstrip", "rstrip":
 		if isASCII(substring) {
-			return e.stripText(t, name, func(character byte) bool { return strings.IndexByte(substring, character) >= 0 })
+			return e.stripText(t, name, newASCIIClass(substring))
+		}
+		if !strings.ContainsRune(substring, utf8.RuneError) { // That character also matches every invalid byte.
+			return e.enumerateCases(func() value { return e.stripCharacters(t, name, substring) })
 		}
 	case "split", "rsplit":
 		return e.splitText(t, substring, false, 0)
@@ -307,6 +310,43 @@ func (e *evaluator) listFields(t *text, starts, ends []occurrence, terminator st
 		fields.entries = append(fields.entries, guarded{start.condition, field})
 	}
 	return fields
+}
+
+// newASCIIClass returns the test for the ASCII bytes of characters.
+func newASCIIClass(characters string) func(byte) bool {
+	return func(character byte) bool {
+		return character < utf8.RuneSelf && strings.IndexByte(characters, character) >= 0
+	}
+}
+
+// stripCharacters is stripText for any valid characters. It forks on each one of several bytes that it may remove.
+func (e *evaluator) stripCharacters(t *text, name, characters string) value {
+	callMethod := func(receiver value, name string) value {
+		return e.forkOnValue(receiver, func(receiver value) value {
+			return e.callMethod(receiver, name, []value{starlark.String(characters)}, nil)
+		})
+	}
+	if name == "strip" {
+		return callMethod(callMethod(t, "lstrip"), "rstrip")
+	}
+	var removeAny func(t *text, remaining string) value
+	removeAny = func(t *text, remaining string) value {
+		if remaining = strings.TrimLeftFunc(remaining, func(character rune) bool { return character < utf8.RuneSelf }); remaining == "" {
+			return e.simplifyText(t)
+		}
+		_, width := utf8.DecodeRuneInString(remaining)
+		start, end := int64(width), int64(math.MaxInt32)
+		if name == "rstrip" {
+			start, end = 0, -start
+		}
+		return e.forkOnCondition(e.getTruth(e.testAffix(t, name == "rstrip", starlark.String(remaining[:width]))),
+			func() value { return callMethod(e.sliceText(t, start, newConstant(end)), name) },
+			func() value { return removeAny(t, remaining[width:]) })
+	}
+	return e.forkOnValue(e.stripText(t, name, newASCIIClass(characters)), func(stripped value) value {
+		rest, _ := asText(stripped)
+		return removeAny(rest, characters)
+	})
 }
 
 // stripText implements strip, lstrip and rstrip for a class of bytes.
