@@ -2,6 +2,9 @@ package oracle
 
 import (
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -12,6 +15,8 @@ type causalSector struct {
 	*history
 	file   *object
 	ranges []sectorRange
+	// excludedMatches memoizes listExcludedMatches.
+	excludedMatches sync.Map
 }
 
 // sectorRange is the part of a segment in one sector.
@@ -20,57 +25,91 @@ type sectorRange struct {
 	start, end int64
 }
 
-// listMatches returns the updates that gave the range at position its recovered bytes.
-func (s *causalSector) listMatches(context task.Context, position int) []*update {
-	handle, hasName := findHandle(context, s.file)
-	if !hasName {
+// readRange returns the recovered bytes from start to end, or nil if the file cannot be read.
+func (s *causalSector) readRange(context task.Context, start, end int64) []byte {
+	if handle, hasName := findHandle(context, s.file); hasName {
+		if recovered, err := context.EvaluateElement(s.newSectorReader(handle).sectors.GetRange(start, end)); err == nil {
+			return viewBytes(recovered)
+		}
+	}
+	return nil
+}
+
+// listMatches returns the updates that gave r the recovered bytes.
+func (s *causalSector) listMatches(r sectorRange, recovered []byte) []*update {
+	if recovered == nil {
 		return nil
 	}
-	r := s.ranges[position]
-	recovered, err := context.EvaluateElement(s.newSectorReader(handle).sectors.GetRange(r.start, r.end))
-	if err != nil {
-		return nil
-	}
-	return r.segment.selectUpdates(s.matches.appendMatches(nil, r.segment, r.start, viewBytes(recovered), len(r.segment.updates)))
+	return r.segment.selectUpdates(s.matches.appendMatches(nil, r.segment, r.start, recovered, len(r.segment.updates)))
 }
 
 // listCandidates returns the matches of the range at position that agree with the other ranges. If none does, the
 // sector itself is torn, and each range is judged alone.
 func (s *causalSector) listCandidates(context task.Context, position int) []*update {
-	own := s.listMatches(context, position)
+	r := s.ranges[position]
+	own := s.listMatches(r, s.readRange(context, r.start, r.end))
 	if len(own) < 2 || len(s.ranges) == 1 {
 		return own
 	}
-	matches := make([][]*update, len(s.ranges))
-	for index := range matches {
-		matches[index] = s.listMatches(context, index)
-	}
-	// Zeros at the end of a sector prove nothing: the data of a write can persist without its size.
-	for len(matches) > 0 && slices.ContainsFunc(matches[len(matches)-1], func(u *update) bool { return u.data == nil }) {
-		matches = matches[:len(matches)-1]
-	}
-	if position >= len(matches) {
+	// The query merges the contents of the sector, on each of which the caller would otherwise branch.
+	excluded, _ := context.Evaluate(newCausalKey("excluded", s.file.index, int(r.start)), func(context task.Context) (string, error) {
+		if recovered := s.readRange(context, s.ranges[0].start, s.ranges[len(s.ranges)-1].end); recovered != nil {
+			return s.listExcludedMatches(recovered)[position], nil
+		}
+		return "", nil
+	})
+	if excluded == "" {
 		return own
 	}
-	candidates := slices.DeleteFunc(slices.Clone(own), func(candidate *update) bool {
-		matches[position] = []*update{candidate}
-		return !s.isConsistent(matches, candidate)
-	})
+	callIndexes := strings.Fields(excluded)
+	candidates := slices.DeleteFunc(slices.Clone(own), func(u *update) bool { return slices.Contains(callIndexes, strconv.Itoa(u.callIndex)) })
 	if len(candidates) == 0 {
 		return own
 	}
 	return candidates
 }
 
-// isConsistent reports whether each range keeps one of its matches after first has reached the sector. Where one of
-// the remaining matches precedes the others, it has reached the sector too.
-func (s *causalSector) isConsistent(matches [][]*update, first *update) bool {
+// listExcludedMatches returns, for each range, the callIndex of each match that another range contradicts, separated by spaces.
+// recovered holds the bytes from the first range to the last.
+func (s *causalSector) listExcludedMatches(recovered []byte) []string {
+	if excluded, isCached := s.excludedMatches.Load(string(recovered)); isCached {
+		return excluded.([]string)
+	}
+	matches, start := make([][]*update, len(s.ranges)), s.ranges[0].start
+	for index, r := range s.ranges {
+		matches[index] = s.listMatches(r, recovered[r.start-start:r.end-start])
+	}
+	// Zeros at the end of a sector prove nothing: the data of a write can persist without its size.
+	for len(matches) > 0 && slices.ContainsFunc(matches[len(matches)-1], func(u *update) bool { return u.data == nil }) {
+		matches = matches[:len(matches)-1]
+	}
+	excluded, remainingMatches := make([]string, len(s.ranges)), map[*update][][]*update{}
+	for position, candidates := range matches {
+		if len(candidates) < 2 {
+			continue
+		}
+		for _, candidate := range candidates {
+			if _, isKnown := remainingMatches[candidate]; !isKnown {
+				remainingMatches[candidate] = s.listRemainingMatches(matches, candidate)
+			}
+			if remaining := remainingMatches[candidate]; remaining == nil || !slices.Contains(remaining[position], candidate) {
+				excluded[position] += " " + strconv.Itoa(candidate.callIndex)
+			}
+		}
+	}
+	s.excludedMatches.Store(string(recovered), excluded)
+	return excluded
+}
+
+// listRemainingMatches returns the matches that each range keeps after first has reached the sector, or nil if one keeps none.
+// Where one of the remaining matches precedes the others, it has reached the sector too.
+func (s *causalSector) listRemainingMatches(matches [][]*update, first *update) [][]*update {
 	remaining := slices.Clone(matches)
 	for applied, next := []*update{first}, 0; next < len(applied); next++ {
 		for index := range remaining {
 			kept := s.removeSuperseded(remaining[index], s.ranges[index].segment.updates, applied[next])
 			if remaining[index] = kept; len(kept) == 0 {
-				return false
+				return nil
 			}
 			isUnordered := func(other *update) bool { return !s.precedesUpdate(kept[0], other) }
 			implies := func(other *update) bool { return other == kept[0] || s.precedesUpdate(kept[0], other) }
@@ -79,7 +118,7 @@ func (s *causalSector) isConsistent(matches [][]*update, first *update) bool {
 			}
 		}
 	}
-	return true
+	return remaining
 }
 
 // removeSuperseded returns the candidates that precede none of the updates up to last.
