@@ -97,11 +97,12 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 	explanation := &Explanation{table: table}
 	// PredictVerdict uses the reduced unions instead of the leaves, so that the audit also tests grouping and reduction.
 	var roots, unions []guard.Guard
+	p := projector{table: table, remainingStepCount: projectionStepBudget}
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		c := e.causes[id]
 		explanation.Categories = append(explanation.Categories, Category{Finding: e.buildFinding(c), Witness: c.examples[0].Witness})
 		union := e.solver.ReduceUnion(c.guards)
-		roots, unions = append(roots, table.ProjectOntoStates(e.omitStartedCalls(union))), append(unions, union)
+		roots, unions = append(roots, p.projectFailure(e.omitStartedCalls(union), c.examples[0].Witness)), append(unions, union)
 	}
 	unexplored := guard.False
 	for _, limit := range slices.SortedFunc(maps.Keys(e.limits), task.CompareLimits) {
@@ -110,8 +111,13 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 		// A failure takes precedence, so a limit that only failing pairs reach has no state and needs no projection.
 		if e.solver.Solve(table.And(condition, failed.Not()), solverStepBudget, nil) != guard.Unsatisfiable {
 			explanation.Categories = append(explanation.Categories, Category{Limit: &limit})
-			roots = append(roots, table.ProjectOntoStates(condition))
+			states, _ := p.projectClass(condition)
+			roots = append(roots, states)
 		}
+	}
+	if len(p.uncounted) > 0 {
+		explanation.Categories = append(explanation.Categories, Category{Limit: &task.LimitError{Reason: report.TallyBudgetReason}})
+		roots = append(roots, table.Or(p.uncounted...))
 	}
 	explanation.Guards, explanation.failed, explanation.unexplored = table.Export(roots), table.Or(unions...), unexplored
 	return explanation

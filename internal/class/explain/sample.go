@@ -111,10 +111,12 @@ func (e *Explanation) FindWrongProjection(selector *audit.Selector) persistence.
 		return nil
 	}
 	solver := e.table.NewSolver()
+	hasUncounted := slices.ContainsFunc(e.Categories, Category.isUncounted)
 	for _, pair := range slices.AppendSeq(e.ListBoundarySamples(), selector.SelectPairs(projectionSampleCount, prediction)) {
 		index := selector.FindCategory(e.Guards, pair)
 		isCountedAsFailed := index < len(e.Categories) && e.Categories[index].Finding != nil
-		if isCountedAsFailed == prediction.PredictFailure(pair) {
+		isUncounted := hasUncounted && !isCountedAsFailed && index < len(e.Categories)
+		if isCountedAsFailed == prediction.PredictFailure(pair) || isUncounted {
 			continue
 		}
 		if !isCountedAsFailed || solver.Solve(e.restrictToState(selector, pair), solverStepBudget/100, nil) == guard.Unsatisfiable {

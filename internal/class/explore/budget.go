@@ -43,6 +43,13 @@ func (x *explorer) isOverBudget(leaf Leaf) bool {
 	return leaf.Limit != nil && x.isBudgetLimit[*leaf.Limit]
 }
 
+func (x *explorer) addBudgetLimit(limitError abort) {
+	if x.isBudgetLimit == nil {
+		x.isBudgetLimit = map[task.LimitError]bool{}
+	}
+	x.isBudgetLimit[*x.describeError(limitError).Limit] = true
+}
+
 func normalizeRunBudget(runBudget int64) int64 {
 	return cmp.Or(min(runBudget, 1<<48), DefaultRunBudget)
 }
@@ -151,10 +158,7 @@ func (x *explorer) chargeRun(run func()) {
 		depth = 0
 	}
 	limitError := x.describeExhaustion(run)
-	if x.isBudgetLimit == nil {
-		x.isBudgetLimit = map[task.LimitError]bool{}
-	}
-	x.isBudgetLimit[*x.describeError(limitError).Limit] = true
+	x.addBudgetLimit(limitError)
 	s.abandoned = append(s.abandoned, abandonedPaths{s.widest.source, limitError, x.engine.AbandonPaths(depth)})
 }
 

@@ -31,7 +31,7 @@
 //     that made it (leaves.go).
 //  5. A function with more paths than its budget gives up the rest, which become a leaf with a limit (budget.go).
 //     It first runs those on which few operations are lost (loss_search.go). A later exploration with a higher
-//     budget can take up such a leaf (continuation.go).
+//     budget can take up such a leaf (continuation.go). The whole exploration has a quota of work (work_quota.go).
 //  6. An exploration extrapolates its work (work.go), and defers what exceeds its budget to parts (deferral.go, part.go):
 //     tasks (round.go), indexes (for_each.go), open branches (path_split.go) or a symbolic run (symbolic_split.go).
 //

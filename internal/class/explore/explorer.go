@@ -40,6 +40,7 @@ type explorer struct {
 	runBudget int64
 	// isBudgetLimit holds the limits of the paths that the run budget has abandoned.
 	isBudgetLimit map[task.LimitError]bool
+	quota         workQuota
 	// idleEvaluator is nil or the storage of an earlier lossSearch.
 	idleEvaluator *guard.Evaluator
 
@@ -143,6 +144,7 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	x.recovered, x.hasExecuted = domain.Condition, domain.HasExecuted
 	err := x.importPart()
 	if x.domain = x.recovered; err == nil {
+		x.startQuota()
 		err = x.runWithinWorkLimit(x.countNeededPhases())
 	}
 	x.result.Work = x.getWork()
@@ -216,6 +218,7 @@ func (x *explorer) runPhases(first, end int) error {
 func (x *explorer) runPhase() error {
 	phase := x.getPhase()
 	x.phaseLimit = nil
+	x.extendQuota()
 	x.rules.IsIndependent, x.rules.AllowsWrites = phase.IsIndependent, phase.AllowsWrites
 	for _, key := range x.listOwnedKeys() {
 		x.addTask(x.rules.PhaseIndex, pendingTask{key: key, siblingCount: multiplySiblings(1, len(phase.Keys))})

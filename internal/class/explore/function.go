@@ -49,6 +49,10 @@ type abort struct{ error }
 // exploreFunction runs function on every path, and calls onError for each that ends in an error
 // and for those that the budget leaves unexplored.
 func (x *explorer) exploreFunction(initial scope, function func() error, onError func(runIndex int, path branch.Path, err error)) {
+	if x.exceedsQuota(0) {
+		x.skipFunction(onError)
+		return
+	}
 	outer := x.scope
 	x.scope = initial
 	defer x.rules.LeaveFunction(x.rules.EnterFunction(initial.kind))
@@ -78,6 +82,10 @@ func (x *explorer) exploreFunction(initial scope, function func() error, onError
 	x.engine.ExplorePaths(run, func() {
 		if keepRun(); x.scope.isCancelled {
 			x.engine.AbandonPaths(0)
+			return
+		}
+		if x.exceedsQuota(0) {
+			x.abandonFunction()
 			return
 		}
 		if x.mayDefer() {

@@ -87,13 +87,17 @@ func (s *lossSearch) searchAbandonedPaths() (kept guard.Guard) {
 			cutLevel = level
 		}
 	}
+	s.addSearchCoverage(prefixLevel, cutLevel)
+	s.idleEvaluator = s.evaluator
+	return s.table.Or(s.keptPaths...)
+}
+
+func (x *explorer) addSearchCoverage(prefixLevel, cutLevel int) {
 	for space, level := range [...]int{losssearch.SchedulePrefixes: max(prefixLevel, cutLevel), losssearch.AllCuts: cutLevel} {
 		coverage := levelCoverage[space]
 		coverage.Level, coverage.HasLevel = level, true
-		s.AddCoverage(coverage)
+		x.AddCoverage(coverage)
 	}
-	s.idleEvaluator = s.evaluator
-	return s.table.Or(s.keptPaths...)
 }
 
 // searchLevel reports whether the next level of search has ended within runLimit runs and workLimit work.
@@ -104,7 +108,7 @@ func (s *lossSearch) searchLevel(search *losssearch.Search, runLimit, workLimit 
 		runCount++
 		work := s.scope.work + (s.evaluator.StepCount-firstStep)/stepsPerWork
 		isFull := s.spawnLength > keptPathLimit || s.keptLength > keptPathLimit && s.isResultNeeded()
-		if runCount > runLimit || work > workLimit || isFull || s.engine.Err != nil {
+		if runCount > runLimit || work > workLimit || isFull || s.engine.Err != nil || s.exceedsQuota(s.quota.extension) {
 			return false
 		}
 		if pair.TestCondition(condition) {

@@ -37,6 +37,10 @@ func (x *explorer) splitPaths(run func(), onError func(runIndex int, path branch
 	if runWork == 0 || len(x.scope.abandoned) > 0 || !x.engine.HasRemainingPaths() || x.isRepeatingPhase() || x.getPhase().SharesQueries {
 		return
 	}
+	// The estimate of the paths is least reliable where runs are costly. Each further level would repeat those queries in all its parts.
+	if x.options.Part != nil && x.queryWork-x.taskForecast.startQueryWork > x.quota.extension {
+		return
+	}
 	// Any other function takes its callers or the whole program along, which pays only beyond the default run budget.
 	isSelfContained := x.scope.isOutermost && x.exportFunction() != nil
 	if !isSelfContained && x.scope.runIndex < overrunFactor*DefaultRunBudget {

@@ -65,7 +65,7 @@ func (x *explorer) exploreElement(element task.Element) *elementResult {
 		isTemplate = isTemplate && err == nil && readCount == earlierReadCount+1 && template.addRun(read, result)
 		return result, err
 	})
-	if !isTemplate || len(template.runs) == 0 {
+	if !isTemplate || len(template.runs) == 0 || x.exceedsQuota(0) {
 		return &elementResult{variable: variable}
 	}
 	template.result = &elementResult{variable: variable, template: template}

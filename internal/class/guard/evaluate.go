@@ -87,6 +87,7 @@ func (t *Table) VisitLiterals(f Guard, visit func(node persistence.Node, isIn bo
 	t.values.startEpoch(len(t.terms))
 	var visitTerm func(f Guard)
 	visitTerm = func(f Guard) {
+		t.visitCount++
 		visited, signBit := &t.values.entries[f>>1], uint32(1)<<(f&1)
 		if *visited>>2 != t.values.epoch {
 			*visited = t.values.epoch << 2

@@ -51,6 +51,9 @@ type term struct {
 
 // Table owns formulas over one graph. It is not safe for concurrent use.
 type Table struct {
+	// visitCount counts the steps of VisitLiterals and of projections.
+	visitCount int64
+
 	graph                       *persistence.Graph
 	terms                       []term
 	operands                    []Guard

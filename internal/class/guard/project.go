@@ -1,6 +1,10 @@
 package guard
 
-import "lakemoor.example/crashcut/internal/model/persistence"
+import (
+	"math"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
 
 // ProjectOntoStates returns a formula over states that holds where some permitting cut satisfies f.
 //
@@ -9,10 +13,29 @@ import "lakemoor.example/crashcut/internal/model/persistence"
 // literal that is exactly "some permitting cut agrees". It distributes over a disjunction, and over
 // a conjunction unless one operand can need an event in while another needs an earlier event out.
 // ProjectOntoStates splits such conjunctions on the event.
-func (t *Table) ProjectOntoStates(f Guard) Guard { return t.projectFormula(f, map[Guard]Guard{}) }
+func (t *Table) ProjectOntoStates(f Guard) Guard {
+	projected, _ := t.ProjectWithinBudget(f, math.MaxInt64/2)
+	return projected
+}
 
-func (t *Table) projectFormula(f Guard, cache map[Guard]Guard) Guard {
-	if entry := t.terms[f>>1]; !entry.hasEvents || entry.node != noNode {
+// ProjectWithinBudget is ProjectOntoStates, whose splits can take exponential time. If stepCount exceeds stepBudget, projected may
+// also hold in further states. A step visits one operand.
+func (t *Table) ProjectWithinBudget(f Guard, stepBudget int64) (projected Guard, stepCount int64) {
+	start := t.getProjectionStepCount()
+	projected = t.projectFormula(f, map[Guard]Guard{}, start+stepBudget)
+	if stepCount = t.getProjectionStepCount() - start; stepCount > stepBudget {
+		return f, stepCount
+	}
+	return projected, stepCount
+}
+
+func (t *Table) getProjectionStepCount() int64 {
+	const stepsPerNewOperand = 64
+	return t.visitCount + stepsPerNewOperand*t.GetOperandCount()
+}
+
+func (t *Table) projectFormula(f Guard, cache map[Guard]Guard, stepLimit int64) Guard {
+	if entry := t.terms[f>>1]; !entry.hasEvents || entry.node != noNode || t.getProjectionStepCount() > stepLimit {
 		return f
 	}
 	result, found := cache[f]
@@ -27,14 +50,14 @@ func (t *Table) projectFormula(f Guard, cache map[Guard]Guard) Guard {
 	if event == noNode {
 		projected := make([]Guard, len(operands))
 		for index, operand := range operands {
-			projected[index] = t.projectFormula(operand.copySign(f), cache).copySign(f)
+			projected[index] = t.projectFormula(operand.copySign(f), cache, stepLimit).copySign(f)
 		}
 		result = t.And(projected...).copySign(f)
 	} else {
 		literal := t.NewLiteral(event)
 		in := t.fixEvents(f, True, func(node persistence.Node) bool { return t.graph.Precedes(node, event) })
 		out := t.fixEvents(f, False, func(node persistence.Node) bool { return t.graph.Precedes(event, node) })
-		result = t.Or(t.And(literal, t.projectFormula(in, cache)), t.And(literal.Not(), t.projectFormula(out, cache)))
+		result = t.Or(t.And(literal, t.projectFormula(in, cache, stepLimit)), t.And(literal.Not(), t.projectFormula(out, cache, stepLimit)))
 	}
 	cache[f] = result
 	return result
@@ -46,6 +69,7 @@ func (t *Table) fixEvents(f, value Guard, isFixed func(persistence.Node) bool) G
 	c := &t.restrictions
 	var fixTerm func(f Guard) Guard
 	fixTerm = func(f Guard) Guard {
+		t.visitCount++
 		switch entry := t.terms[f>>1]; {
 		case !entry.hasEvents || entry.node != noNode && !isFixed(entry.node):
 			return f
@@ -88,6 +112,7 @@ func (t *Table) findConflictingEvent(operands []Guard) persistence.Node {
 		})
 	}
 	for _, late := range in {
+		t.visitCount += int64(len(out))
 		for _, early := range out {
 			if early.operand != late.operand && t.graph.Precedes(early.node, late.node) {
 				return late.node
