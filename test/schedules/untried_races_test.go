@@ -10,7 +10,17 @@ import (
 
 func TestUntriedRaceOfCommutingCallsDoesNotPass(t *testing.T) {
 	t.Parallel()
-	const source = "ranks = 8\ndef run(io, rank):\n  for step in range(1, 4): io.checkpoint('/checkpoints', step, 'data')\n"
+	const source = `
+ranks = 2
+def run(io, rank):
+    file = io.create("/%d.tmp" % rank)
+    for index in range(100):
+        io.write(file, index, "x")
+    io.fsync(file)
+    io.rename("/%d.tmp" % rank, "/%d" % rank)
+    io.fsync_dir("/")
+    io.unlink("/%d" % rank)
+`
 	executions := recordScript(t, source, workload.Options{NewSelector: newSelector})
 	var violation error
 	if count := executions[0].Execution.UntriedRaceCount; count > 0 && len(executions[len(executions)-1].Execution.Errors) == 0 {
