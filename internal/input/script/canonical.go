@@ -18,7 +18,7 @@ type global struct{ fileName, name string }
 // order of function definitions do not change the result.
 func (s *Script) FormatReachableCode(names ...string) string { return s.formatCode(names, false) }
 
-// FormatUndocumentedCode is FormatReachableCode without docstrings.
+// FormatUndocumentedCode is FormatReachableCode without docstrings, and without print statements that cannot fail.
 func (s *Script) FormatUndocumentedCode(names ...string) string { return s.formatCode(names, true) }
 
 func (s *Script) formatCode(names []string, omitsDocumentation bool) string {
@@ -83,6 +83,15 @@ func isDocumentation(node syntax.Node) bool {
 	}
 	_, isLiteral := statement.X.(*syntax.Literal)
 	return isLiteral || isCallOf(statement.X, "print")
+}
+
+// hasComputedArgument reports whether expression is a call with an argument other than a literal. Its evaluation can fail a check.
+func hasComputedArgument(expression syntax.Expr) bool {
+	call, isCall := expression.(*syntax.CallExpr)
+	return isCall && slices.ContainsFunc(call.Args, func(argument syntax.Expr) bool {
+		_, isLiteral := argument.(*syntax.Literal)
+		return !isLiteral
+	})
 }
 
 func isCallOf(node syntax.Node, functionName string) bool {
@@ -207,7 +216,7 @@ func listVariables(root syntax.Node) (names []string) {
 func formatSyntaxTree(statement syntax.Stmt, omitsDocumentation, omitsMessages bool) string {
 	var text strings.Builder
 	syntax.Walk(statement, func(node syntax.Node) bool {
-		if omitsDocumentation && isDocumentation(node) && (omitsMessages || !isCallOf(node.(*syntax.ExprStmt).X, "print")) {
+		if omitsDocumentation && isDocumentation(node) && (omitsMessages || !hasComputedArgument(node.(*syntax.ExprStmt).X)) {
 			return false
 		}
 		if omitsMessages && isCallOf(node, "fail") {
