@@ -148,7 +148,7 @@ func (e *explainer) findIndependentLeaves(
 	}
 	own = e.table.Or(guards...)
 	return own, leaf.Failure.Layer == task.Application && !e.table.Evaluate(own, witness) &&
-		e.solver.Solve(e.table.And(leaf.Guard, explained), solverStepBudget, nil) == guard.Satisfiable
+		e.solver.Solve(e.table.And(leaf.Guard, explained), e.limitStepBudget(solverStepBudget), nil) == guard.Satisfiable
 }
 
 // groupLeaves drops the leaves that lower covers, and returns the others by signature, earliest first.

@@ -16,6 +16,12 @@ import (
 // solverStepBudget bounds the search for one witness.
 const solverStepBudget = 20_000_000
 
+// totalSolverStepBudget bounds the full searches after the first witness to about 15 s. Later ones get reducedStepBudget.
+// It is a variable so that a test can lower it.
+var totalSolverStepBudget int64 = 500_000_000
+
+const reducedStepBudget = 500
+
 // undecidedReason is the reason for a failing class of which no member was found and none was ruled out.
 const undecidedReason = "no witness was found for a class that may fail (solver budget)"
 
@@ -63,6 +69,9 @@ type explainer struct {
 	// assumeNoLoss restricts a guard to process kills, in which a micro-operation persists if it was executed.
 	assumeNoLoss func(guard.Guard) guard.Guard
 
+	// solverStepLimit is 0, or the step count of table at which totalSolverStepBudget ends.
+	solverStepLimit int64
+
 	causes map[string]*cause
 	limits map[task.LimitError][]guard.Guard
 }
@@ -109,7 +118,7 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 		condition := table.Or(e.limits[limit]...)
 		unexplored = table.Or(unexplored, condition)
 		// A failure takes precedence, so a limit that only failing pairs reach has no state and needs no projection.
-		if e.solver.Solve(table.And(condition, failed.Not()), solverStepBudget, nil) != guard.Unsatisfiable {
+		if e.solver.Solve(table.And(condition, failed.Not()), e.limitStepBudget(solverStepBudget), nil) != guard.Unsatisfiable {
 			explanation.Categories = append(explanation.Categories, Category{Limit: &limit})
 			states, _ := p.projectClass(condition)
 			roots = append(roots, states)
@@ -132,8 +141,22 @@ func getLevel(leaf explore.Leaf) int {
 	return 1 + max(0, leaf.Failure.Layer.GetIndex())
 }
 
+// limitStepBudget returns the budget of the next search. An execution that may still pass keeps stepBudget.
+func (e *explainer) limitStepBudget(stepBudget int) int {
+	if e.solverStepLimit > 0 && e.table.GetSolverStepCount() >= e.solverStepLimit {
+		return min(stepBudget, reducedStepBudget)
+	}
+	return stepBudget
+}
+
 // findCube returns literals that imply f, for a process kill if one satisfies f.
 func (e *explainer) findCube(f guard.Guard, stepBudget int) (cube guard.Cube, isKill bool, answer guard.Answer) {
+	stepBudget = e.limitStepBudget(stepBudget)
+	defer func() {
+		if answer == guard.Satisfiable && e.solverStepLimit == 0 {
+			e.solverStepLimit = e.table.GetSolverStepCount() + totalSolverStepBudget
+		}
+	}()
 	if e.solver.Solve(e.assumeNoLoss(f), stepBudget, &cube) == guard.Satisfiable {
 		return cube, true, guard.Satisfiable
 	}

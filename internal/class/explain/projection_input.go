@@ -50,7 +50,7 @@ func (e *explainer) omitStartedCalls(f guard.Guard) guard.Guard {
 		return results[f]
 	}
 	relaxed := relaxGuard(f)
-	if e.solver.Solve(e.table.And(relaxed, f.Not()), solverStepBudget, nil) == guard.Unsatisfiable {
+	if e.solver.Solve(e.table.And(relaxed, f.Not()), e.limitStepBudget(solverStepBudget), nil) == guard.Unsatisfiable {
 		return relaxed
 	}
 	return f
