@@ -5,7 +5,8 @@
 - **Cause:** a filter that reads late prints after all that it has read, and only exact copies were attributed to their writers.
 - **Failed first:** taking any process for a filter that prints one line per line. The independent test of that fix got false findings from a progress
   counter, from `grep -B1`, and from a reader that waits through shared memory.
-- **Fix:** the command line identifies stateless uses of `sed`, `grep`, `tr`, `cut`, `ts`, `tee` and `cat`, whose lines belong to their sources. A sync
+- **Fix:** the command line identifies stateless uses of `sed`, `grep`, `tr`, `cut`, `ts`, `tee` and `cat`, whose lines belong to their sources, also if
+  the filter buffers them. A sync
   between the read and the print now ends both a filter and a forwarder.
 - **Still open:** other filters, such as `awk`, and one that both selects and rewrites lines (case `tracing/selecting-filter`).
 - **Test:** `TestFilteredLinesKeepTheirTimes`, `TestOnlyStatelessCommandsAreFilters`, case `tracing/filtered-output`.

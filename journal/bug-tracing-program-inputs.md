@@ -5,8 +5,8 @@
 - **Cause:** the program's file alone identified its check.
 - **Fix:** its results are not reused, and the check's hash covers its arguments. The trace lists the paths of `--sandbox-read` with the hashes of the regular files, and each
   target process compares them.
-- **Failed first:** comparing the digest of the probe. It missed settings that matter only in other states, and depended on the build.
+- **Failed first:** only the digest of the probe, which missed settings that matter in other states; only the existence of a directory; and the files
+  that inotify shows to be opened, which include those of other processes. For a directory, the target now repeats the probe on three images.
 - **Cost:** each target process hashes those files. Specs have the optional field `is_program`, and traces the workload file `.crashcut-local-files`.
-- **Limit:** of a directory, only the files that inotify shows the probe to open are compared, in up to 4,096 subdirectories. Its existence alone gave a false pass.
-  `record --disable-sandbox` lists nothing.
+- **Limit:** a change in a directory is missed if those images do not show it, or with another build in `--target`. `record --disable-sandbox` lists nothing.
 - **Test:** `TestGoProgramKeepsItsArgumentsAndItsScript`, `TestCheckHashCoversTheArgumentsOfAProgram`.

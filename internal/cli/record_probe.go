@@ -33,40 +33,39 @@ func verifyConfinedRestart(ctx context.Context, flags sandboxFlags, tracePath st
 	if limits == nil || requireSupport() != nil { // check reports a machine without sandboxes.
 		return err
 	}
-	runProbe := func(limits *sandbox.Limits) (string, []byte) {
+	runProbe := func(limits *sandbox.Limits, execution int) (string, []byte) {
 		launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: directory, ReadablePaths: []string{tracePath}}
-		return invocation.RunProbe(launcher.NewCommand(ctx, recorded.System.ProgramPath, strings.Split(string(arguments), "\x00")[1:]...), tracePath)
+		command := launcher.NewCommand(ctx, recorded.System.ProgramPath, strings.Split(string(arguments), "\x00")[1:]...)
+		return invocation.RunProbe(command, trace.GetExecutionPath(tracePath, execution))
 	}
 	var expected string
-	if err := sandbox.RunReadOnly(directory, func() { expected, _ = runProbe(nil) }); errors.Is(err, errors.ErrUnsupported) {
+	if err := sandbox.RunReadOnly(directory, func() { expected, _ = runProbe(nil, 0) }); errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if actual, output := runProbe(limits); actual != expected {
+	if actual, output := runProbe(limits, 0); actual != expected {
 		const format = "the program's restart depends on a file outside its sandbox; pass --sandbox-read PATH to record and to check\n%.1000s"
 		return errors.Join(fmt.Errorf(format, output), os.Remove(tracePath))
 	}
 	if len(flags.readablePaths) == 0 {
 		return nil
 	}
-	openedPaths, err := invocation.ListOpenedFiles(flags.readablePaths, func() { runProbe(limits) })
-	if err != nil {
-		return err
-	}
-	// The readable directories may also hold the program, its trace and other processes' temporary files.
-	openedPaths = slices.DeleteFunc(openedPaths, func(path string) bool {
-		info, err := os.Stat(path)
-		return err != nil || slices.ContainsFunc([]string{tracePath, recorded.System.ProgramPath, sandbox.OwnProgramPath}, func(ownPath string) bool {
-			own, err := os.Stat(ownPath)
-			return err == nil && os.SameFile(info, own)
-		})
+	return addLocalFiles(tracePath, flags.readablePaths, func(execution int) string {
+		digest := expected
+		if execution > 0 {
+			digest, _ = runProbe(limits, execution)
+		}
+		return digest
 	})
-	return addLocalFiles(tracePath, slices.Concat(flags.readablePaths, openedPaths))
 }
 
-// addLocalFiles stores invocation.LocalFilesFile for paths in each execution of the trace at tracePath.
-func addLocalFiles(tracePath string, paths []string) error {
+// addLocalFiles stores invocation.LocalFilesFile for paths, and invocation.ProbeFile, in each execution of the trace at tracePath.
+func addLocalFiles(tracePath string, paths []string, computeDigest func(execution int) string) error {
+	hasDirectory := slices.ContainsFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.IsDir()
+	})
 	header, err := trace.ReadHeader(tracePath)
 	if err != nil {
 		return err
@@ -87,6 +86,10 @@ func addLocalFiles(tracePath string, paths []string) error {
 			return err
 		}
 		executions[index].Workload.Files[invocation.LocalFilesFile] = description
+		if hasDirectory {
+			firstWord, _, _ := strings.Cut(computeDigest(index), " ")
+			executions[index].Workload.Files[invocation.ProbeFile] = []byte(firstWord)
+		}
 	}
 	return trace.WriteFile(tracePath, executions...)
 }

@@ -146,6 +146,9 @@ func (p *prober) compareProbes() error {
 		files = mirroredFiles
 		expected, _ = p.runProbe(files, original.Environment)
 	}
+	if _, message, hasBegun := strings.Cut(string(output)+"\n", invocation.ProbeStartLine); expected == "" && actual == "" && hasBegun {
+		return fmt.Errorf("the program's restart exits in a crash state; it must return an error instead\n%.1000s", message)
+	}
 	if expected == "" {
 		return fmt.Errorf("the program's restart fails with read-only local files; write them in Run, not before application.Main\n%.1000s", failure)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -40,10 +41,10 @@ type connection struct {
 	input  io.Reader
 	output *os.File
 	// received and sentLength describe the exchange until hasTrace is set.
-	received                  []byte
-	sentLength, omittedLength int
-	hasTrace, isResumed       bool
-	arguments                 []byte
+	received                     []byte
+	sentLength, omittedLength    int
+	hasTrace, isResumed, isProbe bool
+	arguments                    []byte
 }
 
 // newConnection moves the protocol from the standard output, which then leads to the standard error.
@@ -100,16 +101,32 @@ func (c *connection) restoreArguments(arguments []byte, hasProgram bool) error {
 	return unix.Exec(record.ExecutablePath, strings.Split(os.Args[0]+string(arguments), "\x00"), append(os.Environ(), state))
 }
 
-// printProbe prints a digest of the disk calls and the results of the tasks on the initial disks, and after each event of
-// listProbedEvents with and without the changes that are not synced.
 func (d Definition) printProbe(tracePath string) error {
-	s, hash := &service{definition: d, connection: &connection{isResumed: true}}, sha256.New()
+	fmt.Fprint(os.Stderr, invocation.ProbeStartLine)
+	_, err := fmt.Fprintln(os.Stdout, invocation.ProbePrefix+d.computeProbe(tracePath, 1), d.computeProbe(tracePath, math.MaxInt))
+	return err
+}
+
+// verifyLocalFiles returns an error if the check of t sees other local files than during the recording.
+func (s *service) verifyLocalFiles(t *Trace, request protocol.OpenRequest) error {
+	err, expected := invocation.VerifyLocalFiles(t.Workload.Files[invocation.LocalFilesFile]), string(t.Workload.Files[invocation.ProbeFile])
+	if err != nil || expected == "" || s.connection.isProbe || request.IsOtherBuild || s.definition.computeProbe(request.TracePath, 1) == expected {
+		return err
+	}
+	return errors.New("a file in a directory of --sandbox-read is hidden or has changed since the recording; restore it, or record again")
+}
+
+// computeProbe returns a digest of the disk calls and the results of the tasks on the initial disks, and after the first eventCount
+// events of listProbedEvents with and without the changes that are not synced.
+func (d Definition) computeProbe(tracePath string, eventCount int) string {
+	s, hash := &service{definition: d, connection: &connection{isResumed: true, isProbe: true}}, sha256.New()
 	var states []persistence.Set
 	if _, err := s.Open(protocol.OpenRequest{TracePath: tracePath}); err != nil {
 		fmt.Fprintln(hash, err) // The job reports it.
 	} else {
 		states = []persistence.Set{s.graph.NewSet()}
-		for _, lastEvent := range listProbedEvents(s.graph) {
+		events := listProbedEvents(s.graph)
+		for _, lastEvent := range events[:min(len(events), eventCount)] {
 			synced, killed := s.graph.NewSet(), s.graph.NewSet()
 			for event := range lastEvent + 1 {
 				synced.Add(s.graph.GetEventNode(event))
@@ -131,8 +148,7 @@ func (d Definition) printProbe(tracePath string) error {
 		failures, limits := task.RunProgram(s.program, disks, func(event int32) bool { return state.Contains(s.graph.GetEventNode(event)) })
 		fmt.Fprintln(hash, len(failures), len(limits))
 	}
-	_, err := fmt.Fprintf(os.Stdout, "%s%x\n", invocation.ProbePrefix, hash.Sum(nil))
-	return err
+	return fmt.Sprintf("%x", hash.Sum(nil))
 }
 
 // listProbedEvents returns the last event, and the end of the last call at each source line. A large graph has only the latest lines.

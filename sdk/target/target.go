@@ -99,7 +99,7 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 	if err := s.connection.restoreArguments(t.Workload.Files[invocation.ArgumentsFile], s.definition.BuildProgram != nil); err != nil {
 		return declarations, err
 	}
-	if err := invocation.VerifyLocalFiles(t.Workload.Files[invocation.LocalFilesFile]); err != nil {
+	if err := s.verifyLocalFiles(t, request); err != nil {
 		return declarations, protocol.MarkTransient(err)
 	}
 	if err = s.openTrace(trace.Indexed{Trace: t, Patterns: patterns}, request.Contract); err == nil {

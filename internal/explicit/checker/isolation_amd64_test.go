@@ -23,6 +23,7 @@ func TestImportWithFallbackKeepsTheVerdict(t *testing.T) {
 		tryImport + "status = 3\nexit(status)":                        "missing: it needs the Python module absent",
 		tryImport + "absent = None\nif absent: absent.log()\nexit(3)": "status 3",
 		tryImport + "absent = None\nif not absent: exit(3)":           "missing: it needs the Python module absent",
+		tryImport + "absent = None\nif absent: exit(0)\nexit(3)":      "missing: it needs the Python module absent",
 		tryImport + "sys.exit(3)":                                     "missing: it needs the Python module absent",
 		tryImport + "import other as absent":                          "missing: it needs the Python module other",
 	})
@@ -31,6 +32,6 @@ func TestImportWithFallbackKeepsTheVerdict(t *testing.T) {
 func TestCaughtImportErrorIsNoVerdict(t *testing.T) {
 	requireResults(t, map[string]string{
 		python + useImage + "try: import absent\nexcept Exception: sys.exit(3)":        "missing: it needs the Python module absent",
-		python + "try: import absent\nexcept ImportError: pass" + useImage + "exit(3)": "status 3",
+		python + "try: import absent\nexcept ImportError: pass" + useImage + "exit(3)": "missing: it needs the Python module absent",
 	})
 }

@@ -27,9 +27,16 @@ def has_fallback(frame) -> bool:
             return [getattr(target, "id", "") for target in statement.targets]
         return [statement.name] if isinstance(statement, (ast.FunctionDef, ast.ClassDef)) else []
 
+    def is_optional(statement) -> bool:
+        """Returns whether statement is a call that does not exit, or wraps a variable, as "files = tqdm(files)" does."""
+        used_names = {getattr(node, "id", getattr(node, "attr", "")) for node in ast.walk(getattr(statement, "value", None) or statement)}
+        if isinstance(statement, ast.Assign):
+            return isinstance(statement.value, ast.Call) and getattr(statement.targets[0], "id", None) in used_names
+        return isinstance(statement, ast.Expr) and not used_names & {"exit", "_exit", "quit"}
+
     def needs_names(node, names) -> bool:
         """Returns whether node uses one of names outside an "if NAME:" or "if NAME is not None:" without an else."""
-        if isinstance(node, ast.If) and not node.orelse:
+        if isinstance(node, ast.If) and not node.orelse and all(map(is_optional, node.body)):
             is_comparison = isinstance(node.test, ast.Compare) and isinstance(node.test.ops[0], ast.IsNot)
             if getattr(node.test.left if is_comparison else node.test, "id", None) in names:
                 return False
@@ -45,7 +52,7 @@ def has_fallback(frame) -> bool:
         for statement in handler.body:
             if isinstance(statement, ast.Assign) and repr(getattr(statement.value, "value", "")) in ("None", "False"):
                 names.update(getattr(target, "id", "*") for target in statement.targets)
-            elif not isinstance(statement, ast.Pass):
+            else:
                 return False
         return bool(imports) and "*" not in names and not needs_names(tree, {name.partition(".")[0] for name in names})
 

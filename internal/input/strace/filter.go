@@ -2,6 +2,7 @@ package strace
 
 import (
 	"bytes"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,12 +14,13 @@ import (
 // filterPattern matches the command line of a filter, with a newline after each argument.
 var filterPattern = func() *regexp.Regexp {
 	sedCommands := []string{"p", "d"}
-	for _, delimiter := range strings.Split("/|#,:@", "") {
+	for _, delimiter := range strings.Split("/|#,:@!~%_+=", "") {
 		sedCommands = append(sedCommands, strings.ReplaceAll(`s[~]((\\.|[^~\\\n])*[~]){2}[gpiI]*`, "~", delimiter))
 	}
-	sedScript := `( *(/[^/\n]*/!?)?(` + strings.Join(sedCommands, "|") + `);?)+`
-	return regexp.MustCompile(`^(cat\n|(cut|tee|tr|ts)\n(.*\n)*|[ef]?grep\n((-[EFGPaeivwx]+|--line-buffered|--color.*|[^-].*)\n)*|` +
-		`sed\n((-[Eenru]+|--unbuffered|` + sedScript + `)\n)*)$`)
+	sedScript := `(--expression=)?( *(/[^/\n]*/ *!? *)?(` + strings.Join(sedCommands, "|") + `) *;?)+`
+	return regexp.MustCompile(`^(cat\n|(cut|tee|tr|ts)\n(.*\n)*|` +
+		`[ef]?grep\n((-[EFGPaehisvwx]*|--(line-buffered|invert-match|ignore-case|fixed-strings|.*regexp.*)?|--color.*|[^-].*)\n)*|` +
+		`sed\n((-[Eenru]*|--(unbuffered|quiet|silent|regexp-extended)?|` + sedScript + `)\n)*)$`)
 }()
 
 // isFilterCommand takes an execve of program whose argument vectorIndex is the command line.
@@ -53,6 +55,8 @@ type filterLine struct {
 	text      []byte
 	readIndex int
 	source    streamWrite
+	// index is the position of the line among those of its write.
+	index int
 }
 
 // observeFilterRead adds the read of length bytes that observeRead has stored in r.
@@ -67,7 +71,7 @@ func (o *outputTracker) observeFilterRead(r *relayState, length int64) {
 		}
 	}
 	if length == 0 {
-		o.filters, r.filter = append(o.filters, f), nil
+		o.filters = slices.Compact(append(o.filters, f))
 	} else if last := len(f.readEnds) - 1; last >= 0 {
 		f.readEnds = append(f.readEnds, f.readEnds[last]+length)
 	} else {
@@ -78,9 +82,10 @@ func (o *outputTracker) observeFilterRead(r *relayState, length int64) {
 // appendLines adds the lines of data, the first of which may continue the last of lines. describeLine gets the end of each in data.
 func appendLines(lines []filterLine, data []byte, describeLine func(end int) filterLine) []filterLine {
 	end := 0
-	for text := range bytes.Lines(data) {
+	for index, text := range slices.Collect(bytes.Lines(data)) {
 		end += len(text)
 		line := describeLine(end)
+		line.index = index
 		if last := len(lines) - 1; last >= 0 && !bytes.HasSuffix(lines[last].text, []byte("\n")) {
 			line.text, lines = lines[last].text, lines[:last]
 		}
@@ -127,8 +132,8 @@ func selectInputLines(inputs, printed []filterLine) []filterLine {
 	return slices.DeleteFunc(inputs, func(line filterLine) bool { return !isPrinted[string(line.text)] })
 }
 
-// listFilterSources returns the call that each printed line of f comes from, or nil for one that stays with the filter.
-func (o *outputTracker) listFilterSources(f *filterRun) []*call {
+// listFilterSources returns the input of each printed line of f. One that stays with the filter has no source.
+func (o *outputTracker) listFilterSources(f *filterRun) []filterLine {
 	var printed []filterLine
 	for _, write := range f.prints {
 		printed = appendLines(printed, write.call.getWrittenBytes(), func(int) filterLine { return filterLine{readIndex: write.readIndex} })
@@ -140,28 +145,28 @@ func (o *outputTracker) listFilterSources(f *filterRun) []*call {
 		}
 		if source, length := o.findSource(removeCarriageReturns(line.text)); source != nil {
 			writer := source.removeFragments(length)
-			inputs[index].source = streamWrite{call: writer, clock: writer.sentClock}
+			inputs[index].source, inputs[index].index = streamWrite{call: writer, clock: writer.sentClock}, math.MaxInt // Its last line.
 		}
 	}
 	isSelection := len(inputs) > len(printed)
 	if isSelection {
 		inputs = selectInputLines(inputs, printed)
 	}
-	if !slices.EqualFunc(inputs, printed, func(a, b filterLine) bool { return a.readIndex == b.readIndex }) {
+	if !slices.EqualFunc(inputs, printed, func(a, b filterLine) bool { return a.readIndex <= b.readIndex }) {
 		return nil
 	}
-	sources := make([]*call, len(inputs))
 	for index, line := range inputs {
-		if !slices.Clone(line.source.clock).mergeClock(f.startClock) {
-			sources[index] = line.source.call
+		if slices.Clone(line.source.clock).mergeClock(f.startClock) {
+			inputs[index].source.call = nil
 		}
 	}
-	return sources
+	return inputs
 }
 
 // attributeFilteredOutput moves the output of filters to their sources, from the end of each pipeline to its start.
 func (o *outputTracker) attributeFilteredOutput(outputTarget string) {
 	isDirect := func(c *call) bool { return !c.isForwarding && c.getDescriptor(0).target == outputTarget }
+	lineIndexes := map[*call][]int{}
 	for _, f := range slices.Backward(o.filters) {
 		if !slices.ContainsFunc(f.prints, func(write filterPrint) bool { return isDirect(write.call) || o.outputs[write.call] != nil }) {
 			continue
@@ -175,20 +180,28 @@ func (o *outputTracker) attributeFilteredOutput(outputTarget string) {
 			if isDirect(c) {
 				c.isForwarding, o.outputs[c] = true, data
 			}
-			o.moveOutput(c, sources[:len(slices.Collect(bytes.Lines(data)))])
+			o.moveOutput(c, sources[:len(slices.Collect(bytes.Lines(data)))], lineIndexes)
 			sources = sources[bytes.Count(data, []byte("\n")):]
 		}
 	}
 }
 
-// moveOutput gives the output of c to the sources of its lines, unless a later filter has dropped some.
-func (o *outputTracker) moveOutput(c *call, sources []*call) {
+// moveOutput gives the output of c to the sources of its lines. lineIndexes holds the lines of each call that later filters have kept.
+func (o *outputTracker) moveOutput(c *call, sources []filterLine, lineIndexes map[*call][]int) {
 	lines := slices.Collect(bytes.Lines(o.outputs[c]))
-	if len(lines) != len(sources) || slices.Contains(sources, nil) {
+	if len(lines) != len(sources) {
+		var kept []filterLine
+		for _, index := range lineIndexes[c] {
+			kept = append(kept, sources[min(index, len(sources)-1)])
+		}
+		sources = kept
+	}
+	if len(lines) != len(sources) || slices.ContainsFunc(sources, func(line filterLine) bool { return line.source.call == nil }) {
 		return
 	}
 	delete(o.outputs, c)
-	for index, source := range sources {
-		o.outputs[source] = append(o.outputs[source], lines[index]...)
+	for index, line := range sources {
+		source := line.source.call
+		o.outputs[source], lineIndexes[source] = append(o.outputs[source], lines[index]...), append(lineIndexes[source], line.index)
 	}
 }

@@ -179,7 +179,14 @@ func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 	requireHistoryCalls(t, oneWriter+formatPrint("a")+end, "0:mark(a\n)[] 0:mkdir()[]")
 	requireHistoryCalls(t, oneWriter+formatPrint("#1:a")+end, "0:mark(#1:a\n)[] 0:mkdir()[]")
 	requireHistoryCalls(t, oneWriter+formatPrint("all")+end, "0:mkdir()[] 1:mark(all\n)[0]")
-	requireHistoryCalls(t, oneWriter+end+formatPrint("a")+formatPrint("b"), "0:mkdir()[] 1:mark(a\n)[0] 1:mark(b\n)[]")
+	requireHistoryCalls(t, oneWriter+end+formatPrint("a")+formatPrint("b"), "0:mark(a\n)[] 0:mkdir()[] 0:mark(b\n)[]")
+	const grepLog = `1 write(1<pipe:[3]>, "'>a'\x0a'>b'\x0a", 6) = 6
+3 execve("'/bin/grep'", ["'grep'", "'--'", "'a'"], 0) = 0
+3 read(0<pipe:[3]>, "", 9) = 6
+3 write(1<'/out'>, "'>a'\x0a", 3) = 3
+3 read(0<pipe:[3]>, "", 9) = 0
+`
+	requireHistoryCalls(t, oneWriter+end+grepLog, "0:mark(>a\n)[] 0:mkdir()[]")
 	requireHistoryCalls(t, twoWriters+formatPrint(">a")+formatPrint(">b")+end, "0:mark(>a\n)[] 0:mkdir()[] 1:mark(>b\n)[]")
 	counted := strings.Replace(oneWriter, "s|^|>|p", "=", 1) + formatPrint("1") + formatPrint("2") + end
 	requireHistoryCalls(t, counted, "0:mkdir()[] 1:mark(1\n)[0] 1:mark(2\n)[]")
@@ -189,7 +196,7 @@ func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 
 func TestOnlyStatelessCommandsAreFilters(t *testing.T) {
 	for command, expected := range map[string]bool{
-		"grep -v x": true, "sed -u -e s/a\\/b/c/g;/x/d": true, "tr a b": true,
+		"grep -v x": true, "sed -u -e s/a\\/b/c/g;/x/d": true, "tr a b": true, "sed --quiet s!a!b!p": true,
 		"grep -B1 OK": false, "sed N;s/a/b/": false, "sed 2d": false, "cat -n": false, "python3 save.py": false,
 	} {
 		if actual := filterPattern.MatchString(strings.ReplaceAll(command+" ", " ", "\n")); actual != expected {
