@@ -41,4 +41,7 @@ func TestInputReplacesNoSiblingWithItsNameAndCheck(t *testing.T) {
 
 	submitScripts("fifth", 2, 1, writeScript("ocean", ""), "river/save.star")
 	submitScripts("fifth", 0, 2, writeScript("river", ""))
+
+	submitScripts("sixth", 0, 2, writeScript("tests/ocean", ""), writeScript("tests/ocean/large", ""))
+	submitScripts("sixth", 2, 3, writeScript("tests/ocean", syntaxError), writeScript("tests/ocean/large", ""), writeScript("tests", ""))
 }

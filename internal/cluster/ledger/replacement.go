@@ -47,7 +47,7 @@ func hasSubmission(submissions []pathSubmission, path digest.Hash, session strin
 	return slices.ContainsFunc(submissions, func(s pathSubmission) bool { return s.Path == path && s.Session == session })
 }
 
-// markSiblings sets the RelativePath of the earlier submissions of submit.Request.Siblings that have none.
+// markSiblings sets the RelativePath of the earlier submissions of submit.Request.Siblings.
 func (l *Ledger) markSiblings(submit Submit) {
 	if len(submit.Request.Siblings) == 0 {
 		return
@@ -62,7 +62,7 @@ func (l *Ledger) markSiblings(submit Submit) {
 		}
 		submissions := record.listSubmissions()
 		for index, submission := range submissions {
-			if relativePath, isSibling := relativePaths[submission.Path]; isSibling && submission.RelativePath.IsZero() {
+			if relativePath, isSibling := relativePaths[submission.Path]; isSibling {
 				submissions[index].RelativePath, record.Submissions = relativePath, submissions
 			}
 		}
