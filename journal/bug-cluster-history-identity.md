@@ -16,7 +16,11 @@ Found by the independent test of the promises before 298be44.
 - **Limit:** if the first start of this release mixes two histories that earlier releases wrote entirely, they are told apart only where their records overlap.
   Those disks hold nothing else that identifies a history.
   An empty member that hears two coordinators of an abandoned history, and no running majority for a second, adopts a replacement that both name.
-  So does one whose only reachable peer is of that history.
+  Two abandoned replacements and an empty member then serve that history, which hides the later jobs and evicts the intact coordinators. Those three
+  have the same disks as a group that was never restored, so no comparison among them helps (the case `operations/01-two-abandoned-replacements`, expected to fail).
+  Discovery no longer believes a single starting peer that has only announced itself (`operations/02-empty-member-starts-first`), but still one that the credential lists.
+  Ignoring all starting peers that the credential lacks was rejected: after two ordinary replacements, a power loss that costs one disk would halt the cluster,
+  and a member with the backup's directory would still adopt them.
 - **Cost:** Raft log version 3. About 100 bytes on disk per election, forever; one record in each envelope, and all of them to a peer that has not answered yet.
 - **Tests:** abandoned_history_test.go, version1_history_test.go, `TestReplacementInAnAbandonedHistoryStopsNobody` and
   `TestSimulationWithDisksOfAnAbandonedHistory`. The other simulations now fail on any false contradiction. The scripted tests keep their expectations.

@@ -136,7 +136,8 @@ func (s *Server) collectMembers(ctx context.Context, peers []string) (members []
 			}
 		}
 	}
-	if len(memberships) == 0 {
+	isConfigured := func(address string) bool { return slices.Contains(s.config.Peers, address) }
+	if len(memberships) == 0 && slices.ContainsFunc(unverifiedAddresses, isConfigured) {
 		memberships = unverifiedMemberships
 	}
 	for _, membership := range memberships {
