@@ -28,7 +28,8 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		checker = recorded.Checker
 	}
 	if recorded.System.ProgramPath != "" {
-		checker = slices.Concat(checker, spec.Target[:], recorded.Workload.Files[invocation.ArgumentsFile])
+		files := recorded.Workload.Files
+		checker = slices.Concat(checker, spec.Target[:], files[invocation.ArgumentsFile], files[invocation.LocalFilesFile], files[invocation.ProbeFile])
 	}
 	checkerHash, workload := hashCode(checker), []byte(source.FormatUndocumentedCode("ranks", "setup", "run", "restart"))
 	if !script.IsRecordingOfRun(recorded) {

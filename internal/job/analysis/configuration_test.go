@@ -33,12 +33,14 @@ func TestSuiteRecordsItsModels(t *testing.T) {
 }
 
 func TestCheckHashCoversTheArgumentsOfAProgram(t *testing.T) {
-	hashArguments := func(arguments string) string {
-		recorded := &trace.Trace{Workload: trace.Workload{Files: map[string][]byte{invocation.ArgumentsFile: []byte(arguments)}}}
+	hashArguments := func(key, arguments string) string {
+		recorded := &trace.Trace{Workload: trace.Workload{Files: map[string][]byte{key: []byte(arguments)}}}
 		recorded.System.ProgramPath = "/program"
 		return SummarizeInputs(recorded, job.Spec{}).Configuration.CheckHash
 	}
-	if hashArguments("\x00-strict") == hashArguments("") {
-		t.Error("other arguments give the same CheckHash")
+	for _, key := range []string{invocation.ArgumentsFile, invocation.LocalFilesFile, invocation.ProbeFile} {
+		if hashArguments(key, "\x00-strict") == hashArguments(key, "") {
+			t.Errorf("another %s gives the same CheckHash", key)
+		}
 	}
 }
