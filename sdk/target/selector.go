@@ -51,11 +51,11 @@ func (d Definition) getOracle() selection.Oracle {
 }
 
 // newRestartSearch returns a selection.Oracle.SearchRestarts whose calls skip the representatives that they have in common.
-func (d Definition) newRestartSearch() func(*persistence.Graph, task.Program, bool) ([]string, int64, error) {
+func (d Definition) newRestartSearch() func(*persistence.Graph, task.Program) ([]string, int64, error) {
 	features := lifecycle.Features{}
-	return func(g *persistence.Graph, program task.Program, skipsClasses bool) (causes []string, runCount int64, err error) {
+	return func(g *persistence.Graph, program task.Program) (causes []string, runCount int64, err error) {
 		d.declareSystem(g.Trace)
-		request := protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget, DefersClassSearch: skipsClasses}
+		request := protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget}
 		searched, err := lifecycle.NewRunner(g, program).Search(request, features)
 		for _, found := range searched.Findings {
 			causes = append(causes, found.CauseID)

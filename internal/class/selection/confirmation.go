@@ -38,8 +38,7 @@ func (s *Selector) HasNewFailure(recorded *trace.Trace) bool {
 		failures = append(failures, &suspect{key: getFailureKey(rankError), isSatisfiable: true})
 	}
 	if isExplored && s.oracle.SearchRestarts != nil {
-		// The relaxed graph has dictated an execution for each change that a restart can make after the same calls.
-		causes, runCount, err := s.oracle.SearchRestarts(g, program, s.isExplored && hasSameCalls(s.first, recorded))
+		causes, runCount, err := s.oracle.SearchRestarts(g, program)
 		s.spentWork, isExplored = s.spentWork+restartRunWork*runCount, err == nil
 		for _, cause := range causes {
 			failures = append(failures, &suspect{key: failureKey{source: cause}, isSatisfiable: true})

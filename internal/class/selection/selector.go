@@ -45,8 +45,7 @@ type Oracle struct {
 	// omits one that needs the real servers.
 	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool)
 	// SearchRestarts, unless nil, returns a name for each cause and limit after the restarts and second crashes of an execution.
-	// skipsClasses omits the scenarios with a classifier.
-	SearchRestarts func(g *persistence.Graph, program task.Program, skipsClasses bool) (causes []string, runCount int64, err error)
+	SearchRestarts func(g *persistence.Graph, program task.Program) (causes []string, runCount int64, err error)
 }
 
 // Selector implements record.Selector. Whatever it cannot decide retains an execution, so it has no errors: the job
@@ -63,8 +62,6 @@ type Selector struct {
 	isCovered bool
 	// hasAllSchedules is the first half of that.
 	hasAllSchedules bool
-	// isExplored is whether the whole application has run on all of the relaxed graph.
-	isExplored bool
 	// suspects are the failures of the relaxed graph that no execution is known to have, and unexplored the
 	// retained executions that have not been searched for them.
 	suspects   []*suspect
@@ -101,8 +98,7 @@ func (x *Exploration) NewSelector() *Selector {
 	s.limits = listLimits(s.graph.Table, x.classes.Leaves)
 	// The graph has no servers, so a failure in their layer means that a task has not run to its end.
 	isAborted := func(current *suspect) bool { return current.key.layer == task.Filesystem && !current.key.isChange() }
-	s.isExplored = x.isComplete && isExplored && !slices.ContainsFunc(s.suspects, isAborted)
-	s.hasAllSchedules = s.isExplored && !s.graph.IsPartial
+	s.hasAllSchedules = x.isComplete && isExplored && !s.graph.IsPartial && !slices.ContainsFunc(s.suspects, isAborted)
 	// The graph has no second crashes, and one may fail only after a first crash that the first execution lacks.
 	hasSecondCrashes := slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.isChange() })
 	s.isCovered = s.hasAllSchedules && !hasSecondCrashes && s.hasAtMostOneCause()
