@@ -1,9 +1,10 @@
 package finding
 
 import (
+	"fmt"
 	"path"
+	"regexp"
 	"slices"
-	"strings"
 
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -111,7 +112,14 @@ func AddDamagedFiles(found report.Finding, damaged []string) []string {
 	for _, file := range damaged {
 		isDamaged[GetPathPattern(file)] = true
 	}
-	copies := slices.DeleteFunc(slices.Clone(found.Comparison.ReadFiles), func(file string) bool { return !isDamaged[GetPathPattern(file)] })
+	// A copy has the numbers of a file that is damaged before the restart.
+	formatNumbers, hasNumbers := func(file string) string { return fmt.Sprint(variablePart.FindAllString(file, -1)) }, map[string]bool{}
+	for _, file := range found.Files {
+		hasNumbers[formatNumbers(file)] = true
+	}
+	copies := slices.DeleteFunc(slices.Clone(found.Comparison.ReadFiles), func(file string) bool {
+		return !isDamaged[GetPathPattern(file)] || !hasNumbers[formatNumbers(file)]
+	})
 	return sortDistinct(slices.Concat(found.Files, damaged, copies))
 }
 
@@ -181,11 +189,7 @@ func (d *damage) listPendingCreations(x Example) (nodes []persistence.Node) {
 	if last == nil || isLost(g, x.Witness, missing) {
 		return nil
 	}
-	literals := script.ParseWorkload(g.Trace.Workload).ListReachableStrings("check")
-	isChecked := func(filePath string) bool {
-		stem, _, _ := strings.Cut(GetPathPattern(path.Base(filePath)), "*")
-		return stem != "" && slices.ContainsFunc(literals, func(literal string) bool { return strings.HasPrefix(path.Base(literal), stem) })
-	}
+	isChecked := newCheckedPathTest(g.Trace)
 	for node := range missing {
 		call := GetCall(g, task.Application, node)
 		if call != nil && call.Created && call.Rank == last.Rank && g.IsPersist(node) && !x.Witness.Contains(g.GetEventNode(call.Begin)) {
@@ -197,6 +201,18 @@ func (d *damage) listPendingCreations(x Example) (nodes []persistence.Node) {
 		}
 	}
 	return nodes
+}
+
+var placeholder = regexp.MustCompile(`%[ds]|\{\w*\}`)
+
+// newCheckedPathTest returns the test of whether a string literal of the check has the base name of a path, apart from numbers.
+func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
+	isPattern := map[string]bool{}
+	for _, literal := range script.ParseWorkload(t.Workload).ListReachableStrings("check") {
+		pattern := GetPathPattern(placeholder.ReplaceAllString(path.Base(literal), "*"))
+		isPattern[pattern], isPattern[pattern+"*"] = true, true
+	}
+	return func(filePath string) bool { return isPattern[GetPathPattern(path.Base(filePath))] }
 }
 
 func isTruncation(call *trace.Call) bool {

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"path"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -20,7 +21,7 @@ func attributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Exa
 		!IsProcessKill(g, x.Witness) {
 		return x.Cause
 	}
-	cause, renames := x.Cause, listRenames(t)
+	cause, renames, isChecked := x.Cause, listRenames(t), newCheckedPathTest(t)
 	for _, node := range listUnsyncedAppends(g, x.Witness) {
 		call := GetCall(g, failure.Layer, node)
 		if !g.Order.HappensBefore(call.End, g.GetEvent(present)) {
@@ -34,7 +35,10 @@ func attributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Exa
 		}
 		names, _ := renames.listNames(t, g.GetEvent(node))
 		isDamaged := slices.Contains(names, failure.File) && (repair == nil || call.Rank == deadline.Rank) || repair != nil && isSyncOf(repair, call)
-		if isDamaged || missing == NoNode && (failure.File == "" || !IsFileCertain(failure)) {
+		isRelated := call.FileID == deadline.FileID || slices.ContainsFunc(names, func(name string) bool {
+			return isChecked(name) || GetPathPattern(path.Base(name)) == "*" && isChecked(path.Dir(name)) // The check computes such a name.
+		})
+		if isDamaged || missing == NoNode && isRelated && (failure.File == "" || !IsFileCertain(failure)) {
 			if cause = (Cause{report.Durability, node, present}); g.IsPersist(present) {
 				cause.Kind = report.Order
 			}
