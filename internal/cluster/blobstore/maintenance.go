@@ -87,12 +87,13 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 	scrubFailures := s.scrubCopies(ctx, live.Hashes, maximumAge)
 	statuses := s.CollectStatuses(ctx, 0)
 	responsiveNodes := slices.Collect(maps.Keys(statuses))
-	s.repair.finishRound(scannedAt, slices.Concat(s.repairCopies(ctx, isLive, responsiveNodes), baseFailures, scrubFailures))
+	failures := slices.Concat(s.repairCopies(ctx, isLive, responsiveNodes), baseFailures, scrubFailures)
+	if err := s.fetchSubstituteCopies(ctx, isLive, statuses); err != nil && !errors.Is(err, ErrNotFound) {
+		failures = append(failures, err) // This node then lags too.
+	}
+	s.repair.finishRound(scannedAt, failures)
 	if maximumAge == 0 && ctx.Err() == nil {
 		s.repair.finishVerification()
-	}
-	if err := s.fetchSubstituteCopies(ctx, isLive, statuses); err != nil && ctx.Err() == nil {
-		s.config.Logger.Warn("a blob that another node lacks was not copied", "error", err)
 	}
 	if err := s.removeSurplusCopies(ctx, isLive, responsiveNodes, scannedAt); err != nil {
 		s.config.Logger.Error("the removal of surplus blob copies failed", "error", err)

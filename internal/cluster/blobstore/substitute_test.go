@@ -31,3 +31,23 @@ func TestOtherNodesKeepTheCopiesThatFullOwnersLack(t *testing.T) {
 		}
 	}
 }
+
+func TestFullSubstituteIsPassedOver(t *testing.T) {
+	for fullIndex := range 2 {
+		cluster := startCluster(t, 5)
+		content := cluster.findContent(1000, cluster.nodes[:3])
+		cluster.liveBlobs = []digest.Hash{digest.HashBytes(content)}
+		for _, node := range cluster.nodes[:2] {
+			putTestCopy(t, node.store.putSmallCopy, content)
+		}
+		for _, node := range []*testNode{cluster.nodes[2], cluster.nodes[3+fullIndex]} {
+			cluster.restartNode(node, ServiceConfig{Directory: node.config.Directory, MinimumFreeBytes: math.MaxInt64 / 2})
+		}
+		for range 2*laggingRoundCount + 1 {
+			cluster.runMaintenance()
+		}
+		if copyCount := cluster.countCopies(cluster.liveBlobs[0]); copyCount != targetCopyCount {
+			t.Errorf("with node %d full, the blob has %d copies, expected %d", 3+fullIndex, copyCount, targetCopyCount)
+		}
+	}
+}
