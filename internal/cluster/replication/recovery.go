@@ -142,6 +142,9 @@ func (n *Node) startRaft(highestPeerTerm uint64) (err error) {
 		state.Term, state.Vote = max(state.Term, highestPeerTerm), toRaftID(n.slot)
 		n.isUnsaved = true
 	}
+	if own := &n.members[n.slot]; own.JoinedGeneration != own.Generation {
+		own.JoinedGeneration, n.isUnsaved, n.isPeerQueryDue = own.Generation, true, true
+	}
 	n.foreignTerm = state.Term
 	n.config.Logger.Info("queried the other coordinators", "term", state.Term, "recovery_position", n.recoveryPosition,
 		"position", n.log.getPosition())

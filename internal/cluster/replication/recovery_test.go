@@ -243,3 +243,13 @@ func TestFollowerWithASlowDiskWaitsForItsLeadersWrite(t *testing.T) {
 		t.Errorf("the follower campaigned after %s, expected 3 to 8 writes of 2s", silence)
 	}
 }
+
+func TestReplacementThatHasJoinedOutranksAFailedAttempt(t *testing.T) {
+	node := newTestNode(t, State{Members: []Member{{Generation: 1, Address: "a"}, {}, {}}})
+	exchangeMessage(t, node, Envelope{From: 1}, nil)
+	exchangeMessage(t, node, Envelope{From: 2}, nil)
+	requireNoError(t, node.Receive(Envelope{From: 1, Members: []Member{{Generation: 1, Address: "b"}, {}, {}}}))
+	if err := node.Receive(Envelope{From: 1, Members: []Member{{Generation: 2, Address: "b"}, {}, {}}}); !errors.Is(err, ErrReplaced) {
+		t.Errorf("a later replacement gives the error %v, expected ErrReplaced", err)
+	}
+}
