@@ -17,7 +17,7 @@ Found by the independent test of the promises before 298be44.
   Those disks hold nothing else that identifies a history.
   An empty member that hears two coordinators of an abandoned history, and no running majority for a second, adopts a replacement that both name.
   Two abandoned replacements and an empty member then serve that history, which hides the later jobs and evicts the intact coordinators. Those three
-  have the same disks as a group that was never restored, so no comparison among them helps (the case `operations/01-two-abandoned-replacements`, expected to fail).
+  have the same disks as a group that was never restored, so no comparison among them helps (see [abandoned replacements](bug-cluster-abandoned-replacements.md)).
   Discovery no longer believes a single starting peer that has only announced itself (`operations/02-empty-member-starts-first`), but still one that the credential lists.
   Ignoring all starting peers that the credential lacks was rejected: after two ordinary replacements, a power loss that costs one disk would halt the cluster,
   and a member with the backup's directory would still adopt them.

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/coordinator"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/replication"
 )
 
 // copyDirectories stops nodes, copies the data directory with sourceSuffix over the one with targetSuffix, and starts them.
@@ -120,6 +122,17 @@ func TestEmptyDiskDiscoversNoReplacementOfAnAbandonedHistory(t *testing.T) {
 	requireNoError(t, err)
 	if slices.ContainsFunc(nodes.Coordinators, func(member api.Coordinator) bool { return member.Address == replacement.config.Address }) {
 		t.Error("the group has adopted the replacement")
+	}
+	for _, hasPeers := range []bool{true, false} {
+		if !hasPeers {
+			for _, node := range c.nodes {
+				node.stop()
+			}
+			c.startNode(replacement)
+		}
+		if err := <-replacement.result; !errors.Is(err, replication.ErrReplaced) {
+			t.Fatalf("the replacement ended with %v, expected ErrReplaced", err)
+		}
 	}
 }
 

@@ -63,6 +63,7 @@ func (s *Server) newHandler() http.Handler {
 
 	addMethod(s, mux, deliverEnvelopes, coordinatorAccess, s.receiveEnvelopes)
 	addMethod(s, mux, describeGroup, coordinatorAccess, s.describeGroup)
+	addMethod(s, mux, confirmMembers, coordinatorAccess, s.confirmMembers)
 	addMethod(s, mux, getHealth, coordinatorAccess, s.getHealth)
 
 	mux.Handle(blobstore.PathPrefix, s.authorizeRequests(clusterAccess, s.blobs))

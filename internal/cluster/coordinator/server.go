@@ -105,6 +105,9 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		return fmt.Errorf("the credential has the role %q, expected %q", role, credentials.Coordinator)
 	}
 	config.setDefaults()
+	if err := config.checkExclusion(); err != nil {
+		return err
+	}
 	disk, state, err := replication.OpenDisk(filepath.Join(config.DataDirectory, "ledger"))
 	if err != nil {
 		return err
@@ -145,6 +148,9 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		group.Go(func() error { s.runMaintenance(groupContext); return nil })
 		return s.replica.Load().Run(groupContext)
 	})
+	if hasLog := len(state.Entries) > 0 || state.Snapshot.Position.Index > 0; hasLog && state.Members[state.Slot].Generation > 0 {
+		group.Go(func() error { return s.detectExclusion(groupContext) })
+	}
 	config.Logger.Info("coordinator started", "address", config.Address, "data_directory", config.DataDirectory)
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

@@ -1,6 +1,5 @@
 #!/bin/sh
 # requires: python3 unshare ip
-# known-bug
 # CONTROL=1 omits the trigger.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -40,11 +39,12 @@ for name in "ABC": shutil.rmtree(name); os.rename(name + ".backup", name)
 start_nodes("ABC"); wait_for_nodes()
 job_id = submit_job("acknowledged"); wait_for_nodes()
 # The manual says that D and E count as dead.
-if not is_control: start_nodes("DE")
+is_late = bool(os.environ.get("STARTS_REPLACEMENTS_LATE"))
+if not is_control and not is_late: start_nodes("DE")
 time.sleep(2); wait_for_nodes()
 # A loses its disk, and starts 5 s before B and C.
 stop_nodes("ABC"); shutil.rmtree("A")
-start_nodes("A"); time.sleep(5); start_nodes("BC"); time.sleep(5)
+start_nodes("ADE" if is_late else "A"); time.sleep(5); start_nodes("BC"); time.sleep(5)
 result = run_command("status", "--json")
 assert result.returncode == 0, result.stderr
 print("acknowledged:", job_id, "listed:", [(r["name"], r["job_id"]) for r in map(json.loads, result.stdout.splitlines())])
