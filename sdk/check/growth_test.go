@@ -135,3 +135,20 @@ func TestLargeMaxsplitNeedsNoEnumeration(t *testing.T) {
 	}
 	testutil.ExpectKnownBug(t, "a maxsplit above 16 enumerates", violation)
 }
+
+func TestMembershipOfLinesWithFewContentsIsEnumerated(t *testing.T) {
+	const workLimit = 200_000_000
+	result := requireLazyVerdict(t, `
+TEXT = "".join([("row %d " % index + "x" * 64)[:63] + "\n" for index in range(1000)])
+def setup(io):
+    io.create("/log")
+def run(io, rank):
+    io.write(io.open("/log"), 0, TEXT)
+def check(io):
+    for line in str(io.read_file("/log")).partition("\x00")[0].splitlines():
+        if line not in TEXT:
+            fail("unknown row")`, false)
+	if result.Work > workLimit {
+		t.Errorf("the work is %d, expected at most %d", result.Work, workLimit)
+	}
+}

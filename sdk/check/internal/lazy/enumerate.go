@@ -25,9 +25,13 @@ func (e *evaluator) limitEnumeration(budget int64, body func() value) (result va
 	return body()
 }
 
+func (e *evaluator) getEnumerationBudget() int64 {
+	return e.enumerationBudget >> (2 * min(e.overflowCounts[e.position], 4))
+}
+
 // enumerateCases returns the result of body, whose forks may be exponential, or abandons the whole flow.
 func (e *evaluator) enumerateCases(body func() value) value {
-	result := e.limitEnumeration(e.enumerationBudget>>(2*min(e.overflowCounts[e.position], 4)), body)
+	result := e.limitEnumeration(e.getEnumerationBudget(), body)
 	if result == nil {
 		e.overflowCounts[e.position]++
 		return e.abandonFlow()

@@ -211,6 +211,11 @@ func (e *evaluator) testMembership(element, collection value) value {
 	case starlark.String, starlark.Bytes:
 		content, isBytes, _ := asString(collection)
 		if t, isText := element.(*text); isText && t.isBytes == isBytes {
+			// An enumeration visits only the contents that the flow permits, which are often few.
+			contains := func(operands []value) (value, error) { return applyStockBinary(syntax.IN, operands[0], collection) }
+			if result := e.limitEnumeration(e.getEnumerationBudget(), func() value { return e.applyStock([]value{t}, contains) }); result != nil {
+				return result
+			}
 			return e.enumerateCases(func() value { return newBoolean(e.testSubstringOf(t, content)) })
 		}
 	case *text:
