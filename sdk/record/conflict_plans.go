@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -117,7 +118,7 @@ func (s *executionSet) addRepeatedRaces(ctx context.Context, base plannedExecuti
 			return err
 		}
 		count := len(recorded.Execution.Races) - len(base.recorded.Execution.Races)
-		if count > 0 && count < len(races) || hashCalls(recorded, false) != hashCalls(base.recorded, false) {
+		if count > 0 && count < len(races) || hashCallsWithoutMkdirRanks(recorded) != hashCallsWithoutMkdirRanks(base.recorded) {
 			plans = base.profile.packConflictRaces(races, nil)
 		}
 		for index, planned := range plans {
@@ -173,6 +174,20 @@ func hashCalls(t *Trace, ignoresNumbers bool) xxh3.Uint128 {
 		}
 	}
 	return xxh3.Hash128(slices.Concat(histories...))
+}
+
+// hashCallsWithoutMkdirRanks is hashCalls, whichever rank has made each directory: a trace lacks the failed attempts of the others.
+func hashCallsWithoutMkdirRanks(t *Trace) xxh3.Uint128 {
+	var calls, mkdirs []Call
+	for _, call := range t.Calls {
+		if call.Name == "mkdir" {
+			mkdirs = append(mkdirs, Call{Name: call.Name, Path: call.Path})
+		} else {
+			calls = append(calls, call)
+		}
+	}
+	slices.SortFunc(mkdirs, func(a, b Call) int { return cmp.Compare(a.Path, b.Path) })
+	return hashCalls(&Trace{Processes: t.Processes, Calls: append(calls, mkdirs...)}, false)
 }
 
 // raceOutcome is what the relaxed graph of an execution depends on: its calls, and the order of the changes that do not commute.
