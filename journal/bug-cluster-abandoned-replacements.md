@@ -5,10 +5,11 @@ Found by the independent test of the fixes to membership.
 - **Showed:** a restore undid two replacements, whose machines started again. When a coordinator later started alone with an empty disk, the three served
   the abandoned history, and the intact ones exited as replaced.
 - **Cause:** the restored group sends nothing to those addresses, so they never learned of it.
-- **Fix:** a starting replacement that has a log asks its peers for the members after a quorum read. A majority once accepted it, so if that list lacks it,
+- **Fix:** a replacement that has joined and has no leader asks its peers for the members after a quorum read. A majority once accepted it, so if that list lacks it,
   it has been replaced or abandoned. It writes `DIR/ledger/excluded` and refuses to start from then on. Its ledger stays intact.
+- **Failed first:** asking only at a start. The independent test of this fix kept one replacement running through the restore.
 - **Open:** replacements that never reach the restored cluster while it works. They and the empty member have the same disks and messages as a group that was
   never restored, which must continue.
-- **Cost:** such a replacement asks its peers up to ten times a second until its peer state query is complete.
+- **Cost:** such a replacement asks its peers up to ten times a second while it has no leader.
 - **Tests:** `TestEmptyDiskDiscoversNoReplacementOfAnAbandonedHistory`, and the cases `operations/01-two-abandoned-replacements` and, expected to fail,
   `operations/abandoned-replacements-without-contact`.

@@ -47,12 +47,14 @@ func (c *Config) checkExclusion() error {
 	return nil
 }
 
-// detectExclusion returns nil when the peer state query is complete, or ctx ends. A majority must once have accepted this member.
-func (s *Server) detectExclusion(ctx context.Context) error {
+// detectExclusion asks the peers whenever this is a replacement without a leader that a majority has once accepted. It returns nil
+// when ctx ends. hadLog means that the log was not empty at the start.
+func (s *Server) detectExclusion(ctx context.Context, hadLog bool) error {
 	for ctx.Err() == nil {
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.config.Peers, s.getStatus().GetAddresses())))) {
-			if !s.getStatus().IsQuerying {
-				return nil
+			status := s.getStatus()
+			if status.Leader != "" || len(status.Members) == 0 || status.Members[status.Slot].Generation == 0 || status.IsQuerying && !hadLog {
+				break
 			}
 			if address == s.config.Address {
 				continue
@@ -64,7 +66,10 @@ func (s *Server) detectExclusion(ctx context.Context) error {
 				return errors.Join(durable.WriteFile(s.config.getExclusionPath(), nil), s.config.checkExclusion())
 			}
 		}
-		time.Sleep(discoveryInterval)
+		select {
+		case <-ctx.Done():
+		case <-time.After(discoveryInterval):
+		}
 	}
 	return nil
 }

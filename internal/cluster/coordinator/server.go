@@ -148,9 +148,8 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		group.Go(func() error { s.runMaintenance(groupContext); return nil })
 		return s.replica.Load().Run(groupContext)
 	})
-	if hasLog := len(state.Entries) > 0 || state.Snapshot.Position.Index > 0; hasLog && state.Members[state.Slot].Generation > 0 {
-		group.Go(func() error { return s.detectExclusion(groupContext) })
-	}
+	hadLog := len(state.Entries) > 0 || state.Snapshot.Position.Index > 0
+	group.Go(func() error { return s.detectExclusion(groupContext, hadLog) })
 	config.Logger.Info("coordinator started", "address", config.Address, "data_directory", config.DataDirectory)
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

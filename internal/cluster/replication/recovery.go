@@ -125,7 +125,11 @@ func (n *Node) evaluatePeerReports() error {
 			recoveryPosition = peer.report.Position
 		}
 	}
-	switch {
+	switch own := &n.members[n.slot]; {
+	case own.JoinedGeneration != own.Generation:
+		// A peer may have superseded the lower rank since its report, so only reports for the new rank count.
+		own.JoinedGeneration = own.Generation
+		n.beginPeerQuery(own.Incarnation + 1)
 	case n.raft == nil:
 		n.recoveryPosition = recoveryPosition
 		return n.startRaft(term)
@@ -141,9 +145,6 @@ func (n *Node) startRaft(highestPeerTerm uint64) (err error) {
 		// A vote for itself, never requested, keeps the node from voting twice in the term.
 		state.Term, state.Vote = max(state.Term, highestPeerTerm), toRaftID(n.slot)
 		n.isUnsaved = true
-	}
-	if own := &n.members[n.slot]; own.JoinedGeneration != own.Generation {
-		own.JoinedGeneration, n.isUnsaved, n.isPeerQueryDue = own.Generation, true, true
 	}
 	n.foreignTerm = state.Term
 	n.config.Logger.Info("queried the other coordinators", "term", state.Term, "recovery_position", n.recoveryPosition,
