@@ -8,5 +8,6 @@
 - **Fix:** the command line identifies stateless uses of `sed`, `grep`, `tr`, `cut`, `ts`, `tee` and `cat`, whose lines belong to their sources, also if
   the filter buffers them. A sync
   between the read and the print now ends both a filter and a forwarder.
-- **Still open:** other filters, such as `awk`, and one that both selects and rewrites lines (case `tracing/selecting-filter`).
+- **Undone:** selections by `sed` and `cut`, `tr` on newlines, and blocks that split a line. They gave false findings and reordered output.
+- **Still open:** those, and other filters such as `awk` (cases `tracing/selecting-filter`, `tracing/long-pipeline`).
 - **Test:** `TestFilteredLinesKeepTheirTimes`, `TestOnlyStatelessCommandsAreFilters`, case `tracing/filtered-output`.

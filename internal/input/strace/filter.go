@@ -15,10 +15,10 @@ import (
 var filterPattern = func() *regexp.Regexp {
 	sedCommands := []string{"p", "d"}
 	for _, delimiter := range strings.Split("/|#,:@!~%_+=", "") {
-		sedCommands = append(sedCommands, strings.ReplaceAll(`s[~]((\\.|[^~\\\n])*[~]){2}[gpiI]*`, "~", delimiter))
+		sedCommands = append(sedCommands, strings.ReplaceAll(`s[~]((\\[^n]|[^~\\\n])*[~]){2}[gpiI]*`, "~", delimiter))
 	}
 	sedScript := `(--expression=)?( *(/[^/\n]*/ *!? *)?(` + strings.Join(sedCommands, "|") + `) *;?)+`
-	return regexp.MustCompile(`^(cat\n|(cut|tee|tr|ts)\n(.*\n)*|` +
+	return regexp.MustCompile(`^(cat\n|(cut|tee|ts)\n(.*\n)*|tr\n((\w[-\w]*|\[:(lower|upper):\])\n)*|` +
 		`[ef]?grep\n((-[EFGPaehisvwx]*|--(line-buffered|invert-match|ignore-case|fixed-strings|.*regexp.*)?|--color.*|[^-].*)\n)*|` +
 		`sed\n((-[Eenru]*|--(unbuffered|quiet|silent|regexp-extended)?|` + sedScript + `)\n)*)$`)
 }()
@@ -148,8 +148,8 @@ func (o *outputTracker) listFilterSources(f *filterRun) []filterLine {
 			inputs[index].source, inputs[index].index = streamWrite{call: writer, clock: writer.sentClock}, math.MaxInt // Its last line.
 		}
 	}
-	isSelection := len(inputs) > len(printed)
-	if isSelection {
+	// Another program may have rewritten a line into the text of one that it has dropped.
+	if len(inputs) > len(printed) && strings.HasSuffix(f.prints[0].call.thread.process.program, "grep") {
 		inputs = selectInputLines(inputs, printed)
 	}
 	if !slices.EqualFunc(inputs, printed, func(a, b filterLine) bool { return a.readIndex <= b.readIndex }) {
@@ -169,6 +169,13 @@ func (o *outputTracker) attributeFilteredOutput(outputTarget string) {
 	lineIndexes := map[*call][]int{}
 	for _, f := range slices.Backward(o.filters) {
 		if !slices.ContainsFunc(f.prints, func(write filterPrint) bool { return isDirect(write.call) || o.outputs[write.call] != nil }) {
+			continue
+		}
+		// A later process divides blocks that split a line in another way, so moving some of them would reorder the output.
+		if slices.ContainsFunc(f.prints, func(write filterPrint) bool {
+			data := write.call.getWrittenBytes()
+			return !isDirect(write.call) && bytes.Contains(data, []byte("\n")) && !bytes.HasSuffix(data, []byte("\n"))
+		}) {
 			continue
 		}
 		sources := o.listFilterSources(f)

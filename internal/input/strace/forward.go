@@ -93,7 +93,8 @@ func (r *relayState) observeReturn(c *call, previous, current clock) {
 func (o *outputTracker) observeWrite(p *process, c *call) {
 	r := &p.relay
 	c.isForwarding = p.isLauncher
-	if !p.isLauncher && r.lastRead != nil && r.lastRead.getResult() == c.getResult() {
+	changesLines := p.isFilter && p.program != "cat" && p.program != "tee"
+	if !p.isLauncher && !changesLines && r.lastRead != nil && r.lastRead.getResult() == c.getResult() {
 		c.isForwarding = true
 		o.addSources(r)
 	}

@@ -176,8 +176,10 @@ func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 	}
 	oneWriter, twoWriters := fmt.Sprintf(log, 2), fmt.Sprintf(log, 3)
 	requireHistoryCalls(t, oneWriter+formatPrint("1")+formatPrint("2")+end, "0:mark(1\n)[] 0:mkdir()[] 0:mark(2\n)[]")
-	requireHistoryCalls(t, oneWriter+formatPrint("a")+end, "0:mark(a\n)[] 0:mkdir()[]")
-	requireHistoryCalls(t, oneWriter+formatPrint("#1:a")+end, "0:mark(#1:a\n)[] 0:mkdir()[]")
+	requireHistoryCalls(t, oneWriter+formatPrint("a")+end, "0:mkdir()[] 1:mark(a\n)[0]")
+	selected := strings.NewReplacer("sed", "grep", "-n", "-e").Replace(oneWriter)
+	requireHistoryCalls(t, selected+formatPrint("a")+end, "0:mark(a\n)[] 0:mkdir()[]")
+	requireHistoryCalls(t, selected+formatPrint("#1:a")+end, "0:mark(#1:a\n)[] 0:mkdir()[]")
 	requireHistoryCalls(t, oneWriter+formatPrint("all")+end, "0:mkdir()[] 1:mark(all\n)[0]")
 	requireHistoryCalls(t, oneWriter+end+formatPrint("a")+formatPrint("b"), "0:mark(a\n)[] 0:mkdir()[] 0:mark(b\n)[]")
 	const grepLog = `1 write(1<pipe:[3]>, "'>a'\x0a'>b'\x0a", 6) = 6
@@ -197,7 +199,7 @@ func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 func TestOnlyStatelessCommandsAreFilters(t *testing.T) {
 	for command, expected := range map[string]bool{
 		"grep -v x": true, "sed -u -e s/a\\/b/c/g;/x/d": true, "tr a b": true, "sed --quiet s!a!b!p": true,
-		"grep -B1 OK": false, "sed N;s/a/b/": false, "sed 2d": false, "cat -n": false, "python3 save.py": false,
+		"grep -B1 OK": false, "sed N;s/a/b/": false, "sed 2d": false, "cat -n": false, "tr -s , \\n": false, "python3 save.py": false,
 	} {
 		if actual := filterPattern.MatchString(strings.ReplaceAll(command+" ", " ", "\n")); actual != expected {
 			t.Errorf("%q is a filter: %v, expected %v", command, actual, expected)
