@@ -9,3 +9,4 @@ Found by an independent test of e3184c9. The tests are in `test/cases/testdata/c
 - `docstring-revokes-acceptance`, found by the independent test of 01beb19: the code hash of an Acceptance ID had docstrings. The hashes of the
   workload and the assertions now omit them.
 - `print-in-check-changes-id`, found by the independent test of that fix: a `print` of literals is now omitted too. Any other argument can fail the check.
+- `05-print-in-if` and `08-print-else`, from the next independent test: an `if` still counted its omitted statements, which could give a false `fixed`.

@@ -215,8 +215,11 @@ func listVariables(root syntax.Node) (names []string) {
 // formatSyntaxTree returns the syntax tree of statement as an S-expression.
 func formatSyntaxTree(statement syntax.Stmt, omitsDocumentation, omitsMessages bool) string {
 	var text strings.Builder
+	isOmitted := func(node syntax.Node) bool {
+		return omitsDocumentation && isDocumentation(node) && (omitsMessages || !hasComputedArgument(node.(*syntax.ExprStmt).X))
+	}
 	syntax.Walk(statement, func(node syntax.Node) bool {
-		if omitsDocumentation && isDocumentation(node) && (omitsMessages || !hasComputedArgument(node.(*syntax.ExprStmt).X)) {
+		if isOmitted(node) {
 			return false
 		}
 		if omitsMessages && isCallOf(node, "fail") {
@@ -241,7 +244,7 @@ func formatSyntaxTree(statement syntax.Stmt, omitsDocumentation, omitsMessages b
 		case *syntax.BranchStmt:
 			attribute = node.Token
 		case *syntax.IfStmt:
-			attribute = len(node.True)
+			attribute = len(slices.DeleteFunc(slices.Clone(node.True), func(inner syntax.Stmt) bool { return isOmitted(inner) }))
 		case *syntax.SliceExpr:
 			attribute = [...]bool{node.Lo != nil, node.Hi != nil}
 		}

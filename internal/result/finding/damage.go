@@ -5,6 +5,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -208,11 +209,21 @@ var placeholder = regexp.MustCompile(`%[ds]|\{\w*\}`)
 // newCheckedPathTest returns the test of whether a string literal of the check has the base name of a path, apart from numbers.
 func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
 	isPattern := map[string]bool{}
+	var templates []string
 	for _, literal := range script.ParseWorkload(t.Workload).ListReachableStrings("check") {
 		pattern := GetPathPattern(placeholder.ReplaceAllString(path.Base(literal), "*"))
 		isPattern[pattern], isPattern[pattern+"*"] = true, true
+		if (strings.Contains(literal, "%s") || strings.Contains(literal, "{")) && strings.Trim(pattern, "*.") != "" {
+			templates = append(templates, pattern)
+		}
 	}
-	return func(filePath string) bool { return isPattern[GetPathPattern(path.Base(filePath))] }
+	return func(filePath string) bool {
+		name := GetPathPattern(path.Base(filePath))
+		return isPattern[name] || slices.ContainsFunc(templates, func(template string) bool {
+			isMatch, _ := path.Match(template, name)
+			return isMatch
+		})
+	}
 }
 
 func isTruncation(call *trace.Call) bool {
