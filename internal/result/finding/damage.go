@@ -204,17 +204,22 @@ func (d *damage) listPendingCreations(x Example) (nodes []persistence.Node) {
 	return nodes
 }
 
-var placeholder = regexp.MustCompile(`%[ds]|\{\w*\}`)
+// textPlaceholder matches a field of a format that can stand for more than a number.
+var textPlaceholder = regexp.MustCompile(`%s|\{\w*\}`)
 
 // newCheckedPathTest returns the test of whether a string literal of the check has the base name of a path, apart from numbers.
 func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
 	isPattern := map[string]bool{}
 	var templates []string
 	for _, literal := range script.ParseWorkload(t.Workload).ListReachableStrings("check") {
-		pattern := GetPathPattern(placeholder.ReplaceAllString(path.Base(literal), "*"))
+		format := strings.ReplaceAll(path.Base(literal), "%d", "*")
+		pattern := GetPathPattern(textPlaceholder.ReplaceAllString(format, "*"))
 		isPattern[pattern], isPattern[pattern+"*"] = true, true
-		if (strings.Contains(literal, "%s") || strings.Contains(literal, "{")) && strings.Trim(pattern, "*.") != "" {
-			templates = append(templates, pattern)
+		if parts := textPlaceholder.Split(format, -1); len(parts) > 1 && strings.Trim(pattern, "*.") != "" {
+			for index, part := range parts {
+				parts[index] = regexp.QuoteMeta(GetPathPattern(part)) // path.Match has the same escape character.
+			}
+			templates = append(templates, strings.Join(parts, "*"))
 		}
 	}
 	return func(filePath string) bool {

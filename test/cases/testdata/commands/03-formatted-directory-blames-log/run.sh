@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # An unsynced log that the check never reads must not be the cause of a finding, also if the check formats a directory with %s.
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
