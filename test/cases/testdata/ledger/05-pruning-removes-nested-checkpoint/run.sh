@@ -7,6 +7,7 @@ keep=1
 cat >job.star <<END
 def run(io, rank):
     io.checkpoint("/run/step-1.checkpoint/ocean", 1, "ocean")
+    io.checkpoint("/run/step-1.checkpoint", 1, "land")
     io.checkpoint("/run", 1, "coupler", keep=$keep)
     io.checkpoint("/run", 2, "coupler", keep=$keep)
 END
