@@ -2,16 +2,21 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -39,4 +44,33 @@ func TestSignalDuringARecordingIsNoErrorOfTheScript(t *testing.T) {
 			t.Errorf("with killsServers = %t, the recorder ends with %v: %s", killsServers, err, output[max(len(output)-200, 0):])
 		}
 	}
+}
+
+func TestCancellationEndsTheWaitForALock(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	holder, network := cluster.connectClient()
+	testutil.RequireValue(holder.Mkdir("/step"))(t)
+	network.interceptExchange(1, func() error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		result := make(chan error, 1)
+		go func() {
+			result <- record.RunUntraced(ctx, cluster.addresses[:], record.Job{RankCount: 1, Run: func(rank record.Rank) error {
+				cancel()
+				_, err := stripefs.NewClient(rank).ListPath("/")
+				return err
+			}})
+		}()
+		select {
+		case err := <-result:
+			if err == nil || !strings.Contains(err.Error(), "the job has stopped") {
+				t.Errorf("the listing returned %v, expected that the job has stopped", err)
+			}
+		case <-time.After(30 * time.Second):
+			t.Error("the cancelled job still waits for the lock")
+		}
+		return nil
+	})
+	testutil.RequireValue(holder.Rmdir("/step"))(t)
 }

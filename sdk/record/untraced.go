@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,6 +95,26 @@ type untracedRank struct {
 	wire.Network
 	index int
 	peers *peerGroup
+	// isStopped is whether the job was cancelled during a Sleep.
+	isStopped bool
+}
+
+var errJobStopped = errors.New("the job has stopped")
+
+// Sleep stops a cancelled rank. Unlike an Exchange, it never runs inside a call that holds a lock.
+func (u *untracedRank) Sleep(duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-u.peers.cancelled:
+		u.isStopped = true
+	}
+}
+
+func (u *untracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	if u.isStopped {
+		return nil, errJobStopped
+	}
+	return u.Network.Exchange(requests)
 }
 
 func (u *untracedRank) GetIndex() int          { return u.index }
@@ -111,6 +132,6 @@ func (u *untracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 	case <-finished:
 		return values, nil
 	case <-u.peers.cancelled:
-		return nil, errors.New("the job has stopped")
+		return nil, errJobStopped
 	}
 }
