@@ -107,3 +107,21 @@ func TestOutputFileIsReplacedAtomically(t *testing.T) {
 		t.Error("report.html was not replaced by a new inode, so a failed write would destroy it")
 	}
 }
+
+func TestTriageFlagsChangeNoResult(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeHelperScript("a.star")
+	runJob := func(status int, flags ...string) report.Report {
+		return w.parseReports(w.runCommand(status, append([]string{"check", "a.star", "--json"}, flags...)...).stdout, 1)[0]
+	}
+	w.writeFile("baseline.json", w.runCommand(1, "check", "a.star", "--json").stdout)
+	expected := w.parseReports(w.readFile("baseline.json"), 1)[0]
+	w.writeFile("risks.txt", expected.Findings[0].ID+" 2999-01-01 recomputed\n")
+	if actual := runJob(0, "--baseline", "baseline.json", "--accepted-risks", "risks.txt"); w.encodeResults(actual) != w.encodeResults(expected) {
+		t.Errorf("the result with a baseline and accepted risks is\n%s\nexpected\n%s", w.encodeResults(actual), w.encodeResults(expected))
+	}
+	untested := runJob(1, "--skip-fix-tests")
+	if untested.Findings[0].Advice = expected.Findings[0].Advice; w.encodeResults(untested) != w.encodeResults(expected) {
+		t.Errorf("apart from the fix, the result with --skip-fix-tests is\n%s\nexpected\n%s", w.encodeResults(untested), w.encodeResults(expected))
+	}
+}

@@ -1,6 +1,7 @@
 package mutants
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -57,4 +58,19 @@ func TestSuiteHidesNeitherACauseNorARefusedModel(t *testing.T) {
 	if !slices.ContainsFunc(limits, func(limit report.Unexplorable) bool { return strings.Contains(limit.Reason, "refuse a disk model") }) {
 		t.Errorf("the unexplorable states are %+v, expected some for the refused model", limits)
 	}
+}
+
+func TestSuiteCountsWorkloadsThatRepeatACause(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles a target")
+	}
+	summary := evaluateSuiteRange(t, buildMutant(t, "overwrite-stays-clean"), 18707, 8)
+	if len(summary.Findings) == 0 {
+		t.Fatal("the range has no finding")
+	}
+	var violation error
+	if len(summary.Unexplorable) > 0 {
+		violation = fmt.Errorf("the unexplorable states are %+v, expected none", summary.Unexplorable)
+	}
+	testutil.ExpectKnownBug(t, "a suite whose findings are all accepted is UNKNOWN", violation)
 }
