@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"slices"
 
 	"go.starlark.net/resolve"
@@ -30,6 +31,8 @@ var (
 		"bytes": bytesSample, "read_file": bytesSample, "read": bytesSample, "pattern": bytesSample,
 		"bool": starlark.True, "exists": starlark.True, "holds": starlark.True, "reached": starlark.True, "float": starlark.Float(1),
 	}
+	// listFunctionNames has those that return a list.
+	listFunctionNames = []string{"enumerate", "items", "keys", "list", "list_dir", "reversed", "sorted", "split", "splitlines", "values", "zip"}
 	// elementSamples has those of the elements of their results.
 	elementSamples = map[string]starlark.Value{
 		"range": integerSample, "list_dir": stringSample, "split": stringSample, "splitlines": stringSample,
@@ -47,6 +50,13 @@ type sampler struct {
 	definitions map[string]*syntax.DefStmt
 	// isCallee holds the names of functions whose arguments are in origins.
 	isCallee map[syntax.Expr]bool
+	// elementOrigins is origins for the elements of local containers, and storedSamples memoizes their samples.
+	elementOrigins map[*syntax.Ident][]elementOrigin
+	storedSamples  map[elementKey][]starlark.Value
+	// createsNoAlias holds the occurrences of variables whose effects on the elements are in elementOrigins.
+	createsNoAlias map[syntax.Expr]bool
+	// ioMethods are those of check, without a receiver.
+	ioMethods starlark.StringDict
 }
 
 func analyzeLines(loaded *Script) lineAnalysis {
@@ -66,16 +76,45 @@ func analyzeLines(loaded *Script) lineAnalysis {
 			case *syntax.AssignStmt:
 				if node.Op != syntax.EQ {
 					_, err := s.applyOperator(node.Op-syntax.PLUS_EQ+syntax.PLUS, node.LHS, node.RHS)
+					if addError(node.OpPos, err); err != nil { // The lazy evaluator iterates over the addend of a list.
+						addError(node.OpPos, s.findLoopError(node.RHS))
+					}
+				} else if sample := s.getSample(node.RHS); s.findLoopError(node.RHS) != nil && isSequenceTarget(node.LHS) {
+					addError(node.OpPos, s.findLoopError(node.RHS))
+					addError(node.OpPos, fmt.Errorf("got %s in sequence assignment", sample.Type()))
+				}
+			case *syntax.UnaryExpr:
+				if operand := s.getSample(node.X); operand != nil {
+					_, err := starlark.Unary(node.Op, operand)
 					addError(node.OpPos, err)
 				}
+			case *syntax.ForStmt:
+				addError(node.For, s.findLoopError(node.X))
+			case *syntax.ForClause:
+				addError(node.For, s.findLoopError(node.X))
+			case *syntax.IndexExpr:
+				addError(node.Lbrack, s.findIndexError("x[y]", node.X, node.Y))
+			case *syntax.SliceExpr:
+				addError(node.Lbrack, s.findIndexError("x[y:]", node.X, node.Lo))
+				addError(node.Lbrack, s.findIndexError("x[:y]", node.X, node.Hi))
+			case *syntax.DotExpr:
+				addError(node.Dot, s.findAttributeError(node))
 			case *syntax.CallExpr:
 				addError(node.Lparen, s.findCallError(node))
+				for _, err := range s.listArgumentErrors(node) {
+					addError(node.Lparen, err)
+				}
 				return getCalleeName(node) != failName // The state fails with or without an error in the message.
 			}
 			return true
 		})
 	}
 	return lines
+}
+
+func isSequenceTarget(target syntax.Expr) bool {
+	_, isElement := target.(*syntax.IndexExpr)
+	return !isElement && getBinding(target) == nil
 }
 
 // addUnpackingCall adds the line of node if that is a call with * or **. It returns true, for syntax.Walk.
@@ -147,16 +186,23 @@ func (s *sampler) inferSample(expression syntax.Expr) starlark.Value {
 		return starlark.NewList(nil)
 	case *syntax.DictExpr:
 		return new(starlark.Dict)
+	case *syntax.Comprehension:
+		if !expression.Curly {
+			return starlark.NewList(nil)
+		}
 	case *syntax.SliceExpr:
 		return generalizeSample(s.getSample(expression.X))
 	case *syntax.IndexExpr:
 		if global, isDict := s.getGlobal(expression.X).(*starlark.Dict); isDict {
 			return s.getValueSample(global, expression.Y)
 		}
-		return s.getElementSample(expression.X)
+		return s.getElementSample(expression.X, true)
 	case *syntax.CallExpr:
 		if function, isFunction := s.getGlobal(expression.Fn).(*starlark.Function); isFunction {
 			return s.inferResult(s.definitions[function.Position().String()])
+		}
+		if slices.Contains(listFunctionNames, getCalleeName(expression)) {
+			return starlark.NewList(nil)
 		}
 		return resultSamples[getCalleeName(expression)]
 	case *syntax.BinaryExpr:
@@ -220,6 +266,10 @@ func mergeSamples(samples []starlark.Value) starlark.Value {
 	return generalizeSample(samples[0])
 }
 
+func isTextSample(sample starlark.Value) bool {
+	return sample != nil && (sample.Type() == "string" || sample.Type() == "bytes")
+}
+
 // generalizeSample returns the sample of any value of the type of sample.
 func generalizeSample(sample starlark.Value) starlark.Value {
 	switch sample.(type) {
@@ -229,27 +279,44 @@ func generalizeSample(sample starlark.Value) starlark.Value {
 		return stringSample
 	case starlark.Bytes:
 		return bytesSample
+	case starlark.Float:
+		return starlark.Float(1)
+	case *starlark.List:
+		return starlark.NewList(nil)
 	}
 	return nil
 }
 
-// getElementSample returns the sample of the elements of iterable.
-func (s *sampler) getElementSample(iterable syntax.Expr) starlark.Value {
-	var samples []starlark.Value
-	if global, isIndexable := s.getGlobal(iterable).(*starlark.List); isIndexable {
-		samples = slices.Collect(global.Elements())
+// findIndexError returns the error that expression has in every state for the types of its variables x and y, or nil.
+func (s *sampler) findIndexError(expression string, x, y syntax.Expr) error {
+	variables := starlark.StringDict{"x": generalizeSample(s.getSample(x)), "y": generalizeSample(s.getSample(y))}
+	if variables["x"] == nil || variables["y"] == nil {
+		return nil
 	}
-	switch iterable := iterable.(type) {
-	case *syntax.CallExpr:
-		return elementSamples[getCalleeName(iterable)]
-	case *syntax.ParenExpr:
-		return s.getElementSample(iterable.X)
-	case *syntax.ListExpr:
-		samples = s.listSamples(iterable.List, nil)
-	case *syntax.TupleExpr:
-		samples = s.listSamples(iterable.List, nil)
+	if _, isIndexable := variables["x"].(starlark.Indexable); isIndexable && variables["y"].Type() == "int" {
+		return nil // The error would depend on the length.
 	}
-	return mergeSamples(samples)
+	_, err := starlark.EvalOptions(new(syntax.FileOptions), new(starlark.Thread), "", expression, variables)
+	return err
+}
+
+// findLoopError returns the error that a loop over iterable has in every state, or nil.
+func (s *sampler) findLoopError(iterable syntax.Expr) error {
+	switch sample := s.getSample(iterable); sample.(type) {
+	case nil, starlark.Iterable:
+		return nil
+	default:
+		return fmt.Errorf("%s value is not iterable", sample.Type())
+	}
+}
+
+// findAttributeError returns the error that selection has in every state, or nil.
+func (s *sampler) findAttributeError(selection *syntax.DotExpr) error {
+	sample := s.getSample(selection.X)
+	if owner, hasAttributes := sample.(starlark.HasAttrs); sample == nil || hasAttributes && slices.Contains(owner.AttrNames(), selection.Name.Name) {
+		return nil
+	}
+	return fmt.Errorf("%s has no .%s field or method", sample.Type(), selection.Name.Name)
 }
 
 // listSamples returns the samples of expressions, with fallback where there is none.
@@ -285,10 +352,14 @@ func (s *sampler) applyOperator(operator syntax.Token, left, right syntax.Expr) 
 		return stringSample, err
 	}
 	switch {
+	case operator == syntax.PLUS && y == nil && isTextSample(x): // The sum has no other type.
+		result = x
+	case operator == syntax.PLUS && x == nil && isTextSample(y):
+		result = y
 	case x == nil || y == nil || operator == syntax.AND || operator == syntax.OR:
 	case operator >= syntax.LT && operator <= syntax.NEQ:
 		_, err = starlark.Compare(operator, x, y)
-	case operator == syntax.STAR: // A repetition of constants may be large.
+	case operator == syntax.STAR && (x.Type() == "int" || y.Type() == "int"): // A repetition of constants may be large.
 		result = generalizeSample(x)
 		if x.Type() == "int" {
 			result = generalizeSample(y)

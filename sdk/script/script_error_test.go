@@ -36,14 +36,27 @@ forward(f, 1)
 			`"{} {}".format(parse("1"))`, `count = int(parse("1")); "n" + count`, `range("2")`, `len(1)`, `str(parse("1")) < 2`,
 			`None + 1`, `NAMES.append(1)`, `1 // 0`, `len(1 + len(""))`,
 			`"n" + get_step("1")`, `NAMES[0] + 1`, `"n" + OPTIONS["step"]`, `"1,2".split(",")[0] + 1`,
+			`x = []; x.append(len("")); "n" + x[0]`, `x = {"a": 1}; x["b"] = 2; "n" + x["a"]`, `x = {"a": 1}; [key + 1 for key in x]`,
+			`x = [int(name) for name in ["1"]]; len(x); "n" + sorted(x)[-1]`, `x = "1,2".split(","); x += ["3"]; x[1:][0] + 1`,
+			`x = []; x.extend(3)`, `parse("[]").extend(3)`, `str(parse("1")).split(1)`, `x = [1]; ",".join(x)`, `sorted(len(""))`,
+			`io.exists(3)`, `io.read_file("/" + parse('"a"'), "0")`, `[index for index in len("")]`, `x = []; x.split()`, `(1).items()`,
+			`"a b".split().strip()`, `x = [1]; x["a"]`, `len("")[0]`, `"abc"[len("") / 2]`, `"abc"[1:"a"]`, `-str(1)`, `str(1) * str(2)`,
+			`x, y = len("")`, `max(len(""))`, `str(1)[0] + 1`, `[line + index for index, line in enumerate("a".split())]`, `int([1])`,
 		},
 		false: {
-			`None.get("a")`, `(1).items()`, `None["a"]`, `parse("null") + 1`, `{}["a"]`, `[][0]`, `int("")`, `json.decode("{")`, `1 // int("0")`,
+			`parse("null").get("a")`, `parse("1").items()`, `None["a"]`, `parse("null") + 1`, `{}["a"]`, `[][0]`, `int("")`, `json.decode("{")`, `1 // int("0")`,
 			`len(parse("null"))`, `io.crc32(None)`, `fail("bytes has no .x field or method")`, `fail("got 2 arguments, want 3")`,
 			`f(*"a,b".split(","))`, `f(**parse("{}"))`, `len(*[])`, `"a" + parse("1")`, `"%d" % parse("null")`, `str(parse("1")) % 1`,
 			`x = "a"; x = parse("1"); x + "b"`, `join_path(parse("1"))`, `fail("step " + 1)`, `"%(a)s" % {}`,
 			`forward(f, *parse("[]"))`, `find_step("") + 1`, `find_name("") + "a"`, `"n" + OPTIONS[parse('"step"')]`, `"n" + parse("[1]")[0]`,
-			`1 // get_step("0")`,
+			`1 // get_step("0")`, `x = [1]; y = x; y[0] = parse("1"); "n" + x[0]`, `x = [1]; x[0] = parse("1"); "n" + x[0]`,
+			`x = [1]; forward(x.append, parse("1")); "n" + x[1]`, `x = [1]; x.extend(parse("[1]")); "n" + x[1]`,
+			`x = [1]; x[0], y = parse("[1, 2]"); "n" + x[0]`, `x = [1]; [x][0].append(parse("1")); "n" + x[1]`,
+			`x = {"a": 1}; x.update(parse('{"a": 1}')); "n" + x["a"]`, `x = [1]; (x or []).append(parse("1")); "n" + x[1]`,
+			`x = [0]; x[0] += int("0"); 1 // x[0]`, `x = []; x.extend(parse("3"))`, `x = []; x.pop()`, `"".index("1")`,
+			`",".join(parse("[1]"))`, `io.exists(parse("3"))`, `[index for index in parse("1")]`, `"".replace("a", parse("1"))`,
+			`x = [1]; x[parse('"a"')]`, `"".split()[len("a")]`, `str(1)[len("a")]`, `x, y = parse("1")`, `x, y = "a".split()`, `max(parse("1"))`,
+			`max("".split())`, `int(parse("[]"))`, `int(float("nan"))`, `dict("a".split())`, `{}[str(1)]`,
 		},
 	} {
 		for _, statement := range statements {
@@ -64,8 +77,17 @@ func TestTypeErrorOfLocalListElementIsScriptError(t *testing.T) {
 	source := []byte(`def check(io): steps = [1, 2]; "step" + steps[0]`)
 	loaded := testutil.RequireValue(Load(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": source}}))(t)
 	_, violation := starlark.Call(new(starlark.Thread), loaded.GetFunction(CheckName), starlark.Tuple{starlark.None}, nil)
+	if !NewErrorClassifier(loaded).IsScriptError(LocateError(violation).Error()) {
+		t.Errorf("IsScriptError is false for %q", violation)
+	}
+}
+
+func TestTypeErrorOfAliasedListElementIsScriptError(t *testing.T) {
+	source := []byte("def get_name(steps): return 'step' + steps[0]\ndef check(io): get_name([1, 2])")
+	loaded := testutil.RequireValue(Load(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": source}}))(t)
+	_, violation := starlark.Call(new(starlark.Thread), loaded.GetFunction(CheckName), starlark.Tuple{starlark.None}, nil)
 	if NewErrorClassifier(loaded).IsScriptError(LocateError(violation).Error()) {
 		violation = nil
 	}
-	testutil.ExpectKnownBug(t, "a type error whose operand came from a local container is a finding", violation)
+	testutil.ExpectKnownBug(t, "a type error whose operand came from an aliased container is a finding", violation)
 }

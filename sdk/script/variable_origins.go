@@ -10,6 +10,8 @@ func newSampler(loaded *Script) *sampler {
 	s := &sampler{
 		globals: map[string]starlark.StringDict{}, origins: map[*syntax.Ident][]func() starlark.Value{},
 		samples: map[syntax.Expr]starlark.Value{}, definitions: map[string]*syntax.DefStmt{}, isCallee: map[syntax.Expr]bool{},
+		elementOrigins: map[*syntax.Ident][]elementOrigin{}, storedSamples: map[elementKey][]starlark.Value{},
+		createsNoAlias: map[syntax.Expr]bool{}, ioMethods: NewCheckModule(func(*starlark.Thread) Checker { return nil }).Members,
 	}
 	for _, module := range loaded.Modules {
 		s.globals[module.Syntax.Path] = module.Globals
@@ -24,6 +26,7 @@ func newSampler(loaded *Script) *sampler {
 	}
 	for _, module := range loaded.Modules {
 		syntax.Walk(module.Syntax, s.addOrigins)
+		syntax.Walk(module.Syntax, s.addElementOrigins)
 	}
 	return s
 }
@@ -36,9 +39,9 @@ func (s *sampler) addOrigins(node syntax.Node) bool {
 	case *syntax.AssignStmt:
 		s.addAssignment(node)
 	case *syntax.ForStmt:
-		s.addOrigin(node.Vars, func() starlark.Value { return s.getElementSample(node.X) })
+		s.addLoop(node.Vars, node.X)
 	case *syntax.ForClause:
-		s.addOrigin(node.Vars, func() starlark.Value { return s.getElementSample(node.X) })
+		s.addLoop(node.Vars, node.X)
 	case *syntax.DefStmt:
 		if s.definitions[node.Def.String()] == nil {
 			s.addOrigin(&syntax.TupleExpr{List: node.Params}, getNoSample)
@@ -55,6 +58,16 @@ func (s *sampler) addOrigins(node syntax.Node) bool {
 	return true
 }
 
+func (s *sampler) addLoop(variables, iterable syntax.Expr) {
+	pair, isTuple := variables.(*syntax.TupleExpr)
+	call, isCall := iterable.(*syntax.CallExpr)
+	if isTuple && len(pair.List) == 2 && isCall && getCalleeName(call) == "enumerate" && len(call.Args) > 0 {
+		s.addOrigin(pair.List[0], func() starlark.Value { return integerSample })
+		variables, iterable = pair.List[1], call.Args[0]
+	}
+	s.addOrigin(variables, func() starlark.Value { return s.getElementSample(iterable, false) })
+}
+
 func (s *sampler) addAssignment(assignment *syntax.AssignStmt) {
 	s.addOrigin(assignment.LHS, func() starlark.Value {
 		if assignment.Op == syntax.SLASH_EQ {
@@ -65,9 +78,9 @@ func (s *sampler) addAssignment(assignment *syntax.AssignStmt) {
 	})
 }
 
-// addOrigin adds a value of target. The variables in a target that is no single variable get no sample.
+// addOrigin adds a value of target. The variables in a target that is no single variable or element get no sample.
 func (s *sampler) addOrigin(target syntax.Expr, getOrigin func() starlark.Value) {
-	if getBinding(target) == nil {
+	if _, isElement := target.(*syntax.IndexExpr); !isElement && getBinding(target) == nil {
 		getOrigin = getNoSample
 	}
 	syntax.Walk(target, func(node syntax.Node) bool {
@@ -75,7 +88,15 @@ func (s *sampler) addOrigin(target syntax.Expr, getOrigin func() starlark.Value)
 		if binding := getBinding(expression); binding != nil {
 			s.origins[binding.First] = append(s.origins[binding.First], getOrigin)
 		}
-		_, isElement := node.(*syntax.IndexExpr)
+		element, isElement := node.(*syntax.IndexExpr)
+		if isElement {
+			s.addElementOrigin(element.X, func(isIndexed bool) []starlark.Value {
+				if _, isList := s.getSample(element.X).(*starlark.List); isIndexed || isList {
+					return []starlark.Value{getOrigin()}
+				}
+				return []starlark.Value{nil} // A loop over a dict yields its keys.
+			})
+		}
 		return !isElement
 	})
 }
@@ -87,7 +108,7 @@ func (s *sampler) addCall(call *syntax.CallExpr) {
 	callee, arguments := call.Fn, []func() starlark.Value{}
 	switch name := getCalleeName(call); {
 	case name == "for_each" && len(call.Args) == 2:
-		callee, arguments = call.Args[1], append(arguments, getNoSample, func() starlark.Value { return s.getElementSample(call.Args[0]) })
+		callee, arguments = call.Args[1], append(arguments, getNoSample, func() starlark.Value { return s.getElementSample(call.Args[0], false) })
 	case name == "for_each_name" && len(call.Args) == 2:
 		callee, arguments = call.Args[1], append(arguments, getNoSample, func() starlark.Value { return stringSample })
 	default:
