@@ -72,9 +72,7 @@ func TestGraphOfUnsyncedRenamesNeedsLinearAllocation(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		return (after.TotalAlloc - before.TotalAlloc) / renameCount
 	}
-	var violation error
 	if small, large := measureBytesPerRename(400), measureBytesPerRename(2400); large > 2*small {
-		violation = fmt.Errorf("2,400 renames allocate %d bytes each, and 400 renames %d", large, small)
+		t.Errorf("2,400 renames allocate %d bytes each, and 400 renames %d", large, small)
 	}
-	testutil.ExpectKnownBug(t, "unsynced renames over one name under `unordered` need quadratic memory", violation)
 }

@@ -22,8 +22,8 @@ type nodeRecord struct {
 	// mainAbove is the first main node at or above the node, or never, and mainBelow the last at or
 	// below it, or none. Both consider only paths without events.
 	mainAbove, mainBelow Node
-	// Graph.sideClocks[clockStart:clockEnd] holds, in chain order, the last ancestor in each other
-	// side chain. It may omit ancestors that have a path of another type.
+	// Graph.sideClocks[clockStart:clockEnd] holds the last ancestor in each other side chain. It may
+	// omit ancestors that have a path of another type, and a shared clock may hold further ancestors.
 	clockStart, clockEnd int32
 }
 
@@ -59,11 +59,9 @@ func (g *Graph) Precedes(a, b Node) bool {
 	if source.chain == target.chain || source.isImpliedBy(target) {
 		return true
 	}
-	clock := g.getSideClock(target)
-	index, isFound := slices.BinarySearchFunc(clock, source.chain, func(ancestor Node, chain int32) int {
-		return cmp.Compare(g.nodes[ancestor].chain, chain)
+	return slices.ContainsFunc(g.getSideClock(target), func(ancestor Node) bool {
+		return a <= ancestor && g.nodes[ancestor].chain == source.chain
 	})
-	return isFound && a <= clock[index]
 }
 
 // isImpliedBy reports whether r has a path through an event or a main node to target, a node of the
@@ -88,9 +86,12 @@ func (g *Graph) indexReachability() error {
 			}
 		}
 	}
+	isInBase := g.NewSet()
 	for node := range Node(len(g.nodes)) {
-		if g.isSideChain(g.nodes[node].chain) {
-			g.indexSideNode(node)
+		if start := len(g.sideClocks); g.isSideChain(g.nodes[node].chain) {
+			if g.indexSideNode(node); len(g.sideClocks)-start >= minSharedClockLength {
+				g.shareSideClock(node, isInBase)
+			}
 			if len(g.sideClocks) > MaxEdgeCount {
 				return fmt.Errorf("event %d: the trace exceeds the limit of %d implied orderings", g.nodes[node].event, MaxEdgeCount)
 			}
@@ -129,4 +130,36 @@ func (g *Graph) indexSideNode(node Node) {
 	clock = slices.CompactFunc(clock, func(a, b Node) bool { return g.nodes[a].chain == g.nodes[b].chain })
 	g.sideClocks = g.sideClocks[:start+len(clock)]
 	record.clockStart, record.clockEnd = int32(start), int32(len(g.sideClocks))
+}
+
+// minSharedClockLength is the length from which a side clock shares its storage. It is a variable so that a test can lower it.
+var minSharedClockLength = 32
+
+// shareSideClock replaces the clock of node, which ends sideClocks, by an extension of the longest clock of a predecessor. If that has
+// too few free elements after it, the clock stays and gets some. A free element is 0. isInBase is empty storage.
+func (g *Graph) shareSideClock(node Node, isInBase Set) {
+	record := &g.nodes[node]
+	base := &g.nodes[slices.MaxFunc(g.GetPredecessors(node), func(a, b Node) int {
+		return len(g.getSideClock(&g.nodes[a])) - len(g.getSideClock(&g.nodes[b]))
+	})]
+	for _, ancestor := range g.getSideClock(base) {
+		isInBase.Add(ancestor)
+	}
+	var added []Node
+	for _, ancestor := range g.getSideClock(record) {
+		if !isInBase.Contains(ancestor) {
+			added = append(added, ancestor)
+		}
+	}
+	for _, ancestor := range g.getSideClock(base) {
+		isInBase.Remove(ancestor)
+	}
+	extension := g.sideClocks[base.clockEnd:][:len(added)]
+	if slices.ContainsFunc(extension, func(element Node) bool { return element != 0 }) {
+		g.sideClocks = append(g.sideClocks, make([]Node, 4+len(g.getSideClock(record))/4)...)
+		return
+	}
+	copy(extension, added)
+	g.sideClocks = g.sideClocks[:record.clockStart]
+	record.clockStart, record.clockEnd = base.clockStart, base.clockEnd+int32(len(added))
 }

@@ -62,6 +62,13 @@ func TestPrecedesMatchesTransitiveClosure(t *testing.T) {
 	}
 }
 
+func TestSharedSideClocksMatchTransitiveClosure(t *testing.T) {
+	defer func(original int) { minSharedClockLength = original }(minSharedClockLength)
+	minSharedClockLength = 1
+	TestPrecedesMatchesTransitiveClosure(t)
+	TestClassMatchesClosures(t)
+}
+
 func TestClassMatchesClosures(t *testing.T) {
 	type snapshot struct {
 		mark    int
