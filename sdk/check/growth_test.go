@@ -1,7 +1,6 @@
 package check_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // appendingWorkload appends count lines without a sync. It takes count, the expression of a line, and the body of check.
@@ -129,11 +127,25 @@ func TestStripAndMembershipMatchStockInterpreter(t *testing.T) {
 }
 
 func TestLargeMaxsplitNeedsNoEnumeration(t *testing.T) {
-	var violation error
-	if newFixture(t, formatTextWorkload(`len(text.split("\n", 20)) > 21`), workload.Options{}).findClasses(false, 64).usesInterpreter {
-		violation = errors.New("the lazy evaluator left some crashes undecided")
+	for _, call := range []string{`split("\n", 20)`, `rsplit("\n", 20)`, `split(None, 20)`, `rsplit(None, 20)`} {
+		t.Run(call, func(t *testing.T) { requireLazyVerdict(t, formatTextWorkload("len(text."+call+") > 21"), false) })
 	}
-	testutil.ExpectKnownBug(t, "a maxsplit above 16 enumerates", violation)
+}
+
+func TestLargeMaxsplitMatchesStockInterpreter(t *testing.T) {
+	for _, call := range []string{`split(",", 17)`, `rsplit(",", 17)`, `split(", ", 18)`, `split(None, 17)`, `rsplit(None, 17)`, `rsplit(None, 0)`} {
+		t.Run(call, func(t *testing.T) {
+			f := newFixture(t, fmt.Sprintf(appendingWorkload, 5, `(" %d%s, " % (step, "x" * 50)) * 6`, `
+    fields = str(io.read_file("/log")).`+call+`
+    if fields and (len(fields) + len(fields[0]) + 2 * len(fields[-1])) % 3 == 1:
+        fail("selected")`), workload.Options{SectorSize: 512})
+			lazyResult, stockResult := f.findClasses(false, 0), f.findClasses(true, 0)
+			f.requireSameFailures(lazyResult, stockResult)
+			if lazyResult.usesInterpreter || !f.isPossible(stockResult.failed) || f.isPossible(stockResult.unexplored) {
+				t.Error("expected both interpreters to decide all crashes, and some to fail")
+			}
+		})
+	}
 }
 
 func TestMembershipOfLinesWithFewContentsIsEnumerated(t *testing.T) {

@@ -165,13 +165,18 @@ func (e *evaluator) callNullaryMethod(t *text, name string) value {
 
 // splitAtSpaces implements split without a separator, for a text whose white space is ASCII.
 func (e *evaluator) splitAtSpaces(t *text) value {
+	return e.listFields(t, e.findWordStarts(t), e.findRunBounds(t, isSpace, false), t.terminator, 0)
+}
+
+// findWordStarts returns the start of each entry of splitAtSpaces.
+func (e *evaluator) findWordStarts(t *text) []occurrence {
 	starts := e.findRunBounds(t, func(character byte) bool { return !isSpace(character) }, false)
 	for index, start := range starts {
 		if start.position > 0 {
 			starts[index].condition = e.And(start.condition, e.testByte(t, start.position-1, isSpace))
 		}
 	}
-	return e.listFields(t, starts, e.findRunBounds(t, isSpace, false), t.terminator, 0)
+	return starts
 }
 
 func (e *evaluator) callSubstringMethod(t *text, name, substring string) value {

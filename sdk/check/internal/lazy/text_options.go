@@ -14,8 +14,8 @@ func (e *evaluator) callWithoutOptions(t *text, name string, arguments []value) 
 	switch {
 	case len(arguments) == 1 && (name == "splitlines" && arguments[0] == starlark.False || isSplit && arguments[0] == starlark.None):
 		return e.callMethod(e.simplifyText(t), name, nil, nil)
-	case len(arguments) == 2 && name == "split":
-		return e.splitWithLimit(t, arguments[0], arguments[1])
+	case len(arguments) == 2 && isSplit:
+		return e.splitWithLimit(t, name, arguments[0], arguments[1])
 	case len(arguments) < 2 || len(arguments) > 3:
 		return nil
 	}
@@ -40,18 +40,53 @@ func (e *evaluator) callWithoutOptions(t *text, name string, arguments []value) 
 	return nil
 }
 
-// splitWithLimit implements split with a maxsplit that has no effect, or without a separator. It returns nil for other arguments.
-func (e *evaluator) splitWithLimit(t *text, separator, maxsplit value) value {
+// splitWithLimit implements split and rsplit with a negative or large maxsplit, and split without a separator. It returns nil for
+// other arguments.
+func (e *evaluator) splitWithLimit(t *text, name string, separator, maxsplit value) value {
 	count, isIndex := asIndex(maxsplit)
 	substring, _ := separator.(starlark.String)
 	switch {
-	case !isIndex:
+	case !isIndex || name == "rsplit" && len(substring) > 1: // The occurrences of a longer separator may overlap.
 	case count < 0 || count > splitCountLimit && substring != "" && int64(len(e.listCandidates(t, string(substring), false))) <= count:
 		return e.callMethod(e.simplifyText(t), "split", []value{separator}, nil)
-	case separator == starlark.None && count <= splitCountLimit && !e.hasFewContents(t) && e.hasOnlyASCIISpaces(t):
+	case substring != "" && count > splitCountLimit && !e.hasFewContents(t):
+		if fields, isList := e.splitText(t, string(substring), false, 0).(*list); isList {
+			starts := []occurrence{{0, always}}
+			for _, end := range e.findOccurrences(t, string(substring), false) {
+				starts = append(starts, occurrence{end.position + int64(len(substring)), end.condition})
+			}
+			return e.limitFields(t, fields.entries, starts, int(count), name == "rsplit")
+		}
+	case separator != starlark.None || e.hasFewContents(t) || !e.hasOnlyASCIISpaces(t):
+	case name == "split" && count <= splitCountLimit:
 		return e.splitAtFewSpaces(t, count, nil)
+	default:
+		return e.limitFields(t, e.splitAtSpaces(t).(*list).entries, e.findWordStarts(t), int(count), name == "rsplit")
 	}
 	return nil
+}
+
+// limitFields applies maxsplit to fields, those of a complete split of t, which begin at starts.
+func (e *evaluator) limitFields(t *text, fields []guarded, starts []occurrence, maxsplit int, isFromEnd bool) value {
+	counter := e.newCounter()
+	var entries []guarded
+	for ordinal := range fields {
+		field, rest := fields[ordinal], t.getSuffix(starts[ordinal].position)
+		if index := len(fields) - 1 - ordinal; isFromEnd {
+			content, _ := asText(fields[index].value)
+			field, rest = fields[index], t.getSubtext(0, content.length.addConstant(starts[index].position))
+		}
+		isRest, isOmitted := counter.testAtLeast(ordinal, maxsplit), counter.testAtLeast(ordinal, maxsplit+1)
+		entries = append(entries,
+			guarded{e.And(field.condition, isRest.Not()), field.value}, guarded{e.And(field.condition, isRest, isOmitted.Not()), rest})
+		counter.appendCondition(field.condition, 1)
+	}
+	if isFromEnd {
+		slices.Reverse(entries)
+	}
+	limited := e.newList(slices.DeleteFunc(entries, func(entry guarded) bool { return entry.condition == never }))
+	limited.getLength = func() number { return e.countEntries(fields).clampRange(0, int64(maxsplit)+1) }
+	return limited
 }
 
 // splitAtFewSpaces is splitFewTimes for runs of ASCII white space.
