@@ -12,13 +12,20 @@ import (
 
 func TestOversizedResultIsUnexplorableWithItsLine(t *testing.T) {
 	for statement, reason := range map[string]string{
-		`items.extend(range(1 << 30))`:     "an extended list",
-		`items += range(1 << 30)`:          "an extended list",
-		`items * (1 << 24)`:                "a repeated list",
-		`items *= 1 << 24`:                 "a repeated list",
-		`(1 << 24) * tuple(items)`:         "a repeated tuple",
-		`max(*range(1 << 30))`:             "the range in a call",
-		`set(items).union(range(1 << 30))`: "the range in a call",
+		`items.extend(range(1 << 30))`:            "an extended list",
+		`items += range(1 << 30)`:                 "an extended list",
+		`items * (1 << 24)`:                       "a repeated list",
+		`items *= 1 << 24`:                        "a repeated list",
+		`(1 << 24) * tuple(items)`:                "a repeated tuple",
+		`"".join(["x" * 65536] * 16384)`:          "a result of join",
+		`("x" * 65536).join([""] * 16385)`:        "a result of join",
+		`("x" * 32768).replace("x", "y" * 32768)`: "a result of join",
+		`"%s" % (["x" * 65536] * 16384)`:          "a result of join",
+		`"{a}".format(a = ["x" * 65536] * 16384)`: "a result of join",
+		`str({1: ["x" * 65536] * 16384})`:         "a result of join",
+		`json.encode(["x" * 65536] * 16384)`:      "a result of join",
+		`max(*range(1 << 30))`:                    "the range in a call",
+		`set(items).union(range(1 << 30))`:        "the range in a call",
 	} {
 		t.Run(statement, func(t *testing.T) {
 			// A final loop runs from a copy of check.

@@ -14,14 +14,14 @@ import (
 const maximumPlainDepth = 16
 
 // JSONEncode is json.encode. It has the library's results, and copies strings that need no escapes instead of quoting each rune.
-var JSONEncode = starlark.NewBuiltin("json.encode",
+var JSONEncode = limitFormatting(starlark.NewBuiltin("json.encode",
 	func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 		var pieces jsonPieces
 		if len(positional) == 1 && len(keywords) == 0 && pieces.appendValue(positional[0], maximumPlainDepth) {
 			return starlark.String(strings.Join(pieces, "")), nil
 		}
 		return libraryEncode.CallInternal(thread, positional, keywords)
-	})
+	}))
 
 var libraryEncode = starlarkjson.Module.Members["encode"].(*starlark.Builtin)
 

@@ -34,6 +34,9 @@ func FindSizeLimit(operator syntax.Token, left, right starlark.Value) string {
 	}
 	switch left.(type) {
 	case starlark.String, starlark.Bytes:
+		if operator == syntax.PERCENT && ExceedsFormatLimit(right) {
+			return textLimitReason
+		}
 		if operator == syntax.PLUS && left.Type() == right.Type() &&
 			ExceedsConcatenationLimit(int64(starlark.Len(left)), int64(starlark.Len(right))) {
 			return "a concatenation has at least 2 GiB, or two operands of at least 256 MiB"
@@ -107,7 +110,9 @@ var (
 		}
 		return iterable, nil
 	})
-	limitWrappers = []*starlark.Builtin{rightOperandWrapper, addendWrapper, receiverWrapper, iterableWrapper}
+	limitWrappers = []*starlark.Builtin{
+		rightOperandWrapper, addendWrapper, receiverWrapper, iterableWrapper, stringReceiverWrapper, formatOperandWrapper,
+	}
 )
 
 // addLimitWrappers adds the operands of node that need one of limitWrappers to wrapperNames.
@@ -116,16 +121,22 @@ func addLimitWrappers(node syntax.Node, wrapperNames map[*syntax.Expr]string) {
 	case *syntax.BinaryExpr:
 		if node.Op == syntax.STAR || node.Op == syntax.PLUS && !isIntegerLiteral(node.X) && !isIntegerLiteral(node.Y) {
 			wrapperNames[&node.Y] = rightOperandWrapper.Name()
+		} else if node.Op == syntax.PERCENT && !isIntegerLiteral(node.Y) {
+			wrapperNames[&node.Y] = formatOperandWrapper.Name()
 		}
 	case *syntax.AssignStmt:
 		if node.Op == syntax.STAR_EQ {
 			wrapperNames[&node.RHS] = rightOperandWrapper.Name()
 		} else if node.Op == syntax.PLUS_EQ && !isIntegerLiteral(node.RHS) {
 			wrapperNames[&node.RHS] = addendWrapper.Name()
+		} else if node.Op == syntax.PERCENT_EQ && !isIntegerLiteral(node.RHS) {
+			wrapperNames[&node.RHS] = formatOperandWrapper.Name()
 		}
 	case *syntax.DotExpr:
 		if node.Name.Name == "extend" {
 			wrapperNames[&node.X] = receiverWrapper.Name()
+		} else if slices.Contains(textMethodNames, node.Name.Name) {
+			wrapperNames[&node.X] = stringReceiverWrapper.Name()
 		}
 	case *syntax.CallExpr:
 		method, _ := node.Fn.(*syntax.DotExpr)

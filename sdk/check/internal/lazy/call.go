@@ -242,7 +242,7 @@ func (e *evaluator) callMethod(receiver value, name string, positional []value, 
 	}
 	operands := append([]value{receiver}, flattenArguments(positional, keywords)...)
 	call := func(operands []value) (value, error) {
-		if script.FillsSet(name) && slices.ContainsFunc(operands, script.IsLongRange) {
+		if script.FillsSet(name) && slices.ContainsFunc(operands, script.IsLongRange) || script.ExceedsMethodLimit(operands[0], name, operands[1:]) {
 			return nil, new(task.LimitError) // runStock leaves the state to the stock interpreter.
 		}
 		bound, err := getStockAttribute(operands[0], name)

@@ -1,0 +1,130 @@
+package script
+
+import (
+	"slices"
+	"strings"
+
+	"go.starlark.net/starlark"
+)
+
+// The limits of size_limit.go, for the operations that build a string from many parts.
+
+const (
+	// textLengthLimit bounds a result of join or replace, and the operands of formatting.
+	textLengthLimit = 512 << 20
+	textLimitReason = "a result of join, replace or formatting has at least 512 MiB"
+	// elementLength is what each element of a container adds to estimateTextLength.
+	elementLength = 8
+)
+
+// textMethodNames are the methods of a string whose result can be many times as long as each operand.
+var textMethodNames = []string{"format", "join", "replace"}
+
+// estimateTextLength returns the total length of the strings in value, or a number from limit on. enclosing holds the lists and
+// dicts around value, which it may contain again.
+func estimateTextLength(value starlark.Value, limit int, enclosing []starlark.Value) (length int) {
+	var elements starlark.Indexable
+	switch container := value.(type) {
+	case starlark.String, starlark.Bytes:
+		return starlark.Len(value)
+	case starlark.Tuple:
+		elements = container
+	case *starlark.List:
+		elements = container
+	case *starlark.Dict:
+		elements = slices.Concat(container.Items()...)
+	default:
+		return 0
+	}
+	if _, isTuple := value.(starlark.Tuple); !isTuple {
+		if slices.Contains(enclosing, value) {
+			return 0
+		}
+		enclosing = append(enclosing, value)
+	}
+	for index := 0; index < elements.Len() && length < limit; index++ {
+		length += elementLength + estimateTextLength(elements.Index(index), limit-length, enclosing)
+	}
+	return length
+}
+
+// ExceedsFormatLimit reports whether restart and check refuse to format operand.
+func ExceedsFormatLimit(operand starlark.Value) bool {
+	return estimateTextLength(operand, textLengthLimit, nil) >= textLengthLimit
+}
+
+// ExceedsMethodLimit reports whether restart and check refuse to call the method of receiver that has that name.
+func ExceedsMethodLimit(receiver starlark.Value, name string, arguments starlark.Tuple) bool {
+	text, isString := receiver.(starlark.String)
+	if !isString || len(arguments) == 0 {
+		return false
+	}
+	switch name {
+	case "format":
+		return ExceedsFormatLimit(arguments)
+	case "join":
+		return len(text)*(starlark.Len(arguments[0])-1)+estimateTextLength(arguments[0], textLengthLimit, nil) >= textLengthLimit
+	case "replace":
+		var old, replacement string
+		count := -1
+		if starlark.UnpackPositionalArgs(name, arguments, nil, 2, &old, &replacement, &count) != nil || len(replacement) <= len(old) {
+			return false
+		}
+		if occurrenceCount := strings.Count(string(text), old); count < 0 || count > occurrenceCount {
+			count = occurrenceCount
+		}
+		return len(text)+count*(len(replacement)-len(old)) >= textLengthLimit
+	}
+	return false
+}
+
+// limitedString is the receiver of one of textMethodNames. It serves no other operation.
+type limitedString struct{ starlark.HasAttrs }
+
+// Attr implements starlark.HasAttrs.
+func (s limitedString) Attr(name string) (starlark.Value, error) {
+	return starlark.NewBuiltin(name, callLimitedMethod).BindReceiver(s.HasAttrs), nil
+}
+
+func callLimitedMethod(
+	thread *starlark.Thread, method *starlark.Builtin, arguments starlark.Tuple, keywords []starlark.Tuple,
+) (starlark.Value, error) {
+	if ExceedsMethodLimit(method.Receiver(), method.Name(), append(slices.Clip(arguments), slices.Concat(keywords...)...)) {
+		return nil, newLimit(thread, textLimitReason)
+	}
+	stock, _ := method.Receiver().(starlark.String).Attr(method.Name()) // Every string has the method.
+	return stock.(*starlark.Builtin).CallInternal(thread, arguments, keywords)
+}
+
+var (
+	stringReceiverWrapper = newLimitWrapper("<string receiver>", func(_ *starlark.Thread, receiver starlark.Value) (starlark.Value, error) {
+		if text, isString := receiver.(starlark.String); isString {
+			return limitedString{text}, nil
+		}
+		return receiver, nil
+	})
+	formatOperandWrapper = newLimitWrapper("<format operand>", func(thread *starlark.Thread, operand starlark.Value) (starlark.Value, error) {
+		if ExceedsFormatLimit(operand) {
+			return nil, newLimit(thread, textLimitReason)
+		}
+		return operand, nil
+	})
+)
+
+func init() {
+	for _, name := range []string{"repr", "str"} {
+		starlark.Universe[name] = limitFormatting(starlark.Universe[name].(*starlark.Builtin))
+	}
+}
+
+// limitFormatting returns stock, changed to return a *task.LimitError for arguments beyond textLengthLimit.
+func limitFormatting(stock *starlark.Builtin) *starlark.Builtin {
+	return starlark.NewBuiltin(stock.Name(),
+		func(thread *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+			isConversion := stock.Name() == "str" && len(arguments) == 1 && (arguments[0].Type() == "bytes" || arguments[0].Type() == "string")
+			if !isConversion && ExceedsFormatLimit(arguments) && readsCrashedFiles(thread) {
+				return nil, newLimit(thread, textLimitReason)
+			}
+			return stock.CallInternal(thread, arguments, keywords)
+		})
+}
