@@ -8,8 +8,7 @@ Found by the independent test of the fixes to membership.
 - **Fix:** a replacement that has joined and has no leader asks its peers for the members after a quorum read. A majority once accepted it, so if that list lacks it,
   it has been replaced or abandoned. It writes `DIR/ledger/excluded` and refuses to start from then on. Its ledger stays intact.
 - **Failed first:** asking only at a start. The independent test of this fix kept one replacement running through the restore.
-- **Open:** replacements that never reach the restored cluster while it works. They and the empty member have the same disks and messages as a group that was
-  never restored, which must continue.
+- **Still failed:** replacements that kept a leader, or never reached the restored cluster: see [replacement through the log](bug-cluster-replacement-through-the-log.md).
 - **Cost:** such a replacement asks its peers up to ten times a second while it has no leader.
-- **Tests:** `TestEmptyDiskDiscoversNoReplacementOfAnAbandonedHistory`, and the cases `operations/01-two-abandoned-replacements` and, expected to fail,
+- **Tests:** `TestEmptyDiskDiscoversNoReplacementOfAnAbandonedHistory`, and the cases `operations/01-two-abandoned-replacements` and
   `operations/abandoned-replacements-without-contact`.

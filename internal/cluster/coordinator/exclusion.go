@@ -20,10 +20,11 @@ import (
 // exclusionFileName, in the directory of the ledger, marks such a replacement.
 const exclusionFileName = "excluded"
 
-var confirmMembers = api.Method[api.Empty, []string]{Name: "confirm-members"}
+var confirmMembers = api.Method[uint64, []string]{Name: "confirm-members"}
 
-// confirmMembers returns addresses that include each replacement which a majority had accepted before the call.
-func (s *Server) confirmMembers(ctx context.Context, _ api.Empty) ([]string, error) {
+// confirmMembers returns addresses that include each replacement which was committed before the call. It fails unless the group
+// has the caller's foundingNonce, because a second founding is no restore.
+func (s *Server) confirmMembers(ctx context.Context, foundingNonce uint64) ([]string, error) {
 	if s.getStatus().IsQuerying {
 		return nil, replication.ErrNoQuorum
 	}
@@ -32,7 +33,11 @@ func (s *Server) confirmMembers(ctx context.Context, _ api.Empty) ([]string, err
 			return nil, err
 		}
 	}
-	return s.getStatus().GetAddresses(), nil
+	status := s.getStatus()
+	if status.FoundingNonce != foundingNonce {
+		return nil, fmt.Errorf("the founding nonce of this group is %d, not %d", status.FoundingNonce, foundingNonce)
+	}
+	return status.GetAddresses(), nil
 }
 
 func (c *Config) getExclusionPath() string {
@@ -47,20 +52,21 @@ func (c *Config) checkExclusion() error {
 	return nil
 }
 
-// detectExclusion asks the peers whenever this is a replacement without a leader that a majority has once accepted. It returns nil
-// when ctx ends. hadLog means that the log was not empty at the start.
-func (s *Server) detectExclusion(ctx context.Context, hadLog bool) error {
+// detectExclusion asks the members that do not answer this replacement, unless it follows a leader or has never joined. It returns nil
+// when ctx ends.
+func (s *Server) detectExclusion(ctx context.Context) error {
 	for ctx.Err() == nil {
-		for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.config.Peers, s.getStatus().GetAddresses())))) {
+		for slot := range s.getStatus().Members {
 			status := s.getStatus()
-			if status.Leader != "" || len(status.Members) == 0 || status.Members[status.Slot].Generation == 0 || status.IsQuerying && !hadLog {
+			isFollowing := status.Leader != "" && status.Leader != s.config.Address
+			if isFollowing || status.Members[status.Slot].Generation == 0 || status.IsJoining {
 				break
 			}
-			if address == s.config.Address {
+			if status.Members[slot].State != replication.Unreachable {
 				continue
 			}
 			callContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
-			addresses, err := confirmMembers.Call(callContext, s.httpClient, address, api.Empty{})
+			addresses, err := confirmMembers.Call(callContext, s.httpClient, status.Members[slot].Address, status.FoundingNonce)
 			cancel()
 			if err == nil && !slices.Contains(addresses, s.config.Address) {
 				return errors.Join(durable.WriteFile(s.config.getExclusionPath(), nil), s.config.checkExclusion())

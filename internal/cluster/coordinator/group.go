@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 )
@@ -16,12 +21,14 @@ const (
 	discoveryTimeout  = time.Second
 	// warningInterval is the period of the log messages about a coordinator that waits for its peers.
 	warningInterval = 5 * time.Second
+	// replacementMarkerName is a file beside the ledger. It records that the group has other addresses than at its founding.
+	replacementMarkerName = "has-replacements"
 )
 
 // The methods that coordinators call on each other.
 var (
 	// An envelope may hold a whole snapshot.
-	deliverEnvelopes = api.Method[[]replication.Envelope, []replication.Member]{Name: "deliver-envelopes", RequestLimit: 2 << 30}
+	deliverEnvelopes = api.Method[[]replication.Envelope, *replication.Envelope]{Name: "deliver-envelopes", RequestLimit: 2 << 30}
 	describeGroup    = api.Method[api.Empty, groupDescription]{Name: "describe-group"}
 )
 
@@ -29,18 +36,19 @@ var errNoMembership = errors.New("this coordinator has an empty disk and has not
 
 // groupDescription is what one coordinator knows of its group.
 type groupDescription struct {
-	// Members is empty if the coordinator has no slot yet. Peers is then its sorted Config.Peers.
-	Members []replication.Member `json:"members"`
-	Peers   []string             `json:"peers"`
-	// IsQuerying is replication.Status.IsQuerying.
-	IsQuerying bool `json:"is_querying,omitempty"`
+	// MemberClaim is zero if the coordinator has no slot yet.
+	replication.MemberClaim
+	// Peers is its sorted Config.Peers.
+	Peers []string `json:"peers"`
+	// HasSeenReplacement means that it has replacementMarkerName. The group may then exist although all of Peers are empty.
+	HasSeenReplacement bool `json:"has_seen_replacement,omitempty"`
 }
 
-func (s *Server) sendEnvelopes(ctx context.Context, address string, envelopes []replication.Envelope) ([]replication.Member, error) {
+func (s *Server) sendEnvelopes(ctx context.Context, address string, envelopes []replication.Envelope) (*replication.Envelope, error) {
 	return deliverEnvelopes.Call(ctx, s.httpClient, address, envelopes)
 }
 
-func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.Envelope) ([]replication.Member, error) {
+func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.Envelope) (*replication.Envelope, error) {
 	replica := s.replica.Load()
 	if replica == nil {
 		if len(envelopes) > 0 {
@@ -53,11 +61,36 @@ func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.E
 
 func (s *Server) describeGroup(context.Context, api.Empty) (groupDescription, error) {
 	status, peers := s.getStatus(), slices.Compact(slices.Sorted(slices.Values(s.config.Peers)))
-	return groupDescription{Members: status.GetMembers(), Peers: peers, IsQuerying: status.IsQuerying}, nil
+	claim := replication.MemberClaim{Slot: status.Slot, Members: status.GetMembers(), IsQuerying: status.IsQuerying}
+	_, err := os.Stat(s.config.getReplacementMarkerPath())
+	return groupDescription{MemberClaim: claim, Peers: peers, HasSeenReplacement: !errors.Is(err, fs.ErrNotExist)}, nil
 }
 
-// discoverGroup finds the slot of a coordinator with an empty disk. It joins the group that any peer
-// belongs to, and founds a group only if every peer is empty too.
+func (c *Config) getReplacementMarkerPath() string {
+	return filepath.Join(c.DataDirectory, replacementMarkerName)
+}
+
+// recordReplacements keeps the addresses of a working group in replacementMarkerName, once a member is a replacement.
+func (s *Server) recordReplacements(context.Context, time.Duration) {
+	status := s.getStatus()
+	hasReplacement := slices.ContainsFunc(status.Members, func(member replication.MemberStatus) bool { return member.Generation > 0 })
+	if addresses := status.GetAddresses(); hasReplacement && !status.IsQuerying && !slices.Equal(addresses, s.config.readRecordedMembers()) {
+		_ = durable.WriteFile(s.config.getReplacementMarkerPath(), []byte(strings.Join(addresses, "\n"))) // The next call repeats a failed write.
+	}
+}
+
+func (c *Config) readRecordedMembers() []string {
+	data, _ := os.ReadFile(c.getReplacementMarkerPath()) // A missing file names no member.
+	return strings.Fields(string(data))
+}
+
+func newSecondGroupError(address string) error {
+	return fmt.Errorf("DIR/%s on %s records that the cluster exists at other addresses; update the credentials or --peers, "+
+		"or remove that file to found a new cluster", replacementMarkerName, address)
+}
+
+// discoverGroup finds the slot of a coordinator with an empty disk. It joins the group that its peers
+// confirm, and founds a group only if every peer is empty too.
 func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
 	own, _ := s.describeGroup(ctx, api.Empty{})
 	if len(own.Peers)%2 == 0 && s.config.ReplacedAddress == "" && slices.Contains(own.Peers, s.config.Address) {
@@ -68,6 +101,9 @@ func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
 		members, foundingError := s.collectMembers(ctx, s.addAnnouncedPeers(own.Peers))
 		if members != nil {
 			return s.chooseSlot(members)
+		}
+		if own.HasSeenReplacement {
+			foundingError = errors.Join(foundingError, newSecondGroupError(s.config.Address))
 		}
 		if foundingError == nil {
 			for _, address := range own.Peers {
@@ -87,7 +123,7 @@ func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
 	}
 }
 
-// addAnnouncedPeers returns peers and the members of a group that has called this coordinator. They may have replaced all of peers.
+// addAnnouncedPeers returns peers and the members of a group that has called this coordinator. After a restore, peers may lack them.
 func (s *Server) addAnnouncedPeers(peers []string) []string {
 	if members := s.announcedMembers.Load(); members != nil {
 		for _, member := range *members {
@@ -99,13 +135,10 @@ func (s *Server) addAnnouncedPeers(peers []string) []string {
 	return peers
 }
 
-// collectMembers returns the latest membership that any of peers knows, or nil. The error is what
+// collectMembers returns the latest membership that peers confirm, or nil. The error is what
 // prevents the founding of a group.
 func (s *Server) collectMembers(ctx context.Context, peers []string) (members []replication.Member, foundingError error) {
-	var memberships, unverifiedMemberships [][]replication.Member
-	var unverifiedAddresses []string
-	// mentionCounts has the number of memberships with each address.
-	mentionCounts := map[string]int{}
+	var claims []replication.MemberClaim
 	for _, address := range peers {
 		if address == s.config.Address || address == s.config.ReplacedAddress {
 			continue
@@ -113,46 +146,40 @@ func (s *Server) collectMembers(ctx context.Context, peers []string) (members []
 		callContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
 		description, err := describeGroup.Call(callContext, s.httpClient, address, api.Empty{})
 		cancel()
-		for _, member := range description.Members {
-			mentionCounts[member.Address]++
-		}
 		switch {
 		case err != nil:
 			foundingError = errors.Join(foundingError, err)
-		case len(description.Members) == 0 && !slices.Equal(description.Peers, peers):
+		case description.Slot >= 0 && description.Slot < len(description.Members):
+			claims = append(claims, description.MemberClaim)
+			foundingError = errors.Join(foundingError, fmt.Errorf("coordinator %s belongs to a group that too few of the peers %v confirm; "+
+				"start them, or if they have been replaced, update the credentials or --peers", address, s.config.Peers))
+		case description.HasSeenReplacement:
+			foundingError = errors.Join(foundingError, newSecondGroupError(address))
+		case !slices.Equal(description.Peers, peers):
 			foundingError = errors.Join(foundingError, fmt.Errorf("coordinator %s has the peers %v, expected %v", address, description.Peers, peers))
-		case description.IsQuerying:
-			unverifiedMemberships, unverifiedAddresses = append(unverifiedMemberships, description.Members), append(unverifiedAddresses, address)
-		case len(description.Members) > 0:
-			memberships = append(memberships, description.Members)
 		}
 	}
-	// A peer that is still querying may have the members of an abandoned history, so a running majority overrules it.
-	// So do all other peers, if none of them names it.
-	if len(memberships) == 0 || len(memberships) <= len(memberships[0])/2 {
-		for index, address := range unverifiedAddresses {
-			if mentionCounts[address] > 1 {
-				memberships = append(memberships, unverifiedMemberships[index])
-			}
-		}
+	// A peer that is still querying may have the members of an abandoned history, so the others overrule it.
+	runningClaims := slices.DeleteFunc(slices.Clone(claims), func(claim replication.MemberClaim) bool { return claim.IsQuerying })
+	if members = confirmGroup(runningClaims, slices.Concat(s.config.Peers, s.config.readRecordedMembers())); members == nil {
+		members = confirmGroup(claims, s.config.Peers)
 	}
-	isConfigured := func(address string) bool { return slices.Contains(s.config.Peers, address) }
-	if len(memberships) == 0 && slices.ContainsFunc(unverifiedAddresses, isConfigured) {
-		memberships = unverifiedMemberships
-	}
-	for _, membership := range memberships {
-		if members == nil {
-			members = membership
-		} else if len(members) == len(membership) {
-			for slot, member := range membership {
-				members[slot] = slices.MaxFunc([]replication.Member{members[slot], member}, replication.Member.Compare)
-			}
-		}
-	}
-	if members == nil && s.config.ReplacedAddress != "" {
+	if len(claims) == 0 && s.config.ReplacedAddress != "" {
 		foundingError = errors.Join(foundingError, errors.New("no peer belongs to a group"))
 	}
 	return members, foundingError
+}
+
+// confirmGroup returns nil unless claims confirm the occupant of each slot.
+func confirmGroup(claims []replication.MemberClaim, knownAddresses []string) []replication.Member {
+	if len(claims) == 0 {
+		return nil
+	}
+	members := replication.ConfirmMembers(make([]replication.Member, len(claims[0].Members)), claims, knownAddresses)
+	if slices.Contains(members, replication.Member{}) {
+		return nil
+	}
+	return members
 }
 
 func (s *Server) chooseSlot(members []replication.Member) (replication.State, error) {
@@ -165,8 +192,8 @@ func (s *Server) chooseSlot(members []replication.Member) (replication.State, er
 	}
 	slot := slices.Index(addresses, s.config.ReplacedAddress)
 	if slot < 0 {
-		return replication.State{}, fmt.Errorf("address %s is not one of the coordinators %v, and does not replace one of them",
-			s.config.Address, addresses)
+		err := fmt.Errorf("address %s is not one of the coordinators %v, and does not replace one of them", s.config.Address, addresses)
+		return replication.State{}, errors.Join(err, durable.WriteFile(s.config.getReplacementMarkerPath(), nil))
 	}
 	s.config.Logger.Info("replacing a coordinator", "replaced_address", s.config.ReplacedAddress)
 	members[slot] = replication.Member{Generation: members[slot].Generation + 1, Address: s.config.Address}

@@ -46,6 +46,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 	repeat(multiplex.SilenceTimeout/2, s.keepPeersConnected)
 	repeat(healthInterval, s.checkLeaderHealth)
 	repeat(healthInterval, s.checkDeposition)
+	repeat(healthInterval, s.recordReplacements)
 	repeat(api.HeartbeatInterval, s.removeDeadSources)
 }
 
@@ -104,6 +105,11 @@ func (s *Server) logUnreachablePeers(ctx context.Context, _ time.Duration) {
 		return
 	}
 	status := s.getStatus()
+	if status.IsJoining {
+		s.config.Logger.Warn("this replacement has not joined; the replaced coordinator must be stopped, and a majority must run with their ledgers",
+			"replaced_address", s.config.ReplacedAddress, "coordinators", status.GetAddresses())
+		return
+	}
 	for _, member := range status.Members {
 		if member.State == replication.Unreachable {
 			s.config.Logger.Warn("coordinator is unreachable; start it, or start a replacement with --replace", "peer", member.Address,

@@ -21,6 +21,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/cluster/worker"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // Each step starts as soon as its condition holds, as in an operator's script.
@@ -149,6 +150,62 @@ func TestEmptyCoordinatorRejoinsAfterAllItsPeersWereReplaced(t *testing.T) {
 		waitUntilRedundant()
 	}
 	c.wipeNode(c.nodes[0])
+	c.nodes[0].config.Peers = c.operator.GetCoordinators()
 	c.startNode(c.nodes[0])
 	waitUntilRedundant()
+}
+
+func TestReplacedMachinesFoundNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	t.Run("after a refusal", func(t *testing.T) { requireNoError(t, restartEmptiedOriginals(t, true, ".")) })
+	t.Run("after the removal of a ledger", func(t *testing.T) { requireNoError(t, restartEmptiedOriginals(t, false, "ledger")) })
+	t.Run("without contact", func(t *testing.T) {
+		testutil.ExpectKnownBug(t, "new disks at all addresses of an outdated credential found a second cluster", restartEmptiedOriginals(t, false, "."))
+	})
+}
+
+// restartEmptiedOriginals replaces two coordinators, removes lostPath in the directory of the third, and starts the three original
+// machines first. It returns an error if they answer. hasContact means that the replaced ones have also started beside the group.
+func restartEmptiedOriginals(t *testing.T, hasContact bool, lostPath string) error {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	originals := c.nodes[:3]
+	for _, original := range originals[:2] {
+		c.wipeNode(original)
+		replacement := c.addNode()
+		replacement.config.ReplacedAddress = original.config.Address
+		c.startNode(replacement)
+		_, err := c.operator.WaitUntilRedundant(c.ctx, func([]api.StorageNode) {})
+		requireNoError(t, err)
+		if !hasContact {
+			continue
+		}
+		if c.startNode(original); <-original.result == nil {
+			t.Fatal("the replaced machine was not refused")
+		}
+	}
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	requireNoError(t, os.RemoveAll(filepath.Join(originals[2].config.DataDirectory, lostPath)))
+	for _, original := range originals {
+		c.startNode(original)
+	}
+	timeout := 5 * time.Second
+	if !hasContact && lostPath == "." {
+		timeout = testTimeout // The known bug must also show on a slow machine.
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	if _, err := c.newClient(c.issueCredential(credentials.Operator, "operator")).ListBatches(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return nil
+	}
+	c.startNode(c.nodes[3])
+	select {
+	case err := <-c.nodes[3].result:
+		t.Fatalf("the second cluster has stopped a coordinator of the first: %v", err)
+	case <-time.After(3 * time.Second):
+	}
+	return errors.New("three empty coordinators have founded a second cluster")
 }

@@ -148,8 +148,7 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		group.Go(func() error { s.runMaintenance(groupContext); return nil })
 		return s.replica.Load().Run(groupContext)
 	})
-	hadLog := len(state.Entries) > 0 || state.Snapshot.Position.Index > 0
-	group.Go(func() error { return s.detectExclusion(groupContext, hadLog) })
+	group.Go(func() error { return s.detectExclusion(groupContext) })
 	config.Logger.Info("coordinator started", "address", config.Address, "data_directory", config.DataDirectory)
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
@@ -199,7 +198,7 @@ func newServer(config Config) (s *Server, err error) {
 
 func (s *Server) createReplica(disk *replication.Disk, state replication.State) error {
 	replica, err := replication.NewReplica(replication.Config{
-		State: state, Storage: disk, StateMachine: s.machine, Nonce: rand.Uint64(),
+		State: state, Storage: disk, StateMachine: s.machine, ConfiguredAddresses: s.config.Peers, Nonce: rand.Uint64(),
 		SnapshotThreshold: s.config.SnapshotThreshold, Logger: s.config.Logger,
 	}, s.sendEnvelopes)
 	s.replica.Store(replica)

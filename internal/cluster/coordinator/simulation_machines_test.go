@@ -28,6 +28,8 @@ type simulatedCoordinator struct {
 	backups []replication.State
 	// isStale means that the machine has lost state and has not caught up.
 	isStale bool
+	// hasAbandonedDisk means that disk belongs to another history.
+	hasAbandonedDisk bool
 
 	// node and state are nil while the process is down.
 	node              *replication.Node
@@ -71,14 +73,23 @@ func (c *simulatedCoordinator) startProcess() {
 	c.state, c.snapshots, c.isWritingSnapshot = scheduler.NewMachine(), map[replication.Position][]byte{}, false
 	var err error
 	c.node, err = replication.NewNode(replication.Config{
-		State:             c.disk,
-		Storage:           c,
-		StateMachine:      c,
-		Nonce:             c.simulation.random.Uint64(),
-		SnapshotThreshold: 4096,
-		Logger:            slog.New(slog.NewTextHandler(c, &slog.HandlerOptions{Level: slog.LevelError})),
+		State:               c.disk,
+		Storage:             c,
+		StateMachine:        c,
+		ConfiguredAddresses: c.simulation.listCoordinatorAddresses(),
+		Nonce:               c.simulation.random.Uint64(),
+		SnapshotThreshold:   4096,
+		Logger:              slog.New(slog.NewTextHandler(c, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
 	c.simulation.requireCondition(err == nil, "start of %s: %v", c.address, err)
+}
+
+// listCoordinatorAddresses returns those of the credentials, which the operator keeps current.
+func (s *simulation) listCoordinatorAddresses() (addresses []string) {
+	for _, c := range s.machines {
+		addresses = append(addresses, c.address)
+	}
+	return addresses
 }
 
 // Write receives the errors that the node logs. Only a disk of another history may cause one.
@@ -170,7 +181,12 @@ func (c *simulatedCoordinator) flushNode() {
 			continue // A member of an abandoned history.
 		}
 		s.sendMessage(c.address, destination.address, func() {
-			destination.runInput(func() error { return destination.node.Receive(envelope) })
+			destination.runInput(func() error {
+				if answer := destination.node.AnswerNonMember(envelope); answer != nil {
+					s.sendMessage(destination.address, c.address, func() { runIfSameProcess(func() error { return node.ReceiveAnswer(answer) }) })
+				}
+				return destination.node.Receive(envelope)
+			})
 		})
 		// The report need not be true: a delivered envelope can still be dropped by its receiver.
 		if envelope.HasSnapshot || s.drawFault(1) {
@@ -337,10 +353,11 @@ func (s *simulation) injectFault() {
 	}
 }
 
-// replaceCoordinator starts an empty machine in the victim's slot, and leaves the victim running until
-// the next replacement.
+// replaceCoordinator starts an empty machine for the victim's slot, and stops the victim later.
 func (s *simulation) replaceCoordinator(target *simulatedCoordinator) {
-	if !target.canLoseState() {
+	// A replacement needs a majority with logs, and a member that has never had an entry looks like one that has lost its disk.
+	hasNewMember := slices.ContainsFunc(s.machines, func(c *simulatedCoordinator) bool { return !c.isStale && len(c.disk.Terms) == 0 })
+	if !target.canLoseState() || hasNewMember {
 		return
 	}
 	for _, c := range s.listHosts() {
@@ -348,15 +365,25 @@ func (s *simulation) replaceCoordinator(target *simulatedCoordinator) {
 			c.crashProcess()
 		}
 	}
-	var members []replication.Member
-	for slot, c := range s.machines {
-		members = append(members, c.backups[0].Members[slot])
-	}
-	members[target.slot] = replication.Member{
-		Generation: members[target.slot].Generation + 1,
-		Address:    fmt.Sprint("coordinator-", len(s.hosts)),
-	}
-	s.machines[target.slot] = s.addCoordinator(target.slot, members)
+	s.scheduleEvent(s.drawDuration(8*time.Second), target.crashProcess)
+	s.machines[target.slot] = s.addReplacement(target)
 	s.machines[target.slot].isStale = true
 	s.counts["replacement"]++
+}
+
+// addReplacement starts a machine with the committed members, which requests the slot of target.
+func (s *simulation) addReplacement(target *simulatedCoordinator) *simulatedCoordinator {
+	members := make([]replication.Member, len(s.machines))
+	for _, c := range s.listHosts() {
+		for slot, member := range c.disk.Members {
+			if slot != c.slot && member.Generation >= members[slot].Generation && !c.hasAbandonedDisk {
+				members[slot] = replication.Member{Generation: member.Generation, Address: member.Address}
+			}
+		}
+	}
+	members[target.slot] = replication.Member{
+		Generation: target.backups[0].Members[target.slot].Generation + 1,
+		Address:    fmt.Sprint("coordinator-", len(s.hosts)),
+	}
+	return s.addCoordinator(target.slot, members)
 }

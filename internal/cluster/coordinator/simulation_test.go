@@ -242,10 +242,10 @@ func (s *simulation) startAbandonedDisk(abandoned *simulation) {
 	}
 	s.counts["abandoned disk"]++
 	ownBackups := c.backups
-	c.disk, c.isStale = disk, true
+	c.disk, c.isStale, c.hasAbandonedDisk = disk, true, true
 	c.startProcess()
 	s.scheduleEvent(s.drawDuration(10*time.Second), func() {
-		if c.backups = ownBackups; c.isStale {
+		if c.backups, c.hasAbandonedDisk = ownBackups, false; c.isStale {
 			c.crashProcess()
 			c.disk = c.backups[0]
 		}
@@ -278,7 +278,7 @@ func TestSimulationIsDeterministic(t *testing.T) {
 // The checks must notice the data loss that follows when the fault model is exceeded.
 func TestSimulationDetectsLossOfAllDisks(t *testing.T) {
 	for seed := range uint64(50) {
-		if _, failure := runSimulation(t, seed, 3, 3); strings.Contains(failure, "violation") {
+		if _, failure := runSimulation(t, seed, 3, 3); strings.Contains(failure, "violation") && !strings.Contains(failure, "no completion") {
 			t.Log(failure)
 			return
 		}

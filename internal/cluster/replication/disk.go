@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	diskFormatVersion = 3
+	diskFormatVersion = 4
 	logFileName       = "log.db"
 	temporarySuffix   = ".new"
 	snapshotPattern   = "snapshot-%020d"
@@ -49,7 +49,7 @@ type diskHeader struct {
 	Members   []Member  `json:"members"`
 	HardState HardState `json:"hard_state"`
 	Snapshot  Position  `json:"snapshot"`
-	// Terms is set only in version 2. Version 3 has them at termsKey, which is written when they change.
+	// Terms is set only in version 2. Later versions have them at termsKey, which is written when they change.
 	Terms []TermRecord `json:"terms,omitempty"`
 }
 
@@ -165,7 +165,7 @@ func (d *Disk) loadState() (state State, err error) {
 			record.IsLegacy = true
 			state.Terms = append(state.Terms, record)
 		}
-		if header.Version == diskFormatVersion {
+		if header.Version >= 3 {
 			if transaction.Bucket(termsBucket) == nil {
 				return errors.New("the bucket of the term records is missing")
 			}

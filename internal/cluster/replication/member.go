@@ -16,10 +16,7 @@ var ErrReplaced = errors.New("this coordinator has been replaced")
 type Member struct {
 	// Generation counts the replacements of the slot's machine.
 	Generation uint64 `json:"generation"`
-	// JoinedGeneration is 0, or Generation once this machine has completed a peer state query. It ranks a replacement above
-	// a failed attempt that chose the same Generation.
-	JoinedGeneration uint64 `json:"joined_generation,omitempty"`
-	Address          string `json:"address"`
+	Address    string `json:"address"`
 	// Incarnation grows with each process start.
 	Incarnation uint64 `json:"incarnation"`
 	// Nonce tells apart two starts that chose the same Incarnation from the same old disk.
@@ -30,12 +27,16 @@ type Member struct {
 func (m Member) Compare(other Member) int {
 	return cmp.Or(
 		cmp.Compare(m.Generation, other.Generation),
-		cmp.Compare(m.JoinedGeneration, other.JoinedGeneration),
 		strings.Compare(m.Address, other.Address),
 		cmp.Compare(m.Incarnation, other.Incarnation),
 		cmp.Compare(m.Nonce, other.Nonce),
 	)
 }
+
+// getMachine returns m without the fields that identify a process.
+func (m Member) getMachine() Member { return Member{Generation: m.Generation, Address: m.Address} }
+
+func (m Member) isSameMachine(other Member) bool { return m.getMachine() == other.getMachine() }
 
 // Position is the end of a log.
 type Position struct {

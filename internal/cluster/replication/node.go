@@ -65,6 +65,8 @@ type Config struct {
 	State        State
 	Storage      Storage
 	StateMachine StateMachine
+	// ConfiguredAddresses has the coordinators that the operator has named, whether or not State has them.
+	ConfiguredAddresses []string
 	// Nonce is drawn at random for each start.
 	Nonce uint64
 	// SnapshotThreshold is the log growth in bytes that causes a snapshot. The size of the previous
@@ -83,6 +85,8 @@ type Node struct {
 	// raft is nil until the peer state query is complete.
 	raft                   *raft.RawNode
 	tick, skippedTickCount int
+	// pollingStartTick is when the node last began to query or to lead, and so to expect answers from each peer.
+	pollingStartTick int
 
 	recovery
 	requests
@@ -109,6 +113,8 @@ type peer struct {
 	isConflictLogged bool
 	// namedMembers is Envelope.Members of the last envelope that was sent for this slot during a peer state query.
 	namedMembers []Member
+	// waiverEndTick is the tick until which the request of a replacement stands in for report.
+	waiverEndTick int
 	// isNew means that the messages that Raft has queued for the slot are for a former occupant.
 	isNew bool
 	// appendStart is the leader's term and the preceding index of the last entries sent, at appendTick.
@@ -157,8 +163,7 @@ func (n *Node) Tick() {
 
 // Receive handles an envelope from another node. An error stops the node.
 func (n *Node) Receive(envelope Envelope) error {
-	if len(envelope.Members) != len(n.members) || envelope.To != n.slot || envelope.From == n.slot || envelope.From < 0 ||
-		envelope.From >= len(n.members) {
+	if !n.isAddressee(&envelope) {
 		n.config.Logger.Warn("dropped an envelope of another group", "from", envelope.From, "to", envelope.To, "members", envelope.Members)
 		return nil
 	}
@@ -167,8 +172,8 @@ func (n *Node) Receive(envelope Envelope) error {
 		n.peers[envelope.From].owesReply = envelope.NeedsReply
 		return nil // Its members belong to that history too.
 	}
-	if isComparable || n.raft == nil { // An old disk may lack the address for the reply.
-		if err := n.mergeMembers(n.selectTrustedMembers(&envelope)); err != nil {
+	if isComparable || n.raft == nil { // The sender resets TermsIndex only for an incarnation above those that it knows.
+		if err := n.adoptMembers(&envelope, isComparable); err != nil {
 			return err
 		}
 	}
@@ -176,7 +181,7 @@ func (n *Node) Receive(envelope Envelope) error {
 	if !isComparable || envelope.Members[envelope.From] != n.members[envelope.From] || envelope.Members[n.slot] != n.members[n.slot] {
 		// The envelope is from or for a former incarnation. The reply corrects the sender.
 		sender.owesReply = true
-		return nil
+		return n.handleReplacementRequest(&envelope)
 	}
 	sender.owesReply = sender.owesReply || envelope.NeedsReply
 	if !slices.EqualFunc(envelope.Members, n.members, func(reported, known Member) bool { return reported.Compare(known) <= 0 }) {
@@ -184,7 +189,7 @@ func (n *Node) Receive(envelope Envelope) error {
 	}
 	messages := envelope.Messages
 	envelope.Messages = nil
-	sender.report, sender.reportTick = &envelope, n.tick
+	sender.report, sender.reportTick, sender.waiverEndTick = &envelope, n.tick, 0
 	if err := n.evaluatePeerReports(); err != nil || n.raft == nil {
 		return err
 	}
@@ -197,6 +202,11 @@ func (n *Node) Receive(envelope Envelope) error {
 		}
 	}
 	return nil
+}
+
+func (n *Node) isAddressee(envelope *Envelope) bool {
+	return len(envelope.Members) == len(n.members) && envelope.To == n.slot && envelope.From != n.slot && envelope.From >= 0 &&
+		envelope.From < len(n.members)
 }
 
 func (n *Node) stepMessage(message *raftpb.Message, senderTerms []TermRecord) {
@@ -299,7 +309,7 @@ func (n *Node) applyReady(ready raft.Ready) error {
 		}
 	}
 	if isLeader && n.leadingTerm == 0 && n.applied.Term == status.GetTerm() {
-		n.leadingTerm = status.GetTerm()
+		n.leadingTerm, n.pollingStartTick = status.GetTerm(), n.tick
 		n.config.StateMachine.SetLeading(true)
 	}
 	n.finishReads(ready.ReadStates)

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -37,29 +36,7 @@ func (n *Node) beginPeerQuery(incarnation uint64) {
 	n.members[n.slot].Incarnation, n.members[n.slot].Nonce = incarnation, n.config.Nonce
 	n.peers = make([]peer, len(n.members))
 	n.recovery = recovery{isPeerQueryDue: true}
-	n.isUnsaved = true
-}
-
-// selectTrustedMembers returns the occupants to adopt from envelope. Until it has completed its query, the sender may have
-// the members of an abandoned history. It is then trusted only for its own slot and for the incarnation of the receiver.
-func (n *Node) selectTrustedMembers(envelope *Envelope) []Member {
-	if !envelope.IsQuerying {
-		return envelope.Members
-	}
-	members := slices.Clone(n.members)
-	members[n.slot] = envelope.Members[n.slot]
-	// A replacement that has a log was accepted by a majority, so another member names it too, unless its history is abandoned.
-	// The delay lets a running majority answer first.
-	sender := envelope.Members[envelope.From]
-	n.peers[envelope.From].namedMembers = nil
-	isNamed := slices.ContainsFunc(n.peers, func(p peer) bool {
-		return p.namedMembers != nil && p.namedMembers[envelope.From].Address == sender.Address
-	})
-	if sender.Address == members[envelope.From].Address || envelope.Position.Index == 0 || isNamed && n.tick > electionTicks {
-		members[envelope.From] = sender
-	}
-	n.peers[envelope.From].namedMembers = envelope.Members
-	return members
+	n.isUnsaved, n.pollingStartTick = true, n.tick
 }
 
 // mergeMembers adopts each occupant in members that supersedes the known one.
@@ -74,7 +51,7 @@ func (n *Node) mergeMembers(members []Member) error {
 		case slot != n.slot:
 			n.forgetPeer(slot)
 		case member.Address != known.Address:
-			return fmt.Errorf("%w: the slot of %s belongs to %s", ErrReplaced, known.Address, member.Address)
+			return newReplacedError(known, member)
 		default:
 			// An earlier process at this address used a higher incarnation than the disk recorded.
 			n.beginPeerQuery(member.Incarnation + 1)
@@ -85,7 +62,7 @@ func (n *Node) mergeMembers(members []Member) error {
 
 // forgetPeer discards all that the former occupant of slot has reported or promised.
 func (n *Node) forgetPeer(slot int) {
-	n.peers[slot] = peer{isNew: true, owesReply: true}
+	n.peers[slot] = peer{isNew: true, owesReply: true, reportTick: n.tick}
 	if n.raft == nil {
 		return
 	}
@@ -111,9 +88,11 @@ func (n *Node) evaluatePeerReports() error {
 	if n.isCurrent {
 		return nil
 	}
-	reporters := slices.DeleteFunc(slices.Clone(n.peers), func(p peer) bool { return p.report == nil || !p.report.IsCurrent })
+	hasNoReport := func(p peer) bool { return p.report == nil || n.isReportWaived(p) }
+	reporters := slices.DeleteFunc(slices.Clone(n.peers), func(p peer) bool { return hasNoReport(p) || !p.report.IsCurrent })
 	if len(reporters) <= len(n.members)/2 {
-		if reporters = slices.DeleteFunc(slices.Clone(n.peers), func(p peer) bool { return p.report == nil }); len(reporters) < len(n.members)-1 {
+		reporters = slices.DeleteFunc(slices.Clone(n.peers), hasNoReport)
+		if len(reporters) < len(n.members)-1 && !n.canWaiveOtherReports(reporters) {
 			return nil
 		}
 	}
@@ -125,11 +104,7 @@ func (n *Node) evaluatePeerReports() error {
 			recoveryPosition = peer.report.Position
 		}
 	}
-	switch own := &n.members[n.slot]; {
-	case own.JoinedGeneration != own.Generation:
-		// A peer may have superseded the lower rank since its report, so only reports for the new rank count.
-		own.JoinedGeneration = own.Generation
-		n.beginPeerQuery(own.Incarnation + 1)
+	switch {
 	case n.raft == nil:
 		n.recoveryPosition = recoveryPosition
 		return n.startRaft(term)

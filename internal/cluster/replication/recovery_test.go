@@ -243,17 +243,3 @@ func TestFollowerWithASlowDiskWaitsForItsLeadersWrite(t *testing.T) {
 		t.Errorf("the follower campaigned after %s, expected 3 to 8 writes of 2s", silence)
 	}
 }
-
-func TestReplacementThatHasJoinedOutranksAFailedAttempt(t *testing.T) {
-	node := newTestNode(t, State{Members: []Member{{Generation: 1, Address: "a"}, {}, {}}})
-	for _, isStartExpected := range []bool{false, true} {
-		exchangeMessage(t, node, Envelope{From: 1}, nil)
-		if exchangeMessage(t, node, Envelope{From: 2}, nil); (node.raft != nil) != isStartExpected {
-			t.Fatal("Raft did not start after exactly two peer state queries")
-		}
-	}
-	requireNoError(t, node.Receive(Envelope{From: 1, Members: []Member{{Generation: 1, Address: "b"}, {}, {}}}))
-	if err := node.Receive(Envelope{From: 1, Members: []Member{{Generation: 2, Address: "b"}, {}, {}}}); !errors.Is(err, ErrReplaced) {
-		t.Errorf("a later replacement gives the error %v, expected ErrReplaced", err)
-	}
-}

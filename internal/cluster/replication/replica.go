@@ -28,7 +28,7 @@ const (
 var ErrStopped = errors.New("this coordinator is shutting down")
 
 // Transport passes envelopes to Replica.Deliver at address, and returns its result.
-type Transport func(ctx context.Context, address string, envelopes []Envelope) ([]Member, error)
+type Transport func(ctx context.Context, address string, envelopes []Envelope) (*Envelope, error)
 
 // Replica runs a Node on one goroutine. It is safe for concurrent use.
 type Replica struct {
@@ -69,13 +69,10 @@ func (r *Replica) TransferLeadership(ctx context.Context, slot int) error {
 	return r.enqueueInput(ctx, func() error { r.node.TransferLeadership(slot); return nil })
 }
 
-// Deliver queues envelopes from another replica. After the peer state query it returns the known members, because
-// no envelope goes to the address of a member that has been replaced.
-func (r *Replica) Deliver(ctx context.Context, envelopes []Envelope) (members []Member, err error) {
-	if status := r.GetStatus(); !status.IsQuerying {
-		members = status.GetMembers()
-	}
-	return members, r.enqueueInput(ctx, func() error {
+// Deliver queues envelopes from another replica, and returns the result of Node.AnswerNonMember. It waits for the node only if
+// the sender is not a member.
+func (r *Replica) Deliver(ctx context.Context, envelopes []Envelope) (*Envelope, error) {
+	err := r.enqueueInput(ctx, func() error {
 		for _, envelope := range envelopes {
 			if err := r.node.Receive(envelope); err != nil {
 				return err
@@ -83,6 +80,12 @@ func (r *Replica) Deliver(ctx context.Context, envelopes []Envelope) (members []
 		}
 		return nil
 	})
+	if err != nil || len(envelopes) == 0 || r.GetStatus().hasSender(envelopes[0]) {
+		return nil, err
+	}
+	result, err := r.awaitResult(ctx, func(finish func(any, error)) { finish(r.node.AnswerNonMember(envelopes[0]), nil) })
+	answer, _ := result.(*Envelope)
+	return answer, err
 }
 
 func (r *Replica) enqueueInput(ctx context.Context, input func() error) error {
@@ -209,7 +212,7 @@ func (r *Replica) sendEnvelopes(ctx context.Context, queue <-chan Envelope) {
 		}
 		last := batch[len(batch)-1]
 		sendContext, cancel := context.WithTimeout(ctx, sendTimeout+time.Duration(size/(minimumBandwidth>>halvingCount))*time.Second)
-		members, err := r.transport(sendContext, last.Members[last.To].Address, batch)
+		answer, err := r.transport(sendContext, last.Members[last.To].Address, batch)
 		if size >= largeSendSize && sendContext.Err() != nil {
 			halvingCount = min(halvingCount+1, maximumHalvingCount)
 		} else if size >= largeSendSize && err == nil {
@@ -218,8 +221,8 @@ func (r *Replica) sendEnvelopes(ctx context.Context, queue <-chan Envelope) {
 		cancel()
 		isDelivered := err == nil
 		// An error of enqueueInput means that the replica has stopped.
-		if len(members) == len(last.Members) && members[last.From].Address != last.Members[last.From].Address {
-			_ = r.enqueueInput(ctx, func() error { return r.node.mergeMembers(members) })
+		if isDelivered && answer != nil {
+			_ = r.enqueueInput(ctx, func() error { return r.node.ReceiveAnswer(answer) })
 		}
 		for _, envelope := range batch {
 			if !isDelivered || envelope.HasSnapshot {

@@ -97,6 +97,9 @@ func (n *Node) applyEntry(entry *raftpb.Entry) error {
 		return errors.New("the entry is shorter than a request ID")
 	}
 	id := requestID(data)
+	if binary.BigEndian.Uint64(id[8:]) == replacementSequenceNumber {
+		return n.applyReplacement(data[len(id):])
+	}
 	result, err := n.config.StateMachine.Apply(entry.GetIndex(), data[len(id):])
 	if err == nil && len(n.proposals) > 0 && n.proposals[0].id == id {
 		finish := n.proposals[0].finish

@@ -12,7 +12,7 @@ func TestSnapshotArrivesOverASlowLink(t *testing.T) {
 		const attemptCount = 5
 		deliveryCount, queue := 0, make(chan Envelope, attemptCount)
 		replica := &Replica{inputs: make(chan func() error, attemptCount)}
-		replica.transport = func(ctx context.Context, _ string, _ []Envelope) ([]Member, error) {
+		replica.transport = func(ctx context.Context, _ string, _ []Envelope) (*Envelope, error) {
 			select {
 			case <-ctx.Done():
 			case <-time.After(20 * time.Second):

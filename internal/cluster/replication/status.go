@@ -20,6 +20,10 @@ type Status struct {
 	AppliedIndex uint64
 	// IsQuerying is Envelope.IsQuerying.
 	IsQuerying bool
+	// IsJoining means that the node is a replacement that the group may not have committed yet.
+	IsJoining bool
+	// FoundingNonce is the LeaderNonce of the log's first term, which all backups of a group share, or 0 if that is legacy.
+	FoundingNonce uint64
 	// Members is indexed by slot.
 	Members []MemberStatus
 }
@@ -48,9 +52,18 @@ func (s Status) GetAddresses() []string {
 	return addresses
 }
 
+func (s Status) hasSender(envelope Envelope) bool {
+	slot := envelope.From
+	return slot >= 0 && slot < min(len(s.Members), len(envelope.Members)) && s.Members[slot].isSameMachine(envelope.Members[slot])
+}
+
 // GetStatus returns the node's view as of the last Flush.
 func (n *Node) GetStatus() Status {
 	status := Status{Slot: n.slot, Term: n.log.hardState.Term, AppliedIndex: n.applied.Index, Members: make([]MemberStatus, len(n.members))}
+	status.IsJoining = n.isJoining()
+	if len(n.log.terms) > 0 && !n.log.terms[0].IsLegacy {
+		status.FoundingNonce = n.log.terms[0].LeaderNonce
+	}
 	leaderSlot := -1
 	if status.IsQuerying = n.raft == nil; !status.IsQuerying {
 		leaderSlot = toSlot(n.raft.BasicStatus().Lead)

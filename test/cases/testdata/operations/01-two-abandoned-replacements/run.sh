@@ -35,6 +35,9 @@ start_nodes("ABC"); wait_for_nodes()
 for old, new in ("BD", "CE"):
     stop_nodes(old); start_nodes(new, "--replace", get_address(old)); time.sleep(2); wait_for_nodes()
 stop_nodes("ADE")
+if os.environ.get("LISTS_REPLACEMENTS"):
+    content = json.load(open("credentials/coordinator.json")) | {"coordinators": list(map(get_address, "ADE"))}
+    with open("credentials/coordinator.json", "w") as file: json.dump(content, file)
 for name in "ABC": shutil.rmtree(name); os.rename(name + ".backup", name)
 start_nodes("ABC"); wait_for_nodes()
 job_id = submit_job("acknowledged"); wait_for_nodes()

@@ -1,5 +1,4 @@
 #!/bin/sh
-# known-bug
 # requires: python3 unshare nsenter ip
 # CONTROL=1 omits the trigger.
 work_directory=$(mktemp -d) || exit 2
