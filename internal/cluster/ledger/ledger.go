@@ -17,10 +17,13 @@ import (
 
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks
 // decode as zero, so its log replays to the same state, and no later submission reuses its results.
-const formatVersion, oldestFormatVersion = 5, 1
+const formatVersion, oldestFormatVersion = 6, 1
 
 // version3 is the last version whose commands derive replacements, and resume all jobs of a batch or none.
 const version3 = 3
+
+// version5 is the last version whose commands add no siblingGroup.
+const version5 = 5
 
 func checkFormatVersion(kind string, version int) error {
 	if version < oldestFormatVersion || version > formatVersion {
@@ -84,6 +87,8 @@ type state struct {
 	// Revoked has the keys of api.RevokeRequest, and Draining has worker names.
 	Revoked  map[string]bool `json:"revoked"`
 	Draining map[string]bool `json:"draining"`
+	// SiblingGroups is in order of their latest declaration.
+	SiblingGroups []siblingGroup `json:"sibling_groups,omitempty"`
 	// ControlKeys has the request keys of the latest Control commands.
 	ControlKeys []string `json:"control_keys"`
 	// AgingRevision is the log index of the latest Aging that had an effect.
@@ -138,7 +143,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 func (l *Ledger) Capture() func() ([]byte, error) {
 	captured := l.state
 	captured.Revoked, captured.Draining = maps.Clone(l.Revoked), maps.Clone(l.Draining)
-	captured.ControlKeys = slices.Clone(l.ControlKeys)
+	captured.ControlKeys, captured.SiblingGroups = slices.Clone(l.ControlKeys), slices.Clone(l.SiblingGroups)
 	captured.Jobs = make([]*Job, len(l.Jobs))
 	for index, record := range l.Jobs {
 		clone := *record // Summary.Merge copies on write.

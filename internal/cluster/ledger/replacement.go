@@ -47,14 +47,17 @@ func hasSubmission(submissions []pathSubmission, path digest.Hash, session strin
 	return slices.ContainsFunc(submissions, func(s pathSubmission) bool { return s.Path == path && s.Session == session })
 }
 
-// markSiblings sets the RelativePath of the earlier submissions of submit.Request.Siblings.
-func (l *Ledger) markSiblings(submit Submit) {
+// markSiblings records submit.Request.Siblings, and sets the RelativePath of their earlier submissions.
+func (l *Ledger) markSiblings(submit Submit, version int) {
 	if len(submit.Request.Siblings) == 0 {
 		return
 	}
 	relativePaths := map[digest.Hash]digest.Hash{}
 	for _, sibling := range submit.Request.Siblings {
 		relativePaths[sibling.Path] = sibling.RelativePath
+	}
+	if version > version5 {
+		l.addSiblingGroup(siblingGroup{submit.Developer, submit.Request.Batch, relativePaths, l.Uptime})
 	}
 	for _, record := range l.Jobs {
 		if record.Developer != submit.Developer || record.Batch != submit.Request.Batch || !record.isReplaceable() {
@@ -69,7 +72,7 @@ func (l *Ledger) markSiblings(submit Submit) {
 	}
 }
 
-// findRelativePath returns the RelativePath of a current submission of path, or zero.
+// findRelativePath returns the RelativePath of a current submission of path, or else the declared one.
 func (l *Ledger) findRelativePath(key versionKey, path digest.Hash) digest.Hash {
 	for _, record := range l.jobVersions[key] {
 		for _, submission := range record.listSubmissions() {
@@ -78,7 +81,7 @@ func (l *Ledger) findRelativePath(key versionKey, path digest.Hash) digest.Hash 
 			}
 		}
 	}
-	return digest.Hash{}
+	return l.findDeclaredPath(key, path)
 }
 
 // resubmitJob renews the retention of an existing job, and makes it the current one of input.
@@ -110,7 +113,8 @@ func (l *Ledger) replaceJobs(record *Job, session string, wasCurrent bool) {
 	}
 	if !l.replaceSubmissions(record, session, func(_ *Job, submission pathSubmission) bool { return submission.Path == record.Input.Path }) {
 		l.replaceSubmissions(record, session, func(other *Job, submission pathSubmission) bool {
-			return submission.RelativePath == record.Input.RelativePath && (other == record || !wasCurrent && record.hasSameCheck(other))
+			return submission.RelativePath == record.Input.RelativePath && (other == record || !wasCurrent && record.hasSameCheck(other)) &&
+				!l.hasAmbiguousPath(record.getVersionKey(), submission)
 		})
 	}
 }

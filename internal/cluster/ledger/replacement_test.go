@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // submitSibling is submitInput for a command that names several files "save".
@@ -31,4 +34,47 @@ func TestSiblingThatIsEditedAloneKeepsItsRelativePath(t *testing.T) {
 	sibling := l.submitInput("fourth", 2, 3)
 	l.requireBatch(edited, sibling)
 	l.requireBatch(sibling, l.submitSibling("moved", 3, 1, 4))
+}
+
+// declareSiblings maps paths to relative paths as a command does before it submits anything, and restores the ledger from a snapshot.
+func (l *testLedger) declareSiblings(relativePaths map[byte]byte) {
+	request := api.SubmitRequest{Batch: "night"}
+	for path, relativePath := range relativePaths {
+		request.Siblings = append(request.Siblings, api.Input{Path: digest.Hash{path}, RelativePath: digest.Hash{relativePath}})
+	}
+	l.applyCommand(Command{Submit: &Submit{Developer: "ada", Request: request}})
+	l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
+}
+
+func TestSiblingsOfACommandWithoutJobsStayApart(t *testing.T) {
+	l := newTestLedger(t)
+	l.declareSiblings(map[byte]byte{1: 1, 2: 2})
+	first := l.submitInput("first", 1, 1)
+	l.requireBatch(first, l.submitInput("second", 2, 2))
+	l.declareSiblings(map[byte]byte{3: 1, 4: 2})
+	l.requireBatch(first, l.submitSibling("moved", 4, 2, 3))
+}
+
+func TestSubsetsOfSiblingsStayApart(t *testing.T) {
+	l := newTestLedger(t)
+	l.declareSiblings(map[byte]byte{1: 1, 2: 2, 3: 3, 4: 4})
+	l.declareSiblings(map[byte]byte{1: 5, 2: 6})
+	first := l.submitSibling("first", 1, 5, 1)
+	l.advanceHours(11)
+	l.declareSiblings(map[byte]byte{3: 5, 4: 6})
+	second := l.submitSibling("second", 3, 5, 2)
+	l.requireBatch(l.finishJob(first, failedSummary), l.finishJob(second, failedSummary))
+	if l.advanceHours(11); len(l.SiblingGroups) > 0 {
+		t.Errorf("%d sibling groups outlast their batch", len(l.SiblingGroups))
+	}
+}
+
+func TestInputsThatNoCommandNamedTogetherStayApart(t *testing.T) {
+	l := newTestLedger(t)
+	failed := l.finishJob(l.submitInput("first", 1, 1), failedSummary)
+	var violation error
+	if l.submitInput("second", 2, 2); l.jobsByID[failed].ReplacedBy != "" {
+		violation = errors.New("the failed job has been replaced")
+	}
+	testutil.ExpectKnownBug(t, "two inputs with one name and check that no command has named together count as one moved file", violation)
 }

@@ -76,6 +76,7 @@ func (l *Ledger) ageJobs(aging Aging) Effect {
 		return mayExpire(record) && !slices.ContainsFunc(record.listSiblingKeys(), func(key siblingKey) bool { return isSiblingRetained[key] })
 	}
 	l.Uptime += aging.Elapsed
+	defer l.expireSiblingGroups(aging.Retention)
 	if !slices.ContainsFunc(l.Jobs, isExpired) {
 		return Effect{}
 	}

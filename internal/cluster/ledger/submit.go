@@ -60,7 +60,7 @@ func (s Submit) getJobID(index int) string {
 }
 
 func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect Effect) {
-	l.markSiblings(submit)
+	l.markSiblings(submit, version)
 	effect.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
 	for index, submission := range submit.Request.Submissions {
 		if input := &submission.Input; input.RelativePath == (digest.Hash{}) {
