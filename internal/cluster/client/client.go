@@ -127,6 +127,7 @@ func callMethod[Request, Response any](
 	wait time.Duration,
 ) (Response, error) {
 	var firstFailureAt time.Time
+	var foreignAddresses []string
 	var silence atomic.Int64
 	// A leader that answers probes may take longer than RetryTimeout for the call.
 	silenceTimeout := max(c.RetryTimeout, probeTimeout)
@@ -146,8 +147,8 @@ func callMethod[Request, Response any](
 				cancel(nil)
 			}
 		})
-		// On a slow link, the probes wait behind a large response.
-		httpClient := &http.Client{Transport: progressTransport{c.httpClient.Transport, func() { silence.Store(0); timer.Reset(attemptTimeout) }}}
+		// On a slow link, the probes wait behind a large request or response.
+		httpClient := &http.Client{Transport: progressTransport{c.httpClient.Transport, func() { silence.Store(0); timer.Reset(wait + attemptTimeout) }}}
 		response, err := method.Call(attemptContext, httpClient, current.address, request)
 		stopAborting()
 		timer.Stop()
@@ -166,6 +167,11 @@ func callMethod[Request, Response any](
 		}
 		failure := api.ToError(err)
 		if isCertificateError(err) {
+			foreignAddresses = append(foreignAddresses, current.address)
+		}
+		// The address of a replaced coordinator may belong to another cluster.
+		if len(foreignAddresses) > 0 &&
+			!slices.ContainsFunc(c.GetCoordinators(), func(address string) bool { return !slices.Contains(foreignAddresses, address) }) {
 			return response, api.NewError(api.Forbidden,
 				"coordinator %s: the credentials belong to another cluster or have expired: %v", current.address, err)
 		}

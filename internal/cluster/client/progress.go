@@ -5,7 +5,10 @@ import (
 	"net/http"
 )
 
-// progressTransport calls observe whenever a part of a successful response arrives.
+// largeRequestSize, in bytes, excludes the requests that the socket buffers accept even if the coordinator is dead.
+const largeRequestSize = 256 << 10
+
+// progressTransport calls observe whenever a part of a large request is sent, or a part of a successful response arrives.
 type progressTransport struct {
 	transport http.RoundTripper
 	observe   func()
@@ -18,6 +21,10 @@ type progressBody struct {
 
 // RoundTrip implements http.RoundTripper.
 func (p progressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.ContentLength > largeRequestSize {
+		request = request.Clone(request.Context())
+		request.Body = progressBody{request.Body, p.observe}
+	}
 	response, err := p.transport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusOK {
 		response.Body = progressBody{response.Body, p.observe}

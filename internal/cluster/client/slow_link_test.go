@@ -54,3 +54,27 @@ func TestCallLastsWhileItsResponseArrives(t *testing.T) {
 		})
 	}
 }
+
+// slowUploadTransport reads 1 KiB of a request per second. Probes wait behind it.
+type slowUploadTransport struct{ slowTransport }
+
+func (s slowUploadTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for request.Context().Err() == nil {
+		if _, err := io.CopyN(io.Discard, request.Body, 1<<10); err != nil {
+			return s.slowTransport.RoundTrip(request)
+		}
+		time.Sleep(time.Second)
+	}
+	return nil, request.Context().Err()
+}
+
+func TestCallLastsWhileItsRequestIsSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New([]string{"coordinator"}, nil)
+		c.httpClient.Transport = slowUploadTransport{slowTransport{body: codec.MustMarshal(api.SubmitResponse{})}}
+		if err := c.DeclareSiblings(t.Context(), "night", make([]api.Input, 5000)); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(probeTimeout)
+	})
+}
