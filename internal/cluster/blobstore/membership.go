@@ -41,7 +41,10 @@ func (s *Service) getNodes() []string {
 // followMembership keeps the result of ListStorageNodes current until ctx ends.
 func (s *Service) followMembership(ctx context.Context) {
 	for ctx.Err() == nil {
-		s.requestStatuses(ctx, s.getCoordinators(), 0)
+		coordinators := slices.Clone(s.getCoordinators())
+		statuses := s.requestStatuses(ctx, coordinators, 0)
+		hasAnswered := func(address string) bool { _, exists := statuses[address]; return exists }
+		s.unreachableCoordinators.Store(new(slices.DeleteFunc(coordinators, hasAnswered)))
 		select {
 		case <-ctx.Done():
 		case <-time.After(membershipInterval):

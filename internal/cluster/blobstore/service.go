@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -80,6 +81,8 @@ type Service struct {
 	copySlots sync.Map
 	// configuredNodes maps the address of a node to the Credential.StorageNodes of its latest status.
 	configuredNodes sync.Map
+	// unreachableCoordinators, unless nil, has those that did not answer the latest round of followMembership.
+	unreachableCoordinators atomic.Pointer[[]string]
 }
 
 // NewService opens the store in config.Directory.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"sync"
@@ -113,6 +114,10 @@ func (s *Service) getStatus(maximumAge time.Duration) nodeStatus {
 	isVerified := maximumAge > 0 && s.repair.requireVerification(maximumAge)
 	status := nodeStatus{BlobStatus: s.repair.getStatus(), StorageNodes: s.config.Credential.StorageNodes}
 	status.IsVerified = isVerified
+	// A verification permits a stop of the leader, after which the other nodes depend on their own links.
+	if addresses := s.unreachableCoordinators.Load(); maximumAge > 0 && status.IsComplete && addresses != nil && len(*addresses) > 0 {
+		status.IsComplete, status.Error = false, fmt.Sprintf("it cannot reach the coordinators %v", *addresses)
+	}
 	return status
 }
 
