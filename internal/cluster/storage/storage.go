@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/client"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
@@ -27,8 +28,8 @@ type Config struct {
 	Logger        *slog.Logger
 }
 
-// Run serves, repairs and collects blobs until ctx ends. It starts to serve once a coordinator has sent
-// the list of revoked certificates.
+// Run serves, repairs and collects blobs until ctx ends or the credential is rejected. It starts to serve once a
+// coordinator has sent the list of revoked certificates.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	coordinators := client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator))
@@ -51,10 +52,13 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for isServing := false; ctx.Err() == nil; {
 		peers, err := coordinators.ListPeers(ctx)
-		if err == nil {
+		switch {
+		case err == nil:
 			revocations.SetKeys(peers.Revoked)
 			service.RetainSources(peers.Incarnations)
-		} else if ctx.Err() == nil {
+		case api.HasCode(err, api.Forbidden):
+			group.Go(func() error { return err }) // Clients do not test the revocation of a server, and would go on uploading.
+		case ctx.Err() == nil:
 			config.Logger.Warn("coordinator call failed", "error", err)
 		}
 		if err == nil && !isServing {
