@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // startClusterWithLostWorker also returns a function that reports whether the worker is listed.
@@ -41,9 +39,5 @@ func TestLostWorkerStaysListedAfterAllCoordinatorsRestart(t *testing.T) {
 	t.Parallel()
 	c, isListed := startClusterWithLostWorker(t)
 	c.copyDirectories(c.nodes, "", ".backup")
-	var violation error
-	if c.waitForLeader(); !isListed() {
-		violation = errors.New("the list of lost workers is empty")
-	}
-	testutil.ExpectKnownBug(t, "a restart of all coordinators empties the list of lost workers", violation)
+	c.waitUntil("the restarted cluster lists the worker", isListed)
 }

@@ -61,6 +61,7 @@ func (s *Server) removeDeadSources(ctx context.Context, _ time.Duration) {
 	if peers, err := callLeader(ctx, s, api.ListPeers, s.listPeers); err == nil {
 		s.blobs.RetainSources(peers.Incarnations)
 		s.machine.setKnownWorkers(peers.KnownWorkers)
+		s.saveKnownWorkers(peers.KnownWorkers)
 	}
 }
 

@@ -38,7 +38,7 @@ func (s *Server) listPeers(ctx context.Context, _ api.Empty) (peers api.PeerList
 		if getCaller(ctx).Role != credentials.Worker {
 			peers.Incarnations = current.ListIncarnations()
 		}
-		if getCaller(ctx).Role == credentials.Coordinator {
+		if role := getCaller(ctx).Role; role == credentials.Coordinator || role == "" { // The leader's own call has no caller.
 			peers.KnownWorkers = current.ListKnownWorkers()
 		}
 		return nil

@@ -81,6 +81,8 @@ type Server struct {
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
 	hasSynchronized atomic.Bool
 
+	// savedWorkers is the argument of the latest write of saveKnownWorkers.
+	savedWorkers []api.Worker
 	// agingStart is the beginning of the time that the next call of expireJobs counts.
 	agingStart ledgerObservation
 
@@ -180,6 +182,8 @@ func newServer(config Config) (s *Server, err error) {
 	}
 	s.metrics = newMetrics(s)
 	s.machine = newMachine(config.Logger, s.metrics)
+	s.savedWorkers = config.loadKnownWorkers()
+	s.machine.setKnownWorkers(s.savedWorkers)
 	s.blobs, err = blobstore.NewService(blobstore.ServiceConfig{
 		Directory:        filepath.Join(config.DataDirectory, "blobs"),
 		Address:          config.Address,
