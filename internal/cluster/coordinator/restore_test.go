@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/coordinator"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/replication"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // copyDirectories stops nodes, copies the data directory with sourceSuffix over the one with targetSuffix, and starts them.
@@ -198,4 +199,19 @@ func TestClientReturnsToTheAddressesOfARestoredBackup(t *testing.T) {
 	c.operator.RetryTimeout = time.Minute
 	_, err := c.operator.ListBatches(c.ctx)
 	requireNoError(t, err)
+}
+
+func TestBackupStartsAtANewAddress(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	c.waitForLeader().stop()
+	moved := c.addNode()
+	moved.config.DataDirectory, moved.config.Peers = c.nodes[0].config.DataDirectory, []string{moved.config.Address}
+	c.startNode(moved)
+	var violation error
+	select {
+	case violation = <-moved.result:
+	case <-time.After(time.Minute):
+	}
+	testutil.ExpectKnownBug(t, "a backup starts only at its original addresses", violation)
 }

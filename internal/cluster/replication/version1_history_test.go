@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -69,4 +70,13 @@ func TestFollowerAddsNoNonceToTheTermOfAnEarlierRelease(t *testing.T) {
 	if expected := (TermRecord{Term: 1, FirstIndex: 1, IsLegacy: true}); len(node.log.terms) != 1 || node.log.terms[0] != expected {
 		t.Errorf("the term records are %+v, expected %+v", node.log.terms, expected)
 	}
+}
+
+// The peer's history has abandoned the disk's term 3, and begins with a snapshot of term 4.
+func TestVersion1HistoriesWithoutACommonTermContradict(t *testing.T) {
+	var violation error
+	if !contradictsVersion1Disk(t, TermRecord{Term: 4, FirstIndex: 25, LeaderNonce: 2, IsPartial: true, IsLegacy: true}) {
+		violation = errors.New("the logs count as one history")
+	}
+	testutil.ExpectKnownBug(t, "two histories of earlier releases can be mixed at the first start", violation)
 }
