@@ -152,8 +152,8 @@ func coversDamage(earlier, found report.Finding) bool {
 		return true
 	}
 	getPattern := finding.GetPathPattern
-	if !report.IsSameSite(earlier.ID, found.ID) { // Another name of a directory changes the whole ID.
-		getPattern = func(file string) string { return path.Base(finding.GetPathPattern(file)) }
+	if !report.IsSameSite(earlier.ID, found.ID) { // Another directory or constant number changes the whole ID.
+		getPattern = path.Base
 	} else if earlier.ID != found.ID && earlier.Title != found.Title {
 		return false
 	}
