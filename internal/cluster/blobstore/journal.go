@@ -142,7 +142,7 @@ func (j *journal) removeSegments(limit time.Time, syncCopies func([]digest.Hash)
 		if err := syncCopies(oldest.hashes); err != nil {
 			return err
 		}
-		if err := os.Remove(oldest.path); err != nil {
+		if err := os.Remove(oldest.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		j.mutex.Lock()

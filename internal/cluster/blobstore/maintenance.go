@@ -48,6 +48,9 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) maintainCopies(ctx context.Context) error {
 	s.tracker.removeExpiredSources()
+	if err := s.store.recreateSubdirectories(); err != nil {
+		s.config.Logger.Error("the blob directory is unusable; restart this node", "error", err)
+	}
 	if err := s.store.checkpointJournal(time.Now().Add(-checkpointDelay)); err != nil {
 		s.config.Logger.Error("the checkpoint of the blob journal failed", "error", err)
 	}

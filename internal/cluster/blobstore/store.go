@@ -102,6 +102,23 @@ func openStore(directory string, getBase baseGetter) (*store, error) {
 	return s, nil
 }
 
+// recreateSubdirectories undoes the emptying of the directory. It fails if that is gone too, as a coordinator's ledger may then be.
+func (s *store) recreateSubdirectories() error {
+	if _, err := os.Stat(s.directory); err != nil {
+		return err
+	}
+	for _, name := range []string{copyDirectoryName, temporaryDirectoryName, journalDirectoryName} {
+		path := filepath.Join(s.directory, name)
+		if _, err := os.Stat(path); err == nil {
+			continue
+		}
+		if err := durable.MakeDirectory(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *store) getPath(hash digest.Hash) string {
 	return filepath.Join(s.directory, copyDirectoryName, hash.String())
 }
