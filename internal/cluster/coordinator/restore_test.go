@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -214,4 +215,30 @@ func TestBackupStartsAtANewAddress(t *testing.T) {
 	case <-time.After(time.Minute):
 	}
 	testutil.ExpectKnownBug(t, "a backup starts only at its original addresses", violation)
+}
+
+func TestReplacementKeepsTheBlobsOfTheReplacedDirectory(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	hash := c.uploadBlob("a blob that no repair copies, because no job names it")
+	hasCopy := func(node *testNode) bool {
+		_, err := os.Stat(filepath.Join(node.config.DataDirectory, "blobs", "v1", hash.String()))
+		return err == nil
+	}
+	original := c.nodes[slices.IndexFunc(c.nodes, hasCopy)]
+	original.stop()
+	replacement := c.addNode()
+	replacement.config.DataDirectory, replacement.config.ReplacedAddress = original.config.DataDirectory, original.config.Address
+	c.startNode(replacement)
+	c.waitUntil("the replacement is a member", func() bool {
+		if len(replacement.result) > 0 {
+			t.Fatal(<-replacement.result)
+		}
+		peers, _ := c.operator.ListPeers(c.ctx)
+		return slices.Contains(peers.Coordinators, replacement.config.Address)
+	})
+	if !hasCopy(replacement) {
+		t.Error("the replacement has lost the blob")
+	}
 }

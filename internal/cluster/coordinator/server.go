@@ -110,13 +110,13 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 	if err := config.checkExclusion(); err != nil {
 		return err
 	}
-	disk, state, err := replication.OpenDisk(filepath.Join(config.DataDirectory, "ledger"))
+	disk, state, err := config.openLedger()
 	if err != nil {
 		return err
 	}
 	defer disk.Close()
 	if len(state.Members) > 0 && state.Members[state.Slot].Address != config.Address {
-		return fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start a replacement with an empty directory",
+		return fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start it at that address, or pass that to --replace, which keeps the blobs",
 			config.DataDirectory, state.Members[state.Slot].Address, config.Address)
 	}
 	s, err := newServer(config)
@@ -156,6 +156,21 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	return nil
+}
+
+// openLedger first renames a ledger of ReplacedAddress. The blobs beside it may be the only copies of a restored backup.
+func (c *Config) openLedger() (*replication.Disk, replication.State, error) {
+	directory := filepath.Join(c.DataDirectory, "ledger")
+	disk, state, err := replication.OpenDisk(directory)
+	if len(state.Members) == 0 || state.Members[state.Slot].Address != c.ReplacedAddress || c.ReplacedAddress == c.Address {
+		return disk, state, err
+	}
+	renamedDirectory := fmt.Sprint(directory, ".replaced-", state.Members[state.Slot].Generation)
+	c.Logger.Warn("renaming the ledger of the replaced coordinator", "directory", renamedDirectory)
+	if err := errors.Join(disk.Close(), os.Rename(directory, renamedDirectory)); err != nil {
+		return nil, replication.State{}, err
+	}
+	return replication.OpenDisk(directory)
 }
 
 func (c *Config) setDefaults() {

@@ -1,0 +1,10 @@
+# A restore onto a replacement lost blobs
+
+Found by the independent test of the operator's tools at 96954ca.
+
+- **Showed:** A's backup was restored on its replacement D, which refused it and asked for an empty directory. With empty storage nodes, jobs then lost their scripts.
+- **Cause:** a backup may have a blob in only one directory, and the advice was to discard that.
+- **Fix:** with `--replace A`, D renames A's ledger, keeps the blobs and joins as any replacement. Without the flag, the error names it.
+- **Open:** a majority of the backup must still start at its own addresses (`TestBackupStartsAtANewAddress`).
+- **Cost:** `DIR/ledger.replaced-N` stays until it is removed.
+- **Test:** `TestReplacementKeepsTheBlobsOfTheReplacedDirectory`.
