@@ -74,3 +74,16 @@ func TestSuiteCountsWorkloadsThatRepeatACause(t *testing.T) {
 	}
 	testutil.ExpectKnownBug(t, "a suite whose findings are all accepted is UNKNOWN", violation)
 }
+
+func TestSuiteStartsEachLayoutOnEachServer(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles a target")
+	}
+	families, targetPath := testutil.RequireValue(suite.GetSuite(suite.Quick))(t), buildMutant(t, "wrapped-stripes-deleted")
+	for index := families[len(families)-1].Start; index < families.GetWorkloadCount(); index++ {
+		if strings.Contains(families.GetWorkload(index).Script, "stripe_count = 4") && len(evaluateSuiteRange(t, targetPath, index, 1).Findings) > 0 {
+			return
+		}
+	}
+	t.Error("no workload with 4 stripes has a finding")
+}

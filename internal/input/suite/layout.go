@@ -23,3 +23,15 @@ func newLayoutFamily() Family {
 	}
 	return Family{Name: "layouts", Count: storageServerCount * len(stripeSizes), RangeLength: 4, build: build}
 }
+
+// newFirstServerFamily returns one file for each stripe count with each first storage server.
+func newFirstServerFamily() Family {
+	build := func(index int, _ *rand.Rand) Workload {
+		stripeCount, earlierFileCount := 1+index%storageServerCount, 1+index/storageServerCount
+		setup := formatFunction("setup", "io", fmt.Sprintf(`[io.create("/%%d" %% index) for index in range(%d)]`, earlierFileCount))
+		return Workload{Script: setup + formatFunction("run", "io, rank",
+			fmt.Sprintf(`file = io.create("/f", stripe_count = %d, stripe_size = %d)`, stripeCount, stripeSizes[0]), `io.fsync_dir("/")`,
+			fmt.Sprintf("io.write(file, 0, io.pattern(LABEL, %d))", stripeCount*stripeSizes[0]), "io.fsync(file)")}
+	}
+	return Family{Name: "first-servers", Count: storageServerCount * storageServerCount, RangeLength: 4, isAppended: true, build: build}
+}

@@ -1,7 +1,7 @@
 // Package suite generates the workloads of `--suite`: all short sequences of calls, and seeded longer ones.
 //
 // A suite is a list of families. Each workload is a function of its index, so that workers generate their own.
-// Stored work units name index ranges, so any change to the workloads needs a new Version.
+// Stored work units name index ranges, so any change to the workload of an index needs a new Version.
 package suite
 
 import (
@@ -68,6 +68,8 @@ type Family struct {
 	RangeLength int
 	// isOnEveryModel is whether the family has the workloads of build once per model.
 	isOnEveryModel bool
+	// isAppended is whether the family follows those of an earlier release, and so has another Start in each suite.
+	isAppended bool
 	// metadataModels, unless empty, are the models of the metadata servers in successive ranges.
 	metadataModels []string
 	// build returns a workload without its name and seed, and perhaps without disks. random depends only on its index in the suite.
@@ -78,7 +80,7 @@ type Family struct {
 type Suite []Family
 
 var suites = map[string]func() Suite{
-	Quick: sync.OnceValue(func() Suite { return newSuite(listQuickFamilies()) }),
+	Quick: sync.OnceValue(func() Suite { return newSuite(append(listQuickFamilies(), newFirstServerFamily())) }),
 	Full:  sync.OnceValue(func() Suite { return newSuite(append(listQuickFamilies(), listFurtherFamilies()...)) }),
 }
 
@@ -106,7 +108,7 @@ func listFurtherFamilies() []Family {
 		newChainFamily("names-more-chain", 200_000), newLoopFamily("names-more-loop", 20_000), repeatOnEveryModel(newLayoutFamily()),
 		newAlternationFamily("more-alternation", 100_000), repeatOnEveryModel(newRemovalFamily(2)),
 		newDataRaceFamily(2, 2), newNameRaceFamily(2, 1),
-		repeatOnEveryModel(newNameFamily(3)), repeatOnEveryModel(newDataFamily(4)),
+		repeatOnEveryModel(newNameFamily(3)), repeatOnEveryModel(newDataFamily(4)), newFirstServerFamily(),
 	}
 }
 
@@ -133,11 +135,15 @@ func (s Suite) GetWorkload(index int) Workload {
 	for index >= s[0].Start+s[0].Count {
 		s = s[1:]
 	}
+	family := s[0]
+	if family.isAppended {
+		index, family.Start = index-family.Start, 0
+	}
 	random := rand.New(rand.NewPCG(uint64(index), Version))
-	buildIndex, disks := s[0].locateWorkload(index - s[0].Start)
-	workload := s[0].build(buildIndex, random)
+	buildIndex, disks := family.locateWorkload(index - family.Start)
+	workload := family.build(buildIndex, random)
 	workload.Disks = cmp.Or(workload.Disks, disks)
-	workload.Name, workload.Seed = fmt.Sprintf("%s-%d", s[0].Name, index-s[0].Start), random.Uint64N(1000)
+	workload.Name, workload.Seed = fmt.Sprintf("%s-%d", family.Name, index-family.Start), random.Uint64N(1000)
 	workload.Script = workload.formatHeader() + workload.Script
 	return workload
 }

@@ -9,10 +9,14 @@ import (
 
 func TestFullSuiteExtendsTheQuickOne(t *testing.T) {
 	quick, full := suites[Quick](), suites[Full]()
+	isInFull := map[Workload]bool{}
 	for _, family := range full {
 		t.Log(family.Name, family.Count)
+		isInFull[full.GetWorkload(family.Start)], isInFull[full.GetWorkload(family.Start+family.Count-1)] = true, true
+	}
+	for _, family := range quick {
 		for _, index := range []int{family.Start, family.Start + family.Count - 1} {
-			if workload := full.GetWorkload(index); index < quick.GetWorkloadCount() && workload != quick.GetWorkload(index) {
+			if workload := quick.GetWorkload(index); !isInFull[workload] {
 				t.Errorf("the suites differ in %s", workload.Name)
 			}
 		}
