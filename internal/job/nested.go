@@ -10,13 +10,17 @@ import (
 type NestedJob struct {
 	// Summary lacks the statistics, which count for the outer job.
 	Summary report.Summary `json:"summary"`
-	// Error is the least Result.Error.
+	// Error is the least Result.Error with IsDisagreement, or else the least of all.
 	Error string `json:"error,omitempty"`
 }
 
 func (n NestedJob) addResult(result Result) *NestedJob {
 	n.Summary.Merge(result.Summary)
-	n.Error = cmp.Or(min(n.Error, result.Error), n.Error, result.Error)
+	if isDisagreement := IsDisagreement(result.Error); isDisagreement == IsDisagreement(n.Error) {
+		n.Error = cmp.Or(min(n.Error, result.Error), n.Error, result.Error)
+	} else if isDisagreement {
+		n.Error = result.Error
+	}
 	return &n
 }
 
