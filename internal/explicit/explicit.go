@@ -13,6 +13,7 @@ import (
 	"math/big"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -64,7 +65,7 @@ func NewHandler(execute job.Executor) job.Handler { return unitKind.NewRawHandle
 // Execute computes the root unit of an explicit job, or one of its descendants. g is the graph of spec.Trace.
 func Execute(ctx context.Context, g *persistence.Graph, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
 	t := &tally{Evaluator: OpenEvaluator(g, spec, environment), scratchDirectory: environment.GetScratchDirectory()}
-	return t.executeUnit(ctx, unit)
+	return t.executeUnit(ctx, unit, environment)
 }
 
 // JudgedState is a state with the verdict that the job counts it under. It passed if FindingID and Limit are zero.
@@ -76,12 +77,17 @@ type JudgedState struct {
 
 	evaluator *Evaluator
 	verdict   StateResult
+	// restartCrash is set if the state is the witness of a finding of a restart.
+	restartCrash persistence.Set
 }
 
 // GetCrash returns the state with its smallest cut that has the verdict. It is valid as long as State.
 func (j JudgedState) GetCrash() persistence.Set {
 	if j.verdict.Failure != nil {
 		return j.evaluator.getFailingCrash(j.verdict)
+	}
+	if j.restartCrash != nil {
+		return j.restartCrash
 	}
 	crash := slices.Clone(j.State)
 	j.evaluator.graph.CloseDownward(crash)
@@ -90,12 +96,15 @@ func (j JudgedState) GetCrash() persistence.Set {
 
 // VisitJudgedStates runs a job again in this process, one unit at a time, and passes each state
 // within the state budget to visit until it returns false. The order is the same in every call.
-func VisitJudgedStates(ctx context.Context, g *persistence.Graph, spec job.Spec, environment job.Environment, visit func(JudgedState) bool) error {
+// blobs holds the SecondCrashesArtifact, if the job has one.
+func VisitJudgedStates(
+	ctx context.Context, g *persistence.Graph, spec job.Spec, environment job.Environment, visit func(JudgedState) bool, blobs ...digest.Hash,
+) error {
 	proceed := true
-	for stack := []job.Unit{{}}; len(stack) > 0 && proceed; {
+	for stack := []job.Unit{{Blobs: blobs}}; len(stack) > 0 && proceed; {
 		t := &tally{Evaluator: OpenEvaluator(g, spec, environment), scratchDirectory: environment.GetScratchDirectory()}
 		t.observeState = func(judged JudgedState) { proceed = proceed && visit(judged) }
-		result, err := t.executeUnit(ctx, stack[len(stack)-1])
+		result, err := t.executeUnit(ctx, stack[len(stack)-1], environment)
 		if err != nil {
 			return err
 		}
@@ -108,8 +117,15 @@ func VisitJudgedStates(ctx context.Context, g *persistence.Graph, spec job.Spec,
 }
 
 // executeUnit computes unit and closes the evaluator.
-func (t *tally) executeUnit(ctx context.Context, unit job.Unit) (job.Result, error) {
-	children, err := t.exploreUnit(ctx, unit)
+func (t *tally) executeUnit(ctx context.Context, unit job.Unit, environment job.Environment) (job.Result, error) {
+	var children []job.Unit
+	err := t.loadSecondCrashes(ctx, unit, environment)
+	if err == nil {
+		children, err = t.exploreUnit(ctx, unit)
+	}
+	for index := range children {
+		children[index].Blobs = unit.Blobs
+	}
 	if err == nil {
 		err = addCoverage(&t.summary, t.judge)
 	}
@@ -149,9 +165,13 @@ func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, err
 	return t.exploreRegion(ctx, newLattice(t.closures, t.builder, t.limits, p.Decisions, p.Ranges), p)
 }
 
+func (l limits) coversStates(total *big.Int) bool {
+	return total.IsInt64() && total.Int64() <= l.stateBudget
+}
+
 // planRegion returns the states that the job judges, and their number. total counts all states.
 func (e *Evaluator) planRegion(total *big.Int) (region, int64) {
-	if total.IsInt64() && total.Int64() <= e.limits.stateBudget {
+	if e.limits.coversStates(total) {
 		return newLattice(e.closures, e.builder, e.limits, nil, nil), total.Int64()
 	}
 	s := planSample(e.closures, e.limits.sampleBudget)

@@ -148,7 +148,7 @@ func (j testJob) runUnits(t *testing.T) testResult {
 			}
 			result.states[getStateKey(judged.State)] = JudgedState{FindingID: judged.FindingID, Limit: judged.Limit}
 		}
-		unitResult, err := unitTally.executeUnit(t.Context(), queue[0])
+		unitResult, err := unitTally.executeUnit(t.Context(), queue[0], nil)
 		if err != nil {
 			t.Fatal(err)
 		}

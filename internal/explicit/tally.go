@@ -17,6 +17,7 @@ import (
 type tally struct {
 	*Evaluator
 	scratchDirectory string
+	secondCrashes    SecondCrashes
 	// explanations is sorted by finding ID. The finding of each has been confirmed.
 	explanations []*explanation
 	summary      report.Summary
@@ -99,12 +100,17 @@ func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], 
 		if stateCount--; stateCount < 0 {
 			break
 		}
+		verdict.Limit = cmp.Or(verdict.Limit, t.secondCrashes.Limit)
 		judged := JudgedState{State: state, Limit: verdict.Limit, evaluator: t.Evaluator, verdict: verdict}
-		switch {
+		switch witness := t.findRestartWitness(state); {
 		case verdict.Failure != nil:
 			key := findingFile{t.findExplanation(state, verdict.Failure), verdict.Failure.File, finding.IsFileCertain(*verdict.Failure)}
 			judged.FindingID, failures[key] = key.explanation.FindingID, *verdict.Failure
 			failedCounts[key]++
+		case witness != nil:
+			judged.FindingID, judged.restartCrash = witness.FindingID, witness.Crash
+			partial := report.Finding{ID: witness.FindingID, FailedStates: newCount(1)}
+			t.summary.Merge(report.Summary{States: report.States{Failed: partial.FailedStates}, Findings: report.Findings{partial}})
 		case verdict.Limit != nil:
 			limitCounts[*verdict.Limit]++
 		default:

@@ -75,7 +75,11 @@ const slowSubproblemCount = 100_000
 
 // getClassesHash returns the zero hash for an execution without the artifact, in which every state passed.
 func getClassesHash(summary report.Summary, execution int) (hash digest.Hash, err error) {
-	if text, exists := summary.Artifacts[job.GetArtifactName(tally.ClassesArtifact, execution)]; exists {
+	return getArtifactHash(summary, tally.ClassesArtifact, execution)
+}
+
+func getArtifactHash(summary report.Summary, name string, execution int) (hash digest.Hash, err error) {
+	if text, exists := summary.Artifacts[job.GetArtifactName(name, execution)]; exists {
 		err = hash.UnmarshalText([]byte(text))
 	}
 	return hash, err
@@ -85,11 +89,13 @@ func getClassesHash(summary report.Summary, execution int) (hash digest.Hash, er
 func ListBlobs(spec job.Spec, summary report.Summary) ([]digest.Hash, error) {
 	hashes := []digest.Hash{spec.Trace}
 	for execution := range trace.MaxExecutionCount {
-		hash, err := getClassesHash(summary, execution)
-		if err != nil {
-			return nil, err
+		for _, name := range []string{tally.ClassesArtifact, explicit.SecondCrashesArtifact} {
+			hash, err := getArtifactHash(summary, name, execution)
+			if err != nil {
+				return nil, err
+			}
+			hashes = append(hashes, hash)
 		}
-		hashes = append(hashes, hash)
 	}
 	return slices.DeleteFunc(hashes, digest.Hash.IsZero), nil
 }
@@ -229,9 +235,14 @@ func (j *Job) visitExplicitClasses(ctx context.Context, request Request, visit c
 func (e Execution) visitExplicitClasses(
 	ctx context.Context, summary report.Summary, verdict tally.Verdict, visit func(tally.StateRange) bool,
 ) error {
+	secondCrashes, err := getArtifactHash(summary, explicit.SecondCrashesArtifact, e.Spec.Execution)
+	if err != nil {
+		return err
+	}
+	blobs := slices.DeleteFunc([]digest.Hash{secondCrashes}, digest.Hash.IsZero)
 	unjudged := statespace.NewSpace(e.Graph, nil, nil).NewList(statespace.Selection{})
 	judgedCount, continues := int64(0), true
-	err := explicit.VisitJudgedStates(ctx, e.Graph, e.Spec, e.Environment, func(judged explicit.JudgedState) bool {
+	err = explicit.VisitJudgedStates(ctx, e.Graph, e.Spec, e.Environment, func(judged explicit.JudgedState) bool {
 		category := tally.Category{FindingID: judged.FindingID}
 		if judged.FindingID == "" && judged.Limit != nil {
 			category.Reason, category.Source = judged.Limit.Reason, judged.Limit.Source
@@ -242,7 +253,7 @@ func (e Execution) visitExplicitClasses(
 		getCrash := func(*big.Int) persistence.Set { return judged.GetCrash() }
 		continues = category.GetVerdict() != verdict || visit(tally.StateRange{Category: category, Count: big.NewInt(1), GetCrash: getCrash})
 		return continues
-	})
+	}, blobs...)
 	index := slices.IndexFunc(summary.Unexplorable, func(entry report.Unexplorable) bool { return entry.Reason == explicit.BudgetReason })
 	if err != nil || !continues || index < 0 || verdict != tally.Unexplorable {
 		return err

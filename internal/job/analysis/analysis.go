@@ -16,7 +16,6 @@ import (
 	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // The values of job.Options.Engine.
@@ -126,8 +125,7 @@ func executeRootUnit(ctx context.Context, spec job.Spec, tracePath string, envir
 	if spec.Options.Engine == ClassEngine {
 		result, err = executeClassUnit(ctx, spec, job.Unit{}, environment, (*classUnit).executeRoot)
 	} else {
-		result, err = executeExplicitUnit(ctx, spec, job.Unit{}, environment)
-		result.Summary.AddCoverage(report.CoverageEntry{Kind: report.SecondCrashes, Text: "the explicit engine searches no second crashes"})
+		result, err = executeExplicitRoot(ctx, spec, tracePath, environment)
 	}
 	result.Summary.Merge(SummarizeInputs(graph.Trace, spec))
 	return result, err

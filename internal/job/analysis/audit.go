@@ -154,6 +154,9 @@ func (a *explanationAudit) auditProjection() error {
 
 // auditVerdicts compares samples and the boundary samples in part with their classes. The first part also runs auditApplication.
 func (a *explanationAudit) auditVerdicts(samples []sample, part shard) error {
+	if a.isExplicitJob() {
+		return nil
+	}
 	var pairs []persistence.Set
 	for index, pair := range a.explanation.ListBoundarySamples() {
 		if index%part.Count == part.Index {
@@ -181,7 +184,8 @@ func (u *classUnit) confirmFindings(categories []explain.Category) error {
 		}
 		confirmed := *category.Finding
 		confirmed.Comparison = nil
-		if u.spec.Options.SkipCounting { // The finding of a fix trial is not published, and can only reject a fix.
+		// The finding of a fix trial is not published, and can only reject a fix.
+		if u.spec.Options.SkipCounting && (!u.isExplicitJob() || !isRestartFinding(confirmed)) {
 			u.summary.Findings = append(u.summary.Findings, confirmed)
 			continue
 		}

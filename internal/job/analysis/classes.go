@@ -216,6 +216,9 @@ func (u *classUnit) finishExplanation(explanation *explain.Explanation, samples 
 func (u *classUnit) countExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
 	graphsWithoutData.removeGraph(newGraphKey(u.spec)) // No later unit of the job asks for it.
 	u.closeAuditor()
+	if u.isExplicitJob() {
+		return job.Result{}, nil
+	}
 	if u.spec.Options.SkipCounting {
 		return summarizeLimits(explanation), nil
 	}

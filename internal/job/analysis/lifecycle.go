@@ -68,6 +68,9 @@ func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result 
 	if err := explanation.AddLimits(result.Limits, result.LimitGuards); err != nil {
 		return &protocol.TargetError{Message: err.Error()}
 	}
+	if u.isExplicitJob() && (len(result.Limits) > 0 || result.OmitsUnexploredCrashes) {
+		u.summary.Merge(summarizeLimits(explanation).Summary)
+	}
 	for _, found := range result.Findings {
 		isSame := func(known explain.Category) bool { return known.Finding != nil && known.Finding.ID == found.ID }
 		if slices.ContainsFunc(explanation.Categories, isSame) {

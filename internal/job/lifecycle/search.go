@@ -170,6 +170,7 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 	for index := range s.program.Scenarios {
 		if scenario := &s.program.Scenarios[index]; scenario.BuildClassifier != nil && s.err == nil && !s.hasRecoveryLimit {
 			s.searchClasses(scenario)
+			s.result.OmitsUnexploredCrashes = s.hasUnexploredCrash
 		}
 	}
 }

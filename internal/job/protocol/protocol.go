@@ -164,7 +164,9 @@ type ClassLimit struct {
 
 // LifecycleResult holds findings whose only known state is that of their witness.
 type LifecycleResult struct {
-	Findings []report.Finding
+	// OmitsUnexploredCrashes means that a scenario with a classifier has not run after some unexplorable first crashes.
+	OmitsUnexploredCrashes bool
+	Findings               []report.Finding
 	// Damage has only the ID and the Files of each finding of a second crash, united over all first crashes, also for known findings.
 	Damage report.Findings `cbor:",omitempty"`
 	// Parts are the rest of the search, which other requests must do.
