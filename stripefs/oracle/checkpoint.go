@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -256,7 +257,32 @@ func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *s
 		return read.describeError(err)
 	}
 	if !hasReader && !step.ranks[rank].isVerbatim {
-		return nil
+		return j.checkEncodedExtent(found.GetExtent(directory, rank), step)
 	}
 	return read.compareData(data, step)
+}
+
+// checkEncodedExtent returns a limit if the Save of a later step has begun to change extent after step was durable.
+// Restore has decoded only its earlier bytes, in the states in which step was the latest.
+func (j judge) checkEncodedExtent(extent checkpoint.Extent, step *savedStep) error {
+	entry, err := j.newClient().LookupPath(extent.Path)
+	file := j.objects[uint64(entry.ID)]
+	if file == nil || err != nil {
+		return wrapError(err, damageRestoreFailed, extent.Path)
+	}
+	var changed condition
+	for _, current := range file.content.listUpdates(extent.Offset, extent.Offset+extent.Length) {
+		if current.isInitial() || current.call.Parent == trace.None || j.trace.Calls[current.call.Parent].Offset <= step.number {
+			continue
+		}
+		if step.durable.isAlwaysMet || slices.ContainsFunc(step.durable.events, func(event int32) bool { return event < current.call.Begin }) {
+			changed.addEvent(current.call.Begin)
+		}
+	}
+	changed.events = j.keepEarliest(changed.events)
+	if isChanged, err := j.isMet(&changed); !isChanged || err != nil {
+		return err
+	}
+	reason := "a later Save changes the encoded data of a retained step, and the library has no Step.ReadData to decode it"
+	return &task.LimitError{Reason: reason, Source: j.getSource(step.ranks[0].call)}
 }

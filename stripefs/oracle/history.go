@@ -89,8 +89,8 @@ type object struct {
 	children map[string]*location
 
 	content content
-	// listProbeExtents is nil unless the file is selected for checkLongReads, and returns parts of its final content.
-	listProbeExtents func() []contentExtent
+	// readProbes are the contents that checkLongReads reads.
+	readProbes []readProbe
 	// isBoundaryProbe selects the file for checkBoundaryReads.
 	isBoundaryProbe bool
 	// listing is zero unless checkListing reads the directory.

@@ -3,11 +3,11 @@ package oracle
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"maps"
 	"path"
 	"slices"
 	"sort"
-	"sync"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -29,34 +29,67 @@ const probedHoleLength = 704 << 10
 // leadingHoleLength bounds the bytes of holes in the read of checkLongReads from offset 0. Later writes get their own reads.
 const leadingHoleLength = 16 << 20
 
-// selectReadProbes marks each file that can be durable in its final state.
-func (h *history) selectReadProbes() {
-	files := slices.DeleteFunc(slices.Clone(h.objectList), func(file *object) bool {
-		return file.content.writtenEnd == 0 || file.removals.isPossible() ||
-			slices.ContainsFunc(file.content.updates, func(u *update) bool { return !u.durability.isPossible() })
-	})
-	for _, file := range files {
-		file.listProbeExtents = sync.OnceValue(file.content.listFinalExtents)
-	}
+// readProbe is the content of a file after its first updateCount updates, in the order in which they began.
+type readProbe struct {
+	updateCount int
+	size        int64
+	// isDense means that no sector of the final content is zero. A crash then has it only with all its chunks, durable or not.
+	isDense bool
 }
 
-// getFinalSize returns the size after all updates, in the order in which they began.
-func (c *content) getFinalSize() (size int64) {
-	for _, current := range c.updates {
-		if current.data == nil || current.extent > size {
-			size = current.extent
+// selectReadProbes gives each file its final content, and each earlier one that can be durable and is at least half new, or
+// is its largest so far and about to shrink. The sum of their sizes thus grows with the written bytes.
+func (h *history) selectReadProbes() {
+	for _, file := range h.objectList {
+		if file.content.writtenEnd == 0 || file.removals.isAlwaysMet {
+			continue
+		}
+		var size, probedSize, changedLength int64
+		updates := file.content.updates
+		for index, current := range updates {
+			if changedLength += int64(len(current.data)); current.data == nil || current.extent > size {
+				size = current.extent
+			}
+			if index+1 < len(updates) {
+				next := updates[index+1]
+				isLargest := next.data == nil && next.extent < size && size > probedSize+probedSize/8
+				// stripefs does not keep what the other contracts call durable.
+				if h.contract != commitContract || size == 0 || !isDurableBefore(current, next) || 2*changedLength < size && !isLargest {
+					continue
+				}
+			}
+			probe := readProbe{updateCount: index + 1, size: size}
+			probe.isDense = index+1 == len(updates) && file.content.isDense(size, h.sectorSize)
+			file.readProbes, probedSize, changedLength = append(file.readProbes, probe), max(probedSize, size), 0
 		}
 	}
-	return size
 }
 
-// listFinalExtents returns the content after all updates, in the order in which they began, without the interior of large holes.
-// The first extent has offset 0.
-func (c *content) listFinalExtents() (extents []contentExtent) {
+func (c *content) isDense(size, sectorSize int64) bool {
+	for index := 0; index < len(c.segments) && c.segments[index].start < size; index++ {
+		current := &c.segments[index]
+		last := current.updates[len(current.updates)-1]
+		for start := current.start; start < current.end; start = roundUp(start+1, sectorSize) {
+			if length := min(current.end, roundUp(start+1, sectorSize)) - start; bytes.Equal(last.getBytes(start, int(length)), zeroPage[:length]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func isDurableBefore(current, next *update) bool {
+	return !next.isInitial() && (current.durability.isAlwaysMet ||
+		slices.ContainsFunc(current.durability.events, func(event int32) bool { return event < next.call.Begin }))
+}
+
+// listExtents returns the content of probe without the interior of large holes. The first extent has offset 0.
+func (c *content) listExtents(probe readProbe) (extents []contentExtent) {
 	var writes []contentExtent
-	leadingLength, size := leadingHoleLength, int(c.getFinalSize())
+	leadingLength, size, lastCall := leadingHoleLength, int(probe.size), c.updates[probe.updateCount-1].callIndex
 	for _, current := range c.segments {
-		if last := current.updates[len(current.updates)-1]; last.data != nil {
+		count := sort.Search(len(current.updates), func(index int) bool { return current.updates[index].callIndex > lastCall })
+		if last := current.updates[count-1]; last.data != nil {
 			data := last.data[current.start-last.call.Offset : current.end-last.call.Offset]
 			writes, leadingLength = append(writes, contentExtent{int(current.start), data}), leadingLength+len(data)
 		}
@@ -83,25 +116,66 @@ func (c *content) listFinalExtents() (extents []contentExtent) {
 
 // checkLongReads requires that reads of several sectors agree with reads of single ones.
 func (j judge) checkLongReads(file *object, handle stripefs.Entry) error {
-	h, updates := j.history, file.content.updates
-	isDurable, err := j.context.HoldsForAll(encodeKey('u', "", int64(file.index)), len(updates), func(context task.Context, index int) (bool, error) {
-		return judge{history: h, context: context}.isMet(&updates[index].durability)
+	h := j.history
+	j.context.ForEach(len(file.readProbes), func(context task.Context, index int) error {
+		return wrapError(judge{history: h, context: context}.checkReadProbe(file, handle, file.readProbes[index]), damageUnreadable, file.path)
 	})
-	if !isDurable || err != nil {
+	return nil
+}
+
+// listFirstPerRank returns the first traced update of each of rankCount ranks.
+func listFirstPerRank(updates iter.Seq2[int, *update], rankCount int) (first []*update) {
+	for _, current := range updates {
+		if len(first) == rankCount {
+			break
+		}
+		if !current.isInitial() && !slices.ContainsFunc(first, func(other *update) bool { return other.call.Rank == current.call.Rank }) {
+			first = append(first, current)
+		}
+	}
+	return first
+}
+
+// isAtProbe reports whether the updates of probe are durable, and no later update or removal of file has begun.
+// In a dense probe, an update that nothing syncs only has to have returned.
+func (j judge) isAtProbe(file *object, probe readProbe) (bool, error) {
+	h, updates := j.history, file.content.updates
+	later := condition{events: slices.Clone(file.removals.events)}
+	for _, current := range listFirstPerRank(slices.All(updates[probe.updateCount:]), file.content.rankCount) {
+		later.addEvent(current.call.Begin)
+	}
+	later.events = h.keepEarliest(later.events)
+	if hasBegun, err := j.isMet(&later); hasBegun || err != nil {
+		return false, err
+	}
+	key := encodeKey('u', "", int64(file.index), int64(probe.updateCount))
+	// A sync that covers an update covers the earlier ones of its rank.
+	updates = listFirstPerRank(slices.Backward(updates[:probe.updateCount]), file.content.rankCount)
+	return j.context.HoldsForAll(key, len(updates), func(context task.Context, index int) (bool, error) {
+		settled := updates[index].durability
+		if !settled.isPossible() && probe.isDense {
+			settled = condition{events: []int32{updates[index].call.End}}
+		}
+		return judge{history: h, context: context}.isMet(&settled)
+	})
+}
+
+func (j judge) checkReadProbe(file *object, handle stripefs.Entry, probe readProbe) error {
+	if isAtProbe, err := j.isAtProbe(file, probe); !isAtProbe || err != nil {
 		return err
 	}
-	client, size := stripefs.NewLocalClient(j.context), file.content.getFinalSize()
+	client, size := stripefs.NewLocalClient(j.context), probe.size
 	if recoveredSize, err := client.GetSize(handle); recoveredSize != size || err != nil {
 		return err
 	}
-	extents := file.listProbeExtents()
+	extents := file.content.listExtents(probe)
 	leading := extents[0].data
-	if isFinal, err := j.startsWith(file, handle, viewString(leading)); !isFinal || err != nil {
+	if isFinal, err := j.startsWith(file, handle, probe, viewString(leading)); !isFinal || err != nil {
 		return err
 	}
 	sectors := j.newSectorReader(handle).sectors
 	for _, extent := range extents[1:] {
-		key := encodeKey('f', handle.String(), int64(extent.offset))
+		key := encodeKey('f', handle.String(), int64(probe.updateCount), int64(extent.offset))
 		if isFinal, err := sectors.HoldsData(j.context, key, int64(extent.offset), viewString(extent.data)); !isFinal || err != nil {
 			return err
 		}

@@ -30,6 +30,9 @@ type checkpointRestart struct {
 	started []*savedStep
 	// latest is the result of FindLatest on the recovered image.
 	latest *checkpoint.Step
+	// followsAbandonedStep means that the crash has interrupted the first Save after a copied or abandoned step. The library
+	// then promises no earlier step, so the only requirement is that it can save again.
+	followsAbandonedStep bool
 }
 
 func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDirectory) []task.Scenario {
@@ -40,14 +43,14 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 		return task.Scenario{
 			Name: name, Layer: task.Checkpoint,
 			ListFeatures: func(recovered task.Restart) []string {
-				if r := h.newCheckpointRestart(directories, recovered); r.directory != nil {
+				if r := h.newCheckpointRestart(directories, recovered); r.isRestorable() {
 					return describe(r)
 				}
 				return nil
 			},
 			Run: func(recovered task.Restart) (*trace.Trace, error) {
 				r := h.newCheckpointRestart(directories, recovered)
-				if r.directory == nil {
+				if !r.isRestorable() {
 					return r.recordJob(record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }})
 				}
 				return r.recordUse(len(r.getLastStep().ranks), r.addListedSteps, func(session *stripefs.Session) error { return run(r, session) })
@@ -55,11 +58,16 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 		}
 	}
 	saveAgain := newScenario("save-again", (*checkpointRestart).describeDirectory, (*checkpointRestart).saveAgain)
-	saveAgain.BuildOracle = buildCheckpointOracle
+	saveAgain.BuildOracle = func(restarted *trace.Trace, recovered task.Restart) ([]task.Phase, error) {
+		if h.newCheckpointRestart(directories, recovered).followsAbandonedStep {
+			return nil, nil
+		}
+		return buildCheckpointOracle(restarted, recovered)
+	}
 	return []task.Scenario{saveAgain, newScenario("save-later", (*checkpointRestart).describeLeftovers, (*checkpointRestart).saveLater)}
 }
 
-// newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned the last durable step.
+// newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned the last step.
 func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Restart) *checkpointRestart {
 	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Restart: recovered}}
 	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
@@ -69,14 +77,33 @@ func (h *history) newCheckpointRestart(directories map[string]*checkpointDirecto
 			steps = steps[:count]
 		}
 		isAbandoned := func(step *savedStep) bool { return r.hasMet(step.abandoned) && !r.hasMet(step.superseded) }
-		if slices.ContainsFunc(steps, isAbandoned) {
+		followsAbandonedStep := slices.ContainsFunc(steps, isAbandoned)
+		if followsAbandonedStep && isAbandoned(steps[len(steps)-1]) {
 			continue
 		}
 		if len(steps) > 0 && (r.directory == nil || steps[len(steps)-1].ranks[0].call.Begin > r.getLastStep().ranks[0].call.Begin) {
-			r.directory, r.started = directories[directoryPath], steps
+			r.directory, r.started, r.followsAbandonedStep = directories[directoryPath], steps, followsAbandonedStep
 		}
 	}
 	return r
+}
+
+// isRestorable is false without a directory, or if the program's own changes have left a listed step unreadable.
+func (r *checkpointRestart) isRestorable() bool {
+	if !r.followsAbandonedStep {
+		return r.directory != nil
+	}
+	client := stripefs.NewLocalClient(r.Restart)
+	listed, err := checkpoint.ListSteps(client, r.directory.path)
+	for _, step := range listed {
+		for rank := 0; err == nil && rank < len(step.Sizes); rank++ {
+			_, err = checkpoint.ReadExtent(client, step.GetExtent(r.directory.path, rank))
+		}
+	}
+	if err == nil {
+		_, _, err = checkpoint.Restore(client, r.directory.path, 0)
+	}
+	return err == nil
 }
 
 // hasMet reports whether the first crash meets c, which has no pairs.
@@ -100,7 +127,7 @@ func (r *checkpointRestart) describeDirectory() []string {
 	last := r.getLastStep()
 	latest, _ := checkpoint.FindLatest(client, r.directory.path)
 	isListed := slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == last.number })
-	progress := fmt.Sprint(last.getLayout(), isListed)
+	progress := fmt.Sprint(last.getLayout(), isListed, r.followsAbandonedStep)
 	features := []string{fmt.Sprint(progress, latest != nil, latest != nil && latest.Number == last.number)}
 	var describeNames func(directory string, limit int)
 	describeNames = func(directory string, limit int) {
@@ -128,6 +155,9 @@ func (r *checkpointRestart) describeDirectory() []string {
 
 // describeLeftovers tells apart the steps with a data file: listed, interrupted, and not yet pruned.
 func (r *checkpointRestart) describeLeftovers() (features []string) {
+	if r.followsAbandonedStep {
+		return nil
+	}
 	client := stripefs.NewLocalClient(r.Restart)
 	listed, _ := checkpoint.ListSteps(client, r.directory.path)
 	for _, step := range r.started {
@@ -210,6 +240,9 @@ func (r *checkpointRestart) saveAgain(session *stripefs.Session) error {
 
 // saveLater skips the interrupted step, and saves two more than keep. No data file from before the crash may remain then.
 func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
+	if r.followsAbandonedStep {
+		return nil // An abandoned step may be listed with a higher number.
+	}
 	last := r.getLastStep()
 	keep := min(max(last.keep, 1), len(r.directory.steps))
 	if last.number > math.MaxInt64-int64(keep+4) {
@@ -228,11 +261,15 @@ func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 	return r.checkDeclaredKeep(session, last.number+int64(keep+3))
 }
 
-// checkDeclaredKeep saves two steps from number on, with more than the declared keep and with the least. A Go program calls
-// Save directly, so its trace has only the keep that the library declares.
+// checkDeclaredKeep saves steps from number on, with more than the declared keep and with each less that would prune a step.
+// A Go program calls Save directly, so its trace has only the keep that the library declares.
 func (r *checkpointRestart) checkDeclaredKeep(session *stripefs.Session, number int64) error {
 	defer session.SetCallAmender(nil)
-	for index, keep := range []int{min(r.getLastStep().keep, math.MaxInt-1) + 1, 1} {
+	keeps := []int{min(r.getLastStep().keep, math.MaxInt-1) + 1, 1}
+	for keep := 2; keep < r.getLastStep().keep && keep <= len(r.directory.steps); keep++ {
+		keeps = append(keeps, keep)
+	}
+	for index, keep := range keeps {
 		declared := keep
 		session.SetCallAmender(func(call *record.Call) {
 			if call.Name == checkpoint.OptionsCall {

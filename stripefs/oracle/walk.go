@@ -93,7 +93,7 @@ func (h *history) runWalkTask(context task.Context, encodedKey string) error {
 		recordLayout(context, target, recovered.Layout)
 	}
 	context.Spawn(contractPhase, encodeKey(sizeTask, recovered.String(), int64(target.index)))
-	if target.listProbeExtents != nil {
+	if target.readProbes != nil {
 		context.Spawn(contractPhase, encodeKey(longReadTask, recovered.String(), int64(target.index)))
 	}
 	if target.isBoundaryProbe {
