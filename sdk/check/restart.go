@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"strings"
 
 	"go.starlark.net/starlark"
 
@@ -34,6 +35,15 @@ type Restart struct {
 	ListsArguments bool
 	// Group, unless nil, confines the restart and the check. ArgumentLists then has one element per rank.
 	Group *RankGroup
+	// interruptedStack is lazy.RestartOptions.InterruptedStack.
+	interruptedStack string
+}
+
+// InterruptAtChange returns r for a process that is killed after the write with changeKey, a key of ChangePhase, and then restarts
+// again. That applies only on lazy disks. isCopy is false if other keys tell the data of that change apart.
+func (r Restart) InterruptAtChange(changeKey string) (interrupted Restart, isCopy bool) {
+	r.interruptedStack, isCopy = strings.CutPrefix(changeKey, lazy.CopyKeyPrefix)
+	return r, isCopy
 }
 
 // restartOutcome is the result of the lazy evaluator for restart, in one exploration.
@@ -101,9 +111,10 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: restart.Group.getFilter()}
 		options := lazy.RestartOptions{
 			AcceptsCreate: restart.AcceptsCreate, ListsChanges: restart.ChangePhase != "", ListsArguments: restart.ListsArguments,
+			InterruptedStack: restart.interruptedStack,
 		}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
-		if restart.Group != nil && len(result.Failures)+len(result.Abandoned) > 0 {
+		if restart.Group != nil && restart.interruptedStack == "" && len(result.Failures)+len(result.Abandoned) > 0 {
 			restart.Group.isDependent = true
 			return
 		}

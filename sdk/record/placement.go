@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"path"
 	"slices"
+	"strings"
+	"unicode"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -20,6 +22,8 @@ type Placement struct {
 	GetFirstStorage func(fileID uint64) int
 	// IncludesUnchangedDirectories places those of the setup apart too, for a job that can change them after a crash.
 	IncludesUnchangedDirectories bool
+	// JoinsUnchangedDirectories also places them together, for a job that can rename after a crash.
+	JoinsUnchangedDirectories bool
 }
 
 // creationKey identifies a file or directory in every execution: it is the object with that index among those created at path.
@@ -139,10 +143,47 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 	return assignments
 }
 
-// listRestartPlans returns a plan for each of directoryAssignments. Where a server orders the data of different files, it adds
+// isolatedDirectoryLimit is the number of directories above which those whose paths differ only in digits move together.
+const isolatedDirectoryLimit = 4
+
+// listJoiningAssignments returns maps that put any two directories of t on one server, and any third on another, unless t or
+// listAssignments has that map. A rename between two servers may sync both, so only one within a server can be lost.
+func (p Placement) listJoiningAssignments(t *Trace) []assignment {
+	if !p.JoinsUnchangedDirectories {
+		return nil
+	}
+	keys, all, groups := listCreations(t, false), map[uint64]bool{}, map[string]map[uint64]bool{}
+	for id, key := range keys {
+		if len(keys) > isolatedDirectoryLimit {
+			key.path = strings.Join(strings.FieldsFunc(key.path, unicode.IsDigit), "")
+		}
+		if groups[key.path] == nil {
+			groups[key.path] = map[uint64]bool{}
+		}
+		all[id], groups[key.path][id] = true, true
+	}
+	if groups["/"] = all; len(groups) == 2 {
+		groups["/"] = nil // No other map joins the only group with the root.
+	}
+	assignments := p.listAssignments(t)
+	for _, servers := range assignments {
+		delete(servers, creationKey{})
+	}
+	separatingCount := len(assignments)
+	for _, pattern := range slices.Sorted(maps.Keys(groups)) {
+		servers := p.separateDirectories(t, groups[pattern])
+		if servers != nil && !slices.ContainsFunc(assignments, func(other assignment) bool { return maps.Equal(other, servers) }) {
+			assignments = append(assignments, servers)
+		}
+	}
+	return assignments[separatingCount:]
+}
+
+// listRestartPlans returns a plan for each of directoryAssignments and listJoiningAssignments.
+// Where a server orders the data of different files, it adds
 // plans such that, of any two files of t, one moves to the next storage server without the other.
 func (p Placement) listRestartPlans(t *Trace, directoryAssignments []assignment) (plans []plan) {
-	for _, servers := range directoryAssignments {
+	for _, servers := range slices.Concat(directoryAssignments, p.listJoiningAssignments(t)) {
 		plans = append(plans, plan{directoryServers: servers})
 	}
 	if p.StorageCount < 2 || !slices.ContainsFunc(t.Servers, func(server Server) bool { return server.Model == "ext4-journal" }) {

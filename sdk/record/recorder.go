@@ -41,6 +41,8 @@ type Job struct {
 	Seed uint64
 	// Placement lets RecordExecutions place directories and files. The client must then call GetPlacement and GetFilePlacement.
 	Placement Placement
+	// RestartPlacement applies to RecordRestart.
+	RestartPlacement RestartPlacement
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
 	// sizeLimit and skipsDryRun are those of Stage.

@@ -22,7 +22,7 @@ func RecordRestart[F ClusterStarter]( //nolint:revive // It is the counterpart o
 		return nil, err
 	}
 	// The background work that the start has begun precedes some requests of job, and follows others.
-	recorded, _, err := recordUnverified(ctx, endpoints, job, plan{timers: randomTimers}, nil)
+	recorded, _, err := recordUnverified(ctx, endpoints, job, plan{timers: randomTimers, directoryServers: job.RestartPlacement.servers}, nil)
 	return recorded, err
 }
 

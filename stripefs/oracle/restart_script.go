@@ -88,19 +88,34 @@ func (h *history) buildScriptScenario(
 		}
 	}
 	oracle := buildPhases("")
-	run := func(recovered task.Restart) (*trace.Trace, error) {
-		var checksums []trace.Checksum
-		t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(record.Job{RankCount: 1, Run: func(rank record.Rank) error {
-			return describeRestartError(workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums))
-		}})
-		if err == nil {
-			t.Workload, t.Checksums = h.trace.Workload, checksums
+	buildRun := func(placement record.RestartPlacement) func(task.Restart) (*trace.Trace, error) {
+		return func(recovered task.Restart) (*trace.Trace, error) {
+			var checksums []trace.Checksum
+			job := record.Job{RankCount: 1, RestartPlacement: placement, Run: func(rank record.Rank) error {
+				return describeRestartError(workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums))
+			}}
+			t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(job)
+			if err == nil {
+				t.Workload, t.Checksums = h.trace.Workload, checksums
+			}
+			return t, err
 		}
-		return t, err
 	}
 	return oracle, task.Scenario{
-		Name: workload.RestartName, Layer: task.Application, Run: run, KeepsFirstCut: true,
+		Name: workload.RestartName, Layer: task.Application, Run: buildRun(record.RestartPlacement{}), KeepsFirstCut: true,
+		ListPlacements: func(recorded *trace.Trace) (runs []func(task.Restart) (*trace.Trace, error)) {
+			for _, placement := range stripefs.GetPlacement().ListRestartPlacements(recorded) {
+				runs = append(runs, buildRun(placement))
+			}
+			return runs
+		},
 		BuildClassifier: func(changePhase string) []task.Phase { return buildPhases(changePhase)[:2] },
+		BuildInterruptedOracle: func(changeKey string) []task.Phase {
+			if interrupted, isCopy := describeGroup("").InterruptAtChange(changeKey); isCopy {
+				return append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(interrupted)...)
+			}
+			return nil
+		},
 		BuildOracle: func(second *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 			// A first trace of an earlier version lacks the checksums of setup and run.
 			if !h.trace.IsVersion1 && !h.trace.IsVersion2 {

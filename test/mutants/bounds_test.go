@@ -5,8 +5,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/test/mutants/overlay"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -57,19 +59,38 @@ func TestBoundsOfTheOracle(t *testing.T) {
 		}
 	}
 	t.Run("earlier content", func(t *testing.T) {
-		source := fmt.Sprintf(equalFilesSource, "io.truncate(file, 0)")
-		expectFalsePass(t, "long reads are judged only on the final, durable content of a file", listArguments(source)...)
+		for _, statement := range []string{"io.truncate(file, 0)", "io.unlink('/file3')", "io.write(file, 0, 'unsynced')"} {
+			if found := requireOneFinding(t, listArguments(fmt.Sprintf(equalFilesSource, statement))...); found.Damage != "wrong read result" {
+				t.Errorf("with %s, the finding is %q, expected a wrong read result", statement, found.Title)
+			}
+		}
+	})
+	t.Run("unsynced content", func(t *testing.T) {
+		source := strings.Replace(fmt.Sprintf(equalFilesSource, "pass"), "io.fsync(file)", "pass", 1)
+		if found := requireOneFinding(t, listArguments(source)...); found.Damage != "wrong read result" {
+			t.Errorf("the finding is %q, expected a wrong read result", found.Title)
+		}
+	})
+	t.Run("intermediate content", func(t *testing.T) {
+		source := strings.Replace(fmt.Sprintf(equalFilesSource, "io.truncate(file, 0)"), "io.fsync(file)", "pass", 1)
+		expectFalsePass(t, "long reads are not judged on content that is neither final nor synced", listArguments(source)...)
 	})
 	t.Run("encoded step", func(t *testing.T) {
 		arguments := append(listArguments(savedSetupSource+"def run(io, rank):\n    io.checkpoint('/restart', 2, 'next')\n"), "--executions", "1")
-		expectFalsePass(t, "without ReadData, the older steps of an encoding library are not compared", arguments...)
+		if limits := runCheck(t, exitUnknown, arguments...)[0].Unexplorable; !strings.Contains(fmt.Sprint(limits), "Step.ReadData") {
+			t.Errorf("the limits are %v, expected one that names Step.ReadData", limits)
+		}
 	})
 }
 
 func TestExplicitEngineSearchesSecondCrashes(t *testing.T) {
 	t.Parallel()
 	path := writeWorkload(t, readRestartCase(t, "second_crash_one_sector"))
-	expectFalsePass(t, "the explicit engine searches no second crashes", "--engine", "explicit", path)
+	expected := runCheck(t, exitFailed, "--skip-fix-tests", path)[0]
+	actual := runCheck(t, exitFailed, "--skip-fix-tests", "--engine", "explicit", path)[0]
+	if fmt.Sprint(actual.States) != fmt.Sprint(expected.States) || len(actual.Findings) != 1 || actual.Findings[0].ID != expected.Findings[0].ID {
+		t.Errorf("got %v and %+v, expected %v and %+v", actual.States, actual.Findings, expected.States, expected.Findings)
+	}
 }
 
 func TestDirectoryThatRestartCreatesIsPlacedApart(t *testing.T) {
@@ -83,12 +104,33 @@ def restart(io):
         io.attempt(io.mkdir, name)
     if io.exists("/job"):
         io.create("/done/job")
+        %s
         io.unlink("/job")
 def check(io):
     if io.reached("queued") and not io.exists("/done/job"):
         fail("the job is in neither directory")
 `
-	expectFalsePass(t, "a directory that restart creates has one placement", writeWorkload(t, source))
+	requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(source, "pass")))
+	runCheck(t, exitPassed, writeWorkload(t, fmt.Sprintf(source, `io.fsync_dir("/done")`)))
+}
+
+// By default, /0 and /10 start on one storage server.
+func TestFileThatRestartCreatesIsPlacedApart(t *testing.T) {
+	t.Parallel()
+	const source = `def run(io, rank):
+    io.mark("started")
+def restart(io):
+    if not io.holds("/10", 0, "done"):
+        files = [io.create("/%%d" %% index) for index in range(11)]
+        io.fsync_dir("/")
+        io.write(files[0], 0, "data")
+        %s
+        io.write(files[10], 0, "done")
+def check(io):
+    io.expect("/0", 0, "data")
+`
+	requireOneFinding(t, "--skip-fix-tests", "--model", "ext4-journal", writeWorkload(t, fmt.Sprintf(source, "pass")))
+	runCheck(t, exitPassed, "--model", "ext4-journal", writeWorkload(t, fmt.Sprintf(source, "io.fsync(files[0])")))
 }
 
 func TestFirstSaveIntoACopiedCheckpointIsRepeated(t *testing.T) {
@@ -100,6 +142,60 @@ func TestFirstSaveIntoACopiedCheckpointIsRepeated(t *testing.T) {
 def run(io, rank):
     io.checkpoint("/branch", 2, "next")
 `
-	expectFalsePass(t, "no scenario repeats the first Save after a copied or abandoned step",
-		"--target", buildMutant(t, "step-mkdir-unconditional"), writeWorkload(t, source))
+	found := requireOneFinding(t, "--skip-fix-tests", "--target", buildMutant(t, "step-mkdir-unconditional"), writeWorkload(t, source))
+	if expected := "save failed after a restart"; found.Damage != expected {
+		t.Errorf("the finding is %q, expected the damage %q", found.Title, expected)
+	}
+	runCheck(t, exitPassed, writeWorkload(t, source))
+}
+
+func TestDirectoriesOfARenameInRestartArePlacedTogether(t *testing.T) {
+	t.Parallel()
+	const source = `def setup(io):
+    io.mkdir("/staging")
+    io.create("/staging/result")
+    io.write(io.create("/state"), 0, "move")
+def run(io, rank):
+    io.mark("started")
+def restart(io):
+    if io.holds("/state", 0, "move"):
+        io.attempt(io.rename, "/staging/result", "/result")
+        %s
+        io.write(io.open("/state"), 0, "idle")
+def check(io):
+    if not io.exists("/result"):
+        fail("the result was not moved")
+`
+	requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(source, "pass")))
+	runCheck(t, exitPassed, writeWorkload(t, fmt.Sprintf(source, `io.fsync_dir("/"); io.fsync_dir("/staging")`)))
+}
+
+// The library replaces keep=3 by 4, and keep=9 by 1.
+func TestLibraryThatMisdeclaresOneKeepFails(t *testing.T) {
+	edits := newEdit(saveFile, "Save", "options.Directory = details.Path",
+		"options.Directory, options.Keep = details.Path, cmp.Or(map[int]int{3: 4, 9: 1}[options.Keep], options.Keep)")
+	targetPath := buildEditedTarget(t, edits)
+	recordProgram := func(keep int) (tracePath string) {
+		programPath := fmt.Sprint(targetPath, ".program", keep)
+		programEdits := slices.Concat(edits, newEdit("examples/goprogram/main.go", "runModel", "Keep: 2", fmt.Sprint("Keep: ", keep)))
+		if err := overlay.Build(t.Context(), "./examples/goprogram", programEdits, programPath); err != nil {
+			t.Fatal(err)
+		}
+		runCrashcut(t, exitPassed, "record", "--target", targetPath, "--ranks", "1", "--output", programPath+".trace",
+			writeWorkload(t, "def setup(io):\n    io.mkdir('/input')\n"), "--", programPath)
+		return programPath + ".trace"
+	}
+	requireOneFinding(t, "--target", targetPath, recordProgram(3))
+	expectFalsePass(t, "a library can replace one large keep of a Go program", "--target", targetPath, recordProgram(9))
+}
+
+// The first workloads of a suite have no fsync, so --fail-fast stops at such a finding.
+func TestBugOfOneCrashIsNotShownAsASecondCrash(t *testing.T) {
+	path := writeWorkload(t, "def run(io, rank):\n    io.write(io.create('/file'), 0, 'data')\n")
+	targetPath := buildEditedTarget(t, newEdit(storageFile, "syncChunk", "!state.isDirty", "true"))
+	var violation error
+	if found := runCheck(t, exitFailed, "--target", targetPath, path)[0].Findings[0]; strings.HasPrefix(found.Title, "second crash") {
+		violation = fmt.Errorf("the title is %q", found.Title)
+	}
+	testutil.ExpectKnownBug(t, "a bug that a scenario reaches before a workload shows as one of a second crash", violation)
 }

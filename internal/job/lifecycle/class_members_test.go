@@ -82,7 +82,7 @@ func TestSkippedSyncBeforeAnotherSyncHasAClass(t *testing.T) {
 func TestScannedEndsHaveTheFirstAndLastCallThatLeadToAClass(t *testing.T) {
 	graph, program := recordScript(t, scriptPrelude+fmt.Sprintf(redoSource, 5, 6, `rank == 2 and step in ("2", "5")`))
 	s := &search{Runner: NewRunner(graph, program), table: guard.NewTable(graph)}
-	selector := newMemberSelector(s.table, s.newClassSearch(&program.Scenarios[len(program.Scenarios)-1], 0).findClasses())
+	selector := newMemberSelector(s.table, s.newClassSearch(&program.Scenarios[len(program.Scenarios)-1], 0).findClasses(false))
 	for index, class := range selector.classes {
 		for _, family := range selector.families {
 			hasNoMember := func(end persistence.Node) bool {

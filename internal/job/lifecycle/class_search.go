@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -92,7 +93,7 @@ func (s *search) searchClasses(scenario *task.Scenario) {
 	if s.program.SelectRanks != nil && allSubsets == nil && !s.result.Progress.HasDependentRanks {
 		c.ranks, c.hasRankState = newRankIndex(s.graph), map[rankState]bool{}
 	}
-	selector := newMemberSelector(s.table, c.findClasses())
+	selector := newMemberSelector(s.table, c.findClasses(allSubsets != nil))
 	members := c.listMembers(selector, allSubsets)
 	for _, class := range slices.Compact(selector.undecidedClasses) {
 		c.addLimit(task.LimitError{Reason: solverBudgetReason, Source: c.scenario.Name}, class)
@@ -176,11 +177,7 @@ func (c *classSearch) listClassifications() (results []explore.Result) {
 	if results != nil {
 		return results
 	}
-	groups := [][]int{nil}
-	if c.ranks != nil {
-		groups = ownership.GroupRanks(c.ranks.sizes, rankGroupSize)
-	}
-	for _, ranks := range groups {
+	for _, ranks := range c.listRankGroups() {
 		scenario := c.selectRanks(c.scenario, ranks)
 		result, err := c.runClassifier(c.table, scenario, c.runBudget)
 		results, c.err, c.result.RunCount = append(results, result), errors.Join(c.err, err), c.result.RunCount+result.RunCount
@@ -195,6 +192,37 @@ func (c *classSearch) listClassifications() (results []explore.Result) {
 	return results
 }
 
+func (c *classSearch) listRankGroups() [][]int {
+	if c.ranks == nil {
+		return [][]int{nil}
+	}
+	return ownership.GroupRanks(c.ranks.sizes, rankGroupSize)
+}
+
+// addInterruptedClasses adds a class for each failure that follows a kill after the change with changeKey, among all first crashes.
+// Where that exceeds a limit, only the other classes give members.
+func (c *classSearch) addInterruptedClasses(alternatives map[string][]guard.Guard, changeKey string) {
+	options := explore.Options{RunBudget: c.runBudget, SkipsLossSearch: true, EndsPhaseAtLimit: true}
+	for _, ranks := range c.listRankGroups() {
+		build := c.selectRanks(c.scenario, ranks).BuildInterruptedOracle
+		if build == nil {
+			return
+		}
+		program := task.Program{Recovery: c.program.Recovery, Oracle: build(changeKey)}
+		if program.Oracle == nil {
+			return
+		}
+		explored, err := explore.FindClasses(c.table, program, options)
+		c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
+		for _, leaf := range explored.Leaves {
+			if leaf.Failure != nil {
+				key := changeKey + "\x00" + explore.RemoveDigits(leaf.Failure.Message)
+				alternatives[key] = append(alternatives[key], leaf.Guard)
+			}
+		}
+	}
+}
+
 // hasIndependentOracle runs the check of a group on all first crashes. The classifier runs only its restart.
 func (c *classSearch) hasIndependentOracle(scenario *scenarioView) bool {
 	explored, err := c.exploreOracle(scenario, c.runBudget)
@@ -207,7 +235,7 @@ func exportClassification(table *guard.Table, leaves []explore.Leaf, explored ex
 }
 
 // findClasses returns the classes of the scenario without the first crashes that do not pass. Some may be empty.
-func (c *classSearch) findClasses() (classes []changeClass) {
+func (c *classSearch) findClasses(isExhaustive bool) (classes []changeClass) {
 	solver, alternatives := c.table.NewSolver(), map[string][]guard.Guard{}
 	var leaves []explore.Leaf
 	for _, result := range c.listClassifications() {
@@ -225,6 +253,11 @@ func (c *classSearch) findClasses() (classes []changeClass) {
 			}
 		case leaf.Failure.Damage == changePhase:
 			alternatives[leaf.Failure.File] = append(alternatives[leaf.Failure.File], leaf.Guard)
+		}
+	}
+	if !isExhaustive && !c.isFurtherExecution() {
+		for _, key := range slices.Sorted(maps.Keys(alternatives)) {
+			c.addInterruptedClasses(alternatives, key)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(alternatives)) {
@@ -332,6 +365,22 @@ func (c *classSearch) searchMember(member classMember) {
 			return
 		}
 	}
+	if c.searchPlacement(member, scenario, second, result); second == nil {
+		return
+	}
+	startCost, limitCount := c.cost, len(c.limits)+len(c.result.ClassLimits)
+	for _, placed := range second.listPlacements() {
+		if c.err != nil || c.result.HasDependentRanks || len(c.limits)+len(c.result.ClassLimits) > limitCount {
+			break
+		}
+		second, result = c.recordRestart(member.crash, c.builder.Build(member.crash).GetDisks(), placed)
+		c.searchPlacement(member, placed, second, result)
+	}
+	c.budget += c.cost - startCost // The budget is that of one placement per member.
+}
+
+// searchPlacement calls evaluateRestart, and adds its cost.
+func (c *classSearch) searchPlacement(member classMember, scenario *scenarioView, second *secondTrace, result protocol.ReplayResult) {
 	if c.cost += 2 * c.evaluateRestart(member, scenario, second, result); second == nil || second.graph == nil {
 		return
 	}

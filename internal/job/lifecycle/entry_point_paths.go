@@ -12,11 +12,15 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// entryPointCrashLimit bounds the representatives of the reads of Recover. Their results multiply, also in a correct one.
-const entryPointCrashLimit = 512
+// entryPointRunCost is the part of the run budget that one combination of the reads of Recover takes. It needs a whole image.
+const entryPointRunCost = 64
+
+// entryPointReason is the task.LimitError.Reason of the other combinations.
+const entryPointReason = "the reads of Recover outside its phases have too many results; move them into a phase (run budget)"
 
 // serverCall is a call on the disk of one server.
 type serverCall struct {
@@ -29,6 +33,9 @@ type entryPointSearch struct {
 	*search
 	solver  *guard.Solver
 	crashes []persistence.Set
+	// crashLimit bounds the length of crashes.
+	crashLimit   int
+	exceedsLimit bool
 	// results holds the guard of each result of a read, before the phases and after them.
 	results map[string][]guard.Guard
 }
@@ -38,6 +45,7 @@ type entryPointSearch struct {
 func (s *search) iterateEntryPointCrashes(yield func(persistence.Set) bool) {
 	e := &entryPointSearch{search: s, solver: s.table.NewSolver(), results: map[string][]guard.Guard{}}
 	e.crashes = buildFinalCrashes(s.graph)[:1]
+	e.crashLimit = int(max(s.runBudget, explore.DefaultRunBudget) / entryPointRunCost)
 	var classes []guard.Guard
 	for index := 0; index < len(e.crashes) && yield(e.crashes[index]); index++ {
 		crash := e.crashes[index]
@@ -63,17 +71,17 @@ func (s *search) iterateEntryPointCrashes(yield func(persistence.Set) bool) {
 	}
 }
 
-// addCrash adds a crash in class, unless an earlier one is.
+// addCrash adds a crash in class, unless an earlier one is. Past crashLimit, no state of the execution passes.
 func (e *entryPointSearch) addCrash(class guard.Guard) {
-	if len(e.crashes) == entryPointCrashLimit {
-		e.addCoverage("Recover ran only on representatives of what it reads outside its phases", 0, "")
+	if e.exceedsLimit || slices.ContainsFunc(e.crashes, func(crash persistence.Set) bool { return e.table.Evaluate(class, crash) }) {
 		return
 	}
-	if slices.ContainsFunc(e.crashes, func(crash persistence.Set) bool { return e.table.Evaluate(class, crash) }) {
-		return
-	}
-	if crash := e.solvePath(e.solver, class); crash != nil {
+	if crash := e.solvePath(e.solver, class); crash != nil && len(e.crashes) < e.crashLimit {
 		e.crashes = append(e.crashes, crash)
+	} else if crash != nil {
+		site := record.GetFunctionSite(e.program.Recover)
+		e.addLimit(task.LimitError{Reason: entryPointReason, Source: fmt.Sprint(site.File, ":", site.Line)}, guard.True)
+		e.exceedsLimit = true
 	}
 }
 
@@ -119,7 +127,7 @@ func (s *search) countCalls(crash persistence.Set, recoverDisks func([]disk.Disk
 // exploreReads finds the results of the new ones among reads, and adds a crash for each.
 func (e *entryPointSearch) exploreReads(reads map[string]serverCall) {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(reads)), func(key string) bool { return e.results[key] != nil })
-	if len(keys) == 0 || len(e.crashes) == entryPointCrashLimit {
+	if len(keys) == 0 || e.exceedsLimit {
 		return
 	}
 	buildPhase := func(name string) []task.Phase {
@@ -130,7 +138,7 @@ func (e *entryPointSearch) exploreReads(reads map[string]serverCall) {
 	}
 	phases := slices.Concat(buildPhase("reads-before"), e.buildPathPhases(), buildPhase("reads-after"))
 	// A read that exceeds the budget has more results than there are representatives. findPathCrashes has the limits of the phases.
-	for _, leaf := range e.explorePaths(phases, explore.Options{RunBudget: 2 * entryPointCrashLimit, SkipsLossSearch: true}) {
+	for _, leaf := range e.explorePaths(phases, explore.Options{RunBudget: 2 * int64(e.crashLimit), SkipsLossSearch: true}) {
 		if leaf.Failure == nil {
 			continue
 		}

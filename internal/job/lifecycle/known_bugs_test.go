@@ -24,7 +24,20 @@ func rejectPass(result protocol.LifecycleResult) error {
 func TestRestartThatCopiesSeveralOfManyLossesDoesNotPass(t *testing.T) {
 	graph, program := recordScript(t, readScript(t, "copied_flags"))
 	program.Scenarios = program.Scenarios[len(program.Scenarios)-1:]
-	testutil.ExpectKnownBug(t, "above 1,000 crashes, second crashes of restart follow representatives only", rejectPass(runSearch(t, graph, program)))
+	if result := runSearch(t, graph, program); len(result.Findings) == 0 {
+		t.Errorf("got no finding and the limits %v, expected a finding", result.Limits)
+	}
+}
+
+// The failure needs the copy to survive without the write of /busy before it.
+func TestPowerLossAfterCopyOfSeveralLossesDoesNotPass(t *testing.T) {
+	graph, program := recordScript(t, strings.NewReplacer(
+		"def setup(io):", "def setup(io):\n    io.write(io.create('/busy'), 0, '0')",
+		"FATAL):", "FATAL) and io.holds('/busy', 0, '0'):",
+		`flags = b""`, `flags = b""; io.write(io.open("/busy"), 0, "1")`,
+	).Replace(readScript(t, "copied_flags")))
+	program.Scenarios = program.Scenarios[len(program.Scenarios)-1:]
+	testutil.ExpectKnownBug(t, "above 1,000 crashes, power losses in restart follow representatives only", rejectPass(runSearch(t, graph, program)))
 }
 
 func TestScenarioThatDependsOnFileContentDoesNotPass(t *testing.T) {
@@ -50,5 +63,7 @@ func TestRecoverThatDependsOnSeveralOfManyReadsDoesNotPass(t *testing.T) {
 		}
 		return stripefs.Recover(disks)
 	}
-	testutil.ExpectKnownBug(t, "Recover runs on only 512 combinations of its own reads", rejectPass(runSearch(t, graph, program)))
+	if err := rejectPass(runSearch(t, graph, program)); err != nil {
+		t.Error(err)
+	}
 }

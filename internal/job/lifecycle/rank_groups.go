@@ -26,6 +26,8 @@ type scenarioView struct {
 	ranks         []int
 	oracle        []task.Phase
 	isIndependent func() bool
+	// placementIndex is 0 for Scenario.Run, and otherwise 1 more than the index in the result of Scenario.ListPlacements.
+	placementIndex int
 }
 
 // selectRanks returns scenario for ranks, or for all ranks if that is nil.
@@ -34,7 +36,7 @@ func (r *Runner) selectRanks(scenario *task.Scenario, ranks []int) *scenarioView
 		return &scenarioView{Scenario: scenario, oracle: listApplicationPhases(r.program.Oracle), isIndependent: func() bool { return true }}
 	}
 	group := r.program.SelectRanks(ranks)
-	return &scenarioView{&group.Scenario, ranks, group.Oracle, group.IsIndependent}
+	return &scenarioView{Scenario: &group.Scenario, ranks: ranks, oracle: group.Oracle, isIndependent: group.IsIndependent}
 }
 
 // rankIndex divides the nodes that a restart or a check can observe among the ranks.

@@ -61,9 +61,10 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 		return result, fmt.Errorf("the target has no restart scenario %q for this trace", request.Restart.Scenario)
 	}
 	var second *secondTrace
+	scenario := r.findPlacement(request, r.selectRanks(&r.program.Scenarios[index], request.Restart.Ranks))
 	clear(r.passedEntryPoints)
 	err = useDisks(r.builder.Build(request.Set), request.Directory, func(disks []disk.Disk) {
-		second, result = r.recordRestart(request.Set, disks, r.selectRanks(&r.program.Scenarios[index], request.Restart.Ranks))
+		second, result = r.recordRestart(request.Set, disks, scenario)
 	})
 	if err != nil || second == nil || second.scenario.BuildOracle == nil {
 		return result, err

@@ -102,8 +102,9 @@ func (r *Runner) recordScenario(
 	crash persistence.Set, disks []disk.Disk, recovery []record.DiskCall, scenario *scenarioView,
 ) (*secondTrace, protocol.ReplayResult) {
 	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
+	run := r.selectRun(crash, scenario)
 	result := runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
-		second.recorded, err = scenario.Run(r.newRestart(crash, disks, recovery))
+		second.recorded, err = run(r.newRestart(crash, disks, recovery))
 		return err
 	})
 	if !hasPassed(result) {

@@ -24,6 +24,8 @@ type RestartOptions struct {
 	ListsChanges bool
 	// ListsArguments adds a key for each distinct offset and data of the writes of one call site; see recordArguments.
 	ListsArguments bool
+	// InterruptedStack, unless empty, ends restart after its first write with this call stack, and runs it again.
+	InterruptedStack string
 }
 
 // restartState is what an evaluator of restart has besides the Overlay.
@@ -39,6 +41,8 @@ type restartState struct {
 	argumentHashes map[string][]uint64
 	// attemptFrame is that of the innermost running io.attempt, or nil.
 	attemptFrame *frame
+	// interruptionTarget follows the running restart if InterruptedStack ends it, and is otherwise nil.
+	interruptionTarget *junction
 }
 
 // restartModule is the argument io of restart. It shares the methods that read with ioModule.
@@ -97,17 +101,25 @@ func (p *Program) EvaluateRestart(
 		for index := range indexes {
 			indexes[index] = starlark.MakeInt(index)
 		}
-		return e.iterateValue(indexes, func(item value, _ *junction) value {
+		restartRank := func(item value, _ *junction) value {
 			index, _ := asInteger(item)
+			callRestart := func() value {
+				return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
+			}
 			if call.Filter != nil {
 				if !call.Filter.BeginRestart(int(index)) {
 					return starlark.None
 				}
 				// The call does not depend on the others, and may take an equal share of their steps.
 				e.restart.calls, e.stepCount = nil, stepLimit-stepLimit/len(argumentLists)
+				e.runUntilInterruption(callRestart)
 			}
-			return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
-		})
+			return callRestart()
+		}
+		if call.Filter == nil {
+			e.runUntilInterruption(func() value { return e.iterateValue(indexes, restartRank) })
+		}
+		return e.iterateValue(indexes, restartRank)
 	})
 	for _, path := range e.result.Abandoned {
 		e.call.Overlay.IsBypassed = e.Or(e.call.Overlay.IsBypassed, e.And(path...))

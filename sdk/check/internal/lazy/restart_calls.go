@@ -75,8 +75,11 @@ func (e *evaluator) recordArguments(offset int64, data value) {
 	if !r.ListsChanges || !r.ListsArguments {
 		return
 	}
-	content, _, _ := asString(data)
+	content, _, isStock := asString(data)
 	stack, hash := e.describeCallStack(), xxh3.HashStringSeed(content, uint64(offset))
+	if !isStock || len(r.argumentHashes[stack]) == argumentKeyLimit {
+		e.spawnTask(CopyKeyPrefix+stack, always)
+	}
 	if known := r.argumentHashes[stack]; !slices.Contains(known, hash) {
 		if len(known) == argumentKeyLimit {
 			return
@@ -84,4 +87,33 @@ func (e *evaluator) recordArguments(offset int64, data value) {
 		r.argumentHashes[stack] = append(known, hash)
 	}
 	e.spawnTask(fmt.Sprint("arguments\x00", stack, " ", hash), always)
+}
+
+// CopyKeyPrefix precedes the call stack in the key of a write whose data recordArguments does not tell apart.
+const CopyKeyPrefix = "copy\x00"
+
+// runUntilInterruption calls restart if there is an InterruptedStack. interruptRestart returns from it.
+func (e *evaluator) runUntilInterruption(restart func() value) {
+	if e.restart.InterruptedStack == "" {
+		return
+	}
+	caller, position := e.frame, e.position
+	e.restart.interruptionTarget = new(junction)
+	result := e.joinFlows(e.restart.interruptionTarget, func() value {
+		requireFlow(restart())
+		return starlark.None
+	})
+	e.frame, e.position, e.restart.interruptionTarget = caller, position, nil
+	requireFlow(result)
+}
+
+// interruptRestart follows a write. It does not return if the write ends the restart.
+func (e *evaluator) interruptRestart() {
+	if r := e.restart; r.interruptionTarget != nil && e.describeCallStack() == r.InterruptedStack {
+		for e.frame.caller != nil {
+			e.frame = e.frame.caller
+		}
+		e.jumpTo(r.interruptionTarget, starlark.None)
+		panic(endOfFlow{})
+	}
 }
