@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -35,12 +36,23 @@ func TestScheduleThatCannotBeRecordedDoesNotPass(t *testing.T) {
 	w.requireText(w.runCommand(3, "check", "missed_signal.star").stdout, "could not be recorded")
 }
 
+func TestUnrecordedScheduleLeavesNoLabelUnmarked(t *testing.T) {
+	w := newWorkspace(t)
+	content, err := os.ReadFile(filepath.Join("testdata", "schedules", "missed_signal.star"))
+	w.requireSuccess(err)
+	w.writeFile("input.star", strings.Replace(string(content), "    if rank", "    io.mark('started')\n    if rank", 1)+
+		"def check(io):\n    io.reached('started')\n")
+	if coverage := w.parseReports(w.runCommand(3, "check", "input.star", "--json").stdout, 1)[0].Coverage; coverage.HasKind("unmarked_labels") {
+		t.Errorf("the coverage is %+v, expected no unmarked label", coverage)
+	}
+}
+
 func TestCoverageNamesOmittedSchedulesAndPlacements(t *testing.T) {
 	w := newWorkspace(t)
 	w.copyScheduleCase("placement.star")
 	coverage := w.parseReports(w.runCommand(1, "check", "placement.star", "--json", "--executions", "1").stdout, 1)[0].Coverage
-	if !coverage.HasKind("untried_schedules") || !coverage.HasKind("untried_placements") {
-		t.Errorf("the coverage is %+v, expected untried schedules and placements", coverage)
+	if !coverage.HasKind("untried_schedules") || coverage.HasKind("untried_placements") {
+		t.Errorf("the coverage is %+v, expected untried schedules and no untried placement", coverage)
 	}
 }
 

@@ -47,6 +47,8 @@ type Check struct {
 	blobs         *blobStore
 	program       *lazy.Program
 	hasRestart    bool
+	// isSetupOnly is whether the trace is the further execution without calls that stands for unrecorded schedules.
+	isSetupOnly bool
 	// loop is nil, or replaces the function check.
 	loop *loopTasks
 	// sliced is nil, or can replace it.
@@ -85,6 +87,7 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),
 	}
 	c.usage.isTested, c.usage.findExcuse = map[string]bool{}, c.newSpellingTest(recorded.Trace)
+	c.isSetupOnly = recorded.Execution.Index > 0 && len(recorded.Events) == 0
 	c.getOwners = sync.OnceValue(func() *ownership.Table { return ownership.NewTable(recorded.Trace) })
 	c.AddComputedSums(recorded.Checksums)
 	return c

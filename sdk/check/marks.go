@@ -40,7 +40,7 @@ func indexMarks(recorded *trace.Trace) map[string]mark {
 func (c *Check) findMark(context task.Context, label, source string) mark {
 	found, isMarked := c.marks[label]
 	c.usage.recordLabel(label, source, isMarked)
-	if !isMarked {
+	if !isMarked && !c.isSetupOnly {
 		context.AddCoverage(task.Coverage{
 			Kind: "unmarked_labels", Text: "labels that check asked for and that were never marked", Item: label,
 		})

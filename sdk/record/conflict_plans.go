@@ -118,7 +118,7 @@ func (s *executionSet) addRepeatedRaces(ctx context.Context, base plannedExecuti
 			return err
 		}
 		count := len(recorded.Execution.Races) - len(base.recorded.Execution.Races)
-		if count > 0 && count < len(races) || hashCallsWithoutMkdirRanks(recorded) != hashCallsWithoutMkdirRanks(base.recorded) {
+		if count > 0 && count < len(races) || hashCallsWithoutMkdirRanks(recorded, false) != hashCallsWithoutMkdirRanks(base.recorded, false) {
 			plans = base.profile.packConflictRaces(races, nil)
 		}
 		for index, planned := range plans {
@@ -149,7 +149,7 @@ func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race
 		if recorded == nil {
 			return err
 		}
-		if outcome := (raceOutcome{hashCalls(recorded, true), recordedProfile.hashChangeOrder()}); !isJudged[outcome] {
+		if outcome := recordedProfile.hashOutcome(recorded, true); !isJudged[outcome] {
 			if isJudged[outcome], err = true, s.addRaceExecutions(ctx, planned, false); err != nil {
 				return err
 			}
@@ -177,7 +177,7 @@ func hashCalls(t *Trace, ignoresNumbers bool) xxh3.Uint128 {
 }
 
 // hashCallsWithoutMkdirRanks is hashCalls, whichever rank has made each directory: a trace lacks the failed attempts of the others.
-func hashCallsWithoutMkdirRanks(t *Trace) xxh3.Uint128 {
+func hashCallsWithoutMkdirRanks(t *Trace, ignoresNumbers bool) xxh3.Uint128 {
 	var calls, mkdirs []Call
 	for _, call := range t.Calls {
 		if call.Name == "mkdir" {
@@ -187,13 +187,18 @@ func hashCallsWithoutMkdirRanks(t *Trace) xxh3.Uint128 {
 		}
 	}
 	slices.SortFunc(mkdirs, func(a, b Call) int { return cmp.Compare(a.Path, b.Path) })
-	return hashCalls(&Trace{Processes: t.Processes, Calls: append(calls, mkdirs...)}, false)
+	return hashCalls(&Trace{Processes: t.Processes, Calls: append(calls, mkdirs...)}, ignoresNumbers)
 }
 
 // raceOutcome is what the relaxed graph of an execution depends on: its calls, and the order of the changes that do not commute.
 type raceOutcome struct {
 	callHash  xxh3.Uint128
 	orderHash uint64
+}
+
+// hashOutcome returns the outcome of the execution of p, whichever rank has made each directory. ignoresNumbers is that of hashCalls.
+func (p *profile) hashOutcome(recorded *Trace, ignoresNumbers bool) raceOutcome {
+	return raceOutcome{hashCallsWithoutMkdirRanks(recorded, ignoresNumbers), p.hashChangeOrder()}
 }
 
 // addOutcome reports whether the outcome of recorded is new, and no error of a rank.
@@ -208,15 +213,19 @@ func (s *executionSet) addOutcome(recorded *Trace, recordedProfile *profile) boo
 
 // hasNewFailure is that of the selector, and counts the executions without one.
 func (s *executionSet) hasNewFailure(recorded *Trace) bool {
-	hasFailure := s.selector.HasNewFailure(recorded)
+	return s.countJudgedExecution(s.selector.HasNewFailure(recorded))
+}
+
+// countJudgedExecution returns hasFailure.
+func (s *executionSet) countJudgedExecution(hasFailure bool) bool {
 	if !hasFailure {
 		s.judgedCount++
 	}
 	return hasFailure
 }
 
-// addRaceExecutions records planned. A race can make a rank change other directories than in the first execution, so one in which
-// a rank continues is repeated with those placed apart. With needsGraph, a new outcome of the race gets a relaxed graph.
+// addRaceExecutions records planned. A race can make a rank change other directories than in the first execution, so one with
+// another outcome is repeated with those placed apart. With needsGraph, a new outcome of the race gets a relaxed graph.
 func (s *executionSet) addRaceExecutions(ctx context.Context, planned plan, needsGraph bool) error {
 	recorded, recordedProfile, err := s.addProfiledExecution(ctx, planned, func(recorded *Trace) bool {
 		return s.isNotRedundant(recorded) && (len(s.executions) < retainedExecutionCount || s.hasNewFailure(recorded))
@@ -227,6 +236,9 @@ func (s *executionSet) addRaceExecutions(ctx context.Context, planned plan, need
 	}
 	if recorded == nil || planned.directoryServers != nil || !slices.ContainsFunc(planned.races, func(r race) bool { return r.isExtended }) {
 		return err
+	}
+	if recordedProfile.hashOutcome(recorded, false) == s.profile.hashOutcome(s.executions[0], false) {
+		return nil
 	}
 	for _, planned.directoryServers = range s.job.Placement.listAssignments(recorded) {
 		if err := s.addExecution(ctx, planned, s.hasNewFailure); err != nil {

@@ -151,11 +151,10 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 			}
 		}
 	}
-	conflictIndexes := map[conflictClass]int{}
+	conflictIndexes, ensured := map[conflictClass]int{}, map[rankResource]bool{}
 	for _, user := range p.segments {
 		_, used := p.listResources(user, fileIDs)
-		for _, key := range used {
-			key.phase = user.phase
+		for _, key := range p.selectRacingResources(user, used, changers, ensured) {
 			for _, changer := range changers[key] {
 				if changer.rank == user.rank || key.kind == pageResource && !haveCommonRange(p.getCall(changer), p.getCall(user)) {
 					continue
@@ -173,7 +172,30 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 	return conflicts
 }
 
-// hashChangeOrder returns a hash of the version of each resource that each changing call has used.
+type rankResource struct {
+	resource
+	rank int
+}
+
+// selectRacingResources returns the elements of used whose changers can affect user, with its phase. After a rank has attempted a mkdir,
+// those of the same entry by other ranks cannot. isEnsured collects such entries, if nothing else changes them or their ancestors.
+func (p *profile) selectRacingResources(
+	user *segment, used []resource, changers map[resource][]*segment, isEnsured map[rankResource]bool,
+) (racing []resource) {
+	for _, key := range used {
+		if key.phase = user.phase; len(changers[key]) > 0 && !isEnsured[rankResource{key, user.rank}] {
+			racing = append(racing, key)
+		}
+	}
+	isOtherCall := func(current *segment) bool { return p.getCall(current).Name != "mkdir" }
+	if !isOtherCall(user) && len(racing) == 1 && !slices.ContainsFunc(changers[racing[0]], isOtherCall) {
+		isEnsured[rankResource{racing[0], user.rank}] = true
+	}
+	return racing
+}
+
+// hashChangeOrder returns a hash of the version of each resource that each changing call has used. A mkdir starts no version:
+// it replaces nothing, so the calls that succeed show its position.
 func (p *profile) hashChangeOrder() (hash uint64) {
 	changingRanks := map[resource][]int{}
 	for _, current := range slices.SortedFunc(slices.Values(p.segments), func(a, b *segment) int {
@@ -189,7 +211,9 @@ func (p *profile) hashChangeOrder() (hash uint64) {
 			}
 		}
 		for _, key := range changed {
-			changingRanks[key] = append(changingRanks[key], current.rank)
+			if p.getCall(current).Name != "mkdir" {
+				changingRanks[key] = append(changingRanks[key], current.rank)
+			}
 		}
 	}
 	return hash

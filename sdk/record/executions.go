@@ -45,7 +45,7 @@ func MayRepeat(rank Rank) bool {
 // RecordExecutions is Record, followed by further executions of job that the first one shows to differ in the order
 // of conflicting calls, in the placement of directories or in the timing of background work. startServers
 // returns new servers for each of them. limit bounds the number of executions, apart from those
-// that the selector or a conflict requires; 0 selects the default.
+// that the selector or a conflict requires. 0 selects the default, which is all plans for a job without a selector.
 func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	ctx context.Context, endpoints []Endpoint, startServers func() ([]Endpoint, error), job Job, limit int,
 ) ([]*Trace, error) {
@@ -112,7 +112,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	limit := cmp.Or(requestedCount, defaultLimit)
 	// A plan may fail, or repeat an execution.
 	attemptLimit, assignments := 2*limit, s.job.Placement.listAssignments(first)
-	plans, classCount := s.profile.listPlans(assignments, attemptLimit)
+	plans, classCount := s.profile.listPlans(assignments)
 	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
 		plans = append(plans, s.profile.newRandomPlan(index, assignments))
 	}
@@ -132,15 +132,17 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	first.Execution.UntriedRaceCount = classCount
 	s.addRoles(first)
-	addPlans := func(limit int) error {
-		for ; len(plans) > 0 && len(s.executions)+s.omittedCount < limit; plans = plans[1:] {
-			assignments = slices.DeleteFunc(assignments, func(other assignment) bool { return maps.Equal(other, plans[0].directoryServers) })
-			if err := s.addExecution(ctx, plans[0], s.isNotRedundant); err != nil {
-				return err
-			}
-			first.Execution.UntriedRaceCount -= len(plans[0].races)
+	addNextPlan := func(isNeeded func(*Trace) bool) error {
+		next := plans[0]
+		assignments = slices.DeleteFunc(assignments, func(other assignment) bool { return maps.Equal(other, next.directoryServers) })
+		plans, first.Execution.UntriedRaceCount = plans[1:], first.Execution.UntriedRaceCount-len(next.races)
+		return s.addExecution(ctx, next, isNeeded)
+	}
+	addPlans := func(limit int) (err error) {
+		for err == nil && len(plans) > 0 && len(s.executions)+s.omittedCount < limit {
+			err = addNextPlan(s.isNotRedundant)
 		}
-		return nil
+		return err
 	}
 	if err := addPlans(min(limit, defaultLimit)); err != nil {
 		return err
@@ -162,6 +164,18 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 		}
 	}
 	err := addPlans(limit) // A higher limit only adds to the executions of the default.
+	// The remaining plans, apart from the random ones, can show bugs of the storage system. Its kinds of requests bound their number.
+	triesAllPlans := !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0)
+	for err == nil && triesAllPlans && len(plans) > 0 && plans[0].stallSeed == 0 {
+		switch {
+		case s.selector == nil:
+			err = addNextPlan(s.isNotRedundant)
+		case len(plans[0].races) > 0: // Those that matter to the application are conflicts.
+			err = addNextPlan(func(recorded *Trace) bool { return s.countJudgedExecution(s.selector.HasNewStorageFailure(recorded)) })
+		default:
+			err = addNextPlan(s.hasNewFailure)
+		}
+	}
 	if err == nil {
 		err = s.addBranchExecutions(ctx)
 	}

@@ -43,13 +43,13 @@ func getTimerPolicy(index int) timerPolicy {
 	return [...]timerPolicy{earlyTimers, lateTimers, randomTimers, reversedTimers}[index%int(reversedTimers)]
 }
 
-// listPlans returns up to count plans, the most promising first, and the number of race classes in all.
-func (p *profile) listPlans(assignments []assignment, count int) (plans []plan, classCount int) {
+// listPlans returns plans for all race classes and assignments, the most promising first, and the number of those classes.
+func (p *profile) listPlans(assignments []assignment) (plans []plan, classCount int) {
 	var racePlans []plan
 	if p.hasSharedServer() {
 		plans = []plan{{rankOrder: 1}, {rankOrder: -1}}
 		classes := p.listRaces()
-		for classCount = len(classes); len(classes) > 0 && len(racePlans) < count; {
+		for classCount = len(classes); len(classes) > 0; {
 			var races []race
 			races, classes = packRaces(classes)
 			for index := range races {
@@ -80,7 +80,7 @@ func (p *profile) listPlans(assignments []assignment, count int) (plans []plan, 
 			plans[index].timers = getTimerPolicy(index)
 		}
 	}
-	return plans[:min(len(plans), count)], classCount
+	return plans, classCount
 }
 
 // newRandomPlan returns the plan with the given index, from 0, that follows the chosen ones.

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"hash/maphash"
+	"runtime"
 	"slices"
 
 	"lakemoor.example/crashcut/sdk/trace"
@@ -28,6 +30,8 @@ type segment struct {
 	call int32
 	// exchangeSizes has the number of requests of each exchange.
 	exchangeSizes []int
+	// exchangeKinds has the result of hashExchangeKind for each exchange.
+	exchangeKinds []uint64
 	// retryIndex is the first exchange after the last wait for a lock.
 	retryIndex int
 	servers    []int
@@ -77,6 +81,7 @@ func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segmen
 		rank.segment, p.segments = current, append(p.segments, current)
 	}
 	current.exchangeSizes = append(current.exchangeSizes, len(requests))
+	current.exchangeKinds = append(current.exchangeKinds, hashExchangeKind(requests[0].Message))
 	for _, request := range requests {
 		if !slices.Contains(current.servers, request.Server) {
 			current.servers = append(current.servers, request.Server)
@@ -84,6 +89,19 @@ func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segmen
 	}
 	return current
 }
+
+// hashExchangeKind returns a hash of the caller's innermost frames and of the operation of request. It is valid only in this process.
+func hashExchangeKind(request []byte) uint64 {
+	var kind struct {
+		addresses [12]uintptr
+		operation [1]byte
+	}
+	runtime.Callers(2, kind.addresses[:])
+	copy(kind.operation[:], request)
+	return maphash.Comparable(exchangeKindSeed, kind)
+}
+
+var exchangeKindSeed = maphash.MakeSeed()
 
 // hasSharedServer reports whether two ranks use one server in a phase with a disk call. Otherwise every
 // schedule of the ranks gives the disk calls the same happens-before order.

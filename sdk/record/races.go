@@ -42,7 +42,7 @@ const (
 type raceClass struct {
 	outerName, innerName string
 	relation             relation
-	// remainingCount counts exchanges from the end, because the depth of a path changes only the first ones.
+	// remainingCount counts distinct exchanges from the end, because the depth of a path changes only the first ones.
 	remainingCount int
 	isSplit        bool
 }
@@ -141,6 +141,19 @@ func (p *profile) visitConflicts(index segmentIndex, outer *segment, visit func(
 	visitKey(objectKey{phase: outer.phase}, untracedRead)
 }
 
+// listDistinctExchanges returns the indexes of kinds, without those whose kind and preceding kind recur together later.
+// The iterations of a loop in the client, as over the files that it deletes, are one class of races.
+func listDistinctExchanges(kinds []uint64) (indexes []int) {
+	isListed := map[[2]uint64]bool{}
+	for index, kind := range slices.Backward(kinds) {
+		if pair := [2]uint64{kinds[max(index-1, 0)], kind}; index == 0 || !isListed[pair] {
+			isListed[pair], indexes = true, append(indexes, index)
+		}
+	}
+	slices.Reverse(indexes)
+	return indexes
+}
+
 // listRaces returns the races of each class. Closer conflicts, later exchanges and rarer classes come first.
 func (p *profile) listRaces() (lists [][]race) {
 	index, races := p.indexSegments(), map[raceClass][]race{}
@@ -154,15 +167,16 @@ func (p *profile) listRaces() (lists [][]race) {
 		if outer.call == trace.None {
 			continue
 		}
+		distinctIndexes := listDistinctExchanges(outer.exchangeKinds[outer.retryIndex:])
 		p.visitConflicts(index, outer, func(inner *segment, related relation) {
-			sizes := outer.exchangeSizes[outer.retryIndex:]
+			sizes, exchangeIndexes := outer.exchangeSizes[outer.retryIndex:], distinctIndexes
 			if related == untracedRead {
-				sizes = []int{1}
+				sizes, exchangeIndexes = []int{1}, []int{0}
 			}
-			for exchangeIndex, size := range sizes {
-				class := raceClass{p.getCall(outer).Name, p.getCall(inner).Name, related, len(sizes) - exchangeIndex, false}
+			for position, exchangeIndex := range exchangeIndexes {
+				class := raceClass{p.getCall(outer).Name, p.getCall(inner).Name, related, len(exchangeIndexes) - position, false}
 				addRace(class, race{outer: outer, inner: inner, exchangeIndex: exchangeIndex})
-				if class.isSplit = size > 1; class.isSplit {
+				if class.isSplit = sizes[exchangeIndex] > 1; class.isSplit {
 					addRace(class, race{outer: outer, inner: inner, exchangeIndex: exchangeIndex, isSplit: true})
 				}
 			}

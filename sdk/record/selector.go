@@ -35,7 +35,9 @@ type Selector interface {
 	// HasNewFailure explores the crashes and restarts of recorded. It reports whether an assertion fails that has failed in no earlier
 	// call, or whether that is too costly to tell.
 	HasNewFailure(recorded *Trace) bool
-	// ConfirmFailures reports whether recorded has such a failure, or is too costly to tell.
+	// HasNewStorageFailure is HasNewFailure for the file system's layer alone.
+	HasNewStorageFailure(recorded *Trace) bool
+	// ConfirmFailures reports whether recorded has a failure of the relaxed graph that no retained execution has, or is too costly to tell.
 	ConfirmFailures(recorded *Trace) bool
 }
 

@@ -1,11 +1,11 @@
 package schedules
 
 import (
-	"fmt"
 	"testing"
 
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestUntriedRaceOfCommutingCallsDoesNotPass(t *testing.T) {
@@ -22,9 +22,46 @@ def run(io, rank):
     io.unlink("/%d" % rank)
 `
 	executions := recordScript(t, source, workload.Options{NewSelector: newSelector})
-	var violation error
-	if count := executions[0].Execution.UntriedRaceCount; count > 0 && len(executions[len(executions)-1].Execution.Errors) == 0 {
-		violation = fmt.Errorf("%d kinds of races are untried, and no state is unexplorable", count)
+	if count := executions[0].Execution.UntriedRaceCount; count > 0 {
+		t.Errorf("%d kinds of races are untried", count)
 	}
-	testutil.ExpectKnownBug(t, "--executions bounds the races inside the storage system", violation)
+	requireNoScheduleErrors(t, executions)
+}
+
+func requireNoScheduleErrors(t *testing.T, executions []*trace.Trace) {
+	t.Helper()
+	if messages := executions[len(executions)-1].Execution.Errors; len(messages) > 0 {
+		t.Errorf("the recording has the errors %q, expected none", messages)
+	}
+}
+
+// countingSelector counts the further recordings.
+type countingSelector struct {
+	record.Selector
+	recordingCount int
+}
+
+func (s *countingSelector) ChargeRecording(recorded *trace.Trace) {
+	s.recordingCount++
+	s.Selector.ChargeRecording(recorded)
+}
+
+func TestCallsAfterAnAttemptedMkdirNeedNoRaces(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 3
+def run(io, rank):
+    for step in range(8):
+        io.attempt(io.mkdir, "/%d" % step)
+        io.create("/%d/%d.tmp" % (step, rank))
+        io.rename("/%d/%d.tmp" % (step, rank), "/%d/%d" % (step, rank))
+`
+	selector := new(countingSelector)
+	requireNoScheduleErrors(t, recordScript(t, source, workload.Options{NewSelector: func(first *trace.Trace) record.Selector {
+		selector.Selector = newSelector(first)
+		return selector
+	}}))
+	if selector.recordingCount > 100 {
+		t.Errorf("%d recordings, expected at most 100", selector.recordingCount)
+	}
 }

@@ -22,7 +22,14 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 }
 
 // HasNewFailure implements record.Selector.
-func (s *Selector) HasNewFailure(recorded *trace.Trace) bool {
+func (s *Selector) HasNewFailure(recorded *trace.Trace) bool { return s.judgeExecution(recorded, true) }
+
+// HasNewStorageFailure implements record.Selector.
+func (s *Selector) HasNewStorageFailure(recorded *trace.Trace) bool {
+	return s.judgeExecution(recorded, false)
+}
+
+func (s *Selector) judgeExecution(recorded *trace.Trace, includesClients bool) (hasNewFailure bool) {
 	g, err := s.getGraph(recorded)
 	if err != nil {
 		return true
@@ -30,6 +37,12 @@ func (s *Selector) HasNewFailure(recorded *trace.Trace) bool {
 	program, err := s.oracle.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
 	if err != nil {
 		return true
+	}
+	if !includesClients {
+		program = task.Program{
+			Recovery: program.Recovery, Recover: program.Recover, Oracle: slices.DeleteFunc(slices.Clone(program.Oracle), isClientPhase),
+			Scenarios: slices.DeleteFunc(slices.Clone(program.Scenarios), func(scenario task.Scenario) bool { return isClientLayer(scenario.Layer) }),
+		}
 	}
 	knownCount := len(s.reportedFailures)
 	failures, isExplored := s.findFailures(guard.NewTable(g), program)

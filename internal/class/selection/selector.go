@@ -250,4 +250,6 @@ func (s *Selector) IsRedundant(recorded *trace.Trace) bool {
 	return s.isCovered && hasSameCalls(s.first, recorded)
 }
 
-func isClientPhase(phase task.Phase) bool { return phase.Layer.GetIndex() > task.Filesystem.GetIndex() }
+func isClientPhase(phase task.Phase) bool { return isClientLayer(phase.Layer) }
+
+func isClientLayer(layer task.Layer) bool { return layer.GetIndex() > task.Filesystem.GetIndex() }

@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# A correct program of 24 steps whose restart removes temporary files must pass. This takes about two minutes.
+# A correct program of 24 steps whose restart removes temporary files must pass.
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >job.star <<'END'
