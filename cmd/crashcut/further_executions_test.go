@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -70,9 +72,10 @@ func TestAcceptedFailureHidesNoScheduleOfItsLine(t *testing.T) {
 	w.writeFile("control.star", strings.Replace(source, "# The sync is missing.", `io.fsync_dir("/")`, 1))
 	w.runCommand(1, "check", "control.star", "--skip-fix-tests")
 	w.writeFile("input.star", source)
-	var violation error
-	if findings := w.parseReports(w.runCommand(1, "check", "input.star", "--skip-fix-tests", "--json").stdout, 1)[0].Findings; len(findings) < 2 {
-		violation = errors.New("accepting the only finding would give status 0")
+	w.writeFile("early_mark.star", strings.NewReplacer(`io.create("/log")`, `io.mark("logged")`, `io.mark("logged")`, `io.create("/log")`).Replace(source))
+	for _, actual := range w.parseReports(w.runCommand(1, "check", "input.star", "early_mark.star", "--skip-fix-tests", "--json").stdout, 2) {
+		if !slices.ContainsFunc(actual.Findings, func(found report.Finding) bool { return strings.Contains(found.Schedule, "some ranks run ahead") }) {
+			t.Errorf("%s has no finding in a dictated schedule, so accepting the others would give status 0", actual.Name)
+		}
 	}
-	testutil.ExpectKnownBug(t, "a line that fails dictates no further schedule", violation)
 }

@@ -3,6 +3,7 @@ package selection
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -12,13 +13,13 @@ import (
 
 // ConfirmFailures implements record.Selector.
 func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
-	count := len(s.suspects)
+	count := len(s.causes)
 	s.searchExecution(recorded, s.runSimilarCrashes)
-	if len(s.suspects) < count {
+	if len(s.causes) > count {
 		return true
 	}
 	isDecided := s.searchExecution(recorded, s.exploreCrashes)
-	return len(s.suspects) < count || !isDecided
+	return len(s.causes) > count || !isDecided
 }
 
 // HasNewFailure implements record.Selector.
@@ -45,7 +46,13 @@ func (s *Selector) judgeExecution(recorded *trace.Trace, includesClients bool) (
 		}
 	}
 	knownCount := len(s.reportedFailures)
-	failures, isExplored := s.findFailures(guard.NewTable(g), program)
+	table := guard.NewTable(g)
+	failures, classes, isExplored := s.findFailures(table, program)
+	if isExplored && len(failures) > 0 { // One assertion can have several findings.
+		for _, found := range explain.Explain(table, classes).ListFindings() {
+			failures = append(failures, &suspect{key: failureKey{source: found.ID}, isSatisfiable: true})
+		}
+	}
 	if index := slices.IndexFunc(recorded.Events, func(event trace.Event) bool { return event.IsRankError() }); index >= 0 {
 		rankError := &task.Failure{Layer: task.Application, Message: string(recorded.Events[index].Data)}
 		failures = append(failures, &suspect{key: getFailureKey(rankError), isSatisfiable: true})
@@ -108,16 +115,8 @@ func (s *Selector) searchExecution(recorded *trace.Trace, search searchFunction)
 	return isDecided
 }
 
-func (s *Selector) removeSuspect(key failureKey) {
-	if index := slices.IndexFunc(s.suspects, func(current *suspect) bool { return current.key == key }); index >= 0 {
-		s.suspects, s.dictatedGuard = slices.Delete(s.suspects, index, index+1), guard.False
-	}
-	if !slices.Contains(s.confirmedFailures, key) {
-		s.confirmedFailures = append(s.confirmedFailures, key)
-	}
-}
-
-// runSimilarCrashes is a searchFunction that runs one image per suspect, for its latest cube.
+// runSimilarCrashes is a searchFunction that runs one image per suspect, for its latest cube. An image shows no cause, so it confirms
+// only a suspect that one sync removes.
 // It finds no changes, which have other keys on an image.
 func (s *Selector) runSimilarCrashes(g *persistence.Graph, program task.Program, findsChanges bool) bool {
 	if findsChanges || !hasSameCalls(s.first, g.Trace) {
@@ -125,14 +124,19 @@ func (s *Selector) runSimilarCrashes(g *persistence.Graph, program task.Program,
 	}
 	builder := image.NewBuilder(g)
 	for _, current := range slices.Clone(s.suspects) {
-		if current.key.isChange() || !slices.Contains(s.suspects, current) {
+		if current.key.isChange() || current.remainder != nil || !slices.Contains(s.suspects, current) {
 			continue
 		}
 		pair := s.graph.FindSimilarCrash(g, s.getLatestCube(current))
 		hasExecuted := func(event int32) bool { return pair.Contains(g.GetEventNode(event)) }
 		failures, _ := task.RunProgram(program, builder.Build(pair).GetDisks(), hasExecuted)
 		for index := range failures {
-			s.removeSuspect(getFailureKey(&failures[index]))
+			key := getFailureKey(&failures[index])
+			if position := s.findSuspect(key); position >= 0 {
+				for _, site := range s.findMissingSync(s.suspects[position]) {
+					s.addCause(cause{key: key, pending: site, deadline: ownReturn})
+				}
+			}
 		}
 	}
 	return false
@@ -143,12 +147,12 @@ func (s *Selector) exploreCrashes(g *persistence.Graph, program task.Program, _ 
 	if s.hasUndecidedExecution {
 		return false
 	}
-	failures, isExplored := s.findFailures(guard.NewTable(g), program)
-	for _, failure := range failures {
-		if failure.isSatisfiable {
-			s.removeSuspect(failure.key)
-		}
-	}
+	table := guard.NewTable(g)
+	failures, _, isExplored := s.findFailures(table, program)
 	s.hasUndecidedExecution = !isExplored
+	for _, failure := range failures {
+		s.addExecutionCauses(table, failure)
+		isExplored = isExplored && !failure.isUndecided
+	}
 	return isExplored
 }

@@ -18,6 +18,8 @@ const minimumDictationCount = 3
 type suspect struct {
 	key    failureKey
 	guards []guard.Guard
+	// remainder, unless nil, is the result of excludeCauses for the relaxed graph.
+	remainder *relaxed.Domain
 	// literals is the latest result of findLiterals, or nil. triedCount counts the schedules.
 	literals   []guard.Guard
 	triedCount int
@@ -83,8 +85,8 @@ func newDomainList(g *relaxed.Graph) []func() relaxed.Domain {
 }
 
 // solveInDomain decides the conjunction of condition and the union of guards in domain.
-func (s *Selector) solveInDomain(guards []guard.Guard, condition guard.Guard, domain relaxed.Domain, model *guard.Cube) guard.Answer {
-	table, solver := s.graph.Table, s.graph.Table.NewSolver()
+func solveInDomain(table *guard.Table, guards []guard.Guard, condition guard.Guard, domain relaxed.Domain, model *guard.Cube) guard.Answer {
+	solver := table.NewSolver()
 	for _, failing := range guards {
 		rewritten := domain.Rewrite(failing)
 		if rewritten != failing && solver.Solve(rewritten, solverStepBudget, nil) == guard.Unsatisfiable {
@@ -102,7 +104,12 @@ func (s *Selector) findLiterals(current *suspect) bool {
 	table := s.graph.Table
 	for ; current.domainIndex < len(s.domains); current.domainIndex++ {
 		var model guard.Cube
-		answer := s.solveInDomain(current.guards, table.Or(s.refutedGuards...).Not(), s.domains[current.domainIndex](), &model)
+		condition, domain := table.Or(s.refutedGuards...).Not(), s.domains[current.domainIndex]()
+		if remainder, rewrite := current.remainder, domain.Rewrite; remainder != nil {
+			condition = table.And(condition, remainder.Condition)
+			domain.Rewrite = func(f guard.Guard) guard.Guard { return rewrite(remainder.Rewrite(f)) }
+		}
+		answer := solveInDomain(table, current.guards, condition, domain, &model)
 		if answer != guard.Satisfiable {
 			current.isUndecided = answer != guard.Unsatisfiable // Each domain contains the previous one.
 			continue
@@ -161,14 +168,17 @@ func (s *Selector) minimizeLiterals(literals []guard.Guard) []guard.Guard {
 
 // hasAtMostOneCause reports whether one more sync call removes every failure of the relaxed graph. No suspect may be a change.
 func (s *Selector) hasAtMostOneCause() bool {
-	if len(s.suspects) == 0 {
-		return true
+	return len(s.suspects) == 0 || s.findMissingSync(s.suspects...) != nil
+}
+
+// findMissingSync returns the sites of the calls that one more sync call would force, if that removes every failure of suspects, or else nil.
+func (s *Selector) findMissingSync(suspects ...*suspect) []relaxed.CallSite {
+	for _, synced := range s.graph.ListSyncDomains(s.getLatestCube(suspects[0]).Out) {
+		if !slices.ContainsFunc(suspects, func(current *suspect) bool {
+			return solveInDomain(s.graph.Table, current.guards, guard.True, synced, nil) != guard.Unsatisfiable
+		}) {
+			return synced.SyncedSites
+		}
 	}
-	cube := s.getLatestCube(s.suspects[0])
-	removesFailures := func(synced relaxed.Domain) bool {
-		return !slices.ContainsFunc(s.suspects, func(current *suspect) bool {
-			return s.solveInDomain(current.guards, guard.True, synced, nil) != guard.Unsatisfiable
-		})
-	}
-	return slices.ContainsFunc(s.graph.ListSyncDomains(cube.Out), removesFailures)
+	return nil
 }

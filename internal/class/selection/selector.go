@@ -70,8 +70,8 @@ type Selector struct {
 	hasUndecidedExecution bool
 	// reportedFailures are those that HasNewFailure has seen.
 	reportedFailures []failureKey
-	// confirmedFailures are the former suspects.
-	confirmedFailures []failureKey
+	// causes are those of suspects that the retained executions have.
+	causes []cause
 	// refutedGuards are the crashes of graph whose schedules have confirmed no suspect. dictatedGuard is the crashes of
 	// the latest schedule, or guard.False once that has confirmed one.
 	refutedGuards []guard.Guard
@@ -136,8 +136,8 @@ func (s *Selector) ReplaceFirstExecution(recorded *trace.Trace) {
 	x.ExplorePart(nil, 0)
 	spentWork := s.getSpentWork() + x.classes.Work
 	next := x.NewSelector()
-	for _, key := range s.confirmedFailures {
-		next.removeSuspect(key)
+	for _, known := range s.causes {
+		next.addCause(known)
 	}
 	next.isCovered, next.reportedFailures, next.spentWork = false, s.reportedFailures, next.spentWork+spentWork
 	*s = *next
@@ -198,12 +198,12 @@ func getFailureKey(failure *task.Failure) failureKey {
 	return key
 }
 
-// findFailures returns the assertions of program that some crash breaks, and whether all other crashes are known to pass.
-func (s *Selector) findFailures(table *guard.Table, program task.Program) (failures []*suspect, isExplored bool) {
+// findFailures returns the assertions of program that some crash breaks, its classes, and whether all other crashes are known to pass.
+func (s *Selector) findFailures(table *guard.Table, program task.Program) (failures []*suspect, _ explore.Result, isExplored bool) {
 	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, WorkLimit: executionWorkLimit})
 	s.spentWork += result.Work
 	failures, isExplored = groupFailures(table, result.Leaves)
-	return failures, isExplored && err == nil
+	return failures, result, isExplored && err == nil
 }
 
 // groupFailures is findFailures for the leaves of an exploration.
