@@ -13,3 +13,4 @@ Found by the independent review of the limits at 0f8e7ff.
 - **Cost:** recording 75 jobs of night seed 9501 takes 32 core-seconds instead of at most 18, with the same 303 executions (one run each, loaded machine).
   More traces count judged executions, so a job with another `--contract` records them again.
 - **Test:** `TestUntriedRaceOfCommutingCallsDoesNotPass` in `test/schedules`. `TestCoverageNamesOmittedSchedulesAndPlacements` expected an untried placement, and now expects none.
+  `TestBoundsOfTheOracle` relied on `--executions 1` to hide one bug of its target from a workload, which now has a target of its own.

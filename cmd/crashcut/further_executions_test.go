@@ -19,6 +19,7 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 		"late_suspect": "", "inner_iteration": "", "late_race_restart": "", "sync_after_write": "--model ext4-writeback",
 		"conditional_rename": "", "file_per_iteration": "",
 		"race_in_branch": "", "race_in_late_branch": "", "inner_iteration_order": "",
+		"read_in_branch": "", "branch_of_later_iteration": "", "pruned_step": "", "copied_number": "",
 		"conditional_shared_storage": "--model ext4-journal",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -46,35 +46,102 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 			plans = append(plans, placed.packConflictRaces(placed.listConflictRaces(placed.listConflicts(s.isRaced)), servers)...)
 		}
 	}
-	lateRaces, remainingRaces := s.profile.listLateRaces(conflicts, repetitionEventBudget/(len(first.Events)+1))
-	for index, planned := range append(plans, s.profile.packConflictRaces(lateRaces, nil)...) {
-		if err := s.addRaceExecutions(ctx, planned, index < len(plans)); err != nil {
+	for _, planned := range plans {
+		if err := s.addRaceExecutions(ctx, planned, true); err != nil {
 			return err
 		}
 	}
-	if err := s.addRepeatedRaces(ctx, plannedExecution{recorded: first, profile: s.profile}, conflicts); err != nil {
+	return s.addLoopRaces(ctx, plannedExecution{recorded: first, profile: s.profile}, conflicts)
+}
+
+// addBranchRaces tries the classes of conflict that only the calls of branch have.
+func (s *executionSet) addBranchRaces(ctx context.Context, branch plannedExecution) error {
+	conflicts := branch.profile.listConflicts(s.isRaced)
+	if err := s.addRaces(ctx, branch, branch.profile.listConflictRaces(conflicts), true); err != nil {
 		return err
 	}
-	for _, races := range remainingRaces {
-		if err := s.addRepetitionExecutions(ctx, races); err != nil {
+	return s.addLoopRaces(ctx, branch, conflicts)
+}
+
+// addRaces is addRaceExecutions for races between the segments of base, within the budget.
+func (s *executionSet) addRaces(ctx context.Context, base plannedExecution, races []race, needsGraph bool) error {
+	for _, added := range base.profile.packConflictRaces(races, nil) {
+		if s.reportExceededBudget(base.profile.getSite(added.races[0].inner)) {
+			return nil
+		}
+		if err := s.addRaceExecutions(ctx, base.appendRaces(added.races), needsGraph); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addBranchRaces tries the classes of conflict that only the calls of branch have.
-func (s *executionSet) addBranchRaces(ctx context.Context, branch plannedExecution) error {
-	p, conflicts := branch.profile, branch.profile.listConflicts(s.isRaced)
-	for _, added := range p.packConflictRaces(p.listConflictRaces(conflicts), nil) {
-		if s.reportExceededBudget(p.getSite(added.races[0].inner)) {
-			return nil
-		}
-		if err := s.addRaceExecutions(ctx, branch.appendRaces(added.races), true); err != nil {
+// addLoopRaces tries the later iterations of the conflicts of base.
+func (s *executionSet) addLoopRaces(ctx context.Context, base plannedExecution, conflicts []conflict) error {
+	if err := s.addRaces(ctx, base, base.profile.listConflictRaces(listLastIterations(conflicts)), true); err != nil {
+		return err
+	}
+	loopConflicts, innerLimit := s.addFollowedLoops(base.profile, conflicts), 0
+	if base.recorded == s.executions[0] {
+		loopConflicts, innerLimit = conflicts, repetitionEventBudget/(len(base.recorded.Events)+1)
+	}
+	lateRaces, remainingRaces := base.profile.listLateRaces(loopConflicts, innerLimit)
+	if err := s.addRaces(ctx, base, lateRaces, false); err != nil {
+		return err
+	}
+	if err := s.addRepeatedRaces(ctx, base, conflicts); err != nil {
+		return err
+	}
+	for _, races := range remainingRaces {
+		if err := s.addRepetitionExecutions(ctx, base, races); err != nil {
 			return err
 		}
 	}
-	return s.addRepeatedRaces(ctx, branch, conflicts)
+	return nil
+}
+
+// followedLoop is a line of one rank after each of whose iterations another rank has run until it waits.
+type followedLoop struct {
+	name                         string
+	site                         Site
+	changerRank, userRank, phase int
+}
+
+// addFollowedLoops adds the loops of conflicts to s.isFollowed, and returns one conflict per new loop.
+func (s *executionSet) addFollowedLoops(p *profile, conflicts []conflict) (added []conflict) {
+	for _, current := range conflicts {
+		changer := current.changer
+		if loop := (followedLoop{p.getCall(changer).Name, p.getSite(changer), changer.rank, current.user.rank, changer.phase}); !s.isFollowed[loop] {
+			s.isFollowed[loop], added = true, append(added, current)
+		}
+	}
+	return added
+}
+
+// listLastIterations returns the last iterations of those conflicts that have several. A call that only the progress of a loop
+// enables cannot race with its first iteration.
+func listLastIterations(conflicts []conflict) (lastIterations []conflict) {
+	for _, current := range conflicts {
+		if current.lastChanger != current.changer || current.lastUser != current.user {
+			lastIterations = append(lastIterations, conflict{changer: current.lastChanger, user: current.lastUser})
+		}
+	}
+	return lastIterations
+}
+
+// listNewConflictSites returns the pairs of lines that conflict in the execution of p, and that s.conflictSites lacks.
+// Unlike a role, they include the reads which are no calls, and depend on the objects that a line uses.
+func (s *executionSet) listNewConflictSites(p *profile) (sites []conflictClass) {
+	classes := map[conflictClass]bool{}
+	if p.hasRacingRead() {
+		p.listConflicts(classes)
+	}
+	for class := range classes {
+		if class.changer.exchangeCount, class.user.exchangeCount, class.phase = 0, 0, 0; !s.conflictSites[class] {
+			sites = append(sites, class)
+		}
+	}
+	return sites
 }
 
 func (p plan) appendRaces(races []race) plan {
@@ -133,26 +200,32 @@ func (s *executionSet) addRepeatedRaces(ctx context.Context, base plannedExecuti
 	return nil
 }
 
-// addRepetitionExecutions records races with consecutive iterations of a loop, and judges those with a new outcome,
-// numbers aside. Judging each value of a counter that a rank copies would exceed the budget.
-func (s *executionSet) addRepetitionExecutions(ctx context.Context, races []race) error {
-	plans, isJudged := s.profile.packConflictRaces(races, nil), map[raceOutcome]bool{}
+// addRepetitionExecutions records races with consecutive iterations of a loop, and judges those with a new outcome.
+// One that differs only in numbers gets neither other placements nor second crashes.
+func (s *executionSet) addRepetitionExecutions(ctx context.Context, base plannedExecution, races []race) error {
+	isPlaced := map[raceOutcome]bool{}
 	// A rank that still waits for something else during the last iteration does so during all.
-	if last, _, _, err := s.recordPlan(ctx, plans[len(plans)-1]); last == nil || len(last.Execution.Races) == 0 {
+	last, _, _, err := s.recordPlan(ctx, base.appendRaces(base.profile.packConflictRaces(races[len(races)-1:], nil)[0].races))
+	if last == nil || len(last.Execution.Races) == 0 {
 		return err
 	}
-	for _, planned := range plans {
-		if s.reportExceededBudget(s.profile.getSite(races[0].lateChange)) {
+	for _, added := range base.profile.packConflictRaces(races, nil) {
+		if s.reportExceededBudget(base.profile.getSite(races[0].lateChange)) {
 			return nil
 		}
+		planned := base.appendRaces(added.races)
 		recorded, recordedProfile, _, err := s.recordPlan(ctx, planned)
 		if recorded == nil {
 			return err
 		}
-		if outcome := recordedProfile.hashOutcome(recorded, true); !isJudged[outcome] {
-			if isJudged[outcome], err = true, s.addRaceExecutions(ctx, planned, false); err != nil {
-				return err
-			}
+		outcome, pattern := recordedProfile.hashOutcome(recorded, false), recordedProfile.hashOutcome(recorded, true)
+		if !isPlaced[pattern] || len(s.listNewConflictSites(recordedProfile)) > 0 {
+			err = s.addRaceExecutions(ctx, planned, false)
+		} else if !s.isJudged[outcome] && s.countJudgedExecution(s.selector.HasNewFirstCrashFailure(recorded)) {
+			err = s.addExecution(ctx, planned, func(*Trace) bool { return true })
+		}
+		if s.isJudged[outcome], isPlaced[pattern] = true, true; err != nil {
+			return err
 		}
 	}
 	return nil
@@ -277,7 +350,8 @@ func (p *profile) listLateRaces(conflicts []conflict, innerLimit int) (races []r
 	for _, current := range conflicts {
 		var repeated []race
 		for _, changer := range p.segments {
-			if changer.rank != current.changer.rank || changer.phase != current.changer.phase || p.getSite(changer) != p.getSite(current.changer) {
+			if changer.rank != current.changer.rank || changer.phase != current.changer.phase || p.getSite(changer) != p.getSite(current.changer) ||
+				p.getCall(changer).Name != p.getCall(current.changer).Name {
 				continue
 			}
 			if next := p.findNextSegment(changer); next != nil {

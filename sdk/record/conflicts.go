@@ -50,12 +50,17 @@ type accessClass struct {
 // conflict is a segment that changes a resource, and one of another rank that uses it.
 type conflict struct {
 	changer, user *segment
+	// lastChanger and lastUser are the last iterations of their loops on that resource.
+	lastChanger, lastUser *segment
 	// repetitions are the later conflicts of the same class and ranks, one per other object.
 	repetitions []conflict
 }
 
-// addRepetition ignores added if it has other ranks than c, or a segment that c or a repetition has.
+// addRepetition updates c.lastUser. It lists no added conflict if it has other ranks than c, or a segment that c or a repetition has.
 func (c *conflict) addRepetition(added conflict) {
+	if added.changer == c.changer && added.user.rank == c.user.rank {
+		c.lastUser = added.user
+	}
 	sharesSegment := func(other conflict) bool { return other.changer == added.changer || other.user == added.user }
 	if added.changer.rank == c.changer.rank && added.user.rank == c.user.rank &&
 		!sharesSegment(*c) && !slices.ContainsFunc(c.repetitions, sharesSegment) {
@@ -137,6 +142,8 @@ func (p *profile) indexFileIDs() map[string][]uint64 {
 // listConflicts returns one conflict of each class that isListed lacks, and adds those classes to it.
 func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []conflict) {
 	fileIDs, changers, classes := p.indexFileIDs(), map[resource][]*segment{}, make([]accessClass, len(p.segments))
+	// lastChangers has the last segment that is equivalent to each element of changers.
+	lastChangers := map[resource][]*segment{}
 	for _, changer := range p.segments {
 		classes[changer.sequence] = p.getAccessClass(changer)
 		isEquivalent := func(other *segment) bool {
@@ -144,10 +151,14 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 		}
 		changed, _ := p.listResources(changer, nil)
 		for _, key := range changed {
-			if key.phase = changer.phase; !slices.ContainsFunc(changers[key], func(other *segment) bool {
+			key.phase = changer.phase
+			index := slices.IndexFunc(changers[key], func(other *segment) bool {
 				return isEquivalent(other) && (key.kind != pageResource || p.getCall(other).Offset == p.getCall(changer).Offset)
-			}) {
-				changers[key] = append(changers[key], changer)
+			})
+			if index < 0 {
+				changers[key], lastChangers[key] = append(changers[key], changer), append(lastChangers[key], changer)
+			} else {
+				lastChangers[key][index] = changer
 			}
 		}
 	}
@@ -155,11 +166,12 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 	for _, user := range p.segments {
 		_, used := p.listResources(user, fileIDs)
 		for _, key := range p.selectRacingResources(user, used, changers, ensured) {
-			for _, changer := range changers[key] {
+			for position, changer := range changers[key] {
 				if changer.rank == user.rank || key.kind == pageResource && !haveCommonRange(p.getCall(changer), p.getCall(user)) {
 					continue
 				}
 				class, added := conflictClass{classes[changer.sequence], classes[user.sequence], user.phase}, conflict{changer: changer, user: user}
+				added.lastChanger, added.lastUser = lastChangers[key][position], user
 				if index, isKnown := conflictIndexes[class]; isKnown {
 					conflicts[index].addRepetition(added)
 				} else if !isListed[class] {

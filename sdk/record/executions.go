@@ -62,6 +62,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	}
 	job.sizeLimit = 0
 	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}, isRaced: map[conflictClass]bool{}}
+	set.conflictSites, set.isJudged, set.isFollowed = map[conflictClass]bool{}, map[raceOutcome]bool{}, map[followedLoop]bool{}
 	err = set.addExecutions(ctx, limit)
 	set.addUnrecordedSchedules()
 	return set.executions, err
@@ -92,8 +93,11 @@ type executionSet struct {
 	roles    []map[Site]bool
 	outcomes []raceOutcome
 	branches []plannedExecution
-	// isRaced holds the classes of conflict that have been listed.
-	isRaced map[conflictClass]bool
+	// isRaced holds the classes of conflict that have been listed, and conflictSites the results of listNewConflictSites.
+	isRaced, conflictSites map[conflictClass]bool
+	// isJudged holds the outcomes that addRepetitionExecutions has seen.
+	isJudged   map[raceOutcome]bool
+	isFollowed map[followedLoop]bool
 	// errors are those of the schedules that could not be recorded.
 	errors []string
 	// isFull is whether a needed execution has exceeded trace.MaxExecutionCount.
@@ -131,7 +135,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 		plans = append(plans, plan{rankOrder: 1}, plan{rankOrder: -1}) // No relaxed graph stands for the other orders of the marks.
 	}
 	first.Execution.UntriedRaceCount = classCount
-	s.addRoles(first)
+	s.addRoles(first, s.profile)
 	addNextPlan := func(isNeeded func(*Trace) bool) error {
 		next := plans[0]
 		assignments = slices.DeleteFunc(assignments, func(other assignment) bool { return maps.Equal(other, next.directoryServers) })
@@ -165,7 +169,8 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	err := addPlans(limit) // A higher limit only adds to the executions of the default.
 	// The remaining plans, apart from the random ones, can show bugs of the storage system. Its kinds of requests bound their number.
-	triesAllPlans := !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0)
+	// A job with a limit cannot pass before it has selected again.
+	triesAllPlans := !s.hasLimit && !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0)
 	for err == nil && triesAllPlans && len(plans) > 0 && plans[0].stallSeed == 0 {
 		switch {
 		case s.selector == nil:
@@ -208,7 +213,7 @@ func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, 
 	}
 	if s.addSignature(recorded) {
 		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
-		isBranch := s.selector != nil && s.addRoles(recorded)
+		isBranch := s.selector != nil && s.addRoles(recorded, recordedProfile)
 		if isBranch {
 			s.branches = append(s.branches, plannedExecution{selected, recorded, recordedProfile})
 		}

@@ -47,9 +47,9 @@ func hasRankError(t *Trace) bool {
 	return slices.ContainsFunc(t.Events, func(event trace.Event) bool { return event.IsRankError() })
 }
 
-// addRoles reports whether the call sites of some rank in recorded differ from those of every rank in the earlier executions.
-// An execution in which a rank ends with an error has its finding, and adds none.
-func (s *executionSet) addRoles(recorded *Trace) (isNew bool) {
+// addRoles reports whether the call sites of some rank in recorded differ from those of every rank in the earlier executions,
+// or it has a new conflict. An execution in which a rank ends with an error has its finding, and adds none.
+func (s *executionSet) addRoles(recorded *Trace, recordedProfile *profile) (isNew bool) {
 	if hasRankError(recorded) {
 		return false
 	}
@@ -66,6 +66,9 @@ func (s *executionSet) addRoles(recorded *Trace) (isNew bool) {
 		if !slices.ContainsFunc(s.roles, func(known map[Site]bool) bool { return maps.Equal(known, role) }) {
 			s.roles, isNew = append(s.roles, role), true
 		}
+	}
+	for _, sites := range s.listNewConflictSites(recordedProfile) {
+		s.conflictSites[sites], isNew = true, true
 	}
 	return isNew
 }

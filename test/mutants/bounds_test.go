@@ -33,19 +33,13 @@ const equalFilesSource = `def run(io, rank):
     %s
 `
 
-// The target has three bugs, and each workload reaches one.
+// The targets have three bugs, and each workload reaches one.
 func TestBoundsOfTheOracle(t *testing.T) {
 	targetPath := buildEditedTarget(t, slices.Concat(
 		newReadEdit("if file.Layout.StripeCount == 3 && len(buffer) > 16000 { buffer = buffer[:16000] }"),
 		// A directory stays on the server of its parent, and metadata1 never advances its epoch.
 		newEdit(metadataFile, "allocateID", "s.mkdirCount++", ""),
 		newEdit(metadataFile, "allocateID", "owner := s.index", "owner := s.index; if owner == 1 { s.epoch = 1 }"),
-		// The library adds a header, and overwrites the previous step after each commit.
-		newEdit(saveFile, "Save", "data: data}", "data: append([]byte{1}, data...)}"),
-		newEdit("checkpoint/restore.go", "Restore", "ReadExtent(client, step.GetExtent(directory, rank))",
-			"func(e Extent) ([]byte, error) { e.Offset++; e.Length--; return ReadExtent(client, e) }(step.GetExtent(directory, rank))"),
-		newEdit(saveFile, "commitStep", "return pruneSteps(", `if file, err := s.session.Open(steps[0].getDataPath(directory, 0)); err == nil &&
-			len(steps) > 1 { _ = file.WriteAt([]byte("damage"), 1) }; return pruneSteps(`),
 	))
 	listArguments := func(source string) []string {
 		return []string{"--skip-fix-tests", "--target", targetPath, writeWorkload(t, source)}
@@ -76,7 +70,16 @@ func TestBoundsOfTheOracle(t *testing.T) {
 		expectFalsePass(t, "long reads are not judged on content that is neither final nor synced", listArguments(source)...)
 	})
 	t.Run("encoded step", func(t *testing.T) {
-		arguments := append(listArguments(savedSetupSource+"def run(io, rank):\n    io.checkpoint('/restart', 2, 'next')\n"), "--executions", "1")
+		// The library adds a header, and overwrites the previous step after each commit.
+		libraryTargetPath := buildEditedTarget(t, slices.Concat(
+			newEdit(saveFile, "Save", "data: data}", "data: append([]byte{1}, data...)}"),
+			newEdit("checkpoint/restore.go", "Restore", "ReadExtent(client, step.GetExtent(directory, rank))",
+				"func(e Extent) ([]byte, error) { e.Offset++; e.Length--; return ReadExtent(client, e) }(step.GetExtent(directory, rank))"),
+			newEdit(saveFile, "commitStep", "return pruneSteps(", `if file, err := s.session.Open(steps[0].getDataPath(directory, 0)); err == nil &&
+			len(steps) > 1 { _ = file.WriteAt([]byte("damage"), 1) }; return pruneSteps(`),
+		))
+		arguments := append(listArguments(savedSetupSource+"def run(io, rank):\n    io.checkpoint('/restart', 2, 'next')\n"),
+			"--executions", "1", "--target", libraryTargetPath)
 		if limits := runCheck(t, exitUnknown, arguments...)[0].Unexplorable; !strings.Contains(fmt.Sprint(limits), "Step.ReadData") {
 			t.Errorf("the limits are %v, expected one that names Step.ReadData", limits)
 		}

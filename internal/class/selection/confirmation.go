@@ -22,15 +22,31 @@ func (s *Selector) ConfirmFailures(recorded *trace.Trace) bool {
 	return len(s.causes) > count || !isDecided
 }
 
+// scope selects what judgeExecution evaluates.
+type scope uint8
+
+const (
+	fullScope scope = iota
+	storageScope
+	firstCrashScope
+)
+
 // HasNewFailure implements record.Selector.
-func (s *Selector) HasNewFailure(recorded *trace.Trace) bool { return s.judgeExecution(recorded, true) }
+func (s *Selector) HasNewFailure(recorded *trace.Trace) bool {
+	return s.judgeExecution(recorded, fullScope)
+}
 
 // HasNewStorageFailure implements record.Selector.
 func (s *Selector) HasNewStorageFailure(recorded *trace.Trace) bool {
-	return s.judgeExecution(recorded, false)
+	return s.judgeExecution(recorded, storageScope)
 }
 
-func (s *Selector) judgeExecution(recorded *trace.Trace, includesClients bool) (hasNewFailure bool) {
+// HasNewFirstCrashFailure implements record.Selector.
+func (s *Selector) HasNewFirstCrashFailure(recorded *trace.Trace) bool {
+	return s.judgeExecution(recorded, firstCrashScope)
+}
+
+func (s *Selector) judgeExecution(recorded *trace.Trace, judgedScope scope) (hasNewFailure bool) {
 	g, err := s.getGraph(recorded)
 	if err != nil {
 		return true
@@ -39,7 +55,7 @@ func (s *Selector) judgeExecution(recorded *trace.Trace, includesClients bool) (
 	if err != nil {
 		return true
 	}
-	if !includesClients {
+	if judgedScope == storageScope {
 		program = task.Program{
 			Recovery: program.Recovery, Recover: program.Recover, Oracle: slices.DeleteFunc(slices.Clone(program.Oracle), isClientPhase),
 			Scenarios: slices.DeleteFunc(slices.Clone(program.Scenarios), func(scenario task.Scenario) bool { return isClientLayer(scenario.Layer) }),
@@ -57,7 +73,7 @@ func (s *Selector) judgeExecution(recorded *trace.Trace, includesClients bool) (
 		rankError := &task.Failure{Layer: task.Application, Message: string(recorded.Events[index].Data)}
 		failures = append(failures, &suspect{key: getFailureKey(rankError), isSatisfiable: true})
 	}
-	if isExplored && s.oracle.SearchRestarts != nil {
+	if isExplored && s.oracle.SearchRestarts != nil && judgedScope != firstCrashScope {
 		causes, runCount, err := s.oracle.SearchRestarts(g, program)
 		s.spentWork, isExplored = s.spentWork+restartRunWork*runCount, err == nil
 		for _, cause := range causes {
