@@ -17,11 +17,16 @@ import (
 // command, or a thread finds a flag set. The log of such a run equals that of a program without the wait. The delayer
 // therefore suspends each exit and each sync until the tasks that could observe it by chance are blocked. A program that does
 // not wait then runs ahead. Every delay gives an execution that a slow machine could give too.
+//
+// A pipeline stage that reads late gets the lines before and after a sync in one read, so all that it prints follows the sync.
+// A sync therefore waits for those stages last, whatever their programs are.
 
 const (
 	// exitTimeout and syncTimeout end a delay during which another task keeps running. syncTimeout is below the usual
 	// timeouts of programs that poll for a lock.
 	exitTimeout, syncTimeout = 10 * time.Second, 3 * time.Second
+	// readerTimeout ends the part of a sync's delay that is for the readers of its output.
+	readerTimeout = exitTimeout
 	// processTimeout ends the part of a sync's delay that is for processes without shared memory.
 	processTimeout = 2 * time.Second
 	// maxPollCount is the number of waits with WNOHANG, with no other child's start or end between them, that count as a loop.
@@ -30,7 +35,7 @@ const (
 	samplePeriod, idlePeriod = 200 * time.Microsecond, 10 * time.Millisecond
 )
 
-// delayedCall is a suspended exit_group, fsync or fdatasync.
+// delayedCall is a suspended exit_group or sync.
 type delayedCall struct {
 	taskStatus
 	notificationID uint64
@@ -39,6 +44,8 @@ type delayedCall struct {
 	startTime time.Time
 	// peerIDs holds the processes that share memory with the caller of a sync, and its own.
 	peerIDs []int
+	// awaitsReaders is whether the remaining observers of a sync are the readers of its output.
+	awaitsReaders bool
 	// blockedTasks is the last sample of the observers if all of them were blocked.
 	blockedTasks []taskStatus
 	// pollCount counts the parent's polls since it has had siblingCount children.
@@ -54,6 +61,8 @@ type delayer struct {
 	hasTimedOut map[bool]bool
 	// awaitsAllProcesses makes every process an observer of a sync, since it may see a name or a size that it does not wait for.
 	awaitsAllProcesses bool
+	// ignoresReaders is set when readerTimeout has expired.
+	ignoresReaders bool
 	// undelayedCount counts the calls that a timeout has resumed.
 	undelayedCount int
 	isStopped      atomic.Bool
@@ -119,6 +128,10 @@ func (d *delayer) handleNotification(n notification) {
 			c.startTime, d.calls[c.threadID] = time.Now(), c
 			return
 		}
+		fallthrough
+	case n.number == unix.SYS_SYNC || n.number == unix.SYS_SYNCFS:
+		d.resumeAfterReaders(c)
+		return
 	case n.number == unix.SYS_KILL: // With signal 0, which tests whether the process has ended.
 		for _, other := range d.calls {
 			if other.isExit && other.processID == int(int32(n.arguments[0])) {
@@ -165,6 +178,15 @@ func (d *delayer) resumeCall(c *delayedCall) {
 	d.listener.continueCall(c.notificationID)
 }
 
+// resumeAfterReaders resumes c, unless it is a sync that must first wait for the readers of its output.
+func (d *delayer) resumeAfterReaders(c *delayedCall) {
+	if c.isExit || c.awaitsReaders || d.ignoresReaders || listOutputPipes(c.taskStatus) == nil {
+		d.resumeCall(c)
+		return
+	}
+	c.awaitsReaders, c.blockedTasks, c.startTime, d.calls[c.threadID] = true, nil, time.Now(), c
+}
+
 // resumeReadyCall resumes at most one call, because that can unblock the observers of the others. Two equal samples
 // show that the tasks were all blocked at one time.
 func (d *delayer) resumeReadyCall() {
@@ -175,8 +197,17 @@ func (d *delayer) resumeReadyCall() {
 		if c.isExit {
 			exits = append(exits, c)
 		} else {
-			syncs, d.awaitsAllProcesses = append(syncs, c), d.awaitsAllProcesses && time.Since(c.startTime) < processTimeout
+			syncs = append(syncs, c)
 		}
+	}
+	// A sync that waits only for readers keeps its position before the other syncs, whose timeouts start after it.
+	if index := slices.IndexFunc(syncs, func(c *delayedCall) bool { return c.awaitsReaders }); index >= 0 {
+		for _, other := range slices.Concat(syncs[:index], syncs[index+1:]) {
+			other.startTime = time.Now()
+		}
+		syncs = syncs[index : index+1]
+	} else if slices.ContainsFunc(syncs, func(c *delayedCall) bool { return time.Since(c.startTime) >= processTimeout }) {
+		d.awaitsAllProcesses = false
 	}
 	for _, c := range slices.Concat(exits, syncs) {
 		previous := c.blockedTasks
@@ -195,13 +226,19 @@ func (d *delayer) resumeReadyCall() {
 					other.startTime = time.Now()
 				}
 			}
+		case c.awaitsReaders:
+			if time.Since(c.startTime) <= readerTimeout {
+				continue
+			}
+			d.ignoresReaders = true
+			d.undelayedCount++
 		case d.hasTimedOut[c.isExit] || time.Since(c.startTime) > timeout:
 			d.hasTimedOut[c.isExit] = true
 			d.undelayedCount++
 		default:
 			continue
 		}
-		d.resumeCall(c)
+		d.resumeAfterReaders(c)
 		return
 	}
 }
@@ -218,6 +255,13 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 			return nil, true, false
 		}
 		processIDs = append(processIDs, siblings[index+1:]...)
+	} else if c.awaitsReaders {
+		processIDs = listOutputReaders(c.taskStatus)
+		for _, other := range d.calls {
+			if other.isExit && slices.Contains(processIDs, other.processID) && slices.Contains(processIDs, other.parentID) {
+				return nil, false, false // The shell of a stage may start its next command.
+			}
+		}
 	} else if d.awaitsAllProcesses {
 		processIDs = slices.Concat(processIDs, listDescendants(c.tracerID))
 	}

@@ -2,7 +2,6 @@ package strace
 
 import (
 	"bytes"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,27 +10,32 @@ import (
 // A filter prints at most one line for each that it reads, whatever the other lines are. It could have read each line alone, so
 // the result belongs to the write of its source, as with a forwarder. System calls cannot tell it from a program that counts lines.
 
-// filterPattern matches the command line of a filter, with a newline after each argument.
-var filterPattern = func() *regexp.Regexp {
+// selectorPattern matches the command line of a filter that keeps the text of its lines, and filterPattern that of any filter.
+// A newline follows each argument. With one set, tr cannot add a line.
+var selectorPattern, filterPattern = func() (*regexp.Regexp, *regexp.Regexp) {
+	formatSedPattern := func(commands []string) string {
+		script := `(--expression=)?( *(/[^/\n]*/ *!? *)?(` + strings.Join(commands, "|") + `) *;?)+`
+		return `sed\n((-[Eenru]*|--(unbuffered|quiet|silent|regexp-extended)?|` + script + `)\n)*`
+	}
 	sedCommands := []string{"p", "d"}
+	selectors := formatSedPattern(sedCommands) +
+		`|[ef]?grep\n((-[EFGPaehisvwx]*|--(line-buffered|invert-match|ignore-case|fixed-strings|.*regexp.*)?|--color.*|[^-].*)\n)*`
 	for _, delimiter := range strings.Split("/|#,:@!~%_+=", "") {
 		sedCommands = append(sedCommands, strings.ReplaceAll(`s[~]((\\[^n]|[^~\\\n])*[~]){2}[gpiI]*`, "~", delimiter))
 	}
-	sedScript := `(--expression=)?( *(/[^/\n]*/ *!? *)?(` + strings.Join(sedCommands, "|") + `) *;?)+`
-	return regexp.MustCompile(`^(cat\n|(cut|tee|ts)\n(.*\n)*|tr\n((\w[-\w]*|\[:(lower|upper):\])\n)*|` +
-		`[ef]?grep\n((-[EFGPaehisvwx]*|--(line-buffered|invert-match|ignore-case|fixed-strings|.*regexp.*)?|--color.*|[^-].*)\n)*|` +
-		`sed\n((-[Eenru]*|--(unbuffered|quiet|silent|regexp-extended)?|` + sedScript + `)\n)*)$`)
+	const rewriters = `cat\n|(cut|tee|ts)\n(.*\n)*|tr\n(-c?[ds]\n.*\n|((\w[-\w]*|\[:(lower|upper):\])\n)*)|`
+	return regexp.MustCompile(`^(` + selectors + `)$`), regexp.MustCompile(`^(` + selectors + `|` + rewriters + formatSedPattern(sedCommands) + `)$`)
 }()
 
-// isFilterCommand takes an execve of program whose argument vectorIndex is the command line.
-func (c *call) isFilterCommand(program string, vectorIndex int) bool {
+// formatCommandLine returns the input of filterPattern for an execve of program whose argument vectorIndex is the command line.
+func (c *call) formatCommandLine(program string, vectorIndex int) string {
 	lines := []string{program}
 	for index, text := range strings.Split(c.getArgument(vectorIndex), `"`) {
 		if argument := make([]byte, len(text)/escapeLength); index > 1 && index%2 == 1 && decodeEscapes(argument, text) {
 			lines = append(lines, string(argument))
 		}
 	}
-	return filterPattern.MatchString(strings.Join(lines, "\n") + "\n")
+	return strings.Join(lines, "\n") + "\n"
 }
 
 // filterRun holds the calls of a process since it began to read stream. It has waited for nothing else.
@@ -117,22 +121,24 @@ func (f *filterRun) listInputLines() (lines []filterLine) {
 // selectInputLines returns the inputs that equal a printed line, or else those that a printed line ends with.
 func selectInputLines(inputs, printed []filterLine) []filterLine {
 	const maxPrefixLength = 256
+	getText := func(line filterLine) string { return strings.TrimSuffix(string(line.text), "\n") } // grep adds a missing newline.
 	isPrinted := map[string]bool{}
 	for _, line := range inputs {
-		isPrinted[string(line.text)] = false
+		isPrinted[getText(line)] = false
 	}
 	for _, line := range printed {
-		for start := range min(max(len(line.text)-1, 1), maxPrefixLength) {
-			if _, isInput := isPrinted[string(line.text[start:])]; isInput {
-				isPrinted[string(line.text[start:])] = true
+		text := getText(line)
+		for start := range min(max(len(text), 1), maxPrefixLength) {
+			if _, isInput := isPrinted[text[start:]]; isInput {
+				isPrinted[text[start:]] = true
 				break
 			}
 		}
 	}
-	return slices.DeleteFunc(inputs, func(line filterLine) bool { return !isPrinted[string(line.text)] })
+	return slices.DeleteFunc(inputs, func(line filterLine) bool { return !isPrinted[getText(line)] })
 }
 
-// listFilterSources returns the input of each printed line of f. One that stays with the filter has no source.
+// listFilterSources returns the inputs of the first printed lines of f. The other lines stay with the filter.
 func (o *outputTracker) listFilterSources(f *filterRun) []filterLine {
 	var printed []filterLine
 	for _, write := range f.prints {
@@ -144,12 +150,12 @@ func (o *outputTracker) listFilterSources(f *filterRun) []filterLine {
 			continue
 		}
 		if source, length := o.findSource(removeCarriageReturns(line.text)); source != nil {
-			writer := source.removeFragments(length)
-			inputs[index].source, inputs[index].index = streamWrite{call: writer, clock: writer.sentClock}, math.MaxInt // Its last line.
+			origin := source.removeFragments(length)
+			inputs[index].source, inputs[index].index = streamWrite{call: origin.call, clock: origin.call.sentClock}, origin.lineIndex
 		}
 	}
 	// Another program may have rewritten a line into the text of one that it has dropped.
-	if len(inputs) > len(printed) && strings.HasSuffix(f.prints[0].call.thread.process.program, "grep") {
+	if len(inputs) > len(printed) && f.prints[0].call.thread.process.isSelector {
 		inputs = selectInputLines(inputs, printed)
 	}
 	if !slices.EqualFunc(inputs, printed, func(a, b filterLine) bool { return a.readIndex <= b.readIndex }) {
@@ -157,58 +163,52 @@ func (o *outputTracker) listFilterSources(f *filterRun) []filterLine {
 	}
 	for index, line := range inputs {
 		if slices.Clone(line.source.clock).mergeClock(f.startClock) {
-			inputs[index].source.call = nil
+			return inputs[:index]
 		}
 	}
 	return inputs
 }
 
-// attributeFilteredOutput moves the output of filters to their sources, from the end of each pipeline to its start.
-func (o *outputTracker) attributeFilteredOutput(outputTarget string) {
-	isDirect := func(c *call) bool { return !c.isForwarding && c.getDescriptor(0).target == outputTarget }
-	lineIndexes := map[*call][]int{}
-	for _, f := range slices.Backward(o.filters) {
-		if !slices.ContainsFunc(f.prints, func(write filterPrint) bool { return isDirect(write.call) || o.outputs[write.call] != nil }) {
-			continue
-		}
-		// A later process divides blocks that split a line in another way, so moving some of them would reorder the output.
-		if slices.ContainsFunc(f.prints, func(write filterPrint) bool {
-			data := write.call.getWrittenBytes()
-			return !isDirect(write.call) && bytes.Contains(data, []byte("\n")) && !bytes.HasSuffix(data, []byte("\n"))
-		}) {
-			continue
-		}
-		sources := o.listFilterSources(f)
-		if sources == nil {
-			continue
-		}
-		for _, write := range f.prints {
-			c, data := write.call, write.call.getWrittenBytes()
-			if isDirect(c) {
-				c.isForwarding, o.outputs[c] = true, data
+// addLineSources adds the source of each line of each print of f to sources. The parts of a divided line have the same source.
+func (o *outputTracker) addLineSources(f *filterRun, sources map[writtenLine]writtenLine) {
+	inputs := o.listFilterSources(f)
+	for _, write := range f.prints {
+		for lineIndex, text := range slices.Collect(bytes.Lines(write.call.getWrittenBytes())) {
+			if len(inputs) == 0 {
+				return
 			}
-			o.moveOutput(c, sources[:len(slices.Collect(bytes.Lines(data)))], lineIndexes)
-			sources = sources[bytes.Count(data, []byte("\n")):]
+			sources[writtenLine{write.call, lineIndex}] = writtenLine{inputs[0].source.call, inputs[0].index}
+			if bytes.HasSuffix(text, []byte("\n")) {
+				inputs = inputs[1:]
+			}
 		}
 	}
 }
 
-// moveOutput gives the output of c to the sources of its lines. lineIndexes holds the lines of each call that later filters have kept.
-func (o *outputTracker) moveOutput(c *call, sources []filterLine, lineIndexes map[*call][]int) {
-	lines := slices.Collect(bytes.Lines(o.outputs[c]))
-	if len(lines) != len(sources) {
-		var kept []filterLine
-		for _, index := range lineIndexes[c] {
-			kept = append(kept, sources[min(index, len(sources)-1)])
+// attributeFilteredOutput follows each printed line through the filters to its first source, and fills o.outputs.
+func (o *outputTracker) attributeFilteredOutput(outputTarget string) {
+	runs := map[*call]*filterRun{}
+	for _, f := range o.filters {
+		for _, write := range f.prints {
+			c := write.call
+			if runs[c] = f; !c.isForwarding && c.getDescriptor(0).target == outputTarget {
+				c.isForwarding = true
+				for lineIndex, text := range slices.Collect(bytes.Lines(c.getWrittenBytes())) {
+					o.printedLines = append(o.printedLines, fragment{writtenLine: writtenLine{c, lineIndex}, text: text})
+				}
+			}
 		}
-		sources = kept
 	}
-	if len(lines) != len(sources) || slices.ContainsFunc(sources, func(line filterLine) bool { return line.source.call == nil }) {
-		return
-	}
-	delete(o.outputs, c)
-	for index, line := range sources {
-		source := line.source.call
-		o.outputs[source], lineIndexes[source] = append(o.outputs[source], lines[index]...), append(lineIndexes[source], line.index)
+	sources, isMatched := map[writtenLine]writtenLine{}, map[*filterRun]bool{}
+	for _, line := range o.printedLines {
+		var writer *call
+		for origin := line.writtenLine; origin.call != nil; origin = sources[origin] {
+			writer = origin.call
+			if f := runs[writer]; f != nil && !isMatched[f] {
+				isMatched[f] = true
+				o.addLineSources(f, sources)
+			}
+		}
+		o.outputs[writer] = append(o.outputs[writer], line.text...)
 	}
 }

@@ -27,17 +27,25 @@ type outputTracker struct {
 	// sources holds the streams that have had fragments.
 	sources       []*stream
 	fragmentCount int
-	// tagCall is the last call of a forwarder if it has printed only the start of a line that has no source.
-	tagCall *call
+	// printedLines holds what forwarders and filters have printed, in order, each with its source or else its own call.
+	printedLines []fragment
+	// endsWithTag is whether the last call of a forwarder has printed only the start of a line that has no source.
+	endsWithTag bool
 	// outputs holds the part of the command's standard output that comes from each call.
 	outputs map[*call][]byte
 	// filters have reached the ends of their streams, in this order.
 	filters []*filterRun
 }
 
+// writtenLine identifies a line among the bytes that a call has written.
+type writtenLine struct {
+	call      *call
+	lineIndex int
+}
+
 // fragment is the part of one line that one call has written, without carriage returns.
 type fragment struct {
-	call *call
+	writtenLine
 	text []byte
 	// number gives the order in which forwarders have read the fragments.
 	number int
@@ -113,32 +121,32 @@ func (o *outputTracker) addSources(r *relayState) {
 		if !slices.Contains(o.sources, s) {
 			o.sources = append(o.sources, s)
 		}
-		for line := range bytes.Lines(removeCarriageReturns(c.getWrittenBytes())) {
+		for lineIndex, line := range slices.Collect(bytes.Lines(removeCarriageReturns(c.getWrittenBytes()))) {
 			o.fragmentCount++
-			s.fragments = append(s.fragments, fragment{c, line, o.fragmentCount})
+			s.fragments = append(s.fragments, fragment{writtenLine{c, lineIndex}, line, o.fragmentCount})
 		}
 	}
 }
 
 // attributeOutput divides data, which the forwarder's call c prints, among its sources. The rest stays with c.
 func (o *outputTracker) attributeOutput(c *call, data []byte) {
-	for line := range bytes.Lines(data) {
-		writer, tagCall := c, o.tagCall
-		o.tagCall = nil
+	for lineIndex, line := range slices.Collect(bytes.Lines(data)) {
+		origin, followsTag := writtenLine{c, lineIndex}, o.endsWithTag
+		o.endsWithTag = false
 		switch source, length := o.findSource(removeCarriageReturns(line)); {
 		case source != nil:
-			writer = source.removeFragments(length)
-			o.outputs[writer] = append(o.outputs[writer], o.outputs[tagCall]...)
-			delete(o.outputs, tagCall)
+			if origin = source.removeFragments(length); followsTag {
+				o.printedLines[len(o.printedLines)-1].writtenLine = origin
+			}
 		case bytes.HasSuffix(line, []byte("\n")):
 			// The line may be a pending fragment in another format, which a later line must not be attributed to.
 			for _, s := range o.sources {
 				s.fragments = nil
 			}
 		case len(line) == len(data):
-			o.tagCall = c
+			o.endsWithTag = true
 		}
-		o.outputs[writer] = append(o.outputs[writer], line...)
+		o.printedLines = append(o.printedLines, fragment{writtenLine: origin, text: line})
 	}
 }
 
@@ -162,15 +170,15 @@ func (o *outputTracker) findSource(text []byte) (source *stream, length int) {
 	return source, length
 }
 
-// removeFragments removes length bytes from the fragments of s, and returns the call that wrote the last one.
-func (s *stream) removeFragments(length int) (writer *call) {
+// removeFragments removes length bytes from the fragments of s, and returns the line of the last one.
+func (s *stream) removeFragments(length int) (origin writtenLine) {
 	for length > 0 {
 		first := &s.fragments[0]
 		count := min(length, len(first.text))
-		writer, first.text, length = first.call, first.text[count:], length-count
+		origin, first.text, length = first.writtenLine, first.text[count:], length-count
 		if len(first.text) == 0 {
 			s.fragments = s.fragments[1:]
 		}
 	}
-	return writer
+	return origin
 }

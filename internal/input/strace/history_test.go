@@ -198,7 +198,7 @@ func TestFilteredLinesKeepTheirTimes(t *testing.T) {
 
 func TestOnlyStatelessCommandsAreFilters(t *testing.T) {
 	for command, expected := range map[string]bool{
-		"grep -v x": true, "sed -u -e s/a\\/b/c/g;/x/d": true, "tr a b": true, "sed --quiet s!a!b!p": true,
+		"grep -v x": true, "sed -u -e s/a\\/b/c/g;/x/d": true, "tr a b": true, "sed --quiet s!a!b!p": true, "tr -d \\r": true,
 		"grep -B1 OK": false, "sed N;s/a/b/": false, "sed 2d": false, "cat -n": false, "tr -s , \\n": false, "python3 save.py": false,
 	} {
 		if actual := filterPattern.MatchString(strings.ReplaceAll(command+" ", " ", "\n")); actual != expected {

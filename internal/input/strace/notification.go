@@ -36,7 +36,7 @@ func installNotificationFilter() (notificationListener, error) {
 	var filter []unix.SockFilter
 	// A rule matches if the bits of mask in one argument equal value. strace itself waits with __WALL.
 	for _, rule := range []struct{ number, argumentIndex, mask, value uint32 }{
-		{number: unix.SYS_EXIT_GROUP}, {number: unix.SYS_FSYNC}, {number: unix.SYS_FDATASYNC},
+		{number: unix.SYS_EXIT_GROUP}, {number: unix.SYS_FSYNC}, {number: unix.SYS_FDATASYNC}, {number: unix.SYS_SYNC}, {number: unix.SYS_SYNCFS},
 		{unix.SYS_WAIT4, 2, unix.WNOHANG | unix.WALL, unix.WNOHANG},
 		{unix.SYS_WAITID, 3, unix.WNOHANG, unix.WNOHANG},
 		{unix.SYS_KILL, 1, ^uint32(0), 0},

@@ -27,8 +27,8 @@ type process struct {
 	// mpiCaller is nil until the process makes a profiled call.
 	mpiCaller *mpiCaller
 	relay     relayState
-	// isFilter is whether the command line matches filterPattern.
-	isFilter bool
+	// isFilter and isSelector are whether the command line matches filterPattern and selectorPattern.
+	isFilter, isSelector bool
 }
 
 // thread holds the state that clone either shares or copies.
@@ -123,7 +123,9 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 		p, wasLauncher := t.process, t.process.isLauncher
 		p.program, p.mappings, p.threadCount = path.Base(string(c.getBytes(pathIndex))), nil, 1
 		clear(p.signalHandlers)
-		p.isLauncher, p.isFilter = launcherPattern.MatchString(p.program), c.isFilterCommand(p.program, pathIndex+1)
+		commandLine := c.formatCommandLine(p.program, pathIndex+1)
+		p.isFilter, p.isSelector = filterPattern.MatchString(commandLine), selectorPattern.MatchString(commandLine)
+		p.isLauncher = launcherPattern.MatchString(p.program)
 		if wasLauncher && !p.isLauncher {
 			p.mpiRank = p
 		} else if p.isLauncher && !wasLauncher && p.mpiRank == nil {

@@ -77,16 +77,20 @@ func isSleep(number int, arguments [6]uint64) bool {
 	return number == unix.SYS_NANOSLEEP || number == unix.SYS_CLOCK_NANOSLEEP || number == unix.SYS_PSELECT6 && arguments[0] == 0
 }
 
+func readProgramName(processID int) string {
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", processID)) // The process may have ended.
+	return filepath.Base(program)
+}
+
 // isShellPause reports whether task is a shell in "read -t" that the exit of the process childID cannot end. Such a
 // shell continues by itself, although its handler of SIGCHLD would reap the child meanwhile.
 func isShellPause(task taskStatus, childID int) bool {
 	if task.timedDescriptorCount == 0 {
 		return false
 	}
-	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", task.processID)) // The process may have ended.
 	inputPath := fmt.Sprintf("/proc/%d/fd/%d", task.processID, task.timedDescriptorCount-1)
 	input, err := os.Stat(inputPath)
-	if err != nil || !slices.Contains([]string{"bash", "zsh"}, filepath.Base(program)) || input.Mode().Type() == fs.ModeSocket {
+	if err != nil || !slices.Contains([]string{"bash", "zsh"}, readProgramName(task.processID)) || input.Mode().Type() == fs.ModeSocket {
 		return false
 	}
 	isWriter := func(descriptorPath string) bool {
@@ -165,6 +169,55 @@ func listMemoryPeers(task taskStatus) []int {
 		}
 	}
 	return peers
+}
+
+// listPipes returns the name of the pipe, if any, that is the standard input or output of a process. For a shell it returns all
+// pipes of that direction, because a shell holds them in other descriptors while it starts a pipeline or redirects a command.
+func listPipes(processID, descriptorNumber int) (names []string) {
+	pattern := strconv.Itoa(descriptorNumber)
+	if slices.Contains([]string{"dash", "bash", "zsh", "busybox"}, readProgramName(processID)) {
+		pattern = "*"
+	}
+	descriptorPaths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/%s", processID, pattern)) // The pattern is valid.
+	for _, descriptorPath := range descriptorPaths {
+		name, _ := os.Readlink(descriptorPath) // The descriptor may have been closed.
+		link, err := os.Lstat(descriptorPath)
+		if err == nil && strings.HasPrefix(name, "pipe:") && (link.Mode()&unix.S_IWUSR != 0) == (descriptorNumber == unix.Stdout) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// listOutputPipes returns the pipes that task and its traced ancestors print into.
+func listOutputPipes(task taskStatus) (names []string) {
+	for ; task.isTraced; task = readTaskStatus(task.parentID) {
+		names = append(names, listPipes(task.processID, unix.Stdout)...)
+	}
+	return names
+}
+
+// listOutputReaders returns the processes of the pipeline stages that follow listOutputPipes(task).
+func listOutputReaders(task taskStatus) (readerIDs []int) {
+	readersByPipe := map[string][]int{}
+	for _, processID := range listDescendants(task.tracerID) {
+		for _, name := range listPipes(processID, unix.Stdin) {
+			readersByPipe[name] = append(readersByPipe[name], processID)
+		}
+	}
+	for names := listOutputPipes(task); len(names) > 0; names = names[1:] {
+		for _, processID := range readersByPipe[names[0]] {
+			readerIDs, names = append(readerIDs, processID), append(names, listPipes(processID, unix.Stdout)...)
+			for _, childID := range listChildren(processID) {
+				// An exiting child loses its descriptors before its parent continues.
+				if _, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/0", childID)); err != nil {
+					readerIDs = append(readerIDs, childID)
+				}
+			}
+		}
+		delete(readersByPipe, names[0])
+	}
+	return readerIDs
 }
 
 func listDescendants(processID int) []int {

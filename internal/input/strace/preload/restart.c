@@ -13,8 +13,8 @@ enum { ERESTARTSYS = 512, ERESTARTNOINTR = 513 };
 
 static int is_uninterruptible(const struct user_regs_struct *registers) {
 	long number = registers->orig_rax;
-	return number == SYS_exit_group || number == SYS_fsync || number == SYS_fdatasync || number == SYS_kill ||
-	       (number == SYS_wait4 && registers->rdx & WNOHANG) || (number == SYS_waitid && registers->r10 & WNOHANG);
+	return number == SYS_exit_group || number == SYS_fsync || number == SYS_fdatasync || number == SYS_sync || number == SYS_syncfs ||
+	       number == SYS_kill || (number == SYS_wait4 && registers->rdx & WNOHANG) || (number == SYS_waitid && registers->r10 & WNOHANG);
 }
 
 long ptrace(int request, pid_t thread_id, void *address, void *data) {

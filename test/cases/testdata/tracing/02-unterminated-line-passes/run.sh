@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # A line that precedes its sync must fail behind sed and tee, also if the output ends without a newline.
 # requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2

@@ -1,0 +1,26 @@
+package strace
+
+import (
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestLineKeepsItsOrderWithASyncBehindAnyFilter(t *testing.T) {
+	for _, pipeline := range []string{
+		// These read late, and no pattern knows them.
+		`{ sleep 0.3; while read line; do echo "job $line"; done; }`, `cat | { sleep 0.3; sed -n '1d;s/e$/e!/p'; }`,
+		// These buffer their output.
+		`tr -d '\r' | tee log`, `tr -s ' ' | cat`, `sed /debug/d | tee log`, `grep -v debug | sed s/^/job:/ | cat | cat`,
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			command := []string{"sh", "-c", "{ echo debug; echo before; sync a >/dev/null; echo late; } | " + pipeline}
+			events := describeEvents(testutil.RequireValue(recordCommand(t, "", command))(t))
+			if earlier, later, _ := strings.Cut(events, "fsync"); !strings.Contains(earlier, "before") || !strings.Contains(later, "late") {
+				t.Errorf("%q gives the events %q, expected the fsync between the two lines", pipeline, events)
+			}
+		})
+	}
+}
