@@ -48,6 +48,12 @@ func (m *model) listDirectory(t *thread, c *call) {
 	m.acquireChannel(t, listingChannel(c.getDescriptor(0).target))
 }
 
+func (m *model) addWatch(t *thread, c *call) {
+	if c.hasFlag(2, "IN_CLOSE_WRITE") {
+		m.findPathState(m.resolveArgument(t, c, secondPath, true)).isCloseWatched = true
+	}
+}
+
 // getIPCChannel returns the object in the first argument of a sem*, msg* or mq_* call.
 func (c *call) getIPCChannel() ipcChannel {
 	const prefixLength = len("sem")

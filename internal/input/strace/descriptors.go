@@ -1,6 +1,7 @@
 package strace
 
 import (
+	"path"
 	"strconv"
 	"strings"
 
@@ -125,7 +126,11 @@ func (m *model) closeEntry(t *thread, number int) {
 		m.closeReader(t, entry.description.target)
 	}
 	if d := (descriptor{target: entry.description.target, description: entry.description}); d.isFile() {
-		m.findFileState(d).locks.closeLocks(t, entry.description)
+		s := m.findFileState(d)
+		s.locks.closeLocks(t, entry.description)
+		if entry.description.isWritable && (s.isCloseWatched || m.findPathState(path.Dir(d.target)).isCloseWatched) {
+			m.releaseChannel(t, notificationChannel{})
+		}
 	}
 }
 

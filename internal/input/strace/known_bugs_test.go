@@ -18,16 +18,6 @@ func TestWaitForOneJobDoesNotOrderAnother(t *testing.T) {
 	testutil.ExpectKnownBug(t, "a shell's wait for one job also counts for its younger jobs", violation)
 }
 
-func TestPolledFileOrdersProcesses(t *testing.T) {
-	command := []string{compileProgram(t, "testdata/synchronize.c", "-lutil"), "modification-time"}
-	recorded := testutil.RequireValue(recordCommand(t, "echo 12345678 >log; touch -d @1 log", command))(t)
-	var violation error
-	if actual := strings.Join(listOrderedPairs(t, recorded), " "); actual != "x<y" {
-		violation = fmt.Errorf("ordered pairs %q, expected x<y", actual)
-	}
-	testutil.ExpectKnownBug(t, "polling st_mtime orders nothing", violation)
-}
-
 func TestSignalDoesNotInterruptSyncWithoutCompiler(t *testing.T) {
 	programPath := compileProgram(t, "-DSTEP_COUNT=3000", "testdata/signals.c")
 	requireSuccess(os.Symlink("/bin/false", filepath.Join(filepath.Dir(programPath), "cc")))
@@ -40,11 +30,4 @@ func TestSignalDoesNotInterruptSyncWithoutCompiler(t *testing.T) {
 		t.Fatal(err)
 	}
 	testutil.ExpectKnownBug(t, "without the library in strace, fsync can fail with EINTR", err)
-}
-
-func TestSerialRankLooksUpNoMPISymbol(t *testing.T) {
-	testutil.RequirePrograms(t, "cc", "python3")
-	const program = "import ctypes; assert not hasattr(ctypes.CDLL(None), 'MPI_Finalize')"
-	_, err := recordCommand(t, "ln -s /usr/bin/env mpiexec", []string{"./mpiexec", "python3", "-S", "-c", program})
-	testutil.ExpectKnownBug(t, "dlsym finds the symbols of the profile in a launcher's descendant without MPI", err)
 }

@@ -47,8 +47,11 @@ func (s *librarySet) installLibraries(ctx context.Context, directory, program st
 // compileLibrary returns a path that is valid until Close.
 func (s *librarySet) compileLibrary(ctx context.Context, directory string, source []byte) (string, error) {
 	outputPath := filepath.Join(directory, "library.so")
+	if err := os.WriteFile(filepath.Join(directory, "versions"), []byte("CRASHCUT {};"), 0o600); err != nil { // For the MPI profile.
+		return "", err
+	}
 	compiler := exec.CommandContext(ctx, "cc", "-std=gnu11", "-shared", "-fPIC", "-DLAUNCHER_PATTERN="+strconv.Quote(launcherPattern.String()),
-		"-o", outputPath, "-x", "c", "-", "-ldl")
+		"-Xlinker", "--version-script="+filepath.Join(directory, "versions"), "-o", outputPath, "-x", "c", "-", "-ldl")
 	compiler.Stdin = bytes.NewReader(source)
 	if err := compiler.Run(); err != nil {
 		return "", err

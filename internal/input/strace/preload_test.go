@@ -46,3 +46,11 @@ func TestSerialRankHasNoMPISymbols(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestSerialRankLooksUpNoMPISymbol(t *testing.T) {
+	testutil.RequirePrograms(t, "cc", "python3")
+	const program = "import ctypes; assert not hasattr(ctypes.CDLL(None), 'MPI_Finalize')"
+	if _, err := recordCommand(t, "ln -s /usr/bin/env mpiexec", []string{"./mpiexec", "python3", "-S", "-c", program}); err != nil {
+		t.Error(err)
+	}
+}

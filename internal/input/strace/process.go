@@ -1,6 +1,7 @@
 package strace
 
 import (
+	"fmt"
 	"maps"
 	"path"
 	"regexp"
@@ -138,6 +139,7 @@ func executeProgram(pathIndex int) func(*model, *thread, *call) {
 func (m *model) endThread(t *thread, c *call) {
 	if t.process.threadCount--; t.process.threadCount == 0 {
 		m.endProcess(t, c)
+		m.releaseChannel(t, nameChannel(fmt.Sprint("/proc/", c.pid)))
 	}
 }
 

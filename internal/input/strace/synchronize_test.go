@@ -15,7 +15,8 @@ func TestSynchronizationOrdersProcesses(t *testing.T) {
 		"x<y": `bound-tcp wildcard-tcp late-accept connect udp fifo fifo-open eventfd vmsplice pipe-close poll select flock flock-exit
 			record-lock access untraced-name removed-name size content listing inotify signal semaphore shared-memory
 			terminal terminal-input terminal-close refused-lock wait-after-command polling-wait ignored-child child-handler child-signal
-			seek-end append-seek-end truncate truncating-open mapped-content broken-pipe connection-reset truncated-datagram`,
+			seek-end append-seek-end truncate truncating-open mapped-content broken-pipe connection-reset truncated-datagram
+			inotify-close process-directory`,
 	} {
 		for mechanism := range strings.FieldsSeq(mechanisms) {
 			t.Run(mechanism, func(t *testing.T) {
@@ -57,4 +58,16 @@ func TestTimedWaitDoesNotOrderJob(t *testing.T) {
 	requireOrderedPairs(t, "", "mkfifo fifo", "bash", "-c", "mkdir a/x & read -t 2 <>fifo; mkdir b/y")
 	requireOrderedPairs(t, "x<y", "mkfifo fifo", "bash", "-c", "mkdir a/x & read -t 0.5 <>fifo; wait $!; mkdir b/y")
 	requireOrderedPairs(t, "x<y", "", "bash", "-c", "read -t 9 < <(mkdir a/x); [ $? = 1 ] && mkdir b/y")
+}
+
+func TestPolledFileOrdersProcesses(t *testing.T) {
+	t.Parallel()
+	const setup = "echo 12345678 >log; touch -d @1 log old"
+	requireOrderedPairs(t, "x<y", setup, compileProgram(t, "testdata/synchronize.c", "-lutil"), "modification-time")
+	const startJob = "({ until [ -e ready ]; do sleep 0.01; done; mkdir a/x; touch log; } &); "
+	for _, condition := range []string{"[ log -nt old ]", "[ $(stat -c %Y log) != 1 ]"} {
+		requireOrderedPairs(t, "x<y", setup, "sh", "-c", startJob+"until "+condition+"; do : >ready; sleep 0.01; done; mkdir b/y")
+	}
+	// The second test for existence finds a stale flag.
+	requireOrderedPairs(t, "", setup, "sh", "-c", startJob+": >ready; [ -e log ]; : >b/step; sleep 0.3; [ -e log ]; mkdir b/y")
 }

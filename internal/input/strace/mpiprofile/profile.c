@@ -180,8 +180,10 @@ static int run_collective(mpi_function function, word *a, enum direction directi
 }
 
 #define PARAMETERS word a, word b, word c, word d, word e, word f, word g, word h, word i, word j, word k, word l
+// The loader binds references to a symbol of a library's first version even if that is not the default. dlsym ignores such a symbol.
 #define DEFINE(NAME, BODY)                                                 \
-	int NAME(PARAMETERS) {                                                 \
+	__asm__(".symver profile_" #NAME "," #NAME "@CRASHCUT");               \
+	int profile_##NAME(PARAMETERS) {                                       \
 		static mpi_function function;                                      \
 		word arguments[] = {a, b, c, d, e, f, g, h, i, j, k, l};           \
 		if (function == NULL) function = (mpi_function)find_symbol(#NAME); \

@@ -7,6 +7,7 @@
 #include <pty.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/eventfd.h>
 #include <sys/file.h>
@@ -21,7 +22,7 @@
 #define MECHANISM(NAME, PREPARE, NOTIFY, WAIT) \
 	if (strcmp(arguments[1], NAME) == 0) {     \
 		PREPARE;                               \
-		if (fork() == 0) {                     \
+		if ((child = fork()) == 0) {           \
 			mkdir("a/x", 0755);                \
 			NOTIFY;                            \
 			_exit(0);                          \
@@ -84,6 +85,8 @@ static void run_command(void) {
 
 int main(int argument_count, char **arguments) {
 	int ends[2];
+	pid_t child;
+	char path[32];
 	struct stat status;
 	struct dirent **entries;
 	atomic_int *flag;
@@ -133,6 +136,9 @@ int main(int argument_count, char **arguments) {
 	MECHANISM("listing", mkdir("spool", 0755), open_file("spool/done"), WAIT_UNTIL(scandir("spool", &entries, NULL, NULL) > 2))
 	MECHANISM("inotify", inotify_add_watch(ends[0] = inotify_init(), ".", IN_CREATE), open_file("done"),
 	          read(ends[0], (char[256]){0}, 256))
+	MECHANISM("inotify-close", close(open_file("log")); inotify_add_watch(ends[0] = inotify_init(), ".", IN_CLOSE), close(open("log", O_WRONLY)),
+	          read(ends[0], (char[256]){0}, 256))
+	MECHANISM("process-directory", signal(SIGCHLD, SIG_IGN), , sprintf(path, "/proc/%d", child); WAIT_UNTIL(access(path, F_OK) < 0))
 	MECHANISM("signal", sigaddset(&signals, SIGUSR1); sigprocmask(SIG_BLOCK, &signals, NULL), kill(getppid(), SIGUSR1),
 	          sigwait(&signals, ends))
 	MECHANISM("semaphore", ends[0] = semget(IPC_PRIVATE, 1, 0600), semop(ends[0], &(struct sembuf){0, 1, 0}, 1),
