@@ -277,7 +277,9 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 			own, awaited := d.calls[task.threadID], d.calls[task.awaitedID]
 			isJoined := awaited != nil && (c.isExit || canAwait && awaited.processID == c.processID)
 			isPaused := c.isExit && task.processID == c.parentID && isShellPause(task, c.processID)
-			if !task.isBlocked || isPaused || isJoined || c.isExit && own != nil && (!own.isExit || own.processID != c.parentID) {
+			// The main thread is usually the one that must wait for the others, so its sync goes first.
+			isMainSync := !c.isExit && !c.awaitsReaders && own != nil && own != c && !own.isExit && own.threadID == c.processID
+			if !task.isBlocked || isPaused || isJoined || isMainSync || c.isExit && own != nil && (!own.isExit || own.processID != c.parentID) {
 				return nil, false, false
 			}
 		}

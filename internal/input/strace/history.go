@@ -130,8 +130,14 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 	case event.Op == trace.Mark:
 		added.Path = event.Name
 	case event.Op == trace.Syncfs:
+		// The fsync of a file that the caller need not find would order it after the creation.
+		isKnown := map[int]bool{}
+		for index, earlier := range b.Calls {
+			isKnown[earlier.FileID] = isKnown[earlier.FileID] || index < c.thread.process.clock[earlier.Rank]
+		}
 		for _, inode := range slices.Sorted(maps.Keys(m.files)) {
-			if filePath, isLinked := m.getPath(m.files[inode]); isLinked {
+			_, isInitial := b.initialSizes[int(inode)]
+			if filePath, isLinked := m.getPath(m.files[inode]); isLinked && (isInitial || isKnown[int(inode)]) {
 				b.addEvent(m, c, m.files[inode], trace.Event{Op: trace.Fsync, Path: filePath}, site)
 			}
 		}

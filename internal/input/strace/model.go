@@ -47,6 +47,8 @@ type model struct {
 	err  error
 	// pendingCalls have begun and have not taken effect.
 	pendingCalls []*call
+	// isOptionalCreation is the result of findOptionalCreations.
+	isOptionalCreation map[*call]bool
 	// nameChangeLines holds the line of the latest change to each absolute path.
 	nameChangeLines map[string]int
 	// nameRaces and contradictedPaths are the results of addNameRaces and verifyWrittenFile. By lastRemovalLine, all removals
@@ -101,7 +103,8 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 		disks: initialDisks, timeline: newTimeline(len(r.roots) + 1), nameChangeLines: map[string]int{},
 		sockets: newSocketPeers(calls), streams: map[string]*stream{}, channels: map[any]clock{}, regions: map[string]*sharedRegion{},
 		originalPaths: map[string]string{}, untracedLinks: map[string]string{}, fifos: map[string]bool{},
-		untracedFiles: map[string]*fileState{}, hardLinks: map[[2]uint64][]*fileState{}, forwarded: outputTracker{outputs: map[*call][]byte{}},
+		isOptionalCreation: findOptionalCreations(calls),
+		untracedFiles:      map[string]*fileState{}, hardLinks: map[[2]uint64][]*fileState{}, forwarded: outputTracker{outputs: map[*call][]byte{}},
 	}
 	if err != nil || len(calls) == 0 {
 		return m, err
@@ -177,6 +180,9 @@ func (m *model) finishCall(c *call) {
 	if h.names != nil {
 		m.applyPrecedingNameCalls(c)
 		m.addNameRaces(c)
+		if m.isOptionalCreation[c] {
+			m.addPossibleCreator(t, c.names.existing[0])
+		}
 		m.acquireNames(t, c.names)
 	}
 	eventCount := m.eventCount

@@ -18,8 +18,13 @@ import (
 // MPI ranks on one machine communicate through shared memory, which orders them as they happened to run. These
 // settings make them use TCP on the loopback interface, where strace sees which rank has waited for which.
 var (
-	openMPIEnvironment = []string{"OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", "OMPI_MCA_btl_tcp_if_include=lo", "PMIX_MCA_gds=hash"}
-	mpichEnvironment   = []string{"MPIR_CVAR_NOLOCAL=1", "MPIR_CVAR_CH4_NETMOD=ofi", "FI_PROVIDER=tcp", "FI_TCP_IFACE=lo"}
+	openMPIEnvironment = []string{
+		"OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", "OMPI_MCA_btl_tcp_if_include=lo", "PMIX_MCA_gds=hash",
+		// Only the component for UCX has windows without shared memory.
+		"OMPI_MCA_osc_ucx_priority=200", "OMPI_MCA_opal_common_ucx_tls=any", "OMPI_MCA_opal_common_ucx_devices=any",
+		"UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo",
+	}
+	mpichEnvironment = []string{"MPIR_CVAR_NOLOCAL=1", "MPIR_CVAR_CH4_NETMOD=ofi", "FI_PROVIDER=tcp", "FI_TCP_IFACE=lo"}
 	// mpichDevicePattern matches the builds of MPICH that accept mpichEnvironment. One with only UCX would abort.
 	mpichDevicePattern = regexp.MustCompile(`MPICH Device:.*(ch3|ofi)`)
 

@@ -231,6 +231,28 @@ func (m *model) releaseNames(t *thread, use nameUse) {
 	}
 }
 
+// findOptionalCreations returns the mkdir calls that fail with EEXIST and whose thread then examines the same path, as mkdir -p does.
+func findOptionalCreations(calls []*call) map[*call]bool {
+	isOptional, previousCalls := map[*call]bool{}, map[int]*call{}
+	for _, c := range calls {
+		if previous := previousCalls[c.pid]; previous != nil && previous.errno == "EEXIST" && strings.HasPrefix(previous.name, "mkdir") {
+			isOptional[previous] = c.name != previous.name && slices.Contains(c.arguments, previous.getArgument(len(previous.arguments)-2))
+		}
+		previousCalls[c.pid] = c
+	}
+	return isOptional
+}
+
+// addPossibleCreator models an optional creation of an untraced directory. From then on, its existence shows only what has
+// preceded every attempt.
+func (m *model) addPossibleCreator(t *thread, directory string) {
+	if creationClock := m.channels[nameChannel(directory)]; m.locatePath(directory).server == untraced {
+		for index := range creationClock {
+			creationClock[index] = min(creationClock[index], t.process.clock[index])
+		}
+	}
+}
+
 // acquireNames orders what t does next after the changes that the result of a call with use depends on.
 func (m *model) acquireNames(t *thread, use nameUse) {
 	use.created = path.Dir(use.created)

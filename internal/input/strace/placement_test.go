@@ -104,3 +104,32 @@ func TestUntracedFilesAndLinksAreFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncfsDoesNotWaitForAConcurrentCreation(t *testing.T) {
+	t.Parallel()
+	if actual := recordSchedules(t, "sh", "-c", "(mkdir other &); sleep 0.3; sync -f ."); !strings.Contains(actual+";", orderedSchedules+";") {
+		t.Errorf("schedules %q, expected one that ends with %q", actual, orderedSchedules)
+	}
+}
+
+func TestSyncOfTheMainThreadIsNoJoin(t *testing.T) {
+	t.Parallel()
+	// The other thread reaches its sync last, without blocking.
+	const program = threadPrelude + "threading.Thread(target=lambda: (time.sleep(0.2), sync())).start(); sync(); os.mkdir('done')"
+	if actual := recordSchedules(t, "python3", "-S", "-c", program); !strings.Contains(actual, "fsync_dir mkdir fsync_dir") {
+		t.Errorf("schedules %q, expected one with a sync after the mkdir", actual)
+	}
+}
+
+func TestWatchedCloseOrdersProcesses(t *testing.T) {
+	t.Parallel()
+	const program = threadPrelude + `import ctypes
+library, descriptor = ctypes.CDLL(None), os.open('../log', os.O_CREAT | os.O_WRONLY)
+watcher, IN_CLOSE_WRITE = library.inotify_init(), 8
+library.inotify_add_watch(watcher, b'..', IN_CLOSE_WRITE)
+if os.fork() == 0: sync(); os.close(descriptor); os._exit(0)
+os.close(descriptor); os.read(watcher, 256); os.mkdir('done')`
+	if actual := recordSchedules(t, "python3", "-S", "-c", program); actual != orderedSchedules {
+		t.Errorf("schedules %q, expected %q", actual, orderedSchedules)
+	}
+}

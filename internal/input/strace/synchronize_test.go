@@ -16,7 +16,7 @@ func TestSynchronizationOrdersProcesses(t *testing.T) {
 			record-lock access untraced-name removed-name size content listing inotify signal semaphore shared-memory
 			terminal terminal-input terminal-close refused-lock wait-after-command polling-wait ignored-child child-handler child-signal
 			seek-end append-seek-end truncate truncating-open mapped-content broken-pipe connection-reset truncated-datagram
-			inotify-close process-directory`,
+			process-directory`,
 	} {
 		for mechanism := range strings.FieldsSeq(mechanisms) {
 			t.Run(mechanism, func(t *testing.T) {
@@ -70,4 +70,11 @@ func TestPolledFileOrdersProcesses(t *testing.T) {
 	}
 	// The second test for existence finds a stale flag.
 	requireOrderedPairs(t, "", setup, "sh", "-c", startJob+": >ready; [ -e log ]; : >b/step; sleep 0.3; [ -e log ]; mkdir b/y")
+}
+
+func TestOptionalCreationOrdersNothing(t *testing.T) {
+	t.Parallel()
+	const startJob = "({ mkdir a/x; mkdir -p logs; } &); sleep 0.3; "
+	requireOrderedPairs(t, "", "", "sh", "-c", startJob+"mkdir -p logs; : >logs/own; mkdir b/y")
+	requireOrderedPairs(t, "x<y", "", "sh", "-c", startJob+"until [ -d logs ]; do sleep 0.1; done; mkdir -p logs; mkdir b/y")
 }

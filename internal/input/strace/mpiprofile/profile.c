@@ -169,13 +169,23 @@ static int run_completion(mpi_function function, word *a, const char *step, int 
 // The root, if there is one, precedes the communicator.
 enum direction { ALL_TO_ALL, FROM_ROOT, TO_ROOT };
 
-static int run_collective(mpi_function function, word *a, enum direction direction, int communicator) {
+// A rank waits only for those from which it receives elements. count is that of all, or if count_size is not 0, an array with one per rank.
+static int run_collective(mpi_function function, word *a, enum direction direction, int communicator, int count, size_t count_size) {
 	struct communicator described = describe_communicator(a[communicator]);
 	report_step("arrive", described, 0, 0, 0);
-	int result = call_function(function, a), peer = ALL_RANKS;
-	if (direction == FROM_ROOT) peer = a[communicator - 1];
-	if (direction == TO_ROOT && described.rank != (int)a[communicator - 1]) peer = NO_RANK;
-	report_step("depart", described, peer, 0, 0);
+	int result = call_function(function, a), size = 0, sender_count = 0;
+	if (result != 0 || (direction == TO_ROOT && described.rank != (int)a[communicator - 1])) return result;
+	if (count_size == 0 && count != NO_ARGUMENT && (int)a[count] == 0) return result;
+	if (count_size != 0) CALL(Comm_size, a[communicator], (word)&size);
+	int senders[size + 1];
+	for (int rank = 0; rank < size; rank++) {
+		if (memcmp((char *)a[count] + rank * count_size, &(int64_t){0}, count_size) != 0) senders[sender_count++] = rank;
+	}
+	if (sender_count == size) {
+		report_step("depart", described, direction == FROM_ROOT ? a[communicator - 1] : ALL_RANKS, 0, 0);
+	} else {
+		for (int index = 0; index < sender_count; index++) report_step("depart", described, senders[index], 0, 0);
+	}
 	return result;
 }
 
@@ -208,6 +218,7 @@ static int leave_call(int result) {
 #define DEFINE_ALL(NAME, BODY) DEFINE(MPI_##NAME, BODY) DEFINE(PMPI_##NAME, BODY)
 #define WRAP(NAME, RUN, ...) DEFINE_ALL(NAME, enter_call(); return leave_call(RUN(function, arguments, __VA_ARGS__)))
 #define WRAP_COUNTED(NAME, ...) WRAP(NAME, __VA_ARGS__) WRAP(NAME##_c, __VA_ARGS__)
+#define WRAP_COUNT_ARRAY(NAME, ...) WRAP(NAME, __VA_ARGS__, sizeof(int)) WRAP(NAME##_c, __VA_ARGS__, sizeof(int64_t))
 #define UNSUPPORTED(NAME) DEFINE_ALL(NAME, report_plain_step("unsupported"))
 
 WRAP_COUNTED(Send, run_send, NO_ARGUMENT)
@@ -240,17 +251,17 @@ WRAP(Waitsome, run_completion, "complete", 1)
 WRAP(Testsome, run_completion, "complete", 1)
 WRAP(Request_free, run_completion, "free", 0)
 
-WRAP(Barrier, run_collective, ALL_TO_ALL, 0)
-WRAP_COUNTED(Allreduce, run_collective, ALL_TO_ALL, 5)
-WRAP_COUNTED(Allgather, run_collective, ALL_TO_ALL, 6)
-WRAP_COUNTED(Allgatherv, run_collective, ALL_TO_ALL, 7)
-WRAP_COUNTED(Alltoall, run_collective, ALL_TO_ALL, 6)
-WRAP_COUNTED(Bcast, run_collective, FROM_ROOT, 4)
-WRAP_COUNTED(Scatter, run_collective, FROM_ROOT, 7)
-WRAP_COUNTED(Scatterv, run_collective, FROM_ROOT, 8)
-WRAP_COUNTED(Reduce, run_collective, TO_ROOT, 6)
-WRAP_COUNTED(Gather, run_collective, TO_ROOT, 7)
-WRAP_COUNTED(Gatherv, run_collective, TO_ROOT, 8)
+WRAP(Barrier, run_collective, ALL_TO_ALL, 0, NO_ARGUMENT, 0)
+WRAP_COUNTED(Allreduce, run_collective, ALL_TO_ALL, 5, 2, 0)
+WRAP_COUNTED(Allgather, run_collective, ALL_TO_ALL, 6, 4, 0)
+WRAP_COUNT_ARRAY(Allgatherv, run_collective, ALL_TO_ALL, 7, 4)
+WRAP_COUNTED(Alltoall, run_collective, ALL_TO_ALL, 6, 4, 0)
+WRAP_COUNTED(Bcast, run_collective, FROM_ROOT, 4, 1, 0)
+WRAP_COUNTED(Scatter, run_collective, FROM_ROOT, 7, 4, 0)
+WRAP_COUNTED(Scatterv, run_collective, FROM_ROOT, 8, 5, 0)
+WRAP_COUNTED(Reduce, run_collective, TO_ROOT, 6, 2, 0)
+WRAP_COUNTED(Gather, run_collective, TO_ROOT, 7, 4, 0)
+WRAP_COUNT_ARRAY(Gatherv, run_collective, TO_ROOT, 8, 4)
 DEFINE_ALL(Finalize, report_plain_step("finalize"))
 
 UNSUPPORTED(Start)

@@ -25,6 +25,10 @@ static int value;
 static void send_to(int rank) { MPI_Send(VALUE, rank, 0, WORLD); }
 static void receive_from(int rank) { MPI_Recv(VALUE, rank, MPI_ANY_TAG, WORLD, MPI_STATUS_IGNORE); }
 
+static void gather_without(int rank, int empty_rank) {
+	MPI_Gatherv(&value, rank != empty_rank, MPI_INT, (int[3]){0}, (int[]){1, empty_rank != 1, empty_rank != 2}, (int[]){0, 1, 2}, MPI_INT, 0, WORLD);
+}
+
 int main(void) {
 	int rank, flag = 0, values[3];
 	MPI_Request request;
@@ -36,7 +40,10 @@ int main(void) {
 	MECHANISM("unordered-request", send_to(0), usleep(100000); send_to(0), MPI_Irecv(values, 1, MPI_INT, 2, 0, WORLD, &request); receive_from(1),
 	          MPI_Wait(&request, MPI_STATUS_IGNORE))
 	COLLECTIVE("unordered-broadcast", MPI_Bcast(VALUE, 1, WORLD))
+	COLLECTIVE("unordered-reduction", MPI_Allreduce(&value, values, 0, MPI_INT, MPI_SUM, WORLD))
+	COLLECTIVE("unordered-gather", gather_without(rank, 2))
 
+	COLLECTIVE("partial-gather", gather_without(rank, 1))
 	MECHANISM("any-source", send_to(0), , receive_from(MPI_ANY_SOURCE), )
 	MECHANISM("chain", send_to(1), receive_from(2); send_to(0), receive_from(1), )
 	MECHANISM("probe", send_to(0), , MPI_Probe(2, 0, WORLD, MPI_STATUS_IGNORE), receive_from(2))

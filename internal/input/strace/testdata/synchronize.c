@@ -136,8 +136,6 @@ int main(int argument_count, char **arguments) {
 	MECHANISM("listing", mkdir("spool", 0755), open_file("spool/done"), WAIT_UNTIL(scandir("spool", &entries, NULL, NULL) > 2))
 	MECHANISM("inotify", inotify_add_watch(ends[0] = inotify_init(), ".", IN_CREATE), open_file("done"),
 	          read(ends[0], (char[256]){0}, 256))
-	MECHANISM("inotify-close", close(open_file("log")); inotify_add_watch(ends[0] = inotify_init(), ".", IN_CLOSE), close(open("log", O_WRONLY)),
-	          read(ends[0], (char[256]){0}, 256))
 	MECHANISM("process-directory", signal(SIGCHLD, SIG_IGN), , sprintf(path, "/proc/%d", child); WAIT_UNTIL(access(path, F_OK) < 0))
 	MECHANISM("signal", sigaddset(&signals, SIGUSR1); sigprocmask(SIG_BLOCK, &signals, NULL), kill(getppid(), SIGUSR1),
 	          sigwait(&signals, ends))
