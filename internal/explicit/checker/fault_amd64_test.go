@@ -2,7 +2,6 @@ package checker
 
 import (
 	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -122,9 +121,9 @@ func TestResourceLimitOfTheWorkerGivesNoVerdict(t *testing.T) {
 }
 
 func TestReadErrorAfterManyReadsGivesNoVerdict(t *testing.T) {
-	var violation error
-	if actual := describeLimitedRun(t, "-c 0", `dd if="$1/disk/f" of=/dev/null ibs=1; cat /proc/self/mem`); !strings.HasPrefix(actual, machineFault) {
-		violation = errors.New(actual)
+	for command, expected := range map[string]string{"cat /proc/self/mem": machineFault, "false": "status 3"} {
+		if actual := describeLimitedRun(t, "-c 0", `dd if="$1/disk/f" of=/dev/null ibs=1; `+command); !strings.HasPrefix(actual, expected) {
+			t.Errorf("%q gives %q, expected %q", command, actual, expected)
+		}
 	}
-	testutil.ExpectKnownBug(t, "an I/O error of a checker with over 4,096 reads is a finding", violation)
 }

@@ -20,6 +20,9 @@ const maxNamedFileCount = 4
 // files that happens only if the checker is known to use times, or reversing them changes which files it opens.
 const maxAlwaysNewestCount = 16
 
+// maxEveryBlockCountPages is the number of pages up to which a file has each possible block count in one run.
+const maxEveryBlockCountPages = 16
+
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
 	runChecker func(observer.Request) (runResult, error)
@@ -58,7 +61,20 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 			rotatesTimes = true
 		}
 	}
-	return nil
+	return v.confirmWidenedFailure(request)
+}
+
+// confirmWidenedFailure repeats a failed run whose reads were not observed, because one of them may have met an I/O error.
+func (v *metadataVariation) confirmWidenedFailure(request observer.Request) error {
+	if v.first.Status == 0 || !v.first.HasWidenedReads {
+		return nil
+	}
+	request.MayWidenReads = false
+	observed, err := v.runChecker(request)
+	if err == nil && observed.Status != v.first.Status {
+		return fmt.Errorf("the checker met a fault of the machine: it exited with status %d and then with %d on one image", v.first.Status, observed.Status)
+	}
+	return err
 }
 
 // listVariants returns the requests with other block counts than first, and those in which each of its files is the newest.
@@ -67,6 +83,11 @@ func listVariants(request observer.Request, first observer.Run) (variants []obse
 	for _, mode := range first.OtherBlocks {
 		variants = append(variants, request)
 		variants[len(variants)-1].Blocks = mode
+	}
+	for count := int64(1); count < first.MaxPageCount-1 && first.MaxPageCount <= maxEveryBlockCountPages && first.Status == 0; count++ {
+		variant := request
+		variant.Blocks, variant.ExtraHoleCount = observer.OneHole, count
+		variants = append(variants, variant)
 	}
 	if len(first.TimedPaths) > 1 {
 		variants = append(variants, request)

@@ -59,8 +59,8 @@ func (i *inputs) listTimedPaths() []string {
 	return slices.Sorted(maps.Keys(paths))
 }
 
-// listOtherBlocks returns Run.OtherBlocks.
-func (e *execution) listOtherBlocks() []BlockMode {
+// listOtherBlocks returns Run.OtherBlocks and Run.MaxPageCount.
+func (e *execution) listOtherBlocks() (modes []BlockMode, maxPageCount int64) {
 	differs := map[BlockMode]bool{}
 	for _, target := range e.byInode {
 		if !target.hasInexactBlocks {
@@ -68,12 +68,12 @@ func (e *execution) listOtherBlocks() []BlockMode {
 		}
 		e.scanPages(resolution{absolutePath: e.imageDirectory + target.path, target: target}, nil)
 		if mayHaveHoles := e.isModified || target.dataPageCount != countPages(target.size); mayHaveHoles || target.readLength < target.size {
-			hasSeveralPages := countPages(target.size) > 1
-			differs[NoBlocks], differs[OneHole] = true, differs[OneHole] || hasSeveralPages
+			maxPageCount = max(maxPageCount, countPages(target.size))
+			differs[NoBlocks], differs[OneHole] = true, maxPageCount > 1
 			differs[SampledBlocks] = differs[SampledBlocks] || mayHaveHoles
 		}
 	}
-	return slices.DeleteFunc([]BlockMode{NoBlocks, OneHole, SampledBlocks}, func(mode BlockMode) bool { return !differs[mode] })
+	return slices.DeleteFunc([]BlockMode{NoBlocks, OneHole, SampledBlocks}, func(mode BlockMode) bool { return !differs[mode] }), maxPageCount
 }
 
 func countPages(size int64) int64 { return (size + trace.PageSize - 1) / trace.PageSize }
@@ -138,7 +138,7 @@ func (c *call) getAllocation(mode uint32, realSize int64) (size, blockCount int6
 		target.hasInexactBlocks = true
 		return realSize, countPages(realSize) * blocksPerPage
 	case c.request.Blocks == OneHole:
-		return realSize, (countPages(realSize) - 1) * blocksPerPage
+		return realSize, max(countPages(realSize)-1-c.request.ExtraHoleCount, 0) * blocksPerPage
 	case c.request.Blocks == ExactBlocks:
 		c.addRead(target, 0, image.WholeLength)
 	}

@@ -50,7 +50,7 @@ const (
 	// AllBlocks counts every page up to the size.
 	AllBlocks
 	NoBlocks
-	// OneHole counts one page less than AllBlocks.
+	// OneHole counts one page less than AllBlocks, and Request.ExtraHoleCount fewer still.
 	OneHole
 	// SampledBlocks gives the counts of ExactBlocks, but is no access to the content.
 	SampledBlocks
@@ -61,6 +61,8 @@ type Request struct {
 	// AllowsFork lets the run be a fork of an earlier one. It must be equal in all requests to one observer.
 	AllowsFork bool
 	Blocks     BlockMode
+	// ExtraHoleCount is 0 unless Blocks is OneHole.
+	ExtraHoleCount int64
 	// The times of the files ascend with their paths and end at the present. With ReversesTimes they descend, and are years old.
 	ReversesTimes bool
 	// NewestPath, unless empty, names a file that is newer than all others. Those after it in the order are then the oldest.
@@ -99,6 +101,8 @@ type Run struct {
 	OpenedPaths []string
 	// OtherBlocks holds the modes that would give other block counts, if the checker has received one that Accesses do not determine.
 	OtherBlocks []BlockMode
+	// MaxPageCount is the number of pages of the largest file that OtherBlocks is for.
+	MaxPageCount int64
 	// UsesBlocks and UsesTimes are set if the checker is known to use those fields of a status. It may do so without them.
 	UsesBlocks, UsesTimes bool
 	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.

@@ -195,9 +195,10 @@ func (s *server) killTemplate(suspended *template) {
 func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
-		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), OtherBlocks: e.listOtherBlocks(),
+		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(),
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault, UsesBlocks: e.usesBlocks, UsesTimes: e.usesTimes,
 	}
+	result.OtherBlocks, result.MaxPageCount = e.listOtherBlocks()
 	e.recordMissingInterpreter()
 	e.missingArguments = slices.DeleteFunc(e.missingArguments, e.isOwnMissingFile)
 	e.describeMachine(&result, e.createdPaths)
