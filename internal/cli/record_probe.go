@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,35 +34,37 @@ func verifyConfinedRestart(ctx context.Context, flags sandboxFlags, tracePath st
 	if limits == nil || requireSupport() != nil { // check reports a machine without sandboxes.
 		return err
 	}
-	runProbe := func(limits *sandbox.Limits, execution int) (string, []byte) {
+	runProbe := func(limits *sandbox.Limits, execution int) (string, []byte, error) {
 		launcher := sandbox.Launcher{Limits: limits, ScratchDirectory: directory, ReadablePaths: []string{tracePath}}
 		command := launcher.NewCommand(ctx, recorded.System.ProgramPath, strings.Split(string(arguments), "\x00")[1:]...)
 		return invocation.RunProbe(command, trace.GetExecutionPath(tracePath, execution))
 	}
 	var expected string
-	if err := sandbox.RunReadOnly(directory, func() { expected, _ = runProbe(nil, 0) }); errors.Is(err, errors.ErrUnsupported) {
+	var probeErr error
+	if err := sandbox.RunReadOnly(directory, func() { expected, _, probeErr = runProbe(nil, 0) }); errors.Is(err, errors.ErrUnsupported) {
 		return nil
-	} else if err != nil {
-		return err
+	} else if err = cmp.Or(err, probeErr); err != nil {
+		return errors.Join(err, os.Remove(tracePath))
 	}
-	if actual, output := runProbe(limits, 0); actual != expected {
+	if actual, output, err := runProbe(limits, 0); err != nil {
+		return errors.Join(err, os.Remove(tracePath))
+	} else if actual != expected {
 		const format = "the program's restart depends on a file outside its sandbox; pass --sandbox-read PATH to record and to check\n%.1000s"
 		return errors.Join(fmt.Errorf(format, output), os.Remove(tracePath))
 	}
 	if len(flags.readablePaths) == 0 {
 		return nil
 	}
-	return addLocalFiles(tracePath, flags.readablePaths, func(execution int) string {
-		digest := expected
-		if execution > 0 {
-			digest, _ = runProbe(limits, execution)
+	return addLocalFiles(tracePath, flags.readablePaths, func(execution int) (digest string, err error) {
+		if digest = expected; execution > 0 {
+			digest, _, err = runProbe(limits, execution)
 		}
-		return digest
+		return digest, err
 	})
 }
 
 // addLocalFiles stores invocation.LocalFilesFile for paths, and invocation.ProbeFile, in each execution of the trace at tracePath.
-func addLocalFiles(tracePath string, paths []string, computeDigest func(execution int) string) error {
+func addLocalFiles(tracePath string, paths []string, computeDigest func(execution int) (string, error)) error {
 	hasDirectory := slices.ContainsFunc(paths, func(path string) bool {
 		info, err := os.Stat(path)
 		return err == nil && info.IsDir()
@@ -87,8 +90,11 @@ func addLocalFiles(tracePath string, paths []string, computeDigest func(executio
 		}
 		executions[index].Workload.Files[invocation.LocalFilesFile] = description
 		if hasDirectory {
-			firstWord, _, _ := strings.Cut(computeDigest(index), " ")
-			executions[index].Workload.Files[invocation.ProbeFile] = []byte(firstWord)
+			digest, err := computeDigest(index)
+			if err != nil {
+				return errors.Join(err, os.Remove(tracePath))
+			}
+			executions[index].Workload.Files[invocation.ProbeFile] = []byte(digest)
 		}
 	}
 	return trace.WriteFile(tracePath, executions...)

@@ -91,7 +91,8 @@ func (p *prober) runProbe(files probeFiles, environment []string) (digest string
 		}
 	}
 	if p.err == nil {
-		p.err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output = invocation.RunProbe(command, p.tracePath) })
+		err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output, p.err = invocation.RunProbe(command, p.tracePath) })
+		p.err = cmp.Or(err, p.err)
 	}
 	return digest, output
 }

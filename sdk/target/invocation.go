@@ -107,17 +107,23 @@ func (d Definition) printProbe(tracePath string) error {
 	return err
 }
 
+// matchesProbe reports whether the check gives the digest expected. That of an earlier trace has only the first word.
+func (d Definition) matchesProbe(tracePath, expected string) bool {
+	first, second, hasSecond := strings.Cut(expected, " ")
+	return d.computeProbe(tracePath, 1) == first && (!hasSecond || d.computeProbe(tracePath, math.MaxInt) == second)
+}
+
 // verifyLocalFiles returns an error if the check of t sees other local files than during the recording.
 func (s *service) verifyLocalFiles(t *Trace, request protocol.OpenRequest) error {
 	err, expected := invocation.VerifyLocalFiles(t.Workload.Files[invocation.LocalFilesFile]), string(t.Workload.Files[invocation.ProbeFile])
-	if err != nil || expected == "" || s.connection.isProbe || request.IsOtherBuild || s.definition.computeProbe(request.TracePath, 1) == expected {
+	if err != nil || expected == "" || s.connection.isProbe || request.IsOtherBuild || s.definition.matchesProbe(request.TracePath, expected) {
 		return err
 	}
 	return errors.New("a file in a directory of --sandbox-read is hidden or has changed since the recording; restore it, or record again")
 }
 
 // computeProbe returns a digest of the disk calls and the results of the tasks on the initial disks, and after the first eventCount
-// events of listProbedEvents with and without the changes that are not synced.
+// events of listProbedEvents with and without the changes that are not synced. Beyond one event, it includes listSingleLosses.
 func (d Definition) computeProbe(tracePath string, eventCount int) string {
 	s, hash := &service{definition: d, connection: &connection{isResumed: true, isProbe: true}}, sha256.New()
 	var states []persistence.Set
@@ -137,7 +143,9 @@ func (d Definition) computeProbe(tracePath string, eventCount int) string {
 			}
 			s.graph.CloseDownward(synced)
 			s.graph.CloseDownward(killed)
-			states = append(states, synced, killed)
+			if states = append(states, synced, killed); eventCount > 1 {
+				states = append(states, listSingleLosses(s.graph, synced, killed, len(events))...)
+			}
 		}
 	}
 	for _, state := range slices.CompactFunc(states, slices.Equal) {
@@ -149,6 +157,23 @@ func (d Definition) computeProbe(tracePath string, eventCount int) string {
 		fmt.Fprintln(hash, len(failures), len(limits))
 	}
 	return fmt.Sprintf("%x", hash.Sum(nil))
+}
+
+// listSingleLosses returns states that lack one of the latest changes that killed has and synced has not, and what follows from it.
+// The eventCount probed events share one budget.
+func listSingleLosses(g *persistence.Graph, synced, killed persistence.Set, eventCount int) (states []persistence.Set) {
+	const maxStateCount, nodeBudget = 256, 1 << 19
+	stateCount := min(maxStateCount, nodeBudget/(g.GetNodeCount()+1)) / eventCount
+	for node := persistence.Node(g.GetNodeCount()) - 1; node >= 0 && len(states) < stateCount; node-- {
+		if killed.Contains(node) && !synced.Contains(node) {
+			lost, state := g.NewSet(), slices.Clone(killed)
+			lost.Add(node)
+			g.CloseUpward(lost)
+			state.Subtract(lost)
+			states = append(states, state)
+		}
+	}
+	return states
 }
 
 // listProbedEvents returns the last event, and the end of the last call at each source line. A large graph has only the latest lines.
