@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -109,13 +110,20 @@ func hashLabels(labels []string) string {
 }
 
 // formatCalls returns the program's own calls, process by process, each with the other processes of the program that it
-// has waited for. The interleaving of the processes does not change the result.
+// has waited for. The interleaving of the processes does not change the result. Each process numbers its paths by their first
+// use, because temporary names differ between runs.
 func formatCalls(recorded *trace.Trace) []byte {
 	byProcess, awaited := make([][]byte, len(recorded.Processes)), make([][]int32, len(recorded.Processes))
 	senders, hasCalls := map[int32]int32{}, len(recorded.Calls) > 0
-	addCall := func(process int32, name any, offset int64) {
+	pathNumbers := make([]map[string]int, len(recorded.Processes))
+	addCall := func(process int32, name any, path string, offset int64) {
+		if pathNumbers[process] == nil {
+			pathNumbers[process] = map[string]int{}
+		}
+		pathNumber := cmp.Or(pathNumbers[process][path], len(pathNumbers[process])+1)
+		pathNumbers[process][path] = pathNumber
 		slices.Sort(awaited[process])
-		byProcess[process], awaited[process] = fmt.Appendln(byProcess[process], name, offset, slices.Compact(awaited[process])), nil
+		byProcess[process], awaited[process] = fmt.Appendln(byProcess[process], name, pathNumber, offset, slices.Compact(awaited[process])), nil
 	}
 	for _, event := range recorded.Events {
 		switch {
@@ -126,9 +134,10 @@ func formatCalls(recorded *trace.Trace) []byte {
 				awaited[event.Process] = append(awaited[event.Process], sender)
 			}
 		case !hasCalls && (event.Op.IsDiskCall() || event.Op == trace.Mark):
-			addCall(event.Process, event.Op, event.Offset)
+			addCall(event.Process, event.Op, event.Path, event.Offset)
 		case event.Op == trace.CallBegin && recorded.Calls[event.Call].Parent == trace.None:
-			addCall(event.Process, recorded.Calls[event.Call].Name, recorded.Calls[event.Call].Offset)
+			call := &recorded.Calls[event.Call]
+			addCall(event.Process, call.Name, call.Path, call.Offset)
 		}
 	}
 	return slices.Concat(byProcess...)

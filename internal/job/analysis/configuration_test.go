@@ -44,3 +44,16 @@ func TestCheckHashCoversTheArgumentsOfAProgram(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkloadHashCoversWhichFileIsSynced(t *testing.T) {
+	formatProgram := func(firstPath, syncedPath string) string {
+		events := []trace.Event{{Op: trace.Write, Path: firstPath}, {Op: trace.Write, Path: "/so4"}, {Op: trace.Fsync, Path: syncedPath}}
+		return string(formatCalls(&trace.Trace{Processes: []string{"disk"}, Events: events}))
+	}
+	if formatProgram("/so2", "/so2") == formatProgram("/so2", "/so4") {
+		t.Error("the sync of another file gives the same calls")
+	}
+	if formatProgram("/tmp1", "/tmp1") != formatProgram("/tmp2", "/tmp2") {
+		t.Error("the name of a temporary file changes the calls")
+	}
+}
