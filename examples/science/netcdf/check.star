@@ -24,7 +24,7 @@ def pad_length(length):
     return (length + 3) // 4 * 4
 
 def read_layout(io, path):
-    """Returns the size of the record count, its value, the offset of the first record and the length of a record."""
+    """Returns the size of the record count, its value, the offset of the first record, the length of a record and that of its last padding."""
     header = io.read_file(path, 0, MAX_HEADER_LENGTH)
     if header[:3] != b"CDF":
         fail("%s is not a classic netCDF file" % path)
@@ -50,7 +50,7 @@ def read_layout(io, path):
             skip_values(TYPE_SIZES[read_integer(4)])
 
     record_count = read_integer()
-    dimension_lengths, offsets, lengths = [], [], []
+    dimension_lengths, offsets, lengths, fixed_end = [], [], [], 0
     for _ in range(read_list_length()):
         skip_values(1)
         dimension_lengths.append(read_integer())
@@ -62,19 +62,22 @@ def read_layout(io, path):
         length = TYPE_SIZES[read_integer(4)]
         read_integer()
         offset = read_integer(4 if version == 1 else 8)
+        for dimension_length in shape:
+            length *= dimension_length or 1
         if shape[:1] == [0]:
-            for dimension_length in shape[1:]:
-                length *= dimension_length
             offsets.append(offset)
             lengths.append(length)
+        else:
+            fixed_end = offset + length
     record_length = 0
     for length in lengths:
         record_length += pad_length(length) if len(lengths) > 1 else length
-    return count_size, record_count, min(offsets or [io.size(path)]), record_length
+    padding_length = -lengths[-1] % 4 if len(lengths) > 1 else 0
+    return count_size, record_count, min(offsets or [fixed_end or io.size(path)]), record_length, padding_length
 
 def read_fixed_part(io, path):
     """Returns the offset and the bytes of the header after its record count, with the fixed variables."""
-    count_size, _, first_offset, _ = read_layout(io, path)
+    count_size, _, first_offset, _, _ = read_layout(io, path)
     start = MAGIC_LENGTH + count_size
     return start, io.read_file(path, start, first_offset - start)
 
@@ -84,7 +87,7 @@ def check(io):
         start, fixed_part = read_fixed_part(io, "/.initial" + PATH)
         if fixed_part != read_fixed_part(io, source)[1] and not io.reached(SAVED_LINE) and io.holds(PATH, start, fixed_part):
             source = "/.initial" + PATH
-    count_size, final_count, first_offset, record_length = read_layout(io, source)
+    count_size, final_count, first_offset, record_length, padding_length = read_layout(io, source)
     initial_count = read_layout(io, "/.initial" + PATH)[1] if has_initial else 0
     if initial_count == 0 and (has_initial or io.reached(SAVED_LINE)):
         io.expect(PATH, *read_fixed_part(io, source))
@@ -92,7 +95,10 @@ def check(io):
     for index in range(final_count):
         # The first record stands for the rest of the header and the fixed variables too.
         start = first_offset + index * record_length if index > 0 else MAGIC_LENGTH + count_size
-        records.append((source, index, index + 1 - initial_count, count_size, start, first_offset + (index + 1) * record_length))
+
+        # Without fill values, the library writes the padding only when it closes the file.
+        end = first_offset + (index + 1) * record_length - padding_length
+        records.append((source, index, index + 1 - initial_count, count_size, start, end))
     io.for_each(records, check_record)
 
 def check_record(io, record):

@@ -137,6 +137,7 @@ func TestMissingSoftwareIsSeenWithoutAnyMessage(t *testing.T) {
 		"#!/usr/bin/python3 -I\nimport absent":                                                "missing: it needs a Python module",
 		python + useImage + "subprocess.run(['absent-tool'])":                                 needsProgram,
 		python + useImage + "try: subprocess.run(['absent-tool'])\nexcept OSError: pass":      needsProgram,
+		shell + "set -x; command -v absent-tool || tool=cat":                                  "pass",
 		silentShell + "command -v absent-tool; test -e \"$1/absent\"":                         "status 1",
 		silentShell + "python3 -c 'import sys; sys.exit(2)'":                                  "status 2",
 		silentShell + "echo 1 | python3 -m json.tool":                                         "pass",
@@ -199,4 +200,12 @@ func TestUseOfTimesAndBlockCountsIsSeen(t *testing.T) {
 			t.Errorf("%s\ngives %+v and the error %v, expected the use of times and blocks %v", program, run, err, expected)
 		}
 	}
+}
+
+func TestSearchForAnOptionalProgramKeepsTheFinding(t *testing.T) {
+	var violation error
+	if actual := describeLimitedRun(t, "-c 0", `test -e "$1/absent" || command -v absent-tool`); !strings.HasPrefix(actual, "status 3") {
+		violation = errors.New(actual)
+	}
+	testutil.ExpectKnownBug(t, "a checker that fails right after its test for an optional program gives no verdict", violation)
 }

@@ -134,9 +134,9 @@ func (e *execution) isOwnMissingFile(missingPath string) bool {
 }
 
 // writeData handles write and writev. A shell that finds a command in no directory starts no process; it only writes to its
-// standard error, wherever that leads.
+// standard error, wherever that leads. The lines of "set -x" begin with a plus sign.
 func (c *call) writeData() {
-	if c.isAllocating = true; c.getArgument(0) == uint64(unix.Stderr) {
+	if c.isAllocating = true; c.getArgument(0) == uint64(unix.Stderr) && string(c.readMemory(c.getArgument(1), 1)) != "+" {
 		c.addMissingSoftware(c.precedingSearch)
 	}
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The shipped checks judge a partial Zarr chunk, a netCDF file without records, and a changed attribute.
+# The shipped checks judge a partial Zarr chunk, a netCDF file without records, a changed attribute, and late padding.
 # requires: strace ncdump
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -23,3 +23,7 @@ expect_status 1 zarr 'for path, length in ("data/tas", 11), ("next", 12): zarr.c
 expect_status 1 netcdf 'write_history("next.nc", 1, "a")' 'cp next.nc data/history.nc; echo saved'
 expect_status 0 netcdf 'write_history("data/history.nc", None, "a"); write_history("next.nc", None, "b")' \
 	'cp next.nc data/new; sync data/new; mv data/new data/history.nc; sync data; echo saved'
+expect_status 0 netcdf 'with netCDF4.Dataset("next.nc", "w", format="NETCDF3_CLASSIC") as dataset:
+    dataset.createDimension("time", None)
+    for name in "ab": dataset.createVariable(name, "i2", ["time"])[0] = 1' \
+	'head -c -2 next.nc >data/history.nc; sync data/history.nc data; echo saved; tail -c 2 next.nc >>data/history.nc'
