@@ -209,3 +209,15 @@ func TestSearchForAnOptionalProgramKeepsTheFinding(t *testing.T) {
 	}
 	testutil.ExpectKnownBug(t, "a checker that fails right after its test for an optional program gives no verdict", violation)
 }
+
+func TestImportWithAnAlternativeBranchKeepsTheFinding(t *testing.T) {
+	testutil.RequirePrograms(t, "/usr/bin/python3")
+	const program = python + "try: import absent\nexcept ImportError: absent = None\nexit(absent.sum([3]) if absent else sum([3]))"
+	runner := testutil.RequireValue(Start(t.Context(), limitedLauncher("-c 0"), []byte(program), filepath.Join(t.TempDir(), "image")))(t)
+	defer runner.Close()
+	_, err := runner.Run(testutil.RequireValue(image.NewFromFiles([]image.File{{Path: "/disk", IsDirectory: true}}, 4096))(t), nil)
+	if err != nil && !errors.Is(err, job.ErrMissingProgram) {
+		t.Fatal(err)
+	}
+	testutil.ExpectKnownBug(t, "a checker that computes its result without an optional module gives no verdict", err)
+}

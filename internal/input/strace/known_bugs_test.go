@@ -31,3 +31,24 @@ func TestSignalDoesNotInterruptSyncWithoutCompiler(t *testing.T) {
 	}
 	testutil.ExpectKnownBug(t, "without the library in strace, fsync can fail with EINTR", err)
 }
+
+func TestLineKeepsItsTimeInABufferingFilter(t *testing.T) {
+	command := []string{"sh", "-c", "{ echo stored; sync a; echo end; } | sed -n s/stored/saved/p | cat"}
+	var violation error
+	if events := describeEvents(testutil.RequireValue(recordCommand(t, "", command))(t)); events != "mark saved; fsync /" {
+		violation = fmt.Errorf("events %q, expected the mark first", events)
+	}
+	testutil.ExpectKnownBug(t, "a line that an unknown filter buffers counts as printed by that filter", violation)
+}
+
+func TestEdgeTriggeredEpollOrdersProcesses(t *testing.T) {
+	const program = threadPrelude + `import select
+reader, writer = os.pipe()
+if os.fork() == 0: sync(); os.write(writer, b'x'); os._exit(0)
+poller = select.epoll(); poller.register(reader, select.EPOLLIN | select.EPOLLET); poller.poll(); os.mkdir('done')`
+	var violation error
+	if actual := recordSchedules(t, "python3", "-S", "-c", program); actual != orderedSchedules {
+		violation = fmt.Errorf("schedules %q, expected %q", actual, orderedSchedules)
+	}
+	testutil.ExpectKnownBug(t, "an edge-triggered event without a read orders nothing", violation)
+}
