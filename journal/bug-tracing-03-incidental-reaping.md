@@ -15,4 +15,5 @@
 - **Still open:** other work of more than 10 s, and `a & b & wait $a`, in which the shell reaps `b` first (`TestWaitForOneJobDoesNotOrderAnother`).
   Under strace, dash then makes the same calls as for the correct `wait $a; wait $b`. Ending `a` first would hide the more common `wait $b`
   instead. A plain `wait` differs by one `wait4`, but telling all of them apart needs a second run of the program.
+- **Tried:** ending the oldest child first. It finds `wait $a`, but `wait $b` and a script without any `wait` then pass.
 - **Test:** `TestSynchronizationOrdersProcesses`: `incidental-reaping`, with `wait-after-command` and `polling-wait` as controls.

@@ -9,5 +9,5 @@
   the filter buffers them. A sync
   between the read and the print now ends both a filter and a forwarder.
 - **Undone:** selections by `sed` and `cut`, `tr` on newlines, and blocks that split a line. They gave false findings and reordered output.
-- **Still open:** those, and other filters such as `awk` (cases `tracing/selecting-filter`, `tracing/long-pipeline`).
+- **Continued in** bug-tracing-late-readers.md.
 - **Test:** `TestFilteredLinesKeepTheirTimes`, `TestOnlyStatelessCommandsAreFilters`, case `tracing/filtered-output`.

@@ -10,4 +10,5 @@
   restarts it. Without MPI, nothing is preloaded into the program. Libraries are loaded from memory files.
 - **Cost:** one run of `cc` per recording.
 - **Open:** machines without `cc`, and other architectures than amd64 (`TestSignalDoesNotInterruptSyncWithoutCompiler`).
+- **Tried:** no delays without the library. `EINTR` disappears, but the scripts without `wait` and the threads without a join pass again.
 - **Test:** `TestSignalDoesNotInterruptSync`, `TestSignalDoesNotInterruptSyncOfStaticProgram`, cases `regressions/01` and `regressions/04`.

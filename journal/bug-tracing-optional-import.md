@@ -8,5 +8,6 @@
   imported name to a substitute, or to `None` while only plain calls under `if module:` use it. A bare `pass` may hide a plugin,
   so `TestCaughtImportErrorIsNoVerdict` now expects no verdict for it. Imports before the fork point count too.
 - **Cost:** two more runs per checker process that lacks a module and fails. Without those two forms, an import that only damage reaches, or a
-  failure of the uncrashed run, gives no verdict (case `tracing/optional-import`). That is a regression, which is kept because the false findings were worse.
+  failure of the uncrashed run, gives no verdict (`TestImportWithAnAlternativeBranchKeepsTheFinding`). That is a regression, which is kept because the false findings were worse.
+- **Second fix:** the handler, and a branch for the missing module, may print or log a message (case `tracing/optional-import`).
 - **Test:** `TestImportWithFallbackKeepsTheVerdict`, cases `regressions/02` and `tracing/broad-import-fallback`.

@@ -5,5 +5,6 @@
 - **Cause:** the MPI profile, which defines the symbol, was preloaded into every process.
 - **Fix:** only a launcher adds the profile to `LD_PRELOAD`. In a process without an MPI library, the profile clears the weak references to its symbols.
 - **Rejected:** indirect functions, whose resolvers would run before the profile is relocated, and `LD_AUDIT`, which loads a second C library everywhere.
-- **Open:** under a launcher, `dlsym` still finds the symbols (`TestSerialRankLooksUpNoMPISymbol`). They must exist before Python loads MPI.
+- **Second fix:** under a launcher, `dlsym` still found the symbols. They now have a version that is not the default, which the loader binds and
+  `dlsym` ignores (`TestSerialRankLooksUpNoMPISymbol`).
 - **Test:** `TestSerialProgramHasNoMPISymbols`, `TestSerialRankHasNoMPISymbols`.

@@ -6,4 +6,6 @@
 - **Fix:** a partial chunk must have its rows, or if compressed be the initial or the final one. The fixed part is checked without records
   too, and may be the initial one before the first save.
 - **Still open:** a script has no intermediate versions, so a second rewrite of a compressed partial chunk or of the header gives a finding.
+- **Tried:** comparing the header only after the last save. The correct program passes, but so does one whose first saved header is zeros. A right check needs the
+  intermediate files (cases `tracing/second-header-rewrite`, `tracing/second-chunk-rewrite`).
 - **Test:** the case `tracing/science-checks`.

@@ -20,6 +20,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 // maxStringLength is the largest buffer of one call that strace prints in full.
@@ -82,6 +83,9 @@ func recordCalls(ctx context.Context, options Options) (r *recording, calls []*c
 	}
 	t.Setup, t.Events, t.Sites = slices.Clone(r.setup), m.timeline.listEvents(), m.sites
 	r.coverage = append(r.coverage, m.listMPICoverage()...)
+	for _, pattern := range options.Exclusions {
+		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: trace.ExcludedNames, Text: fmt.Sprintf("the files that match --exclude %q are not judged", pattern)})
+	}
 	t.Execution.Coverage = r.coverage
 	relocateLinks(t, r.roots)
 	if err := trace.Validate(t); err != nil {

@@ -60,6 +60,8 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 			const text = "the target supplied only recovery and the oracle; the calls before the crash are those of the build"
 			summary.AddCoverage(report.CoverageEntry{Kind: report.OtherBuild, Text: text, Items: []string{recorded.Target}})
 		}
+	} else {
+		summary.AddCoverage(finding.ListScheduleCoverage(recorded.Execution)...)
 	}
 	for _, server := range recorded.Servers {
 		configuration.Models[server.Name] = server.Model

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/version"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -112,6 +113,11 @@ func explainWeakerSearch(finding report.Finding, earlier, current report.Configu
 
 // compareCoverage detects a deleted mark, which disables the part of the check that asks for it.
 func compareCoverage(earlier, current report.Coverage) string {
+	for _, entry := range current {
+		if entry.Kind == trace.ExcludedNames && !slices.ContainsFunc(earlier, func(other report.CoverageEntry) bool { return other.Text == entry.Text }) {
+			return entry.Text
+		}
+	}
 	for _, label := range current.ListItems(report.UnmarkedLabels) {
 		if !slices.Contains(earlier.ListItems(report.UnmarkedLabels), label) {
 			return "the check asks for the unmarked label " + label

@@ -1,0 +1,4 @@
+package trace
+
+// ExcludedNames is the ScheduleCoverage.Kind whose Text names one pattern of "trace --exclude".
+const ExcludedNames = "excluded_names"

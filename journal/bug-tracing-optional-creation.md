@@ -1,0 +1,8 @@
+# mkdir -p hid a missing wait
+
+- **Found by:** the independent test of the clients at 96954ca.
+- **Symptom:** a script without its `wait` passed if each process ran `mkdir -p logs`.
+- **Cause:** `EEXIST` ordered the caller after the creator, although it continues in either case.
+- **Fix:** after such an attempt, an untraced directory's existence shows only what precedes all attempts.
+- **Limit:** this needs a lookup of the path after the `mkdir`, as `mkdir -p` and `os.makedirs` make. A bare `EEXIST` may elect the last process, so it still orders.
+- **Test:** `TestOptionalCreationOrdersNothing`.
