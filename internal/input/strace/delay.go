@@ -247,7 +247,8 @@ func (d *delayer) resumeReadyCall() {
 // shell reaps every child while it waits for its latest. isAwaited is whether a task waits for the caller by its ID.
 func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []taskStatus, isAwaited, areBlocked bool) {
 	callerID, processIDs := c.threadID, c.peerIDs
-	if c.isExit {
+	switch {
+	case c.isExit:
 		callerID, processIDs = c.processID, []int{c.parentID}
 		siblings := listChildren(c.parentID)
 		index := slices.Index(siblings, c.processID)
@@ -255,14 +256,14 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 			return nil, true, false
 		}
 		processIDs = append(processIDs, siblings[index+1:]...)
-	} else if c.awaitsReaders {
+	case c.awaitsReaders:
 		processIDs = listOutputReaders(c.taskStatus)
 		for _, other := range d.calls {
 			if other.isExit && slices.Contains(processIDs, other.processID) && slices.Contains(processIDs, other.parentID) {
 				return nil, false, false // The shell of a stage may start its next command.
 			}
 		}
-	} else if d.awaitsAllProcesses {
+	case d.awaitsAllProcesses:
 		processIDs = slices.Concat(processIDs, listDescendants(c.tracerID))
 	}
 	for ; len(processIDs) > 0; processIDs = processIDs[1:] {
