@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -18,11 +20,16 @@ import (
 const interruptedReportTimeout = 10 * time.Second
 
 // readBaseline gives output the reports of --baseline-batch.
-func (c *connection) readBaseline(ctx context.Context, output *reporter) error {
+func readBaseline(command *cobra.Command, output *reporter) error {
 	if output.flags.baselineBatch == "" {
 		return nil
 	}
-	list, err := c.GetJobs(ctx, api.JobQuery{JobSelection: api.JobSelection{Batch: output.flags.baselineBatch}})
+	cluster, err := openCluster(command)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	list, err := cluster.GetJobs(command.Context(), api.JobQuery{JobSelection: api.JobSelection{Batch: output.flags.baselineBatch}})
 	if err != nil {
 		return fmt.Errorf("--baseline-batch: %w", err)
 	}
@@ -81,6 +88,9 @@ func printNextCommand(output *reporter, status report.Status, prefix string) {
 		case !isSelected || current.Report.JobID == "":
 		case current.Batch != "" && status == "":
 			arguments = " --batch " + render.QuoteArgument(current.Batch)
+			if output.developerFlag != "" {
+				arguments += " --developer " + render.QuoteArgument(output.developerFlag)
+			}
 		default:
 			arguments += " " + current.Report.JobID
 		}

@@ -29,9 +29,6 @@ func runWithCluster(command *cobra.Command, flags reportFlags, run func(*connect
 		return err
 	}
 	defer output.endRun()
-	if err := cluster.readBaseline(command.Context(), output); err != nil {
-		return err
-	}
 	return run(cluster, output)
 }
 

@@ -59,6 +59,8 @@ type reporter struct {
 	risks          triage.Risks
 	// title names the command and its first arguments.
 	title string
+	// developerFlag is the value of --developer, or empty.
+	developerFlag string
 	// baseline is nil if there is no earlier batch.
 	baseline []report.Report
 	// witnessOwners maps a witness file name to a job ID. writeReports sets it before it writes witnesses.
@@ -89,6 +91,7 @@ func newReporter(command *cobra.Command, flags reportFlags) (*reporter, error) {
 	r := &reporter{flags: flags, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr()}
 	r.isSubmission, r.printedJobIDs = command.Name() == "submit", map[string]bool{}
 	r.title = fmt.Sprintf("crashcut %s %.80s", command.Name(), strings.Join(command.Flags().Args(), " "))
+	r.developerFlag, _ = command.Flags().GetString("developer") // Only some commands have the flag.
 	if flags.timeout < 0 {
 		return nil, fmt.Errorf("--timeout is %s; expected a positive duration", flags.timeout)
 	}
@@ -104,6 +107,9 @@ func newReporter(command *cobra.Command, flags reportFlags) (*reporter, error) {
 			return nil, err
 		}
 		r.baseline = append([]report.Report{}, earlier...)
+	}
+	if err := readBaseline(command, r); err != nil {
+		return nil, err
 	}
 	if err := createOutputDirectories(flags); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ type Identity struct {
 	Settings digest.Hash
 	// FormerSettings is the hash of the flags as they were spelled, which the jobs of ledger version 3 have.
 	FormerSettings digest.Hash
-	// CheckHash is that of the job's report.Configuration.
+	// CheckHash is that of the job's report.Configuration, or the name of a suite.
 	CheckHash string
 }
 
@@ -51,6 +51,6 @@ func (p Preparer) IdentifySource(ctx context.Context, source Source, spec job.Sp
 	return Identity{
 		Settings:       digest.HashBytes(codec.MustMarshal(append(settings, spec.Options.Contract))),
 		FormerSettings: digest.HashBytes(codec.MustMarshal(formerSettings)),
-		CheckHash:      analysis.SummarizeInputs(recorded, spec).Configuration.CheckHash,
+		CheckHash:      cmp.Or(source.Suite, analysis.SummarizeInputs(recorded, spec).Configuration.CheckHash),
 	}, nil
 }

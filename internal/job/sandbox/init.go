@@ -48,6 +48,7 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 			return 0, err
 		}
 	}
+	syscall.Umask(0o022) // That of the machine must not affect a verdict.
 	if err := detachTerminal(); err != nil {
 		return 0, fmt.Errorf("detach the controlling terminal: %w", err)
 	}
