@@ -28,7 +28,7 @@ The invariant: **a member puts another machine into a slot only if a committed l
    quorum has stepped down by then.
 4. *The wait still ends.* With one of three dead and another restarting, there is no leader to commit anything. That had ruled out the log. A repeated
    request now waives the report of the silent occupant. The waiver is in memory, and lapses after 0.9 s. It is harmless for an intact disk, which
-   needs no query. Otherwise it is safe if the declared disk and the lost ones are a minority. It is refused unless a majority has logs.
+   needs no query. Otherwise it is safe if the declared disk and the lost ones are a minority. It is refused if that disk and the emptied ones are a majority.
 5. *Histories.* An empty disk or a backup contradicts no history, so only the operator can say which one is meant. A member believes a sender only if its
    disk or its credential names it. In discovery it also believes a founding member, which no restore can have undone. A restored credential names no abandoned
    replacement. One abandoned replacement does nothing even if it is named, since it cannot confirm itself.
@@ -57,8 +57,9 @@ Deleted: `JoinedGeneration` with its second query, and the counts of mentions in
 
 ## Failed on the way
 
-The simulation halted at seed 0. It replaced one member before another had ever got an entry, which looks like two lost disks. It now waits until each member has a
-log, as `nodes wait` does, and stops the replaced machine within 8 s. 384 seeds pass, with 993 replacements.
+The simulation halted at seed 0. It replaced one member before another had ever got an entry, which looked like two lost disks. Making the simulation wait for
+that entry only hid the bug. A disk now records that it has founded the group or has once caught up. A term would not do: an emptied disk gets one before it has the log.
+The simulation now stops the replaced machine within 8 s, since a live one is not evicted. 480 seeds pass.
 
 ## Tests
 

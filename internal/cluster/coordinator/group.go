@@ -109,7 +109,9 @@ func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
 			for _, address := range own.Peers {
 				members = append(members, replication.Member{Address: address})
 			}
-			return s.chooseSlot(members)
+			state, err := s.chooseSlot(members)
+			state.WasCurrent = true
+			return state, err
 		}
 		if time.Since(warnedAt) > warningInterval {
 			warnedAt = time.Now()

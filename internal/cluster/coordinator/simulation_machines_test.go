@@ -58,6 +58,7 @@ func (s *simulation) addCoordinator(slot int, members []replication.Member) *sim
 		disk:       replication.State{Slot: slot, Members: members},
 	}
 	c.backups, s.hosts[c.address] = []replication.State{c.disk}, c
+	c.disk.WasCurrent = members[slot].Generation == 0 // It founds the group. The empty disk in backups does not.
 	c.startProcess()
 	// Each machine's clock has its own rate.
 	s.repeatEvent(replication.TickInterval/2+s.drawDuration(replication.TickInterval), func() {
@@ -248,7 +249,7 @@ func (c *simulatedCoordinator) Save(update replication.Update) error {
 		}
 	}
 	disk := &c.disk
-	disk.Terms = update.Terms
+	disk.Terms, disk.WasCurrent = update.Terms, update.WasCurrent
 	disk.Members, disk.HardState, disk.Entries = slices.Clone(update.Members), update.HardState, slices.Clone(disk.Entries)
 	if update.Snapshot.Index > 0 {
 		disk.Entries = disk.Entries[min(len(disk.Entries), int(update.Snapshot.Index-disk.Snapshot.Position.Index)):]
@@ -355,9 +356,7 @@ func (s *simulation) injectFault() {
 
 // replaceCoordinator starts an empty machine for the victim's slot, and stops the victim later.
 func (s *simulation) replaceCoordinator(target *simulatedCoordinator) {
-	// A replacement needs a majority with logs, and a member that has never had an entry looks like one that has lost its disk.
-	hasNewMember := slices.ContainsFunc(s.machines, func(c *simulatedCoordinator) bool { return !c.isStale && len(c.disk.Terms) == 0 })
-	if !target.canLoseState() || hasNewMember {
+	if !target.canLoseState() {
 		return
 	}
 	for _, c := range s.listHosts() {

@@ -44,11 +44,12 @@ var (
 
 // diskHeader is all of a State but the entries, the terms and the snapshot's data.
 type diskHeader struct {
-	Version   int       `json:"version"`
-	Slot      int       `json:"slot"`
-	Members   []Member  `json:"members"`
-	HardState HardState `json:"hard_state"`
-	Snapshot  Position  `json:"snapshot"`
+	Version    int       `json:"version"`
+	Slot       int       `json:"slot"`
+	Members    []Member  `json:"members"`
+	HardState  HardState `json:"hard_state"`
+	Snapshot   Position  `json:"snapshot"`
+	WasCurrent bool      `json:"was_current,omitempty"`
 	// Terms is set only in version 2. Later versions have them at termsKey, which is written when they change.
 	Terms []TermRecord `json:"terms,omitempty"`
 }
@@ -161,6 +162,7 @@ func (d *Disk) loadState() (state State, err error) {
 			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, diskFormatVersion)
 		}
 		state = State{Slot: header.Slot, Members: header.Members, HardState: header.HardState, Snapshot: Snapshot{Position: header.Snapshot}}
+		state.WasCurrent = header.WasCurrent
 		for _, record := range header.Terms {
 			record.IsLegacy = true
 			state.Terms = append(state.Terms, record)
@@ -205,11 +207,12 @@ func (d *Disk) Save(update Update) error {
 	startedAt := time.Now()
 	defer func() { d.saveDurations = [2]time.Duration{d.saveDurations[1], time.Since(startedAt)} }()
 	header := diskHeader{
-		Version:   diskFormatVersion,
-		Slot:      update.Slot,
-		Members:   update.Members,
-		HardState: update.HardState,
-		Snapshot:  d.snapshot,
+		Version:    diskFormatVersion,
+		Slot:       update.Slot,
+		Members:    update.Members,
+		HardState:  update.HardState,
+		Snapshot:   d.snapshot,
+		WasCurrent: update.WasCurrent,
 	}
 	if update.Snapshot.Index > 0 {
 		header.Snapshot = update.Snapshot

@@ -66,6 +66,8 @@ type Envelope struct {
 	IsQuerying bool `json:"is_querying,omitempty"`
 	// IsCurrent means that the sender has caught up since it started.
 	IsCurrent bool `json:"is_current"`
+	// WasCurrent is the sender's State.WasCurrent.
+	WasCurrent bool `json:"was_current,omitempty"`
 	// NeedsReply asks for an envelope in return, even an empty one.
 	NeedsReply bool `json:"needs_reply"`
 	// Messages has marshalled raftpb.Message values.

@@ -94,7 +94,9 @@ type Node struct {
 	applied Position
 	// leadingTerm is the term in which the state machine was told that it leads, or 0.
 	leadingTerm uint64
-	// isUnsaved means that members or log.hardState must be saved before the next envelope is sent.
+	// wasCurrent is State.WasCurrent.
+	wasCurrent bool
+	// isUnsaved means that members, wasCurrent or log.hardState must be saved before the next envelope is sent.
 	isUnsaved bool
 	// appliedSize is the size in bytes of the entries that were applied since the last snapshot.
 	appliedSize int
@@ -134,6 +136,7 @@ func NewNode(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, slot: state.Slot, members: slices.Clone(state.Members), log: log, applied: state.Snapshot.Position}
+	n.wasCurrent = state.WasCurrent
 	if n.applied.Index > 0 {
 		if err := config.StateMachine.Restore(state.Snapshot.Data); err != nil {
 			return nil, err
@@ -265,19 +268,19 @@ func (n *Node) Flush() ([]Envelope, error) {
 			return nil, err
 		}
 	}
+	n.checkCaughtUp()
 	if n.isUnsaved {
 		if err := n.saveUpdate(Update{}); err != nil {
 			return nil, err
 		}
 	}
-	n.checkCaughtUp()
 
 	var outgoing []Envelope
 	for slot, envelope := range envelopes {
 		if slot != n.slot && (len(envelope.Messages) > 0 || n.peers[slot].owesReply || n.isPeerQueryDue) {
 			envelope.From, envelope.To, envelope.Members = n.slot, slot, slices.Clone(n.members)
 			envelope.Term, envelope.IsQuerying = n.log.hardState.Term, n.raft == nil
-			envelope.IsCurrent, envelope.NeedsReply = n.isCurrent, n.isPeerQueryDue
+			envelope.IsCurrent, envelope.WasCurrent, envelope.NeedsReply = n.isCurrent, n.wasCurrent, n.isPeerQueryDue
 			var termsIndex uint64
 			if destination := n.peers[slot]; destination.report != nil && !destination.isConflictLogged && !envelope.HasSnapshot {
 				termsIndex = min(destination.report.CommitIndex, n.log.hardState.Commit)
@@ -357,7 +360,7 @@ func (n *Node) saveReady(ready raft.Ready) error {
 
 func (n *Node) saveUpdate(update Update) error {
 	update.Slot, update.Members, update.HardState, update.Terms = n.slot, n.members, n.log.hardState, n.log.terms
-	n.isUnsaved = false
+	update.WasCurrent, n.isUnsaved = n.wasCurrent, false
 	return n.config.Storage.Save(update)
 }
 

@@ -157,6 +157,7 @@ func (n *Node) isUnsafeVoteRequest(message *raftpb.Message) bool {
 func (n *Node) checkCaughtUp() {
 	if !n.isCurrent && n.raft != nil && !n.log.getPosition().isBefore(n.recoveryPosition) {
 		n.isCurrent, n.caughtUpTick = true, n.tick
+		n.wasCurrent, n.isUnsaved = true, n.isUnsaved || !n.wasCurrent
 		n.config.Logger.Info("caught up with the other coordinators", "position", n.log.getPosition())
 	}
 }

@@ -134,20 +134,20 @@ func (n *Node) handleReplacementRequest(envelope *Envelope) error {
 
 func (n *Node) isReportWaived(p peer) bool { return n.tick < p.waiverEndTick }
 
-// canWaiveOtherReports reports whether each peer outside reporters is being replaced, and the remaining logs are a majority.
+// canWaiveOtherReports reports whether each peer outside reporters is being replaced, and a majority of the disks shows no loss.
 func (n *Node) canWaiveOtherReports(reporters []peer) bool {
-	waivedCount, logCount := 0, 0
-	if n.log.getPosition().Index > 0 {
-		logCount++
+	waivedCount, intactCount := 0, 0
+	if n.wasCurrent || n.log.getPosition().Index > 0 {
+		intactCount++
 	}
 	for _, peer := range n.peers {
 		if n.isReportWaived(peer) {
 			waivedCount++
-		} else if peer.report != nil && peer.report.Position.Index > 0 {
-			logCount++
+		} else if peer.report != nil && (peer.report.WasCurrent || peer.report.Position.Index > 0) {
+			intactCount++
 		}
 	}
-	return len(reporters)+waivedCount == len(n.members)-1 && logCount > len(n.members)/2
+	return len(reporters)+waivedCount == len(n.members)-1 && intactCount > len(n.members)/2
 }
 
 // applyReplacement changes a slot unless an earlier entry has taken that Generation.

@@ -134,6 +134,20 @@ func TestReplacementsEndTheWaitOfRestartedMembers(t *testing.T) {
 	g.requireMembers("ABCXY", "ABCXY")
 }
 
+func TestReplacementJoinsBesideAFounderWithoutEntries(t *testing.T) {
+	g := newTestGroup(t, "ABC")
+	directory := t.TempDir()
+	disk, _, err := OpenDisk(directory)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(disk.Save(Update{Slot: 1, Members: g.nodes["B"].members, WasCurrent: true}), disk.Close()))
+	disk, state, err := OpenDisk(directory)
+	requireNoError(t, err)
+	defer disk.Close()
+	g.nodes["B"] = newTestNode(t, state)
+	g.startReplacement("D", "C")
+	g.requireMembers("ABD", "ABD")
+}
+
 func TestOneOfTwoReplacementsOfASlotJoins(t *testing.T) {
 	g := newTestGroup(t, "ABC")
 	g.runTicks("AB", 2*replacementSilenceTicks)

@@ -35,6 +35,8 @@ type Update struct {
 	Slot      int
 	Members   []Member
 	HardState HardState
+	// WasCurrent is State.WasCurrent.
+	WasCurrent bool
 	// Terms describes the log after the update. It is never modified.
 	Terms []TermRecord
 	// Snapshot, unless its index is 0, names a written snapshot, which replaces the entries up to it.
@@ -52,6 +54,8 @@ type State struct {
 	HardState HardState
 	Terms     []TermRecord
 	Snapshot  Snapshot
+	// WasCurrent means that this disk has founded the group or has once caught up. Its log may be empty without a loss.
+	WasCurrent bool
 	// Entries directly follow Snapshot.
 	Entries []*raftpb.Entry
 }
