@@ -23,6 +23,9 @@ const RestartName = script.RestartName
 // restartStepLimit bounds the interpreter steps of one run of restart. A call of an io method adds restartStepsPerCall.
 const restartStepLimit, restartStepsPerCall = 20_000_000, 100
 
+// nanosecondsPerRestartStep is the work of one interpreter step, as in check.
+const nanosecondsPerRestartStep = 33
+
 // RunRestart calls function, the script's restart, with each of argumentLists. It returns a *task.LimitError past the step limit.
 // In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
 // See script.NewChecksumMethods for checksums.
@@ -55,6 +58,9 @@ func RunRestart(
 	}
 	thread, release := script.NewThread(context.Background(), RestartName)
 	defer release()
+	if view != nil {
+		defer func() { task.ChargeWork(view.Context, int64(thread.Steps)*nanosecondsPerRestartStep) }()
+	}
 	var limit *task.LimitError
 	thread.Print = func(*starlark.Thread, string) {}
 	thread.SetMaxExecutionSteps(restartStepLimit)

@@ -13,6 +13,8 @@ const (
 	toleratedSearchCount = 4
 	// Ruling out a branch is worth stepsPerBranch. Beyond excessStepLimit, a site skips searches although they succeed.
 	stepsPerBranch, excessStepLimit = 1 << 14, 1 << 20
+	// wastedStepLimit is the PathSolver.wastedStepCount from which every site skips searches while they rule nothing out.
+	wastedStepLimit = 1 << 25
 )
 
 // PathSolver decides which branches are possible on the paths of a symbolic execution. Consecutive paths share a prefix.
@@ -31,6 +33,10 @@ type PathSolver struct {
 	// clauseSize is the number of literals in the disjunctions of path.
 	clauseSize int
 	histories  map[int]siteHistory
+	// wastedStepCount is the steps of searchGuard since Reset, less stepsPerBranch for each branch that it has ruled out.
+	wastedStepCount int64
+	// ineffectiveCounts has, by site, the calls past wastedStepLimit since searchGuard has ruled a branch out in few steps.
+	ineffectiveCounts map[int]int
 }
 
 // siteHistory describes the full searches at one site that have followed a local search.
@@ -51,14 +57,15 @@ const NoSite = 0
 
 // NewPathSolver returns a solver with an empty path.
 func (t *Table) NewPathSolver() *PathSolver {
-	return &PathSolver{table: t, solver: t.NewSolver(), histories: map[int]siteHistory{}}
+	return &PathSolver{table: t, solver: t.NewSolver(), histories: map[int]siteHistory{}, ineffectiveCounts: map[int]int{}}
 }
 
 // Reset starts another execution, on which the earlier ones have no influence.
 func (p *PathSolver) Reset() {
 	p.AssumePath(nil)
 	clear(p.histories)
-	p.HasSkippedSearch = false
+	clear(p.ineffectiveCounts)
+	p.HasSkippedSearch, p.wastedStepCount = false, 0
 }
 
 // AssumePath replaces the path. It returns false if it finds a contradiction.
@@ -137,6 +144,25 @@ func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
 	if answer := p.solver.runQuery(p.table.getCDCLSolver(true), f, query{stepBudget: deferringStepBudget}); answer != Unknown {
 		return answer
 	}
+	if site != NoSite && p.wastedStepCount > wastedStepLimit {
+		if p.ineffectiveCounts[site]++; backoff.ShouldSkipCall(p.ineffectiveCounts[site], 0) {
+			p.HasSkippedSearch = true
+			return Unknown
+		}
+	}
+	earlierStepCount := p.table.GetSolverStepCount()
+	answer := p.searchGuard(f, site, stepBudget)
+	stepCount := p.table.GetSolverStepCount() - earlierStepCount
+	if p.wastedStepCount += stepCount; answer == Unsatisfiable {
+		if p.wastedStepCount -= stepsPerBranch; stepCount <= 4*stepsPerBranch {
+			delete(p.ineffectiveCounts, site)
+		}
+	}
+	return answer
+}
+
+// searchGuard is solveGuard after the short search.
+func (p *PathSolver) searchGuard(f Guard, site, stepBudget int) Answer {
 	oldCount, oldSize, sizeLimit := len(p.path), p.clauseSize, max(minContextSize, contextFactor*p.getBoundedSize(f))
 	for oldCount > max(0, len(p.path)-recentCount) && p.clauseSize-p.marks[oldCount-1].clauseSize <= sizeLimit/2 {
 		oldCount--
