@@ -87,6 +87,8 @@ type ExportedResult struct {
 	// With Options.Ranks, Classification is the result of the group's classifier. HasDependentRanks voids the results of all groups.
 	Classification    *ExportedResult
 	HasDependentRanks bool
+	// Work is Result.Work, or 0 from a target of an earlier release.
+	Work Work `cbor:",omitempty"`
 }
 
 // ExportedLeaf is what a task returns in one class. Exactly one of Failure and Limit is set.
@@ -102,7 +104,7 @@ type ExportedLeaf struct {
 
 // Export returns r independently of table.
 func (r Result) Export(table *guard.Table) ExportedResult {
-	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, SuspectPairs: r.SuspectPairs, Parts: r.Parts}
+	exported := ExportedResult{RunCount: r.RunCount, Coverage: r.Coverage, SuspectPairs: r.SuspectPairs, Parts: r.Parts, Work: r.Work}
 	var roots []guard.Guard
 	for _, leaf := range r.Leaves {
 		exported.Leaves = append(exported.Leaves, ExportedLeaf{leaf.Failure, leaf.Limit, leaf.IsRecovery, leaf.Origin, leaf.Position})

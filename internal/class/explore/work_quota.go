@@ -24,7 +24,10 @@ type workQuota struct {
 }
 
 // getQuotaWork is getWork without the operands of formulas, whose weight is several times too high for a lazy evaluation.
-func (x *explorer) getQuotaWork() Work { return x.getWork() - operandWork*x.table.GetOperandCount() }
+// A solver step counts twice: on the formulas of an exploration that nears its quota, it takes up to 60 ns.
+func (x *explorer) getQuotaWork() Work {
+	return x.getWork() - operandWork*x.table.GetOperandCount() + solverStepWork*x.table.GetSolverStepCount()
+}
 
 func (x *explorer) startQuota() {
 	quota := quotaPerRun * min(max(x.runBudget, DefaultRunBudget), 1<<32)

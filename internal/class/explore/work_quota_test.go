@@ -83,3 +83,19 @@ func TestPartWithCostlyQueriesIsNotDividedAgain(t *testing.T) {
 		t.Errorf("%d parts repeat the query and the error is %v, expected neither", len(result.Parts), err)
 	}
 }
+
+// At 30 ns each, the solver steps would leave a tenth of a second of the quota.
+func TestQuotaAllowsForSlowSolverSteps(t *testing.T) {
+	table := guard.NewTable(graphtest.BuildOverwriteGraph(t, graphtest.PigeonholeSectorCount))
+	run := func(context task.Context, key string) error {
+		if key == "first" && table.GetSolverStepCount() < 1_000_000 { // The engine repeats the first run.
+			table.NewSolver().Solve(graphtest.BuildPigeonholeFormula(table), 10_000, nil)
+			task.ChargeWork(context, 120*second-100*millisecond-30*table.GetSolverStepCount())
+		}
+		return nil
+	}
+	program := task.Program{Oracle: []task.Phase{{Name: "check", Keys: []string{"first", "second"}, Run: run}}}
+	if result, err := explore.FindClasses(table, program, explore.Options{}); len(result.Leaves) != 1 || result.Leaves[0].Limit == nil {
+		t.Errorf("the leaves are %+v and the error %v, expected a limit for the second task", result.Leaves, err)
+	}
+}

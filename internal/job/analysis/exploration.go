@@ -15,6 +15,9 @@ import (
 // An execution whose audit.MeasureImage exceeds parallelImageSize takes about half a second in one unit.
 const parallelImageSize = 45_000
 
+// separateJoinWork is the work of an exploration from which another unit explains it, because each has a budget of its own.
+const separateJoinWork explore.Work = 10_000_000_000
+
 // shard is a fraction of an exploration: the numbers that are Index modulo Count.
 type shard struct{ Index, Count int }
 
@@ -46,7 +49,7 @@ func (u *classUnit) executeRoot() (job.Result, error) {
 		return job.Result{}, errNeedsOwnUnit
 	} else if explored, err := u.exploreShard(wholeShard); err != nil {
 		return job.Result{}, err
-	} else if len(explored.Exploration.Parts) == 0 {
+	} else if len(explored.Exploration.Parts) == 0 && explored.Exploration.Work < separateJoinWork {
 		return u.joinShards([]shardResult{explored}, tally.Precount{})
 	} else if result, err = u.scheduleParts(explored, wholeShard); err != nil {
 		return job.Result{}, err

@@ -34,6 +34,9 @@ func TestMain(m *testing.M) {
 			if paths[0] == "/broken" && len(names) > 0 {
 				return errors.New("the file exists")
 			}
+			if paths[0] == "/costly" {
+				task.ChargeWork(context, 20_000_000_000)
+			}
 			if paths[0] == "/inconsistent" && (len(names) > 0 || !task.HasLazyDisks(context)) {
 				return errors.New("the file exists, or the image is whole")
 			}
@@ -65,6 +68,21 @@ func TestHiddenStateOfATargetReachesNoOtherJob(t *testing.T) {
 		summary, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) { return runner.Execute(t.Context(), spec, unit) })
 		if err != nil || message != "" || len(summary.Findings) != index%2 {
 			t.Errorf("%s has the findings %v and the errors %q and %v, expected %d findings", path, summary.Findings, message, err, index%2)
+		}
+	}
+}
+
+func TestCostlyExplorationIsExplainedInAnotherUnit(t *testing.T) {
+	runner, newSpec := newPooledRunner(t, ExecuteUnit)
+	for path, expected := range map[string]bool{"/correct": true, "/costly": false} {
+		spec, exploresAndCounts := newSpec(path), false
+		_, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+			result, err := runner.Execute(t.Context(), spec, unit)
+			exploresAndCounts = exploresAndCounts || result.Summary.Statistics.RunCount > 0 && result.Join == nil && len(unit.Payload) == 0
+			return result, err
+		})
+		if err != nil || message != "" || exploresAndCounts != expected {
+			t.Errorf("%s: the root unit finishes the job: %t, with the errors %q and %v; expected %t", path, exploresAndCounts, message, err, expected)
 		}
 	}
 }
