@@ -2,7 +2,6 @@ package check
 
 import (
 	"errors"
-	"strings"
 
 	"go.starlark.net/starlark"
 
@@ -39,11 +38,12 @@ type Restart struct {
 	interruptedStack string
 }
 
-// InterruptAtChange returns r for a process that is killed after the write with changeKey, a key of ChangePhase, and then restarts
-// again. That applies only on lazy disks. isCopy is false if other keys tell the data of that change apart.
-func (r Restart) InterruptAtChange(changeKey string) (interrupted Restart, isCopy bool) {
-	r.interruptedStack, isCopy = strings.CutPrefix(changeKey, lazy.CopyKeyPrefix)
-	return r, isCopy
+func (c *Check) listInterruptions(restart Restart, changeKeys []string) (interruptions []task.Interruption) {
+	for _, stack := range lazy.ListChangeStacks(changeKeys) {
+		restart.ChangePhase, restart.interruptedStack = "", stack
+		interruptions = append(interruptions, task.Interruption{Name: lazy.FormatStackKey(stack), Oracle: c.GetPhasesWithRestart(restart)})
+	}
+	return interruptions
 }
 
 // restartOutcome is the result of the lazy evaluator for restart, in one exploration.
@@ -94,6 +94,7 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 	return append([]task.Phase{{
 		Name: restartPhaseName, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: runRestart,
 		Validate: c.usage.validateUsage, HashFiles: c.hashFiles,
+		ListInterruptions: func(changeKeys []string) []task.Interruption { return c.listInterruptions(restart, changeKeys) },
 	}}, phases...)
 }
 

@@ -110,12 +110,6 @@ func (h *history) buildScriptScenario(
 			return runs
 		},
 		BuildClassifier: func(changePhase string) []task.Phase { return buildPhases(changePhase)[:2] },
-		BuildInterruptedOracle: func(changeKey string) []task.Phase {
-			if interrupted, isCopy := describeGroup("").InterruptAtChange(changeKey); isCopy {
-				return append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(interrupted)...)
-			}
-			return nil
-		},
 		BuildOracle: func(second *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 			// A first trace of an earlier version lacks the checksums of setup and run.
 			if !h.trace.IsVersion1 && !h.trace.IsVersion2 {

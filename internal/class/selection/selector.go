@@ -101,6 +101,7 @@ func (x *Exploration) NewSelector() *Selector {
 	s.hasAllSchedules = x.isComplete && isExplored && !s.graph.IsPartial && !slices.ContainsFunc(s.suspects, isAborted)
 	// The graph has no second crashes, and one may fail only after a first crash that the first execution lacks.
 	hasSecondCrashes := slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.isChange() })
+	s.addInterruptionSuspects(x.program)
 	s.isCovered = s.hasAllSchedules && !hasSecondCrashes && s.hasAtMostOneCause()
 	if s.isCovered {
 		s.searchRetainedExecutions()

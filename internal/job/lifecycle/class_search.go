@@ -199,25 +199,20 @@ func (c *classSearch) listRankGroups() [][]int {
 	return ownership.GroupRanks(c.ranks.sizes, rankGroupSize)
 }
 
-// addInterruptedClasses adds a class for each failure that follows a kill after the change with changeKey, among all first crashes.
+// addInterruptedClasses adds a class for each task.Interruption that fails after some first crashes.
 // Where that exceeds a limit, only the other classes give members.
-func (c *classSearch) addInterruptedClasses(alternatives map[string][]guard.Guard, changeKey string) {
+func (c *classSearch) addInterruptedClasses(alternatives map[string][]guard.Guard) {
 	options := explore.Options{RunBudget: c.runBudget, SkipsLossSearch: true, EndsPhaseAtLimit: true}
+	changeKeys := slices.Collect(maps.Keys(alternatives))
 	for _, ranks := range c.listRankGroups() {
-		build := c.selectRanks(c.scenario, ranks).BuildInterruptedOracle
-		if build == nil {
-			return
-		}
-		program := task.Program{Recovery: c.program.Recovery, Oracle: build(changeKey)}
-		if program.Oracle == nil {
-			return
-		}
-		explored, err := explore.FindClasses(c.table, program, options)
-		c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
-		for _, leaf := range explored.Leaves {
-			if leaf.Failure != nil {
-				key := changeKey + "\x00" + explore.RemoveDigits(leaf.Failure.Message)
-				alternatives[key] = append(alternatives[key], leaf.Guard)
+		for _, interruption := range task.ListInterruptions(c.selectRanks(c.scenario, ranks).BuildClassifier(changePhase), changeKeys) {
+			explored, err := explore.FindClasses(c.table, task.Program{Recovery: c.program.Recovery, Oracle: interruption.Oracle}, options)
+			c.err, c.result.RunCount = errors.Join(c.err, err), c.result.RunCount+explored.RunCount
+			for _, leaf := range explored.Leaves {
+				if leaf.Failure != nil { // The key sorts last, so that it gives a witness only where no other class does.
+					key := "\xff" + interruption.Name + explore.RemoveDigits(leaf.Failure.Message)
+					alternatives[key] = append(alternatives[key], leaf.Guard)
+				}
 			}
 		}
 	}
@@ -255,10 +250,8 @@ func (c *classSearch) findClasses(isExhaustive bool) (classes []changeClass) {
 			alternatives[leaf.Failure.File] = append(alternatives[leaf.Failure.File], leaf.Guard)
 		}
 	}
-	if !isExhaustive && !c.isFurtherExecution() {
-		for _, key := range slices.Sorted(maps.Keys(alternatives)) {
-			c.addInterruptedClasses(alternatives, key)
-		}
+	if !isExhaustive {
+		c.addInterruptedClasses(alternatives)
 	}
 	for _, key := range slices.Sorted(maps.Keys(alternatives)) {
 		class := changeClass{guard: c.table.And(c.table.Or(alternatives[key]...), c.passing)}

@@ -24,7 +24,7 @@ type RestartOptions struct {
 	ListsChanges bool
 	// ListsArguments adds a key for each distinct offset and data of the writes of one call site; see recordArguments.
 	ListsArguments bool
-	// InterruptedStack, unless empty, ends restart after its first write with this call stack, and runs it again.
+	// InterruptedStack, unless empty, ends restart after its first change with this call stack, and runs it again.
 	InterruptedStack string
 }
 

@@ -44,10 +44,13 @@ func (e *evaluator) describeCallStack() string {
 // another call always follows. The classes of those are empty, which the solver would have to prove over the files of all ranks.
 func (e *evaluator) recordCall(name, path string, isChange bool) value {
 	r, selector := e.restart, e.selector.conditions
-	if e.admitPath(path, isChange); !r.ListsChanges {
+	if e.admitPath(path, isChange); isChange {
+		e.interruptRestart()
+	}
+	if !r.ListsChanges {
 		return starlark.None
 	}
-	current := starlark.String(e.describeCallStack() + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), ""))
+	current := starlark.String(e.describeCallStack() + stackTerminator + name + strings.Join(strings.FieldsFunc(path, unicode.IsDigit), ""))
 	predecessors := r.precedingCall.latest
 	if hasConjunctPrefix(selector, r.precedingCall.selector) {
 		predecessors = r.precedingCall.description
@@ -75,11 +78,8 @@ func (e *evaluator) recordArguments(offset int64, data value) {
 	if !r.ListsChanges || !r.ListsArguments {
 		return
 	}
-	content, _, isStock := asString(data)
+	content, _, _ := asString(data)
 	stack, hash := e.describeCallStack(), xxh3.HashStringSeed(content, uint64(offset))
-	if !isStock || len(r.argumentHashes[stack]) == argumentKeyLimit {
-		e.spawnTask(CopyKeyPrefix+stack, always)
-	}
 	if known := r.argumentHashes[stack]; !slices.Contains(known, hash) {
 		if len(known) == argumentKeyLimit {
 			return
@@ -89,8 +89,23 @@ func (e *evaluator) recordArguments(offset int64, data value) {
 	e.spawnTask(fmt.Sprint("arguments\x00", stack, " ", hash), always)
 }
 
-// CopyKeyPrefix precedes the call stack in the key of a write whose data recordArguments does not tell apart.
-const CopyKeyPrefix = "copy\x00"
+// stackTerminator follows the call stack in the description of a call.
+const stackTerminator = "\x01"
+
+// FormatStackKey returns a key that recordCall never spawns, and for which ListChangeStacks returns stack.
+func FormatStackKey(stack string) string { return "\x00" + stack + stackTerminator }
+
+// ListChangeStacks returns the distinct call stacks of the changes among keys, sorted.
+func ListChangeStacks(keys []string) (stacks []string) {
+	for _, key := range keys {
+		_, current, _ := strings.Cut(key, "\x00")
+		if stack, name, isCall := strings.Cut(current, stackTerminator); isCall && !strings.HasPrefix(name, "fsync") {
+			stacks = append(stacks, stack)
+		}
+	}
+	slices.Sort(stacks)
+	return slices.Compact(stacks)
+}
 
 // runUntilInterruption calls restart if there is an InterruptedStack. interruptRestart returns from it.
 func (e *evaluator) runUntilInterruption(restart func() value) {
@@ -107,7 +122,7 @@ func (e *evaluator) runUntilInterruption(restart func() value) {
 	requireFlow(result)
 }
 
-// interruptRestart follows a write. It does not return if the write ends the restart.
+// interruptRestart follows a change. It does not return if that ends the restart.
 func (e *evaluator) interruptRestart() {
 	if r := e.restart; r.interruptionTarget != nil && e.describeCallStack() == r.InterruptedStack {
 		for e.frame.caller != nil {

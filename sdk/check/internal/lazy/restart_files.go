@@ -67,7 +67,6 @@ func (e *evaluator) callRead(arguments []value) value {
 func (e *evaluator) callWrite(arguments []value) value {
 	handle := e.requireHandle(arguments[0], true)
 	e.writeAtEachOffset(handle, arguments[1], arguments[2])
-	e.interruptRestart()
 	return e.recordCall("write", handle.path, true)
 }
 
