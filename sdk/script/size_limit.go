@@ -125,11 +125,12 @@ func addLimitWrappers(node syntax.Node, wrapperNames map[*syntax.Expr]string) {
 			wrapperNames[&node.Y] = formatOperandWrapper.Name()
 		}
 	case *syntax.AssignStmt:
-		if node.Op == syntax.STAR_EQ {
+		switch {
+		case node.Op == syntax.STAR_EQ:
 			wrapperNames[&node.RHS] = rightOperandWrapper.Name()
-		} else if node.Op == syntax.PLUS_EQ && !isIntegerLiteral(node.RHS) {
+		case node.Op == syntax.PLUS_EQ && !isIntegerLiteral(node.RHS):
 			wrapperNames[&node.RHS] = addendWrapper.Name()
-		} else if node.Op == syntax.PERCENT_EQ && !isIntegerLiteral(node.RHS) {
+		case node.Op == syntax.PERCENT_EQ && !isIntegerLiteral(node.RHS):
 			wrapperNames[&node.RHS] = formatOperandWrapper.Name()
 		}
 	case *syntax.DotExpr:

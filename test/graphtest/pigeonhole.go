@@ -13,7 +13,9 @@ const (
 
 // BuildPigeonholeFormula returns an unsatisfiable formula on which the solver exhausts each of its budgets.
 func BuildPigeonholeFormula(table *guard.Table) guard.Guard {
-	getLiteral := func(pigeon, hole int) guard.Guard { return table.NewLiteral(persistence.Node(1 + pigeon*holeCount + hole)) }
+	getLiteral := func(pigeon, hole int) guard.Guard {
+		return table.NewLiteral(persistence.Node(1 + pigeon*holeCount + hole))
+	}
 	var clauses []guard.Guard
 	for pigeon := range holeCount + 1 {
 		var literals []guard.Guard
