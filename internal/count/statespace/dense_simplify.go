@@ -31,6 +31,7 @@ func (p *poset) simplifyTerm(t *term, budget *WorkBudget) *term {
 		}
 		t.children = slices.DeleteFunc(t.children, func(child *term) bool { return child == falseTerm })
 		t.removeDoubleNegations(p)
+		t.removeRepeatedChildren()
 		p.minimizeLiterals(t)
 		t.hashLiterals(p)
 		budget.addWork(simplifyTermCost, 1, p.wordCount)
@@ -50,6 +51,15 @@ func (p *poset) simplifyTerm(t *term, budget *WorkBudget) *term {
 			return t.finishTerm()
 		}
 	}
+}
+
+// removeRepeatedChildren keeps one child per key. Copies from restrictLiterals would otherwise double at each level of a formula.
+func (t *term) removeRepeatedChildren() {
+	hasKey := map[hashKey]bool{}
+	t.children = slices.DeleteFunc(t.children, func(child *term) (isRepeated bool) {
+		isRepeated, hasKey[child.key] = hasKey[child.key], true
+		return isRepeated
+	})
 }
 
 // restrictLiterals returns t without those of its own literals that the two sets decide.

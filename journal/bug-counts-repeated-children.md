@@ -1,0 +1,10 @@
+# Simplifying a term of a count took exponential work
+
+Found by a run of `bench/shapes` at 96954ca, with seed 37.
+
+- **Showed:** under `causal`, a unit of the tally with a budget below one second ran for over two minutes in `simplifyTerm`.
+- **Cause:** nested conjunctions are flattened, and only identical pointers counted as repeated children. Each level makes restricted copies, so their number doubled.
+- **Fix:** a term keeps one child per key.
+- **Cost:** counts are the same. The work differs, and with it the lower bounds of a job that is over the tally budget.
+- **Still open:** a later unit of that tally exhausts 8 GB. One step of a count copies or rewrites all terms, and the budget is tested only between steps.
+- **Tests:** `TestSimplifiedTermHasNoRepeatedChildren`. `usage/causal-tally-exhausts-memory` is expected to fail.
