@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -182,7 +183,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		served = temporaryDisk{local}
 	}
 	runtime.MemProfileRate = 0
-	server, err := startTracedServer(served, convertServerStarter(start), newTimerTracking(trackedRequestCount))
+	server, err := startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
 	for socket := newStepSocket(inheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()
 		if errors.Is(receiveErr, io.EOF) {
@@ -192,7 +193,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		}
 		pinner.pinThread(processor)
 		if string(message) == resetMessage {
-			server, err = startTracedServer(served, convertServerStarter(start), newTimerTracking(trackedRequestCount))
+			server, err = startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
 		} else {
 			message, err = server.handleStep(message)
 		}

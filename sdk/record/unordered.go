@@ -25,11 +25,10 @@ const (
 	goroutineExitTimeout = time.Second
 	// timerStackDepth bounds the frames between an allocation and time.AfterFunc.
 	timerStackDepth = 6
-	// Tracking timers slows every allocation, so it covers only the first trackedRequestCount requests that start
-	// with the same operationPrefixLength bytes. A later timer is still detected if it uses the disk during the recording.
-	trackedRequestCount, operationPrefixLength = 32, 2
-	// sharedTrackedRequestCount is that number for all servers of StartInProcess together, which slow their whole process.
-	sharedTrackedRequestCount = 256
+	// Tracking timers slows every allocation of the process. For all servers of StartInProcess together, it covers only the first
+	// sharedTrackedRequestCount requests that start with the same operationPrefixLength bytes.
+	// A later timer is still detected if it uses the disk during the recording.
+	sharedTrackedRequestCount, operationPrefixLength = 256, 2
 )
 
 // callOrdered calls function. Its frame on a stack shows that the recorder has scheduled the code above it.

@@ -2,11 +2,11 @@ package record
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,7 +35,7 @@ var concurrencyCases = map[string]struct {
 		time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
 	}, `unordered_test.go:\d+: the time.AfterFunc`},
 	"late timer": {func(local disk.Disk) {
-		if handledRequestCount++; handledRequestCount > trackedRequestCount {
+		if handledRequestCount++; handledRequestCount > sharedTrackedRequestCount {
 			time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
 		}
 	}, ""},
@@ -94,11 +94,22 @@ func recordOnProcess(t *testing.T, name string, requestCount int) error {
 }
 
 func TestAfterFuncOfALateRequestIsRefused(t *testing.T) {
-	var violation error
-	if recordOnProcess(t, "late timer", trackedRequestCount+1) == nil {
-		violation = errors.New("the recording has succeeded")
+	if err := recordOnProcess(t, "late timer", sharedTrackedRequestCount+1); err == nil || !strings.Contains(err.Error(), "time.AfterFunc") {
+		t.Errorf("got %v, expected a refusal of time.AfterFunc", err)
 	}
-	testutil.ExpectKnownBug(t, "only the first requests are searched for time.AfterFunc", violation)
+}
+
+func TestLateRequestInProcessIsSearchedForAfterFunc(t *testing.T) {
+	tracking := newTimerTracking(sharedTimerTracking.requestLimit)
+	var violation error
+	for index := range sharedTrackedRequestCount + 1 {
+		if tracking.beginRequest([]byte("/file")) {
+			endTrackedRequest()
+		} else {
+			violation = fmt.Errorf("request %d is not tracked", index)
+		}
+	}
+	testutil.ExpectKnownBug(t, "StartInProcess searches only the first requests for time.AfterFunc", violation)
 }
 
 func TestWorkThatCannotBeOrderedIsRefused(t *testing.T) {
