@@ -14,3 +14,4 @@ Found by the independent review of the limits at 0f8e7ff.
   More traces count judged executions, so a job with another `--contract` records them again.
 - **Test:** `TestUntriedRaceOfCommutingCallsDoesNotPass` in `test/schedules`. `TestCoverageNamesOmittedSchedulesAndPlacements` expected an untried placement, and now expects none.
   `TestBoundsOfTheOracle` relied on `--executions 1` to hide one bug of its target from a workload, which now has a target of its own.
+  `TestProcessesRecordTheSameTraceAsOneProcess` now gives both recordings a selector.

@@ -20,6 +20,7 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 		"conditional_rename": "", "file_per_iteration": "",
 		"race_in_branch": "", "race_in_late_branch": "", "inner_iteration_order": "",
 		"read_in_branch": "", "branch_of_later_iteration": "", "pruned_step": "", "copied_number": "",
+		"race_after_lock": "", "polling_third_rank": "",
 		"conditional_shared_storage": "--model ext4-journal",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -28,6 +29,17 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 			w.runCommand(1, append([]string{"check", "input.star", "--skip-fix-tests"}, strings.Fields(flags)...)...)
 		})
 	}
+}
+
+func TestWaitLoopThatWritesPasses(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("input.star", `ranks = 2
+def run(io, rank):
+    file = io.create("/%d" % rank)
+    while not io.exists("/0"):
+        io.write(file, 0, "alive")
+`)
+	w.runCommand(0, "check", "input.star")
 }
 
 func readFurtherExecutionsCase(t *testing.T, name string) string {

@@ -76,6 +76,7 @@ func TestProcessesRecordTheSameTraceAsOneProcess(t *testing.T) {
 	script, err := workload.ReadScript(t.Context(), everyCallScript)
 	requireNoError(t, err)
 	options := workload.Options{MetadataModel: "unordered", StorageModel: "posix", SectorSize: 512, Seed: 7}
+	options.NewSelector = newDefinition().NewSelector
 	executions, err := workload.RecordExecutions(t.Context(), script, options)
 	requireNoError(t, err)
 	targetHash, err := digest.HashFile(stripefsPath)

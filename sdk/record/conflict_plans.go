@@ -338,7 +338,14 @@ func (p *profile) packConflictRaces(races []race, directoryServers assignment) (
 
 func (p *profile) listConflictRaces(conflicts []conflict) (races []race) {
 	for _, current := range conflicts {
-		races = slices.Concat(races, p.listInterruptions(current.changer, current.user), p.listInterruptions(current.user, current.changer))
+		for _, added := range append(p.listInterruptions(current.changer, current.user), p.listInterruptions(current.user, current.changer)...) {
+			races = append(races, added)
+			// The same change by a third rank could repair what an interrupted call has damaged.
+			if current.hasThirdRank && added.exchangeIndex > 0 && added.outer.usesDisk && added.inner.usesDisk {
+				added.lateChange = added.outer
+				races = append(races, added)
+			}
+		}
 	}
 	return races
 }

@@ -52,12 +52,17 @@ type conflict struct {
 	changer, user *segment
 	// lastChanger and lastUser are the last iterations of their loops on that resource.
 	lastChanger, lastUser *segment
+	// hasThirdRank is whether another rank has a conflict of the same class with changer or user.
+	hasThirdRank bool
 	// repetitions are the later conflicts of the same class and ranks, one per other object.
 	repetitions []conflict
 }
 
-// addRepetition updates c.lastUser. It lists no added conflict if it has other ranks than c, or a segment that c or a repetition has.
+// addRepetition updates c.lastUser and c.hasThirdRank.
+// It lists no added conflict if it has other ranks than c, or a segment that c or a repetition has.
 func (c *conflict) addRepetition(added conflict) {
+	c.hasThirdRank = c.hasThirdRank || added.changer == c.changer && added.user.rank != c.user.rank ||
+		added.user == c.user && added.changer.rank != c.changer.rank
 	if added.changer == c.changer && added.user.rank == c.user.rank {
 		c.lastUser = added.user
 	}

@@ -153,6 +153,7 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 	task := r.getTask(action.Task)
 	if task.segment != nil && len(action.Events) > 0 {
 		task.segment.usesDisk, r.ranks[task.segment.rank].idleExchangeCount = true, 0
+		r.diskActionCount++
 	}
 	if task.generation > 0 && !r.isSetup {
 		r.addBackgroundCalls(server, task.generation, action.Events)

@@ -15,6 +15,8 @@ type segmentID struct {
 	rank, index int
 	// read is zero outside TraceRead.
 	read pathRead
+	// callSite is zero outside a call. It tells a retry from the call after it, which has the same index.
+	callSite Site
 }
 
 const segmentsPerPhase = 1 << 32
@@ -72,10 +74,13 @@ type profile struct {
 // addExchange returns the rank's current segment, with requests added to it.
 func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segment {
 	p.exchangeCount++
-	current := rank.segment
-	if current == nil || current.index != rank.segmentIndex || current.read != rank.read {
+	current, id := rank.segment, segmentID{rank: rank.index, index: rank.segmentIndex, read: rank.read}
+	if call, t := rank.getCurrentCall(), &rank.recorder.trace; call != trace.None && t.Calls[call].Site != trace.None {
+		id.callSite = t.Sites[t.Calls[call].Site]
+	}
+	if current == nil || current.segmentID != id || current.call != rank.getCurrentCall() {
 		current = &segment{
-			segmentID: segmentID{rank.index, rank.segmentIndex, rank.read},
+			segmentID: id,
 			phase:     rank.phase, sequence: len(p.segments), call: rank.getCurrentCall(),
 		}
 		rank.segment, p.segments = current, append(p.segments, current)

@@ -20,7 +20,7 @@ type race struct {
 	isSplit bool
 	// isExtended lets the rank of inner continue until it waits for another.
 	isExtended bool
-	// lateChange, unless nil, is the segment before outer. It is held until all other ranks wait.
+	// lateChange, unless nil, is outer or the segment before it. It is held until all other ranks wait.
 	lateChange  *segment
 	description string
 }

@@ -176,9 +176,11 @@ type recorder struct {
 	assignedServers    assignment
 	creations          creationCounter
 	isFurtherExecution bool
-	races              map[segmentID]*activeRace
-	holds              []*hold
-	profile            profile
+	// diskActionCount counts the actions with disk calls that ranks have caused.
+	diskActionCount int
+	races           map[segmentID]*activeRace
+	holds           []*hold
+	profile         profile
 	// runDry, unless nil, is called once if the execution isLong.
 	runDry func() error
 	// sizeLimit is that of Stage, and declaredBytes counts the data of the outermost calls.

@@ -56,14 +56,20 @@ func (r *recorder) releaseHold(index int) {
 }
 
 // detectPolling lets something else run if rank has made more exchanges without an effect than any rank of
-// the first execution: it probably waits for a rank that is held back.
+// the first execution, or more in all than that execution: it probably waits for a rank that is held back.
 func (r *recorder) detectPolling(rank *tracedRank) {
 	rank.idleExchangeCount++
 	r.profile.idleExchangeCount = max(r.profile.idleExchangeCount, rank.idleExchangeCount)
-	if r.plan.idleExchangeLimit == 0 || rank.idleExchangeCount <= r.plan.idleExchangeLimit {
+	rank.recentExchangeCount++
+	isIdle := rank.idleExchangeCount > r.plan.idleExchangeLimit
+	if r.plan.idleExchangeLimit == 0 || !isIdle && rank.recentExchangeCount <= r.plan.exchangeLimit/exchangeLimitFactor {
 		return
 	}
-	rank.idleExchangeCount, r.plan.idleExchangeLimit = 0, max(minimumIdleExchangeLimit, r.plan.idleExchangeLimit/2)
+	rank.idleExchangeCount, rank.recentExchangeCount = 0, 0
+	if isIdle && r.canContinueRaces(rank) {
+		return
+	}
+	r.plan.idleExchangeLimit = max(minimumIdleExchangeLimit, r.plan.idleExchangeLimit/2)
 	switch {
 	case r.releaseHoldAwaiting(rank):
 	case len(r.holds) > 0:
@@ -71,6 +77,14 @@ func (r *recorder) detectPolling(rank *tracedRank) {
 	case r.plan.timers >= lateTimers:
 		r.plan.timers = punctualTimers
 	}
+}
+
+// canContinueRaces reports whether the holds of the races may stay although rank waits: it is not in one of their calls, and
+// there has been a disk call since its previous wait, so it may be waiting for a rank that runs.
+func (r *recorder) canContinueRaces(rank *tracedRank) bool {
+	hasProgress := rank.pollingActionCount != r.diskActionCount
+	rank.pollingActionCount = r.diskActionCount
+	return hasProgress && len(r.races) > 0 && len(r.holds) > 0 && (rank.segment == nil || r.races[rank.segment.segmentID] == nil)
 }
 
 // scheduleServerWait starts a request between servers or a concurrent sync, or passes on the response to one.

@@ -30,6 +30,12 @@ type tracedRank struct {
 	hasBegunPhase bool
 	// idleExchangeCount counts the exchanges since the rank's last disk call or collective call.
 	idleExchangeCount int
+	// pollingActionCount is recorder.diskActionCount at the rank's last wait.
+	// recentExchangeCount counts its exchanges since it last counted as polling, with or without disk calls.
+	pollingActionCount, recentExchangeCount int
+	// refusedCall is the last call if it has failed, or zero. refusedSegmentIndex is the segmentIndex after it.
+	refusedCall         callAttempt
+	refusedSegmentIndex int
 	// returnCount counts the successful calls, and pauseIndex is the first element of plan.pauses that may still hold the rank.
 	returnCount, pauseIndex int
 	markCount               int
@@ -115,7 +121,9 @@ func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 
 func (t *tracedRank) Sleep(duration time.Duration) {
 	if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
-		t.recorder.releaseHoldAwaiting(t)
+		if !t.recorder.canContinueRaces(t) {
+			t.recorder.releaseHoldAwaiting(t)
+		}
 		if t.segment != nil && t.segment.index == t.segmentIndex {
 			t.segment.retryIndex = len(t.segment.exchangeSizes)
 		}
@@ -155,6 +163,20 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	} else {
 		r.failedCalls[index] = true
 	}
+	attempt := callAttempt{details.Name, details.Path, details.NewPath, details.Site}
+	// The number of retries depends on the schedule, so it must not change the later segment IDs of the phase.
+	if attempt == t.refusedCall && t.segmentIndex/segmentsPerPhase == t.refusedSegmentIndex/segmentsPerPhase {
+		t.segmentIndex = t.refusedSegmentIndex
+	}
+	if t.refusedCall = (callAttempt{}); !isSuccessful {
+		t.refusedCall, t.refusedSegmentIndex = attempt, t.segmentIndex
+	}
+}
+
+// callAttempt is equal for a call and its retries.
+type callAttempt struct {
+	name, path, newPath string
+	site                int32
 }
 
 func (t *tracedRank) Mark(label string) {

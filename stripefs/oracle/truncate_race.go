@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -70,6 +71,10 @@ func (j judge) checkTruncateRace(file *object, handle stripefs.Entry, race trunc
 		}
 		start, end := file.content.getRange(other)
 		switch {
+		case other.extent == write.extent && j.areRacing(write, other) && bytes.Equal(other.data, write.data):
+			if isVolatile(other) && j.context.HasExecutedAny(other.call.Begin) { // Once durable, an equal write leaves the same data.
+				return nil
+			}
 		case start < write.extent && write.call.Offset < end && !j.precedesUpdate(other, write):
 			interferingBegins = append(interferingBegins, other.call.Begin)
 		case other.extent < write.extent || slices.ContainsFunc(race.truncates, func(u *update) bool { return j.precedesUpdate(other, u) }):

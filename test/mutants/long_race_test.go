@@ -36,6 +36,19 @@ func TestLongWorkloadRetainsTheExecutionsWithAServerRace(t *testing.T) {
 	}
 }
 
+func TestServerRaceIsFoundAmongManyRanks(t *testing.T) {
+	t.Parallel()
+	source := strings.Replace(readFile(t, workloadDirectory+"/races/truncate.star"), "ranks = 2", "ranks = 32", 1)
+	targetPath := buildMutant(t, "write-ignores-generation")
+	runCheck(t, exitFailed, "--skip-fix-tests", "--target", targetPath, writeWorkload(t, source))
+	source = strings.Replace(source, "ranks = 32", "ranks = 4", 1)
+	runCheck(t, exitPassed, writeWorkload(t, source))
+	t.Run("different data", func(t *testing.T) {
+		path := writeWorkload(t, strings.Replace(source, `"new"`, "str(rank)", 1))
+		expectFalsePass(t, "a truncate is not judged against overlapping writes of different data", "--target", targetPath, path)
+	})
+}
+
 func TestMissingSyncHidesNoMissingBarrierOfTheSameCheck(t *testing.T) {
 	t.Parallel()
 	const source = `
