@@ -46,6 +46,7 @@ func Serve(
 	mux.Handle(multiplex.Path, credentials.RequireRole(multiplex.NewHandler(ctx, handler), credentials.Worker, credentials.Coordinator))
 	server := credential.NewHTTPServer(mux)
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
+	defer server.Close() // ServeTLS returns before the other call of Close has closed the connections.
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
