@@ -8,3 +8,4 @@
 | a race with a loop has quadratic cost | The profile of 900 steps is all recording: servers cannot be copied, so each iteration repeats its prefix |
 | periodic work beyond the probe | No finite recording shows that a server's code stays idle, and its state cannot be compared |
 | timers do not advance `time.Now` | A `testing/synctest` bubble advances it in a separate program, but only with a zero `testing.T`, which is undocumented. Its clock also stands still while a goroutine waits on a socket, as the recorder's do |
+| a computed label that only another schedule marks is an error | Not built. Excusing a label by a prefix that `run` spells would let a misspelled one pass. It needs the labels of all executions, which the first one lacks |
