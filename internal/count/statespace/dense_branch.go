@@ -93,9 +93,14 @@ func (b *branch) assignLiterals(t *term) bool {
 	return true
 }
 
+// batchedPropagationWork is the work from which propagateBranch rewrites nested terms once per pass, instead of copying their shared
+// descendants after each assignment. It is a variable so that a test can lower it.
+var batchedPropagationWork int64 = 50_000_000
+
 // propagateBranch simplifies the terms of b and applies the assignments that they force, to a fixed point.
 // It returns false if some term is true.
 func (c *counter) propagateBranch(b *branch) bool {
+	startWork := c.budget.Work
 	for pass, hasAssigned := 0, true; hasAssigned; pass++ {
 		if pass >= 2 {
 			// In the opposite order, terms that each extend the one before would need a pass each.
@@ -104,9 +109,19 @@ func (c *counter) propagateBranch(b *branch) bool {
 		hasAssigned = false
 		c.stamp++
 		c.budget.addWork(scanTermCost, len(b.terms), b.poset.wordCount)
+		isRewritten := c.budget.Work-startWork > batchedPropagationWork
+		if isRewritten {
+			for index, t := range b.terms {
+				b.terms[index] = c.rewriteTerm(b, t)
+			}
+		}
 		retainedCount := 0
 		for i := 0; i < len(b.terms); i++ {
-			switch t := c.rewriteTerm(b, b.terms[i]); {
+			t := b.terms[i]
+			if len(t.children) == 0 || !isRewritten && (!hasAssigned || c.budget.Work-startWork <= batchedPropagationWork) {
+				t = c.rewriteTerm(b, t)
+			}
+			switch {
 			case t == falseTerm:
 				continue
 			case t == trueTerm:
