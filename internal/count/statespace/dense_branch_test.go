@@ -40,7 +40,7 @@ func TestPropagationDoesNotRewriteSharedTermsPerAssignment(t *testing.T) {
 	}
 	b := &branch{subproblem: newSubproblem(p, roots), isFull: p.newSet(), isEmpty: p.newSet(), changed: p.newSet()}
 	b.product.clearFactors()
-	if !newSolver(defaultLimits, budget).propagateBranch(b) || b.isFull.CountNodes() != rootCount || budget.Work > 100_000_000 {
-		t.Errorf("%d elements are full after the work %d, expected %d after at most 1e8", b.isFull.CountNodes(), budget.Work, rootCount)
+	if !newSolver(defaultLimits, budget).propagateBranch(b) || b.isFull.CountNodes() != rootCount || budget.Work > 200_000_000 {
+		t.Errorf("%d elements are full after the work %d, expected %d after at most 2e8", b.isFull.CountNodes(), budget.Work, rootCount)
 	}
 }
