@@ -10,3 +10,4 @@ Found by the independent test of the verdicts after 5740791; 0f8e7ff passes it. 
 - **On the way:** the first half alone left 171 recordings and 41 s, and 100 steps were still `UNKNOWN`.
 - **Result:** the recording takes 3 s, and 11 s for 100 steps, which are 2,000 calls (one run each, loaded machine).
 - **Test:** `TestCallsAfterAnAttemptedMkdirNeedNoRaces` in `test/schedules`, and `budgets/09` in `test/cases`.
+  `budgets/03` found no judged race left to count, and now counts the retained ones too.
