@@ -162,6 +162,7 @@ func (p Placement) listJoiningAssignments(t *Trace) []assignment {
 		}
 		all[id], groups[key.path][id] = true, true
 	}
+	numberedSubsets := listNumberedSubsets(t, groups)
 	if groups["/"] = all; len(groups) == 2 {
 		groups["/"] = nil // No other map joins the only group with the root.
 	}
@@ -170,8 +171,12 @@ func (p Placement) listJoiningAssignments(t *Trace) []assignment {
 		delete(servers, creationKey{})
 	}
 	separatingCount := len(assignments)
+	var subsets []map[uint64]bool
 	for _, pattern := range slices.Sorted(maps.Keys(groups)) {
-		servers := p.separateDirectories(t, groups[pattern])
+		subsets = append(subsets, groups[pattern])
+	}
+	for _, subset := range append(subsets, numberedSubsets...) {
+		servers := p.separateDirectories(t, subset)
 		if servers != nil && !slices.ContainsFunc(assignments, func(other assignment) bool { return maps.Equal(other, servers) }) {
 			assignments = append(assignments, servers)
 		}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // RestartPlacement selects the servers of the directories and files that a restart creates. The zero value selects none.
@@ -11,6 +13,7 @@ type RestartPlacement struct{ servers assignment }
 
 // ListRestartPlacements returns the further placements of the job that RecordRestart has recorded as t. With t, they
 // put any two new directories on the first two servers in all four ways, and so apart from and together with each old one.
+// Any two are also together and apart from any third.
 // Where a server orders the data of different files, each new file also moves without any one other file.
 func (p Placement) ListRestartPlacements(t *Trace) (placements []RestartPlacement) {
 	addPlacements := func(isFile bool, getRecorded func(id uint64) int, selectServer func(id uint64, bit int) int) {
@@ -19,11 +22,13 @@ func (p Placement) ListRestartPlacements(t *Trace) (placements []RestartPlacemen
 		for id, key := range keys {
 			recorded[key] = getRecorded(id)
 		}
-		// The highest bit is 0 in all indexes.
-		for pattern := range 2 * (bits.Len(uint(max(len(ids), 1)-1)) + 1) {
+		needsTriples := !isFile && slices.ContainsFunc(t.Calls, isRenameAcrossDirectories)
+		masks := slices.DeleteFunc(listParityMasks(len(ids)), func(mask uint) bool { return !needsTriples && bits.OnesCount(mask) > 1 })
+		masks = append(masks, 0)
+		for pattern := range 2 * len(masks) {
 			servers := assignment{}
 			for index, id := range ids {
-				servers[keys[id]] = selectServer(id, (index>>(pattern/2)+pattern)%2)
+				servers[keys[id]] = selectServer(id, (bits.OnesCount(uint(index)&masks[pattern/2])+pattern)%2)
 			}
 			if !maps.Equal(servers, recorded) {
 				placements = append(placements, RestartPlacement{servers})
@@ -37,4 +42,43 @@ func (p Placement) ListRestartPlacements(t *Trace) (placements []RestartPlacemen
 		addPlacements(true, p.GetFirstStorage, func(id uint64, bit int) int { return (p.GetFirstStorage(id) + bit) % p.StorageCount })
 	}
 	return placements
+}
+
+// listParityMasks returns the masks with one or two bits of the indexes below count. Under one of them, any two indexes
+// have the same parity, and any third has the other.
+func listParityMasks(count int) (masks []uint) {
+	for high := range bits.Len(uint(max(count, 1) - 1)) {
+		for low := range high + 1 {
+			masks = append(masks, 1<<high|1<<low)
+		}
+	}
+	return masks
+}
+
+// listNumberedSubsets returns a subset per parity mask of the directories in groups that the setup of t has made. It omits
+// a group with one directory per rank, and returns nil unless another has several.
+func listNumberedSubsets(t *Trace, groups map[string]map[uint64]bool) (subsets []map[uint64]bool) {
+	groupSizes, rankCount := map[uint64]int{}, len(t.Processes)-len(t.Servers)
+	for _, group := range groups {
+		for id := range group {
+			groupSizes[id] = len(group)
+		}
+	}
+	var ids []uint64
+	for _, call := range t.Calls {
+		if size := groupSizes[call.FileID]; call.Name == "mkdir" && call.Begin == trace.None && (size == 1 || size != rankCount) {
+			ids = append(ids, call.FileID)
+		}
+	}
+	if !slices.ContainsFunc(ids, func(id uint64) bool { return groupSizes[id] > 1 }) {
+		return nil
+	}
+	for _, mask := range listParityMasks(len(ids) + 1) { // The root has the index 0.
+		subset := map[uint64]bool{}
+		for index, id := range ids {
+			subset[id] = bits.OnesCount(uint(index+1)&mask)%2 == 1
+		}
+		subsets = append(subsets, subset)
+	}
+	return subsets
 }

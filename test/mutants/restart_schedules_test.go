@@ -37,3 +37,35 @@ def check(io):
 	requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(source, "True")))
 	runCheck(t, exitPassed, writeWorkload(t, fmt.Sprintf(source, `io.holds("/archive/index", 0, "v1")`)))
 }
+
+func TestTwoDirectoriesOfRestartAreJoinedApartFromAThird(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = %d
+def make_directories(io):
+    for index in range(6):
+        io.attempt(io.mkdir, "/stage%%d" %% index)
+    io.fsync_dir("/")
+def setup(io):
+    %s
+def run(io, rank):
+    io.barrier()
+def restart(io):
+    make_directories(io)
+    if not io.exists("/stage3/done"):
+        io.create("/stage1/result")
+        io.fsync_dir("/stage1")
+        io.rename("/stage1/result", "/stage2/result")
+        io.create("/stage3/done")
+def check(io):
+    if not io.exists("/stage2/result"):
+        fail("the result was not moved")
+`
+	for _, statement := range []string{"pass", "make_directories(io)"} {
+		t.Run(statement, func(t *testing.T) {
+			requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(source, 1, statement)))
+		})
+	}
+	t.Run("one per rank", func(t *testing.T) {
+		expectFalsePass(t, "directories that are numbered by rank move together", writeWorkload(t, fmt.Sprintf(source, 6, "make_directories(io)")))
+	})
+}
