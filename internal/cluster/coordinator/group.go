@@ -100,7 +100,11 @@ func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
 	for {
 		members, foundingError := s.collectMembers(ctx, s.addAnnouncedPeers(own.Peers))
 		if members != nil {
-			return s.chooseSlot(members)
+			state, err := s.chooseSlot(members)
+			if err != nil {
+				err = errors.Join(err, durable.WriteFile(s.config.getReplacementMarkerPath(), nil))
+			}
+			return state, err
 		}
 		if own.HasSeenReplacement {
 			foundingError = errors.Join(foundingError, newSecondGroupError(s.config.Address))
@@ -194,8 +198,8 @@ func (s *Server) chooseSlot(members []replication.Member) (replication.State, er
 	}
 	slot := slices.Index(addresses, s.config.ReplacedAddress)
 	if slot < 0 {
-		err := fmt.Errorf("address %s is not one of the coordinators %v, and does not replace one of them", s.config.Address, addresses)
-		return replication.State{}, errors.Join(err, durable.WriteFile(s.config.getReplacementMarkerPath(), nil))
+		return replication.State{}, fmt.Errorf("address %s is not one of the coordinators %v, and does not replace one of them",
+			s.config.Address, addresses)
 	}
 	s.config.Logger.Info("replacing a coordinator", "replaced_address", s.config.ReplacedAddress)
 	members[slot] = replication.Member{Generation: members[slot].Generation + 1, Address: s.config.Address}

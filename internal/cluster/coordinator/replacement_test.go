@@ -17,7 +17,9 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/coordinator"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/cluster/worker"
 	"lakemoor.example/crashcut/internal/job"
@@ -208,4 +210,44 @@ func restartEmptiedOriginals(t *testing.T, hasContact bool, lostPath string) err
 	case <-time.After(3 * time.Second):
 	}
 	return errors.New("three empty coordinators have founded a second cluster")
+}
+
+func TestUncommittedReplacementLeavesItsLedgerUnchanged(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
+	defer httpClient.CloseIdleConnections()
+	for _, directory := range []string{t.TempDir(), c.nodes[0].config.DataDirectory} {
+		readMembers := func() []replication.Member {
+			disk, state, err := replication.OpenDisk(filepath.Join(directory, "ledger"))
+			requireNoError(t, err)
+			requireNoError(t, disk.Close())
+			return state.Members
+		}
+		expected, replacement := readMembers(), c.addNode()
+		replacement.config.DataDirectory, replacement.config.ReplacedAddress = directory, c.nodes[0].config.Address
+		c.startNode(replacement)
+		c.waitUntil("the replacement requests its slot", func() bool {
+			leader, _ := api.GetLeader.Call(c.ctx, httpClient, replacement.config.Address, api.Empty{})
+			return len(leader.Coordinators) > 0
+		})
+		if replacement.stop(); !slices.Equal(readMembers(), expected) {
+			t.Errorf("the ledger has the members %v, expected %v", readMembers(), expected)
+		}
+	}
+}
+
+func TestStartAtAnUnlistedAddressDoesNotPreventTheFounding(t *testing.T) {
+	t.Parallel()
+	var listedAddress string
+	c := newTestCluster(t, 1, func(config *coordinator.Config) { listedAddress, config.Address = config.Address, "unlisted.invalid:1" })
+	if <-c.nodes[0].result == nil {
+		t.Fatal("the unlisted address was accepted")
+	}
+	c.nodes[0].config.Address = listedAddress
+	c.startNode(c.nodes[0])
+	c.waitForLeader()
 }

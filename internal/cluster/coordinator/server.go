@@ -110,14 +110,22 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 	if err := config.checkExclusion(); err != nil {
 		return err
 	}
-	disk, state, err := config.openLedger()
+	disk, state, err := replication.OpenDisk(filepath.Join(config.DataDirectory, "ledger"))
 	if err != nil {
 		return err
 	}
 	defer disk.Close()
+	var ownerError error
 	if len(state.Members) > 0 && state.Members[state.Slot].Address != config.Address {
-		return fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start it at that address, or pass that to --replace, which keeps the blobs",
-			config.DataDirectory, state.Members[state.Slot].Address, config.Address)
+		owner := state.Members[state.Slot].Address
+		ownerError = fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start it at that address, "+
+			"or if a majority keeps its addresses, pass that to --replace", config.DataDirectory, owner, config.Address)
+		if owner != config.ReplacedAddress {
+			return ownerError
+		}
+		// The blobs beside the ledger stay, because they may be the only copies of a restored backup.
+		disk.DiscardAtNextSave()
+		state = replication.State{}
 	}
 	s, err := newServer(config)
 	if err != nil {
@@ -139,6 +147,9 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 	group.Go(func() error {
 		if len(state.Members) == 0 {
 			state, err := s.discoverGroup(groupContext)
+			if err == nil && state.Members[state.Slot].Generation == 0 {
+				err = ownerError // A group that was founded with this address is not that of the ledger.
+			}
 			if err == nil {
 				err = s.createReplica(disk, state)
 			}
@@ -156,21 +167,6 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	return nil
-}
-
-// openLedger first renames a ledger of ReplacedAddress. The blobs beside it may be the only copies of a restored backup.
-func (c *Config) openLedger() (*replication.Disk, replication.State, error) {
-	directory := filepath.Join(c.DataDirectory, "ledger")
-	disk, state, err := replication.OpenDisk(directory)
-	if len(state.Members) == 0 || state.Members[state.Slot].Address != c.ReplacedAddress || c.ReplacedAddress == c.Address {
-		return disk, state, err
-	}
-	renamedDirectory := fmt.Sprint(directory, ".replaced-", state.Members[state.Slot].Generation)
-	c.Logger.Warn("renaming the ledger of the replaced coordinator", "directory", renamedDirectory)
-	if err := errors.Join(disk.Close(), os.Rename(directory, renamedDirectory)); err != nil {
-		return nil, replication.State{}, err
-	}
-	return replication.OpenDisk(directory)
 }
 
 func (c *Config) setDefaults() {

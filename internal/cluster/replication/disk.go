@@ -65,6 +65,8 @@ type Disk struct {
 	snapshot  Position
 	// terms is the value that this process last wrote at termsKey.
 	terms []TermRecord
+	// isDiscardDue means that the next Save replaces the whole content.
+	isDiscardDue bool
 	// reservedFrom is the size of the database when space was last reserved.
 	reservedFrom int64
 }
@@ -202,6 +204,9 @@ func (d *Disk) loadState() (state State, err error) {
 	return state, nil
 }
 
+// DiscardAtNextSave lets a node treat the disk as empty. Its content stays until that node saves something.
+func (d *Disk) DiscardAtNextSave() { d.isDiscardDue, d.snapshot = true, Position{} }
+
 // Save implements Storage.
 func (d *Disk) Save(update Update) error {
 	startedAt := time.Now()
@@ -217,6 +222,7 @@ func (d *Disk) Save(update Update) error {
 	if update.Snapshot.Index > 0 {
 		header.Snapshot = update.Snapshot
 	}
+	update.DiscardsLog = update.DiscardsLog || d.isDiscardDue
 	var size int64
 	err := d.database.Update(func(transaction *bbolt.Tx) error {
 		size = transaction.Size()
@@ -234,7 +240,7 @@ func (d *Disk) Save(update Update) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", d.database.Path(), err)
 	}
-	d.terms = update.Terms
+	d.terms, d.isDiscardDue = update.Terms, false
 	if d.reservedFrom == 0 || size > d.reservedFrom+reserveSize/8 {
 		d.reserveSpace(size)
 	}

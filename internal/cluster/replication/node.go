@@ -269,7 +269,7 @@ func (n *Node) Flush() ([]Envelope, error) {
 		}
 	}
 	n.checkCaughtUp()
-	if n.isUnsaved {
+	if n.isUnsaved && !n.isJoining() { // A request for a slot ends with its process.
 		if err := n.saveUpdate(Update{}); err != nil {
 			return nil, err
 		}

@@ -96,7 +96,9 @@ func (n *Node) adoptMembers(envelope *Envelope, isCompared bool) error {
 	}
 	members := ConfirmMembers(n.members, claims, n.config.ConfiguredAddresses)
 	for slot, member := range claim.Members {
-		if member.isSameMachine(members[slot]) && (!claim.IsQuerying && isCompared || slot == claim.Slot || slot == n.slot) {
+		// An occupant whose report is waived cannot announce its own incarnation.
+		isRelayed := isCompared && (!claim.IsQuerying || n.isReportWaived(n.peers[slot]))
+		if member.isSameMachine(members[slot]) && (isRelayed || slot == claim.Slot || slot == n.slot) {
 			members[slot] = member
 		}
 	}

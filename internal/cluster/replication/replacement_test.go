@@ -173,3 +173,13 @@ func TestBackupJoinsOnlyTheReplacementsThatItsConfigurationNames(t *testing.T) {
 	restored.config.ConfiguredAddresses = []string{"A", "D", "E"}
 	g.requireMembers("ADE", "ADE")
 }
+
+func TestReplacementsJoinAlthoughMembersKnowDifferentIncarnations(t *testing.T) {
+	g := newTestGroup(t, "ABCDE")
+	g.restartNodes("ABCDE")
+	g.runTicks("AC", electionTicks)
+	g.runTicks("BD", electionTicks)
+	g.startReplacement("X", "A")
+	g.startReplacement("Y", "B")
+	g.requireMembers("CDEXY", "XYCDE")
+}
