@@ -212,3 +212,19 @@ func TestSurplusCopyIsRemovedOnceAllOwnersHaveOne(t *testing.T) {
 		t.Errorf("the blob has %d copies, expected only those of its %d owners", cluster.countCopies(hash), targetCopyCount)
 	}
 }
+
+func TestCopyOutlastsATransientReadError(t *testing.T) {
+	cluster := startCluster(t, 1)
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners([]byte("a"))
+	path := node.store.getPath(hash)
+	// A read at offset 0 of the link's target gives EIO.
+	if err := errors.Join(os.Remove(path), os.Symlink("/proc/self/mem", path)); err != nil {
+		t.Fatal(err)
+	}
+	if err := node.store.verifyCopy(hash, 0); !errors.Is(err, ErrNotFound) || node.store.hasCopy(hash) {
+		t.Errorf("the unreadable copy still counts; the error is %v", err)
+	}
+	if _, err := os.Lstat(path); err != nil {
+		t.Errorf("the only copy is gone: %v", err)
+	}
+}

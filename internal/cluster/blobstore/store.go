@@ -283,7 +283,10 @@ func (s *store) verifyCopy(hash digest.Hash, maximumAge time.Duration) error {
 	case s.copies[hash] != state:
 	case errors.Is(err, ErrNotFound):
 		s.forgetLocked(hash)
-	case errors.Is(err, ErrCorrupt), errors.Is(err, syscall.EIO):
+	case errors.Is(err, syscall.EIO):
+		s.forgetLocked(hash) // The error may be transient, so the file stays until a repair replaces it.
+		return errors.Join(ErrNotFound, err)
+	case errors.Is(err, ErrCorrupt):
 		s.forgetLocked(hash)
 		return errors.Join(ErrNotFound, err, os.Remove(s.getPath(hash)))
 	}
