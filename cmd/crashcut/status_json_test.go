@@ -1,0 +1,22 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestStatusPrintsTheAcceptanceID(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	w.writeFile("sets.star", `def run(io, rank):
+    io.create("/a")
+
+def check(io):
+    names = set(io.list_dir("/"))
+    merged = names
+    merged.update(names)
+`)
+	jobID := strings.TrimSpace(w.runCommand(0, "submit", "--detach", "sets.star").stdout)
+	w.requireText(w.runCommand(1, "wait", "--json", jobID).stdout, "acceptance_id")
+	w.requireText(w.runCommand(0, "status", "--json", jobID).stdout, "acceptance_id")
+}
