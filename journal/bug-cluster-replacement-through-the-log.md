@@ -61,8 +61,9 @@ The simulation halted at seed 0. It replaced one member before another had ever 
 that entry only hid the bug. A disk now records that it has founded the group or has once caught up. A term would not do: an emptied disk gets one before it has the log.
 The simulation now stops the replaced machine within 8 s, since a live one is not evicted. 480 seeds pass.
 
-The independent test of this fix found two more:
+The independent test of this fix found three more:
 
+- An old disk at an address that had left and rejoined could never compare its peers' logs. Its answer now discards its earlier report (`TestBackupRejoinsAtAReusedAddress`).
 - Three of five knew different incarnations of the two dead ones, and discarded each other's reports forever. They now relay the incarnation of a waived slot
   (`TestReplacementsJoinAlthoughMembersKnowDifferentIncarnations`).
 - A request was saved before it was committed, so a corrected `--replace` was ignored. A replacement now saves nothing until it has joined

@@ -179,5 +179,6 @@ func (n *Node) ReceiveAnswer(answer *Envelope) error {
 	if !n.isAddressee(answer) || n.hasOtherHistory(answer) {
 		return nil
 	}
+	n.peers[answer.From].report = nil // The peer has lost the state that it reported, so it needs a TermsIndex of 0.
 	return n.adoptMembers(answer, true)
 }

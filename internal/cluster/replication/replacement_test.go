@@ -183,3 +183,15 @@ func TestReplacementsJoinAlthoughMembersKnowDifferentIncarnations(t *testing.T) 
 	g.startReplacement("Y", "B")
 	g.requireMembers("CDEXY", "XYCDE")
 }
+
+func TestBackupRejoinsAtAReusedAddress(t *testing.T) {
+	g := newTestGroup(t, "ABC")
+	backup := State{Members: slices.Clone(g.nodes["A"].members)}
+	for _, step := range [][3]string{{"D", "B", "ADC"}, {"E", "C", "ADE"}, {"F", "A", "FDE"}, {"A", "F", "ADE"}} {
+		g.startReplacement(step[0], step[1])
+		g.requireMembers(step[2], step[2])
+	}
+	g.nodes["A"] = newTestNode(t, backup)
+	g.nodes["A"].config.ConfiguredAddresses = []string{"A", "D", "E"}
+	g.requireMembers("ADE", "ADE")
+}
