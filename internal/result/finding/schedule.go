@@ -33,19 +33,23 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 		}
 		return
 	}
-	// The waits of a traced program are messages outside any call, and not barrier calls.
-	if slices.ContainsFunc(t.Events, func(e trace.Event) bool {
-		return e.Op == trace.Send && e.Call == trace.None && int(e.Process) >= len(t.Servers)
-	}) {
-		return
-	}
 	for _, o := range found.Orderings {
 		first, second := getEventCall(t, o.First.Event), getEventCall(t, o.Second.Event)
-		if first != nil && second != nil && first.Rank != second.Rank && countBarriers(t, first) == countBarriers(t, second) {
+		if lacksBarrier(t, first, second) {
 			found.MissingSynchronization = describeMissingBarrier(first.Rank, o.First, second.Rank, o.Second)
 			return
 		}
 	}
+}
+
+// lacksBarrier reports whether two calls, which may be nil, are on different ranks that do not wait for each other between them.
+func lacksBarrier(t *trace.Trace, first, second *trace.Call) bool {
+	// The waits of a traced program are messages outside any call, and not barrier calls.
+	isTracedWait := func(e trace.Event) bool {
+		return e.Op == trace.Send && e.Call == trace.None && int(e.Process) >= len(t.Servers)
+	}
+	return first != nil && second != nil && first.Rank != second.Rank && countBarriers(t, first) == countBarriers(t, second) &&
+		!slices.ContainsFunc(t.Events, isTracedWait)
 }
 
 func describeMissingBarrier(firstRank int32, first report.Operation, secondRank int32, second report.Operation) string {

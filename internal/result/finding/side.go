@@ -28,7 +28,7 @@ type ordering struct {
 	layer         task.Layer
 	kind          report.OrderingKind
 	first, second side
-	// isSequenced is whether the first call ended before the second event in every cut.
+	// isSequenced is whether the first call ended before the second event in every cut, and not only by chance of the schedule.
 	isSequenced bool
 	// runsRestart is the result of that function. It is set only to format advice.
 	runsRestart bool
@@ -55,7 +55,7 @@ func resolveCause(g *persistence.Graph, layer task.Layer, cause Cause) ordering 
 	if o.first.call != nil && o.first.call.End != trace.None && layer != task.Filesystem {
 		end = o.first.call.End
 	}
-	o.isSequenced = g.Order.HappensBefore(end, o.second.Event)
+	o.isSequenced = g.Order.HappensBefore(end, o.second.Event) && (layer != task.Application || !lacksBarrier(g.Trace, o.first.call, o.second.call))
 	if o.kind == report.Order && o.isWithinOneCall() {
 		o.kind = report.Atomicity // The caller cannot put a sync between two parts of one call.
 	}
