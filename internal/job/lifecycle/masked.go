@@ -122,7 +122,7 @@ func (m *maskedSearch) skipFailures(found report.Finding, earlierSources []strin
 // exploreContinuedCheck returns the findings of m.program, and adds those that share no faulty call with a known one.
 // The others are further consequences of a known finding, and get its ID.
 func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isComplete bool) {
-	options := explore.Options{RunBudget: max(1, cmp.Or(m.runBudget, explore.DefaultRunBudget)/maskedBudgetDivisor), SkipsLossSearch: true}
+	options := explore.Options{RunBudget: max(m.runBudget, explore.DefaultRunBudget) / maskedBudgetDivisor, SkipsLossSearch: true}
 	options.EndsPhaseAtLimit = true // Otherwise a loop over a rejected count reaches the step limit in every task.
 	classes, err := explore.FindClasses(m.table, m.program, options)
 	if m.err, m.result.RunCount = err, m.result.RunCount+classes.RunCount; err != nil {
