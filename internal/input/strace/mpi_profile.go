@@ -25,7 +25,9 @@ const allRanks, noRank = -1, -2
 // mpiRoute identifies a sequence of messages, or that of the collectives of a communicator.
 type mpiRoute struct {
 	communicator, source, destination, tag int
-	isCollective                           bool
+	// creationNumber separates the messages of communicators with equal members.
+	creationNumber int
+	isCollective   bool
 }
 
 // mpiOperation is one element of such a sequence.
@@ -39,7 +41,7 @@ type mpiJob struct {
 	// sends holds the clocks of the messages, and arrivals those with which each rank has entered a collective.
 	sends    map[mpiRoute][]clock
 	arrivals map[mpiOperation]map[int]clock
-	// handles holds the communicators of the sends. Those with equal members have one key.
+	// handles holds the communicators of the sends. Those with equal members have one key, unless their creation was reported.
 	handles map[mpiRoute][]int
 	callers []*mpiCaller
 	// isUnsupported is set by a call after which messages cannot be matched. Every read then counts as a wait.
@@ -60,6 +62,8 @@ type mpiCaller struct {
 	drainedClock clock
 	// counts holds the number of receives or collectives that have begun.
 	counts map[mpiRoute]int
+	// creationCounts is indexed by a key, and creationNumbers by a handle. All members create communicators in one order.
+	creationCounts, creationNumbers map[int]int
 	// requests is indexed by a handle. MPICH has one handle for all sends that are complete at once.
 	requests map[int][]mpiOperation
 }
@@ -89,6 +93,7 @@ func (m *model) applyMPIStep(t *thread, c *call) {
 	p, job := t.process, t.process.mpiJob
 	if p.mpiCaller == nil {
 		p.mpiCaller = &mpiCaller{thread: t, drainedClock: m.timeline.newClock(), counts: map[mpiRoute]int{}, requests: map[int][]mpiOperation{}}
+		p.mpiCaller.creationCounts, p.mpiCaller.creationNumbers = map[int]int{}, map[int]int{}
 		job.callers = append(job.callers, p.mpiCaller)
 	}
 	if step == "unsupported" || p.mpiCaller.thread != t {
@@ -97,7 +102,14 @@ func (m *model) applyMPIStep(t *thread, c *call) {
 			caller.thread.process.clock.mergeClock(caller.drainedClock)
 		}
 	}
-	if step == "send" {
+	switch caller := p.mpiCaller; step {
+	case "create":
+		caller.creationCounts[route.communicator]++
+		caller.creationNumbers[handle] = caller.creationCounts[route.communicator]
+	case "destroy":
+		delete(caller.creationNumbers, handle)
+	}
+	if route.creationNumber = p.mpiCaller.creationNumbers[handle]; step == "send" {
 		route.source, route.destination = route.destination, route.source
 		job.handles[route] = slices.Compact(append(job.handles[route], handle))
 	}

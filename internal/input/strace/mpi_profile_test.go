@@ -25,7 +25,7 @@ func TestMPIRanksAreOrderedOnlyByTheirWaits(t *testing.T) {
 			ordered = append(ordered, first)
 		}
 	}
-	const expected = "any-source barrier broadcast chain gather nonblocking partial-gather probe request synchronous unprofiled wildcard"
+	const expected = "any-source barrier broadcast chain duplicate gather nonblocking partial-gather probe request synchronous unprofiled wildcard"
 	if actual := strings.Join(ordered, " "); actual != expected {
 		t.Errorf("the ranks are ordered by %q, expected %q", actual, expected)
 	}

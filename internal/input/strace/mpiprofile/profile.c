@@ -166,6 +166,19 @@ static int run_completion(mpi_function function, word *a, const char *step, int 
 	return result;
 }
 
+// The bytes of a creation keep the order of the sockets.
+static int run_creation(mpi_function function, word *a, int created) {
+	is_in_call = 1;
+	int result = call_function(function, a), is_inter = 0;
+	word null_handle = abi == MPICH ? 0x04000000 : (word)(dlsym(RTLD_DEFAULT, "ompi_mpi_comm_null") ?: find_symbol("ompi_mpi_comm_null"));
+	word handle = result == 0 ? get_request(a[created], 0) : null_handle;
+	if (handle != null_handle && CALL(Comm_test_inter, handle, (word)&is_inter) == 0 && !is_inter) {
+		report_step("create", describe_communicator(handle), 0, 0, 0);
+	}
+	is_in_call = 0;
+	return result;
+}
+
 // The root, if there is one, precedes the communicator.
 enum direction { ALL_TO_ALL, FROM_ROOT, TO_ROOT };
 
@@ -262,6 +275,14 @@ WRAP_COUNTED(Scatterv, run_collective, FROM_ROOT, 8, 5, 0)
 WRAP_COUNTED(Reduce, run_collective, TO_ROOT, 6, 2, 0)
 WRAP_COUNTED(Gather, run_collective, TO_ROOT, 7, 4, 0)
 WRAP_COUNT_ARRAY(Gatherv, run_collective, TO_ROOT, 8, 4)
+
+DEFINE_ALL(Comm_dup, return run_creation(function, arguments, 1))
+DEFINE_ALL(Comm_dup_with_info, return run_creation(function, arguments, 2))
+DEFINE_ALL(Comm_create, return run_creation(function, arguments, 2))
+DEFINE_ALL(Comm_split, return run_creation(function, arguments, 3))
+DEFINE_ALL(Comm_split_type, return run_creation(function, arguments, 4))
+DEFINE_ALL(Cart_create, return run_creation(function, arguments, 5))
+DEFINE_ALL(Comm_free, report_step("destroy", (struct communicator){.handle = get_request(a, 0)}, 0, 0, 0))
 DEFINE_ALL(Finalize, report_plain_step("finalize"))
 
 UNSUPPORTED(Start)

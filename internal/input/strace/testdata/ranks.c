@@ -32,9 +32,16 @@ static void gather_without(int rank, int empty_rank) {
 int main(void) {
 	int rank, flag = 0, values[3];
 	MPI_Request request;
-	MPI_Comm reversed;
+	MPI_Comm reversed, duplicate, partial;
 	MPI_Init(NULL, NULL);
 	MPI_Comm_rank(WORLD, &rank);
+	MPI_Comm_split(WORLD, rank == 1 ? MPI_UNDEFINED : 0, 0, &partial);
+	MPI_Comm_dup(WORLD, &duplicate);
+	MECHANISM("duplicate", MPI_Send(VALUE, 0, 7, duplicate), , MPI_Recv(VALUE, 2, 7, duplicate, MPI_STATUS_IGNORE), )
+	if (rank == 2) MPI_Send(VALUE, 0, 7, WORLD);
+	MECHANISM("unordered-duplicate", MPI_Send(VALUE, 0, 7, duplicate), usleep(100000); send_to(0), receive_from(1); receive_from(2),
+	          MPI_Recv(VALUE, 2, 7, duplicate, MPI_STATUS_IGNORE))
+	MPI_Comm_free(&duplicate);
 	MECHANISM("unordered-source", send_to(0), usleep(100000); send_to(0), receive_from(1), receive_from(2))
 	MECHANISM("unordered-probe", , , MPI_Iprobe(2, 99, WORLD, &flag, MPI_STATUS_IGNORE), )
 	MECHANISM("unordered-request", send_to(0), usleep(100000); send_to(0), MPI_Irecv(values, 1, MPI_INT, 2, 0, WORLD, &request); receive_from(1),
