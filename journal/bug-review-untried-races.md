@@ -15,3 +15,5 @@ Found by the independent review of the limits at 0f8e7ff.
 - **Test:** `TestUntriedRaceOfCommutingCallsDoesNotPass` in `test/schedules`. `TestCoverageNamesOmittedSchedulesAndPlacements` expected an untried placement, and now expects none.
   `TestBoundsOfTheOracle` relied on `--executions 1` to hide one bug of its target from a workload, which now has a target of its own.
   `TestProcessesRecordTheSameTraceAsOneProcess` now gives both recordings a selector.
+  The mutant `racing-write-lowers-size` now has four findings instead of three. Each is synced data that reads as zeros, each witness replays,
+  and the unmodified build passes the workload.

@@ -89,9 +89,9 @@ var secondMutants = []Mutant{
 			{File: "stripefs/client_data.go", Function: "writeSegment", Old: "generation, err := c.writeStripes(file, data, offset)", New: "size, _ := c.GetSize(file)\ngeneration, err := c.writeStripes(file, data, offset)"},
 			{File: "stripefs/client_data.go", Function: "writeSegment", Old: "ID: file.ID,", New: "ID: file.ID, Length: size,"},
 		},
-		// The executions that race a write with the truncate show the lowered size at two other calls.
+		// The executions that race a write with the truncate show the lowered size at three other sites.
 		Workload: "second/racing.star", Expected: FilesystemFinding, RequiredOrdering: needsNoLoss,
-		Ordering: needsNoLoss + "|durability write/setxattr fsync", ExtraFindingCount: 2,
+		Ordering: needsNoLoss + "|durability write/setxattr fsync", ExtraFindingCount: 3,
 	},
 	{
 		Name: "intents-resolved-on-one-server", Description: "recovery drops the intents of metadata1 without finishing their moves",
