@@ -37,6 +37,8 @@ type Selector interface {
 	HasNewFailure(recorded *Trace) bool
 	// HasNewStorageFailure is HasNewFailure for the file system's layer alone.
 	HasNewStorageFailure(recorded *Trace) bool
+	// HasStorageLimit reports whether HasNewStorageFailure has found a crash that is unexplorable with any run budget.
+	HasStorageLimit() bool
 	// HasNewFirstCrashFailure is HasNewFailure without second crashes.
 	HasNewFirstCrashFailure(recorded *Trace) bool
 	// ConfirmFailures reports whether recorded has a failure of the relaxed graph that no retained execution has, or is too costly to tell.

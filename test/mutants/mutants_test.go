@@ -114,7 +114,7 @@ func checkCrashedServers(t *testing.T, mutant Mutant, finding report.Finding) {
 
 func checkUnexplorable(t *testing.T, flags []string) {
 	result := runCheck(t, exitUnknown, append(flags, workloadDirectory+"/data.star")...)[0]
-	if result.Status != report.Complete || len(result.Unexplorable) == 0 || !strings.HasPrefix(result.Unexplorable[0].Source, recoveryFile) {
+	if result.Status != report.Complete || len(result.Unexplorable) == 0 || !strings.HasPrefix(result.Unexplorable[len(result.Unexplorable)-1].Source, recoveryFile) {
 		t.Errorf("status %s and unexplorable states %+v, expected complete and a line of %s", result.Status, result.Unexplorable, recoveryFile)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -41,6 +42,17 @@ func (s *Selector) HasNewStorageFailure(recorded *trace.Trace) bool {
 	return s.judgeExecution(recorded, storageScope)
 }
 
+// HasStorageLimit implements record.Selector.
+func (s *Selector) HasStorageLimit() bool { return s.hasStorageLimit }
+
+// hasReachableLimit reports whether a crash reaches a limit in leaves that no higher run budget resolves.
+func hasReachableLimit(table *guard.Table, leaves []explore.Leaf) bool {
+	solver := table.NewSolver()
+	return slices.ContainsFunc(leaves, func(leaf explore.Leaf) bool {
+		return leaf.Limit != nil && leaf.Origin == nil && solver.Solve(leaf.Guard, solverStepBudget, nil) == guard.Satisfiable
+	})
+}
+
 // HasNewFirstCrashFailure implements record.Selector.
 func (s *Selector) HasNewFirstCrashFailure(recorded *trace.Trace) bool {
 	return s.judgeExecution(recorded, firstCrashScope)
@@ -64,6 +76,9 @@ func (s *Selector) judgeExecution(recorded *trace.Trace, judgedScope scope) (has
 	knownCount := len(s.reportedFailures)
 	table := guard.NewTable(g)
 	failures, classes, isExplored := s.findFailures(table, program)
+	if judgedScope == storageScope && !isExplored && hasReachableLimit(table, classes.Leaves) {
+		s.hasStorageLimit = true
+	}
 	if isExplored && len(failures) > 0 { // One assertion can have several findings.
 		for _, found := range explain.Explain(table, classes).ListFindings() {
 			failures = append(failures, &suspect{key: failureKey{source: found.ID}, isSatisfiable: true})

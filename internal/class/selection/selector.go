@@ -68,6 +68,8 @@ type Selector struct {
 	unexplored []*trace.Trace
 	// hasUndecidedExecution is whether an exploration of one has reached a limit, as those of the others probably would.
 	hasUndecidedExecution bool
+	// hasStorageLimit is the result of HasStorageLimit.
+	hasStorageLimit bool
 	// reportedFailures are those that HasNewFailure has seen.
 	reportedFailures []failureKey
 	// causes are those of suspects that the retained executions have.
