@@ -9,5 +9,6 @@
   so `TestCaughtImportErrorIsNoVerdict` now expects no verdict for it. Imports before the fork point count too.
 - **Cost:** two more runs per checker process that lacks a module and fails. Without those two forms, an import that only damage reaches, or a
   failure of the uncrashed run, gives no verdict (`TestImportWithAnAlternativeBranchKeepsTheFinding`). That is a regression, which is kept because the false findings were worse.
-- **Second fix:** the handler, and a branch for the missing module, may print or log a message (case `tracing/optional-import`).
+- **Undone:** allowing a message in the handler or in a branch for the missing module. The independent test at 2ac666b got a false finding
+  for a required module (case `tracing/missing-module-message`). Case `tracing/optional-import` stays open.
 - **Test:** `TestImportWithFallbackKeepsTheVerdict`, cases `regressions/02` and `tracing/broad-import-fallback`.

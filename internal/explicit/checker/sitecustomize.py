@@ -34,28 +34,12 @@ def has_fallback(frame) -> bool:
             return isinstance(statement.value, ast.Call) and getattr(statement.targets[0], "id", None) in used_names
         return isinstance(statement, ast.Expr) and not used_names & {"exit", "_exit", "quit"}
 
-    def is_message(statement) -> bool:
-        """Returns whether statement only prints or logs."""
-        function = getattr(getattr(statement, "value", None), "func", None)
-        name = getattr(function, "id", getattr(function, "attr", ""))
-        return is_optional(statement) and name in ("print", "warn", "warning", "info", "debug")
-
-    def split_branches(node, names):
-        """Returns the branches of node with and without the module, or None unless node tests just whether one of names is set."""
-        test, is_negated = node.test, False
-        if isinstance(test, ast.UnaryOp) and isinstance(test.op, ast.Not):
-            test, is_negated = test.operand, True
-        elif isinstance(test, ast.Compare) and getattr(test.comparators[0], "value", "") is None:
-            test, is_negated = test.left, isinstance(test.ops[0], (ast.Is, ast.Eq))
-        if getattr(test, "id", None) not in names:
-            return None
-        return (node.orelse, node.body) if is_negated else (node.body, node.orelse)
-
     def needs_names(node, names) -> bool:
-        """Returns whether node uses one of names, except to choose between optional statements and a message."""
-        branches = isinstance(node, ast.If) and split_branches(node, names)
-        if branches and all(map(is_optional, branches[0])) and all(map(is_message, branches[1])):
-            return False
+        """Returns whether node uses one of names outside an "if NAME:" or "if NAME is not None:" without an else."""
+        if isinstance(node, ast.If) and not node.orelse and all(map(is_optional, node.body)):
+            is_comparison = isinstance(node.test, ast.Compare) and isinstance(node.test.ops[0], ast.IsNot)
+            if getattr(node.test.left if is_comparison else node.test, "id", None) in names:
+                return False
         if isinstance(node, ast.Name):
             return node.id in names and isinstance(node.ctx, ast.Load)
         return any(needs_names(child, names) for child in ast.iter_child_nodes(node))
@@ -68,10 +52,9 @@ def has_fallback(frame) -> bool:
         for statement in handler.body:
             if isinstance(statement, ast.Assign) and repr(getattr(statement.value, "value", "")) in ("None", "False"):
                 names.update(getattr(target, "id", "*") for target in statement.targets)
-            elif not is_message(statement):
+            else:
                 return False
-        has_flag = not all(map(is_message, handler.body))
-        return bool(imports) and has_flag and "*" not in names and not needs_names(tree, {name.partition(".")[0] for name in names})
+        return bool(imports) and "*" not in names and not needs_names(tree, {name.partition(".")[0] for name in names})
 
     try:
         with open(frame.f_code.co_filename, "rb") as source:

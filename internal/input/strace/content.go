@@ -18,10 +18,6 @@ type fileState struct {
 	locks lockTable
 	// sizeClock covers the changes without which the file would have another size, and shrinkClock the last that reduced it.
 	sizeClock, shrinkClock clock
-	// timeClock is that of the last utimensat, or the last write to an untraced file.
-	timeClock clock
-	// statusClocks holds the clock of each process after its last stat of the file's path.
-	statusClocks map[*process]clock
 	// isCloseWatched is whether inotify reports IN_CLOSE_WRITE for the file, or for the entries of the directory.
 	isCloseWatched bool
 	// mappers holds the processes that have had a shared mapping of the file.
@@ -119,7 +115,6 @@ func (s *fileState) observeRange(t *thread, start, end int64) {
 // releaseRange models the start of a change to the bytes [start, end) of an untraced file, and returns its clock.
 func (m *model) releaseRange(t *thread, s *fileState, start, end int64) clock {
 	m.releaseChannel(t, notificationChannel{})
-	s.timeClock = slices.Clone(t.process.clock)
 	s.notifyMappers(rangeClock{start, end, t.process.clock})
 	if len(s.writes) > 0 {
 		if last := &s.writes[len(s.writes)-1]; last.start <= end && start <= last.end && slices.Equal(last.clock, t.process.clock) {
@@ -243,30 +238,6 @@ func (m *model) isResizeOf(c *call, f *file) bool {
 		slices.ContainsFunc(c.names.listPaths(), func(name string) bool { return m.findFile(m.locatePath(name)) == f })
 }
 
-// beginTimeChange models the start of utimensat.
-func (m *model) beginTimeChange(t *thread, c *call) {
-	argument := firstPathAt
-	if c.getArgument(1) == "NULL" {
-		argument = firstDescriptor
-	}
-	m.findPathState(m.resolveArgument(t, c, argument, !c.hasAnyFlag("AT_SYMLINK_NOFOLLOW"))).timeClock = slices.Clone(t.process.clock)
-}
-
-// observeTime orders what t does next after the change that gave s its modification time, if the stat call c polls for that.
-// It does if it repeats one with no event between them. Any other may just test for existence.
-func (s *fileState) observeTime(t *thread, c *call) {
-	poller := t.process
-	if c.name == "statx" && c.getArgument(3) == "STATX_MTIME" {
-		poller = nil // Each run of stat(1) is another process.
-	}
-	if slices.Equal(s.statusClocks[poller], t.process.clock) {
-		t.process.clock.mergeClock(s.timeClock)
-	} else if s.statusClocks == nil {
-		s.statusClocks = map[*process]clock{}
-	}
-	s.statusClocks[poller] = slices.Clone(t.process.clock)
-}
-
 var statusSizePattern = regexp.MustCompile(`\bstx?_size=(\d+)`)
 
 // readStatus models the stat calls, which reveal a size.
@@ -276,7 +247,6 @@ func (m *model) readStatus(t *thread, c *call) {
 		return
 	}
 	if paths := c.names.existing; len(paths) > 0 {
-		m.findPathState(paths[len(paths)-1]).observeTime(t, c)
 		m.observeSize(t, c, descriptor{target: paths[len(paths)-1]}, c.parseInteger(match[1]))
 	} else if d := c.getDescriptor(0); d.isFile() && d.description != nil {
 		m.observeSize(t, c, d, c.parseInteger(match[1]))

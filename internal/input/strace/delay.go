@@ -52,6 +52,13 @@ type delayedCall struct {
 	pollCount, siblingCount int
 }
 
+// restartTimeout resets startTime, unless preceding is a sync of c's main thread. Those always go first, so a loop of them would starve c.
+func (c *delayedCall) restartTimeout(preceding *delayedCall) {
+	if preceding.threadID != c.processID {
+		c.startTime = time.Now()
+	}
+}
+
 // delayer serves the notifications of the filter that all traced processes inherit.
 type delayer struct {
 	listener notificationListener
@@ -203,7 +210,7 @@ func (d *delayer) resumeReadyCall() {
 	// A sync that waits only for readers keeps its position before the other syncs, whose timeouts start after it.
 	if index := slices.IndexFunc(syncs, func(c *delayedCall) bool { return c.awaitsReaders }); index >= 0 {
 		for _, other := range slices.Concat(syncs[:index], syncs[index+1:]) {
-			other.startTime = time.Now()
+			other.restartTimeout(syncs[index])
 		}
 		syncs = syncs[index : index+1]
 	} else if slices.ContainsFunc(syncs, func(c *delayedCall) bool { return time.Since(c.startTime) >= processTimeout }) {
@@ -223,7 +230,7 @@ func (d *delayer) resumeReadyCall() {
 		case isReady || isBlocked && slices.Equal(previous, c.blockedTasks):
 			for _, other := range d.calls {
 				if !c.isExit && !other.isExit && (d.awaitsAllProcesses || slices.Contains(other.peerIDs, c.processID)) {
-					other.startTime = time.Now()
+					other.restartTimeout(c)
 				}
 			}
 		case c.awaitsReaders:

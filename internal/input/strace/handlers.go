@@ -46,7 +46,7 @@ var (
 	firstDescriptor = pathArgument{0, noArgument}
 )
 
-// handlers has every system call that is traced. Calls that change only modes or owners are
+// handlers has every system call that is traced. Calls that change only modes, owners or times are
 // absent, because an image has none of those.
 var handlers map[string]handler
 
@@ -156,7 +156,6 @@ func listNameHandlers() map[string]handler {
 		"stat lstat":                      {exit: (*model).readStatus, names: resolveLookup(firstPath)},
 		"newfstatat statx":                {exit: (*model).readStatus, names: resolveLookup(firstPathAt)},
 		"fstat":                           {exit: (*model).readStatus},
-		"utimensat":                       {enter: (*model).beginTimeChange},
 		"inotify_add_watch":               {enter: (*model).addWatch},
 		"getdents getdents64":             {exit: (*model).listDirectory},
 	}

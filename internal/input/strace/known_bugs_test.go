@@ -18,6 +18,16 @@ func TestWaitForOneJobDoesNotOrderAnother(t *testing.T) {
 	testutil.ExpectKnownBug(t, "a shell's wait for one job also counts for its younger jobs", violation)
 }
 
+func TestPolledFileOrdersProcesses(t *testing.T) {
+	command := []string{compileProgram(t, "testdata/synchronize.c", "-lutil"), "modification-time"}
+	recorded := testutil.RequireValue(recordCommand(t, "echo 12345678 >log; touch -d @1 log", command))(t)
+	var violation error
+	if actual := strings.Join(listOrderedPairs(t, recorded), " "); actual != "x<y" {
+		violation = fmt.Errorf("ordered pairs %q, expected x<y", actual)
+	}
+	testutil.ExpectKnownBug(t, "polling st_mtime orders nothing", violation)
+}
+
 func TestSignalDoesNotInterruptSyncWithoutCompiler(t *testing.T) {
 	programPath := compileProgram(t, "-DSTEP_COUNT=3000", "testdata/signals.c")
 	requireSuccess(os.Symlink("/bin/false", filepath.Join(filepath.Dir(programPath), "cc")))

@@ -236,7 +236,8 @@ func findOptionalCreations(calls []*call) map[*call]bool {
 	isOptional, previousCalls := map[*call]bool{}, map[int]*call{}
 	for _, c := range calls {
 		if previous := previousCalls[c.pid]; previous != nil && previous.errno == "EEXIST" && strings.HasPrefix(previous.name, "mkdir") {
-			isOptional[previous] = c.name != previous.name && slices.Contains(c.arguments, previous.getArgument(len(previous.arguments)-2))
+			isLookup := slices.Contains([]string{"stat", "lstat", "newfstatat", "statx", "chdir"}, c.name)
+			isOptional[previous] = isLookup && slices.Contains(c.arguments, previous.getArgument(len(previous.arguments)-2))
 		}
 		previousCalls[c.pid] = c
 	}

@@ -60,16 +60,9 @@ func TestTimedWaitDoesNotOrderJob(t *testing.T) {
 	requireOrderedPairs(t, "x<y", "", "bash", "-c", "read -t 9 < <(mkdir a/x); [ $? = 1 ] && mkdir b/y")
 }
 
-func TestPolledFileOrdersProcesses(t *testing.T) {
+func TestRepeatedStatOrdersNothing(t *testing.T) {
 	t.Parallel()
-	const setup = "echo 12345678 >log; touch -d @1 log old"
-	requireOrderedPairs(t, "x<y", setup, compileProgram(t, "testdata/synchronize.c", "-lutil"), "modification-time")
-	const startJob = "({ until [ -e ready ]; do sleep 0.01; done; mkdir a/x; touch log; } &); "
-	for _, condition := range []string{"[ log -nt old ]", "[ $(stat -c %Y log) != 1 ]"} {
-		requireOrderedPairs(t, "x<y", setup, "sh", "-c", startJob+"until "+condition+"; do : >ready; sleep 0.01; done; mkdir b/y")
-	}
-	// The second test for existence finds a stale flag.
-	requireOrderedPairs(t, "", setup, "sh", "-c", startJob+": >ready; [ -e log ]; : >b/step; sleep 0.3; [ -e log ]; mkdir b/y")
+	requireOrderedPairs(t, "", "touch log", "sh", "-c", "({ mkdir a/x; touch -c log; } &); sleep 0.3; [ -e log ]; [ -f log ]; mkdir b/y")
 }
 
 func TestOptionalCreationOrdersNothing(t *testing.T) {
