@@ -213,18 +213,82 @@ func TestSurplusCopyIsRemovedOnceAllOwnersHaveOne(t *testing.T) {
 	}
 }
 
+// injectReadError makes each read of path fail with EIO, until the result is called.
+func injectReadError(t *testing.T, path string) (restoreFile func()) {
+	t.Helper()
+	savedPath := filepath.Join(t.TempDir(), "saved")
+	// A read at offset 0 of the link's target gives EIO.
+	if err := errors.Join(os.Rename(path, savedPath), os.Symlink("/proc/self/mem", path)); err != nil {
+		t.Fatal(err)
+	}
+	return func() {
+		if err := os.Rename(savedPath, path); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestCopyOutlastsATransientReadError(t *testing.T) {
 	cluster := startCluster(t, 1)
 	node, hash := cluster.nodes[0], cluster.uploadToAllOwners([]byte("a"))
 	path := node.store.getPath(hash)
-	// A read at offset 0 of the link's target gives EIO.
-	if err := errors.Join(os.Remove(path), os.Symlink("/proc/self/mem", path)); err != nil {
-		t.Fatal(err)
-	}
+	injectReadError(t, path)
 	if err := node.store.verifyCopy(hash, 0); !errors.Is(err, ErrNotFound) || node.store.hasCopy(hash) {
 		t.Errorf("the unreadable copy still counts; the error is %v", err)
 	}
 	if _, err := os.Lstat(path); err != nil {
 		t.Errorf("the only copy is gone: %v", err)
+	}
+}
+
+func TestBaseOfAnUnreadablePatchIsNotCollected(t *testing.T) {
+	for _, isHeaderRead := range []bool{true, false} {
+		cluster, released := startCluster(t, 1), generateProgram(1)
+		paths, build, node := installPrograms(t, released), modifyProgram(released, 1), cluster.nodes[0]
+		cluster.restartWithPrograms(paths)
+		client := cluster.newClient()
+		client.bases.installedPaths = paths
+		hash := testutil.RequireValue(client.UploadFile(t.Context(), installPrograms(t, build)[0]))(t)
+		cluster.liveBlobs = []digest.Hash{hash}
+		if cluster.restartWithPrograms(nil); isHeaderRead {
+			cluster.runMaintenance()
+		}
+		restoreFile := injectReadError(t, node.store.getPath(hash))
+		_ = node.store.verifyCopy(hash, 0)
+		cluster.runMaintenance()
+		cluster.runMaintenance()
+		restoreFile()
+		cluster.restartWithPrograms(nil)
+		requireContent(t, cluster.newClient(), build)
+	}
+}
+
+func TestUnreadableCopyCountsAgainOrIsCollected(t *testing.T) {
+	cluster := startCluster(t, 1)
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners([]byte("a"))
+	cluster.restartWithPrograms(nil)
+	restoreFile := injectReadError(t, node.store.getPath(hash))
+	_ = node.store.verifyCopy(hash, 0)
+	if restoreFile(); node.store.retainCopy(hash) != nil || !node.store.hasCopy(hash) {
+		t.Error("the copy does not count after the end of the read error")
+	}
+	injectReadError(t, node.store.getPath(hash))
+	_ = node.store.verifyCopy(hash, 0)
+	cluster.runMaintenance()
+	if _, err := os.Lstat(node.store.getPath(hash)); err == nil {
+		t.Error("the unreadable copy of a blob that is not live was not collected")
+	}
+}
+
+func TestEmptyLedgerCollectsNothingWhileTheRevisionIsUnreadable(t *testing.T) {
+	cluster := startCluster(t, 1)
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners([]byte("a"))
+	cluster.liveBlobs, cluster.revision = []digest.Hash{hash}, 100
+	cluster.runMaintenance()
+	injectReadError(t, filepath.Join(node.config.Directory, revisionFileName))
+	cluster.liveBlobs, cluster.revision = nil, 1
+	cluster.restartWithPrograms(nil)
+	if cluster.runMaintenance(); !node.store.hasCopy(hash) {
+		t.Error("revision 1 has collected a blob that revision 100 names")
 	}
 }

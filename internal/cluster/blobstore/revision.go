@@ -1,6 +1,9 @@
 package blobstore
 
 import (
+	"errors"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -17,9 +20,15 @@ type LiveBlobs struct {
 }
 
 // loadRevision leaves s.savedRevision at 0 if the file is missing or damaged. The next recordLiveBlobs then replaces it.
-func (s *store) loadRevision() {
-	text, _ := os.ReadFile(filepath.Join(s.directory, revisionFileName))
+// An unreadable file may have any revision, so it counts as the highest.
+func (s *store) loadRevision() error {
+	text, err := os.ReadFile(filepath.Join(s.directory, revisionFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.savedRevision = math.MaxUint64
+		return err
+	}
 	s.savedRevision, _ = strconv.ParseUint(string(text), 10, 64)
+	return nil
 }
 
 // recordLiveBlobs protects the copies of live from a collection at an earlier revision, also after a restart.

@@ -43,6 +43,8 @@ type ServiceConfig struct {
 	FindInlineBlob func(digest.Hash) []byte
 	// ObserveBuild, unless nil, is called when the node has received a build.
 	ObserveBuild func(digest.Hash)
+	// CheckLedger, unless nil, returns an error if the node's ledger would not outlast a restart.
+	CheckLedger func() error
 	// MinimumFreeBytes is the free space below which developers' uploads are refused. Blobs of
 	// accepted jobs may use half of it; the other half is left for the ledger.
 	MinimumFreeBytes int64
@@ -100,6 +102,9 @@ func NewService(config ServiceConfig) (*Service, error) {
 	}
 	if err := s.store.journal.replayError; err != nil {
 		config.Logger.Error("a segment of the blob journal is unreadable; its blobs are repaired from other nodes", "error", err)
+	}
+	if err := s.store.revisionError; err != nil {
+		config.Logger.Error("the present blobs are not collected until a restart; remove this file if it stays unreadable", "error", err)
 	}
 	s.listInstalledBases = sync.OnceValue(s.client.bases.hashInstalledBases)
 	s.metrics = newServiceMetrics(config.Registerer, s.store, &s.repair)

@@ -46,6 +46,8 @@ type store struct {
 
 	// savedRevision is the content of revisionFileName. Only recordLiveBlobs changes it.
 	savedRevision uint64
+	// revisionError is the result of loadRevision.
+	revisionError error
 
 	mutex sync.Mutex
 	// copies has an entry only for files whose content and name are synced, or in the journal.
@@ -65,6 +67,9 @@ type copyState struct {
 	revision uint64
 	// base is nil until getCopyBase has read the file.
 	base *digest.Hash
+	// isUnreadable means that the last verification ended with EIO. That may be transient, so the copy does not count, but
+	// its file and its base stay until a repair replaces it or it is collected.
+	isUnreadable bool
 }
 
 func openStore(directory string, getBase baseGetter) (*store, error) {
@@ -82,7 +87,7 @@ func openStore(directory string, getBase baseGetter) (*store, error) {
 	if s.journal, err = openJournal(filepath.Join(directory, journalDirectoryName), s.restoreCopy); err != nil {
 		return nil, err
 	}
-	s.loadRevision()
+	s.revisionError = s.loadRevision()
 	entries, err := os.ReadDir(copyDirectory)
 	if err != nil {
 		return nil, err
@@ -209,7 +214,7 @@ func (s *store) installCopy(hash digest.Hash, path string) error {
 	s.mutex.Lock()
 	if earlier, exists := s.copies[hash]; exists {
 		defer s.mutex.Unlock()
-		s.copies[hash] = &copyState{size: earlier.size, retainedAt: time.Now(), revision: earlier.revision}
+		s.copies[hash] = &copyState{size: earlier.size, retainedAt: time.Now(), revision: earlier.revision, isUnreadable: earlier.isUnreadable}
 	} else {
 		s.mutex.Unlock() // Nothing removes a file that has no state, and a rename can wait for the disk.
 	}
@@ -279,12 +284,12 @@ func (s *store) verifyCopy(hash digest.Hash, maximumAge time.Duration) error {
 	defer s.mutex.Unlock()
 	switch {
 	case err == nil:
-		state.verifiedAt = time.Now()
+		state.verifiedAt, state.isUnreadable = time.Now(), false
 	case s.copies[hash] != state:
 	case errors.Is(err, ErrNotFound):
 		s.forgetLocked(hash)
 	case errors.Is(err, syscall.EIO):
-		s.forgetLocked(hash) // The error may be transient, so the file stays until a repair replaces it.
+		state.verifiedAt, state.isUnreadable = time.Time{}, true
 		return errors.Join(ErrNotFound, err)
 	case errors.Is(err, ErrCorrupt):
 		s.forgetLocked(hash)
@@ -296,7 +301,7 @@ func (s *store) verifyCopy(hash digest.Hash, maximumAge time.Duration) error {
 func (s *store) hasCopy(hash digest.Hash) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.copies[hash] != nil
+	return s.copies[hash] != nil && !s.copies[hash].isUnreadable
 }
 
 // getCopyBase returns the base of a copy, or zero if the copy is whole.
