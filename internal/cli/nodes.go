@@ -82,8 +82,9 @@ func newNodesWaitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait",
 		Short: "Wait until any one coordinator or storage node may be stopped or replaced",
-		Long: `Wait until every coordinator and storage node is reachable, has the current ledger and has read and
-verified its share of the blobs. Run it before each step of a rolling restart or replacement.`,
+		Long: `Wait until every coordinator and storage node is reachable, has the current ledger on its disk and
+--minimum-free-bytes free, and has read and verified its share of the blobs. Run it before each step
+of a rolling restart or replacement.`,
 		Example: "  for host in a b c; do crashcut nodes wait && ssh $host systemctl restart crashcut-coordinator || break; done",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

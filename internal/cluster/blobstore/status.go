@@ -114,11 +114,25 @@ func (s *Service) getStatus(maximumAge time.Duration) nodeStatus {
 	isVerified := maximumAge > 0 && s.repair.requireVerification(maximumAge)
 	status := nodeStatus{BlobStatus: s.repair.getStatus(), StorageNodes: s.config.Credential.StorageNodes}
 	status.IsVerified = isVerified
-	// A verification permits a stop of the leader, after which the other nodes depend on their own links.
-	if addresses := s.unreachableCoordinators.Load(); maximumAge > 0 && status.IsComplete && addresses != nil && len(*addresses) > 0 {
-		status.IsComplete, status.Error = false, fmt.Sprintf("it cannot reach the coordinators %v", *addresses)
+	if maximumAge > 0 && status.IsComplete {
+		if err := s.checkReadiness(); err != nil {
+			status.IsComplete, status.Error = false, err.Error()
+		}
 	}
 	return status
+}
+
+// checkReadiness returns why the cluster could not rely on this node after the stop of another, which a verification permits.
+func (s *Service) checkReadiness() error {
+	if s.config.CheckLedger != nil {
+		if err := s.config.CheckLedger(); err != nil {
+			return fmt.Errorf("its ledger is lost: %w; if the other coordinators are intact, stop it, remove DIR/ledger and start it again", err)
+		}
+	}
+	if addresses := s.unreachableCoordinators.Load(); addresses != nil && len(*addresses) > 0 {
+		return fmt.Errorf("it cannot reach the coordinators %v", *addresses)
+	}
+	return s.CheckFreeSpace()
 }
 
 func (s *Service) handleStatus(writer http.ResponseWriter, request *http.Request) {

@@ -152,6 +152,14 @@ func TestEmptyCoordinatorRejoinsAfterAllItsPeersWereReplaced(t *testing.T) {
 		waitUntilRedundant()
 	}
 	c.wipeNode(c.nodes[0])
+	c.startNode(c.nodes[0])
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	_, violation := c.operator.WaitUntilRedundant(ctx, func([]api.StorageNode) {})
+	t.Run("with its original credential", func(t *testing.T) {
+		testutil.ExpectKnownBug(t, "an emptied coordinator whose credential lists no other present member waits", violation)
+	})
+	c.nodes[0].stop()
 	c.nodes[0].config.Peers = c.operator.GetCoordinators()
 	c.startNode(c.nodes[0])
 	waitUntilRedundant()
@@ -250,4 +258,43 @@ func TestStartAtAnUnlistedAddressDoesNotPreventTheFounding(t *testing.T) {
 	c.nodes[0].config.Address = listedAddress
 	c.startNode(c.nodes[0])
 	c.waitForLeader()
+}
+
+// requireWaitToReport requires that a wait lists only node as pending, with cause in its status.
+func (c *testCluster) requireWaitToReport(node *testNode, cause string) {
+	c.t.Helper()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	nodes, err := c.operator.WaitUntilRedundant(ctx, func(pending []api.StorageNode) {
+		if len(pending) == 1 && pending[0].Address == node.config.Address && strings.Contains(pending[0].Blobs.String(), cause) {
+			cancel()
+		}
+	})
+	if !errors.Is(err, context.Canceled) {
+		c.t.Fatalf("the wait ended with %+v and the error %v, expected it to report %q", nodes, err, cause)
+	}
+}
+
+func TestFullNodeWithItsShareIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	full := c.nodes[0]
+	full.stop()
+	full.config.MinimumFreeBytes = math.MaxInt64 / 2
+	c.startNode(full)
+	c.requireWaitToReport(full, "blob storage is full")
+}
+
+func TestRunningCoordinatorWithoutItsLedgerIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	node := c.nodes[0]
+	requireNoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, "ledger")))
+	c.requireWaitToReport(node, "its ledger is lost")
+	node.stop()
+	c.startNode(node)
+	_, err := c.operator.WaitUntilRedundant(c.ctx, func([]api.StorageNode) {})
+	requireNoError(t, err)
 }

@@ -127,7 +127,7 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		disk.DiscardAtNextSave()
 		state = replication.State{}
 	}
-	s, err := newServer(config)
+	s, err := newServer(config, disk)
 	if err != nil {
 		return err
 	}
@@ -182,7 +182,7 @@ func (c *Config) setDefaults() {
 	}
 }
 
-func newServer(config Config) (s *Server, err error) {
+func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 	if err := durable.MakeEmptyDirectory(filepath.Join(config.DataDirectory, downloadDirectoryName)); err != nil {
 		return nil, err
 	}
@@ -203,6 +203,7 @@ func newServer(config Config) (s *Server, err error) {
 		GetLiveBlobs:     s.getLiveBlobs,
 		FindInlineBlob:   s.findInlineBlob,
 		ObserveBuild:     s.prefetchBuild,
+		CheckLedger:      disk.CheckFiles,
 		MinimumFreeBytes: config.MinimumFreeBytes,
 		GracePeriod:      config.BlobGracePeriod,
 		Logger:           config.Logger,

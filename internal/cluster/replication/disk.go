@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -63,6 +64,9 @@ type Disk struct {
 	directory string
 	database  *bbolt.DB
 	snapshot  Position
+	// logInfo identifies the open log, and storedSnapshot is the one that it names. CheckFiles reads them on any goroutine.
+	logInfo        fs.FileInfo
+	storedSnapshot atomic.Pointer[Position]
 	// terms is the value that this process last wrote at termsKey.
 	terms []TermRecord
 	// isDiscardDue means that the next Save replaces the whole content.
@@ -88,12 +92,31 @@ func OpenDisk(directory string) (*Disk, State, error) {
 	case err != nil:
 		return nil, State{}, fmt.Errorf("read %s: %w; if the other coordinators are intact, remove this directory and start again", directory, err)
 	}
+	d.logInfo, err = os.Stat(path)
 	// bbolt syncs the file, but not its name.
-	if err := durable.SyncDirectory(directory); err != nil {
+	if err := errors.Join(err, durable.SyncDirectory(directory)); err != nil {
 		return nil, State{}, errors.Join(err, d.Close())
 	}
 	d.snapshot = state.Snapshot.Position
+	d.storedSnapshot.Store(new(d.snapshot))
 	return d, state, nil
+}
+
+// CheckFiles returns an error if a restart would not find the open log or its snapshot. It is safe for concurrent use.
+func (d *Disk) CheckFiles() error {
+	path := filepath.Join(d.directory, logFileName)
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	} else if !os.SameFile(info, d.logInfo) {
+		return fmt.Errorf("%s has been replaced", path)
+	}
+	if snapshot := d.storedSnapshot.Load(); snapshot.Index > 0 {
+		if _, err := os.Stat(d.getSnapshotPath(*snapshot)); err != nil && snapshot == d.storedSnapshot.Load() {
+			return err
+		}
+	}
+	return nil
 }
 
 // openAndLoad sets d.database. bbolt panics or faults on a damaged page, and a writable open visits the pages in a goroutine
@@ -241,6 +264,9 @@ func (d *Disk) Save(update Update) error {
 		return fmt.Errorf("write %s: %w", d.database.Path(), err)
 	}
 	d.terms, d.isDiscardDue = update.Terms, false
+	if header.Snapshot != *d.storedSnapshot.Load() {
+		d.storedSnapshot.Store(new(header.Snapshot))
+	}
 	if d.reservedFrom == 0 || size > d.reservedFrom+reserveSize/8 {
 		d.reserveSpace(size)
 	}

@@ -117,3 +117,26 @@ func TestDamagedPageNamesTheRemedy(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckFilesDetectsEachMissingOrReplacedFile(t *testing.T) {
+	disk, _, err := OpenDisk(t.TempDir())
+	requireNoError(t, err)
+	defer disk.Close()
+	for _, position := range []Position{{1, 1}, {1, 2}} {
+		requireNoError(t, disk.CheckFiles())
+		requireNoError(t, disk.WriteSnapshot(Snapshot{position, nil}))
+		requireNoError(t, disk.Save(Update{Snapshot: position}))
+	}
+	logPath := filepath.Join(disk.directory, logFileName)
+	for _, path := range []string{disk.getSnapshotPath(disk.snapshot), logPath} {
+		requireNoError(t, disk.CheckFiles())
+		if requireNoError(t, os.Rename(path, path+".moved")); disk.CheckFiles() == nil {
+			t.Errorf("no error without %s", path)
+		}
+		requireNoError(t, os.Rename(path+".moved", path))
+	}
+	requireNoError(t, os.Remove(logPath))
+	if requireNoError(t, os.WriteFile(logPath, nil, 0o600)); disk.CheckFiles() == nil {
+		t.Errorf("no error with another file at %s", logPath)
+	}
+}
