@@ -52,8 +52,8 @@ Deleted: `JoinedGeneration` with its second query, and the counts of mentions in
 - Raft log version 4, for the new entry. Versions 1 to 3 open unchanged.
 - A replacement joins up to 1.8 s after the old machine has stopped, or 3.6 s if it must end a wait. It no longer replaces a running one.
 - A single survivor of three cannot get two replacements at new addresses. Empty coordinators at the old addresses still recover from it.
-- An emptied coordinator whose credential lists no other present member waits for an update, as in 0f8e7ff. `TestEmptyCoordinatorRejoinsAfterAllItsPeersWereReplaced` now makes that update.
-  Without it, its input is that of `abandoned-replacements-without-contact` once the pair has a leader.
+- An emptied coordinator whose credential lists no other present member waits for an update, as in 0f8e7ff.
+  See bug-cluster-weakened-membership-tests.md.
 
 ## Failed on the way
 

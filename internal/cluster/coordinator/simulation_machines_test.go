@@ -85,12 +85,23 @@ func (c *simulatedCoordinator) startProcess() {
 	c.simulation.requireCondition(err == nil, "start of %s: %v", c.address, err)
 }
 
-// listCoordinatorAddresses returns those of the credentials, which the operator keeps current.
+// listCoordinatorAddresses returns those of the credentials: the present ones, or with defersCleanup the founders.
 func (s *simulation) listCoordinatorAddresses() (addresses []string) {
-	for _, c := range s.machines {
-		addresses = append(addresses, c.address)
+	for slot, c := range s.machines {
+		if addresses = append(addresses, c.address); s.defersCleanup {
+			addresses[slot] = fmt.Sprint("coordinator-", slot)
+		}
 	}
 	return addresses
+}
+
+// performDeferredCleanup stops the replaced machines, and restarts the others with current credentials.
+func (s *simulation) performDeferredCleanup() {
+	s.defersCleanup = false
+	s.counts["deferred cleanup"]++
+	for _, c := range s.listHosts() {
+		c.crashProcess()
+	}
 }
 
 // Write receives the errors that the node logs. Only a disk of another history may cause one.
@@ -354,7 +365,8 @@ func (s *simulation) injectFault() {
 	}
 }
 
-// replaceCoordinator starts an empty machine for the victim's slot, and stops the victim later.
+// replaceCoordinator starts an empty machine for the victim's slot, and stops the victim later. With defersCleanup it leaves
+// the victim running until the next replacement.
 func (s *simulation) replaceCoordinator(target *simulatedCoordinator) {
 	if !target.canLoseState() {
 		return
@@ -364,7 +376,9 @@ func (s *simulation) replaceCoordinator(target *simulatedCoordinator) {
 			c.crashProcess()
 		}
 	}
-	s.scheduleEvent(s.drawDuration(8*time.Second), target.crashProcess)
+	if !s.defersCleanup {
+		s.scheduleEvent(s.drawDuration(8*time.Second), target.crashProcess)
+	}
 	s.machines[target.slot] = s.addReplacement(target)
 	s.machines[target.slot].isStale = true
 	s.counts["replacement"]++

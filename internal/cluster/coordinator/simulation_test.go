@@ -21,6 +21,8 @@ import (
 const (
 	faultDuration    = 60 * time.Second
 	recoveryDuration = 120 * time.Second
+	// cleanupDelay is the time after the last fault at which an unfinished simulation with defersCleanup gets its cleanup.
+	cleanupDelay = 30 * time.Second
 )
 
 var (
@@ -39,6 +41,9 @@ type simulation struct {
 	eventCount int
 
 	isFaulty bool
+	// defersCleanup means that the operator neither stops replaced machines nor updates credentials. That may halt the group, but
+	// must break no other promise.
+	defersCleanup bool
 	// staleLimit is the number of coordinators that may have lost state and not yet caught up.
 	staleLimit  int
 	lossPercent int
@@ -122,10 +127,12 @@ func (s *simulation) sendMessage(source, destination string, deliver func()) {
 }
 
 // runSimulation returns the violated promise, or the empty string.
-func runSimulation(t *testing.T, seed uint64, slotCount, staleLimit int, extraFaults ...func(*simulation)) (s *simulation, failure string) {
+func runSimulation(
+	t *testing.T, seed uint64, slotCount, staleLimit int, defersCleanup bool, extraFaults ...func(*simulation),
+) (s *simulation, failure string) {
 	cryptotest.SetGlobalRandom(t, seed) // The Raft library draws its election timeouts from crypto/rand.
 	s = &simulation{
-		random: rand.New(rand.NewPCG(seed, 1)), isFaulty: true, staleLimit: staleLimit,
+		random: rand.New(rand.NewPCG(seed, 1)), isFaulty: true, staleLimit: staleLimit, defersCleanup: defersCleanup,
 		blocked: map[[2]string]bool{}, hosts: map[string]*simulatedCoordinator{}, commands: map[uint64]digest.Hash{},
 		reports: map[string]api.Job{}, jobIDs: map[string]string{}, committedUnits: map[api.UnitID]bool{}, counts: map[string]int{},
 	}
@@ -142,6 +149,9 @@ func runSimulation(t *testing.T, seed uint64, slotCount, staleLimit int, extraFa
 		s.repeatEvent(700*time.Millisecond, func() { inject(s) })
 	}
 	s.scheduleEvent(faultDuration, func() { s.isFaulty = false; clear(s.blocked) })
+	if defersCleanup {
+		s.scheduleEvent(faultDuration+cleanupDelay, s.performDeferredCleanup)
+	}
 
 	for s.isFaulty || !s.isFinished() {
 		if s.now > faultDuration+recoveryDuration {
@@ -192,11 +202,18 @@ func (s *simulation) describeState() string {
 	return text.String()
 }
 
-func TestSimulation(t *testing.T) {
+func runWithBothCleanups(t *testing.T, test func(t *testing.T, defersCleanup bool)) {
+	t.Run("prompt cleanup", func(t *testing.T) { test(t, false) })
+	t.Run("deferred cleanup", func(t *testing.T) { test(t, true) })
+}
+
+func TestSimulation(t *testing.T) { runWithBothCleanups(t, simulateFaults) }
+
+func simulateFaults(t *testing.T, defersCleanup bool) {
 	totals := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		slotCount := []int{3, 3, 5, 3, 5, 3, 5, 1}[seed%8]
-		s, failure := runSimulation(t, seed, slotCount, slotCount/2)
+		s, failure := runSimulation(t, seed, slotCount, slotCount/2, defersCleanup)
 		if failure != "" {
 			t.Fatalf("seed %d, %d coordinators: %s", seed, slotCount, failure)
 		}
@@ -221,9 +238,13 @@ func (s *simulation) transferLeadership() {
 }
 
 func TestSimulationWithLeadershipTransfers(t *testing.T) {
+	runWithBothCleanups(t, simulateLeadershipTransfers)
+}
+
+func simulateLeadershipTransfers(t *testing.T, defersCleanup bool) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
 		slotCount := []int{3, 5}[seed%2]
-		if _, failure := runSimulation(t, seed, slotCount, slotCount/2, (*simulation).transferLeadership); failure != "" {
+		if _, failure := runSimulation(t, seed, slotCount, slotCount/2, defersCleanup, (*simulation).transferLeadership); failure != "" {
 			t.Errorf("seed %d: %s", seed, failure)
 		}
 	}
@@ -253,11 +274,15 @@ func (s *simulation) startAbandonedDisk(abandoned *simulation) {
 }
 
 func TestSimulationWithDisksOfAnAbandonedHistory(t *testing.T) {
+	runWithBothCleanups(t, simulateAbandonedDisks)
+}
+
+func simulateAbandonedDisks(t *testing.T, defersCleanup bool) {
 	diskCount := 0
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 2); seed++ {
 		slotCount := []int{3, 5}[seed%2]
-		abandoned, _ := runSimulation(t, ^seed, slotCount, slotCount/2)
-		s, failure := runSimulation(t, seed, slotCount, slotCount/2, func(s *simulation) { s.startAbandonedDisk(abandoned) })
+		abandoned, _ := runSimulation(t, ^seed, slotCount, slotCount/2, defersCleanup)
+		s, failure := runSimulation(t, seed, slotCount, slotCount/2, defersCleanup, func(s *simulation) { s.startAbandonedDisk(abandoned) })
 		if diskCount += s.counts["abandoned disk"]; failure != "" {
 			t.Errorf("seed %d: %s", seed, failure)
 		}
@@ -268,8 +293,8 @@ func TestSimulationWithDisksOfAnAbandonedHistory(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
-	first, _ := runSimulation(t, 7, 3, 1)
-	second, _ := runSimulation(t, 7, 3, 1)
+	first, _ := runSimulation(t, 7, 3, 1, true)
+	second, _ := runSimulation(t, 7, 3, 1, true)
 	if first.eventCount != second.eventCount || !bytes.Equal(first.machines[0].encodeLedger(), second.machines[0].encodeLedger()) {
 		t.Fatalf("two runs of one seed had %d and %d events, or different ledgers", first.eventCount, second.eventCount)
 	}
@@ -278,7 +303,7 @@ func TestSimulationIsDeterministic(t *testing.T) {
 // The checks must notice the data loss that follows when the fault model is exceeded.
 func TestSimulationDetectsLossOfAllDisks(t *testing.T) {
 	for seed := range uint64(50) {
-		if _, failure := runSimulation(t, seed, 3, 3); strings.Contains(failure, "violation") && !strings.Contains(failure, "no completion") {
+		if _, failure := runSimulation(t, seed, 3, 3, false); strings.Contains(failure, "violation") && !strings.Contains(failure, "no completion") {
 			t.Log(failure)
 			return
 		}
