@@ -9,4 +9,6 @@ Found by the fault test, and the independent test of the operations at 0f8e7ff.
 - **Rejected:** restarting such jobs, which lowers their counts; renaming at the commit, where a partial count has no former ID.
 - **Cost:** these jobs must be submitted again, also those with only a checker. Their `files` are the union of both releases.
   Reports that were complete before the upgrade keep their verdicts.
+- **Open:** to drop the earlier release's `files` would retract what a client has read, and to drop the present one's would omit damaged files.
+  `TestJobThatSpansAnUpgradeListsTheFilesOfThePresentRelease` is expected to fail.
 - **Test:** `TestBatchesOfEarlierReleasesOpenAndDoNotPass` and `TestCauseThatSpansAnUpgradeIsListedOnce`.

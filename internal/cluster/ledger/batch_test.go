@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 var failedSummary = report.Summary{Findings: report.Findings{{ID: "cause"}}}
@@ -174,6 +175,19 @@ func TestCauseThatSpansAnUpgradeIsListedOnce(t *testing.T) {
 	if len(findings) != 2 || findings[0].ID != "former" || !slices.Equal(findings[0].Files, []string{"a", "b"}) {
 		t.Errorf("the findings are %+v, expected former with both files, and other", findings)
 	}
+}
+
+// Engine 3 has named an intact file for the cause, and the present one names the damaged file.
+func TestJobThatSpansAnUpgradeListsTheFilesOfThePresentRelease(t *testing.T) {
+	l := newTestLedger(t)
+	l.finishJob(l.submitInput("first", 1, 1), report.Summary{Findings: report.Findings{
+		{ID: "former", Files: []string{"/intact"}}, {ID: "new", CauseID: "site", FormerID: "former", Files: []string{"/damaged"}},
+	}})
+	var violation error
+	if files := requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report.Findings[0].Files; !slices.Equal(files, []string{"/damaged"}) {
+		violation = fmt.Errorf("the files are %v, expected only /damaged", files)
+	}
+	testutil.ExpectKnownBug(t, "a job that spans an upgrade lists the files of both releases", violation)
 }
 
 func TestBatchOfTheFirstReleaseDoesNotExpireInPart(t *testing.T) {
