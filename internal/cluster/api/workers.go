@@ -85,6 +85,8 @@ type Grant struct {
 	Unit job.Unit `json:"unit"`
 	// InputHash is HashInputs of Spec.Trace and Unit.
 	InputHash digest.Hash `json:"input_hash"`
+	// Creation tells the job apart from an earlier one with its ID, which has expired or which a restore has undone.
+	Creation string `json:"creation,omitempty"`
 	// MayCommitError means that an earlier attempt has ended with FailRequest.HasResultError.
 	MayCommitError bool `json:"may_commit_error,omitempty"`
 	// InlineBlobs has those of Unit.Blobs that are on no storage node.

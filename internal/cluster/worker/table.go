@@ -16,7 +16,7 @@ func (w *worker) openTable(grant api.Grant) job.Table {
 	if grant.Spec.IsHermetic() {
 		return table
 	}
-	return saltedTable{table, digest.HashBytes([]byte(grant.ID.JobID))}
+	return saltedTable{table, digest.HashBytes([]byte(grant.ID.JobID + grant.Creation))}
 }
 
 // saltedTable is a view of a table that shares no entry with the views of other salts.
