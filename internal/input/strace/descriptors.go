@@ -1,7 +1,9 @@
 package strace
 
 import (
+	"maps"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -134,9 +136,12 @@ func (m *model) closeEntry(t *thread, number int) {
 	}
 }
 
+// listDescriptorNumbers returns the keys of t.descriptors in the order in which the kernel closes them.
+func (t *thread) listDescriptorNumbers() []int { return slices.Sorted(maps.Keys(t.descriptors)) }
+
 // closeDescriptorRange models close_range.
 func (m *model) closeDescriptorRange(t *thread, c *call) {
-	for number := range t.descriptors {
+	for _, number := range t.listDescriptorNumbers() {
 		switch {
 		case int64(number) < c.getInteger(0) || int64(number) > c.getInteger(1):
 		case c.hasFlag(2, "CLOSE_RANGE_CLOEXEC"):
@@ -150,8 +155,8 @@ func (m *model) closeDescriptorRange(t *thread, c *call) {
 // closeOnExec models the start of an execve that succeeds.
 func (m *model) closeOnExec(t *thread, _ *call) {
 	t.copyState(true, false)
-	for number, entry := range t.descriptors {
-		if entry.isCloseOnExec {
+	for _, number := range t.listDescriptorNumbers() {
+		if t.descriptors[number].isCloseOnExec {
 			m.closeEntry(t, number)
 		}
 	}

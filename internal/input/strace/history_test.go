@@ -206,3 +206,22 @@ func TestOnlyStatelessCommandsAreFilters(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesAreClosedInTheOrderOfTheirDescriptors(t *testing.T) {
+	var log, expected string
+	for number := 3; number < 20; number++ {
+		log += fmt.Sprintf("1 open(\"'/d/%d'\", O_WRONLY|O_CREAT|O_CLOEXEC, 0644) = %[1]d<'/d/%[1]d'>\n", number)
+		expected += fmt.Sprint("/disk/", number, " ")
+	}
+	for _, lastCall := range []string{"exit_group(0) = ?", "close_range(3, 99, 0) = 0", `execve("'/model'", [], 0) = 0`} {
+		actual := ""
+		for _, call := range requireValue(buildLogHistory(log + "1 " + lastCall + "\n")).Calls {
+			if call.Name == "close" {
+				actual += call.Path + " "
+			}
+		}
+		if actual != expected {
+			t.Errorf("%s closes %q, expected %q", lastCall, actual, expected)
+		}
+	}
+}

@@ -147,7 +147,7 @@ func (m *model) endThread(t *thread, c *call) {
 // before strace reports the exit.
 func (m *model) endProcess(t *thread, _ *call) {
 	t.process.mappings = nil
-	for number := range t.descriptors {
+	for _, number := range t.listDescriptorNumbers() {
 		m.closeEntry(t, number)
 	}
 }

@@ -3,6 +3,8 @@ package analysis
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,7 +107,7 @@ func ListMarkedLabels(recorded *trace.Trace) (labels []string) {
 // hashLabels ignores order and digits, because a traced program's labels are its output, which may have times. It modifies labels.
 func hashLabels(labels []string) string {
 	for index, label := range labels {
-		labels[index] = strings.Join(strings.FieldsFunc(label, unicode.IsDigit), "")
+		labels[index] = removeDigits(label)
 	}
 	slices.Sort(labels)
 	return hashCode(fmt.Appendf(nil, "%q", labels))
@@ -113,19 +115,25 @@ func hashLabels(labels []string) string {
 
 // formatCalls returns the program's own calls, process by process, each with the other processes of the program that it
 // has waited for. The interleaving of the processes does not change the result. Each process numbers its paths by their first
-// use, because temporary names differ between runs.
+// use, because temporary names differ between runs. Paths that differ only in digits have one finding ID, so their order is included.
 func formatCalls(recorded *trace.Trace) []byte {
 	byProcess, awaited := make([][]byte, len(recorded.Processes)), make([][]int32, len(recorded.Processes))
 	senders, hasCalls := map[int32]int32{}, len(recorded.Calls) > 0
 	pathNumbers := make([]map[string]int, len(recorded.Processes))
-	addCall := func(process int32, name any, path string, offset int64) {
+	siblingIndexes := indexNumberedSiblings(recorded)
+	addCall := func(process int32, name any, filePath, newPath string, offset int64) {
 		if pathNumbers[process] == nil {
 			pathNumbers[process] = map[string]int{}
 		}
-		pathNumber := cmp.Or(pathNumbers[process][path], len(pathNumbers[process])+1)
-		pathNumbers[process][path] = pathNumber
+		pathNumber := cmp.Or(pathNumbers[process][filePath], len(pathNumbers[process])+1)
+		pathNumbers[process][filePath] = pathNumber
+		var indexes []int
+		for _, prefix := range slices.Concat(listPathPrefixes(filePath), listPathPrefixes(newPath)) {
+			indexes = append(indexes, siblingIndexes[prefix])
+		}
 		slices.Sort(awaited[process])
-		byProcess[process], awaited[process] = fmt.Appendln(byProcess[process], name, pathNumber, offset, slices.Compact(awaited[process])), nil
+		byProcess[process] = fmt.Appendln(byProcess[process], name, pathNumber, indexes, offset, slices.Compact(awaited[process]))
+		awaited[process] = nil
 	}
 	for _, event := range recorded.Events {
 		switch {
@@ -136,11 +144,54 @@ func formatCalls(recorded *trace.Trace) []byte {
 				awaited[event.Process] = append(awaited[event.Process], sender)
 			}
 		case !hasCalls && (event.Op.IsDiskCall() || event.Op == trace.Mark):
-			addCall(event.Process, event.Op, event.Path, event.Offset)
+			addCall(event.Process, event.Op, event.Path, event.NewPath, event.Offset)
 		case event.Op == trace.CallBegin && recorded.Calls[event.Call].Parent == trace.None:
 			call := &recorded.Calls[event.Call]
-			addCall(event.Process, call.Name, call.Path, call.Offset)
+			addCall(event.Process, call.Name, call.Path, call.NewPath, call.Offset)
 		}
 	}
 	return slices.Concat(byProcess...)
+}
+
+// listPathPrefixes returns filePath and its ancestors below the root.
+func listPathPrefixes(filePath string) (prefixes []string) {
+	for ; path.IsAbs(filePath) && filePath != "/"; filePath = path.Dir(filePath) {
+		prefixes = append(prefixes, filePath)
+	}
+	return prefixes
+}
+
+// indexNumberedSiblings returns the position of each path that the program uses among the entries of its directory that differ from it only
+// in digits. It omits the paths that the program has removed by its end, because the numbers of those may be random.
+func indexNumberedSiblings(recorded *trace.Trace) map[string]int {
+	isRemoved := map[string]bool{}
+	addCall := func(name, filePath, newPath string) {
+		for _, prefix := range slices.Concat(listPathPrefixes(filePath), listPathPrefixes(newPath)) {
+			isRemoved[prefix] = isRemoved[prefix] && prefix != newPath && name != "create" && name != "mkdir"
+		}
+		if name == "unlink" || name == "rmdir" || name == "rename" {
+			isRemoved[filePath] = true
+		}
+	}
+	for _, event := range recorded.Events {
+		if len(recorded.Calls) == 0 {
+			addCall(event.Op.String(), event.Path, event.NewPath)
+		} else if event.Op == trace.CallBegin && recorded.Calls[event.Call].Name != "mark" {
+			addCall(recorded.Calls[event.Call].Name, recorded.Calls[event.Call].Path, recorded.Calls[event.Call].NewPath)
+		}
+	}
+	indexes, siblingCounts := map[string]int{}, map[string]int{}
+	compareNumerically := func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+	for _, filePath := range slices.SortedFunc(maps.Keys(isRemoved), compareNumerically) {
+		if directory, name := path.Split(filePath); !isRemoved[filePath] {
+			pattern := directory + removeDigits(name)
+			indexes[filePath] = siblingCounts[pattern]
+			siblingCounts[pattern]++
+		}
+	}
+	return indexes
+}
+
+func removeDigits(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
 }
