@@ -6,3 +6,6 @@
 - **Fix:** after such an attempt, an untraced directory's existence shows only what precedes all attempts.
 - **Limit:** this needs a lookup of the path after the `mkdir`, as `mkdir -p` and `os.makedirs` make. A bare `EEXIST` may elect the last process, so it still orders.
 - **Test:** `TestOptionalCreationOrdersNothing`.
+- **Still open:** `[ -d logs ] || mkdir logs`, and `os.makedirs` of a subdirectory, make the same calls as a poll that succeeds at once, so no rule on one log is right for both.
+- **Tried:** an untraced directory orders only a process that has found it absent. That finds all three open forms (`TestIgnoredExistenceOfADirectoryOrdersNothing`,
+  case `tracing/nested-makedirs`), but the correct programs in `TestOptionalCreationOrdersNothing` and `tracing/mkdir-before-rmdir` get findings. UNKNOWN would hit the same ones.

@@ -24,3 +24,16 @@ func TestLineKeepsItsOrderWithASyncBehindAnyFilter(t *testing.T) {
 		})
 	}
 }
+
+func TestSleepingThreadOfAReaderDelaysOnlyOneSync(t *testing.T) {
+	t.Parallel()
+	testutil.RequirePrograms(t, "python3")
+	const reader = `import sys, threading, time
+threading.Thread(target=time.sleep, args=[3600], daemon=True).start()
+for line in sys.stdin: time.sleep(0.2); sys.stdout.write('job ' + line); sys.stdout.flush()`
+	command := []string{"sh", "-c", `{ echo first; sync a; echo second; sync a; } | python3 -S -c "$0"`, reader}
+	const expected = "mark job first; fsync /; mark job second; fsync /"
+	if events := describeEvents(testutil.RequireValue(recordCommand(t, "", command))(t)); events != expected {
+		t.Errorf("events %q, expected %q", events, expected)
+	}
+}

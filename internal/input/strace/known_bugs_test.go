@@ -62,3 +62,50 @@ poller = select.epoll(); poller.register(reader, select.EPOLLIN | select.EPOLLET
 	}
 	testutil.ExpectKnownBug(t, "an edge-triggered event without a read orders nothing", violation)
 }
+
+// maxRecordingCount limits the recordings of a bug that shows only if the program keeps its usual timing.
+const maxRecordingCount = 5
+
+func TestThreadsAreOrderedOnlyByTheirWaits(t *testing.T) {
+	const prelude = threadPrelude + `def sync_log(): os.fsync(os.open('../log', os.O_CREAT))
+def start(*steps):
+	thread = threading.Thread(target=lambda: [step() for step in steps]); thread.start(); time.sleep(0.2); return thread
+def finish(): os.mkdir('done')
+`
+	for description, program := range map[string]string{
+		"the join of one thread also counts for another":      "thread = start(sync_log); start(sync); thread.join(); finish()",
+		"a worker's own sync counts as a wait for another's":  "start(sync_log, finish); start(sync)",
+		"a worker's own sync counts as a wait for the main's": "start(sync_log, finish); sync()",
+		"a thread that never syncs keeps its observed order":  "start(finish); sync()",
+	} {
+		t.Run(description, func(t *testing.T) {
+			t.Parallel()
+			var violation error
+			for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
+				if actual := recordSchedules(t, "python3", "-S", "-c", prelude+program); !strings.Contains(actual, ";") {
+					violation = fmt.Errorf("schedules %q, expected both orders", actual)
+				}
+			}
+			testutil.ExpectKnownBug(t, description, violation)
+		})
+	}
+}
+
+func TestIgnoredExistenceOfADirectoryOrdersNothing(t *testing.T) {
+	for description, command := range map[string]string{
+		"an ignored EEXIST counts as a wait":      "mkdir logs 2>/dev/null",
+		"a test before mkdir -p counts as a wait": "[ -d logs ] || mkdir -p logs",
+	} {
+		t.Run(description, func(t *testing.T) {
+			t.Parallel()
+			var violation error
+			for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
+				script := fmt.Sprintf("({ mkdir a/x; mkdir -p logs; } &); sleep %d; %s; mkdir b/y", 1<<attempt, command)
+				if pairs := listOrderedPairs(t, testutil.RequireValue(recordCommand(t, "", []string{"sh", "-c", script}))(t)); len(pairs) > 0 {
+					violation = fmt.Errorf("ordered pairs %q, expected none", pairs)
+				}
+			}
+			testutil.ExpectKnownBug(t, description, violation)
+		})
+	}
+}
