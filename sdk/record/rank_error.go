@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -15,6 +16,13 @@ func (r *recorder) canRecordRankError() bool {
 	return r.hasRankError || r.profile.exchangeCount < r.plan.exchangeLimit
 }
 
+// errorWithSite is an error of a script.
+type errorWithSite interface {
+	error
+	GetSiteWithCallers() Site
+}
+
+// addRankError adds an event with the site of the failed call, or else of err, or else of the rank's last call.
 func (r *recorder) addRankError(rank *tracedRank, err error) {
 	event := trace.Event{
 		Op: trace.Mark, Process: rank.process, Call: trace.None, Site: trace.None, Offset: trace.RankErrorOffset,
@@ -27,6 +35,9 @@ func (r *recorder) addRankError(rank *tracedRank, err error) {
 			}
 			break
 		}
+	}
+	if located, isLocated := errors.AsType[errorWithSite](err); isLocated && event.Name == "" {
+		event.Site = r.getSiteIndex(located.GetSiteWithCallers())
 	}
 	r.trace.Events, r.hasRankError = append(r.trace.Events, event), true
 }

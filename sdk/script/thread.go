@@ -2,8 +2,10 @@ package script
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -80,3 +82,21 @@ func (e *locatedError) Error() string {
 }
 
 func (e *locatedError) Unwrap() error { return e.err }
+
+// GetSiteWithCallers returns the innermost script line of the error, with the script lines that called it.
+func (e *locatedError) GetSiteWithCallers() trace.Site {
+	var frames []trace.Site
+	if evalError, isEvalError := errors.AsType[*starlark.EvalError](e.err); isEvalError {
+		for _, frame := range slices.Backward(evalError.CallStack) {
+			site := trace.Site{Function: frame.Name, File: frame.Pos.Filename(), Line: int(frame.Pos.Line)}
+			if site.Line > 0 && !slices.Contains(frames, site) { // The depth of a recursion does not change the result.
+				frames = append(frames, site)
+			}
+		}
+	}
+	if len(frames) == 0 {
+		return e.site
+	}
+	frames[0].Callers = trace.EncodeCallers(frames[1:])
+	return frames[0]
+}

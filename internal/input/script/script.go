@@ -4,6 +4,7 @@ package script
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -83,6 +84,29 @@ func (s *Script) ListIdentifiers(fileName string, line int) []string {
 		return true
 	})
 	return names
+}
+
+// CountEarlierCopies returns the number of statements before the one at a line, in the same top-level statement, for which
+// ListIdentifiers has the same result.
+func (s *Script) CountEarlierCopies(fileName string, line int) (count int) {
+	f := s.files[fileName]
+	if f == nil {
+		return 0
+	}
+	enclosing, identifiers := listEnclosingStatements(f.tree.Stmts, line), s.ListIdentifiers(fileName, line)
+	if len(enclosing) == 0 {
+		return 0
+	}
+	ownStart := syntax.Start(enclosing[len(enclosing)-1])
+	syntax.Walk(enclosing[0], func(node syntax.Node) bool {
+		statement, isStatement := node.(syntax.Stmt)
+		if isStatement && syntax.Start(statement).Line < ownStart.Line &&
+			slices.Equal(s.ListIdentifiers(fileName, int(syntax.Start(statement).Line)), identifiers) {
+			count++
+		}
+		return isStatement
+	})
+	return count
 }
 
 // listEnclosingStatements returns the statements that contain line, outermost first.

@@ -46,11 +46,16 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 	}
 	o, prefix := resolveCause(g, failure.Layer, cause), []string{string(failure.Layer), failure.Damage}
 	if racing := findFaultyRacingCall(g.Trace, failure); racing != nil {
-		return identifyCall(g.Trace, ordering{}, prefix, earlyRole, racing)
+		result := identifyCall(g.Trace, ordering{}, prefix, earlyRole, racing)
+		result.id = bindScope(g.Trace, result.id, []string{formatRankError(g.Trace)})
+		return result
 	}
 	if failure.Layer == task.Application {
 		result := identifyApplicationCause(g, o, prefix)
 		result.id = bindRestart(g.Trace, result.id)
+		if failure.Damage == DamageRankError && !g.Trace.KeepsFormerFindings {
+			return bindRankError(g.Trace, result)
+		}
 		return result
 	}
 	return bindCause(g.Trace, hashFields(prefix, o.listFunctions()))

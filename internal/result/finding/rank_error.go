@@ -1,10 +1,13 @@
 package finding
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -33,6 +36,34 @@ func findFaultyRacingCall(t *trace.Trace, failure task.Failure) (racing *trace.C
 		_, racing = FindErrorRace(t)
 	}
 	return racing
+}
+
+// sourcePrefix matches the FILE:LINE at the start of an error's message.
+var sourcePrefix = regexp.MustCompile(`^.*?:\d+: `)
+
+// formatRankError returns the stack and the message of the first error of a rank of t, without lines and computed numbers.
+func formatRankError(t *trace.Trace) string {
+	index := slices.IndexFunc(t.Events, func(event trace.Event) bool { return event.IsRankError() })
+	if index < 0 {
+		return ""
+	}
+	event, source := &t.Events[index], script.ParseWorkload(t.Workload)
+	description := findConstantNames(t).getPattern(sourcePrefix.ReplaceAllString(string(event.Data), ""))
+	if event.Site != trace.None {
+		for _, frame := range t.Sites[event.Site].ListFrames() {
+			description += fmt.Sprintln(frame.Function, source.ListIdentifiers(frame.File, frame.Line), source.CountEarlierCopies(frame.File, frame.Line))
+		}
+	}
+	return description
+}
+
+// bindRankError returns the identity of a rank's error that races with no known call. unbound describes only its workload.
+func bindRankError(t *trace.Trace, unbound identity) identity {
+	description := formatRankError(t)
+	return identity{
+		id: hashFields([]string{unbound.id, description}), causeID: hashFields([]string{unbound.causeID, description}),
+		formerID: cmp.Or(unbound.formerID, unbound.causeID), engine4ID: cmp.Or(unbound.engine4ID, unbound.id),
+	}
 }
 
 // describeRankError names the race that makes a rank of t end with an error. It is the cause of found if the damage is DamageRankError.

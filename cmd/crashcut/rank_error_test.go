@@ -1,0 +1,62 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+// delayedRanksScript makes ranks 1 and 2 late in the first execution, so that only further ones have their errors.
+const delayedRanksScript = `ranks = 3
+def setup(io):
+    io.close(io.create("/old"))
+def require(io, path):
+    if not io.exists(path):
+        fail("missing")
+def run(io, rank):
+    for index in range(8 * rank):
+        io.mkdir("/own.%d.%d" % (rank, index))
+`
+
+func TestAcceptedRankErrorCoversNoOther(t *testing.T) {
+	const changes = `    if rank == 0:
+        io.mkdir("/a")
+        io.mkdir("/b")
+`
+	for name, statements := range map[string]string{
+		"equal messages": changes + `    elif rank == 1 and not io.exists("/a"):
+        fail("missing")
+    elif rank == 2 and not io.exists("/b"):
+        fail("missing")
+`,
+		"one helper": changes + `    elif rank == 1:
+        require(io, "/a")
+    else:
+        require(io, "/b")
+`,
+		"one line": changes + `    else:
+        io.list_dir("/" + " ab"[rank])
+`,
+		"one racing call": `    if rank == 1:
+        io.rename("/old", "/new")
+    elif rank == 0:
+        io.open("/old")
+    else:
+        io.open("/new")
+`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			w.writeFile("a.star", delayedRanksScript+statements)
+			findings := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings
+			if len(findings) != 2 {
+				t.Fatalf("%d findings, expected one for the error of each of 2 ranks", len(findings))
+			}
+			const entrySuffix = " 2999-01-01 The job is submitted again.\n"
+			w.writeFile("risks.txt", findings[0].ID+entrySuffix)
+			w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
+			w.writeFile("risks.txt", findings[0].ID+entrySuffix+findings[1].ID+entrySuffix)
+			w.writeFile("moved.star", "# A comment.\n"+delayedRanksScript+strings.ReplaceAll(statements, "\n", "\n\n"))
+			w.runCommand(0, "check", "moved.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--seed", "7")
+		})
+	}
+}
