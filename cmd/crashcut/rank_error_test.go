@@ -52,11 +52,26 @@ func TestAcceptedRankErrorCoversNoOther(t *testing.T) {
 				t.Fatalf("%d findings, expected one for the error of each of 2 ranks", len(findings))
 			}
 			const entrySuffix = " 2999-01-01 The job is submitted again.\n"
-			w.writeFile("risks.txt", findings[0].ID+entrySuffix)
+			w.writeFile("risks.txt", findings[0].GetAcceptanceID()+entrySuffix)
 			w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
-			w.writeFile("risks.txt", findings[0].ID+entrySuffix+findings[1].ID+entrySuffix)
+			w.writeFile("risks.txt", findings[0].GetAcceptanceID()+entrySuffix+findings[1].GetAcceptanceID()+entrySuffix)
 			w.writeFile("moved.star", "# A comment.\n"+delayedRanksScript+strings.ReplaceAll(statements, "\n", "\n\n"))
 			w.runCommand(0, "check", "moved.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--seed", "7")
 		})
 	}
+}
+
+func TestAcceptedRaceCoversNoFurtherError(t *testing.T) {
+	const source = delayedRanksScript + `    if rank == 0:
+        io.mkdir("/a")
+    elif rank == 1:
+        io.create("/a/log")
+`
+	w := newWorkspace(t)
+	w.writeFile("a.star", source)
+	found := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings[0]
+	w.writeFile("risks.txt", found.GetAcceptanceID()+" 2999-01-01 The log is optional.\n")
+	w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
+	w.writeFile("a.star", source+"    else:\n        io.create('/a/state')\n")
+	w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
 }

@@ -57,6 +57,15 @@ func formatRankError(t *trace.Trace) string {
 	return description
 }
 
+// formatRaceSide tells apart the errors that the racing call of t causes by being too early and by being too late: it returns the
+// reason of the error, and whether the failed call uses the racing call's new path. FindErrorRace must find both calls.
+func formatRaceSide(t *trace.Trace) string {
+	failed, racing := FindErrorRace(t)
+	message := string(t.Events[failed.Begin].Data)
+	reason := message[strings.LastIndex(message, ": ")+1:]
+	return fmt.Sprint(GetPathPattern(reason), racing.NewPath != "" && strings.HasPrefix(failed.Path+"/", racing.NewPath+"/"))
+}
+
 // bindRankError returns the identity of a rank's error that races with no known call. unbound describes only its workload.
 func bindRankError(t *trace.Trace, unbound identity) identity {
 	description := formatRankError(t)
