@@ -30,13 +30,17 @@ func (e *explainer) explainRemainder(
 	var atomicNodes []persistence.Node
 	for range 2 * maximumOrderings {
 		before, after := ordering.First, ordering.Second
-		if before == finding.NoNode || after == finding.NoNode {
+		var edges guard.Guard
+		if before != finding.NoNode && after != finding.NoNode {
+			if ordering.Kind == report.Atomicity {
+				before, after, atomicNodes = after, before, append(atomicNodes, before, after)
+			}
+			edges = e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
+		} else if before != after && ordering.Kind == report.Atomicity && layer == task.Application && !g.Trace.KeepsFormerFindings {
+			edges, atomicNodes = e.excludeOpenInterval(ordering, class), append(atomicNodes, max(before, after))
+		} else {
 			break
 		}
-		if ordering.Kind == report.Atomicity {
-			before, after, atomicNodes = after, before, append(atomicNodes, before, after)
-		}
-		edges := e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
 		class, remaining = e.table.And(class, edges), e.table.And(remaining, edges)
 		crash, next, isFound := e.findOrdering(class, remaining, remainderStepBudget)
 		if !isFound {
@@ -67,6 +71,22 @@ func (e *explainer) explainRemainder(
 		}
 	}
 	return others
+}
+
+// excludeOpenInterval returns the guard of the crashes outside an atomicity that begins or ends with the trace: those that have
+// everything up to its second node, or that precede every call at the line of its first.
+func (e *explainer) excludeOpenInterval(ordering finding.Cause, class guard.Guard) guard.Guard {
+	g := e.graph
+	var literals []guard.Guard
+	e.table.VisitLiterals(class, func(node persistence.Node, _ bool) {
+		if ordering.First == finding.NoNode && node <= ordering.Second {
+			literals = append(literals, e.table.NewLiteral(node))
+		} else if ordering.Second == finding.NoNode &&
+			finding.GetSites(g, task.Application, node) == finding.GetSites(g, task.Application, ordering.First) {
+			literals = append(literals, e.table.NewLiteral(g.GetEventNode(g.GetEvent(node))).Not())
+		}
+	})
+	return e.table.And(literals...)
 }
 
 // shrinkWithinLeaf drops from the witness of x an unrelated update between atomicNodes, which the edges have completed.

@@ -33,6 +33,10 @@ const (
 	precedingTrigger
 	// concurrentTrigger is that of any call at cause.trigger in the same phase, or else in the latest earlier phase that has one.
 	concurrentTrigger
+	// traceStart is the deadline of a call without which the initial disks fail.
+	traceStart
+	// forbiddenCall replaces the deadline of a call that no later one repairs: it must not begin.
+	forbiddenCall
 )
 
 // findCause returns the cause of the crash that model describes, which satisfies failing.
@@ -52,8 +56,12 @@ func findCause(table *guard.Table, key failureKey, failing guard.Guard, model gu
 	switch {
 	case pending != nil && witness.Contains(g.GetEventNode(pending.End)):
 		result.deadline = ownReturn
-	case pending == nil || trigger == nil:
+	case pending == nil && trigger == nil:
 		return result
+	case pending == nil:
+		result.deadline, pending = forbiddenCall, trigger
+	case trigger == nil:
+		result.deadline = traceStart
 	case trigger == pending:
 		result.deadline = ownBeginning
 	case trigger.Rank == pending.Rank:
@@ -96,8 +104,10 @@ func (c cause) addDeadlines(table *guard.Table, hasPassed []guard.Guard) {
 		switch call := &g.Trace.Calls[pending.index]; c.deadline {
 		case ownReturn:
 			pending.triggers = []guard.Guard{hasExecuted(call.End)}
-		case ownBeginning:
+		case ownBeginning, forbiddenCall:
 			pending.triggers = []guard.Guard{hasExecuted(call.Begin)}
+		case traceStart:
+			pending.triggers = []guard.Guard{guard.True}
 		case concurrentTrigger:
 			for pending.triggers = nil; pending.triggers == nil && pending.phase >= 0; pending.phase-- {
 				pending.triggers = phaseTriggers[pending.phase]
@@ -111,12 +121,17 @@ func (c cause) addDeadlines(table *guard.Table, hasPassed []guard.Guard) {
 // excludeCauses returns the crashes that lack the known causes of key. callNodes has the micro-operations of each call of the graph of table.
 func (s *Selector) excludeCauses(table *guard.Table, callNodes [][]persistence.Node, key failureKey) relaxed.Domain {
 	hasPassed := slices.Repeat([]guard.Guard{guard.False}, len(callNodes))
+	hasBegun := slices.Clone(hasPassed)
 	for _, known := range s.causes {
-		if known.key == key {
+		if known.key == key && known.deadline == forbiddenCall {
+			known.addDeadlines(table, hasBegun)
+		} else if known.key == key {
 			known.addDeadlines(table, hasPassed)
 		}
 	}
-	return relaxed.NewForcedDomain(table, callNodes, hasPassed)
+	remainder := relaxed.NewForcedDomain(table, callNodes, hasPassed)
+	remainder.Condition = table.And(remainder.Condition, table.Or(hasBegun...).Not())
+	return remainder
 }
 
 func listCallNodes(g *persistence.Graph) [][]persistence.Node {
