@@ -16,15 +16,18 @@ import (
 // cannot tell apart two mistakes that involve any other call or file.
 func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, files []string) bool {
 	t := g.Trace
-	if failure.Layer != task.Application || t.KeepsFormerFindings || len(causes) == 0 ||
-		isSiteAtFault(failure, causes[0]) || findFaultyRacingCall(t, failure) != nil {
+	if failure.Layer != task.Application || t.KeepsFormerFindings || len(causes) == 0 || isSiteAtFault(failure, causes[0]) {
 		return false
+	}
+	if findFaultyRacingCall(t, failure) != nil {
+		return true // The ID does not name the calls that fail.
 	}
 	role, faulty := selectFaultySide(g, resolveCause(g, failure.Layer, causes[0]))
 	if role != unsyncedRole && t.System.ProgramPath != "" {
 		return true // The mistake may be in the compiled Restart.
 	}
-	if faulty.event != nil && !script.IsRecordingOfRun(t) && hasNumberedSibling(t, faulty) {
+	// Without a source line, the ID names only a kind of call and a path pattern.
+	if !script.IsRecordingOfRun(t) && (!hasSourceLine(t, faulty.call) || hasNumberedSibling(t, faulty)) {
 		return true
 	}
 	if role != earlyRole || !hasSourceLine(t, faulty.call) {

@@ -1,0 +1,10 @@
+# An accepted risk of a traced program accepted other mistakes
+
+- **Found by:** the independent test of the clients at bccd09f.
+- **Symptom:** the entry for an unsynced trailer gave status 0 after the program had lost its only `fsync`.
+- **Cause:** without source lines, an ID has only the kinds of two calls and their path patterns. It was bound to code or damage only beside a numbered sibling.
+- **Fix:** every such finding needs its Acceptance ID.
+- **Rejected:** adding the file's sequence of calls to the ID. Two programs that write `so2.nc` and `so4.nc` alike would still share it.
+- **Cost:** earlier entries for traced programs must be replaced, and again after an edit that changes both the calls and the damage. The run prints the replacement.
+- **Changed expectation:** `clients/random-directory-changes-id` and `clients/accepted-risk-covers-other-*` now accept by the Acceptance ID, which begins with the ID.
+- **Test:** case `clients/traced-acceptance-covers-other-mistake`.
