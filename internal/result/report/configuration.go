@@ -32,6 +32,10 @@ type Configuration struct {
 	MarksHash string `json:"marks_hash,omitempty"`
 	// WorkloadHash is that of the code that the script's setup, run and restart can run, and without a run, of the program's calls.
 	WorkloadHash string `json:"workload_hash,omitempty"`
+	// RankCount is 0 in a suite, and for a trace without a target.
+	RankCount int `json:"rank_count,omitempty"`
+	// ChangedFiles has the sorted patterns of the final paths that a program other than a script's run changes. It is immutable.
+	ChangedFiles []string `json:"changed_files,omitempty"`
 }
 
 // mergeConfigurations keeps, for each field, the value that is set. Units that set one field agree on it.
@@ -54,5 +58,7 @@ func mergeConfigurations(a, b Configuration) Configuration {
 		RestartAssertionHash: max(a.RestartAssertionHash, b.RestartAssertionHash),
 		MarksHash:            max(a.MarksHash, b.MarksHash),
 		WorkloadHash:         max(a.WorkloadHash, b.WorkloadHash),
+		RankCount:            max(a.RankCount, b.RankCount),
+		ChangedFiles:         uniteStrings(a.ChangedFiles, b.ChangedFiles),
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -29,6 +30,7 @@ func ExplainMissingEvidence(finding report.Finding, earlier report.Summary, curr
 		compareSettings(earlier.Configuration, current.Configuration),
 		compareCode(finding, earlier.Configuration, current.Configuration),
 		compareCoverage(earlier.Coverage, current.Coverage),
+		findUnjudgedFile(finding.Files, earlier.Configuration, current.Configuration),
 		findSuccessor(finding, earlier.Findings, current.Findings),
 		explainHiding(finding, earlier, current.Summary),
 	)
@@ -53,6 +55,8 @@ func compareSettings(earlier, current report.Configuration) string {
 		return "the engine differs"
 	case !coversSchedules(current, earlier):
 		return "--seed or --executions differs"
+	case current.RankCount < earlier.RankCount:
+		return "the workload has fewer ranks"
 	case !reflect.DeepEqual(omitComparedFields(earlier), omitComparedFields(current)):
 		return "the configuration differs"
 	}
@@ -68,6 +72,7 @@ func coversSchedules(configuration, other report.Configuration) bool {
 // omitComparedFields clears the fields that may differ under a rule of compareSettings or compareCode. All others must be equal.
 func omitComparedFields(c report.Configuration) report.Configuration {
 	c.Engine, c.EngineVersion, c.ExecutionLimit, c.AssertionSources = "", "", 0, nil
+	c.RankCount, c.ChangedFiles = 0, nil
 	c.Target, c.WorkloadHash, c.CheckHash, c.AssertionHash, c.RestartAssertionHash, c.MarksHash = "", "", "", "", "", ""
 	return c
 }
@@ -111,16 +116,33 @@ func explainWeakerSearch(finding report.Finding, earlier, current report.Configu
 	return ""
 }
 
-// compareCoverage detects a deleted mark, which disables the part of the check that asks for it.
+// traceLimitKinds are the coverage kinds with which "trace" describes the files and the missing waits that it cannot judge.
+var traceLimitKinds = []report.CoverageKind{
+	trace.ExcludedNames, "unverified_waits", "shared_memory_processes", "unprofiled_mpi_ranks", "untried_leading_ranks",
+}
+
+// compareCoverage detects a weaker trace, and a deleted mark, which disables the part of the check that asks for it.
 func compareCoverage(earlier, current report.Coverage) string {
 	for _, entry := range current {
-		if entry.Kind == trace.ExcludedNames && !slices.ContainsFunc(earlier, func(other report.CoverageEntry) bool { return other.Text == entry.Text }) {
+		isCovering := func(other report.CoverageEntry) bool { return other.Text == entry.Text && other.Count >= entry.Count }
+		if slices.Contains(traceLimitKinds, entry.Kind) && !slices.ContainsFunc(earlier, isCovering) {
 			return entry.Text
 		}
 	}
 	for _, label := range current.ListItems(report.UnmarkedLabels) {
 		if !slices.Contains(earlier.ListItems(report.UnmarkedLabels), label) {
 			return "the check asks for the unmarked label " + label
+		}
+	}
+	return ""
+}
+
+// findUnjudgedFile detects a trace that lacks the changes to one of files, as after a narrower --server.
+func findUnjudgedFile(files []string, earlier, current report.Configuration) string {
+	for _, file := range files {
+		pattern := finding.GetPathPattern(file)
+		if slices.Contains(earlier.ChangedFiles, pattern) && !slices.Contains(current.ChangedFiles, pattern) {
+			return "the trace has no change of " + file
 		}
 	}
 	return ""
