@@ -85,6 +85,9 @@ func (j *targetJudge) closeTarget(client *protocol.Client) {
 
 // addCoverage adds to summary what the tasks of a target have added for the images that judge has evaluated.
 func addCoverage(summary *report.Summary, judge Judge) error {
+	if checking, isChecker := judge.(*checkerJudge); isChecker {
+		summary.AddCoverage(checking.runner.ListCoverage()...)
+	}
 	target, isTarget := judge.(*targetJudge)
 	if !isTarget || target.client == nil {
 		return nil

@@ -24,6 +24,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -83,6 +84,8 @@ type Runner struct {
 	accesses     []image.Access
 	// optionalModules were missing in a run that has passed.
 	optionalModules []string
+	// localFiles has the LocalFiles of all runs.
+	localFiles []string
 }
 
 // exchangeFunc makes the server run the checker once.
@@ -189,6 +192,7 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	if err := cmp.Or(stopMonitor(), err); err != nil {
 		return result, err
 	}
+	r.localFiles = append(r.localFiles, result.LocalFiles...)
 	r.updater.IsDirectoryUnchanged = !result.HasModifiedImage
 	r.HasWidenedReads = r.HasWidenedReads || result.HasWidenedReads
 	if result.MustRepeat {
@@ -239,6 +243,14 @@ func (r *Runner) stopServer() {
 		_ = r.requests.Close() // The server exits at the end of its input, with the times of its children.
 		_ = r.server.Wait()    // The exit status stays in ProcessState.
 	}
+}
+
+// ListCoverage returns an entry for the files of the machine that the checker has used, or none. r may be nil.
+func (r *Runner) ListCoverage() report.Coverage {
+	if r == nil || len(r.localFiles) == 0 {
+		return nil
+	}
+	return report.Coverage{{Kind: report.CheckerFiles, Text: "local files that the checker has used", Items: r.localFiles}}
 }
 
 // Close ends the runner and returns the processor time of its checkers. It leaves the last image.

@@ -94,6 +94,7 @@ func (c *call) recordLookup(file resolution, use pathUse) {
 		c.lastSearch = "a Python module" // Python tests the time of each directory, and then searches its cached listing.
 	case filePath != "" && !c.isScratchPath(filePath) && !strings.HasPrefix(filePath, "/dev/"):
 		c.lastSearch = ""
+		c.recordLocalFile(filePath)
 	}
 }
 

@@ -109,6 +109,8 @@ type Run struct {
 	HasWidenedReads bool
 	isAbandoned     bool
 
+	// LocalFiles has an item of report.CheckerFiles for each file that no earlier run of the observer has looked up.
+	LocalFiles   []string
 	MissingPaths []MissingPath
 	// MissingSoftware, unless empty, names a program, library, module or file that the checker needed and did not find.
 	MissingSoftware string

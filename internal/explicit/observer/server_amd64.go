@@ -59,11 +59,14 @@ type server struct {
 	command                       []string
 	// readablePaths has the files that verifyOpenedFile has read.
 	readablePaths map[string]bool
-	scanBuffer    [1 << 16]byte
+	// visitedPaths has the arguments of recordLocalFile, and localFiles its results since the last reply.
+	visitedPaths map[string]bool
+	localFiles   []string
+	scanBuffer   [1 << 16]byte
 }
 
 func serveRuns(command []string, logPath, workDirectory string) (err error) {
-	s := &server{command: command, outputPath: command[2], readablePaths: map[string]bool{}}
+	s := &server{command: command, outputPath: command[2], readablePaths: map[string]bool{}, visitedPaths: map[string]bool{}}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
 	if err != nil {
 		return err
@@ -102,7 +105,7 @@ func serveRuns(command []string, logPath, workDirectory string) (err error) {
 			return err
 		}
 		result, err := s.runRequest(request)
-		if err == nil {
+		if result.LocalFiles, s.localFiles = s.localFiles, nil; err == nil {
 			err = replies.Encode(result)
 		}
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -69,6 +70,9 @@ type Runner struct {
 func NewRunner(g *persistence.Graph, source Source, spec job.Spec, environment job.Environment) *Runner {
 	return &Runner{graph: g, source: source, spec: spec, environment: environment, marks: checker.ListMarks(g), class: g.NewClass()}
 }
+
+// ListCoverage is that of checker.Runner.
+func (r *Runner) ListCoverage() report.Coverage { return r.checker.ListCoverage() }
 
 // Close ends the checker's processes, and returns the processor time that they used.
 func (r *Runner) Close() (cpuSeconds float64) {

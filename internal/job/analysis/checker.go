@@ -150,6 +150,7 @@ func (u *classUnit) runWithChecker(state checkerState, execute func(*checkerUnit
 	defer func() {
 		u.summary.Statistics.CPUSeconds += c.runner.Close()
 		u.summary.Statistics.ReplayCount += c.runner.ReplayCount
+		u.summary.AddCoverage(c.runner.ListCoverage()...)
 	}()
 	return execute(c)
 }

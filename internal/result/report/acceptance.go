@@ -64,6 +64,7 @@ func (s *Summary) countsAllStates(found Finding) bool {
 func (s *Summary) describeCode(found Finding) string {
 	c := s.Configuration
 	description := fmt.Sprintln(c.WorkloadHash, c.AssertionHash, c.Contract, c.Models, c.SectorSize)
+	description += strings.Join(s.Coverage.ListItems(CheckerFiles), "\n")
 	if found.Layer != applicationLayer {
 		description += fmt.Sprintln(c.Target, s.Coverage.ListItems(OtherBuild))
 	}

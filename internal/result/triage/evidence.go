@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -127,6 +128,14 @@ func compareCoverage(earlier, current report.Coverage) string {
 		isCovering := func(other report.CoverageEntry) bool { return other.Text == entry.Text && other.Count >= entry.Count }
 		if slices.Contains(traceLimitKinds, entry.Kind) && !slices.ContainsFunc(earlier, isCovering) {
 			return entry.Text
+		}
+	}
+	// A file that only one job has looked up may depend on the images. Otherwise the file that names it differs.
+	checkerFiles := current.ListItems(report.CheckerFiles)
+	for _, item := range earlier.ListItems(report.CheckerFiles) {
+		prefix := item[:strings.LastIndexByte(item, '@')+1]
+		if !slices.Contains(checkerFiles, item) && slices.ContainsFunc(checkerFiles, func(other string) bool { return strings.HasPrefix(other, prefix) }) {
+			return "the checker's file " + strings.TrimSuffix(prefix, "@") + " differs"
 		}
 	}
 	for _, label := range current.ListItems(report.UnmarkedLabels) {

@@ -1,0 +1,52 @@
+package observer
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+// hashedPrefixLength bounds the part of a local file that is hashed, so that large reference data does not delay a run.
+const hashedPrefixLength = 16 << 20
+
+var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc", "/proc", "/sys", "/dev", "/run", "/var/cache"}
+
+// environmentMarkers are the names in the root directory of a conda or Python environment.
+var environmentMarkers = []string{"conda-meta", "pyvenv.cfg"}
+
+// recordLocalFile adds to Run.LocalFiles the existing absolutePath, which is outside the image and the scratch directories.
+func (e *execution) recordLocalFile(absolutePath string) {
+	if e.visitedPaths[absolutePath] {
+		return
+	}
+	e.visitedPaths[absolutePath] = true
+	info, err := os.Lstat(absolutePath)
+	if err != nil || !info.Mode().IsRegular() || isInstalledSoftware(absolutePath) {
+		return
+	}
+	content := fmt.Appendln(nil, info.Size())
+	if file, err := os.OpenFile(absolutePath, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+		prefix, _ := io.ReadAll(io.LimitReader(file, hashedPrefixLength)) // The checker gets the same error.
+		content, _ = append(content, prefix...), file.Close()
+	}
+	// The directory of a checkout can differ between nights.
+	e.localFiles = append(e.localFiles, fmt.Sprintf("%s@%.12s", path.Base(absolutePath), digest.HashBytes(content)))
+}
+
+// isInstalledSoftware also holds for compiled Python modules, whose content depends on the time of their source.
+func isInstalledSoftware(absolutePath string) bool {
+	for directory := path.Dir(absolutePath); len(directory) > 1; directory = path.Dir(directory) {
+		hasMarker := func(name string) bool { return unix.Access(path.Join(directory, name), unix.F_OK) == nil }
+		if path.Base(directory) == "__pycache__" || slices.ContainsFunc(environmentMarkers, hasMarker) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(systemDirectories, func(directory string) bool { return sandbox.IsWithin(absolutePath, directory) })
+}
