@@ -2,6 +2,7 @@ package finding
 
 import (
 	"fmt"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -118,10 +119,41 @@ func AddDamagedFiles(found report.Finding, damaged []string) []string {
 	for _, file := range found.Files {
 		hasNumbers[formatNumbers(file)] = true
 	}
+	isCopied := findCopiedNumbers(found.Files, damaged)
 	copies := slices.DeleteFunc(slices.Clone(found.Comparison.ReadFiles), func(file string) bool {
-		return !isDamaged[GetPathPattern(file)] || !hasNumbers[formatNumbers(file)]
+		numbers := variablePart.FindAllString(file, -1)
+		return !isDamaged[GetPathPattern(file)] || !hasNumbers[formatNumbers(file)] && (len(numbers) != 1 || !isCopied(numbers[0]))
 	})
 	return sortDistinct(slices.Concat(found.Files, damaged, copies))
+}
+
+// findCopiedNumbers returns the test of whether a copy with one number has a source among sources with several, such as a step and
+// a rank. The number must occur at each position of their patterns that has the numbers of the known copies.
+func findCopiedNumbers(sources, copies []string) func(number string) bool {
+	type position struct {
+		pattern string
+		index   int
+	}
+	numbersAt := map[position]map[string]bool{}
+	for _, source := range sources {
+		numbers := variablePart.FindAllString(source, -1)
+		for index := 0; len(numbers) > 1 && index < len(numbers); index++ {
+			key := position{GetPathPattern(source), index}
+			if numbersAt[key] == nil {
+				numbersAt[key] = map[string]bool{}
+			}
+			numbersAt[key][numbers[index]] = true
+		}
+	}
+	candidates := slices.DeleteFunc(slices.Collect(maps.Values(numbersAt)), func(hasNumber map[string]bool) bool {
+		return slices.ContainsFunc(copies, func(file string) bool {
+			numbers := variablePart.FindAllString(file, -1)
+			return len(numbers) == 1 && !hasNumber[numbers[0]]
+		})
+	})
+	return func(number string) bool {
+		return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(hasNumber map[string]bool) bool { return !hasNumber[number] })
+	}
 }
 
 // damage collects the files that differ between some witnesses and their repaired crashes.
