@@ -1,7 +1,6 @@
 package mutants
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,11 +67,9 @@ func TestSuiteCountsWorkloadsThatRepeatACause(t *testing.T) {
 	if len(summary.Findings) == 0 {
 		t.Fatal("the range has no finding")
 	}
-	var violation error
-	if len(summary.Unexplorable) > 0 {
-		violation = fmt.Errorf("the unexplorable states are %+v, expected none", summary.Unexplorable)
+	if len(summary.Unexplorable) > 0 || summary.States.Validate() != nil {
+		t.Errorf("the states are %+v with the limits %+v, expected a verdict for each", summary.States, summary.Unexplorable)
 	}
-	testutil.ExpectKnownBug(t, "a suite whose findings are all accepted is UNKNOWN", violation)
 }
 
 func TestSuiteStartsEachLayoutOnEachServer(t *testing.T) {

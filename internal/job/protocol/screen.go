@@ -12,8 +12,6 @@ type ScreenRequest struct {
 	RecordRequest
 	Contract  string
 	RunBudget int64
-	// IsTentative makes the process forget the workload unless it passes, because the caller may not report its causes.
-	IsTentative bool
 }
 
 // ScreenResult has one element of Executions per recorded execution.
@@ -25,11 +23,11 @@ type ScreenResult struct {
 
 // ScreenedExecution is the result for one execution.
 type ScreenedExecution struct {
-	// TracePath is set if the execution needs a job of its own, because it has a cause or a limit that no earlier
-	// one in the process had. Lifecycle is then the result that this job must use, unless it is nil.
+	// TracePath is set if the execution needs a job of its own, because it has a failure or a limit.
+	// Lifecycle is then the result that this job must use, unless it is nil.
 	TracePath string
 	Lifecycle *LifecycleResult
-	// Without TracePath, all StateCount states pass if IsPassed.
+	// Without TracePath, all StateCount states pass if IsPassed. Only an earlier release, for a repeated cause, sets neither.
 	IsPassed   bool
 	StateCount *big.Int
 }
