@@ -38,8 +38,8 @@ func TestSuiteUsesTheGivenModels(t *testing.T) {
 	}
 }
 
+// It is not parallel, because the recorder can take the timers of another test's process pool for those of a server.
 func TestSamplesOfEverySuiteFamilyCanBeRecorded(t *testing.T) {
-	t.Parallel()
 	families := testutil.RequireValue(suite.GetSuite(suite.Full))(t)
 	for _, family := range families {
 		stride := family.Count / 4
