@@ -167,3 +167,19 @@ def check(io):
 		}
 	}
 }
+
+func TestEmptyUnionOfAnIteratedDictFails(t *testing.T) {
+	f := newFixture(t, `
+def setup(io): io.create("/a")
+def run(io, rank): io.create("/b")
+def check(io):
+    counts = {"a": 1} if io.exists("/b") else {}
+    for key in counts:
+        counts |= {}
+`, workload.Options{SectorSize: sectorSize})
+	stockResult := f.findClasses(true, 0)
+	if !f.isPossible(stockResult.failed) {
+		t.Fatal("expected the stock interpreter to fail where /b exists")
+	}
+	f.requireSameFailures(f.findClasses(false, 0), stockResult)
+}

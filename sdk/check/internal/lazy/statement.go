@@ -189,6 +189,7 @@ func (e *evaluator) applyInPlace(operator syntax.Token, left, right value) value
 		case isList && operator == syntax.PLUS:
 			e.callMethod(operands[0], "extend", operands[1:], nil)
 		case isDict(operands[0]) && isDict(operands[1]) && operator == syntax.PIPE:
+			e.beginWrite(getContainer(operands[0])) // Unlike update, |= requires a mutable dict even if it adds nothing.
 			e.callMethod(operands[0], "update", operands[1:], nil)
 		default:
 			return e.applyBinary(operator, operands[0], operands[1])
