@@ -31,15 +31,16 @@ func (e *explainer) explainRemainder(
 	for range 2 * maximumOrderings {
 		before, after := ordering.First, ordering.Second
 		var edges guard.Guard
-		if before != finding.NoNode && after != finding.NoNode {
+		switch {
+		case before != finding.NoNode && after != finding.NoNode:
 			if ordering.Kind == report.Atomicity {
 				before, after, atomicNodes = after, before, append(atomicNodes, before, after)
 			}
 			edges = e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
-		} else if before != after && ordering.Kind == report.Atomicity && layer == task.Application && !g.Trace.KeepsFormerFindings {
+		case before != after && ordering.Kind == report.Atomicity && layer == task.Application && !g.Trace.KeepsFormerFindings:
 			edges, atomicNodes = e.excludeOpenInterval(ordering, class), append(atomicNodes, max(before, after))
-		} else {
-			break
+		default:
+			return others
 		}
 		class, remaining = e.table.And(class, edges), e.table.And(remaining, edges)
 		crash, next, isFound := e.findOrdering(class, remaining, remainderStepBudget)
