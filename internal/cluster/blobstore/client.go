@@ -43,8 +43,10 @@ type Client struct {
 	coordinators []string
 	// getNodes returns the addresses of all storage nodes.
 	getNodes func(context.Context) ([]string, error)
-	uploads  singleflight.Group
-	listings singleflight.Group
+	// getRevokedKeys returns a set that nobody modifies.
+	getRevokedKeys func() map[string]bool
+	uploads        singleflight.Group
+	listings       singleflight.Group
 	// uploadSlots bounds the large uploads, each of which holds its compressed blob.
 	uploadSlots *semaphore.Weighted
 	bases       baseSet
@@ -56,6 +58,8 @@ type Client struct {
 	nodesListedAt time.Time
 	// listedCoordinators is the result of listCoordinators at nodesListedAt.
 	listedCoordinators []string
+	// listedRevocations has the revoked keys of all listings.
+	listedRevocations map[string]bool
 	// failedAt has the nodes that have not answered since, and answeredAt each node's latest answer.
 	failedAt, answeredAt map[string]time.Time
 	probeQueues          map[string]*coalesce.Queue[probe, bool]
@@ -73,7 +77,7 @@ func NewClient(credential *credentials.Credential) *Client {
 		answeredAt:   map[string]time.Time{},
 		probeQueues:  map[string]*coalesce.Queue[probe, bool]{},
 	}
-	client.getNodes = client.listNodes
+	client.getNodes, client.getRevokedKeys = client.listNodes, client.getListedRevocations
 	return client
 }
 
@@ -156,6 +160,7 @@ type nodeListing struct {
 func (c *Client) requestNodes(ctx context.Context, address string) (listing nodeListing, err error) {
 	err = c.sendExchange(ctx, exchange{method: http.MethodGet, address: address, path: nodesPath, timeout: slowTimeout,
 		receive: func(header http.Header, body io.Reader) error {
+			c.addRevokedKeys(header)
 			for _, text := range header.Values(basesHeader) {
 				hash, err := digest.ParseHash(text)
 				if err != nil {
@@ -200,6 +205,7 @@ func (c *Client) getJSON(ctx context.Context, address, path string, value any) e
 
 // sendExchange runs an exchange with a storage node and records whether the node answered.
 func (c *Client) sendExchange(ctx context.Context, request exchange) error {
+	request.revokedKeys = c.getRevokedKeys()
 	err := request.runExchange(ctx, c.httpClient)
 	if _, isResponse := errors.AsType[*remoteError](err); err == nil || isResponse {
 		c.mutex.Lock()

@@ -43,6 +43,8 @@ type ServiceConfig struct {
 	FindInlineBlob func(digest.Hash) []byte
 	// ObserveBuild, unless nil, is called when the node has received a build.
 	ObserveBuild func(digest.Hash)
+	// GetRevokedKeys, unless nil, returns the keys of the revoked credentials, in a set that nobody modifies.
+	GetRevokedKeys func() map[string]bool
 	// CheckLedger, unless nil, returns an error if the node's ledger would not outlast a restart.
 	CheckLedger func() error
 	// MinimumFreeBytes is the free space below which developers' uploads are refused. Blobs of
@@ -109,6 +111,9 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.listInstalledBases = sync.OnceValue(s.client.bases.hashInstalledBases)
 	s.metrics = newServiceMetrics(config.Registerer, s.store, &s.repair)
 	s.client.GetCoordinators = s.getCoordinators
+	if config.GetRevokedKeys != nil {
+		s.client.getRevokedKeys = config.GetRevokedKeys
+	}
 	s.client.getNodes = func(context.Context) ([]string, error) { return s.getNodes(), nil }
 
 	const blobPattern = PathPrefix + "{hash}"
@@ -145,6 +150,7 @@ func (s *Service) handleNodes(writer http.ResponseWriter, _ *http.Request) {
 	for _, hash := range s.listInstalledBases() {
 		writer.Header().Add(basesHeader, hash.String())
 	}
+	s.writeRevokedKeys(writer.Header())
 	_ = json.NewEncoder(writer).Encode(s.getNodes()) // The client detects a truncated response.
 }
 

@@ -70,6 +70,8 @@ type exchange struct {
 	timeout time.Duration
 	// requiresMinimumRate makes a response below minimumWindowBytes fail with errTimeout.
 	requiresMinimumRate bool
+	// revokedKeys has the credentials that the server must not have.
+	revokedKeys map[string]bool
 	// receive, if not nil, consumes a response with a status below 400.
 	receive func(header http.Header, body io.Reader) error
 }
@@ -80,14 +82,14 @@ func (e exchange) runExchange(ctx context.Context, client *http.Client) (err err
 	timer := time.AfterFunc(e.timeout, func() { cancel(errTimeout) })
 	defer timer.Stop()
 	defer func() {
-		if err != nil && errors.Is(context.Cause(ctx), errTimeout) {
-			err = errTimeout
+		if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errTimeout) || errors.Is(cause, errRevokedServer)) {
+			err = cause
 		}
 		if err != nil {
 			err = fmt.Errorf("%s: %w", e.address, err)
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, e.method, "https://"+e.address+e.path, nil)
+	request, err := http.NewRequestWithContext(rejectRevokedServer(ctx, e.revokedKeys, cancel), e.method, "https://"+e.address+e.path, nil)
 	if err != nil {
 		return err
 	}

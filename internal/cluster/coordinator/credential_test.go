@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -48,30 +49,63 @@ func TestRevokedStorageNodeStops(t *testing.T) {
 	requireCode(t, <-result, api.Forbidden)
 }
 
+// The server keeps running, and the coordinators have connections to it from before the revocation.
 func TestClientRejectsARevokedServer(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 1, nil)
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(t)
+	c := newTestCluster(t, 3, nil)
 	revoked := c.issueCredential(credentials.Coordinator, "storage")
-	requireNoError(t, c.operator.RevokeCredentials(c.ctx, api.RevokeRequest{Keys: []string{revoked.GetIdentity().Serial}}))
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
 	service, err := blobstore.NewService(blobstore.ServiceConfig{
 		Directory: t.TempDir(), Address: listener.Addr().String(), Credential: revoked, GetCoordinators: c.operator.GetCoordinators,
 	})
 	requireNoError(t, err)
-	var hasRequest atomic.Bool
+	var uploadCount atomic.Int64
 	server := revoked.NewHTTPServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		hasRequest.CompareAndSwap(false, request.Method != http.MethodGet)
+		if request.Method != http.MethodGet {
+			uploadCount.Add(1)
+		}
 		service.ServeHTTP(writer, request)
 	}))
 	go func() { _ = server.ServeTLS(listener, "", "") }() // It ends with Close.
 	defer server.Close()
 	c.authority.StorageNodes = []string{listener.Addr().String()}
-	c.nodes[0].stop()
-	c.startNode(c.nodes[0])
-	var violation error
-	if c.uploadBlob("trace"); hasRequest.Load() {
-		violation = errors.New("the revoked server has received an upload")
+	for _, node := range c.nodes {
+		node.stop()
+		c.startNode(node)
 	}
-	testutil.ExpectKnownBug(t, "clients do not test the revocation of a server", violation)
+	c.waitUntil("the leader reaches the server", func() bool {
+		nodes := testutil.RequireValue(c.operator.ListNodes(c.ctx))(t)
+		return nodes.StorageNodes[0].State != api.NodeUnreachable
+	})
+	requireNoError(t, c.operator.RevokeCredentials(c.ctx, api.RevokeRequest{Keys: []string{revoked.GetIdentity().Serial}}))
+	c.waitForLeader()
+	for index := range 16 {
+		content := make([]byte, 100+index%2*credentials.MinimumBulkBytes)
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(content)
+		c.uploadBlob(string(content))
+	}
+	if count := uploadCount.Load(); count > 0 {
+		t.Errorf("the revoked server has received %d uploads", count)
+	}
+	if state := testutil.RequireValue(c.operator.ListNodes(c.ctx))(t).StorageNodes[0].State; state != api.NodeUnreachable {
+		t.Errorf("the revoked server is %s, expected %s", state, api.NodeUnreachable)
+	}
+}
+
+func TestClientRejectsARevokedCoordinator(t *testing.T) {
+	t.Parallel()
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(t)
+	c := newTestCluster(t, 1, nil)
+	revoked := c.issueCredential(credentials.Coordinator, "retired")
+	requireNoError(t, c.operator.RevokeCredentials(c.ctx, api.RevokeRequest{Keys: []string{revoked.GetIdentity().Serial}}))
+	server := revoked.NewHTTPServer(api.ListBatches.NewHandler(func(context.Context, api.Empty) ([]api.Batch, error) { return nil, nil }))
+	go func() { _ = server.ServeTLS(listener, "", "") }() // It ends with Close.
+	defer server.Close()
+	credential := c.issueCredential(credentials.Developer, "ada")
+	credential.Coordinators = []string{listener.Addr().String()}
+	var violation error
+	if _, err := c.newClient(credential).ListBatches(c.ctx); err == nil {
+		violation = errors.New("the client has accepted the answer of a revoked coordinator")
+	}
+	testutil.ExpectKnownBug(t, "a client believes a revoked server at a coordinator's address", violation)
 }

@@ -203,6 +203,7 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 		GetLiveBlobs:     s.getLiveBlobs,
 		FindInlineBlob:   s.findInlineBlob,
 		ObserveBuild:     s.prefetchBuild,
+		GetRevokedKeys:   func() map[string]bool { return *s.machine.revokedKeys.Load() },
 		CheckLedger:      disk.CheckFiles,
 		MinimumFreeBytes: config.MinimumFreeBytes,
 		GracePeriod:      config.BlobGracePeriod,

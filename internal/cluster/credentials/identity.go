@@ -5,6 +5,7 @@
 package credentials
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -44,6 +45,11 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate %q has %d roles, expected 1", certificate.Subject.CommonName, len(units))
 	}
 	return Identity{Role: Role(units[0]), Name: certificate.Subject.CommonName, Serial: certificate.SerialNumber.Text(16)}, nil
+}
+
+// GetServerIdentity returns the identity in the certificate that a client has verified on connection.
+func GetServerIdentity(connection *tls.Conn) (Identity, error) {
+	return parseIdentity(connection.ConnectionState().PeerCertificates[0])
 }
 
 // GetPeerIdentity returns the identity in the verified client certificate of request.

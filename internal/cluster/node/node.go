@@ -68,11 +68,19 @@ func (r *Revocations) SetKeys(keys []string) {
 	r.keys.Store(&set)
 }
 
+// GetKeys returns a set that the caller must not modify.
+func (r *Revocations) GetKeys() map[string]bool {
+	if keys := r.keys.Load(); keys != nil {
+		return *keys
+	}
+	return nil
+}
+
 // RejectRevoked rejects the requests of revoked certificates, and passes the others to next.
 func (r *Revocations) RejectRevoked(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		identity, err := credentials.GetPeerIdentity(request)
-		if keys := r.keys.Load(); err != nil || keys != nil && api.IsRevoked(*keys, identity) {
+		if err != nil || api.IsRevoked(r.GetKeys(), identity) {
 			http.Error(writer, fmt.Sprintf("the credential of %q is revoked", identity.Name), http.StatusForbidden)
 			return
 		}

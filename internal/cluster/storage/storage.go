@@ -35,10 +35,11 @@ func Run(ctx context.Context, config Config) error {
 	coordinators := client.New(config.Credential.Coordinators, config.Credential.NewClientTLS(credentials.Coordinator))
 	defer coordinators.Close()
 	registry := node.NewRegistry()
+	var revocations node.Revocations
 	var service *blobstore.Service
 	service, err := blobstore.NewService(blobstore.ServiceConfig{
 		Directory: config.DataDirectory, Address: config.Address, Credential: config.Credential, Logger: config.Logger, Registerer: registry,
-		GetCoordinators: coordinators.GetCoordinators,
+		GetCoordinators: coordinators.GetCoordinators, GetRevokedKeys: revocations.GetKeys,
 		GetLiveBlobs: func(ctx context.Context) (blobstore.LiveBlobs, error) {
 			return service.GetClient().ListLiveBlobs(ctx, coordinators.GetCoordinators())
 		},
@@ -48,7 +49,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	mux := node.NewMux(registry)
 	mux.Handle(blobstore.PathPrefix, service)
-	var revocations node.Revocations
 	group, ctx := errgroup.WithContext(ctx)
 	for isServing := false; ctx.Err() == nil; {
 		peers, err := coordinators.ListPeers(ctx)
@@ -57,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 			revocations.SetKeys(peers.Revoked)
 			service.RetainSources(peers.Incarnations)
 		case api.HasCode(err, api.Forbidden):
-			group.Go(func() error { return err }) // Clients do not test the revocation of a server, and would go on uploading.
+			group.Go(func() error { return err })
 		case ctx.Err() == nil:
 			config.Logger.Warn("coordinator call failed", "error", err)
 		}
