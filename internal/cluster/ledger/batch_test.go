@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -234,4 +236,59 @@ func TestPassedJobStaysAsLongAsItsSibling(t *testing.T) {
 	l.finishJob(queued, report.Summary{})
 	l.advanceHours(10)
 	l.requireBatch()
+}
+
+func TestOnlyAPassedJobExpiresBeforeItsBatch(t *testing.T) {
+	for _, kind := range []report.CoverageKind{report.SecondCrashes, report.SkippedScenarios, report.OlderEngine} {
+		l, summary := newTestLedger(t), report.Summary{}
+		summary.AddCoverage(report.CoverageEntry{Kind: kind})
+		finished, queued := l.finishJob(l.submitInput("first", 1, 1), summary), l.submitJob("ada", "night", 2).JobID
+		conclusion := triage.Risks{}.GetConclusion(requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report)
+		if l.advanceHours(10); conclusion == triage.Passed {
+			l.requireBatch(queued)
+		} else {
+			l.requireBatch(finished, queued)
+		}
+	}
+}
+
+// The blobs of such a job may have been collected, so a replay of the log must not bring it back.
+func TestVersion6ExpiresAJobWithSkippedScenarios(t *testing.T) {
+	l, summary := newTestLedger(t), report.Summary{}
+	summary.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios})
+	l.finishJob(l.submitInput("first", 1, 1), summary)
+	queued := l.submitJob("ada", "night", 2).JobID
+	l.Apply(l.Revision+1, Command{Version: version6, Aging: &Aging{Revision: l.Revision, Elapsed: time.Hour, Retention: time.Hour}})
+	l.requireBatch(queued)
+}
+
+// submitEqualInputsInVersion3 returns the ledger of a snapshot whose one job has failed, and was submitted from the paths 1 and 2.
+func submitEqualInputsInVersion3(t *testing.T) (l *testLedger, failed string) {
+	l = newTestLedger(t)
+	for _, path := range []byte{1, 2} {
+		command := newInputSubmit("first", path, 1)
+		command.Version = version3
+		failed = l.Apply(l.Revision+1, command).Submitted[0].JobID
+	}
+	l.finishJob(failed, failedSummary)
+	l.Version = version3
+	l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
+	return l, failed
+}
+
+func TestEqualInputsOfVersion3StayUntilEachIsReplaced(t *testing.T) {
+	t.Run("after a submission of both", func(t *testing.T) {
+		l, failed := submitEqualInputsInVersion3(t)
+		l.submitInput("second", 1, 1)
+		l.submitInput("second", 2, 1)
+		l.requireBatch(failed, l.submitInput("third", 1, 2))
+	})
+	t.Run("at once", func(t *testing.T) {
+		l, failed := submitEqualInputsInVersion3(t)
+		var violation error
+		if l.submitInput("second", 1, 2); l.jobsByID[failed].ReplacedBy != "" {
+			violation = errors.New("the job of path 2 has been replaced from path 1")
+		}
+		testutil.ExpectKnownBug(t, "a job of an earlier release has only the first path of its equal inputs", violation)
+	})
 }

@@ -76,7 +76,7 @@ func (l *Ledger) Apply(revision uint64, command Command) Effect {
 	case command.Control != nil:
 		return l.controlJobs(*command.Control, command.Time, command.Version)
 	case command.Aging != nil:
-		return l.ageJobs(*command.Aging)
+		return l.ageJobs(*command.Aging, command.Version)
 	case command.Expire != nil:
 		l.expireJobs(*command.Expire)
 		l.deriveReplacements(l.Jobs)

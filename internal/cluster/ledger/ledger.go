@@ -17,13 +17,16 @@ import (
 
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks
 // decode as zero, so its log replays to the same state, and no later submission reuses its results.
-const formatVersion, oldestFormatVersion = 6, 1
+const formatVersion, oldestFormatVersion = 7, 1
 
 // version3 is the last version whose commands derive replacements, and resume all jobs of a batch or none.
 const version3 = 3
 
 // version5 is the last version whose commands add no siblingGroup.
 const version5 = 5
+
+// version6 is the last version whose Aging takes a job with report.SkippedScenarios for a passed one.
+const version6 = 6
 
 func checkFormatVersion(kind string, version int) error {
 	if version < oldestFormatVersion || version > formatVersion {

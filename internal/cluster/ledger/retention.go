@@ -21,10 +21,12 @@ type Aging struct {
 // HasFinalJobs reports whether an Aging would change a job.
 func (l *Ledger) HasFinalJobs() bool { return len(l.Jobs) > l.activeJobCount }
 
-func (j *Job) hasPassed() bool {
+// hasPassed follows triage.Risks.GetConclusion, but a command of an earlier version must keep its effect.
+func (j *Job) hasPassed(version int) bool {
 	summary := &j.Summary
 	return j.Status == report.Complete && len(summary.Findings)+len(summary.Unexplorable) == 0 &&
-		summary.States.Failed.IsZero() && summary.States.Unexplorable.IsZero() && !summary.Coverage.HasKind(report.OlderEngine)
+		summary.States.Failed.IsZero() && summary.States.Unexplorable.IsZero() && !summary.Coverage.HasKind(report.OlderEngine) &&
+		(version <= version6 || !summary.Coverage.HasKind(report.SkippedScenarios))
 }
 
 // siblingKey is equal for the current jobs that replaceJobs distinguishes only by their paths.
@@ -44,7 +46,7 @@ func (j *Job) listSiblingKeys() []siblingKey {
 	}
 }
 
-func (l *Ledger) ageJobs(aging Aging) Effect {
+func (l *Ledger) ageJobs(aging Aging, version int) Effect {
 	if aging.Revision < l.AgingRevision {
 		return Effect{} // Another command may have counted the same time.
 	}
@@ -62,7 +64,7 @@ func (l *Ledger) ageJobs(aging Aging) Effect {
 	// Without a current job that has not passed, the rest of its batch would pass.
 	mayExpire := func(record *Job) bool {
 		isOfEarlierRelease := record.Batch != "" && record.EngineVersion == "" // It may have no Input.
-		decidesBatch := (record.isReplaceable() || isOfEarlierRelease) && record.ReplacedBy == "" && !record.hasPassed()
+		decidesBatch := (record.isReplaceable() || isOfEarlierRelease) && record.ReplacedBy == "" && !record.hasPassed(version)
 		return isPastRetention(record) && (!decidesBatch || !isBatchRetained[[2]string{record.Developer, record.Batch}])
 	}
 	// Without its job, an unchanged input would be taken for a moved sibling, and replace that.
