@@ -187,7 +187,8 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 		return nil, err
 	}
 	s = &Server{config: config, httpClient: config.Credential.NewHTTPClient(credentials.Coordinator)}
-	s.httpClient.Transport = multiplex.NewTransport(s.httpClient.Transport.(*http.Transport))
+	transport := multiplex.NewTransport(s.httpClient.Transport.(*http.Transport))
+	s.httpClient.Transport, transport.RequestLimit = transport, replication.LargeSendSize
 	if s.build, err = job.GetBuildHash(); err != nil {
 		return nil, err
 	}

@@ -22,6 +22,9 @@ var errSilence = fmt.Errorf("the connection has received nothing for %s", Silenc
 
 // Transport is an http.RoundTripper with one connection per host. It is safe for concurrent use.
 type Transport struct {
+	// RequestLimit is the size in bytes above which a request uses another connection. It may be lowered before the first request.
+	RequestLimit int64
+
 	// ordinary sends the large requests, and upgrading opens the connections.
 	ordinary, upgrading *http.Transport
 	lastCallID          atomic.Uint32
@@ -44,9 +47,10 @@ func NewTransport(ordinary *http.Transport) *Transport {
 	tlsConfig := ordinary.TLSClientConfig.Clone()
 	tlsConfig.NextProtos = nil
 	return &Transport{
-		ordinary:    ordinary,
-		upgrading:   &http.Transport{DialContext: ordinary.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: SilenceTimeout},
-		connections: map[string]*clientConnection{},
+		RequestLimit: maximumRequestBytes,
+		ordinary:     ordinary,
+		upgrading:    &http.Transport{DialContext: ordinary.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: SilenceTimeout},
+		connections:  map[string]*clientConnection{},
 	}
 }
 
@@ -63,7 +67,7 @@ func (t *Transport) CloseIdleConnections() {
 
 // RoundTrip implements http.RoundTripper.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.Method != http.MethodPost || request.ContentLength <= 0 || request.ContentLength > maximumRequestBytes {
+	if request.Method != http.MethodPost || request.ContentLength <= 0 || request.ContentLength > t.RequestLimit {
 		return t.ordinary.RoundTrip(request)
 	}
 	defer request.Body.Close()

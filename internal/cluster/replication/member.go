@@ -74,6 +74,8 @@ type Envelope struct {
 	Messages [][]byte `json:"messages"`
 	// HasSnapshot obliges the transport to call Node.ReportDelivery.
 	HasSnapshot bool `json:"has_snapshot"`
+	// hasLogData means that Messages has an append or a snapshot. Raft rejects those that arrive out of order.
+	hasLogData bool
 }
 
 func toRaftID(slot int) uint64 { return uint64(slot) + 1 }

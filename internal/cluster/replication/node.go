@@ -382,6 +382,7 @@ func (n *Node) packMessages(messages []*raftpb.Message, envelopes []Envelope) er
 		}
 		envelopes[slot].Messages = append(envelopes[slot].Messages, data)
 		envelopes[slot].HasSnapshot = envelopes[slot].HasSnapshot || isSnapshot
+		envelopes[slot].hasLogData = envelopes[slot].hasLogData || isSnapshot || message.GetType() == raftpb.MsgApp
 	}
 	return nil
 }
@@ -400,6 +401,9 @@ func (n *Node) isRepeatedAppend(message *raftpb.Message) bool {
 	destination.appendStart, destination.appendTick = start, n.tick
 	return false
 }
+
+// postponeAppendRetry tells isRepeatedAppend that the last entries for slot may still be in transit.
+func (n *Node) postponeAppendRetry(slot int) { n.peers[slot].appendTick = n.tick }
 
 func toSnapshot(snapshot *raftpb.Snapshot) Snapshot {
 	metadata := snapshot.GetMetadata()

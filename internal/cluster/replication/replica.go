@@ -18,11 +18,13 @@ const (
 	sendTimeout      = 2 * time.Second
 	minimumBandwidth = 2 << 20
 	// Each timeout of a large transmission halves the bandwidth that the next one is allowed, up to maximumHalvingCount times.
-	largeSendSize       = 256 << 10
 	maximumHalvingCount = 6
 	// maximumSendSize is the size in bytes beyond which no further envelope joins a transmission.
 	maximumSendSize = 4 << 20
 )
+
+// LargeSendSize is the size in bytes from which a transmission must not delay the calls of a Transport that follow it.
+const LargeSendSize = 32 << 10
 
 // ErrStopped is returned by a Replica whose Run has ended.
 var ErrStopped = errors.New("this coordinator is shutting down")
@@ -128,10 +130,12 @@ func (r *Replica) Run(ctx context.Context) error {
 	defer cancel()
 	defer close(r.stopped)
 
-	queues := make([]chan Envelope, len(r.node.members))
+	queues, bypassQueues := make([]sendQueue, len(r.node.members)), make([]sendQueue, len(r.node.members))
 	for slot := range queues {
-		queues[slot] = make(chan Envelope, envelopeQueueLength)
-		background.Go(func() { r.sendEnvelopes(ctx, queues[slot]) })
+		for _, queue := range []*sendQueue{&queues[slot], &bypassQueues[slot]} {
+			queue.envelopes = make(chan Envelope, envelopeQueueLength)
+			background.Go(func() { r.sendEnvelopes(ctx, queue) })
+		}
 	}
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
@@ -144,8 +148,16 @@ func (r *Replica) Run(ctx context.Context) error {
 		}
 		r.status.Store(new(r.node.GetStatus()))
 		for _, envelope := range envelopes {
+			queue := &queues[envelope.To]
+			// On a slow link, a large transmission can outlast the election timeout. Heartbeats overtake it, and their
+			// responses must not make Raft send its entries again.
+			if queue.hasLargeTransmission.Load() {
+				if r.node.postponeAppendRetry(envelope.To); !envelope.hasLogData {
+					queue = &bypassQueues[envelope.To]
+				}
+			}
 			select {
-			case queues[envelope.To] <- envelope:
+			case queue.envelopes <- envelope:
 			default:
 				r.node.ReportDelivery(envelope, false)
 			}
@@ -194,16 +206,22 @@ func (r *Replica) startSnapshot(background *sync.WaitGroup) chan Snapshot {
 	return snapshots
 }
 
-// sendEnvelopes transmits the envelopes for one slot in order, several at a time.
-func (r *Replica) sendEnvelopes(ctx context.Context, queue <-chan Envelope) {
+// sendQueue holds envelopes for one slot.
+type sendQueue struct {
+	envelopes            chan Envelope
+	hasLargeTransmission atomic.Bool
+}
+
+// sendEnvelopes transmits the envelopes of queue in order, several at a time.
+func (r *Replica) sendEnvelopes(ctx context.Context, queue *sendQueue) {
 	for halvingCount := 0; ; {
 		var batch []Envelope
 		size := 0
-		for len(batch) == 0 || len(queue) > 0 && size < maximumSendSize {
+		for len(batch) == 0 || len(queue.envelopes) > 0 && size < maximumSendSize {
 			select {
 			case <-ctx.Done():
 				return
-			case envelope := <-queue:
+			case envelope := <-queue.envelopes:
 				batch = append(batch, envelope)
 				for _, message := range envelope.Messages {
 					size += len(message)
@@ -212,10 +230,12 @@ func (r *Replica) sendEnvelopes(ctx context.Context, queue <-chan Envelope) {
 		}
 		last := batch[len(batch)-1]
 		sendContext, cancel := context.WithTimeout(ctx, sendTimeout+time.Duration(size/(minimumBandwidth>>halvingCount))*time.Second)
+		queue.hasLargeTransmission.Store(size >= LargeSendSize)
 		answer, err := r.transport(sendContext, last.Members[last.To].Address, batch)
-		if size >= largeSendSize && sendContext.Err() != nil {
+		queue.hasLargeTransmission.Store(false)
+		if size >= LargeSendSize && sendContext.Err() != nil {
 			halvingCount = min(halvingCount+1, maximumHalvingCount)
-		} else if size >= largeSendSize && err == nil {
+		} else if size >= LargeSendSize && err == nil {
 			halvingCount = max(halvingCount-1, 0)
 		}
 		cancel()

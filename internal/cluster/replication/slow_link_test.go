@@ -2,6 +2,10 @@ package replication
 
 import (
 	"context"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,8 +29,72 @@ func TestSnapshotArrivesOverASlowLink(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		if replica.sendEnvelopes(ctx, queue); deliveryCount == 0 {
+		if replica.sendEnvelopes(ctx, &sendQueue{envelopes: queue}); deliveryCount == 0 {
 			t.Errorf("all %d attempts have timed out", attemptCount)
 		}
 	})
+}
+
+// startSlowGroup runs replicas until the test ends. Each call takes the time of its size at bandwidth bytes per second, and adds that size
+// to sentSize.
+func startSlowGroup(t *testing.T, slotCount, bandwidth int, sentSize *atomic.Int64) (replicas []*Replica) {
+	members := make([]Member, slotCount)
+	for slot := range members {
+		members[slot].Address = strconv.Itoa(slot)
+	}
+	transport := func(ctx context.Context, _ string, envelopes []Envelope) (*Envelope, error) {
+		size := 0
+		for _, envelope := range envelopes {
+			size += len(slices.Concat(envelope.Messages...))
+		}
+		sentSize.Add(int64(size))
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(time.Millisecond + time.Duration(size)*time.Second/time.Duration(bandwidth)):
+			return replicas[envelopes[0].To].Deliver(ctx, envelopes)
+		}
+	}
+	for slot := range members {
+		replica, err := NewReplica(Config{
+			State: State{Slot: slot, Members: members, WasCurrent: true}, Storage: nullMachine{}, StateMachine: nullMachine{},
+			Nonce: uint64(slot + 1), SnapshotThreshold: 1 << 30, Logger: slog.New(slog.DiscardHandler),
+		}, transport)
+		requireNoError(t, err)
+		replicas = append(replicas, replica)
+	}
+	for _, replica := range replicas {
+		go func() { _ = replica.Run(t.Context()) }() // A stopped replica fails the test's calls.
+	}
+	return replicas
+}
+
+func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
+	for _, slotCount := range []int{3, 5} {
+		for _, entrySize := range []int{20 << 10, 70 << 10, 330 << 10} {
+			synctest.Test(t, func(t *testing.T) {
+				var sentSize atomic.Int64
+				replicas := startSlowGroup(t, slotCount, 60<<10, &sentSize)
+				time.Sleep(10 * time.Second)
+				status := replicas[0].GetStatus()
+				leader := replicas[slices.IndexFunc(replicas, func(r *Replica) bool { return r.GetStatus().Leader == strconv.Itoa(r.GetStatus().Slot) })]
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+				defer cancel()
+				for _, size := range []int{entrySize, 1, entrySize} {
+					if _, err := leader.Propose(ctx, make([]byte, size)); err != nil {
+						t.Fatalf("%d slots, entry of %d bytes: %v", slotCount, size, err)
+					}
+				}
+				time.Sleep(time.Minute)
+				if ratio := sentSize.Load() / int64(2*entrySize*(slotCount-1)); ratio > maximumHalvingCount {
+					t.Errorf("each entry of %d bytes was sent %d times", entrySize, ratio)
+				}
+				for _, replica := range replicas {
+					if final := replica.GetStatus(); final.Term != status.Term || final.AppliedIndex != status.AppliedIndex+3 {
+						t.Errorf("entry of %d bytes: the status was %+v, and is %+v", entrySize, status, final)
+					}
+				}
+			})
+		}
+	}
 }
