@@ -23,7 +23,6 @@ histories agree until the restore. A timeout only makes the loss need a longer o
 It had been given current credentials, and stopped a replaced machine within 8 s. Each simulation of the fault model now also runs its seeds with
 `defersCleanup`, the conditions of 96954ca: all credentials list the founders, and a replaced machine runs until the next replacement.
 
-All assertions hold in that mode, throughout. Only the deadline for completion gets help: if the jobs and ledgers are not complete 30 s after the last
-fault, the operator takes the manual's steps, which are to stop the replaced machines and to update the credentials. The deadline itself is unchanged.
-Without those steps no completion is possible, since `--replace` does not evict a running coordinator, and because of the wait above.
-14 of the 24 default seeds need them.
+All assertions hold in that mode, throughout. Only the deadline for completion gets help, if the jobs and ledgers are not complete 30 s after the last
+fault. The replaced machines are then stopped, since `--replace` does not evict a running coordinator. A machine that knows no other present member, which is
+the bug above, restarts with a current credential. The deadline itself is unchanged. 600 seeds pass; they needed 260 such stops and 2 such updates.

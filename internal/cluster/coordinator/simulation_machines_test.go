@@ -30,6 +30,8 @@ type simulatedCoordinator struct {
 	isStale bool
 	// hasAbandonedDisk means that disk belongs to another history.
 	hasAbandonedDisk bool
+	// hasUpdatedCredential means that performDeferredCleanup has given it the present addresses.
+	hasUpdatedCredential bool
 
 	// node and state are nil while the process is down.
 	node              *replication.Node
@@ -77,7 +79,7 @@ func (c *simulatedCoordinator) startProcess() {
 		State:               c.disk,
 		Storage:             c,
 		StateMachine:        c,
-		ConfiguredAddresses: c.simulation.listCoordinatorAddresses(),
+		ConfiguredAddresses: c.listConfiguredAddresses(),
 		Nonce:               c.simulation.random.Uint64(),
 		SnapshotThreshold:   4096,
 		Logger:              slog.New(slog.NewTextHandler(c, &slog.HandlerOptions{Level: slog.LevelError})),
@@ -85,22 +87,32 @@ func (c *simulatedCoordinator) startProcess() {
 	c.simulation.requireCondition(err == nil, "start of %s: %v", c.address, err)
 }
 
-// listCoordinatorAddresses returns those of the credentials: the present ones, or with defersCleanup the founders.
-func (s *simulation) listCoordinatorAddresses() (addresses []string) {
-	for slot, c := range s.machines {
-		if addresses = append(addresses, c.address); s.defersCleanup {
+// listConfiguredAddresses returns those of the credential: the present ones, or with defersCleanup the founders.
+func (c *simulatedCoordinator) listConfiguredAddresses() (addresses []string) {
+	for slot, machine := range c.simulation.machines {
+		if addresses = append(addresses, machine.address); c.simulation.defersCleanup && !c.hasUpdatedCredential {
 			addresses[slot] = fmt.Sprint("coordinator-", slot)
 		}
 	}
 	return addresses
 }
 
-// performDeferredCleanup stops the replaced machines, and restarts the others with current credentials.
+// performDeferredCleanup stops the replaced machines. It updates the credential only of a machine that knows no other present member.
 func (s *simulation) performDeferredCleanup() {
-	s.defersCleanup = false
-	s.counts["deferred cleanup"]++
 	for _, c := range s.listHosts() {
-		c.crashProcess()
+		if c.node == nil {
+			continue
+		}
+		knownAddresses := slices.Concat(c.node.GetStatus().GetAddresses(), c.listConfiguredAddresses())
+		isKnownPeer := func(other *simulatedCoordinator) bool { return other != c && slices.Contains(knownAddresses, other.address) }
+		if s.machines[c.slot] != c {
+			s.counts["deferred stop"]++
+			c.crashProcess()
+		} else if len(s.machines) > 1 && !slices.ContainsFunc(s.machines, isKnownPeer) {
+			s.counts["deferred credential update"]++
+			c.hasUpdatedCredential = true
+			c.crashProcess()
+		}
 	}
 }
 
