@@ -104,7 +104,9 @@ func (s *simulation) performDeferredCleanup() {
 			continue
 		}
 		knownAddresses := slices.Concat(c.node.GetStatus().GetAddresses(), c.listConfiguredAddresses())
-		isKnownPeer := func(other *simulatedCoordinator) bool { return other != c && slices.Contains(knownAddresses, other.address) }
+		isKnownPeer := func(other *simulatedCoordinator) bool {
+			return other != c && slices.Contains(knownAddresses, other.address)
+		}
 		if s.machines[c.slot] != c {
 			s.counts["deferred stop"]++
 			c.crashProcess()
