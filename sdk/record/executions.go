@@ -177,7 +177,8 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 			err = addNextPlan(s.isNotRedundant)
 		case s.selector.HasStorageLimit(): // A retained execution already keeps the job from passing.
 			s.addError("the remaining races were not judged, because the file system's layer has an unexplorable crash")
-			triesAllPlans = false
+			// The error stands for the remaining plans, whose entries in the coverage would advise more executions.
+			plans, assignments, first.Execution.UntriedRaceCount = nil, nil, 0
 		case len(plans[0].races) > 0: // Those that matter to the application are conflicts.
 			err = addNextPlan(func(recorded *Trace) bool { return s.countJudgedExecution(s.selector.HasNewStorageFailure(recorded)) })
 		default:

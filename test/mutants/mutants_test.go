@@ -114,8 +114,17 @@ func checkCrashedServers(t *testing.T, mutant Mutant, finding report.Finding) {
 
 func checkUnexplorable(t *testing.T, flags []string) {
 	result := runCheck(t, exitUnknown, append(flags, workloadDirectory+"/data.star")...)[0]
-	if result.Status != report.Complete || len(result.Unexplorable) == 0 || !strings.HasPrefix(result.Unexplorable[len(result.Unexplorable)-1].Source, recoveryFile) {
-		t.Errorf("status %s and unexplorable states %+v, expected complete and a line of %s", result.Status, result.Unexplorable, recoveryFile)
+	entries := slices.DeleteFunc(slices.Clone(result.Unexplorable), func(entry report.Unexplorable) bool {
+		return strings.HasPrefix(entry.Source, "the remaining races were not judged") // It follows from the limit in recovery.
+	})
+	isElsewhere := func(entry report.Unexplorable) bool { return !strings.HasPrefix(entry.Source, recoveryFile) }
+	if result.Status != report.Complete || len(entries) == 0 || slices.ContainsFunc(entries, isElsewhere) {
+		t.Errorf("status %s and unexplorable states %+v, expected complete and only lines of %s", result.Status, result.Unexplorable, recoveryFile)
+	}
+	for _, entry := range result.Coverage {
+		if strings.Contains(entry.Text, "--executions") {
+			t.Errorf("the coverage has %q, but no further execution resolves a limit in recovery", entry.Text)
+		}
 	}
 }
 
