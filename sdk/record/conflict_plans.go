@@ -81,9 +81,10 @@ func (s *executionSet) addLoopRaces(ctx context.Context, base plannedExecution, 
 	if err := s.addRaces(ctx, base, base.profile.listConflictRaces(listLastIterations(conflicts)), true); err != nil {
 		return err
 	}
-	loopConflicts, innerLimit := s.addFollowedLoops(base.profile, conflicts), 0
+	bothSides := slices.Concat(conflicts, listReadingLoops(conflicts))
+	loopConflicts, innerLimit := s.addFollowedLoops(base.profile, bothSides), 0
 	if base.recorded == s.executions[0] {
-		loopConflicts, innerLimit = conflicts, repetitionEventBudget/(len(base.recorded.Events)+1)
+		loopConflicts, innerLimit = bothSides, repetitionEventBudget/(len(base.recorded.Events)+1)
 	}
 	lateRaces, remainingRaces := base.profile.listLateRaces(loopConflicts, innerLimit)
 	if err := s.addRaces(ctx, base, lateRaces, false); err != nil {
@@ -98,6 +99,16 @@ func (s *executionSet) addLoopRaces(ctx context.Context, base plannedExecution, 
 		}
 	}
 	return nil
+}
+
+// listReadingLoops returns the conflicts whose user repeats a read, with the two sides exchanged, so that the change follows each iteration.
+func listReadingLoops(conflicts []conflict) (exchanged []conflict) {
+	for _, current := range conflicts {
+		if !current.user.usesDisk && (current.lastUser != current.user || len(current.repetitions) > 0) {
+			exchanged = append(exchanged, conflict{changer: current.user, user: current.changer})
+		}
+	}
+	return exchanged
 }
 
 // followedLoop is a line of one rank after each of whose iterations another rank has run until it waits.
@@ -123,7 +134,9 @@ func (s *executionSet) addFollowedLoops(p *profile, conflicts []conflict) (added
 func listLastIterations(conflicts []conflict) (lastIterations []conflict) {
 	for _, current := range conflicts {
 		if current.lastChanger != current.changer || current.lastUser != current.user {
-			lastIterations = append(lastIterations, conflict{changer: current.lastChanger, user: current.lastUser})
+			lastIterations = append(lastIterations, conflict{
+				changer: current.lastChanger, user: current.lastUser, changerStart: current.changerStart, userStart: current.userStart,
+			})
 		}
 	}
 	return lastIterations
@@ -345,6 +358,27 @@ func (p *profile) listConflictRaces(conflicts []conflict) (races []race) {
 				added.lateChange = added.outer
 				races = append(races, added)
 			}
+		}
+	}
+	for _, current := range conflicts {
+		for _, added := range append(p.listPreemptions(current.changer, current.userStart), p.listPreemptions(current.user, current.changerStart)...) {
+			if !slices.Contains(races, added) {
+				races = append(races, added)
+			}
+		}
+	}
+	return races
+}
+
+// listPreemptions returns the races that run a rank from start until it waits, directly after outer or between the requests of a write.
+// A race with a later segment of that rank leaves start before the earlier calls of the rank of outer.
+func (p *profile) listPreemptions(outer, start *segment) (races []race) {
+	if start == nil || start.sequence > outer.sequence {
+		return nil
+	}
+	for _, added := range p.listInterruptions(outer, start) {
+		if added.isExtended = true; added.outer != outer || p.getCall(outer).Name == "write" && (added.exchangeIndex > 0 || added.isSplit) {
+			races = append(races, added)
 		}
 	}
 	return races

@@ -52,6 +52,8 @@ type conflict struct {
 	changer, user *segment
 	// lastChanger and lastUser are the last iterations of their loops on that resource.
 	lastChanger, lastUser *segment
+	// changerStart and userStart, unless nil, are the first segments of their ranks in the phase that conflict with the other rank.
+	changerStart, userStart *segment
 	// hasThirdRank is whether another rank has a conflict of the same class with changer or user.
 	hasThirdRank bool
 	// repetitions are the later conflicts of the same class and ranks, one per other object.
@@ -168,6 +170,7 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 		}
 	}
 	conflictIndexes, ensured := map[conflictClass]int{}, map[rankResource]bool{}
+	starts := conflictStarts{}
 	for _, user := range p.segments {
 		_, used := p.listResources(user, fileIDs)
 		for _, key := range p.selectRacingResources(user, used, changers, ensured) {
@@ -175,6 +178,7 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 				if changer.rank == user.rank || key.kind == pageResource && !haveCommonRange(p.getCall(changer), p.getCall(user)) {
 					continue
 				}
+				starts.addConflict(changer, user)
 				class, added := conflictClass{classes[changer.sequence], classes[user.sequence], user.phase}, conflict{changer: changer, user: user}
 				added.lastChanger, added.lastUser = lastChangers[key][position], user
 				if index, isKnown := conflictIndexes[class]; isKnown {
@@ -186,7 +190,26 @@ func (p *profile) listConflicts(isListed map[conflictClass]bool) (conflicts []co
 			}
 		}
 	}
+	for index, current := range conflicts {
+		conflicts[index].changerStart = starts[newRankPair(current.changer, current.user)]
+		conflicts[index].userStart = starts[newRankPair(current.user, current.changer)]
+	}
 	return conflicts
+}
+
+type rankPair struct{ rank, otherRank, phase int }
+
+func newRankPair(own, other *segment) rankPair { return rankPair{own.rank, other.rank, own.phase} }
+
+// conflictStarts holds the first segment of a rank that conflicts with another rank.
+type conflictStarts map[rankPair]*segment
+
+func (c conflictStarts) addConflict(a, b *segment) {
+	for _, pair := range [...][2]*segment{{a, b}, {b, a}} {
+		if key := newRankPair(pair[0], pair[1]); c[key] == nil || pair[0].sequence < c[key].sequence {
+			c[key] = pair[0]
+		}
+	}
 }
 
 type rankResource struct {
