@@ -22,7 +22,7 @@ type Placement struct {
 	GetFirstStorage func(fileID uint64) int
 	// IncludesUnchangedDirectories places those of the setup apart too, for a job that can change them after a crash.
 	IncludesUnchangedDirectories bool
-	// JoinsUnchangedDirectories also places them together, for a job that can rename after a crash.
+	// JoinsUnchangedDirectories also places a single one with the root, for a job that can rename or make directories after a crash.
 	JoinsUnchangedDirectories bool
 }
 
@@ -143,16 +143,23 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 	return assignments
 }
 
-// isolatedDirectoryLimit is the number of directories above which those whose paths differ only in digits move together.
-const isolatedDirectoryLimit = 4
+const (
+	// isolatedDirectoryLimit is the number of directories above which those whose paths differ only in digits move together.
+	isolatedDirectoryLimit = 4
+	// isolatedGroupLimit is the number of such groups above which parity masks need fewer executions than one per group.
+	isolatedGroupLimit = 64
+	// tripleDirectoryLimit is the number of directories up to which all get parity masks. They need 10.
+	tripleDirectoryLimit = 15
+)
 
 // listJoiningAssignments returns maps that put any two directories of t on one server, and any third on another, unless t or
 // listAssignments has that map. A rename between two servers may sync both, so only one within a server can be lost.
+// A change that precedes a sync of a second directory and a change of a third can be lost only apart from both.
 func (p Placement) listJoiningAssignments(t *Trace) []assignment {
-	if !p.JoinsUnchangedDirectories {
+	keys, all, groups := listCreations(t, false), map[uint64]bool{}, map[string]map[uint64]bool{}
+	if !p.JoinsUnchangedDirectories && len(keys) < 2 {
 		return nil
 	}
-	keys, all, groups := listCreations(t, false), map[uint64]bool{}, map[string]map[uint64]bool{}
 	for id, key := range keys {
 		if len(keys) > isolatedDirectoryLimit {
 			key.path = strings.Join(strings.FieldsFunc(key.path, unicode.IsDigit), "")
@@ -162,7 +169,11 @@ func (p Placement) listJoiningAssignments(t *Trace) []assignment {
 		}
 		all[id], groups[key.path][id] = true, true
 	}
-	numberedSubsets := listNumberedSubsets(t, groups)
+	hasManyGroups := len(groups) > isolatedGroupLimit
+	if hasManyGroups {
+		groups = map[string]map[uint64]bool{"": all}
+	}
+	numberedSubsets := listNumberedSubsets(t, groups, hasManyGroups || len(keys) <= tripleDirectoryLimit)
 	if groups["/"] = all; len(groups) == 2 {
 		groups["/"] = nil // No other map joins the only group with the root.
 	}

@@ -13,21 +13,21 @@ type RestartPlacement struct{ servers assignment }
 
 // ListRestartPlacements returns the further placements of the job that RecordRestart has recorded as t. With t, they
 // put any two new directories on the first two servers in all four ways, and so apart from and together with each old one.
-// Any two are also together and apart from any third.
+// Any two are also together and apart from any third, if t renames across directories, or up to tripleDirectoryLimit with isExhaustive.
 // Where a server orders the data of different files, each new file also moves without any one other file.
-func (p Placement) ListRestartPlacements(t *Trace) (placements []RestartPlacement) {
+func (p Placement) ListRestartPlacements(t *Trace, isExhaustive bool) (placements []RestartPlacement) {
 	addPlacements := func(isFile bool, getRecorded func(id uint64) int, selectServer func(id uint64, bit int) int) {
 		keys, recorded := listCreations(t, isFile), assignment{}
-		ids := slices.Sorted(maps.Keys(keys))
+		indexes, count := numberCreations(t, isFile)
 		for id, key := range keys {
 			recorded[key] = getRecorded(id)
 		}
-		needsTriples := !isFile && slices.ContainsFunc(t.Calls, isRenameAcrossDirectories)
-		masks := slices.DeleteFunc(listParityMasks(len(ids)), func(mask uint) bool { return !needsTriples && bits.OnesCount(mask) > 1 })
+		needsTriples := !isFile && (isExhaustive && count <= tripleDirectoryLimit || slices.ContainsFunc(t.Calls, isRenameAcrossDirectories))
+		masks := slices.DeleteFunc(listParityMasks(count), func(mask uint) bool { return !needsTriples && bits.OnesCount(mask) > 1 })
 		masks = append(masks, 0)
 		for pattern := range 2 * len(masks) {
 			servers := assignment{}
-			for index, id := range ids {
+			for id, index := range indexes {
 				servers[keys[id]] = selectServer(id, (bits.OnesCount(uint(index)&masks[pattern/2])+pattern)%2)
 			}
 			if !maps.Equal(servers, recorded) {
@@ -44,6 +44,30 @@ func (p Placement) ListRestartPlacements(t *Trace) (placements []RestartPlacemen
 	return placements
 }
 
+// numberCreations returns an index below count for each new file, or else directory, of t. The directories of one parent that no
+// later call uses share an index: each changes only that parent, and can be lost most often on its server.
+func numberCreations(t *Trace, isFile bool) (indexes map[uint64]int, count int) {
+	parentIDs, isUsed := map[uint64]uint64{}, map[uint64]bool{}
+	for _, call := range t.Calls {
+		if isUsed[call.DirectoryID], isUsed[call.NewDirectoryID] = true, true; call.Name == "mkdir" {
+			parentIDs[call.FileID] = call.DirectoryID
+		} else {
+			isUsed[call.FileID] = true
+		}
+	}
+	indexes, unusedIndexes := map[uint64]int{}, map[uint64]int{}
+	for _, id := range slices.Sorted(maps.Keys(listCreations(t, isFile))) {
+		if index, hasSibling := unusedIndexes[parentIDs[id]]; hasSibling && !isUsed[id] {
+			indexes[id] = index
+			continue
+		}
+		if indexes[id], count = count, count+1; !isUsed[id] {
+			unusedIndexes[parentIDs[id]] = indexes[id]
+		}
+	}
+	return indexes, count
+}
+
 // listParityMasks returns the masks with one or two bits of the indexes below count. Under one of them, any two indexes
 // have the same parity, and any third has the other.
 func listParityMasks(count int) (masks []uint) {
@@ -55,9 +79,9 @@ func listParityMasks(count int) (masks []uint) {
 	return masks
 }
 
-// listNumberedSubsets returns a subset per parity mask of the directories in groups that the setup of t has made. It omits
-// a group with one directory per rank, and returns nil unless another has several.
-func listNumberedSubsets(t *Trace, groups map[string]map[uint64]bool) (subsets []map[uint64]bool) {
+// listNumberedSubsets returns a subset per parity mask of the directories in groups. Without includesAll, it omits
+// those that the setup of t has not made, and a group with one directory per rank. It returns nil unless another group has several.
+func listNumberedSubsets(t *Trace, groups map[string]map[uint64]bool, includesAll bool) (subsets []map[uint64]bool) {
 	groupSizes, rankCount := map[uint64]int{}, len(t.Processes)-len(t.Servers)
 	for _, group := range groups {
 		for id := range group {
@@ -66,7 +90,7 @@ func listNumberedSubsets(t *Trace, groups map[string]map[uint64]bool) (subsets [
 	}
 	var ids []uint64
 	for _, call := range t.Calls {
-		if size := groupSizes[call.FileID]; call.Name == "mkdir" && call.Begin == trace.None && (size == 1 || size != rankCount) {
+		if size := groupSizes[call.FileID]; call.Name == "mkdir" && (includesAll || call.Begin == trace.None && (size == 1 || size != rankCount)) {
 			ids = append(ids, call.FileID)
 		}
 	}

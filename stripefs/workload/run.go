@@ -45,7 +45,8 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 		Run:       func(rank record.Rank) error { return s.runRank(ctx, rank, state) },
 		RankCount: s.RankCount,
 		Placement: record.Placement{
-			IncludesUnchangedDirectories: s.GetFunction(RestartName) != nil, JoinsUnchangedDirectories: s.MayUseName(RestartName, "rename"),
+			IncludesUnchangedDirectories: s.GetFunction(RestartName) != nil,
+			JoinsUnchangedDirectories:    s.MayUseName(RestartName, "rename", "mkdir"),
 		},
 	}
 }

@@ -2,6 +2,7 @@ package mutants
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -66,6 +67,44 @@ def check(io):
 		})
 	}
 	t.Run("one per rank", func(t *testing.T) {
-		expectFalsePass(t, "directories that are numbered by rank move together", writeWorkload(t, fmt.Sprintf(source, 6, "make_directories(io)")))
+		requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(source, 6, "make_directories(io)")))
 	})
+	t.Run("one per rank of 16", func(t *testing.T) {
+		path := writeWorkload(t, strings.Replace(fmt.Sprintf(source, 16, "make_directories(io)"), "range(6)", "range(ranks)", 1))
+		expectFalsePass(t, "over 15 directories that are numbered by rank move together", path)
+	})
+}
+
+// The sync of the log and the name of the marker each force the result, unless its directory is apart from both of theirs.
+func TestDirectoryOfRestartIsPlacedApartFromTwoOthers(t *testing.T) {
+	t.Parallel()
+	const source = `def make_directories(io):
+    for name in %s:
+        io.attempt(io.mkdir, name)
+    io.fsync_dir("/")
+def setup(io):
+    %s
+def run(io, rank):
+    io.barrier()
+def restart(io):
+    make_directories(io)
+    if not io.exists("/done/marker"):
+        io.create("/out/result")
+        # The sync is missing.
+        io.create("/log/entry")
+        io.fsync_dir("/log")
+        io.create("/done/marker")
+def check(io):
+    if not io.exists("/out/result"):
+        fail("the result is lost")
+`
+	for name, script := range map[string]string{
+		"setup":   fmt.Sprintf(source, `["/out", "/log", "/done"]`, "make_directories(io)"),
+		"restart": fmt.Sprintf(source, `["/out", "/log", "/done"]`, "pass"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, script))
+			runCheck(t, exitPassed, writeWorkload(t, strings.Replace(script, "# The sync is missing.", `io.fsync_dir("/out")`, 1)))
+		})
+	}
 }

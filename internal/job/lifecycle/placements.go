@@ -1,6 +1,8 @@
 package lifecycle
 
 import (
+	"slices"
+
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -12,9 +14,9 @@ func (s *secondTrace) listPlacements() (views []*scenarioView) {
 	if s.scenario.ListPlacements == nil {
 		return nil
 	}
-	for index := range s.scenario.ListPlacements(s.recorded) {
+	for index, run := range s.scenario.ListPlacements(s.recorded) {
 		view := *s.scenario
-		view.placementIndex = index + 1
+		view.placementIndex, view.placedCrash, view.placedRun = index+1, s.firstCrash, run
 		views = append(views, &view)
 	}
 	return views
@@ -24,6 +26,9 @@ func (s *secondTrace) listPlacements() (views []*scenarioView) {
 func (r *Runner) selectRun(crash persistence.Set, scenario *scenarioView) func(task.Restart) (*trace.Trace, error) {
 	if scenario.placementIndex == 0 {
 		return scenario.Run
+	}
+	if slices.Equal(crash, scenario.placedCrash) {
+		return scenario.placedRun
 	}
 	unplaced := *scenario
 	unplaced.placementIndex = 0

@@ -28,6 +28,9 @@ type scenarioView struct {
 	isIndependent func() bool
 	// placementIndex is 0 for Scenario.Run, and otherwise 1 more than the index in the result of Scenario.ListPlacements.
 	placementIndex int
+	// placedRun is that element for the second trace of placedCrash.
+	placedRun   func(task.Restart) (*trace.Trace, error)
+	placedCrash persistence.Set
 }
 
 // selectRanks returns scenario for ranks, or for all ranks if that is nil.

@@ -1,0 +1,55 @@
+package record
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+const testRootID = 2
+
+var testPlacement = Placement{ServerCount: 2, GetServer: func(id uint64) int { return int(id % 2) }, IncludesUnchangedDirectories: true}
+
+// newDirectoryTrace returns a trace that makes count directories in the root. Their names have no digits.
+func newDirectoryTrace(count int) *Trace {
+	recorded := new(Trace)
+	for index := range count {
+		path := "/" + strings.Repeat("d", index+1)
+		recorded.Calls = append(recorded.Calls, Call{Name: "mkdir", Path: path, FileID: uint64(10 + index), DirectoryID: testRootID, Begin: trace.None})
+	}
+	return recorded
+}
+
+func TestUnusedDirectoriesOfRestartMoveTogether(t *testing.T) {
+	recorded := newDirectoryTrace(64)
+	recorded.Calls = append(recorded.Calls, Call{Name: "create", Path: "/d/file", FileID: 1000, DirectoryID: 10, Created: true})
+	placements, pairs := testPlacement.ListRestartPlacements(recorded, true), map[[2]int]bool{}
+	for _, placement := range placements {
+		pairs[[2]int{placement.servers[creationKey{path: "/d"}], placement.servers[creationKey{path: "/dd"}]}] = true
+	}
+	if len(placements) != 4 || len(pairs) != 4 {
+		t.Errorf("%d placements put a used and an unused directory on %d pairs of servers, expected 4 and 4", len(placements), len(pairs))
+	}
+}
+
+func TestManyNamedDirectoriesArePlacedInTriplesWithinTheExecutionLimit(t *testing.T) {
+	recorded := newDirectoryTrace(trace.MaxExecutionCount + 44)
+	assignments := slices.Concat(testPlacement.listAssignments(recorded), testPlacement.listJoiningAssignments(recorded))
+	if len(assignments) > isolatedGroupLimit {
+		t.Fatalf("%d assignments, expected at most %d", len(assignments), isolatedGroupLimit)
+	}
+	getKey := func(index int) creationKey { return creationKey{path: recorded.Calls[index%len(recorded.Calls)].Path} }
+	for first := range recorded.Calls {
+		for _, distance := range []int{1, 2, 37, 128} {
+			alone, second, third := getKey(first), getKey(first+distance), getKey(first+2*distance+1)
+			isJoined := func(servers assignment) bool {
+				return servers[second] == servers[third] && servers[alone] != servers[second]
+			}
+			if !slices.ContainsFunc(assignments, isJoined) {
+				t.Fatalf("no assignment puts directory %d apart from those at the distances %d and %d", first, distance, 2*distance+1)
+			}
+		}
+	}
+}
