@@ -94,14 +94,17 @@ func TestAcceptedFailureHidesNoScheduleOfItsLine(t *testing.T) {
 }
 
 func TestComputedLabelOfAnotherRaceWinnerIsNoError(t *testing.T) {
-	w := newWorkspace(t)
-	w.writeFile("input.star", `ranks = 2
+	const source = `ranks = 2
 def run(io, rank):
     if io.attempt(io.mkdir, "/lock") == None:
         io.mark("owner" + "ab"[rank])
 def check(io):
     [io.reached("owner" + "ab"[rank]) for rank in range(ranks)]
-`)
+`
+	w := newWorkspace(t)
+	w.writeFile("input.star", source)
+	w.runCommand(0, "check", "input.star")
+	w.writeFile("input.star", strings.Replace(source, `"ab"[rank]`, "chr(97 + rank)", 1))
 	w.requireText(w.runCommand(5, "check", "input.star").stdout, "never marks that label")
-	testutil.ExpectKnownBug(t, "a label that run does not spell out counts as misspelled", errors.New("the job ends with an error"))
+	testutil.ExpectKnownBug(t, "a label that a function computes counts as misspelled", errors.New("the job ends with an error"))
 }

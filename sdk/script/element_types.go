@@ -9,7 +9,7 @@ import (
 )
 
 // A local container can change through any alias. Its elements thus have a sample only if every occurrence of its variable
-// is known to create no alias.
+// is known to create no alias, apart from another variable or a parameter for which that holds too.
 
 // elementOrigin returns the samples of the elements that one operation stores in a container. See getElementSample for isIndexed.
 type elementOrigin func(isIndexed bool) []starlark.Value
@@ -26,9 +26,13 @@ var nonStoringMethods = []string{"clear", "get", "index", "items", "keys", "pop"
 func (s *sampler) addElementOrigins(node syntax.Node) bool {
 	switch node := node.(type) {
 	case *syntax.AssignStmt:
-		s.addElementOrigin(node.LHS, func(isIndexed bool) []starlark.Value {
-			return s.listElementSamples(node.RHS, isIndexed && node.Op != syntax.PLUS_EQ)
-		})
+		if node.Op == syntax.EQ {
+			s.addAlias(node.LHS, node.RHS)
+		} else {
+			s.addElementOrigin(node.LHS, func(isIndexed bool) []starlark.Value {
+				return s.listElementSamples(node.RHS, isIndexed && node.Op != syntax.PLUS_EQ)
+			})
+		}
 	case *syntax.CallExpr:
 		s.addStoredArguments(node)
 	case *syntax.BinaryExpr:
@@ -60,6 +64,25 @@ func (s *sampler) addElementOrigin(container syntax.Expr, origin elementOrigin) 
 	if binding := getBinding(container); binding != nil {
 		s.elementOrigins[binding.First], s.createsNoAlias[container] = append(s.elementOrigins[binding.First], origin), true
 	}
+}
+
+// addAlias accounts for an assignment of container to target. container is nil if it is unknown.
+func (s *sampler) addAlias(target, container syntax.Expr) {
+	first, second := getLocalVariable(target), getLocalVariable(container)
+	if first == nil || second == nil {
+		s.addElementOrigin(target, func(isIndexed bool) []starlark.Value { return s.listElementSamples(container, isIndexed) })
+		return
+	}
+	s.aliases[first], s.aliases[second] = append(s.aliases[first], second), append(s.aliases[second], first)
+	s.createsNoAlias[target], s.createsNoAlias[container] = true, true
+}
+
+// getLocalVariable returns the first occurrence of the local variable that expression names, or nil.
+func getLocalVariable(expression syntax.Expr) *syntax.Ident {
+	if binding := getBinding(expression); binding != nil && binding.Scope != resolve.Global {
+		return binding.First
+	}
+	return nil
 }
 
 func (s *sampler) addStoredArguments(call *syntax.CallExpr) {
@@ -95,8 +118,8 @@ func (s *sampler) listElementSamples(container syntax.Expr, isIndexed bool) (sam
 	}
 	switch container := container.(type) {
 	case *syntax.Ident:
-		if binding := getBinding(container); binding != nil && binding.First != nil && binding.Scope != resolve.Global {
-			return s.listStoredSamples(elementKey{binding.First, isIndexed})
+		if variable := getLocalVariable(container); variable != nil {
+			return s.listStoredSamples(elementKey{variable, isIndexed})
 		}
 	case *syntax.CallExpr:
 		name := getCalleeName(container)
@@ -138,8 +161,15 @@ func (s *sampler) listStoredSamples(key elementKey) []starlark.Value {
 	samples, isKnown := s.storedSamples[key]
 	if !isKnown {
 		s.storedSamples[key] = []starlark.Value{nil} // A cycle has no sample.
-		for _, listOrigins := range s.elementOrigins[key.variable] {
-			samples = append(samples, listOrigins(key.isIndexed)...)
+		for variables, index := []*syntax.Ident{key.variable}, 0; index < len(variables); index++ {
+			for _, listOrigins := range s.elementOrigins[variables[index]] {
+				samples = append(samples, listOrigins(key.isIndexed)...)
+			}
+			for _, alias := range s.aliases[variables[index]] {
+				if !slices.Contains(variables, alias) {
+					variables = append(variables, alias)
+				}
+			}
 		}
 		if len(samples) > 0 {
 			samples = []starlark.Value{mergeSamples(samples)}

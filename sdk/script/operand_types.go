@@ -53,7 +53,9 @@ type sampler struct {
 	// elementOrigins is origins for the elements of local containers, and storedSamples memoizes their samples.
 	elementOrigins map[*syntax.Ident][]elementOrigin
 	storedSamples  map[elementKey][]starlark.Value
-	// createsNoAlias holds the occurrences of variables whose effects on the elements are in elementOrigins.
+	// aliases holds the variables to which or from which each variable is assigned, also as an argument.
+	aliases map[*syntax.Ident][]*syntax.Ident
+	// createsNoAlias holds the occurrences of variables whose effects on the elements are in elementOrigins or aliases.
 	createsNoAlias map[syntax.Expr]bool
 	// ioMethods are those of check, without a receiver.
 	ioMethods starlark.StringDict

@@ -22,6 +22,10 @@ def find_step(text):
 def find_name(text):
     if not text: return
     return str(text)
+def get_name(steps): return "n" + steps[-1]
+def add_step(steps, text): steps.append(parse(text))
+def add_default(steps = []): steps.append(parse("1"))
+def get_same(steps): return steps
 NAMES = [join_path("")]
 OPTIONS = {"step": 1, "name": "a"}
 forward(f, 1)
@@ -42,6 +46,7 @@ forward(f, 1)
 			`io.exists(3)`, `io.read_file("/" + parse('"a"'), "0")`, `[index for index in len("")]`, `x = []; x.split()`, `(1).items()`,
 			`"a b".split().strip()`, `x = [1]; x["a"]`, `len("")[0]`, `"abc"[len("") / 2]`, `"abc"[1:"a"]`, `-str(1)`, `str(1) * str(2)`,
 			`x, y = len("")`, `max(len(""))`, `str(1)[0] + 1`, `[line + index for index, line in enumerate("a".split())]`, `int([1])`,
+			`get_name([1, 2])`, `x = [1]; get_name(x)`, `x = [1]; y = x; y.append(2); "n" + x[1]`,
 		},
 		false: {
 			`parse("null").get("a")`, `parse("1").items()`, `None["a"]`, `parse("null") + 1`, `{}["a"]`, `[][0]`, `int("")`, `json.decode("{")`, `1 // int("0")`,
@@ -57,6 +62,11 @@ forward(f, 1)
 			`",".join(parse("[1]"))`, `io.exists(parse("3"))`, `[index for index in parse("1")]`, `"".replace("a", parse("1"))`,
 			`x = [1]; x[parse('"a"')]`, `"".split()[len("a")]`, `str(1)[len("a")]`, `x, y = parse("1")`, `x, y = "a".split()`, `max(parse("1"))`,
 			`max("".split())`, `int(parse("[]"))`, `int(float("nan"))`, `dict("a".split())`, `{}[str(1)]`,
+			`x = [1]; add_step(x, "1"); get_name(x)`, `x = [1]; y = x; add_step(y, "1"); "n" + x[1]`, `get_name(parse("[1]"))`,
+			`x = [1]; add_step(text = "1", steps = x); "n" + x[1]`, `x = [1]; add_default(x); "n" + x[1]`,
+			`x = [1]; get_same(x).append(parse("1")); "n" + x[1]`, `x = [1]; forward(add_step, x, "1"); "n" + x[1]`,
+			`forward(get_name, parse("[1]")); get_name([1])`, `get_name(steps = parse("[1]")); get_name([1])`,
+			`x = [1]; y = [x]; add_step(y[0], "1"); "n" + x[1]`, `x = [1]; y = {}; y[0] = x; y[0].append(parse("1")); "n" + x[1]`,
 		},
 	} {
 		for _, statement := range statements {
@@ -82,12 +92,12 @@ func TestTypeErrorOfLocalListElementIsScriptError(t *testing.T) {
 	}
 }
 
-func TestTypeErrorOfAliasedListElementIsScriptError(t *testing.T) {
-	source := []byte("def get_name(steps): return 'step' + steps[0]\ndef check(io): get_name([1, 2])")
+func TestTypeErrorOfNestedListElementIsScriptError(t *testing.T) {
+	source := []byte(`def check(io): steps = [[1, 2]]; "step" + steps[0][0]`)
 	loaded := testutil.RequireValue(Load(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": source}}))(t)
 	_, violation := starlark.Call(new(starlark.Thread), loaded.GetFunction(CheckName), starlark.Tuple{starlark.None}, nil)
 	if NewErrorClassifier(loaded).IsScriptError(LocateError(violation).Error()) {
 		violation = nil
 	}
-	testutil.ExpectKnownBug(t, "a type error whose operand came from an aliased container is a finding", violation)
+	testutil.ExpectKnownBug(t, "a type error whose operand came from a nested container is a finding", violation)
 }

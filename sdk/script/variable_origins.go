@@ -11,6 +11,7 @@ func newSampler(loaded *Script) *sampler {
 		globals: map[string]starlark.StringDict{}, origins: map[*syntax.Ident][]func() starlark.Value{},
 		samples: map[syntax.Expr]starlark.Value{}, definitions: map[string]*syntax.DefStmt{}, isCallee: map[syntax.Expr]bool{},
 		elementOrigins: map[*syntax.Ident][]elementOrigin{}, storedSamples: map[elementKey][]starlark.Value{},
+		aliases:        map[*syntax.Ident][]*syntax.Ident{},
 		createsNoAlias: map[syntax.Expr]bool{}, ioMethods: NewCheckModule(func(*starlark.Thread) Checker { return nil }).Members,
 	}
 	for _, module := range loaded.Modules {
@@ -22,7 +23,7 @@ func newSampler(loaded *Script) *sampler {
 		}
 	}
 	for _, name := range []string{"run", RestartName} {
-		s.addArguments(loaded.Globals[name], getNoSample, func() starlark.Value { return integerSample })
+		s.addArguments(loaded.Globals[name], nil, getNoSample, func() starlark.Value { return integerSample })
 	}
 	for _, module := range loaded.Modules {
 		syntax.Walk(module.Syntax, s.addOrigins)
@@ -52,7 +53,7 @@ func (s *sampler) addOrigins(node syntax.Node) bool {
 		s.addCall(node)
 	case *syntax.Ident:
 		if !s.isCallee[node] {
-			s.addArguments(s.getGlobal(node))
+			s.addArguments(s.getGlobal(node), nil)
 		}
 	}
 	return true
@@ -105,23 +106,25 @@ func (s *sampler) addCall(call *syntax.CallExpr) {
 	if !hasOnlyPositionalArguments(call) {
 		return
 	}
-	callee, arguments := call.Fn, []func() starlark.Value{}
+	callee, arguments, expressions := call.Fn, []func() starlark.Value{}, []syntax.Expr{}
 	switch name := getCalleeName(call); {
 	case name == "for_each" && len(call.Args) == 2:
 		callee, arguments = call.Args[1], append(arguments, getNoSample, func() starlark.Value { return s.getElementSample(call.Args[0], false) })
 	case name == "for_each_name" && len(call.Args) == 2:
 		callee, arguments = call.Args[1], append(arguments, getNoSample, func() starlark.Value { return stringSample })
 	default:
+		expressions = call.Args
 		for _, argument := range call.Args {
 			arguments = append(arguments, func() starlark.Value { return s.getSample(argument) })
 		}
 	}
 	s.isCallee[callee] = true
-	s.addArguments(s.getGlobal(callee), arguments...)
+	s.addArguments(s.getGlobal(callee), expressions, arguments...)
 }
 
-// addArguments adds a call of callee, if that is a top-level function. The parameters after arguments get no sample.
-func (s *sampler) addArguments(callee starlark.Value, arguments ...func() starlark.Value) {
+// addArguments adds a call of callee, if that is a top-level function. The parameters after arguments get no sample,
+// and neither do the elements of those after expressions.
+func (s *sampler) addArguments(callee starlark.Value, expressions []syntax.Expr, arguments ...func() starlark.Value) {
 	function, isFunction := callee.(*starlark.Function)
 	if !isFunction || s.definitions[function.Position().String()] == nil {
 		return
@@ -131,6 +134,11 @@ func (s *sampler) addArguments(callee starlark.Value, arguments ...func() starla
 			s.addOrigin(parameter, arguments[index])
 		} else {
 			s.addOrigin(parameter, getNoSample)
+		}
+		if index < len(expressions) && !function.HasVarargs() {
+			s.addAlias(parameter, expressions[index])
+		} else {
+			s.addAlias(parameter, nil)
 		}
 	}
 }
