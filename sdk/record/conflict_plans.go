@@ -47,6 +47,9 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 		}
 	}
 	for _, planned := range plans {
+		if inner := planned.races[0].inner; s.reportExceededBudget(cmp.Or(inner.callSite, inner.read.site)) {
+			return nil
+		}
 		if err := s.addRaceExecutions(ctx, planned, true); err != nil {
 			return err
 		}

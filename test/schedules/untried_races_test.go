@@ -1,6 +1,8 @@
 package schedules
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/record"
@@ -63,5 +65,31 @@ def run(io, rank):
 	}}))
 	if selector.recordingCount > 100 {
 		t.Errorf("%d recordings, expected at most 100", selector.recordingCount)
+	}
+}
+
+// exhaustedSelector has spent its budget.
+type exhaustedSelector struct{ countingSelector }
+
+func (*exhaustedSelector) IsOverBudget() bool { return true }
+
+func TestRacesOfConflictsEndWithTheBudget(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 2
+def run(io, rank):
+    io.write(io.create("/a"), 0, str(rank))
+    io.write(io.create("/b"), 0, str(rank))
+    io.write(io.create("/c"), 0, str(rank))
+`
+	selector := new(exhaustedSelector)
+	executions := recordScript(t, source, workload.Options{ExecutionLimit: 1, NewSelector: func(first *trace.Trace) record.Selector {
+		selector.Selector = newSelector(first)
+		return selector
+	}})
+	messages := executions[len(executions)-1].Execution.Errors
+	namesLine := func(message string) bool { return strings.Contains(message, ":4: the races of this call exceeded the run budget") }
+	if selector.recordingCount > 0 || !slices.ContainsFunc(messages, namesLine) {
+		t.Errorf("%d recordings and the errors %q, expected none and a limit at line 4", selector.recordingCount, messages)
 	}
 }
