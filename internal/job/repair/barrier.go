@@ -59,9 +59,11 @@ func insertAtEnds(blocks [][]script.Statement, code string) (insertions []script
 
 // precedesOwnCopy reports whether the rank of early makes its own copy of pending, which is the call at the same
 // site and in the same iteration, no sooner than early. The ranks then need each other's calls, and no barrier orders them.
+// An iteration after that of early does not count: a witness can lack all later calls of a rank, although early needs only one.
 func (t *timeline) precedesOwnCopy(early, pending *scriptCall) bool {
-	depth := len(pending.frames) - 1
-	iteration := slices.Index(listCallsThrough(t.calls[pending.Rank], pending, depth), pending)
-	copies := listCallsThrough(t.calls[early.Rank], pending, depth)
+	getIteration := func(call *scriptCall) int {
+		return slices.Index(listCallsThrough(t.calls[call.Rank], call, len(call.frames)-1), call)
+	}
+	iteration, copies := min(getIteration(pending), getIteration(early)), listCallsThrough(t.calls[early.Rank], pending, len(pending.frames)-1)
 	return iteration < len(copies) && copies[iteration].index >= early.index
 }

@@ -84,13 +84,22 @@ func (t *timeline) proposeChanges(kind report.OrderingKind, missing, early *scri
 	if t.isOrdered(missing.getEnd(), early.getStart()) {
 		return t.proposeSyncs(missing, early.getStart())
 	}
+	barriers := t.proposeBarriers(missing, early)
 	// The ranks may wait for each other through a file, so a barrier is added only if the sync is not enough.
 	if kind != report.Atomicity && t.getEpoch(missing.getStart()) == t.getEpoch(early.getStart()) {
-		if syncs := t.proposeSyncs(missing, t.findNextSignal(missing)); len(syncs) > 0 {
+		signal, later := t.findNextSignal(missing), t.calls[missing.Rank][missing.index:]
+		syncs := t.proposeSyncs(missing, signal)
+		// A sync that neither a signal nor a mark follows can pass its trial only because that records other races.
+		if signal.index == len(t.calls[missing.Rank]) && !slices.ContainsFunc(later, func(call *scriptCall) bool { return call.Name == "mark" }) {
+			for index := range syncs {
+				syncs[index] = slices.Concat(barriers, syncs[index])
+			}
+		}
+		if len(syncs) > 0 {
 			return syncs
 		}
 	}
-	if barriers := t.proposeBarriers(missing, early); len(barriers) > 0 {
+	if len(barriers) > 0 {
 		return []Requirement{barriers}
 	}
 	return nil
