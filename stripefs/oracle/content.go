@@ -90,7 +90,7 @@ func (c *content) getRange(u *update) (start, end int64) {
 	return u.call.Offset, u.extent
 }
 
-// getBytes returns the values that u gives to length bytes, at most a page, from offset.
+// getBytes returns the values that u gives to length bytes from offset. For a truncate, length is at most a page.
 func (u *update) getBytes(offset int64, length int) []byte {
 	if u.data == nil {
 		return zeroPage[:length]

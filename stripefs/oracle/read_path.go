@@ -33,42 +33,57 @@ const leadingHoleLength = 16 << 20
 type readProbe struct {
 	updateCount int
 	size        int64
-	// isDense means that no sector of the final content is zero. A crash then has it only with all its chunks, durable or not.
+	// isDense means that the updates need not be durable. No sector of the content is zero, so a crash has it only with all its chunks.
 	isDense bool
 }
 
-// selectReadProbes gives each file its final content, and each earlier one that can be durable and is at least half new, or
-// is its largest so far and about to shrink. The sum of their sizes thus grows with the written bytes.
+// selectReadProbes gives each file its final content, and the earlier ones of listProbeCandidates that are durable or dense.
 func (h *history) selectReadProbes() {
 	for _, file := range h.objectList {
-		if file.content.writtenEnd == 0 || file.removals.isAlwaysMet {
+		c := &file.content
+		if c.writtenEnd == 0 || file.removals.isAlwaysMet {
 			continue
 		}
-		var size, probedSize, changedLength int64
-		updates := file.content.updates
-		for index, current := range updates {
-			if changedLength += int64(len(current.data)); current.data == nil || current.extent > size {
-				size = current.extent
+		// stripefs does not keep what the other contracts call durable.
+		file.readProbes = c.listProbeCandidates(func(current, next *update) bool { return h.contract == commitContract && isDurableBefore(current, next) })
+		durableProbes := file.readProbes
+		if slices.ContainsFunc(c.updates, func(u *update) bool { return !u.durability.isPossible() }) {
+			durableProbes = durableProbes[:len(durableProbes)-1]
+		}
+		for _, probe := range c.listProbeCandidates(func(_, next *update) bool { return h.contract == commitContract && !next.isInitial() }) {
+			if !slices.Contains(durableProbes, probe) && c.isDense(probe, h.sectorSize) {
+				probe.isDense = true
+				file.readProbes = append(file.readProbes, probe)
 			}
-			if index+1 < len(updates) {
-				next := updates[index+1]
-				isLargest := next.data == nil && next.extent < size && size > probedSize+probedSize/8
-				// stripefs does not keep what the other contracts call durable.
-				if h.contract != commitContract || size == 0 || !isDurableBefore(current, next) || 2*changedLength < size && !isLargest {
-					continue
-				}
-			}
-			probe := readProbe{updateCount: index + 1, size: size}
-			probe.isDense = index+1 == len(updates) && file.content.isDense(size, h.sectorSize)
-			file.readProbes, probedSize, changedLength = append(file.readProbes, probe), max(probedSize, size), 0
 		}
 	}
 }
 
-func (c *content) isDense(size, sectorSize int64) bool {
-	for index := 0; index < len(c.segments) && c.segments[index].start < size; index++ {
+// listProbeCandidates returns the final content, and each earlier one that isEligible and is at least half new, or
+// is the largest so far and about to shrink. The sum of their sizes thus grows with the written bytes.
+func (c *content) listProbeCandidates(isEligible func(current, next *update) bool) (probes []readProbe) {
+	var size, probedSize, changedLength int64
+	for index, current := range c.updates {
+		if changedLength += int64(len(current.data)); current.data == nil || current.extent > size {
+			size = current.extent
+		}
+		if index+1 < len(c.updates) {
+			next := c.updates[index+1]
+			isLargest := next.data == nil && next.extent < size && size > probedSize+probedSize/8
+			if size == 0 || !isEligible(current, next) || 2*changedLength < size && !isLargest {
+				continue
+			}
+		}
+		probes, probedSize, changedLength = append(probes, readProbe{updateCount: index + 1, size: size}), max(probedSize, size), 0
+	}
+	return probes
+}
+
+func (c *content) isDense(probe readProbe, sectorSize int64) bool {
+	for index := 0; index < len(c.segments) && c.segments[index].start < probe.size; index++ {
 		current := &c.segments[index]
-		last := current.updates[len(current.updates)-1]
+		updates := c.listSegmentUpdates(current, probe)
+		last := updates[len(updates)-1]
 		for start := current.start; start < current.end; start = roundUp(start+1, sectorSize) {
 			if length := min(current.end, roundUp(start+1, sectorSize)) - start; bytes.Equal(last.getBytes(start, int(length)), zeroPage[:length]) {
 				return false
@@ -83,13 +98,19 @@ func isDurableBefore(current, next *update) bool {
 		slices.ContainsFunc(current.durability.events, func(event int32) bool { return event < next.call.Begin }))
 }
 
+// listSegmentUpdates returns the updates of s that probe includes.
+func (c *content) listSegmentUpdates(s *segment, probe readProbe) []*update {
+	lastCall := c.updates[probe.updateCount-1].callIndex
+	return s.updates[:sort.Search(len(s.updates), func(index int) bool { return s.updates[index].callIndex > lastCall })]
+}
+
 // listExtents returns the content of probe without the interior of large holes. The first extent has offset 0.
 func (c *content) listExtents(probe readProbe) (extents []contentExtent) {
 	var writes []contentExtent
-	leadingLength, size, lastCall := leadingHoleLength, int(probe.size), c.updates[probe.updateCount-1].callIndex
+	leadingLength, size := leadingHoleLength, int(probe.size)
 	for _, current := range c.segments {
-		count := sort.Search(len(current.updates), func(index int) bool { return current.updates[index].callIndex > lastCall })
-		if last := current.updates[count-1]; last.data != nil {
+		updates := c.listSegmentUpdates(&current, probe)
+		if last := updates[len(updates)-1]; last.data != nil {
 			data := last.data[current.start-last.call.Offset : current.end-last.call.Offset]
 			writes, leadingLength = append(writes, contentExtent{int(current.start), data}), leadingLength+len(data)
 		}
@@ -137,7 +158,7 @@ func listFirstPerRank(updates iter.Seq2[int, *update], rankCount int) (first []*
 }
 
 // isAtProbe reports whether the updates of probe are durable, and no later update or removal of file has begun.
-// In a dense probe, an update that nothing syncs only has to have returned.
+// In a dense probe, an update only has to have returned.
 func (j judge) isAtProbe(file *object, probe readProbe) (bool, error) {
 	h, updates := j.history, file.content.updates
 	later := condition{events: slices.Clone(file.removals.events)}
@@ -148,12 +169,12 @@ func (j judge) isAtProbe(file *object, probe readProbe) (bool, error) {
 	if hasBegun, err := j.isMet(&later); hasBegun || err != nil {
 		return false, err
 	}
-	key := encodeKey('u', "", int64(file.index), int64(probe.updateCount))
+	key := encodeKey('u', fmt.Sprint(probe.isDense), int64(file.index), int64(probe.updateCount))
 	// A sync that covers an update covers the earlier ones of its rank.
 	updates = listFirstPerRank(slices.Backward(updates[:probe.updateCount]), file.content.rankCount)
 	return j.context.HoldsForAll(key, len(updates), func(context task.Context, index int) (bool, error) {
 		settled := updates[index].durability
-		if !settled.isPossible() && probe.isDense {
+		if probe.isDense {
 			settled = condition{events: []int32{updates[index].call.End}}
 		}
 		return judge{history: h, context: context}.isMet(&settled)
@@ -169,13 +190,17 @@ func (j judge) checkReadProbe(file *object, handle stripefs.Entry, probe readPro
 		return err
 	}
 	extents := file.content.listExtents(probe)
-	leading := extents[0].data
-	if isFinal, err := j.startsWith(file, handle, probe, viewString(leading)); !isFinal || err != nil {
+	winners, isStored, err := j.applyRaceWinners(file, handle, probe, extents)
+	if !isStored || err != nil {
+		return err
+	}
+	leading, name := extents[0].data, handle.String()+winners
+	if isFinal, err := j.startsWith(encodeKey('f', name, int64(probe.updateCount)), file, handle, viewString(leading)); !isFinal || err != nil {
 		return err
 	}
 	sectors := j.newSectorReader(handle).sectors
 	for _, extent := range extents[1:] {
-		key := encodeKey('f', handle.String(), int64(probe.updateCount), int64(extent.offset))
+		key := encodeKey('f', name, int64(probe.updateCount), int64(extent.offset))
 		if isFinal, err := sectors.HoldsData(j.context, key, int64(extent.offset), viewString(extent.data)); !isFinal || err != nil {
 			return err
 		}

@@ -1,9 +1,9 @@
 package oracle
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs"
@@ -55,43 +55,77 @@ func (j judge) checkTruncateRaces(file *object, handle stripefs.Entry, size int6
 	})
 }
 
-// checkTruncateRace requires the data of a write that has the recovered size, if only that write can have set it after the truncates.
+// checkTruncateRace requires written data in the whole range of a write that has the recovered size,
+// if only that write, or one that covers it, can have set the size after the last truncate.
 func (j judge) checkTruncateRace(file *object, handle stripefs.Entry, race truncateRace) error {
-	write := race.write
-	isVolatile := func(u *update) bool { return !j.context.HasExecutedAny(u.durability.events...) }
-	if isVolatile(write) || slices.ContainsFunc(race.truncates, isVolatile) {
-		return nil
+	key := encodeKey('t', "race/"+handle.String(), int64(race.write.callIndex))
+	if isSettled, err := j.isRaceSettled(key+"/settled", file, race); !isSettled || err != nil {
+		return err
 	}
-	// interferingBegins has the updates that can replace the data or explain the size. A longer one explains it only while it is volatile.
-	var interferingBegins []int32
-	var longer []*update
-	for _, other := range file.content.updates {
-		if other == write || slices.Contains(race.truncates, other) {
-			continue
-		}
-		start, end := file.content.getRange(other)
-		switch {
-		case other.extent == write.extent && j.areRacing(write, other) && bytes.Equal(other.data, write.data):
-			if isVolatile(other) && j.context.HasExecutedAny(other.call.Begin) { // Once durable, an equal write leaves the same data.
-				return nil
-			}
-		case start < write.extent && write.call.Offset < end && !j.precedesUpdate(other, write):
-			interferingBegins = append(interferingBegins, other.call.Begin)
-		case other.extent < write.extent || slices.ContainsFunc(race.truncates, func(u *update) bool { return j.precedesUpdate(other, u) }):
-		case other.extent == write.extent || j.precedesUpdate(write, other):
-			interferingBegins = append(interferingBegins, other.call.Begin)
-		default:
-			longer = append(longer, other)
-		}
-	}
-	if j.context.HasExecutedAny(j.keepEarliest(interferingBegins)...) || slices.ContainsFunc(longer, isVolatile) {
-		return nil
-	}
-	key := encodeKey('t', "race/"+handle.String(), int64(write.callIndex))
-	holdsData, err := j.newSectorReader(handle).sectors.HoldsData(j.context, key, write.call.Offset, viewString(write.data))
-	if holdsData || err != nil {
+	h, write, sectors := j.history, race.write, j.newSectorReader(handle).sectors
+	if holdsData, err := sectors.HoldsData(j.context, key, write.call.Offset, viewString(write.data)); holdsData || err != nil {
 		return err
 	}
 	expected := fmt.Sprintf("either %s or the size from %s", j.describeUpdate(write), j.describeUpdate(race.truncates[0]))
-	return newFailure(damageNoOrder, file.path, expected, "the size from the write without its data")
+	offsets := h.listPieceOffsets(&file.content, roundUp(write.extent, h.sectorSize))
+	first := sort.Search(len(offsets), func(index int) bool { return offsets[index] > write.call.Offset }) - 1
+	offsets = offsets[first:]
+	j.context.ForEach(len(offsets)-1, func(context task.Context, index int) error {
+		offset := offsets[index]
+		recovered, err := context.EvaluateElement(sectors.GetRange(offset, offsets[index+1]))
+		if err == nil && h.hasUnwrittenZero(&file.content, write, offset, recovered) {
+			return newFailure(damageNoOrder, file.path, expected, "the size from the write without its data")
+		}
+		return wrapError(err, damageUnreadable, file.path)
+	})
+	return nil
+}
+
+// isRaceSettled reports whether race.write is durable, and each other update that can explain its size has not begun or is durably overridden.
+func (j judge) isRaceSettled(key string, file *object, race truncateRace) (bool, error) {
+	h, write := j.history, race.write
+	if isDurable, err := j.isMet(&write.durability); !isDurable || err != nil {
+		return false, err
+	}
+	// setsSizeAlone reports whether other gives the file the size of write without filling its range.
+	setsSizeAlone := func(other *update) bool {
+		return other.extent == write.extent && (other.data == nil || other.call.Offset > write.call.Offset && !h.precedesUpdate(other, write))
+	}
+	var laterBegins []int32
+	var others []*update
+	for _, other := range file.content.updates {
+		switch {
+		case other == write || other.data != nil && other.extent < write.extent:
+		case h.precedesUpdate(write, other):
+			laterBegins = append(laterBegins, other.call.Begin)
+		case setsSizeAlone(other) || !h.precedesUpdate(other, write):
+			others = append(others, other)
+		}
+	}
+	if j.context.HasExecutedAny(h.keepEarliest(laterBegins)...) {
+		return false, nil
+	}
+	return j.context.HoldsForAll(key, len(others), func(context task.Context, index int) (bool, error) {
+		inner, other := judge{history: h, context: context}, others[index]
+		if !inner.hasStarted(other) {
+			return true, nil
+		}
+		isLaterTruncate := func(truncate *update) bool { return h.precedesUpdate(other, truncate) && inner.hasStarted(truncate) }
+		if setsSizeAlone(other) && !slices.ContainsFunc(race.truncates, isLaterTruncate) {
+			return false, nil
+		}
+		return inner.isMet(&other.durability)
+	})
+}
+
+// hasUnwrittenZero reports whether recovered, which was read at offset, has a zero in the range of write that
+// neither write nor a write that can follow it has stored.
+func (h *history) hasUnwrittenZero(c *content, write *update, offset int64, recovered string) bool {
+	for position := max(offset, write.call.Offset); position < min(offset+int64(len(recovered)), write.extent); position++ {
+		storesZero := func(u *update) bool { return u.data != nil && u.getBytes(position, 1)[0] == 0 && !h.precedesUpdate(u, write) }
+		if recovered[position-offset] == 0 && !slices.ContainsFunc(c.segments[c.findSegment(position)].updates, storesZero) {
+			return true
+		}
+	}
+	return false
 }

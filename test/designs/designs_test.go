@@ -36,7 +36,10 @@ func checkBuild(t *testing.T, build mutants.Mutant) (reports []report.Report) {
 		t.Fatal(err)
 	}
 	arguments := []string{"check", "--json", "--quiet", "-j", "2", "--target", targetPath, "--model", cmp.Or(build.Model, stripefs.DefaultModel)}
-	arguments = append(append(arguments, build.Flags...), filepath.Join(workloadDirectory, build.Workload))
+	if !filepath.IsAbs(build.Workload) {
+		build.Workload = filepath.Join(workloadDirectory, build.Workload)
+	}
+	arguments = append(append(arguments, build.Flags...), build.Workload)
 	var stderr strings.Builder
 	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "crashcut"), arguments...)
 	command.Stderr = &stderr
@@ -108,5 +111,27 @@ func TestOwnChecksumCodeIsToldTheLineAndTheCallToUse(t *testing.T) {
 	}
 	if len(result.Findings) > 0 || !hasAdvice {
 		t.Errorf("the findings are %+v and the unexplorable states %+v, expected only advice", result.Findings, result.Unexplorable)
+	}
+}
+
+// The file is longer than the range that the workload overwrites, so that range has neither a stripe boundary nor the file's end.
+func TestMirrorBugsAreFoundInLongerFiles(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles targets")
+	}
+	replacer := strings.NewReplacer("stripe_size = 4096", "stripe_size = 16384", `"old", `, `"old", 60000 + `)
+	for _, build := range mirroring.ListBuilds() {
+		if build.Name != "mirror.no-lock" && build.Name != "mirror.write-before-copy" {
+			continue
+		}
+		t.Run(build.Name, func(t *testing.T) {
+			t.Parallel()
+			source := testutil.RequireValue(os.ReadFile(filepath.Join(workloadDirectory, build.Workload)))(t)
+			build.Workload = filepath.Join(t.TempDir(), build.Workload)
+			if err := os.WriteFile(build.Workload, []byte(replacer.Replace(string(source))), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			checkFindings(t, build, checkBuild(t, build)[0].Findings)
+		})
 	}
 }

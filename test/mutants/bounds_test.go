@@ -67,7 +67,11 @@ func TestBoundsOfTheOracle(t *testing.T) {
 	})
 	t.Run("intermediate content", func(t *testing.T) {
 		source := strings.Replace(fmt.Sprintf(equalFilesSource, "io.truncate(file, 0)"), "io.fsync(file)", "pass", 1)
-		expectFalsePass(t, "long reads are not judged on content that is neither final nor synced", listArguments(source)...)
+		if found := requireOneFinding(t, listArguments(source)...); found.Damage != "wrong read result" {
+			t.Errorf("the finding is %q, expected a wrong read result", found.Title)
+		}
+		source = strings.Replace(source, "io.write(file, 0,", "io.write(file, 4096,", 1)
+		expectFalsePass(t, "long reads are not judged on unsynced content with a zero sector", listArguments(source)...)
 	})
 	t.Run("encoded step", func(t *testing.T) {
 		// The library adds a header, and overwrites the previous step after each commit.

@@ -45,7 +45,8 @@ func TestServerRaceIsFoundAmongManyRanks(t *testing.T) {
 	runCheck(t, exitPassed, writeWorkload(t, source))
 	t.Run("different data", func(t *testing.T) {
 		path := writeWorkload(t, strings.Replace(source, `"new"`, "str(rank)", 1))
-		expectFalsePass(t, "a truncate is not judged against overlapping writes of different data", "--target", targetPath, path)
+		runCheck(t, exitFailed, "--skip-fix-tests", "--target", targetPath, path)
+		runCheck(t, exitPassed, path)
 	})
 }
 
