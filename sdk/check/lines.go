@@ -12,17 +12,16 @@ import (
 )
 
 // indexPrintedLines returns the marks of a traced program: each line of its output, and "LINE#N" for any N
-// occurrences of a line. A line is reached with its last visible character.
-func indexPrintedLines(recorded *trace.Trace) map[string]mark {
+// occurrences of a line. A line is reached with its last visible character. One that several processes print in a fixed
+// order is a mark besides the part of each.
+func indexPrintedLines(recorded trace.Indexed) map[string]mark {
 	type partialLine struct {
 		text  string
 		event int32
 	}
 	occurrences, partialLines := map[string][][]int32{}, map[int32]partialLine{}
-	endLine := func(process int32) {
-		line := partialLines[process]
-		delete(partialLines, process)
-		label := strings.TrimSpace(line.text)
+	addLine := func(line partialLine) {
+		label, process := strings.TrimSpace(line.text), recorded.Events[line.event].Process
 		if label == "" {
 			return
 		}
@@ -32,6 +31,32 @@ func indexPrintedLines(recorded *trace.Trace) map[string]mark {
 			index, groups = len(groups), append(groups, nil)
 		}
 		groups[index], occurrences[label] = append(groups[index], line.event), groups
+	}
+	// pieces are the parts of the current line of the whole output.
+	var pieces []partialLine
+	// hasSharedPrefix is whether such a line has ended with the start of a process's partial line.
+	hasSharedPrefix := map[int32]bool{}
+	endSharedLine := func() {
+		var line partialLine
+		isShared, isOrdered := false, true
+		for _, piece := range pieces {
+			if strings.TrimSpace(piece.text) != "" {
+				if strings.TrimSpace(line.text) != "" {
+					isShared = isShared || recorded.Events[line.event].Process != recorded.Events[piece.event].Process
+					isOrdered = isOrdered && recorded.Order.HappensBefore(line.event, piece.event)
+				}
+				line.event = piece.event
+			}
+			line.text += piece.text
+		}
+		if isOrdered && strings.TrimSpace(line.text) != "" && (isShared || hasSharedPrefix[recorded.Events[line.event].Process]) {
+			addLine(line)
+			for _, piece := range pieces {
+				process := recorded.Events[piece.event].Process
+				hasSharedPrefix[process] = strings.TrimSpace(partialLines[process].text) != ""
+			}
+		}
+		pieces = pieces[:0]
 	}
 	for index := range recorded.Events {
 		event := &recorded.Events[index]
@@ -47,14 +72,19 @@ func indexPrintedLines(recorded *trace.Trace) map[string]mark {
 			if line.text += piece; strings.TrimSpace(piece) != "" {
 				line.event = int32(index)
 			}
-			if partialLines[event.Process] = line; strings.HasSuffix(piece, "\n") {
-				endLine(event.Process)
+			partialLines[event.Process], pieces = line, append(pieces, partialLine{piece, int32(index)})
+			if strings.HasSuffix(piece, "\n") {
+				addLine(line)
+				delete(partialLines, event.Process)
+				endSharedLine()
+				delete(hasSharedPrefix, event.Process)
 			}
 		}
 	}
 	for _, process := range slices.Sorted(maps.Keys(partialLines)) {
-		endLine(process)
+		addLine(partialLines[process])
 	}
+	endSharedLine()
 	marks := map[string]mark{}
 	for label, events := range occurrences {
 		addLineMarks(marks, label, events)

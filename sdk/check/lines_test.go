@@ -4,11 +4,44 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
+
+func indexLines(t *testing.T, recorded *trace.Trace) map[string]mark {
+	t.Helper()
+	recorded.Processes = []string{"rank 0", "rank 1", "rank 2"}
+	order, err := trace.BuildOrder(recorded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return indexPrintedLines(trace.Indexed{Trace: recorded, Order: order})
+}
+
+func TestLineThatOrderedProcessesPrintInTurnIsAMark(t *testing.T) {
+	printText := func(process int32, text string) trace.Event {
+		return trace.Event{Op: trace.Mark, Process: process, Data: []byte(text)}
+	}
+	recorded := &trace.Trace{Events: []trace.Event{
+		printText(0, "step: "), {Op: trace.Send}, {Op: trace.Receive, Process: 1}, printText(1, "saved\n"),
+		printText(2, "unordered "), printText(1, "line\n"),
+		printText(0, "done\n"), printText(0, "done\n"),
+		printText(1, "once"), {Op: trace.Send, Process: 1, Message: 1}, {Op: trace.Receive, Message: 1}, printText(0, "\n"),
+	}}
+	events := map[string][]int32{}
+	for label, found := range indexLines(t, recorded) {
+		if !strings.HasSuffix(label, "#1") {
+			events[label] = found.events
+		}
+	}
+	const expected = "map[done:[6] done#2:[7] line:[5] once:[8] saved:[3] step: done:[6] step: saved:[3] unordered:[4]]"
+	if actual := fmt.Sprint(events); actual != expected {
+		t.Errorf("marks %s, expected %s", actual, expected)
+	}
+}
 
 func TestPrintedLinesAreMarksHoweverTheyAreWritten(t *testing.T) {
 	recorded := &trace.Trace{}
@@ -16,7 +49,7 @@ func TestPrintedLinesAreMarksHoweverTheyAreWritten(t *testing.T) {
 		recorded.Events = append(recorded.Events, trace.Event{Op: trace.Mark, Data: []byte(output)})
 	}
 	events := map[string][]int32{}
-	for label, found := range indexPrintedLines(recorded) {
+	for label, found := range indexLines(t, recorded) {
 		events[label] = found.events
 	}
 	const expected = "map[done:[3] done#1:[3] saved:[0] saved#1:[0] saved#2:[3] step 1:[1] step 1#1:[1]]"
@@ -40,7 +73,7 @@ func TestNumberedLineCountsTheOccurrencesOfAllProcesses(t *testing.T) {
 	for _, process := range []int32{0, 0, 0, 1, 2, 2} {
 		recorded.Events = append(recorded.Events, trace.Event{Op: trace.Mark, Process: process, Data: []byte("saved\n")})
 	}
-	marks := indexPrintedLines(recorded)
+	marks := indexLines(t, recorded)
 	for cut := range 4 * 2 * 3 {
 		executedEvents := uint(1<<(cut%4)-1) | (1<<(cut/4%2)-1)<<3 | (1<<(cut/8)-1)<<4
 		for number := 1; number <= len(recorded.Events); number++ {

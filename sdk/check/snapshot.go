@@ -47,7 +47,7 @@ func NewTracedPhases(
 		return nodes
 	})
 	c := New(loaded, recorded, extended)
-	c.marks = indexPrintedLines(recorded.Trace)
+	c.marks = indexPrintedLines(recorded)
 	phases := c.GetPhases()
 	for index, phase := range phases {
 		phases[index].Validate = func() error {
