@@ -32,7 +32,7 @@ func listOrderingMechanisms(t *testing.T, sourcePath string) string {
 }
 
 func TestMPIRanksAreOrderedOnlyByTheirWaits(t *testing.T) {
-	const expected = "any-source barrier broadcast chain duplicate gather nonblocking partial-gather probe request synchronous unprofiled wildcard"
+	const expected = "any-source barrier broadcast chain duplicate gather matched-request matched nonblocking partial-gather probe request synchronous unprofiled wildcard"
 	if actual := listOrderingMechanisms(t, "testdata/ranks.c"); actual != expected {
 		t.Errorf("the ranks are ordered by %q, expected %q", actual, expected)
 	}

@@ -120,11 +120,16 @@ static void report_send(word destination, word tag, word communicator) {
 	if ((int)destination >= 0) report_step("send", describe_communicator(communicator), destination, tag, 0);
 }
 
-static int run_send(mpi_function function, word *a, int request) {
-	report_send(a[3], a[4], a[5]);
+// The call and the completion of its request wait for no further message.
+static int run_transfer(mpi_function function, word *a, int request) {
 	int result = call_function(function, a);
 	if (result == 0 && request != NO_ARGUMENT) report_step("post", no_communicator, NO_RANK, 0, get_request(a[request], 0));
 	return result;
+}
+
+static int run_send(mpi_function function, word *a, int request) {
+	report_send(a[3], a[4], a[5]);
+	return run_transfer(function, a, request);
 }
 
 static int run_receive(mpi_function function, word *a, const char *step, int communicator, int flag, int status) {
@@ -250,6 +255,8 @@ WRAP(Probe, run_receive, "probe", 2, NO_ARGUMENT, 3)
 WRAP(Iprobe, run_receive, "probe", 2, 3, 4)
 WRAP(Mprobe, run_receive, "receive", 2, NO_ARGUMENT, 4)
 WRAP(Improbe, run_receive, "receive", 2, 3, 5)
+WRAP_COUNTED(Mrecv, run_transfer, NO_ARGUMENT)
+WRAP_COUNTED(Imrecv, run_transfer, 4)
 WRAP_COUNTED(Sendrecv, run_exchange, 10)
 WRAP_COUNTED(Sendrecv_replace, run_exchange, 7)
 WRAP_COUNTED(Irecv, run_posted_receive, 6)

@@ -25,6 +25,24 @@ static int value;
 static void send_to(int rank) { MPI_Send(VALUE, rank, 0, WORLD); }
 static void receive_from(int rank) { MPI_Recv(VALUE, rank, MPI_ANY_TAG, WORLD, MPI_STATUS_IGNORE); }
 
+// A message of this size is sent only after its receive has begun.
+static int large_message[1 << 18];
+static void send_large_message(void) { MPI_Send(large_message, 1 << 18, MPI_INT, 0, 0, WORLD); }
+
+// The pause lets the message of another rank arrive before the progress of the receive.
+static void receive_matched_message(int rank, int is_blocking) {
+	MPI_Message message;
+	MPI_Request request;
+	MPI_Mprobe(rank, 0, WORLD, &message, MPI_STATUS_IGNORE);
+	usleep(200000);
+	if (is_blocking) {
+		MPI_Mrecv(large_message, 1 << 18, MPI_INT, &message, MPI_STATUS_IGNORE);
+	} else {
+		MPI_Imrecv(large_message, 1 << 18, MPI_INT, &message, &request);
+		MPI_Wait(&request, MPI_STATUS_IGNORE);
+	}
+}
+
 static void gather_without(int rank, int empty_rank) {
 	MPI_Gatherv(&value, rank != empty_rank, MPI_INT, (int[3]){0}, (int[]){1, empty_rank != 1, empty_rank != 2}, (int[]){0, 1, 2}, MPI_INT, 0, WORLD);
 }
@@ -46,6 +64,10 @@ int main(void) {
 	MECHANISM("unordered-probe", , , MPI_Iprobe(2, 99, WORLD, &flag, MPI_STATUS_IGNORE), )
 	MECHANISM("unordered-request", send_to(0), usleep(100000); send_to(0), MPI_Irecv(values, 1, MPI_INT, 2, 0, WORLD, &request); receive_from(1),
 	          MPI_Wait(&request, MPI_STATUS_IGNORE))
+	MECHANISM("unordered-matched", usleep(150000); send_to(0), send_large_message(), receive_matched_message(1, 1), receive_from(2))
+	MECHANISM("unordered-matched-request", send_to(0), send_large_message(), receive_matched_message(1, 0), receive_from(2))
+	MECHANISM("matched", send_large_message(), , receive_matched_message(2, 1), )
+	MECHANISM("matched-request", send_large_message(), , receive_matched_message(2, 0), )
 	COLLECTIVE("unordered-broadcast", MPI_Bcast(VALUE, 1, WORLD))
 	COLLECTIVE("unordered-reduction", MPI_Allreduce(&value, values, 0, MPI_INT, MPI_SUM, WORLD))
 	COLLECTIVE("unordered-gather", gather_without(rank, 2))
