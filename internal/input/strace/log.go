@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"unique"
@@ -72,7 +73,27 @@ func parseLog(log []byte, reportProgress func(parsedLength int)) (calls []*call,
 			last.buffers, calls = buffers, append(calls, last)
 		}
 	}
-	return calls, nil
+	return discardStaleResults(calls), nil
+}
+
+// discardStaleResults handles the last call of each thread. If the thread was killed there, strace may have printed the
+// number of another thread's call as the result, and cannot name a descriptor.
+func discardStaleResults(calls []*call) []*call {
+	lastCalls, isDiscarded := map[int]*call{}, map[*call]bool{}
+	for _, c := range calls {
+		last := lastCalls[c.pid]
+		if lastCalls[c.pid] = c; c.name != exitCall || last == nil || last.errno != "" || last.result == unknownResult {
+			continue
+		}
+		if strings.HasPrefix(last.name, "open") || last.name == "creat" {
+			isDiscarded[last] = !strings.Contains(last.result, "<")
+		} else if strings.Contains(last.name, "write") {
+			if length := int64(len(last.getBytes(1))); last.getResult() > length || last.getResult() < length && last.getDescriptor(0).isFile() {
+				last.result = unknownResult
+			}
+		}
+	}
+	return slices.DeleteFunc(calls, func(c *call) bool { return isDiscarded[c] })
 }
 
 // extractBuffers returns line without its long buffers. It appends those of a write to buffers.

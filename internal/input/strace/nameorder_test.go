@@ -54,3 +54,22 @@ func TestKilledWriteHasTheLengthThatTheFileShows(t *testing.T) {
 		t.Errorf("events %q, expected a write of 2 bytes", actual)
 	}
 }
+
+func TestStaleResultOfAKilledCallIsUnknown(t *testing.T) {
+	const create, write = "1 creat(\"`DIR/f`\", 0644) = 3<`DIR/f`>\n", "1 write(3<`DIR/f`>, \"`abc`\", 3) = "
+	for _, lastCalls := range []string{
+		write + "231", write + "1", write + "-1 (errno 18446744073709551554)",
+		write + "3\n1 mmap(NULL, 47, PROT_READ, MAP_PRIVATE|MAP_ANONYMOUS, -1, 0) = 0xffffffffffffffff",
+		write + "3\n1 openat(AT_FDCWD, \"`/etc/ld.so.cache`\", O_RDONLY) = 4",
+	} {
+		root := t.TempDir()
+		requireSuccess(os.WriteFile(filepath.Join(root, "f"), []byte("abc"), 0o600))
+		r := &recording{roots: []string{root}, workingDirectory: "/"}
+		log := strings.ReplaceAll(create+lastCalls+"\n1 +++ killed by SIGKILL +++\n", "DIR", root)
+		if m, err := r.searchNameOrder(requireValue(parseTestLog(log))); err != nil {
+			t.Errorf("%s: %v", lastCalls, err)
+		} else if actual := describeEvents(&trace.Trace{Events: m.timeline.listEvents()}); actual != "create /f; write /f 0 abc" {
+			t.Errorf("%s gives the events %q, expected a write of 3 bytes", lastCalls, actual)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package strace
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,8 +18,9 @@ const childSignalCall = "---"
 // unknownResult is the result of a call whose thread ended before it returned.
 const unknownResult = "?"
 
-// unsignedMinusOne is what strace 6.1 occasionally prints instead of unknownResult.
-const unsignedMinusOne = "18446744073709551615"
+// impossibleResultPattern matches results that strace 6.1 occasionally prints instead of unknownResult. It takes them from
+// the last stop of another thread.
+var impossibleResultPattern = regexp.MustCompile(`^(18446744073709551615|0xf{16}|-1 \(errno \d{20}\))( |$)`)
 
 // call is one system call.
 type call struct {
@@ -127,8 +129,8 @@ func (c *call) parseText(text string) (*call, error) {
 	}
 	result, comment, _ := strings.Cut(text[resultIndex+len(" = "):], " ")
 	name, arguments, hasOpening := strings.Cut(strings.TrimRight(text[:resultIndex], " "), "(")
-	if result == unsignedMinusOne {
-		result = unknownResult
+	if impossibleResultPattern.MatchString(text[resultIndex+len(" = "):]) {
+		result, comment = unknownResult, ""
 	}
 	h := handlers[name]
 	if errno, _, _ := strings.Cut(comment, " "); strings.HasPrefix(result, "-") && errno != "EINPROGRESS" {
