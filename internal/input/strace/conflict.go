@@ -44,11 +44,14 @@ type objectHistory struct{ exclusive, shared []int }
 
 // findConflicts returns, for each call, earlier ones that it must follow so that every call succeeds and
 // overlapping writes keep their order.
-func findConflicts(calls []sdktrace.HistoryCall, changes []entryChange) [][]int {
+func findConflicts(calls []sdktrace.HistoryCall, changes []entryChange, placements map[int]placement) [][]int {
 	f := conflictFinder{
 		calls: calls, conflicts: make([][]int, len(calls)), objects: map[any]objectHistory{}, blocks: map[[2]int64][]int{},
 	}
 	for index, call := range calls {
+		if placements[index].isPartOfSyncfs {
+			continue
+		}
 		switch call.Name {
 		case "mark", "close":
 		case "fsync", "sync_range", "truncate":

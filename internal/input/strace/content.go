@@ -216,7 +216,7 @@ func (m *model) observeSize(t *thread, c *call, d descriptor, size int64) {
 		s.minimumSize = size
 	}
 	// The C library asks for the size of each file that it opens, also of one that the program only writes.
-	if d.description != nil && (!d.description.isReadable || d.description.isAppend && c.name == "lseek" && !d.description.hasSeekedToEnd) {
+	if m.isBufferingProbe[c] || d.description != nil && (!d.description.isReadable || d.description.isAppend && c.name == "lseek" && !d.description.hasSeekedToEnd) {
 		return
 	}
 	for f != nil && size != f.size {
@@ -228,6 +228,20 @@ func (m *model) observeSize(t *thread, c *call, d descriptor, size int64) {
 	for _, link := range m.hardLinks[s.linkKey] {
 		t.process.clock.mergeClock(link.sizeClock)
 	}
+}
+
+// findBufferingProbes returns the calls between an open and a failed isatty of its result. That is the fstat with which Python
+// chooses a file's buffering.
+func findBufferingProbes(calls []*call) map[*call]bool {
+	isProbe, previousCalls := map[*call]bool{}, map[int][2]*call{}
+	for _, c := range calls {
+		open, status := previousCalls[c.pid][0], previousCalls[c.pid][1]
+		if open != nil && c.name == "ioctl" && c.errno != "" && strings.HasPrefix(c.getArgument(1), "TCGETS") {
+			isProbe[status] = open.result == c.getArgument(0) && strings.Contains(status.name, "fstat") && status.getArgument(0) == open.result
+		}
+		previousCalls[c.pid] = [2]*call{status, c}
+	}
+	return isProbe
 }
 
 func (m *model) isResizeOf(c *call, f *file) bool {

@@ -102,7 +102,7 @@ func listFileHandlers() map[string]handler {
 		"close_range":    {enter: (*model).closeDescriptorRange},
 		"fcntl":          {enter: (*model).beginLock, exit: (*model).controlDescriptor, fail: (*model).finishLock, failureErrnos: lockErrnos},
 		"flock":          {enter: (*model).beginLock, exit: (*model).finishLock, fail: (*model).finishLock, failureErrnos: lockErrnos},
-		"ioctl":          {exit: (*model).controlDevice, ignoresData: true},
+		"ioctl":          {exit: (*model).controlDevice, fail: func(*model, *thread, *call) {}, failureErrnos: []string{"ENOTTY"}, ignoresData: true},
 		"lseek":          {exit: (*model).seekFile},
 
 		"open_by_handle_at pidfd_getfd memfd_create": {exit: (*model).forgetResultDescriptor},

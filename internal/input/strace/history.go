@@ -135,11 +135,15 @@ func (b *historyBuilder) addEvent(m *model, c *call, f *file, event trace.Event,
 		for index, earlier := range b.Calls {
 			isKnown[earlier.FileID] = isKnown[earlier.FileID] || index < c.thread.process.clock[earlier.Rank]
 		}
+		firstIndex := len(b.Calls)
 		for _, inode := range slices.Sorted(maps.Keys(m.files)) {
 			_, isInitial := b.initialSizes[int(inode)]
 			if filePath, isLinked := m.getPath(m.files[inode]); isLinked && (isInitial || isKnown[int(inode)]) {
 				b.addEvent(m, c, m.files[inode], trace.Event{Op: trace.Fsync, Path: filePath}, site)
 			}
+		}
+		for index := firstIndex; index < len(b.Calls); index++ {
+			b.placements[index] = placement{isPartOfSyncfs: true}
 		}
 		return
 	case event.Op == trace.Link || event.Op == trace.Symlink || event.Op == trace.Setxattr:

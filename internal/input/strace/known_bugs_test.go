@@ -109,3 +109,27 @@ func TestIgnoredExistenceOfADirectoryOrdersNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestLongPauseInAWaitIsNoJoin(t *testing.T) {
+	t.Parallel()
+	const program = threadPrelude + "threading.Thread(target=sync).start(); threading.Event().wait(2.5); os.mkdir('done')"
+	var violation error
+	for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
+		if actual := recordSchedules(t, "python3", "-S", "-c", program); actual == orderedSchedules {
+			violation = fmt.Errorf("schedules %q, expected both orders", actual)
+		}
+	}
+	testutil.ExpectKnownBug(t, "a wait with a timeout of 1.5 s or more counts as a wait for any sync", violation)
+}
+
+func TestExistenceTestDoesNotFollowTheData(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
+		script := fmt.Sprintf("(printf a >f &); until sleep %d; [ -e f ]; do :; done; mkdir done", 1<<attempt)
+		if actual := recordSchedules(t, "sh", "-c", script); !strings.Contains(actual, "mkdir a@0") {
+			violation = fmt.Errorf("schedules %q, expected one with the write after the mkdir", actual)
+		}
+	}
+	testutil.ExpectKnownBug(t, "a test for existence counts as a wait for the write that has set the size", violation)
+}

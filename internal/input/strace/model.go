@@ -47,8 +47,8 @@ type model struct {
 	err  error
 	// pendingCalls have begun and have not taken effect.
 	pendingCalls []*call
-	// isOptionalCreation is the result of findOptionalCreations.
-	isOptionalCreation map[*call]bool
+	// isOptionalCreation is the result of findOptionalCreations, and isBufferingProbe that of findBufferingProbes.
+	isOptionalCreation, isBufferingProbe map[*call]bool
 	// nameChangeLines holds the line of the latest change to each absolute path.
 	nameChangeLines map[string]int
 	// nameRaces and contradictedPaths are the results of addNameRaces and verifyWrittenFile. By lastRemovalLine, all removals
@@ -103,8 +103,8 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 		disks: initialDisks, timeline: newTimeline(len(r.roots) + 1), nameChangeLines: map[string]int{},
 		sockets: newSocketPeers(calls), streams: map[string]*stream{}, channels: map[any]clock{}, regions: map[string]*sharedRegion{},
 		originalPaths: map[string]string{}, untracedLinks: map[string]string{}, fifos: map[string]bool{},
-		isOptionalCreation: findOptionalCreations(calls),
-		untracedFiles:      map[string]*fileState{}, hardLinks: map[[2]uint64][]*fileState{}, forwarded: outputTracker{outputs: map[*call][]byte{}},
+		isOptionalCreation: findOptionalCreations(calls), isBufferingProbe: findBufferingProbes(calls),
+		untracedFiles: map[string]*fileState{}, hardLinks: map[[2]uint64][]*fileState{}, forwarded: outputTracker{outputs: map[*call][]byte{}},
 	}
 	if err != nil || len(calls) == 0 {
 		return m, err

@@ -17,6 +17,8 @@ type placement struct {
 	isTruncatingOpen bool
 	// allocationEnd is set for the truncate of fallocate, which a schedule omits unless the file is shorter.
 	allocationEnd int64
+	// isPartOfSyncfs marks an open or a sync that stands for syncfs. It has no conflicts, and a schedule omits it after the file's removal.
+	isPartOfSyncfs bool
 }
 
 // writeRun is a sequence of writes at one file position, with no other call that moves it.
@@ -49,13 +51,21 @@ func (b *historyBuilder) addPlacementConflicts(conflicts [][]int) [][]int {
 }
 
 // placeCalls gives calls, which are b.Calls in order, the offsets that they have in that order. It returns them without the
-// truncating opens and allocations that have no effect.
+// truncating opens, allocations and parts of syncfs that have no effect.
 func (b *historyBuilder) placeCalls(calls []sdktrace.HistoryCall, order []int) []sdktrace.HistoryCall {
 	sizes, runLengths, isOmitted := map[int]int64{}, map[*writeRun]int64{}, make([]bool, len(calls))
 	// offsets is indexed like b.Calls.
 	offsets := make([]int64, len(calls))
+	// isOpenOmitted is indexed by a rank and a file ID.
+	isRemoved, isOpenOmitted := map[int]bool{}, map[[2]int]bool{}
 	for position, index := range order {
 		call, p := &calls[position], b.placements[index]
+		handle := [2]int{call.Rank, call.FileID}
+		if p.isPartOfSyncfs && isRemoved[call.FileID] || call.Name == "close" && isOpenOmitted[handle] {
+			isOmitted[position], isOpenOmitted[handle] = true, isOpenOmitted[handle] || call.Name == "open"
+			continue
+		}
+		isRemoved[call.RemovedID] = true
 		size, isChanged := sizes[call.FileID]
 		if !isChanged {
 			size = b.initialSizes[call.FileID]

@@ -133,3 +133,75 @@ os.close(descriptor); os.read(watcher, 256); os.mkdir('done')`
 		t.Errorf("schedules %q, expected %q", actual, orderedSchedules)
 	}
 }
+
+func TestSyncfsDoesNotPrecedeAConcurrentRemoval(t *testing.T) {
+	const prefix = "1 mkdir(\"`/d/x`\", 0755) = 0\n1 creat(\"`/d/g`\", 0644) = 3<`/d/g`>\n1 close(3<`/d/g`>) = 0\n1 fork() = 2\n" +
+		"2 open(\"`/d/f`\", O_WRONLY) = 3<`/d/f`>\n2 sync() = 0\n"
+	const observed = "mkdir create fsync_dir fsync fsync_dir fsync "
+	for _, test := range []struct{ log, expected string }{
+		{"2 close(3<`/d/f`>) = 0\n1 unlink(\"`/d/f`\") = 0\n", observed + "unlink; mkdir create unlink fsync_dir fsync_dir fsync"},
+		{"1 rename(\"`/d/g`\", \"`/d/f`\") = 0\n", observed + "rename; mkdir create rename fsync_dir fsync_dir fsync"},
+		{"1 rmdir(\"`/d/x`\") = 0\n", observed + "rmdir; mkdir create rmdir fsync_dir fsync fsync"},
+		{"2 write(3<`/d/f`>, \"`a`\", 1) = 1\n1 unlink(\"`/d/f`\") = 0\n", observed + "a@0 unlink"},
+	} {
+		r := &recording{roots: []string{"/d"}, setup: []trace.Event{{Op: trace.Create, Path: "/f"}}, workingDirectory: "/"}
+		calls := requireValue(parseTestLog(prefix + test.log))
+		requireValue(r.applyCalls(calls))
+		schedules := requireValue(r.buildHistory(calls, "/disk"))
+		if actual := describeSchedules(schedules); actual != test.expected {
+			t.Errorf("%sgives %q, expected %q", test.log, actual, test.expected)
+		}
+		for _, schedule := range schedules {
+			isOpen := map[[2]int]bool{}
+			for _, call := range schedule.Calls {
+				key := [2]int{call.Rank, call.FileID}
+				if isOpen[key] = isOpen[key] || call.Name == "open" || call.Name == "create"; call.Name == "close" && !isOpen[key] {
+					t.Errorf("%sgives a close of %s without an open", test.log, call.Path)
+				}
+			}
+		}
+	}
+}
+
+func TestPauseInAWaitWithATimeoutIsNoJoin(t *testing.T) {
+	const prelude = threadPrelude + "import select\n"
+	const startThread, startProcess = "threading.Thread(target=sync).start()\n", "child = os.fork()\nif child == 0: sync(); os._exit(0)\n"
+	const ticker = "def tick():\n\twhile True: threading.Event().wait(0.1)\nthreading.Thread(target=tick, daemon=True).start()\n"
+	const startJoinedThread = "thread = threading.Thread(target=sync); thread.start()\n"
+	for program, expected := range map[string]string{
+		startThread + "threading.Event().wait(0.5)":                                 unorderedSchedules,
+		startThread + "select.epoll().poll(0.5)":                                    unorderedSchedules,
+		startThread + "select.poll().poll(500)":                                     unorderedSchedules,
+		startThread + "select.select(os.pipe()[:1], [], [], 0.5)":                   unorderedSchedules,
+		startProcess + "threading.Event().wait(0.5); os.waitpid(child, os.WNOHANG)": unorderedSchedules,
+		ticker + startJoinedThread + "thread.join()":                                orderedSchedules,
+		startJoinedThread + "thread.join(60)":                                       orderedSchedules,
+		startJoinedThread + "while thread.is_alive(): thread.join(0.1)":             orderedSchedules,
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			actual := recordSchedules(t, "python3", "-S", "-c", prelude+program+"\nos.mkdir('done')")
+			if strings.Contains(actual, "mkdir fsync_dir") != (expected == unorderedSchedules) {
+				t.Errorf("%s\ngives %q, expected %q", program, actual, expected)
+			}
+		})
+	}
+}
+
+func TestStatusInTheOpenOfPythonOrdersNothing(t *testing.T) {
+	const prefix = "1 open(\"`/d/f`\", O_WRONLY) = 3<`/d/f`>\n1 fork() = 2\n1 write(3<`/d/f`>, \"`a`\", 1) = 1\n2 open(\"`/d/f`\", O_RDWR) = 4<`/d/f`>\n"
+	const status, mkdir = "2 fstat(4<`/d/f`>, {st_size=1}) = 0\n", "2 mkdir(\"`/d/x`\", 0755) = 0\n"
+	const terminalTest = "2 ioctl(4<`/d/f`>, TCGETS, 0x1000) = -1 ENOTTY (Inappropriate ioctl for device)\n"
+	for log, expected := range map[string]string{
+		status + terminalTest: "a@0 mkdir; mkdir a@0",
+		status:                "a@0 mkdir", status + terminalTest + status: "a@0 mkdir", status + status + terminalTest: "a@0 mkdir",
+		status + strings.Replace(terminalTest, "4<", "3<", 1): "a@0 mkdir",
+	} {
+		r := &recording{roots: []string{"/d"}, setup: []trace.Event{{Op: trace.Create, Path: "/f"}}, workingDirectory: "/"}
+		calls := requireValue(parseTestLog(prefix + log + mkdir))
+		requireValue(r.applyCalls(calls))
+		if actual := describeSchedules(requireValue(r.buildHistory(calls, "/disk"))); actual != expected {
+			t.Errorf("%sgives %q, expected %q", log, actual, expected)
+		}
+	}
+}

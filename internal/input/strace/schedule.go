@@ -31,7 +31,7 @@ type scheduler struct {
 // listSchedules returns the observed history, and other possible orders of its calls: of any two calls that the
 // program does not order, each runs first in some schedule. A missing barrier then shows even if the traced run was lucky.
 func (b *historyBuilder) listSchedules() (schedules []*sdktrace.History) {
-	s := newScheduler(&b.History, b.addPlacementConflicts(findConflicts(b.Calls, b.entryChanges)))
+	s := newScheduler(&b.History, b.addPlacementConflicts(findConflicts(b.Calls, b.entryChanges, b.placements)))
 	addSchedule := func(order []int, description string) {
 		positions := make([]int, len(order))
 		for position, index := range order {
