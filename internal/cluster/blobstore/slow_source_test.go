@@ -2,8 +2,11 @@ package blobstore
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,4 +74,37 @@ func TestSmallUploadOutlastsTheStallTimeout(t *testing.T) {
 		cluster.nodes[0].ServeHTTP(writer, request)
 	}))
 	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(1, 2*maximumInlineBytes)))(t)
+}
+
+// pacedBody delivers 1 MiB a second until deadline.
+type pacedBody struct {
+	io.ReadCloser
+	deadline time.Time
+}
+
+func (b pacedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	time.Sleep(min(time.Second*time.Duration(count)>>20, time.Until(b.deadline)))
+	return count, err
+}
+
+// Replication takes 16 s, and the client's timeout is 13 s.
+func TestUploadIsNotRepeatedWhileItIsReplicated(t *testing.T) {
+	t.Parallel()
+	const size = 25 << 20
+	cluster := startCluster(t, 3)
+	var uploadCount atomic.Int64
+	for _, node := range cluster.nodes {
+		node.setHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, copySuffix) {
+				request = request.Clone(request.Context())
+				request.Body = pacedBody{request.Body, time.Now().Add(16 * time.Second)}
+			} else if request.Method == http.MethodPut && uploadCount.Add(1) > 1 {
+				http.Error(writer, "the upload was repeated", http.StatusForbidden)
+				return
+			}
+			node.ServeHTTP(writer, request)
+		}))
+	}
+	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(1, size)))(t)
 }

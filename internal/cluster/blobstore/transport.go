@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strconv"
 	"strings"
 	"time"
@@ -89,6 +91,10 @@ func (e exchange) runExchange(ctx context.Context, client *http.Client) (err err
 			err = fmt.Errorf("%s: %w", e.address, err)
 		}
 	}()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		timer.Reset(e.timeout)
+		return nil
+	}})
 	request, err := http.NewRequestWithContext(rejectRevokedServer(ctx, e.revokedKeys, cancel), e.method, "https://"+e.address+e.path, nil)
 	if err != nil {
 		return err
