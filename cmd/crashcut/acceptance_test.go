@@ -70,3 +70,28 @@ func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptedMissingSyncOfOneStepCoversNoOtherStep(t *testing.T) {
+	const source = `def run(io, rank):
+    for step in range(3):
+        file = io.create("/restart.%d" % step, stripe_count = 1)
+        io.fsync_dir("/")
+        io.write(file, 0, "data")
+        if step > 0:
+            io.fsync(file)
+        io.mark("saved %d" % step)
+def check(io):
+    for step in range(3):
+        if io.reached("saved %d" % step):
+            io.expect("/restart.%d" % step, 0, "data")
+`
+	w := newWorkspace(t)
+	w.writeFile("a.star", source)
+	found := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings[0]
+	w.writeFile("risks.txt", found.GetAcceptanceID()+" 2999-01-01 Step 0 is recomputed.\n")
+	w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--seed", "7")
+	for _, condition := range []string{"step > 1", "False"} {
+		w.writeFile("a.star", strings.Replace(source, "step > 0", condition, 1))
+		w.requireSubstrings(w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt").stderr, " is now ")
+	}
+}

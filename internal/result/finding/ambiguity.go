@@ -12,8 +12,8 @@ import (
 
 // IsAmbiguous returns report.Finding.IsAmbiguous for a finding with the given files, whose ID is that of failure and causes[0].
 //
-// The ID of a missing sync describes the whole mistake. That of an early call names the changes that it overtakes, and so
-// cannot tell apart two mistakes that involve any other call or file.
+// The ID of a missing sync describes the whole mistake, unless only some ranks or steps lack it. That of an early call names the
+// changes that it overtakes, and so cannot tell apart two mistakes that involve any other call or file.
 func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, files []string) bool {
 	t := g.Trace
 	if failure.Layer != task.Application || t.KeepsFormerFindings || len(causes) == 0 || isSiteAtFault(failure, causes[0]) {
@@ -29,6 +29,9 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 	// Without a source line, the ID names only a kind of call and a path pattern.
 	if !script.IsRecordingOfRun(t) && (!hasSourceLine(t, faulty.call) || hasNumberedSibling(t, faulty)) {
 		return true
+	}
+	if role == unsyncedRole && hasSourceLine(t, faulty.call) {
+		return isPartlySynced(t, faulty.call)
 	}
 	if role != earlyRole || !hasSourceLine(t, faulty.call) {
 		return false
@@ -62,6 +65,27 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 	})
 	// No later call repairs a state that fails to the end of the trace, so none that the ID names explains it. An ID covers restart.
 	return hasOtherFile || !runsRestart(t, failure.Layer) && slices.ContainsFunc(causes, func(cause Cause) bool { return cause.Second == NoNode })
+}
+
+// isPartlySynced reports whether only some ranks or steps sync the line of call before one line that commits it, or before their end.
+func isPartlySynced(t *trace.Trace, call *trace.Call) bool {
+	type interval struct {
+		pathPattern string
+		commitSite  int32
+	}
+	getPattern, wasSynced := findConstantNames(t).getPattern, map[interval]bool{}
+	for _, index := range listCallsAtSite(t, call) {
+		commit, isSynced := findCommitCall(t, index)
+		key := interval{getPattern(t.Calls[index].Path), trace.None}
+		if commit != nil {
+			key.commitSite = commit.Site
+		}
+		if earlier, isKnown := wasSynced[key]; isKnown && earlier != isSynced {
+			return true
+		}
+		wasSynced[key] = isSynced
+	}
+	return false
 }
 
 // hasNumberedSibling reports whether t changes a file whose path differs from that of s only in numbers. Without a script,
