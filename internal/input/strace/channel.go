@@ -45,7 +45,18 @@ func (m *model) getOriginalPath(absolutePath string) string {
 }
 
 func (m *model) listDirectory(t *thread, c *call) {
-	m.acquireChannel(t, listingChannel(c.getDescriptor(0).target))
+	if !t.isImporting {
+		m.acquireChannel(t, listingChannel(c.getDescriptor(0).target))
+	}
+}
+
+// applyReport models a failed access call, which may be a report of sitecustomize.py or of the MPI profile.
+func (m *model) applyReport(t *thread, c *call) {
+	if step, isImport := strings.CutPrefix(c.names.absent, "/crashcut-import/"); isImport {
+		t.isImporting = step == "enter"
+	} else {
+		m.applyMPIStep(t, c)
+	}
 }
 
 func (m *model) addWatch(t *thread, c *call) {

@@ -150,7 +150,7 @@ func listNameHandlers() map[string]handler {
 		"rename":             {exit: addName(trace.Rename), names: resolveNewName(firstPath, secondPath)},
 		"renameat renameat2": {exit: addName(trace.Rename), names: resolveNewName(firstPathAt, secondPathAt)},
 
-		"access":                          {names: resolveLookup(firstPath), fail: (*model).applyMPIStep},
+		"access":                          {names: resolveLookup(firstPath), fail: (*model).applyReport},
 		"readlink":                        {names: resolveLookup(firstPath)},
 		"faccessat faccessat2 readlinkat": {names: resolveLookup(firstPathAt)},
 		"stat lstat":                      {exit: (*model).readStatus, names: resolveLookup(firstPath)},

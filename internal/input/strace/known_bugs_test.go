@@ -133,3 +133,25 @@ func TestExistenceTestDoesNotFollowTheData(t *testing.T) {
 	}
 	testutil.ExpectKnownBug(t, "a test for existence counts as a wait for the write that has set the size", violation)
 }
+
+func TestPolledModeOrdersProcesses(t *testing.T) {
+	t.Parallel()
+	command := []string{"sh", "-c", "({ mkdir a/x; chmod +x flag; } &); until [ -x flag ]; do sleep 0.1; done; mkdir b/y"}
+	var violation error
+	if actual := strings.Join(listOrderedPairs(t, testutil.RequireValue(recordCommand(t, ": >flag", command))(t)), " "); actual != "x<y" {
+		violation = fmt.Errorf("ordered pairs %q, expected x<y", actual)
+	}
+	testutil.ExpectKnownBug(t, "polling a file's mode orders nothing", violation)
+}
+
+func TestCallsOnOneServerAreOrderedOnlyByWaits(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
+		command := []string{"sh", "-c", fmt.Sprintf("(mkdir a/x &); sleep %d; sync a", 1<<attempt)}
+		if events := describeEvents(testutil.RequireValue(recordCommand(t, "", command))(t)); events == "mkdir /x; fsync /" {
+			violation = fmt.Errorf("events %q, expected a sync that does not cover the mkdir", events)
+		}
+	}
+	testutil.ExpectKnownBug(t, "with --server, the calls on one server keep their observed order", violation)
+}

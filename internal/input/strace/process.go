@@ -39,6 +39,8 @@ type thread struct {
 	// every call that returns one for a file replaces the entry.
 	descriptors      map[int]descriptorEntry
 	workingDirectory *workingDirectory
+	// isImporting is whether Python is listing a directory to find a module.
+	isImporting bool
 }
 
 // workingDirectory is a traced directory, which follows renames, or else an absolute path.

@@ -91,3 +91,13 @@ os.mkdir('b/y')`
 		t.Errorf("coverage %v, expected no expired delay", coverage)
 	}
 }
+
+func TestImportOfPythonOrdersOnlyThroughItsModule(t *testing.T) {
+	t.Parallel()
+	testutil.RequirePrograms(t, "python3")
+	const script = `({ mkdir a/x; : >flag.py; } &); sleep 0.3; python3 -B -c "$0"; mkdir b/y`
+	const importLoop = "import importlib.util as util, importlib\nwhile not util.find_spec('flag'): importlib.invalidate_caches()"
+	requireOrderedPairs(t, "", "", "sh", "-c", script, "import json")
+	requireOrderedPairs(t, "x<y", "", "sh", "-c", script, importLoop)
+	requireOrderedPairs(t, "x<y", "", "sh", "-c", script, "import json, os\nwhile 'flag.py' not in os.listdir(): pass")
+}
