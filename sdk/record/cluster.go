@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,7 +26,7 @@ func StartInProcess[F ClusterStarter](servers []Server, start F) ([]Endpoint, er
 	if err != nil {
 		return nil, err
 	}
-	return startOnDisks(servers, disks, start, sharedTimerTracking)
+	return startOnDisks(servers, disks, start, true)
 }
 
 // NewEmptyDisks returns an empty in-memory disk for each server.
@@ -39,10 +38,10 @@ func NewEmptyDisks(servers []Server) ([]disk.Disk, error) {
 	return buildFinalDisks(empty)
 }
 
-func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F, tracking *timerTracking) ([]Endpoint, error) {
+func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F, tracksTimers bool) ([]Endpoint, error) {
 	endpoints := make([]Endpoint, len(servers))
 	for index, server := range servers {
-		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index), tracking)
+		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index), tracksTimers)
 		if err != nil {
 			return nil, err
 		}
@@ -183,7 +182,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		served = temporaryDisk{local}
 	}
 	runtime.MemProfileRate = 0
-	server, err := startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
+	server, err := startTracedServer(served, convertServerStarter(start), true)
 	for socket := newStepSocket(inheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()
 		if errors.Is(receiveErr, io.EOF) {
@@ -193,7 +192,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		}
 		pinner.pinThread(processor)
 		if string(message) == resetMessage {
-			server, err = startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
+			server, err = startTracedServer(served, convertServerStarter(start), true)
 		} else {
 			message, err = server.handleStep(message)
 		}

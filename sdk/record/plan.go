@@ -21,7 +21,7 @@ type plan struct {
 	// directoryServers and fileServers place new objects.
 	directoryServers, fileServers assignment
 	timers                        timerPolicy
-	// extraGenerationCount prolongs the periodic tasks. isProbe stops them at probeBudget.
+	// extraGenerationCount prolongs the periodic tasks. isProbe stops them once they have done nothing new for probeBudget.
 	extraGenerationCount int
 	isProbe              bool
 	// reversesServerWaits reorders the requests between servers and their concurrent syncs.

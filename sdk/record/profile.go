@@ -66,9 +66,10 @@ type profile struct {
 	hasPeriodicTask bool
 	// writtenLengths is the result of measureWrittenLengths at the first step of background work after the ranks have returned.
 	writtenLengths map[serverPath]int64
-	// lastNewGeneration is the highest origin.generation that has added to backgroundCalls.
-	backgroundCalls   map[backgroundCall]bool
-	lastNewGeneration int
+	// lastNewGeneration is the highest origin.generation that has added to backgroundCalls, and lastNewCost the backgroundCost
+	// at the last addition.
+	backgroundCalls                map[backgroundCall]bool
+	lastNewGeneration, lastNewCost int
 }
 
 // addExchange returns the rank's current segment, with requests added to it.

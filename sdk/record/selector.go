@@ -150,7 +150,7 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 		addEntry(trace.SelectionLimit, "the selection of schedules needs a higher --run-budget", 0)
 	}
 	if s.profile.hasPeriodicTask {
-		text := fmt.Sprintf("periodic tasks were followed for %d timers, disk calls and pages after the last call", probeBudget)
+		text := fmt.Sprintf("periodic tasks were followed for %d timers, disk calls and pages after their last new kind of disk call", probeBudget)
 		if s.job.RunsOnce {
 			text = fmt.Sprintf("periodic tasks ran only %d times after the last call", finalGenerationCount)
 		}

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,8 +15,8 @@ const (
 	minimumTimerDelay = 10 * time.Microsecond
 	// finalGenerationCount is how often a periodic task runs after the ranks have returned, and after plan.extraGenerationCount.
 	finalGenerationCount = 16
-	// probeBudget is the profile.backgroundCost at which the search for late background work ends.
-	probeBudget = 100_000
+	// The search for late background work ends probeBudget after profile.lastNewCost. If that exceeds lateWorkLimit, the job does not pass.
+	probeBudget, lateWorkLimit = 100_000, 500_000
 	// A wait that only timers can end is given holdTimerCount of them before a hold is released, and
 	// deadlockTimerCount in all.
 	holdTimerCount, deadlockTimerCount = 64, 1 << 20
@@ -50,7 +51,8 @@ func (r *recorder) addTimer(server int, action *serverAction, generation int) {
 	if r.runningRankCount == 0 {
 		timer.generation = generation + 1
 	}
-	if timer.generation > finalGenerationCount+r.plan.extraGenerationCount || r.plan.isProbe && r.profile.backgroundCost > probeBudget {
+	endsProbe := r.plan.isProbe && r.profile.backgroundCost > min(r.profile.lastNewCost, lateWorkLimit)+probeBudget
+	if timer.generation > finalGenerationCount+r.plan.extraGenerationCount || endsProbe {
 		r.parkedTimers, r.profile.hasPeriodicTask = append(r.parkedTimers, timer), true
 		return
 	}
@@ -87,7 +89,7 @@ func measureWrittenLengths(t *Trace) map[serverPath]int64 {
 	return lengths
 }
 
-// addBackgroundCalls updates profile.lastNewGeneration with the disk calls of a task.
+// addBackgroundCalls updates profile.lastNewGeneration and profile.lastNewCost with the disk calls of a task.
 func (r *recorder) addBackgroundCalls(server, generation int, events []diskEvent) {
 	p := &r.profile
 	if p.writtenLengths == nil {
@@ -106,7 +108,7 @@ func (r *recorder) addBackgroundCalls(server, generation int, events []diskEvent
 			call.offset = event.Offset
 		}
 		if !p.backgroundCalls[call] {
-			p.backgroundCalls[call], p.lastNewGeneration = true, max(p.lastNewGeneration, generation)
+			p.backgroundCalls[call], p.lastNewGeneration, p.lastNewCost = true, max(p.lastNewGeneration, generation), p.backgroundCost
 		}
 	}
 }
@@ -117,7 +119,11 @@ func (s *executionSet) addLateBackgroundExecution(ctx context.Context) error {
 	if !s.profile.hasPeriodicTask || s.job.RunsOnce {
 		return nil
 	}
-	_, probed, _, err := s.recordPlan(ctx, plan{extraGenerationCount: probeBudget, isProbe: true})
+	_, probed, _, err := s.recordPlan(ctx, plan{extraGenerationCount: lateWorkLimit + probeBudget, isProbe: true})
+	if probed != nil && probed.lastNewCost > lateWorkLimit {
+		s.addError(fmt.Sprintf("a periodic task still makes new kinds of disk calls after %d timers, disk calls and pages", lateWorkLimit))
+		return nil
+	}
 	if probed == nil || probed.lastNewGeneration <= finalGenerationCount {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,10 +52,10 @@ func skipProbeIfShort(t *testing.T) {
 	}
 }
 
-// recordsUnlink reports whether some execution has the unlink of /40, on a server that creates /1 to /40 and then calls runTask periodically.
-func recordsUnlink(t *testing.T, runTask func(local disk.Disk, tickCount int) error) bool {
+// recordPeriodicTask records a server that creates /1 to /40 and then calls runTask periodically.
+func recordPeriodicTask(t *testing.T, runTask func(local disk.Disk, tickCount int) error) []*Trace {
 	skipProbeIfShort(t)
-	executions := testutil.RequireValue(recordPaths(t, func(_ int, local disk.Disk, host wire.Host, _ string) (err error) {
+	return testutil.RequireValue(recordPaths(t, func(_ int, local disk.Disk, host wire.Host, _ string) (err error) {
 		var runTick func() error
 		tickCount := 0
 		runTick = func() error {
@@ -68,7 +69,11 @@ func recordsUnlink(t *testing.T, runTask func(local disk.Disk, tickCount int) er
 		}
 		return err
 	}, []string{"/a"}))(t)
-	return slices.ContainsFunc(executions, func(recorded *Trace) bool {
+}
+
+// recordsUnlink reports whether some execution of recordPeriodicTask has the unlink of /40.
+func recordsUnlink(t *testing.T, runTask func(local disk.Disk, tickCount int) error) bool {
+	return slices.ContainsFunc(recordPeriodicTask(t, runTask), func(recorded *Trace) bool {
 		return slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.Op == trace.Unlink && event.Path == "/40" })
 	})
 }
@@ -100,6 +105,32 @@ func TestPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
 		return local.Unlink(fmt.Sprint("/", tickCount))
 	}) {
 		t.Error("no execution has the unlink of the last file")
+	}
+}
+
+func TestCostlyPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
+	if !recordsUnlink(t, func(local disk.Disk, tickCount int) (err error) {
+		if tickCount > 40 {
+			return nil
+		}
+		for range probeBudget / 20 {
+			err = errors.Join(err, local.Syncfs())
+		}
+		return errors.Join(err, local.Unlink(fmt.Sprint("/", tickCount)))
+	}) {
+		t.Error("no execution has the unlink of the last file")
+	}
+}
+
+func TestPeriodicTaskWithEndlessNewWorkIsALimit(t *testing.T) {
+	executions := recordPeriodicTask(t, func(local disk.Disk, tickCount int) error {
+		if tickCount%(probeBudget/2) != 0 {
+			return nil
+		}
+		return local.Unlink(fmt.Sprint("/", tickCount/(probeBudget/2)))
+	})
+	if message := executions[len(executions)-1].Execution.Errors; !strings.Contains(fmt.Sprint(message), "periodic task") {
+		t.Errorf("the last execution has the errors %q, expected one that names the periodic task", message)
 	}
 }
 

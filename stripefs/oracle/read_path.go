@@ -45,7 +45,9 @@ func (h *history) selectReadProbes() {
 			continue
 		}
 		// stripefs does not keep what the other contracts call durable.
-		file.readProbes = c.listProbeCandidates(func(current, next *update) bool { return h.contract == commitContract && isDurableBefore(current, next) })
+		file.readProbes = c.listProbeCandidates(func(current, next *update) bool {
+			return h.contract == commitContract && isDurableBefore(current, next)
+		})
 		durableProbes := file.readProbes
 		if slices.ContainsFunc(c.updates, func(u *update) bool { return !u.durability.isPossible() }) {
 			durableProbes = durableProbes[:len(durableProbes)-1]

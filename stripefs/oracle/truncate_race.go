@@ -122,7 +122,9 @@ func (j judge) isRaceSettled(key string, file *object, race truncateRace) (bool,
 // neither write nor a write that can follow it has stored.
 func (h *history) hasUnwrittenZero(c *content, write *update, offset int64, recovered string) bool {
 	for position := max(offset, write.call.Offset); position < min(offset+int64(len(recovered)), write.extent); position++ {
-		storesZero := func(u *update) bool { return u.data != nil && u.getBytes(position, 1)[0] == 0 && !h.precedesUpdate(u, write) }
+		storesZero := func(u *update) bool {
+			return u.data != nil && u.getBytes(position, 1)[0] == 0 && !h.precedesUpdate(u, write)
+		}
 		if recovered[position-offset] == 0 && !slices.ContainsFunc(c.segments[c.findSegment(position)].updates, storesZero) {
 			return true
 		}
