@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -54,7 +56,13 @@ func (s *causalSector) listCandidates(context task.Context, position int) []*upd
 	// The query merges the contents of the sector, on each of which the caller would otherwise branch.
 	excluded, _ := context.Evaluate(newCausalKey("excluded", s.file.index, int(r.start)), func(context task.Context) (string, error) {
 		if recovered := s.readRange(context, s.ranges[0].start, s.ranges[len(s.ranges)-1].end); recovered != nil {
-			return s.listExcludedMatches(recovered)[position], nil
+			result := s.listExcludedMatches(recovered)
+			// The query charges each content once per exploration, whatever this process has memoized before.
+			_, err := context.Evaluate(result.key, func(context task.Context) (string, error) {
+				task.ChargeWork(context, nanosecondsPerUpdate*result.updateCount)
+				return "", nil
+			})
+			return result.byRange[position], err
 		}
 		return "", nil
 	})
@@ -69,11 +77,22 @@ func (s *causalSector) listCandidates(context task.Context, position int) []*upd
 	return candidates
 }
 
-// listExcludedMatches returns, for each range, the callIndex of each match that another range contradicts, separated by spaces.
-// recovered holds the bytes from the first range to the last.
-func (s *causalSector) listExcludedMatches(recovered []byte) []string {
-	if excluded, isCached := s.excludedMatches.Load(string(recovered)); isCached {
-		return excluded.([]string)
+// nanosecondsPerUpdate is the work of removeSuperseded per update and candidate.
+const nanosecondsPerUpdate = 10
+
+// exclusions is the result of listExcludedMatches for one content of a sector.
+type exclusions struct {
+	// byRange has the callIndex of each match that another range contradicts, separated by spaces.
+	byRange []string
+	// key identifies the sector and its content, and updateCount is the number of updates that the computation has visited.
+	key         string
+	updateCount int64
+}
+
+// listExcludedMatches takes the recovered bytes from the first range to the last.
+func (s *causalSector) listExcludedMatches(recovered []byte) *exclusions {
+	if result, isCached := s.excludedMatches.Load(string(recovered)); isCached {
+		return result.(*exclusions)
 	}
 	matches, start := make([][]*update, len(s.ranges)), s.ranges[0].start
 	for index, r := range s.ranges {
@@ -83,30 +102,32 @@ func (s *causalSector) listExcludedMatches(recovered []byte) []string {
 	for len(matches) > 0 && slices.ContainsFunc(matches[len(matches)-1], func(u *update) bool { return u.data == nil }) {
 		matches = matches[:len(matches)-1]
 	}
-	excluded, remainingMatches := make([]string, len(s.ranges)), map[*update][][]*update{}
+	result := &exclusions{byRange: make([]string, len(s.ranges)), key: newCausalKey("work", s.file.index, int(start), int(xxh3.Hash(recovered)))}
+	remainingMatches := map[*update][][]*update{}
 	for position, candidates := range matches {
 		if len(candidates) < 2 {
 			continue
 		}
 		for _, candidate := range candidates {
 			if _, isKnown := remainingMatches[candidate]; !isKnown {
-				remainingMatches[candidate] = s.listRemainingMatches(matches, candidate)
+				remainingMatches[candidate] = s.listRemainingMatches(matches, candidate, &result.updateCount)
 			}
 			if remaining := remainingMatches[candidate]; remaining == nil || !slices.Contains(remaining[position], candidate) {
-				excluded[position] += " " + strconv.Itoa(candidate.callIndex)
+				result.byRange[position] += " " + strconv.Itoa(candidate.callIndex)
 			}
 		}
 	}
-	s.excludedMatches.Store(string(recovered), excluded)
-	return excluded
+	s.excludedMatches.Store(string(recovered), result)
+	return result
 }
 
 // listRemainingMatches returns the matches that each range keeps after first has reached the sector, or nil if one keeps none.
-// Where one of the remaining matches precedes the others, it has reached the sector too.
-func (s *causalSector) listRemainingMatches(matches [][]*update, first *update) [][]*update {
+// Where one of the remaining matches precedes the others, it has reached the sector too. It adds its work to updateCount.
+func (s *causalSector) listRemainingMatches(matches [][]*update, first *update, updateCount *int64) [][]*update {
 	remaining := slices.Clone(matches)
 	for applied, next := []*update{first}, 0; next < len(applied); next++ {
 		for index := range remaining {
+			*updateCount += int64(len(remaining[index]) + len(s.ranges[index].segment.updates))
 			kept := s.removeSuperseded(remaining[index], s.ranges[index].segment.updates, applied[next])
 			if remaining[index] = kept; len(kept) == 0 {
 				return nil
