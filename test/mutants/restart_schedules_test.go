@@ -37,6 +37,26 @@ def check(io):
 `
 	requireOneFinding(t, "--skip-fix-tests", writeWorkload(t, fmt.Sprintf(source, "True")))
 	runCheck(t, exitPassed, writeWorkload(t, fmt.Sprintf(source, `io.holds("/archive/index", 0, "v1")`)))
+	// Only the relaxed graph fails the assertion on the handshake, and every execution fails that on the part.
+	for name, expectedCount := range map[string]int{"/handshake": 1, "/part.1.0": 2} {
+		t.Run("another assertion on "+name[1:], func(t *testing.T) {
+			changed := strings.NewReplacer("def run(io, rank):", `def run(io, rank):
+    if rank == 0:
+        write_file(io, "/handshake.tmp")
+        io.rename("/handshake.tmp", "/handshake")
+        io.fsync_dir("/")
+        io.mkdir("/ready")
+    while not io.exists("/ready"):
+        pass
+    io.mark("started %d" % rank)
+    io.barrier()`, "[8, 3]", "[16, 3]", "def check(io):", fmt.Sprintf(`def check(io):
+    if io.reached("started 1") and (%[1]q == "/handshake" or io.exists(%[1]q)):
+        io.expect(%[1]q, 0, "v1")`, name)).Replace(fmt.Sprintf(source, "True"))
+			if findings := runCheck(t, exitFailed, "--skip-fix-tests", writeWorkload(t, changed))[0].Findings; len(findings) != expectedCount {
+				t.Errorf("findings %+v, expected %d", findings, expectedCount)
+			}
+		})
+	}
 }
 
 func TestTwoDirectoriesOfRestartAreJoinedApartFromAThird(t *testing.T) {

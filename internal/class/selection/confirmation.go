@@ -140,7 +140,7 @@ func (s *Selector) searchExecution(recorded *trace.Trace, search searchFunction)
 	for _, scenario := range program.Scenarios {
 		if hasSuspect(true) && scenario.BuildClassifier != nil {
 			classifier := task.Program{Recovery: program.Recovery, Oracle: append(scenario.BuildClassifier(changePhase.Name), changePhase)}
-			isDecided = search(g, classifier, true) && s.confirmInterruptions(g, classifier) && isDecided
+			isDecided = search(g, classifier, true) && s.confirmInterruptions(g, program, classifier) && isDecided
 		}
 	}
 	return isDecided

@@ -1,8 +1,6 @@
 package selection
 
 import (
-	"slices"
-
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
@@ -22,35 +20,53 @@ func (s *Selector) listChangeKeys() (keys []string) {
 	return keys
 }
 
-// addInterruptionSuspects runs each interruption of program on the relaxed graph, unless a first crash fails there already.
-func (s *Selector) addInterruptionSuspects(program task.Program) {
-	keys := s.listChangeKeys()
-	if len(keys) < len(s.suspects) {
-		return
+// uniteFailures returns the crashes of those failures that are no change.
+func uniteFailures(table *guard.Table, failures []*suspect) guard.Guard {
+	var guards []guard.Guard
+	for _, failure := range failures {
+		if !failure.key.isChange() {
+			guards = append(guards, failure.guards...)
+		}
 	}
-	for _, interruption := range task.ListInterruptions(program.Oracle, keys) {
-		failures, _, _ := s.findFailures(s.graph.Table, task.Program{Oracle: interruption.Oracle})
-		if len(failures) == 0 {
-			continue
+	return table.Or(guards...)
+}
+
+// addInterruptionSuspects runs each interruption of program on the relaxed graph. As in a job, only first crashes that pass count.
+func (s *Selector) addInterruptionSuspects(program task.Program) {
+	table := s.graph.Table
+	passing := uniteFailures(table, s.suspects).Not()
+	for _, interruption := range task.ListInterruptions(program.Oracle, s.listChangeKeys()) {
+		failures, _, _ := s.findFailures(table, task.Program{Oracle: interruption.Oracle})
+		added := &suspect{key: getInterruptionKey(interruption)}
+		for _, failure := range failures {
+			for _, failing := range failure.guards {
+				added.guards = append(added.guards, table.And(failing, passing))
+			}
 		}
-		for _, other := range failures[1:] {
-			failures[0].guards = append(failures[0].guards, other.guards...)
+		if len(failures) > 0 && (passing == guard.True || table.NewSolver().Solve(table.Or(added.guards...), solverStepBudget, nil) == guard.Satisfiable) {
+			s.suspects = append(s.suspects, added)
 		}
-		failures[0].key, s.suspects = getInterruptionKey(interruption), append(s.suspects, failures[0])
 	}
 }
 
-// confirmInterruptions removes the suspects of addInterruptionSuspects that classifier has on g. It reports whether g lacks the rest.
-func (s *Selector) confirmInterruptions(g *persistence.Graph, classifier task.Program) (isDecided bool) {
+// confirmInterruptions removes the suspects of addInterruptionSuspects that classifier has on g, after a crash that passes program.
+// It reports whether g lacks the rest.
+func (s *Selector) confirmInterruptions(g *persistence.Graph, program, classifier task.Program) (isDecided bool) {
 	for _, interruption := range task.ListInterruptions(classifier.Oracle, s.listChangeKeys()) {
 		key := getInterruptionKey(interruption)
-		if !slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key == key }) {
+		if s.findSuspect(key) < 0 {
 			continue
 		}
-		failures, _, isExplored := s.findFailures(guard.NewTable(g), task.Program{Recovery: classifier.Recovery, Oracle: interruption.Oracle})
-		if slices.ContainsFunc(failures, func(failure *suspect) bool { return failure.isSatisfiable }) {
+		table := guard.NewTable(g)
+		failures, _, isExplored := s.findFailures(table, task.Program{Recovery: classifier.Recovery, Oracle: interruption.Oracle})
+		answer := guard.Unsatisfiable
+		if len(failures) > 0 {
+			firstFailures, _, _ := s.findFailures(table, program)
+			answer = table.NewSolver().Solve(table.And(uniteFailures(table, failures), uniteFailures(table, firstFailures).Not()), solverStepBudget, nil)
+		}
+		if answer == guard.Satisfiable {
 			s.addCause(cause{key: key})
-		} else if !isExplored {
+		} else if !isExplored || answer != guard.Unsatisfiable {
 			return false
 		}
 	}
