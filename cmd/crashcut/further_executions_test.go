@@ -21,6 +21,7 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 		"race_in_branch": "", "race_in_late_branch": "", "inner_iteration_order": "",
 		"read_in_branch": "", "branch_of_later_iteration": "", "pruned_step": "", "copied_number": "",
 		"race_after_lock": "", "polling_third_rank": "", "preempted_writer": "", "inner_iteration_of_reads": "",
+		"lock_that_is_not_atomic":    "",
 		"conditional_shared_storage": "--model ext4-journal",
 	} {
 		t.Run(name, func(t *testing.T) {

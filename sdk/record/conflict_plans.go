@@ -54,7 +54,45 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.addLoopRaces(ctx, plannedExecution{recorded: first, profile: s.profile}, conflicts)
+	if err := s.addLoopRaces(ctx, plannedExecution{recorded: first, profile: s.profile}, conflicts); err != nil {
+		return err
+	}
+	return s.addRacesBehindTests(ctx, conflicts)
+}
+
+// addRacesBehindTests tries all conflicts again after each race that lets two ranks pass a test, and then make the same change.
+// Such a lock excludes the other rank in each single race.
+func (s *executionSet) addRacesBehindTests(ctx context.Context, conflicts []conflict) error {
+	for _, current := range conflicts {
+		if !s.profile.isTestBeforeChange(current) || s.reportExceededBudget(s.profile.getSite(current.user)) {
+			continue
+		}
+		planned := s.profile.packConflictRaces([]race{{outer: current.changer, inner: current.user, isExtended: true}}, nil)[0]
+		recorded, p, _, err := s.recordPlan(ctx, planned)
+		if recorded != nil && !hasRankError(recorded) {
+			err = s.addRaces(ctx, plannedExecution{planned, recorded, p}, p.listConflictRaces(p.listConflicts(map[conflictClass]bool{})), false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isTestBeforeChange reports whether the user of current tests a name, and its rank then makes the call of the changer.
+// Two calls of mkdir cannot both succeed.
+func (p *profile) isTestBeforeChange(current conflict) bool {
+	user, change := current.user, p.getCall(current.changer)
+	if user.read.name != "exists" || change.Name == "mkdir" {
+		return false
+	}
+	later := p.segments[user.sequence+1:]
+	index := slices.IndexFunc(later, func(next *segment) bool { return next.rank == user.rank && next.usesDisk })
+	if index < 0 || later[index].phase != user.phase {
+		return false
+	}
+	next := p.getCall(later[index])
+	return next.Name == change.Name && cmp.Or(next.NewPath, next.Path) == cmp.Or(change.NewPath, change.Path)
 }
 
 // addBranchRaces tries the classes of conflict that only the calls of branch have.
