@@ -75,3 +75,17 @@ func TestAcceptedRaceCoversNoFurtherError(t *testing.T) {
 	w.writeFile("a.star", source+"    else:\n        io.create('/a/state')\n")
 	w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
 }
+
+func TestDataInTheMessageOfARankErrorChangesNoID(t *testing.T) {
+	const source = delayedRanksScript + `    if rank < 2:
+        io.write(io.open("/old"), rank, "ab"[rank])
+    elif io.read_file("/old") != b"ab":
+        fail("unexpected content %r" % io.read_file("/old"))
+`
+	w := newWorkspace(t)
+	w.writeFile("a.star", source)
+	findings := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings
+	if len(findings) != 1 || !findings[0].IsAmbiguous {
+		t.Errorf("the findings are %+v, expected one that needs its Acceptance ID", findings)
+	}
+}

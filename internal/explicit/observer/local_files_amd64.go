@@ -18,8 +18,8 @@ const hashedPrefixLength = 16 << 20
 
 var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc", "/proc", "/sys", "/dev", "/run", "/var/cache"}
 
-// environmentMarkers are the names in the root directory of a conda or Python environment.
-var environmentMarkers = []string{"conda-meta", "pyvenv.cfg"}
+// environmentMarkers are the names in the root directory of a conda or Python environment, or of Python's standard library.
+var environmentMarkers = []string{"conda-meta", "pyvenv.cfg", "os.py"}
 
 // recordLocalFile adds to Run.LocalFiles the existing absolutePath, which is outside the image and the scratch directories.
 func (e *execution) recordLocalFile(absolutePath string) {

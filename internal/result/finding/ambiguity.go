@@ -19,8 +19,8 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 	if failure.Layer != task.Application || t.KeepsFormerFindings || len(causes) == 0 || isSiteAtFault(failure, causes[0]) {
 		return false
 	}
-	if findFaultyRacingCall(t, failure) != nil {
-		return true // The ID does not name the calls that fail.
+	if failure.Damage == DamageRankError {
+		return true // The ID names either the racing call or the line that fails.
 	}
 	role, faulty := selectFaultySide(g, resolveCause(g, failure.Layer, causes[0]))
 	if role != unsyncedRole && t.System.ProgramPath != "" {

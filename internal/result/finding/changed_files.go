@@ -1,14 +1,100 @@
 package finding
 
 import (
+	"fmt"
 	"path"
+	"slices"
+	"strings"
 
+	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // ListChangedPatterns returns the sorted patterns of the final paths of the files that t changes and does not remove.
 // The paths have the form of report.Finding.Files.
 func ListChangedPatterns(t *trace.Trace) (patterns []string) {
+	for _, call := range listFileCalls(t) {
+		if !call.isSync {
+			patterns = append(patterns, call.finalPath)
+		}
+	}
+	patterns = sortDistinct(patterns)
+	for index, filePath := range patterns {
+		patterns[index] = GetPathPattern(filePath)
+	}
+	return sortDistinct(patterns)
+}
+
+// hashFileCalls returns report.Finding.FileCallsHash. For each file whose final path has the pattern of a side of cause, it covers that
+// path and the pairs of consecutive calls of one process. It also counts the syncs of their directories.
+func hashFileCalls(g *persistence.Graph, failure task.Failure, cause Cause) string {
+	t := g.Trace
+	if failure.Layer != task.Application || t.KeepsFormerFindings || t.System.ProgramPath != "" || script.IsRecordingOfRun(t) {
+		return ""
+	}
+	o := resolveCause(g, failure.Layer, cause)
+	if _, faulty := selectFaultySide(g, o); faulty.event == nil || hasSourceLine(t, faulty.call) {
+		return ""
+	}
+	calls, isOfCause, isParent := listFileCalls(t), map[string]bool{}, map[string]bool{}
+	for _, call := range calls {
+		isSide := func(s side) bool {
+			return s.call != nil && s.call.Begin == call.event || s.call == nil && s.Event == call.event
+		}
+		if isSide(o.first) || isSide(o.second) {
+			pattern := GetPathPattern(call.finalPath)
+			isOfCause[pattern], isParent[path.Dir(pattern)] = true, true
+		}
+	}
+	if len(isOfCause) == 0 || isOfCause[""] {
+		return ""
+	}
+	type history struct {
+		process   int32
+		finalPath string
+	}
+	var marks []int32
+	for index := range t.Events {
+		if t.Events[index].Op == trace.Mark {
+			marks = append(marks, int32(index))
+		}
+	}
+	var pairs []string
+	latestCalls := map[history]fileCall{}
+	for _, call := range calls {
+		if call.isSync && isParent[GetPathPattern(call.finalPath)] {
+			pairs = append(pairs, call.finalPath)
+		}
+		key := history{t.Events[call.event].Process, call.finalPath}
+		previous, hasPrevious := latestCalls[key]
+		if !hasPrevious && !isOfCause[GetPathPattern(call.finalPath)] {
+			continue
+		}
+		start, _ := slices.BinarySearch(marks, previous.event)
+		end, _ := slices.BinarySearch(marks, call.event)
+		// Other processes print at any time, so a mark counts only where it can make the sync of a lost write too late.
+		hasMark := hasPrevious && call.isSync && o.first.Call == "write" && slices.ContainsFunc(marks[start:end], func(mark int32) bool {
+			return g.Order.HappensBefore(previous.event, mark) && g.Order.HappensBefore(mark, call.event)
+		})
+		if latestCalls[key] = call; hasMark || previous.name != call.name {
+			pairs = append(pairs, fmt.Sprintln(call.finalPath, previous.name, hasMark, call.name))
+		}
+	}
+	slices.Sort(pairs)
+	return hashFields(pairs)
+}
+
+// fileCall is a change or a sync that the program begins at event. finalPath is "" if it later removes the file.
+type fileCall struct {
+	event           int32
+	name, finalPath string
+	isSync          bool
+}
+
+// listFileCalls returns the calls of t in the order of their events.
+func listFileCalls(t *trace.Trace) (calls []fileCall) {
 	// finalPaths has "" for a path that a later call removes.
 	finalPaths := map[string]string{"/": "/", ".": ""}
 	var getFinalPath func(string) string
@@ -21,7 +107,7 @@ func ListChangedPatterns(t *trace.Trace) (patterns []string) {
 		return ""
 	}
 	for index := len(t.Events) - 1; index >= 0; index-- {
-		call := findChangingCall(t, &t.Events[index])
+		call := findFileCall(t, &t.Events[index])
 		switch call.Name {
 		case "":
 			continue
@@ -30,23 +116,20 @@ func ListChangedPatterns(t *trace.Trace) (patterns []string) {
 		case "rename", "link":
 			finalPaths[call.Path] = getFinalPath(call.NewPath)
 		}
-		patterns = append(patterns, getFinalPath(call.Path))
+		calls = append(calls, fileCall{int32(index), call.Name, getFinalPath(call.Path), strings.Contains(call.Name, "sync")})
 	}
-	patterns = sortDistinct(patterns)
-	for index, filePath := range patterns {
-		patterns[index] = GetPathPattern(filePath)
-	}
-	return sortDistinct(patterns)
+	slices.Reverse(calls)
+	return calls
 }
 
-// findChangingCall returns the name and the paths of the program's change that begins with event, or else no name.
-func findChangingCall(t *trace.Trace, event *trace.Event) trace.Call {
+// findFileCall returns the name and the paths of the program's change or sync that begins with event, or else no name.
+func findFileCall(t *trace.Trace, event *trace.Event) trace.Call {
 	if event.Op == trace.CallBegin {
-		if call := &t.Calls[event.Call]; call.Parent == trace.None && GetSyncName(call) != "" {
+		if call := &t.Calls[event.Call]; call.Parent == trace.None && (GetSyncName(call) != "" || strings.HasPrefix(call.Name, "fsync")) {
 			return *call
 		}
 	}
-	if len(t.Calls) > 0 || !event.Op.IsDiskCall() || event.Op.IsSync() {
+	if len(t.Calls) > 0 || !event.Op.IsDiskCall() {
 		return trace.Call{}
 	}
 	root := "/"

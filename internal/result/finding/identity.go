@@ -25,6 +25,7 @@ func AssignIDs(g *persistence.Graph, failure task.Failure, cause Cause, found *r
 	if found.SiteID = ""; runsRestart(g.Trace, failure.Layer) {
 		found.SiteID = i.siteID
 	}
+	found.FileCallsHash = hashFileCalls(g, failure, cause)
 	if !report.IsSameSite(i.engine4ID, i.id) {
 		found.Engine4ID = i.engine4ID
 	}

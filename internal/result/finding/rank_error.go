@@ -38,17 +38,17 @@ func findFaultyRacingCall(t *trace.Trace, failure task.Failure) (racing *trace.C
 	return racing
 }
 
-// sourcePrefix matches the FILE:LINE at the start of an error's message.
-var sourcePrefix = regexp.MustCompile(`^.*?:\d+: `)
+// firstPath matches the first absolute path in an error's message. The rest may quote data that depends on the schedule.
+var firstPath = regexp.MustCompile(`\s"?/[^\s:,"]*`)
 
-// formatRankError returns the stack and the message of the first error of a rank of t, without lines and computed numbers.
+// formatRankError returns the stack and the path of the first error of a rank of t, without lines and computed numbers.
 func formatRankError(t *trace.Trace) string {
 	index := slices.IndexFunc(t.Events, func(event trace.Event) bool { return event.IsRankError() })
 	if index < 0 {
 		return ""
 	}
 	event, source := &t.Events[index], script.ParseWorkload(t.Workload)
-	description := findConstantNames(t).getPattern(sourcePrefix.ReplaceAllString(string(event.Data), ""))
+	description := findConstantNames(t).getPattern(string(firstPath.Find(event.Data)))
 	if event.Site != trace.None {
 		for _, frame := range t.Sites[event.Site].ListFrames() {
 			description += fmt.Sprintln(frame.Function, source.ListIdentifiers(frame.File, frame.Line), source.CountEarlierCopies(frame.File, frame.Line))

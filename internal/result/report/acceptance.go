@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 )
@@ -34,7 +35,9 @@ func (s *Summary) GetAcceptance(found Finding) Acceptance {
 		return digest.HashBytes([]byte(found.GetAcceptanceID() + description)).String()[:IDLength]
 	}
 	code, damage := s.describeCode(found), s.describeDamage(found)
-	if !s.countsAllStates(found) {
+	if c := s.Configuration; found.FileCallsHash != "" { // The counts and the witness of a traced program vary with its schedule.
+		damage = fmt.Sprintln(found.FileCallsHash, listDigitlessPaths(found.Files), c.AssertionHash, c.Contract, c.Models, c.SectorSize)
+	} else if !s.countsAllStates(found) {
 		damage += code
 	}
 	if found.Workload != nil {
@@ -80,6 +83,14 @@ func (s *Summary) describeDamage(found Finding) string {
 		description += fmt.Sprintln(found.Crash.Cut, found.Crash.Lost)
 	}
 	return description
+}
+
+// listDigitlessPaths returns the distinct paths without their digits, which can be those of whichever rank a witness shows.
+func listDigitlessPaths(paths []string) (patterns []string) {
+	for _, path := range paths {
+		patterns = append(patterns, strings.Join(strings.FieldsFunc(path, unicode.IsDigit), ""))
+	}
+	return uniteStrings(patterns, nil)
 }
 
 // IsNamedBy reports whether an entry with entryID accepts the finding.

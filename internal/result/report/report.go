@@ -68,6 +68,8 @@ type Finding struct {
 	AcceptanceID string `json:"acceptance_id,omitempty"`
 	// IsAmbiguous means that the finding of an application involves more than ID names, so that another mistake can have that ID.
 	IsAmbiguous bool `json:"is_ambiguous,omitempty"`
+	// FileCallsHash is set for an application without source lines. It describes the calls on the files of the cause, whatever the schedule.
+	FileCallsHash string `json:"file_calls_hash,omitempty"`
 	// FormerID is empty if GetFormerID returns CauseID.
 	FormerID string `json:"former_id,omitempty"`
 	// Engine4ID is the ID in a report of engine version 4. It is empty if it has the site prefix of ID.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -130,12 +129,10 @@ func compareCoverage(earlier, current report.Coverage) string {
 			return entry.Text
 		}
 	}
-	// A file that only one job has looked up may depend on the images. Otherwise the file that names it differs.
 	checkerFiles := current.ListItems(report.CheckerFiles)
 	for _, item := range earlier.ListItems(report.CheckerFiles) {
-		prefix := item[:strings.LastIndexByte(item, '@')+1]
-		if !slices.Contains(checkerFiles, item) && slices.ContainsFunc(checkerFiles, func(other string) bool { return strings.HasPrefix(other, prefix) }) {
-			return "the checker's file " + strings.TrimSuffix(prefix, "@") + " differs"
+		if !slices.Contains(checkerFiles, item) {
+			return "the checker no longer uses the file " + item
 		}
 	}
 	for _, label := range current.ListItems(report.UnmarkedLabels) {
