@@ -53,3 +53,18 @@ func TestManyNamedDirectoriesArePlacedInTriplesWithinTheExecutionLimit(t *testin
 		}
 	}
 }
+
+func TestEachOfManyNamedDirectoriesIsPlacedAlone(t *testing.T) {
+	recorded := newDirectoryTrace(66)
+	assignments := testPlacement.listJoiningAssignments(recorded)
+	for _, call := range recorded.Calls {
+		isAlone := func(servers assignment) bool {
+			return !slices.ContainsFunc(recorded.Calls, func(other Call) bool {
+				return other.Path != call.Path && servers[creationKey{path: other.Path}] == servers[creationKey{path: call.Path}]
+			})
+		}
+		if !slices.ContainsFunc(assignments, isAlone) {
+			t.Fatalf("no assignment puts %s alone on a server", call.Path)
+		}
+	}
+}

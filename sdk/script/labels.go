@@ -31,15 +31,12 @@ func listStringLiterals(root syntax.Node) (contents []string) {
 	return contents
 }
 
-// MayMarkInRace reports whether run or a function that it calls spells or composes label, and observes what other ranks do.
+// MayMarkInRace reports whether run or a function that it calls spells label, and observes what other ranks do.
 // Otherwise a label that one schedule does not mark is one that none marks, or that the script does not spell out.
 func (s *Script) MayMarkInRace(label string) bool {
-	if !s.MayUseName("run", observerNames...) {
-		return false
-	}
-	statements := s.listReachableStatements("run")
-	hasFamily := func(text string) bool { return GetLabelFamily(text) == GetLabelFamily(label) }
-	return slices.ContainsFunc(statements, func(statement syntax.Stmt) bool {
-		return slices.ContainsFunc(listStringLiterals(statement), func(literal string) bool { return hasFamily(literal) || hasFamily(literal+"0") })
-	}) || slices.ContainsFunc(listComposedLabels(statements), hasFamily)
+	return s.MayUseName("run", observerNames...) && slices.ContainsFunc(s.listReachableStatements("run"), func(statement syntax.Stmt) bool {
+		return slices.ContainsFunc(listStringLiterals(statement), func(literal string) bool {
+			return GetLabelFamily(literal) == GetLabelFamily(label) || GetLabelFamily(literal+"0") == GetLabelFamily(label)
+		})
+	})
 }

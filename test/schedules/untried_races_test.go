@@ -88,7 +88,9 @@ def run(io, rank):
 		return selector
 	}})
 	messages := executions[len(executions)-1].Execution.Errors
-	namesLine := func(message string) bool { return strings.Contains(message, ":4: the races of this call exceeded the run budget") }
+	namesLine := func(message string) bool {
+		return strings.Contains(message, ":4: the races of this call exceeded the run budget")
+	}
 	if selector.recordingCount > 0 || !slices.ContainsFunc(messages, namesLine) {
 		t.Errorf("%d recordings and the errors %q, expected none and a limit at line 4", selector.recordingCount, messages)
 	}
