@@ -8,6 +8,9 @@ Found by the independent test of the cluster at bccd09f.
   connection. Appends keep their order. Envelopes could always be reordered, so safety is unaffected.
 - **Needed with it:** each heartbeat response makes Raft repeat a probing append, so repetitions wait for the end of the transmission. The timeout now grows
   from 32 KiB instead of 256 KiB, or an entry between the two would never arrive.
-- **Result:** the tester's three settings have no election. At 1 Mbit/s the entry takes about 25 s, since the first attempts still time out.
-- **Cost:** one more goroutine per peer. No format changes.
-- **Test:** `TestLargeEntryOnSlowLinksCausesNoElection`.
+- **Failed first:** an unlimited bypass. The independent test of this fix showed that it kept a leader whose link alone was slow. A leader cannot tell
+  which end is slow, so the bypass ends after 10 s of slow transmissions in a term, and that limit doubles each time that it is reached.
+  The first test therefore has links on which its entries fit that limit.
+- **Result:** no election at 2 and 4 Mbit/s, and two at 1 Mbit/s, where the entry takes 45 s because the first attempts still time out.
+- **Cost:** a leader with the only slow link is replaced 10 s later than before. No format changes.
+- **Tests:** `TestLargeEntryOnSlowLinksCausesNoElection`, `TestLeaderWithTheOnlySlowLinkIsReplaced` and `TestEntryThatOutlastsTheBypassIsCommitted`.

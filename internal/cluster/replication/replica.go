@@ -130,9 +130,9 @@ func (r *Replica) Run(ctx context.Context) error {
 	defer cancel()
 	defer close(r.stopped)
 
-	queues, bypassQueues := make([]sendQueue, len(r.node.members)), make([]sendQueue, len(r.node.members))
-	for slot := range queues {
-		for _, queue := range []*sendQueue{&queues[slot], &bypassQueues[slot]} {
+	links := make([]link, len(r.node.members))
+	for slot := range links {
+		for _, queue := range []*sendQueue{&links[slot].ordered, &links[slot].bypass} {
 			queue.envelopes = make(chan Envelope, envelopeQueueLength)
 			background.Go(func() { r.sendEnvelopes(ctx, queue) })
 		}
@@ -148,16 +148,12 @@ func (r *Replica) Run(ctx context.Context) error {
 		}
 		r.status.Store(new(r.node.GetStatus()))
 		for _, envelope := range envelopes {
-			queue := &queues[envelope.To]
-			// On a slow link, a large transmission can outlast the election timeout. Heartbeats overtake it, and their
-			// responses must not make Raft send its entries again.
-			if queue.hasLargeTransmission.Load() {
-				if r.node.postponeAppendRetry(envelope.To); !envelope.hasLogData {
-					queue = &bypassQueues[envelope.To]
-				}
+			destination := &links[envelope.To]
+			if destination.ordered.largeSendStart.Load() != nil {
+				r.node.postponeAppendRetry(envelope.To) // The responses to the bypass must not make Raft send those entries again.
 			}
 			select {
-			case queue.envelopes <- envelope:
+			case destination.selectQueue(&envelope).envelopes <- envelope:
 			default:
 				r.node.ReportDelivery(envelope, false)
 			}
@@ -171,6 +167,9 @@ func (r *Replica) Run(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 			r.node.Tick()
+			for slot := range links {
+				links[slot].countTick(r.node.log.hardState.Term)
+			}
 		case snapshot := <-snapshots:
 			snapshots = nil
 			err = r.node.FinishSnapshot(snapshot)
@@ -206,12 +205,6 @@ func (r *Replica) startSnapshot(background *sync.WaitGroup) chan Snapshot {
 	return snapshots
 }
 
-// sendQueue holds envelopes for one slot.
-type sendQueue struct {
-	envelopes            chan Envelope
-	hasLargeTransmission atomic.Bool
-}
-
 // sendEnvelopes transmits the envelopes of queue in order, several at a time.
 func (r *Replica) sendEnvelopes(ctx context.Context, queue *sendQueue) {
 	for halvingCount := 0; ; {
@@ -230,9 +223,11 @@ func (r *Replica) sendEnvelopes(ctx context.Context, queue *sendQueue) {
 		}
 		last := batch[len(batch)-1]
 		sendContext, cancel := context.WithTimeout(ctx, sendTimeout+time.Duration(size/(minimumBandwidth>>halvingCount))*time.Second)
-		queue.hasLargeTransmission.Store(size >= LargeSendSize)
+		if size >= LargeSendSize {
+			queue.largeSendStart.Store(new(time.Now()))
+		}
 		answer, err := r.transport(sendContext, last.Members[last.To].Address, batch)
-		queue.hasLargeTransmission.Store(false)
+		queue.largeSendStart.Store(nil)
 		if size >= LargeSendSize && sendContext.Err() != nil {
 			halvingCount = min(halvingCount+1, maximumHalvingCount)
 		} else if size >= LargeSendSize && err == nil {

@@ -35,9 +35,9 @@ func TestSnapshotArrivesOverASlowLink(t *testing.T) {
 	})
 }
 
-// startSlowGroup runs replicas until the test ends. Each call takes the time of its size at bandwidth bytes per second, and adds that size
-// to sentSize.
-func startSlowGroup(t *testing.T, slotCount, bandwidth int, sentSize *atomic.Int64) (replicas []*Replica) {
+// startSlowGroup runs replicas until the test ends. Each call takes the time of its size at the bytes per second that getBandwidth
+// returns, and adds that size to sentSize.
+func startSlowGroup(t *testing.T, slotCount int, getBandwidth func(Envelope) int, sentSize *atomic.Int64) (replicas []*Replica) {
 	members := make([]Member, slotCount)
 	for slot := range members {
 		members[slot].Address = strconv.Itoa(slot)
@@ -51,7 +51,7 @@ func startSlowGroup(t *testing.T, slotCount, bandwidth int, sentSize *atomic.Int
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(time.Millisecond + time.Duration(size)*time.Second/time.Duration(bandwidth)):
+		case <-time.After(time.Millisecond + time.Duration(size)*time.Second/time.Duration(getBandwidth(envelopes[0]))):
 			return replicas[envelopes[0].To].Deliver(ctx, envelopes)
 		}
 	}
@@ -69,15 +69,56 @@ func startSlowGroup(t *testing.T, slotCount, bandwidth int, sentSize *atomic.Int
 	return replicas
 }
 
+// findLeader returns a slot, or -1.
+func findLeader(replicas []*Replica) int {
+	return slices.IndexFunc(replicas, func(r *Replica) bool { return r.GetStatus().Leader == strconv.Itoa(r.GetStatus().Slot) })
+}
+
+// requireCommit proposes an entry of size bytes to each leader in turn, as a worker does.
+func requireCommit(t *testing.T, replicas []*Replica, size int, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if slot := findLeader(replicas); slot >= 0 {
+			if _, err := replicas[slot].Propose(ctx, make([]byte, size)); err == nil {
+				return
+			}
+		}
+	}
+	t.Fatalf("an entry of %d bytes was not committed within %s", size, timeout)
+}
+
+func TestLeaderWithTheOnlySlowLinkIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slowSlot, sentSize atomic.Int64
+		replicas := startSlowGroup(t, 3, func(envelope Envelope) int {
+			if slot := int(slowSlot.Load()); envelope.From == slot || envelope.To == slot {
+				return 8 << 10
+			}
+			return 100 << 20
+		}, &sentSize)
+		time.Sleep(10 * time.Second)
+		slowSlot.Store(int64(findLeader(replicas)))
+		requireCommit(t, replicas, 330<<10, 10*time.Minute)
+	})
+}
+
+func TestEntryThatOutlastsTheBypassIsCommitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sentSize atomic.Int64
+		requireCommit(t, startSlowGroup(t, 3, func(Envelope) int { return 60 << 10 }, &sentSize), 1<<20, 30*time.Minute)
+	})
+}
+
 func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 	for _, slotCount := range []int{3, 5} {
-		for _, entrySize := range []int{20 << 10, 70 << 10, 330 << 10} {
+		for _, entrySize := range []int{200 << 10, 330 << 10} {
 			synctest.Test(t, func(t *testing.T) {
 				var sentSize atomic.Int64
-				replicas := startSlowGroup(t, slotCount, 60<<10, &sentSize)
+				replicas := startSlowGroup(t, slotCount, func(Envelope) int { return 160 << 10 }, &sentSize)
 				time.Sleep(10 * time.Second)
 				status := replicas[0].GetStatus()
-				leader := replicas[slices.IndexFunc(replicas, func(r *Replica) bool { return r.GetStatus().Leader == strconv.Itoa(r.GetStatus().Slot) })]
+				leader := replicas[findLeader(replicas)]
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 				defer cancel()
 				for _, size := range []int{entrySize, 1, entrySize} {
