@@ -24,5 +24,5 @@ It had been given current credentials, and stopped a replaced machine within 8 s
 `defersCleanup`, the conditions of 96954ca: all credentials list the founders, and a replaced machine runs until the next replacement.
 
 All assertions hold in that mode, throughout. Only the deadline for completion gets help, if the jobs and ledgers are not complete 30 s after the last
-fault. The replaced machines are then stopped, since `--replace` does not evict a running coordinator. A machine that knows no other present member, which is
+fault. A machine whose replacement is still uncommitted is then stopped, since `--replace` does not evict a running coordinator. A machine that knows no other present member, which is
 the bug above, restarts with a current credential. The deadline itself is unchanged. 600 seeds pass; they needed 260 such stops and 2 such updates.

@@ -97,7 +97,8 @@ func (c *simulatedCoordinator) listConfiguredAddresses() (addresses []string) {
 	return addresses
 }
 
-// performDeferredCleanup stops the replaced machines. It updates the credential only of a machine that knows no other present member.
+// performDeferredCleanup stops the machines whose replacement is not committed. It updates the credential only of a machine that
+// knows no other present member.
 func (s *simulation) performDeferredCleanup() {
 	for _, c := range s.listHosts() {
 		if c.node == nil {
@@ -107,10 +108,13 @@ func (s *simulation) performDeferredCleanup() {
 		isKnownPeer := func(other *simulatedCoordinator) bool {
 			return other != c && slices.Contains(knownAddresses, other.address)
 		}
-		if s.machines[c.slot] != c {
+		hasCommittedReplacement := func(other *simulatedCoordinator) bool {
+			return other.slot != c.slot && other.disk.Members[c.slot].Generation > c.backups[0].Members[c.slot].Generation
+		}
+		if s.machines[c.slot] != c && !slices.ContainsFunc(s.machines, hasCommittedReplacement) {
 			s.counts["deferred stop"]++
 			c.crashProcess()
-		} else if len(s.machines) > 1 && !slices.ContainsFunc(s.machines, isKnownPeer) {
+		} else if s.machines[c.slot] == c && len(s.machines) > 1 && !slices.ContainsFunc(s.machines, isKnownPeer) {
 			s.counts["deferred credential update"]++
 			c.hasUpdatedCredential = true
 			c.crashProcess()
