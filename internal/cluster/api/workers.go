@@ -69,6 +69,8 @@ type LeaseRequest struct {
 	QueueCount int `json:"queue_count,omitempty"`
 	// Wait is how long the leader holds back an empty answer, at most MaximumWait.
 	Wait time.Duration `json:"wait"`
+	// EngineVersion is version.Engine of the worker.
+	EngineVersion string `json:"engine_version,omitempty"`
 }
 
 // LeaseResponse has at most UnitCount plus QueueCount grants.

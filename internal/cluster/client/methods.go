@@ -103,6 +103,7 @@ func (c *Client) Resume(ctx context.Context, selection api.JobSelection) (api.Jo
 
 // LeaseUnits waits for units. It returns none if request.Wait passes first.
 func (c *Client) LeaseUnits(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
+	request.EngineVersion = version.Engine
 	return callMethod(ctx, c, api.Lease, request, request.Wait)
 }
 

@@ -26,3 +26,15 @@ func TestResultOfAnotherUnitIsDiscarded(t *testing.T) {
 	c.startWorkers(1, nil)
 	c.requireCompletion([]string{id.JobID})
 }
+
+// All results of such a worker would be discarded, because they lack an InputHash.
+func TestWorkerOfAnEarlierReleaseGetsNoUnit(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))
+	httpClient := c.issueCredential(credentials.Worker, "worker").NewHTTPClient(credentials.Coordinator)
+	defer httpClient.CloseIdleConnections()
+	state := api.WorkerState{Name: "worker", Address: "worker.invalid:1", SlotCount: 1}
+	_, err := api.Lease.Call(c.ctx, httpClient, c.nodes[0].config.Address, api.LeaseRequest{Worker: state, UnitCount: 1})
+	requireCode(t, err, api.Forbidden)
+}

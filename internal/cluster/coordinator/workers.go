@@ -18,6 +18,10 @@ import (
 const maximumMessageLength = 4096
 
 func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
+	if version.IsOlderEngine(request.EngineVersion) {
+		return api.LeaseResponse{}, api.NewError(api.Forbidden,
+			"the cluster has engine version %s, and worker %.100q an earlier one; upgrade its crashcut", version.Engine, request.Worker.Name)
+	}
 	answers := make(chan api.LeaseResponse, 1)
 	var pending *scheduler.Request
 	err := s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) (err error) {
