@@ -68,7 +68,7 @@ func (s *Service) fetchCopy(ctx context.Context, hash digest.Hash) error {
 }
 
 // replicateUpload is replicateBlob for a client that would otherwise time out on slow links between the nodes, and repeat its upload.
-// Each informational response restarts its timeout.
+// See exchange.maximumExtension.
 func (s *Service) replicateUpload(ctx context.Context, writer http.ResponseWriter, hash digest.Hash) error {
 	result, readCount := make(chan error, 1), s.copyReadCount.Load()
 	go func() { result <- s.replicateBlob(ctx, hash) }()

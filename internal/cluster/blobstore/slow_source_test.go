@@ -88,7 +88,7 @@ func (b pacedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// Replication takes 16 s, and the client's timeout is 13 s.
+// The first attempt fails. In the second, replication takes 16 s, and the client's timeout is 13 s.
 func TestUploadIsNotRepeatedWhileItIsReplicated(t *testing.T) {
 	t.Parallel()
 	const size = 25 << 20
@@ -99,12 +99,32 @@ func TestUploadIsNotRepeatedWhileItIsReplicated(t *testing.T) {
 			if strings.HasSuffix(request.URL.Path, copySuffix) {
 				request = request.Clone(request.Context())
 				request.Body = pacedBody{request.Body, time.Now().Add(16 * time.Second)}
-			} else if request.Method == http.MethodPut && uploadCount.Add(1) > 1 {
-				http.Error(writer, "the upload was repeated", http.StatusForbidden)
+			} else if request.Method == http.MethodPut && uploadCount.Add(1) != 2 {
+				http.Error(writer, "this is not the second attempt", http.StatusInternalServerError)
 				return
 			}
 			node.ServeHTTP(writer, request)
 		}))
 	}
 	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(1, size)))(t)
+}
+
+func TestUploadLeavesANodeThatReplicatesSlowly(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	var uploadCount atomic.Int64
+	for _, node := range cluster.nodes {
+		node.setHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method != http.MethodPut || uploadCount.Add(1) > 1 {
+				node.ServeHTTP(writer, request)
+				return
+			}
+			for _, _ = io.Copy(io.Discard, request.Body); request.Context().Err() == nil; time.Sleep(progressInterval) {
+				writer.WriteHeader(http.StatusProcessing)
+			}
+		}))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	testutil.RequireValue(cluster.newClient().UploadBytes(ctx, generateContent(1, 2<<20)))(t)
 }
