@@ -95,3 +95,27 @@ def check(io):
 		w.requireSubstrings(w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt").stderr, " is now ")
 	}
 }
+
+func TestAcceptedMissingSyncOfOneRankCoversNoOtherRank(t *testing.T) {
+	const source = `ranks = 2
+def run(io, rank):
+    file = io.create("/part.%d" % rank, stripe_count = 1)
+    io.fsync_dir("/")
+    io.write(file, 0, "data")
+    if rank > 0:
+        io.fsync(file)
+    io.barrier()
+    if rank == 0:
+        io.mark("saved")
+def check(io):
+    for rank in range(ranks if io.reached("saved") else 0):
+        io.expect("/part.%d" % rank, 0, "data")
+`
+	w := newWorkspace(t)
+	w.writeFile("a.star", source)
+	found := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings[0]
+	w.writeFile("risks.txt", found.GetAcceptanceID()+" 2999-01-01 Part 0 is recomputed.\n")
+	w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
+	w.writeFile("a.star", strings.Replace(source, "rank > 0", "False", 1))
+	w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
+}

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/input/script"
@@ -31,7 +32,7 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 		return true
 	}
 	if role == unsyncedRole && hasSourceLine(t, faulty.call) {
-		return isPartlySynced(t, faulty.call)
+		return isPartlySynced(t, faulty.call) || hasSyncedSibling(t, faulty.call)
 	}
 	if role != earlyRole || !hasSourceLine(t, faulty.call) {
 		return false
@@ -84,6 +85,34 @@ func isPartlySynced(t *trace.Trace, call *trace.Call) bool {
 			return true
 		}
 		wasSynced[key] = isSynced
+	}
+	return false
+}
+
+// hasSyncedSibling reports whether the line of call changes several files or directories with one path pattern, of which
+// only some are ever synced afterwards, by any rank.
+func hasSyncedSibling(t *trace.Trace, call *trace.Call) bool {
+	lastSyncs := map[uint64]int32{}
+	for index := range t.Calls {
+		if other := &t.Calls[index]; other.Name == "fsync" || other.Name == "fsync_dir" {
+			lastSyncs[other.FileID] = other.Begin
+		}
+	}
+	getPattern, wasSynced, isVisited := findConstantNames(t).getPattern, map[string]bool{}, map[uint64]bool{}
+	for _, index := range listCallsAtSite(t, call) {
+		change := &t.Calls[index]
+		syncedID := change.FileID
+		if GetSyncName(change) != "fsync" {
+			syncedID = cmp.Or(change.NewDirectoryID, change.DirectoryID)
+		}
+		if isVisited[syncedID] {
+			continue
+		}
+		pattern, isSynced := getPattern(change.Path), lastSyncs[syncedID] > change.Begin
+		if earlier, isKnown := wasSynced[pattern]; isKnown && earlier != isSynced {
+			return true
+		}
+		isVisited[syncedID], wasSynced[pattern] = true, isSynced
 	}
 	return false
 }
