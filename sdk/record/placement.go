@@ -146,9 +146,6 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 const (
 	// isolatedDirectoryLimit is the number of directories above which those whose paths differ only in digits move together.
 	isolatedDirectoryLimit = 4
-	// isolatedGroupLimit is the number of such groups above which one execution for each would come near trace.MaxExecutionCount.
-	// They then get parity masks, unless the job has Placement.JoinsUnchangedDirectories.
-	isolatedGroupLimit = 192
 	// tripleDirectoryLimit is the number of directories up to which all get parity masks. They need 10.
 	tripleDirectoryLimit = 15
 )
@@ -170,11 +167,7 @@ func (p Placement) listJoiningAssignments(t *Trace) []assignment {
 		}
 		all[id], groups[key.path][id] = true, true
 	}
-	hasManyGroups := len(groups) > isolatedGroupLimit && !p.JoinsUnchangedDirectories
-	if hasManyGroups {
-		groups = map[string]map[uint64]bool{"": all}
-	}
-	numberedSubsets := listNumberedSubsets(t, groups, hasManyGroups || len(keys) <= tripleDirectoryLimit)
+	numberedSubsets := listNumberedSubsets(t, groups, len(keys) <= tripleDirectoryLimit)
 	if groups["/"] = all; len(groups) == 2 {
 		groups["/"] = nil // No other map joins the only group with the root.
 	}

@@ -34,26 +34,6 @@ func TestUnusedDirectoriesOfRestartMoveTogether(t *testing.T) {
 	}
 }
 
-func TestManyNamedDirectoriesArePlacedInTriplesWithinTheExecutionLimit(t *testing.T) {
-	recorded := newDirectoryTrace(trace.MaxExecutionCount + 44)
-	assignments := slices.Concat(testPlacement.listAssignments(recorded), testPlacement.listJoiningAssignments(recorded))
-	if len(assignments) > isolatedGroupLimit {
-		t.Fatalf("%d assignments, expected at most %d", len(assignments), isolatedGroupLimit)
-	}
-	getKey := func(index int) creationKey { return creationKey{path: recorded.Calls[index%len(recorded.Calls)].Path} }
-	for first := range recorded.Calls {
-		for _, distance := range []int{1, 2, 37, 128} {
-			alone, second, third := getKey(first), getKey(first+distance), getKey(first+2*distance+1)
-			isJoined := func(servers assignment) bool {
-				return servers[second] == servers[third] && servers[alone] != servers[second]
-			}
-			if !slices.ContainsFunc(assignments, isJoined) {
-				t.Fatalf("no assignment puts directory %d apart from those at the distances %d and %d", first, distance, 2*distance+1)
-			}
-		}
-	}
-}
-
 func TestEachOfManyNamedDirectoriesIsPlacedAlone(t *testing.T) {
 	recorded := newDirectoryTrace(66)
 	assignments := testPlacement.listJoiningAssignments(recorded)
