@@ -29,8 +29,6 @@ const (
 	readerTimeout = exitTimeout
 	// processTimeout ends the part of a sync's delay that is for processes without shared memory.
 	processTimeout = 2 * time.Second
-	// A wait whose timeout is below maxPauseTimeout counts as a pause. maxPauseDuration limits the sum of the delays for pauses.
-	maxPauseTimeout, maxPauseDuration = 1500 * time.Millisecond, 3 * time.Second
 	// maxPollCount is the number of waits with WNOHANG, with no other child's start or end between them, that count as a loop.
 	maxPollCount = 3
 	// samplePeriod separates two samples of the tasks, and idlePeriod two tests of delayer.isStopped.
@@ -72,10 +70,6 @@ type delayer struct {
 	awaitsAllProcesses bool
 	// ignoresReaders is set when readerTimeout has expired, and awaitsOnlyReadingThreads by selectReaderThreads.
 	ignoresReaders, awaitsOnlyReadingThreads bool
-	// isPaused is whether the last sample has met a pause, at sampleTime. pauseDuration is the sum of the delays for pauses.
-	isPaused      bool
-	sampleTime    time.Time
-	pauseDuration time.Duration
 	// undelayedCount counts the calls that a timeout has resumed.
 	undelayedCount int
 	isStopped      atomic.Bool
@@ -203,7 +197,6 @@ func (d *delayer) resumeAfterReaders(c *delayedCall) {
 // resumeReadyCall resumes at most one call, because that can unblock the observers of the others. Two equal samples
 // show that the tasks were all blocked at one time.
 func (d *delayer) resumeReadyCall() {
-	d.accountForPause()
 	sample := taskSample{}
 	var exits, syncs []*delayedCall
 	// The latest call goes first, which reverses the order that the timing alone would give.
@@ -257,21 +250,6 @@ func (d *delayer) resumeReadyCall() {
 	}
 }
 
-// accountForPause excludes the time since the last sample from all timeouts, if that sample has met a pause. A loop of timed waits thus
-// ends only the delays for pauses.
-func (d *delayer) accountForPause() {
-	elapsed := time.Since(d.sampleTime)
-	if d.sampleTime = d.sampleTime.Add(elapsed); !d.isPaused {
-		return
-	}
-	for _, c := range d.calls {
-		c.startTime = c.startTime.Add(elapsed)
-	}
-	if d.isPaused, d.pauseDuration = false, d.pauseDuration+elapsed; d.pauseDuration > maxPauseDuration {
-		d.undelayedCount++
-	}
-}
-
 // sampleObservers returns the tasks that c is delayed for. Those of an exit are the parent and its younger children, because a
 // shell reaps every child while it waits for its latest. isAwaited is whether a task waits for the caller by its ID.
 func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []taskStatus, isAwaited, areBlocked bool) {
@@ -319,12 +297,6 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 		if tasks = append(tasks, threads...); c.isExit && processIDs[0] != c.parentID {
 			processIDs = append(processIDs, listChildren(processIDs[0])...)
 		}
-	}
-	// A wait with a short timeout may be a pause, such as that of an event loop. A parent's is usually the time limit of its child.
-	isPause := func(task taskStatus) bool { return task.hasShortTimeout && (!c.isExit || task.processID != c.parentID) }
-	if d.pauseDuration <= maxPauseDuration && slices.ContainsFunc(tasks, isPause) {
-		d.isPaused = true
-		return nil, false, false
 	}
 	return tasks, false, true
 }

@@ -220,7 +220,7 @@ func (c *call) isWriteTo(s *fileState) bool {
 func writeFile(offsetIndex int) func(*model, *thread, *call) {
 	return func(m *model, t *thread, c *call) {
 		if description := m.findDescription(c, c.getDescriptor(0)); description != nil {
-			if c.result == unknownResult {
+			if c.result == unknownResult || c.isLastShortWrite {
 				c.result = strconv.Itoa(description.measureKilledWrite(c, c.getExplicitOffset(offsetIndex)))
 			}
 			m.writeDescription(t, c, description, c.getExplicitOffset(offsetIndex), c.getWrittenBytes())

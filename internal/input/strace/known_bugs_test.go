@@ -110,16 +110,16 @@ func TestIgnoredExistenceOfADirectoryOrdersNothing(t *testing.T) {
 	}
 }
 
-func TestLongPauseInAWaitIsNoJoin(t *testing.T) {
+func TestPauseInAWaitIsNoJoin(t *testing.T) {
 	t.Parallel()
-	const program = threadPrelude + "threading.Thread(target=sync).start(); threading.Event().wait(2.5); os.mkdir('done')"
+	const program = threadPrelude + "threading.Thread(target=sync).start(); threading.Event().wait(1); os.mkdir('done')"
 	var violation error
 	for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
 		if actual := recordSchedules(t, "python3", "-S", "-c", program); actual == orderedSchedules {
 			violation = fmt.Errorf("schedules %q, expected both orders", actual)
 		}
 	}
-	testutil.ExpectKnownBug(t, "a wait with a timeout of 1.5 s or more counts as a wait for any sync", violation)
+	testutil.ExpectKnownBug(t, "a wait with a timeout counts as a wait for any sync", violation)
 }
 
 func TestExistenceTestDoesNotFollowTheData(t *testing.T) {

@@ -88,7 +88,8 @@ func discardStaleResults(calls []*call) []*call {
 		if strings.HasPrefix(last.name, "open") || last.name == "creat" {
 			isDiscarded[last] = !strings.Contains(last.result, "<")
 		} else if strings.Contains(last.name, "write") {
-			if length := int64(len(last.getBytes(1))); last.getResult() > length || last.getResult() < length && last.getDescriptor(0).isFile() {
+			length := int64(len(last.getBytes(1)))
+			if last.isLastShortWrite = last.getResult() < length; last.getResult() > length {
 				last.result = unknownResult
 			}
 		}

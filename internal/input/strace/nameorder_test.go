@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestRenamesAndOpensTakeTheOrderThatTheirEffectsShow(t *testing.T) {
@@ -72,4 +73,11 @@ func TestStaleResultOfAKilledCallIsUnknown(t *testing.T) {
 			t.Errorf("%s gives the events %q, expected a write of 3 bytes", lastCalls, actual)
 		}
 	}
+}
+
+func TestLastPartialWriteToAFIFOOrdersItsReader(t *testing.T) {
+	t.Parallel()
+	const writer = "import os, signal; signal.signal(signal.SIGPIPE, signal.SIG_DFL); os.mkdir('a/x'); os.write(1, bytes(1 << 20))"
+	testutil.RequirePrograms(t, "python3")
+	requireOrderedPairs(t, "x<y", "mkfifo fifo", "sh", "-c", `(exec >fifo; python3 -S -c "$0" &) & head -c 1 fifo >/dev/null; mkdir b/y`, writer)
 }

@@ -39,6 +39,8 @@ type call struct {
 	entryLine, exitLine int
 	// effectTime is when the model applies the call at the latest.
 	effectTime logTime
+	// isLastShortWrite marks a thread's last call if that has written less than its buffer. Its result may be stale.
+	isLastShortWrite bool
 	// err is the first error of an accessor. Later accessors return zero values.
 	err error
 

@@ -163,29 +163,15 @@ func TestSyncfsDoesNotPrecedeAConcurrentRemoval(t *testing.T) {
 	}
 }
 
-func TestPauseInAWaitWithATimeoutIsNoJoin(t *testing.T) {
-	const prelude = threadPrelude + "import select\n"
-	const startThread, startProcess = "threading.Thread(target=sync).start()\n", "child = os.fork()\nif child == 0: sync(); os._exit(0)\n"
-	const ticker = "def tick():\n\twhile True: threading.Event().wait(0.1)\nthreading.Thread(target=tick, daemon=True).start()\n"
-	const startJoinedThread = "thread = threading.Thread(target=sync); thread.start()\n"
-	for program, expected := range map[string]string{
-		startThread + "threading.Event().wait(0.5)":                                 unorderedSchedules,
-		startThread + "select.epoll().poll(0.5)":                                    unorderedSchedules,
-		startThread + "select.poll().poll(500)":                                     unorderedSchedules,
-		startThread + "select.select(os.pipe()[:1], [], [], 0.5)":                   unorderedSchedules,
-		startProcess + "threading.Event().wait(0.5); os.waitpid(child, os.WNOHANG)": unorderedSchedules,
-		ticker + startJoinedThread + "thread.join()":                                orderedSchedules,
-		startJoinedThread + "thread.join(60)":                                       orderedSchedules,
-		startJoinedThread + "while thread.is_alive(): thread.join(0.1)":             orderedSchedules,
-	} {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
-			actual := recordSchedules(t, "python3", "-S", "-c", prelude+program+"\nos.mkdir('done')")
-			if strings.Contains(actual, "mkdir fsync_dir") != (expected == unorderedSchedules) {
-				t.Errorf("%s\ngives %q, expected %q", program, actual, expected)
-			}
-		})
+func TestSyncDoesNotWaitForATimer(t *testing.T) {
+	t.Parallel()
+	const program = threadPrelude + `timer = threading.Timer(1.4, os.mkdir, ['done']); timer.start(); sync(); sync(); timer.join()`
+	for range maxRecordingCount { // A busy machine can delay the sync by itself.
+		if strings.Contains(recordSchedules(t, "python3", "-S", "-c", program), "fsync_dir fsync_dir mkdir") {
+			return
+		}
 	}
+	t.Error("the second sync follows the mkdir of the timer in all recordings")
 }
 
 func TestStatusInTheOpenOfPythonOrdersNothing(t *testing.T) {

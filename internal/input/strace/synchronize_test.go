@@ -72,26 +72,6 @@ func TestOptionalCreationOrdersNothing(t *testing.T) {
 	requireOrderedPairs(t, "x<y", "", "sh", "-c", startJob+"until [ -d logs ]; do sleep 0.1; done; mkdir -p logs; mkdir b/y")
 }
 
-func TestPauseOfAnotherCommandDoesNotOrderJob(t *testing.T) {
-	t.Parallel()
-	testutil.RequirePrograms(t, "python3")
-	requireOrderedPairs(t, "", "", "sh", "-c", "mkdir a/x & python3 -S -c 'import select; select.epoll().poll(0.5)'; mkdir b/y")
-}
-
-func TestShortTimeoutOfAParentDoesNotDelayAnExit(t *testing.T) {
-	t.Parallel()
-	const program = `import os, select
-reader, writer = os.pipe()
-if os.fork() == 0: os.mkdir('a/x'); os._exit(0)
-os.close(writer)
-while not select.select([reader], [], [], 1)[0]: pass
-os.mkdir('b/y')`
-	testutil.RequirePrograms(t, "python3")
-	if coverage := testutil.RequireValue(recordCommand(t, "", []string{"python3", "-S", "-c", program}))(t).Execution.Coverage; len(coverage) > 0 {
-		t.Errorf("coverage %v, expected no expired delay", coverage)
-	}
-}
-
 func TestImportOfPythonOrdersOnlyThroughItsModule(t *testing.T) {
 	t.Parallel()
 	testutil.RequirePrograms(t, "python3")
