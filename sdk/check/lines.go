@@ -35,7 +35,7 @@ func indexPrintedLines(recorded trace.Indexed) map[string]mark {
 	// pieces are the parts of the current line of the whole output.
 	var pieces []partialLine
 	// hasSharedPrefix is whether such a line has ended with the start of a process's partial line.
-	hasSharedPrefix := map[int32]bool{}
+	hasSharedPrefix, isSharedLabel := map[int32]bool{}, map[string]bool{}
 	endSharedLine := func() {
 		var line partialLine
 		isShared, isOrdered := false, true
@@ -51,6 +51,7 @@ func indexPrintedLines(recorded trace.Indexed) map[string]mark {
 		}
 		if isOrdered && strings.TrimSpace(line.text) != "" && (isShared || hasSharedPrefix[recorded.Events[line.event].Process]) {
 			addLine(line)
+			isSharedLabel[strings.TrimSpace(line.text)] = true
 			for _, piece := range pieces {
 				process := recorded.Events[piece.event].Process
 				hasSharedPrefix[process] = strings.TrimSpace(partialLines[process].text) != ""
@@ -74,7 +75,9 @@ func indexPrintedLines(recorded trace.Indexed) map[string]mark {
 			}
 			partialLines[event.Process], pieces = line, append(pieces, partialLine{piece, int32(index)})
 			if strings.HasSuffix(piece, "\n") {
-				addLine(line)
+				if !hasSharedPrefix[event.Process] || !isSharedLabel[strings.TrimSpace(line.text)] {
+					addLine(line)
+				}
 				delete(partialLines, event.Process)
 				endSharedLine()
 				delete(hasSharedPrefix, event.Process)

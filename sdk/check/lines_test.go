@@ -84,3 +84,13 @@ func TestNumberedLineCountsTheOccurrencesOfAllProcesses(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefixOfASharedLineCountsOnce(t *testing.T) {
+	marks := indexLines(t, &trace.Trace{Events: []trace.Event{
+		{Op: trace.Mark, Data: []byte("step ")}, {Op: trace.Send}, {Op: trace.Receive, Process: 1},
+		{Op: trace.Mark, Process: 1, Data: []byte("saved\n")}, {Op: trace.Mark, Data: []byte("saved\n")},
+	}})
+	if _, exists := marks["step saved#2"]; exists || fmt.Sprint(marks["step saved"].events) != "[3]" {
+		t.Errorf("marks %v, expected one occurrence of \"step saved\", at event 3", marks)
+	}
+}
