@@ -11,3 +11,4 @@ From the project's own records. [bug-K24-uncounted-work.md](bug-K24-uncounted-wo
   leaves the lower pages of all later writes free, so each subproblem still depends on the position.
 - The two cases of `usage/K30` had no new attempt. One counts the models of a random monotone formula, which is #P-hard. The other needs one of 7.7e7 sets of eight
   losses, and a check may select that set with any function.
+- A budget for the total was considered again, and not built. Any value would take the verdict from a correct job whose count a cluster finishes.

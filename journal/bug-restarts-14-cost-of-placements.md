@@ -12,3 +12,9 @@ Found by the independent test of the engine at af8ce8c, and by a rerun of `usage
 - **Open:** the product itself, for directories that the restart uses. Placing the new directories only in the first execution would still cost over three times as much as
   at 96954ca. It would also miss a bug on a path of `restart` that only another placement reaches, so it was not built.
 - **Tests:** `TestUnusedDirectoriesOfRestartMoveTogether`. `usage/10-no-result-for-correct-backup-restart` is expected to fail.
+
+## A large job without placements
+
+Job 185 of night 9632 has 32 ranks, 110 MB and one directory. Its second crashes make 3,928 parts of 1.4 to 3.8 core-seconds. 77% of a profile of 59 parts was
+`findEntryPointFailure`: each part runs `restart` and `check` of all ranks on one whole image, even where `Recover` has made the changes of its phases.
+That stays, because it also tests the classes of second crashes against the stock interpreter. The job was not run to its end.
