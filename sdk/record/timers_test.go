@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -53,9 +54,9 @@ func skipProbeIfShort(t *testing.T) {
 }
 
 // recordPeriodicTask records a server that creates /1 to /40 and then calls runTask periodically.
-func recordPeriodicTask(t *testing.T, runTask func(local disk.Disk, tickCount int) error) []*Trace {
+func recordPeriodicTask(t *testing.T, runTask func(local disk.Disk, tickCount int) error) ([]*Trace, error) {
 	skipProbeIfShort(t)
-	return testutil.RequireValue(recordPaths(t, func(_ int, local disk.Disk, host wire.Host, _ string) (err error) {
+	return recordPaths(t, func(_ int, local disk.Disk, host wire.Host, _ string) (err error) {
 		var runTick func() error
 		tickCount := 0
 		runTick = func() error {
@@ -68,12 +69,12 @@ func recordPeriodicTask(t *testing.T, runTask func(local disk.Disk, tickCount in
 			err = errors.Join(err, local.Create(fmt.Sprint("/", index+1)))
 		}
 		return err
-	}, []string{"/a"}))(t)
+	}, []string{"/a"})
 }
 
 // recordsUnlink reports whether some execution of recordPeriodicTask has the unlink of /40.
 func recordsUnlink(t *testing.T, runTask func(local disk.Disk, tickCount int) error) bool {
-	return slices.ContainsFunc(recordPeriodicTask(t, runTask), func(recorded *Trace) bool {
+	return slices.ContainsFunc(testutil.RequireValue(recordPeriodicTask(t, runTask))(t), func(recorded *Trace) bool {
 		return slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.Op == trace.Unlink && event.Path == "/40" })
 	})
 }
@@ -123,12 +124,12 @@ func TestCostlyPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
 }
 
 func TestPeriodicTaskWithEndlessNewWorkIsALimit(t *testing.T) {
-	executions := recordPeriodicTask(t, func(local disk.Disk, tickCount int) error {
+	executions := testutil.RequireValue(recordPeriodicTask(t, func(local disk.Disk, tickCount int) error {
 		if tickCount%(probeBudget/2) != 0 {
 			return nil
 		}
 		return local.Unlink(fmt.Sprint("/", tickCount/(probeBudget/2)))
-	})
+	}))(t)
 	if message := executions[len(executions)-1].Execution.Errors; !strings.Contains(fmt.Sprint(message), "periodic task") {
 		t.Errorf("the last execution has the errors %q, expected one that names the periodic task", message)
 	}
@@ -155,4 +156,20 @@ func TestPeriodicTaskThatReadsTheClockIsRecorded(t *testing.T) {
 		startTime = time.Now()
 		return errors.Join(local.Unlink("/40"), local.Create("/40"))
 	}))
+}
+
+func TestAfterFuncOfALateTickIsRefused(t *testing.T) {
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 0 // A sampled allocation could show the timer.
+	_, err := recordPeriodicTask(t, func(_ disk.Disk, tickCount int) error {
+		if tickCount == 1000 {
+			time.AfterFunc(time.Hour, func() {})
+		}
+		return nil
+	})
+	var violation error
+	if err == nil {
+		violation = errors.New("the recording is not refused")
+	}
+	testutil.ExpectKnownBug(t, "the probe of periodic tasks is not searched for time.AfterFunc", violation)
 }
