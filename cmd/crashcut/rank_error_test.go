@@ -33,9 +33,6 @@ func TestAcceptedRankErrorCoversNoOther(t *testing.T) {
     else:
         require(io, "/b")
 `,
-		"one line": changes + `    else:
-        io.list_dir("/" + " ab"[rank])
-`,
 		"one racing call": `    if rank == 1:
         io.rename("/old", "/new")
     elif rank == 0:
@@ -80,7 +77,7 @@ func TestDataInTheMessageOfARankErrorChangesNoID(t *testing.T) {
 	const source = delayedRanksScript + `    if rank < 2:
         io.write(io.open("/old"), rank, "ab"[rank])
     elif io.read_file("/old") != b"ab":
-        fail("unexpected content %r" % io.read_file("/old"))
+        fail("unexpected content /%s" % io.read_file("/old"))
 `
 	w := newWorkspace(t)
 	w.writeFile("a.star", source)

@@ -14,7 +14,7 @@ import (
 )
 
 // hashedPrefixLength bounds the part of a local file that is hashed, so that large reference data does not delay a run.
-const hashedPrefixLength = 16 << 20
+const hashedPrefixLength = 256 << 10
 
 var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc", "/proc", "/sys", "/dev", "/run", "/var/cache"}
 

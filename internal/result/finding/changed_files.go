@@ -28,7 +28,7 @@ func ListChangedPatterns(t *trace.Trace) (patterns []string) {
 }
 
 // hashFileCalls returns report.Finding.FileCallsHash. For each file whose final path has the pattern of a side of cause, it covers that
-// path and the pairs of consecutive calls of one process. It also counts the syncs of their directories.
+// path and the pairs of consecutive calls of one process. A sync of their directory counts for the file that its process has changed last.
 func hashFileCalls(g *persistence.Graph, failure task.Failure, cause Cause) string {
 	t := g.Trace
 	if failure.Layer != task.Application || t.KeepsFormerFindings || t.System.ProgramPath != "" || script.IsRecordingOfRun(t) {
@@ -62,20 +62,26 @@ func hashFileCalls(g *persistence.Graph, failure task.Failure, cause Cause) stri
 		}
 	}
 	var pairs []string
-	latestCalls := map[history]fileCall{}
+	latestCalls, latestPaths, isDataLost := map[history]fileCall{}, map[int32]string{}, o.first.Call == "write"
 	for _, call := range calls {
-		if call.isSync && isParent[GetPathPattern(call.finalPath)] {
+		process, pattern := t.Events[call.event].Process, GetPathPattern(call.finalPath)
+		isParentSync := call.isSync && isParent[pattern]
+		switch {
+		case isParentSync && isDataLost: // Its position varies with the schedule, and does not make data durable.
 			pairs = append(pairs, call.finalPath)
-		}
-		key := history{t.Events[call.event].Process, call.finalPath}
-		previous, hasPrevious := latestCalls[key]
-		if !hasPrevious && !isOfCause[GetPathPattern(call.finalPath)] {
+			continue
+		case isParentSync:
+			call.name, call.finalPath = "fsync_dir "+call.finalPath, latestPaths[process]
+		case !isOfCause[pattern]:
 			continue
 		}
+		key := history{process, call.finalPath}
+		previous, hasPrevious := latestCalls[key]
+		latestPaths[process] = call.finalPath
 		start, _ := slices.BinarySearch(marks, previous.event)
 		end, _ := slices.BinarySearch(marks, call.event)
-		// Other processes print at any time, so a mark counts only where it can make the sync of a lost write too late.
-		hasMark := hasPrevious && call.isSync && o.first.Call == "write" && slices.ContainsFunc(marks[start:end], func(mark int32) bool {
+		// Other processes print at any time, so a mark counts only where it can make the sync of the lost call too late.
+		hasMark := hasPrevious && call.isSync && (isDataLost || isParentSync) && slices.ContainsFunc(marks[start:end], func(mark int32) bool {
 			return g.Order.HappensBefore(previous.event, mark) && g.Order.HappensBefore(mark, call.event)
 		})
 		if latestCalls[key] = call; hasMark || previous.name != call.name {

@@ -3,7 +3,6 @@ package finding
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -38,21 +37,16 @@ func findFaultyRacingCall(t *trace.Trace, failure task.Failure) (racing *trace.C
 	return racing
 }
 
-// firstPath matches the first absolute path in an error's message. The rest may quote data that depends on the schedule.
-var firstPath = regexp.MustCompile(`\s"?/[^\s:,"]*`)
-
-// formatRankError returns the stack and the path of the first error of a rank of t, without lines and computed numbers.
-func formatRankError(t *trace.Trace) string {
+// formatRankError returns the stack of the first error of a rank of t, without lines. Its message can quote names and data that
+// depend on the schedule.
+func formatRankError(t *trace.Trace) (description string) {
 	index := slices.IndexFunc(t.Events, func(event trace.Event) bool { return event.IsRankError() })
-	if index < 0 {
+	if index < 0 || t.Events[index].Site == trace.None {
 		return ""
 	}
-	event, source := &t.Events[index], script.ParseWorkload(t.Workload)
-	description := findConstantNames(t).getPattern(string(firstPath.Find(event.Data)))
-	if event.Site != trace.None {
-		for _, frame := range t.Sites[event.Site].ListFrames() {
-			description += fmt.Sprintln(frame.Function, source.ListIdentifiers(frame.File, frame.Line), source.CountEarlierCopies(frame.File, frame.Line))
-		}
+	source := script.ParseWorkload(t.Workload)
+	for _, frame := range t.Sites[t.Events[index].Site].ListFrames() {
+		description += fmt.Sprintln(frame.Function, source.ListIdentifiers(frame.File, frame.Line), source.CountEarlierCopies(frame.File, frame.Line))
 	}
 	return description
 }

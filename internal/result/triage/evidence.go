@@ -129,10 +129,10 @@ func compareCoverage(earlier, current report.Coverage) string {
 			return entry.Text
 		}
 	}
-	checkerFiles := current.ListItems(report.CheckerFiles)
-	for _, item := range earlier.ListItems(report.CheckerFiles) {
-		if !slices.Contains(checkerFiles, item) {
-			return "the checker no longer uses the file " + item
+	earlierFiles, currentFiles := earlier.ListItems(report.CheckerFiles), current.ListItems(report.CheckerFiles)
+	for _, item := range slices.Concat(earlierFiles, currentFiles) {
+		if !slices.Contains(earlierFiles, item) || !slices.Contains(currentFiles, item) {
+			return "the checker has used the file " + item + " in only one of the two jobs"
 		}
 	}
 	for _, label := range current.ListItems(report.UnmarkedLabels) {
