@@ -292,3 +292,22 @@ func TestEmptyLedgerCollectsNothingWhileTheRevisionIsUnreadable(t *testing.T) {
 		t.Error("revision 1 has collected a blob that revision 100 names")
 	}
 }
+
+func TestUnreadableSurplusCopyDoesNotStopTheCollection(t *testing.T) {
+	cluster := startCluster(t, 4)
+	content, node := cluster.findContent(1000, cluster.nodes[:3]), cluster.nodes[3]
+	hash := cluster.uploadToAllOwners(content)
+	cluster.liveBlobs = []digest.Hash{hash}
+	putTestCopy(t, node.store.putSmallCopy, content)
+	putTestCopy(t, node.store.putSmallCopy, []byte("garbage"))
+	if err := node.store.checkpointJournal(time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.restartWithPrograms(nil)
+	injectReadError(t, node.store.getPath(hash))
+	for deadline := time.Now().Add(slowTimeout); node.store.hasCopy(digest.HashBytes([]byte("garbage"))); cluster.runMaintenance() {
+		if time.Now().After(deadline) {
+			t.Fatal("the blob that is not live was not collected")
+		}
+	}
+}

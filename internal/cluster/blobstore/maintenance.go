@@ -127,7 +127,9 @@ func (s *Service) scrubCopies(ctx context.Context, hashes []digest.Hash, maximum
 func (s *Service) repairCopies(ctx context.Context, isLive map[digest.Hash]bool, responsiveNodes []string) []error {
 	var missing []digest.Hash
 	for hash := range isLive {
-		if !s.store.hasCopy(hash) && slices.Contains(s.client.getOwners(rendezvous.RankNodes(hash, responsiveNodes)), s.config.Address) {
+		// An unreadable copy can prevent the collection, even if the node does not own it.
+		if s.store.hasUnreadableCopy(hash) ||
+			!s.store.hasCopy(hash) && slices.Contains(s.client.getOwners(rendezvous.RankNodes(hash, responsiveNodes)), s.config.Address) {
 			missing = append(missing, hash)
 		}
 	}

@@ -304,6 +304,12 @@ func (s *store) hasCopy(hash digest.Hash) bool {
 	return s.copies[hash] != nil && !s.copies[hash].isUnreadable
 }
 
+func (s *store) hasUnreadableCopy(hash digest.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.copies[hash] != nil && s.copies[hash].isUnreadable
+}
+
 // getCopyBase returns the base of a copy, or zero if the copy is whole.
 func (s *store) getCopyBase(hash digest.Hash) (digest.Hash, error) {
 	s.mutex.Lock()
