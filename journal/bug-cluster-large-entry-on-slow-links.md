@@ -8,10 +8,10 @@ Found by the independent test of the cluster at bccd09f.
   connection. Appends keep their order. Envelopes could always be reordered, so safety is unaffected.
 - **Needed with it:** each heartbeat response makes Raft repeat a probing append, so repetitions wait for the end of the transmission. The timeout now grows
   from 32 KiB instead of 256 KiB, or an entry between the two would never arrive.
-- **Failed first:** an unlimited bypass. It kept a leader whose link alone was slow: for 47 s in one run of the independent test of this fix,
-  which did not repeat, and forever in a Go test at 8 KiB/s. A leader cannot tell
+- **Failed first:** an unlimited bypass. It kept a leader whose link alone was slow. Only a Go test at 8 KiB/s shows that; on real processes,
+  one gap of 47 s did not repeat. A leader cannot tell
   which end is slow, so the bypass ends after 10 s of slow transmissions in a term, and that limit doubles each time that it is reached.
-  The first test therefore has links on which its entries fit that limit.
+- **Open:** beyond that limit, slow links still cause elections until it has doubled enough. That part of the first test is expected to fail.
 - **Result:** no election at 2 and 4 Mbit/s, and two at 1 Mbit/s, where the entry takes 45 s because the first attempts still time out.
 - **Cost:** a leader with the only slow link is replaced 10 s later than before. No format changes.
 - **Tests:** `TestLargeEntryOnSlowLinksCausesNoElection`, `TestLeaderWithTheOnlySlowLinkIsReplaced` and `TestEntryThatOutlastsTheBypassIsCommitted`.

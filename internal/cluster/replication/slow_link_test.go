@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSnapshotArrivesOverASlowLink(t *testing.T) {
@@ -112,30 +115,41 @@ func TestEntryThatOutlastsTheBypassIsCommitted(t *testing.T) {
 
 func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 	for _, slotCount := range []int{3, 5} {
-		for _, entrySize := range []int{200 << 10, 330 << 10} {
-			synctest.Test(t, func(t *testing.T) {
-				var sentSize atomic.Int64
-				replicas := startSlowGroup(t, slotCount, func(Envelope) int { return 160 << 10 }, &sentSize)
-				time.Sleep(10 * time.Second)
-				status := replicas[0].GetStatus()
-				leader := replicas[findLeader(replicas)]
-				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-				defer cancel()
-				for _, size := range []int{entrySize, 1, entrySize} {
-					if _, err := leader.Propose(ctx, make([]byte, size)); err != nil {
-						t.Fatalf("%d slots, entry of %d bytes: %v", slotCount, size, err)
-					}
-				}
-				time.Sleep(time.Minute)
-				if ratio := sentSize.Load() / int64(2*entrySize*(slotCount-1)); ratio > maximumHalvingCount {
-					t.Errorf("each entry of %d bytes was sent %d times", entrySize, ratio)
-				}
-				for _, replica := range replicas {
-					if final := replica.GetStatus(); final.Term != status.Term || final.AppliedIndex != status.AppliedIndex+3 {
-						t.Errorf("entry of %d bytes: the status was %+v, and is %+v", entrySize, status, final)
-					}
-				}
-			})
+		for bandwidth, entrySizes := range map[int][]int{60 << 10: {20 << 10, 70 << 10}, 160 << 10: {200 << 10, 330 << 10}} {
+			for _, entrySize := range entrySizes {
+				requireNoError(t, commitInOneTerm(t, slotCount, bandwidth, entrySize))
+			}
 		}
+		t.Run("beyond the limit of the bypass", func(t *testing.T) {
+			testutil.ExpectKnownBug(t, "transmissions of over 10 s cause elections", commitInOneTerm(t, slotCount, 60<<10, 330<<10))
+		})
 	}
+}
+
+// commitInOneTerm returns an error if the leader changes before each replica has applied two entries of entrySize bytes.
+func commitInOneTerm(t *testing.T, slotCount, bandwidth, entrySize int) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		var sentSize atomic.Int64
+		replicas := startSlowGroup(t, slotCount, func(Envelope) int { return bandwidth }, &sentSize)
+		time.Sleep(10 * time.Second)
+		status, leader := replicas[0].GetStatus(), replicas[findLeader(replicas)]
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		for _, size := range []int{entrySize, 1, entrySize} {
+			if _, err := leader.Propose(ctx, make([]byte, size)); err != nil {
+				violation = fmt.Errorf("%d slots, entry of %d bytes: %w", slotCount, size, err)
+				return
+			}
+		}
+		time.Sleep(time.Minute)
+		if ratio := sentSize.Load() / int64(2*entrySize*(slotCount-1)); ratio > maximumHalvingCount {
+			t.Errorf("each entry of %d bytes was sent %d times", entrySize, ratio)
+		}
+		for _, replica := range replicas {
+			if final := replica.GetStatus(); final.Term != status.Term || final.AppliedIndex != status.AppliedIndex+3 {
+				violation = fmt.Errorf("entry of %d bytes: the status was %+v, and is %+v", entrySize, status, final)
+			}
+		}
+	})
+	return violation
 }
