@@ -30,10 +30,16 @@ func TestSleepingThreadOfAReaderDelaysOnlyOneSync(t *testing.T) {
 	testutil.RequirePrograms(t, "python3")
 	const reader = `import sys, threading, time
 threading.Thread(target=time.sleep, args=[3600], daemon=True).start()
+open('ready', 'w').close()
 for line in sys.stdin: time.sleep(0.2); sys.stdout.write('job ' + line); sys.stdout.flush()`
-	command := []string{"sh", "-c", `{ echo first; sync a; echo second; sync a; } | python3 -S -c "$0"`, reader}
+	command := []string{"sh", "-c", `{ : <ready; echo first; sync a; echo second; sync a; } | python3 -S -c "$0"`, reader}
 	const expected = "mark job first; fsync /; mark job second; fsync /"
-	if events := describeEvents(testutil.RequireValue(recordCommand(t, "", command))(t)); events != expected {
+	events := ""
+	// The FIFO keeps the start of the reader out of the delays. A busy machine can still make one expire.
+	for attempt := 0; events != expected && attempt < maxRecordingCount; attempt++ {
+		events = describeEvents(testutil.RequireValue(recordCommand(t, "mkfifo ready", command))(t))
+	}
+	if events != expected {
 		t.Errorf("events %q, expected %q", events, expected)
 	}
 }

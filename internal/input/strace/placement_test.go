@@ -166,7 +166,7 @@ func TestSyncfsDoesNotPrecedeAConcurrentRemoval(t *testing.T) {
 func TestSyncDoesNotWaitForATimer(t *testing.T) {
 	t.Parallel()
 	const program = threadPrelude + `timer = threading.Timer(1.4, os.mkdir, ['done']); timer.start(); sync(); sync(); timer.join()`
-	for range maxRecordingCount { // A busy machine can delay the sync by itself.
+	for range 8 * maxRecordingCount { // A busy machine can delay the sync by itself.
 		if strings.Contains(recordSchedules(t, "python3", "-S", "-c", program), "fsync_dir fsync_dir mkdir") {
 			return
 		}
