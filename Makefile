@@ -15,8 +15,10 @@ build:
 	$(BUILD) -o bin/ ./cmd/...
 
 # The skipped scenario injects its faults one at a time, which takes minutes on any machine.
+# TestQuickJobs runs five clusters at once, so on two cores it leaves none for another package.
 test:
-	$(TEST) -skip '^TestPromisesHoldUnderFaults$$' $(PACKAGES)
+	$(TEST) -run '^TestQuickJobs$$' ./test/fault
+	$(TEST) -skip '^Test(PromisesHoldUnderFaults|QuickJobs)$$' $(PACKAGES)
 
 test-all:
 	$(TEST) $(PACKAGES)
