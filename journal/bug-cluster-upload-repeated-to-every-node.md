@@ -4,9 +4,8 @@ Found by the independent test of the cluster at bccd09f.
 
 - **Showed:** at 20 Mbit/s, a trace of 40 MiB was uploaded six times, and acknowledged after 220 s. Larger ones were not acknowledged within 300 s.
 - **Cause:** after the body, the client allowed the time for 5 MB/s. It could not see that the receiver was still replicating.
-- **Fix:** the receiver sends the status 102 each second in which its transfers have advanced, which restarts the client's timeout. A stalled node sends none.
-- **Failed first:** no limit on that. The independent test of this fix showed that a client then stayed with the one node whose link was slow.
-  The extension is now none in the first attempt, and 4, 16, 36... timeouts in the next ones.
-- **Result:** two uploads, and 90 s.
-- **Cost:** none where the first attempt succeeds. The receiver still starts a further transfer when one is slower than 5 MB/s.
-- **Tests:** `TestUploadIsNotRepeatedWhileItIsReplicated` and `TestUploadLeavesANodeThatReplicatesSlowly`.
+- **Tried and undone:** the receiver sent the status 102 while its transfers advanced, which restarted the client's timeout (90c89e6). A client then stayed
+  with the one node whose link was slow. A limit on the extension (9e81a1a) repaired that, but at 4 Mbit/s the trace was then unacknowledged after 230 s,
+  against 50 s before. The independent test of the fix found both.
+- **Open.** Nothing is lost: the upload is not acknowledged until it is durable.
+- **Tests:** `TestUploadIsNotRepeatedWhileItIsReplicated` is expected to fail. `TestUploadLeavesANodeThatReplicatesSlowly` guards against the first attempt.

@@ -77,7 +77,7 @@ func (s *Service) handleChunks(writer http.ResponseWriter, _ *http.Request, hash
 	})
 }
 
-func (s *Service) handleDelta(writer http.ResponseWriter, request *http.Request, hash digest.Hash) error {
+func (s *Service) handleDelta(_ http.ResponseWriter, request *http.Request, hash digest.Hash) error {
 	baseHash, err := digest.ParseHash(request.PathValue("base"))
 	if err != nil {
 		return errors.Join(ErrCorrupt, err)
@@ -100,7 +100,7 @@ func (s *Service) handleDelta(writer http.ResponseWriter, request *http.Request,
 	if s.metrics.receivedBytes.Add(float64(received.byteCount)); err != nil {
 		return err
 	}
-	return s.replicateUpload(request.Context(), writer, hash)
+	return s.replicateBlob(request.Context(), hash)
 }
 
 // encodeFromDelta is encodeBlob for the content that compressedDelta describes.

@@ -60,7 +60,7 @@ func (s *Service) maintainBases(isLive map[digest.Hash]bool, maximumAge time.Dur
 }
 
 // handleProgram is handleUpload for an executable whose sender lacks the preferred base. The node makes the patch.
-func (s *Service) handleProgram(writer http.ResponseWriter, request *http.Request, hash digest.Hash) error {
+func (s *Service) handleProgram(_ http.ResponseWriter, request *http.Request, hash digest.Hash) error {
 	encoded, err := api.ReadBody(io.LimitReader(request.Body, delta.MaximumPatchedBytes), request.ContentLength)
 	if err == nil {
 		encoded, err = s.convertToPatch(request.Context(), hash, encoded)
@@ -71,7 +71,7 @@ func (s *Service) handleProgram(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	return s.replicateUpload(request.Context(), writer, hash)
+	return s.replicateBlob(request.Context(), hash)
 }
 
 // convertToPatch returns the shorter of encoded and a patch against the preferred base.

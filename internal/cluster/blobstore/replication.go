@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +20,6 @@ const (
 	// maximumConcurrentCopies bounds the large copies in transit to one node. More connections congest the link
 	// until the coordinators miss heartbeats.
 	maximumConcurrentCopies = 2
-	progressInterval        = time.Second
 )
 
 // EnsureDurable returns nil once each blob is synced on enough storage nodes to survive the loss of
@@ -65,35 +63,6 @@ func (s *Service) fetchCopy(ctx context.Context, hash digest.Hash) error {
 		return err
 	}
 	return s.client.downloadBlob(ctx, hash, func(encoded io.Reader) error { return s.store.putCopy(hash, encoded) })
-}
-
-// replicateUpload is replicateBlob for a client that would otherwise time out on slow links between the nodes, and repeat its upload.
-// See exchange.maximumExtension.
-func (s *Service) replicateUpload(ctx context.Context, writer http.ResponseWriter, hash digest.Hash) error {
-	result, readCount := make(chan error, 1), s.copyReadCount.Load()
-	go func() { result <- s.replicateBlob(ctx, hash) }()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(progressInterval):
-			if current := s.copyReadCount.Load(); current != readCount {
-				readCount = current
-				writer.WriteHeader(http.StatusProcessing)
-			}
-		}
-	}
-}
-
-// countingReaderAt adds 1 to readCount for each read.
-type countingReaderAt struct {
-	reader    io.ReaderAt
-	readCount *atomic.Int64
-}
-
-func (r countingReaderAt) ReadAt(buffer []byte, offset int64) (int, error) {
-	r.readCount.Add(1)
-	return r.reader.ReadAt(buffer, offset)
 }
 
 // replicateBlob sends the local copy to the blob's other owners, and to the next node in rendezvous order
@@ -166,7 +135,7 @@ func (s *Service) sendCopy(ctx context.Context, node string, hash digest.Hash) e
 	}
 	defer file.Close()
 	err = s.client.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash) + copySuffix,
-		body: io.NewSectionReader(countingReaderAt{file, &s.copyReadCount}, 0, size), timeout: getWriteTimeout(size)})
+		body: io.NewSectionReader(file, 0, size), timeout: getWriteTimeout(size)})
 	switch {
 	case err == nil:
 		s.metrics.sentBytes.Add(float64(size))

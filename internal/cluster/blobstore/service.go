@@ -83,8 +83,6 @@ type Service struct {
 	incompleteRoundCounts map[string]int
 	// copySlots maps the address of a node to the *semaphore.Weighted of the large copies for it.
 	copySlots sync.Map
-	// copyReadCount increases while any transfer of sendCopy makes progress.
-	copyReadCount atomic.Int64
 	// configuredNodes maps the address of a node to the Credential.StorageNodes of its latest status.
 	configuredNodes sync.Map
 	// unreachableCoordinators, unless nil, has those that did not answer the latest round of followMembership.
@@ -205,7 +203,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	if err := s.handleCopy(writer, request, hash); err != nil {
 		return err
 	}
-	return s.replicateUpload(request.Context(), writer, hash)
+	return s.replicateBlob(request.Context(), hash)
 }
 
 func (s *Service) handleCopy(_ http.ResponseWriter, request *http.Request, hash digest.Hash) error {

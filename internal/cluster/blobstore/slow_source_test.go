@@ -88,7 +88,7 @@ func (b pacedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// The first attempt fails. In the second, replication takes 16 s, and the client's timeout is 13 s.
+// Replication takes 16 s, and the client's timeout is 13 s.
 func TestUploadIsNotRepeatedWhileItIsReplicated(t *testing.T) {
 	t.Parallel()
 	const size = 25 << 20
@@ -99,14 +99,18 @@ func TestUploadIsNotRepeatedWhileItIsReplicated(t *testing.T) {
 			if strings.HasSuffix(request.URL.Path, copySuffix) {
 				request = request.Clone(request.Context())
 				request.Body = pacedBody{request.Body, time.Now().Add(16 * time.Second)}
-			} else if request.Method == http.MethodPut && uploadCount.Add(1) != 2 {
-				http.Error(writer, "this is not the second attempt", http.StatusInternalServerError)
+			} else if request.Method == http.MethodPut && uploadCount.Add(1) > 1 {
+				http.Error(writer, "the upload was repeated", http.StatusForbidden)
 				return
 			}
 			node.ServeHTTP(writer, request)
 		}))
 	}
-	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(1, size)))(t)
+	_, err := cluster.newClient().UploadBytes(t.Context(), generateContent(1, size))
+	if err != nil && uploadCount.Load() < 2 {
+		t.Fatal(err)
+	}
+	testutil.ExpectKnownBug(t, "a large upload is repeated on slow links between nodes", err)
 }
 
 func TestUploadLeavesANodeThatReplicatesSlowly(t *testing.T) {
@@ -119,7 +123,7 @@ func TestUploadLeavesANodeThatReplicatesSlowly(t *testing.T) {
 				node.ServeHTTP(writer, request)
 				return
 			}
-			for _, _ = io.Copy(io.Discard, request.Body); request.Context().Err() == nil; time.Sleep(progressInterval) {
+			for _, _ = io.Copy(io.Discard, request.Body); request.Context().Err() == nil; time.Sleep(time.Second) {
 				writer.WriteHeader(http.StatusProcessing)
 			}
 		}))

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -71,8 +68,6 @@ type exchange struct {
 	body                  *io.SectionReader
 	// timeout limits the wait for the response header.
 	timeout time.Duration
-	// maximumExtension is how long after the first informational response such responses restart timeout.
-	maximumExtension time.Duration
 	// requiresMinimumRate makes a response below minimumWindowBytes fail with errTimeout.
 	requiresMinimumRate bool
 	// revokedKeys has the credentials that the server must not have.
@@ -94,13 +89,6 @@ func (e exchange) runExchange(ctx context.Context, client *http.Client) (err err
 			err = fmt.Errorf("%s: %w", e.address, err)
 		}
 	}()
-	getExtensionStart := sync.OnceValue(time.Now)
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		if time.Since(getExtensionStart()) < e.maximumExtension {
-			timer.Reset(e.timeout)
-		}
-		return nil
-	}})
 	request, err := http.NewRequestWithContext(rejectRevokedServer(ctx, e.revokedKeys, cancel), e.method, "https://"+e.address+e.path, nil)
 	if err != nil {
 		return err

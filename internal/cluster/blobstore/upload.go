@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
@@ -119,10 +118,8 @@ func (c *Client) sendEncodedBlob(
 		if c.UsesDeltas && encoded.Size() < credentials.MinimumBulkBytes && isResponsive(node) {
 			timeout = 2 * slowTimeout
 		}
-		// A node that replicates slowly may have the only slow link. Each failure makes that less likely.
-		extension := timeout * time.Duration(4*len(failures)*len(failures))
 		err := c.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash) + suffix, body: encoded,
-			timeout: timeout, maximumExtension: extension})
+			timeout: timeout})
 		if err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrForbidden) || ctx.Err() != nil {
 			return err
 		}
