@@ -60,17 +60,25 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 	return s.addRacesBehindTests(ctx, conflicts)
 }
 
-// addRacesBehindTests tries all conflicts again after each race that lets two ranks pass a test, and then make the same change.
-// Such a lock excludes the other rank in each single race.
+// addRacesBehindTests tries the conflicts of a phase again after each race that lets two ranks pass a test there, and then make the
+// same change. Such a lock excludes the other rank in each single race.
 func (s *executionSet) addRacesBehindTests(ctx context.Context, conflicts []conflict) error {
+	var testRaces []race
 	for _, current := range conflicts {
-		if !s.profile.isTestBeforeChange(current) || s.reportExceededBudget(s.profile.getSite(current.user)) {
-			continue
+		if s.profile.isTestBeforeChange(current) {
+			testRaces = append(testRaces, race{outer: current.changer, inner: current.user, isExtended: true})
 		}
-		planned := s.profile.packConflictRaces([]race{{outer: current.changer, inner: current.user, isExtended: true}}, nil)[0]
+	}
+	for _, planned := range s.profile.packConflictRaces(testRaces, nil) {
+		if s.reportExceededBudget(s.profile.getSite(planned.races[0].inner)) {
+			return nil
+		}
 		recorded, p, _, err := s.recordPlan(ctx, planned)
 		if recorded != nil && !hasRankError(recorded) {
-			err = s.addRaces(ctx, plannedExecution{planned, recorded, p}, p.listConflictRaces(p.listConflicts(map[conflictClass]bool{})), false)
+			behind := slices.DeleteFunc(p.listConflicts(map[conflictClass]bool{}), func(current conflict) bool {
+				return !slices.ContainsFunc(planned.races, func(test race) bool { return test.inner.phase == current.user.phase })
+			})
+			err = s.addRaces(ctx, plannedExecution{planned, recorded, p}, p.listConflictRaces(behind), false)
 		}
 		if err != nil {
 			return err

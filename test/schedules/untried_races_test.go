@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -93,5 +94,28 @@ def run(io, rank):
 	}
 	if selector.recordingCount > 0 || !slices.ContainsFunc(messages, namesLine) {
 		t.Errorf("%d recordings and the errors %q, expected none and a limit at line 4", selector.recordingCount, messages)
+	}
+}
+
+func TestRacesBehindTestsOfAllStepsShareRecordings(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 2
+def run(io, rank):
+    for step in range(%d):
+        if not io.exists("/%%d" %% step):
+            io.create("/%%d" %% step)
+        io.barrier()
+`
+	countRecordings := func(stepCount int) int {
+		selector := new(countingSelector)
+		requireNoScheduleErrors(t, recordScript(t, fmt.Sprintf(source, stepCount), workload.Options{NewSelector: func(first *trace.Trace) record.Selector {
+			selector.Selector = newSelector(first)
+			return selector
+		}}))
+		return selector.recordingCount
+	}
+	if short, long := countRecordings(2), countRecordings(8); long > 3*short/2 {
+		t.Errorf("8 steps take %d recordings, expected about the %d of 2 steps", long, short)
 	}
 }
