@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,7 +27,7 @@ func StartInProcess[F ClusterStarter](servers []Server, start F) ([]Endpoint, er
 	if err != nil {
 		return nil, err
 	}
-	return startOnDisks(servers, disks, start, true)
+	return startOnDisks(servers, disks, start, sharedTimerTracking)
 }
 
 // NewEmptyDisks returns an empty in-memory disk for each server.
@@ -38,10 +39,10 @@ func NewEmptyDisks(servers []Server) ([]disk.Disk, error) {
 	return buildFinalDisks(empty)
 }
 
-func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F, tracksTimers bool) ([]Endpoint, error) {
+func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F, tracking *timerTracking) ([]Endpoint, error) {
 	endpoints := make([]Endpoint, len(servers))
 	for index, server := range servers {
-		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index), tracksTimers)
+		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index), tracking)
 		if err != nil {
 			return nil, err
 		}
@@ -182,7 +183,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		served = temporaryDisk{local}
 	}
 	runtime.MemProfileRate = 0
-	server, err := startTracedServer(served, convertServerStarter(start), true)
+	server, err := startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
 	for socket := newStepSocket(inheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()
 		if errors.Is(receiveErr, io.EOF) {
@@ -192,7 +193,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		}
 		pinner.pinThread(processor)
 		if string(message) == resetMessage {
-			server, err = startTracedServer(served, convertServerStarter(start), true)
+			server, err = startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
 		} else {
 			message, err = server.handleStep(message)
 		}

@@ -127,9 +127,6 @@ func (r *recorder) runJob(ctx context.Context, job Job, selected plan) error {
 		if endpoint.inProcess != nil {
 			defer endpoint.inProcess.stopTasks()
 			endpoint.inProcess.disk.checksStack = !r.isDryRun
-			if selected.isProbe { // The heap profile would make its 100,000 timers take many times as long.
-				endpoint.inProcess.monitor.tracksTimers = false
-			}
 			endpoint.inProcess.disk.retainPayload = func(data []byte) []byte {
 				return r.retainPayload(int32(server), r.getTask(endpoint.inProcess.current.id).call, data)
 			}

@@ -65,7 +65,7 @@ type stepOutput struct {
 // StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
 // The server may use its disk only while it starts, and in the tasks of its wire.Host.
 func StartTracedServer[F ServerStarter](local disk.Disk, start F) (wire.Handler, error) {
-	server, err := startTracedServer(local, convertServerStarter(start), true)
+	server, err := startTracedServer(local, convertServerStarter(start), sharedTimerTracking)
 	return server.handleBorrowedStep, err
 }
 
@@ -85,10 +85,10 @@ type tracedServer struct {
 	actions    []serverAction
 }
 
-func startTracedServer(local disk.Disk, start hostedStartFunction, tracksTimers bool) (s *tracedServer, err error) {
-	s = &tracedServer{monitor: newOrderMonitor(tracksTimers), current: &serverTask{}}
+func startTracedServer(local disk.Disk, start hostedStartFunction, tracking *timerTracking) (s *tracedServer, err error) {
+	s = &tracedServer{monitor: newOrderMonitor(tracking), current: &serverTask{}}
 	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, checksStack: true, logEvent: s.logEvent}
-	s.monitor.runOrdered(func() { s.handler, err = start(s.disk, s) })
+	s.monitor.runOrdered(nil, func() { s.handler, err = start(s.disk, s) })
 	return s, err
 }
 
@@ -150,9 +150,9 @@ func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
 	switch {
 	case input.Kind == requestStep:
 		s.actions = slices.Grow(s.actions, usualActionCount) // Inside runOrdered, the heap profile would record each growth.
-		s.monitor.runOrdered(func() { err = s.runTasks(input) })
+		s.monitor.runOrdered(input.Messages[0], func() { err = s.runTasks(input) })
 	case input.Kind != checkStep:
-		s.monitor.runOrdered(func() { err = s.runTasks(input) })
+		s.monitor.runOrdered(nil, func() { err = s.runTasks(input) })
 	case len(s.suspended) > 0:
 		site := s.suspended[0].site
 		err = fmt.Errorf("%s:%d: deadlock: %s waits for a condition that no task establishes", site.File, site.Line, site.Function)

@@ -25,6 +25,10 @@ const (
 	goroutineExitTimeout = time.Second
 	// timerStackDepth bounds the frames between an allocation and time.AfterFunc.
 	timerStackDepth = 6
+	// Tracking timers slows every allocation of the process. For all servers of StartInProcess together, it covers only the first
+	// sharedTrackedRequestCount requests that start with the same operationPrefixLength bytes.
+	// A later timer is still detected if it uses the disk during the recording.
+	sharedTrackedRequestCount, operationPrefixLength = 256, 2
 )
 
 // callOrdered calls function. Its frame on a stack shows that the recorder has scheduled the code above it.
@@ -57,26 +61,28 @@ type orderMonitor struct {
 	// initialGoroutineCount is that of the process before the server started.
 	initialGoroutineCount int
 	checkCount            int
-	// tracksTimers is whether the server runs with a complete heap profile. Go lists no timers, but that has their allocations.
-	tracksTimers bool
-	isRunning    atomic.Bool
-	violation    atomic.Pointer[error]
+	// tracking is nil if timers are not tracked, and hasTracked is whether it has selected a function of this server.
+	tracking   *timerTracking
+	hasTracked bool
+	isRunning  atomic.Bool
+	violation  atomic.Pointer[error]
 }
 
 var monitorCount atomic.Int64
 
-func newOrderMonitor(tracksTimers bool) *orderMonitor {
+func newOrderMonitor(tracking *timerTracking) *orderMonitor {
 	id := strconv.FormatInt(monitorCount.Add(1), 10)
 	labels := pprof.WithLabels(context.Background(), pprof.Labels(serverLabel, id))
-	return &orderMonitor{id: id, labels: labels, tracksTimers: tracksTimers, initialGoroutineCount: runtime.NumGoroutine()}
+	return &orderMonitor{id: id, labels: labels, tracking: tracking, initialGoroutineCount: runtime.NumGoroutine()}
 }
 
-// runOrdered runs a function of the server, which may use the disk from the calling goroutine.
-func (m *orderMonitor) runOrdered(function func()) {
+// runOrdered runs a function of the server, which may use the disk from the calling goroutine. request is
+// nil unless the function handles one.
+func (m *orderMonitor) runOrdered(request []byte, function func()) {
 	pprof.SetGoroutineLabels(m.labels)
 	defer pprof.SetGoroutineLabels(context.Background())
-	if m.tracksTimers {
-		beginTrackedRequest()
+	if m.tracking != nil && m.tracking.beginRequest(request) {
+		m.hasTracked = true
 		defer endTrackedRequest()
 	}
 	m.isRunning.Store(true)
@@ -141,19 +147,38 @@ func (m *orderMonitor) findGoroutine() (site Site, isFound bool) {
 	return site, true
 }
 
-// heapProfile guards runtime.MemProfileRate. outerRate is the rate while activeCount is 0.
+// timerTracking selects the requests that run with a complete heap profile. Go lists no timers, but that has their allocations.
+type timerTracking struct {
+	// requestLimit bounds the tracked requests per key of requestCounts, which is their prefix.
+	requestLimit  int
+	requestCounts map[string]int
+}
+
+func newTimerTracking(requestLimit int) *timerTracking {
+	return &timerTracking{requestLimit, map[string]int{}}
+}
+
+var sharedTimerTracking = newTimerTracking(sharedTrackedRequestCount)
+
+// heapProfile guards runtime.MemProfileRate and each timerTracking. outerRate is the rate while activeCount is 0.
 var heapProfile struct {
 	sync.Mutex
 	activeCount, outerRate int
 }
 
-// beginTrackedRequest profiles every allocation of the process until endTrackedRequest.
-func beginTrackedRequest() {
+// beginRequest reports whether request is tracked. If so, endTrackedRequest must follow it.
+func (t *timerTracking) beginRequest(request []byte) bool {
 	heapProfile.Lock()
 	defer heapProfile.Unlock()
+	prefix := request[:min(len(request), operationPrefixLength)]
+	if t.requestCounts[string(prefix)] == t.requestLimit {
+		return false
+	}
+	t.requestCounts[string(prefix)]++
 	if heapProfile.activeCount++; heapProfile.activeCount == 1 {
 		heapProfile.outerRate, runtime.MemProfileRate = runtime.MemProfileRate, 1
 	}
+	return true
 }
 
 func endTrackedRequest() {
@@ -169,20 +194,14 @@ func isOutsideServers(stack []uintptr) bool {
 	return runtime.FuncForPC(stack[len(stack)-1]-1).Name() == "runtime.goexit" && !slices.Contains(stack, orderedCallAddress)
 }
 
-// searchedRecordCount is the length of a heap profile in which findTimer has found nothing. The profile only grows, by one record per new stack and size.
-var searchedRecordCount atomic.Int64
-
 // findTimer returns a call of time.AfterFunc inside runOrdered. That of a context's deadline runs no code of the server.
 func (m *orderMonitor) findTimer() (site Site, isFound bool) {
 	// The check after the recording covers the start too.
-	if m.checkCount++; !m.tracksTimers || m.checkCount == 1 {
+	if m.checkCount++; !m.hasTracked || m.checkCount == 1 {
 		return Site{}, false
 	}
 	var records []runtime.MemProfileRecord
 	count, isComplete := runtime.MemProfile(nil, true)
-	if int64(count) == searchedRecordCount.Load() {
-		return Site{}, false
-	}
 	for !isComplete {
 		records = make([]runtime.MemProfileRecord, count)
 		count, isComplete = runtime.MemProfile(records, true)
@@ -198,6 +217,5 @@ func (m *orderMonitor) findTimer() (site Site, isFound bool) {
 			}
 		}
 	}
-	searchedRecordCount.Store(int64(count))
 	return Site{}, false
 }

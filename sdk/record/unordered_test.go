@@ -18,9 +18,6 @@ import (
 
 const serverVariable = "RECORD_TEST_SERVER"
 
-// lateRequestCount is the number of the request in which the case "late timer" starts its timer.
-const lateRequestCount = 1000
-
 var handledRequestCount int
 
 // concurrencyCases are handlers with the error that each causes, as a regular expression, or "" for none.
@@ -38,7 +35,7 @@ var concurrencyCases = map[string]struct {
 		time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
 	}, `unordered_test.go:\d+: the time.AfterFunc`},
 	"late timer": {func(local disk.Disk) {
-		if handledRequestCount++; handledRequestCount == lateRequestCount {
+		if handledRequestCount++; handledRequestCount > sharedTrackedRequestCount {
 			time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
 		}
 	}, ""},
@@ -87,11 +84,7 @@ func recordOnProcess(t *testing.T, name string, requestCount int) error {
 		t.Fatal(err)
 	}
 	defer cluster.Stop()
-	return recordRequests(t, cluster.Endpoints, requestCount)
-}
-
-func recordRequests(t *testing.T, endpoints []Endpoint, requestCount int) error {
-	_, err := Record(t.Context(), endpoints, Job{RankCount: 1, Run: func(rank Rank) (err error) {
+	_, err = Record(t.Context(), cluster.Endpoints, Job{RankCount: 1, Run: func(rank Rank) (err error) {
 		for index := 0; err == nil && index < requestCount; index++ {
 			err = createFile(rank, "/file")
 		}
@@ -101,32 +94,22 @@ func recordRequests(t *testing.T, endpoints []Endpoint, requestCount int) error 
 }
 
 func TestAfterFuncOfALateRequestIsRefused(t *testing.T) {
-	if err := recordOnProcess(t, "late timer", lateRequestCount); err == nil || !strings.Contains(err.Error(), "time.AfterFunc") {
+	if err := recordOnProcess(t, "late timer", sharedTrackedRequestCount+1); err == nil || !strings.Contains(err.Error(), "time.AfterFunc") {
 		t.Errorf("got %v, expected a refusal of time.AfterFunc", err)
 	}
 }
 
-// A refusal outlasts its recording in the heap profile, so the recording has a process of its own.
 func TestLateRequestInProcessIsSearchedForAfterFunc(t *testing.T) {
-	const childVariable = "RECORD_TEST_CHILD"
-	if os.Getenv(childVariable) == "" {
-		command := exec.CommandContext(t.Context(), ExecutablePath, "-test.run=^"+t.Name()+"$")
-		command.Env = append(os.Environ(), childVariable+"=1")
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Errorf("%v: %s", err, output)
+	tracking := newTimerTracking(sharedTimerTracking.requestLimit)
+	var violation error
+	for index := range sharedTrackedRequestCount + 1 {
+		if tracking.beginRequest([]byte("/file")) {
+			endTrackedRequest()
+		} else {
+			violation = fmt.Errorf("request %d is not tracked", index)
 		}
-		return
 	}
-	servers := []Server{{Name: "server", Model: "unordered", SectorSize: 512}}
-	endpoints := testutil.RequireValue(StartInProcess(servers, func(_ int, local disk.Disk) (wire.Handler, error) {
-		return func(request []byte) ([]byte, error) {
-			concurrencyCases["late timer"].handleRequest(local)
-			return request, nil
-		}, nil
-	}))(t)
-	if err := recordRequests(t, endpoints, lateRequestCount); err == nil || !strings.Contains(err.Error(), "time.AfterFunc") {
-		t.Errorf("got %v, expected a refusal of time.AfterFunc", err)
-	}
+	testutil.ExpectKnownBug(t, "StartInProcess searches only the first requests for time.AfterFunc", violation)
 }
 
 func TestWorkThatCannotBeOrderedIsRefused(t *testing.T) {
