@@ -7,5 +7,7 @@ bug-executions-race-among-many-ranks.md.
   every racing truncate and longer write was durable, even those that had not begun.
 - **Fix:** if the file has the size of a durable write, then that write or one that covers it followed the last truncate. So each byte of
   its range must come from some write. An update that has not begun no longer matters.
-- **Cost:** one task per sector of such a write if another one has changed it. With writes of 4 MB, that is a third of the workload's time. With 40 MB the mutant had no verdict after 450 core-seconds; with 400 kB and 4 MB it fails.
+- **On the way:** the tasks for the sectors first ran only where a comparison of the whole write had failed. Each then had to solve that condition, and
+  a correct workload with writes of 12 MB had no verdict after 69 core-seconds.
+- **Cost:** one task per sector of a write that another one can overwrite. That workload takes 23 core-seconds against 7 (single runs, loaded machine).
 - **Test:** the subtest `different data` of `TestServerRaceIsFoundAmongManyRanks`.

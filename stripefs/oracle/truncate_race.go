@@ -63,10 +63,20 @@ func (j judge) checkTruncateRace(file *object, handle stripefs.Entry, race trunc
 		return err
 	}
 	h, write, sectors := j.history, race.write, j.newSectorReader(handle).sectors
-	if holdsData, err := sectors.HoldsData(j.context, key, write.call.Offset, viewString(write.data)); holdsData || err != nil {
-		return err
-	}
 	expected := fmt.Sprintf("either %s or the size from %s", j.describeUpdate(write), j.describeUpdate(race.truncates[0]))
+	newNoOrderFailure := func() error {
+		return newFailure(damageNoOrder, file.path, expected, "the size from the write without its data")
+	}
+	canOverwrite := func(u *update) bool {
+		return u != write && u.data != nil && u.call.Offset < write.extent && write.call.Offset < u.extent && !h.precedesUpdate(u, write)
+	}
+	// The tasks below must not follow this comparison: each would have to solve a condition on all sectors.
+	if !slices.ContainsFunc(file.content.updates, canOverwrite) {
+		if holdsData, err := sectors.HoldsData(j.context, key, write.call.Offset, viewString(write.data)); holdsData || err != nil {
+			return err
+		}
+		return newNoOrderFailure()
+	}
 	offsets := h.listPieceOffsets(&file.content, roundUp(write.extent, h.sectorSize))
 	first := sort.Search(len(offsets), func(index int) bool { return offsets[index] > write.call.Offset }) - 1
 	offsets = offsets[first:]
@@ -74,7 +84,7 @@ func (j judge) checkTruncateRace(file *object, handle stripefs.Entry, race trunc
 		offset := offsets[index]
 		recovered, err := context.EvaluateElement(sectors.GetRange(offset, offsets[index+1]))
 		if err == nil && h.hasUnwrittenZero(&file.content, write, offset, recovered) {
-			return newFailure(damageNoOrder, file.path, expected, "the size from the write without its data")
+			return newNoOrderFailure()
 		}
 		return wrapError(err, damageUnreadable, file.path)
 	})
