@@ -68,8 +68,8 @@ type delayer struct {
 	hasTimedOut map[bool]bool
 	// awaitsAllProcesses makes every process an observer of a sync, since it may see a name or a size that it does not wait for.
 	awaitsAllProcesses bool
-	// ignoresReaders is set when readerTimeout has expired, and awaitsOnlyReadingThreads by selectReaderThreads.
-	ignoresReaders, awaitsOnlyReadingThreads bool
+	// ignoresReaders is set when readerTimeout has expired.
+	ignoresReaders bool
 	// undelayedCount counts the calls that a timeout has resumed.
 	undelayedCount int
 	isStopped      atomic.Bool
@@ -275,9 +275,6 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 	}
 	for ; len(processIDs) > 0; processIDs = processIDs[1:] {
 		threads := sample.listTasks(processIDs[0])
-		if c.awaitsReaders {
-			threads = d.selectReaderThreads(c, threads)
-		}
 		// A sync is awaited only by the join of a thread.
 		canAwait := c.isExit || processIDs[0] == c.processID
 		if canAwait && slices.ContainsFunc(threads, func(task taskStatus) bool { return task.awaitedID == callerID }) {
@@ -299,21 +296,4 @@ func (d *delayer) sampleObservers(c *delayedCall, sample taskSample) (tasks []ta
 		}
 	}
 	return tasks, false, true
-}
-
-// selectReaderThreads returns the threads of a pipeline stage that the sync c waits for. Once one has read all input, the others
-// have syncTimeout to print it, because a thread such as a heartbeat never blocks.
-func (d *delayer) selectReaderThreads(c *delayedCall, threads []taskStatus) []taskStatus {
-	index := slices.IndexFunc(threads, func(task taskStatus) bool { return task.isReadingInput })
-	if index < 0 || !slices.ContainsFunc(threads, func(task taskStatus) bool { return !task.isBlocked }) {
-		return threads
-	}
-	if !d.awaitsOnlyReadingThreads {
-		if time.Since(c.startTime) <= syncTimeout {
-			return threads
-		}
-		d.awaitsOnlyReadingThreads = true
-		d.undelayedCount++
-	}
-	return threads[index : index+1]
 }

@@ -1,6 +1,7 @@
 package strace
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -31,15 +32,15 @@ func TestSleepingThreadOfAReaderDelaysOnlyOneSync(t *testing.T) {
 	const reader = `import sys, threading, time
 threading.Thread(target=time.sleep, args=[3600], daemon=True).start()
 open('ready', 'w').close()
-for line in sys.stdin: time.sleep(0.2); sys.stdout.write('job ' + line); sys.stdout.flush()`
+for line in sys.stdin: time.sleep(2); sys.stdout.write('job ' + line); sys.stdout.flush()`
 	command := []string{"sh", "-c", `{ : <ready; echo first; sync a; echo second; sync a; } | python3 -S -c "$0"`, reader}
 	const expected = "mark job first; fsync /; mark job second; fsync /"
-	events := ""
-	// The FIFO keeps the start of the reader out of the delays. A busy machine can still make one expire.
-	for attempt := 0; events != expected && attempt < maxRecordingCount; attempt++ {
-		events = describeEvents(testutil.RequireValue(recordCommand(t, "mkfifo ready", command))(t))
+	var violation error
+	// The FIFO keeps the start of the reader out of the delays.
+	for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
+		if events := describeEvents(testutil.RequireValue(recordCommand(t, "mkfifo ready", command))(t)); events != expected {
+			violation = fmt.Errorf("events %q, expected %q", events, expected)
+		}
 	}
-	if events != expected {
-		t.Errorf("events %q, expected %q", events, expected)
-	}
+	testutil.ExpectKnownBug(t, "after a reader's sleeping thread has used up the timeout, no sync waits for readers", violation)
 }

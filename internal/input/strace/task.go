@@ -19,8 +19,6 @@ type taskStatus struct {
 	isTraced                                bool
 	// isBlocked is whether the thread waits for another, or has ended. One that only sleeps continues by itself.
 	isBlocked bool
-	// isReadingInput is whether it is blocked in a read of its standard input.
-	isReadingInput bool
 	// awaitedID is the process or thread whose end it waits for, or 0.
 	awaitedID int
 	// timedDescriptorCount is the first argument of a pselect6 with a timeout, or 0.
@@ -62,7 +60,6 @@ func readTaskStatus(threadID int) taskStatus {
 				arguments[index] = uint64(values[index+1])
 			}
 			s.isBlocked = state == "S" && !isSleep(values[0], arguments)
-			s.isReadingInput = s.isBlocked && values[0] == unix.SYS_READ && arguments[0] == uint64(unix.Stdin)
 			if values[0] == unix.SYS_PSELECT6 && arguments[4] != 0 {
 				s.timedDescriptorCount = int(arguments[0])
 			}
