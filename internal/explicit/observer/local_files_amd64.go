@@ -14,6 +14,7 @@ import (
 )
 
 // hashedPrefixLength bounds the part of a local file that is hashed, so that large reference data does not delay a run.
+// The modification time stands for the rest.
 const hashedPrefixLength = 256 << 10
 
 var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc", "/proc", "/sys", "/dev", "/run", "/var/cache"}
@@ -32,6 +33,9 @@ func (e *execution) recordLocalFile(absolutePath string) {
 		return
 	}
 	content := fmt.Appendln(nil, info.Size())
+	if info.Size() > hashedPrefixLength {
+		content = fmt.Appendln(content, info.ModTime().UnixNano())
+	}
 	if file, err := os.OpenFile(absolutePath, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 		prefix, _ := io.ReadAll(io.LimitReader(file, hashedPrefixLength)) // The checker gets the same error.
 		content, _ = append(content, prefix...), file.Close()
