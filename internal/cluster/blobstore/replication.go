@@ -59,7 +59,8 @@ func (s *Service) restoreCopies(ctx context.Context, hash digest.Hash) error {
 
 // fetchCopy stores a copy from another storage node.
 func (s *Service) fetchCopy(ctx context.Context, hash digest.Hash) error {
-	if err := s.store.checkFreeSpace(s.config.MinimumFreeBytes / 2); err != nil {
+	// An unreadable copy can prevent the collection that would free space, and its replacement needs space only briefly.
+	if err := s.store.checkFreeSpace(s.config.MinimumFreeBytes / 2); err != nil && !s.store.hasUnreadableCopy(hash) {
 		return err
 	}
 	return s.client.downloadBlob(ctx, hash, func(encoded io.Reader) error { return s.store.putCopy(hash, encoded) })

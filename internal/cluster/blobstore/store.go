@@ -128,11 +128,18 @@ func (s *store) getPath(hash digest.Hash) string {
 	return filepath.Join(s.directory, copyDirectoryName, hash.String())
 }
 
-// checkFreeSpace returns ErrDiskFull if fewer than requiredBytes are free.
+// checkFreeSpace returns ErrDiskFull if fewer than requiredBytes or no inodes are free.
 func (s *store) checkFreeSpace(requiredBytes int64) error {
 	var status syscall.Statfs_t
 	if err := syscall.Statfs(s.directory, &status); err != nil {
 		return &fs.PathError{Op: "statfs", Path: s.directory, Err: err}
+	}
+	return checkDiskStatus(&status, requiredBytes)
+}
+
+func checkDiskStatus(status *syscall.Statfs_t, requiredBytes int64) error {
+	if status.Files > 0 && status.Ffree == 0 { // A file system without a limit on inodes reports none.
+		return fmt.Errorf("%w: no inode is free", ErrDiskFull)
 	}
 	if freeBytes := int64(status.Bavail) * status.Bsize; freeBytes < requiredBytes {
 		return fmt.Errorf("%w: %d bytes are free, %d are required", ErrDiskFull, freeBytes, requiredBytes)
