@@ -9,11 +9,32 @@ import (
 
 func TestBatchDoesNotPassAfterARejectedResubmission(t *testing.T) {
 	w := newWorkspace(t)
-	w.startCluster()
-	w.writeFile("a.star", "def run(io, rank):\n    io.mkdir('/a')\n")
+	w.startCluster("--maximum-retained-jobs", "1")
+	const script = "def run(io, rank):\n    io.mkdir('/a')\n"
+	w.writeFile("a.star", script)
 	w.runCommand(0, "submit", "--batch", "night", "a.star")
 	w.writeFile("a.star", "def run(io, rank:\n")
 	w.runCommand(2, "submit", "--detach", "--batch", "night", "a.star")
+	for _, command := range []string{"wait", "report", "resume", "continue"} {
+		w.requireText(w.runCommand(3, command, "--batch", "night").stderr, `no job for the input "a"`)
+	}
+	w.writeFile("a.star", script)
+	w.runCommand(0, "submit", "--detach", "--batch", "night", "a.star")
 	w.runCommand(0, "wait", "--batch", "night")
-	testutil.ExpectKnownBug(t, "a batch has no record of an input that submit has rejected", errors.New("the batch passes"))
+
+	w.writeFile("b.star", script)
+	w.runCommand(4, "submit", "--detach", "--batch", "night", "a.star", "--seed", "7")
+	w.runCommand(4, "submit", "--detach", "--batch", "night", "a.star", "b.star")
+	w.requireText(w.runCommand(3, "wait", "--batch", "night").stderr, `no job for the input "a"`, `no job for the input "b"`)
+}
+
+func TestBatchDoesNotPassAfterARejectionUnderAnotherContract(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	w.writeFile("a.star", "def run(io, rank:\n")
+	w.runCommand(2, "submit", "--batch", "night", "a.star", "--contract", "strict")
+	w.writeFile("a.star", "def run(io, rank):\n    io.mkdir('/a')\n")
+	w.runCommand(0, "submit", "--batch", "night", "a.star")
+	w.runCommand(0, "wait", "--batch", "night")
+	testutil.ExpectKnownBug(t, "a job under one contract counts for an input that was rejected under another", errors.New("the batch passes"))
 }

@@ -134,6 +134,11 @@ func (c *jobCommand) orderJobs(list api.JobList) []api.Job {
 
 func (c *jobCommand) reportList(cluster *connection, output *reporter, list api.JobList, isWaiting bool) error {
 	list.Jobs = omitReplacedJobs(output, list.Jobs, c.selection.JobIDs)
+	for _, name := range list.UnsubmittedNames {
+		output.addRejection(name, withExitStatus(exitIncomplete,
+			fmt.Errorf("a submit to the batch %q has made no job for the input %q; submit it again with the same flags, or use another batch",
+				c.selection.Batch, name)))
+	}
 	output.startProgress(len(list.Jobs), isWaiting)
 	for index, current := range c.orderJobs(list) {
 		output.observeJob(index, current)

@@ -112,7 +112,7 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 	// After one source has found the service unreachable, the others need not wait for their own timeouts.
 	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
 	defer abortUploads(nil)
-	if err := s.declareSiblings(uploadContext); err != nil {
+	if err := s.declareInputs(uploadContext, sources); err != nil {
 		abortUploads(fmt.Errorf("not submitted: %w", err))
 	}
 	results := make([]chan string, len(sources))
@@ -161,6 +161,26 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 		fmt.Fprintf(s.output, "crashcut: the batch %q already had %s of this submission; no second job was made\n",
 			s.batch, render.FormatQuantity(count, "job"))
 	}
+}
+
+// declareInputs precedes all submissions, so that the batch cannot pass without a source that is invalid or refused,
+// or that the command does not reach.
+func (s *sourceSubmitter) declareInputs(ctx context.Context, sources []input.Source) error {
+	if s.batch == "" {
+		return nil
+	}
+	inputs := make([]api.DeclaredInput, len(sources))
+	for index, source := range sources {
+		path, err := filepath.Abs(source.Path)
+		if err != nil {
+			return err
+		}
+		inputs[index] = api.DeclaredInput{Name: source.Name, Path: digest.HashBytes([]byte(path)), FlagSettings: s.preparer.HashFlagSettings(source)}
+	}
+	if err := s.cluster.DeclareInputs(ctx, s.batch, inputs); err != nil {
+		return err
+	}
+	return s.declareSiblings(ctx)
 }
 
 // submitJob uploads the files of prepared under uploadContext, and submits it.

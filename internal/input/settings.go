@@ -22,20 +22,34 @@ type Identity struct {
 	CheckHash string
 }
 
+func (p Preparer) listFlagSettings(source Source) []any {
+	metadataModel, storageModel := cmp.Or(p.Disks.MetadataModel, p.Disks.Model), cmp.Or(p.Disks.StorageModel, p.Disks.Model)
+	switch {
+	case source.Suite != "":
+		return []any{metadataModel, storageModel} // A suite varies the models that are not set.
+	case source.IsWorkload():
+		return []any{source.Seed, cmp.Or(metadataModel, trace.DefaultModel), cmp.Or(storageModel, trace.DefaultModel), p.Disks.SectorSize}
+	default:
+		return nil
+	}
+}
+
+// HashFlagSettings returns the hash of the part of Identity.Settings that depends on neither the file nor the target.
+func (p Preparer) HashFlagSettings(source Source) digest.Hash {
+	return digest.HashBytes(codec.MustMarshal(p.listFlagSettings(source)))
+}
+
 // IdentifySource returns the identity of source, for which Prepare has returned spec.
 func (p Preparer) IdentifySource(ctx context.Context, source Source, spec job.Spec) (_ Identity, err error) {
-	metadataModel, storageModel := cmp.Or(p.Disks.MetadataModel, p.Disks.Model), cmp.Or(p.Disks.StorageModel, p.Disks.Model)
 	recorded := &trace.Trace{}
-	var settings []any
+	settings := p.listFlagSettings(source)
 	formerSettings := []any{p.Options.Contract, source.Seed, p.Disks}
 	switch {
 	case source.Suite != "":
-		settings = []any{metadataModel, storageModel} // A suite varies the models that are not set.
 	case source.IsWorkload():
 		if recorded.Workload, err = script.ReadSource(ctx, source.Path); err != nil {
 			return Identity{}, err
 		}
-		settings = []any{source.Seed, cmp.Or(metadataModel, trace.DefaultModel), cmp.Or(storageModel, trace.DefaultModel), p.Disks.SectorSize}
 	default:
 		if recorded, err = trace.ReadFileWithoutData(source.Path); err != nil {
 			return Identity{}, err

@@ -37,8 +37,18 @@ type SubmitRequest struct {
 	Submissions []Submission `json:"submissions"`
 	// Siblings has the Path and the RelativePath of inputs that need not become jobs. Their earlier jobs get that RelativePath.
 	Siblings []Input `json:"siblings,omitempty"`
+	// DeclaredInputs has inputs that Session is about to submit to Batch. Each is in JobList.UnsubmittedNames until it has a job.
+	DeclaredInputs []DeclaredInput `json:"declared_inputs,omitempty"`
 	// EngineVersion is the client's version.Engine. An older client would accept a target with an older engine.
 	EngineVersion string `json:"engine_version,omitempty"`
+}
+
+// DeclaredInput has the Name and the Input.Path of a later Submission.
+type DeclaredInput struct {
+	Name string      `json:"name"`
+	Path digest.Hash `json:"path"`
+	// FlagSettings is the hash of the part of Input.Settings that is known for an invalid input too.
+	FlagSettings digest.Hash `json:"flag_settings"`
 }
 
 // Submission is one job to create.
@@ -120,6 +130,8 @@ type JobList struct {
 	// Revision is the ledger's log index. It is comparable between coordinators.
 	Revision uint64 `json:"revision"`
 	Jobs     []Job  `json:"jobs"`
+	// UnsubmittedNames has the names of the selected batch's inputs that have not become a job since their latest declaration.
+	UnsubmittedNames []string `json:"unsubmitted_names,omitempty"`
 }
 
 // Job is the committed state of a job.

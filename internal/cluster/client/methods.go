@@ -42,6 +42,17 @@ func (c *Client) DeclareSiblings(ctx context.Context, batch string, siblings []a
 	return err
 }
 
+// DeclareInputs sends api.SubmitRequest.DeclaredInputs.
+func (c *Client) DeclareInputs(ctx context.Context, batch string, inputs []api.DeclaredInput) error {
+	for chunk := range slices.Chunk(inputs, api.MaximumSubmissionCount) {
+		request := api.SubmitRequest{Batch: batch, RequestKey: rand.Text(), Session: c.session, DeclaredInputs: chunk}
+		if _, err := callMethod(ctx, c, api.Submit, request, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // GetJobs reads jobs, or waits for them to change.
 func (c *Client) GetJobs(ctx context.Context, query api.JobQuery) (api.JobList, error) {
 	return callMethod(ctx, c, api.GetJobs, query, query.Wait)

@@ -88,5 +88,6 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 	}
 	l.ControlKeys = append(l.ControlKeys[max(0, len(l.ControlKeys)+1-controlKeyCount):], control.Request.RequestKey)
 	effect.Selected = l.listJobs(selected, api.JobQuery{})
+	effect.Selected.UnsubmittedNames = l.listUnsubmittedNames(control.Request.JobSelection, control.Developer)
 	return effect
 }

@@ -17,7 +17,7 @@ import (
 
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks
 // decode as zero, so its log replays to the same state, and no later submission reuses its results.
-const formatVersion, oldestFormatVersion = 7, 1
+const formatVersion, oldestFormatVersion = 8, 1
 
 // version3 is the last version whose commands derive replacements, and resume all jobs of a batch or none.
 const version3 = 3
@@ -92,6 +92,9 @@ type state struct {
 	Draining map[string]bool `json:"draining"`
 	// SiblingGroups is in order of their latest declaration.
 	SiblingGroups []siblingGroup `json:"sibling_groups,omitempty"`
+	// Declarations has the inputs without a job, and DeclarationKeys the keys of the latest requests that declared any.
+	Declarations    []declaration `json:"declarations,omitempty"`
+	DeclarationKeys []string      `json:"declaration_keys,omitempty"`
 	// ControlKeys has the request keys of the latest Control commands.
 	ControlKeys []string `json:"control_keys"`
 	// AgingRevision is the log index of the latest Aging that had an effect.
@@ -147,6 +150,7 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 	captured := l.state
 	captured.Revoked, captured.Draining = maps.Clone(l.Revoked), maps.Clone(l.Draining)
 	captured.ControlKeys, captured.SiblingGroups = slices.Clone(l.ControlKeys), slices.Clone(l.SiblingGroups)
+	captured.Declarations, captured.DeclarationKeys = slices.Clone(l.Declarations), slices.Clone(l.DeclarationKeys)
 	captured.Jobs = make([]*Job, len(l.Jobs))
 	for index, record := range l.Jobs {
 		clone := *record // Summary.Merge copies on write.

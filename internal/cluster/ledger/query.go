@@ -17,7 +17,9 @@ func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, err
 	if failure != nil {
 		return api.JobList{}, failure
 	}
-	return l.listJobs(selected, query), nil
+	list := l.listJobs(selected, query)
+	list.UnsubmittedNames = l.listUnsubmittedNames(query.JobSelection, developer)
+	return list, nil
 }
 
 // selectJobs returns each selected job once.

@@ -78,6 +78,7 @@ func (l *Ledger) ageJobs(aging Aging, version int) Effect {
 		return mayExpire(record) && !slices.ContainsFunc(record.listSiblingKeys(), func(key siblingKey) bool { return isSiblingRetained[key] })
 	}
 	l.Uptime += aging.Elapsed
+	defer l.expireDeclarations(aging.Retention)
 	defer l.expireSiblingGroups(aging.Retention)
 	if !slices.ContainsFunc(l.Jobs, isExpired) {
 		return Effect{}

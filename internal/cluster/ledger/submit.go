@@ -61,6 +61,7 @@ func (s Submit) getJobID(index int) string {
 
 func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect Effect) {
 	l.markSiblings(submit, version)
+	l.addDeclarations(submit)
 	effect.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
 	for index, submission := range submit.Request.Submissions {
 		if input := &submission.Input; input.RelativePath == (digest.Hash{}) {
@@ -104,6 +105,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 			l.replaceJobs(record, submit.Request.Session, false)
 		}
 	}
+	l.resolveDeclarations(submit, effect.Submitted)
 	return effect
 }
 
