@@ -38,3 +38,24 @@ func TestFullNodeWithAnUnreadableCopyCollects(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeCollectsAlthoughTheRepairOfAnUnreadableCopyFails(t *testing.T) {
+	cluster := startCluster(t, 3)
+	node, hash := cluster.nodes[0], cluster.uploadToAllOwners(generateContent(1, 1000))
+	cluster.liveBlobs = []digest.Hash{hash}
+	putTestCopy(t, node.store.putSmallCopy, []byte("garbage"))
+	if err := node.store.checkpointJournal(time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.restartNode(node, ServiceConfig{Directory: node.config.Directory, GracePeriod: time.Nanosecond})
+	injectReadError(t, node.store.getPath(hash))
+	node.store.addIncomingCount(hash, 1) // Each repair then fails with errIncoming.
+	for deadline := time.Now().Add(slowTimeout); node.store.hasCopy(digest.HashBytes([]byte("garbage"))); cluster.runMaintenance() {
+		if time.Now().After(deadline) {
+			t.Fatal("the blob that is not live was not collected")
+		}
+	}
+	if !node.store.hasUnreadableCopy(hash) {
+		t.Error("the unreadable copy of a live blob was removed")
+	}
+}

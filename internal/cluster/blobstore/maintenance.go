@@ -73,13 +73,13 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 			isLive[hash] = true
 		}
 	}
-	isNeeded := maps.Clone(isLive)
+	isNeeded := s.omitReplaceableCopies(ctx, isLive)
 	maximumAge := scrubPeriod
 	if s.repair.isVerificationDue() {
 		maximumAge = 0
 	}
 	baseFailures, err := s.maintainBases(isNeeded, maximumAge)
-	if err == nil {
+	if maps.Copy(isNeeded, isLive); err == nil {
 		var removedCount int
 		removedCount, err = s.store.collectGarbage(isNeeded, live.Revision, retainedBefore)
 		s.metrics.collectedCopies.Add(float64(removedCount))
@@ -94,6 +94,12 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 	if err := s.fetchSubstituteCopies(ctx, isLive, statuses); err != nil && !errors.Is(err, ErrNotFound) {
 		failures = append(failures, err) // This node then lags too.
 	}
+	if maximumAge == 0 {
+		// An idle node writes nothing else that would reveal a read-only or stalled disk. checkReadiness reports a full one.
+		if err := s.store.checkWrite(); err != nil && s.CheckFreeSpace() == nil {
+			failures = append(failures, err)
+		}
+	}
 	s.repair.finishRound(scannedAt, failures)
 	if maximumAge == 0 && ctx.Err() == nil {
 		s.repair.finishVerification()
@@ -102,6 +108,22 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 		s.config.Logger.Error("the removal of surplus blob copies failed", "error", err)
 	}
 	return nil
+}
+
+// omitReplaceableCopies returns isLive without the blobs whose local copy is unreadable and that are durable on other nodes.
+// Their unknown bases must not prevent the collection, which may have to free the space for their repair.
+func (s *Service) omitReplaceableCopies(ctx context.Context, isLive map[digest.Hash]bool) map[digest.Hash]bool {
+	ctx, cancel := context.WithTimeout(ctx, s.config.MaintenanceInterval+statusTimeout)
+	defer cancel()
+	remaining := maps.Clone(isLive)
+	for hash := range isLive {
+		if ctx.Err() == nil && s.store.hasUnreadableCopy(hash) {
+			if isDurable, _, err := s.client.probeCopies(ctx, probe{Hash: hash}); isDurable && err == nil {
+				delete(remaining, hash)
+			}
+		}
+	}
+	return remaining
 }
 
 // scrubCopies verifies the next few copies that were not read within maximumAge, or all if that is 0. It returns

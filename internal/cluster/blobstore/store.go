@@ -147,6 +147,16 @@ func checkDiskStatus(status *syscall.Statfs_t, requiredBytes int64) error {
 	return nil
 }
 
+// checkWrite writes, syncs and removes a file. It blocks while the disk is stalled.
+func (s *store) checkWrite() error {
+	file, err := os.CreateTemp(filepath.Join(s.directory, temporaryDirectoryName), "")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
+}
+
 func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
