@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime"
 	"syscall"
 
@@ -17,6 +18,7 @@ func init() {
 	if len(os.Args) < 3 || os.Args[0] != initProgramName || os.Getpid() != 1 {
 		return
 	}
+	handleTerminationSignals()
 	// Capabilities and Landlock rules belong to a thread, and a child inherits those of the forking one.
 	runtime.LockOSThread()
 	status, err := runInit(os.Args[1], os.Args[2:])
@@ -24,6 +26,18 @@ func init() {
 		exitWithError(err)
 	}
 	syscall.Exit(status)
+}
+
+// handleTerminationSignals makes the process exit with 128 plus the signal's number. The Go runtime cannot kill PID 1
+// with a signal, and would exit with 2, which looks like a result of the program.
+func handleTerminationSignals() {
+	signals := make(chan os.Signal, 1)
+	for _, number := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP} {
+		if !signal.Ignored(number) {
+			signal.Notify(signals, number)
+		}
+	}
+	go func() { syscall.Exit(128 + int((<-signals).(syscall.Signal))) }()
 }
 
 func exitWithError(err error) {
