@@ -64,11 +64,17 @@ func TestRecorderJudgesALateRaceUnderTheContractOfTheJob(t *testing.T) {
 	w.runCommand(1, "check", "input.star", "--skip-fix-tests", "--contract", "close")
 }
 
-func TestRestartThatEnumeratesOnTheRelaxedGraphDoesNotPass(t *testing.T) {
+func TestReadOnlyRestartIsInterpretedOnTheRelaxedGraph(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1))
+	w.requireText(w.runCommand(3, "check", "input.star").stdout, "--run-budget")
+}
+
+func TestRestartThatEnumeratesOnTheRelaxedGraphDoesNotPass(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1)+"    io.create('/index')\n")
 	w.runCommand(0, "check", "input.star", "--skip-fix-tests")
-	testutil.ExpectKnownBug(t, "the relaxed graph cannot interpret restart", errors.New("the job passes"))
+	testutil.ExpectKnownBug(t, "the relaxed graph cannot interpret a restart that writes", errors.New("the job passes"))
 }
 
 func TestBugThatNeedsTwoRacesAtOnceDoesNotPass(t *testing.T) {
