@@ -105,7 +105,10 @@ func (s *sampler) getElementSample(container syntax.Expr, isIndexed bool) starla
 	if sample := s.getSample(container); isIndexed && isTextSample(sample) {
 		return generalizeSample(sample)
 	}
-	return mergeSamples(s.listElementSamples(container, isIndexed))
+	if sample := s.mergeSamples(s.listElementSamples(container, isIndexed)); sample != nil {
+		return sample
+	}
+	return s.mergeSamples(s.listSamplesByAllocationSite(s.getSample(container), isIndexed))
 }
 
 // listElementSamples is getElementSample before the merge. An empty container has no samples.
@@ -172,7 +175,7 @@ func (s *sampler) listStoredSamples(key elementKey) []starlark.Value {
 			}
 		}
 		if len(samples) > 0 {
-			samples = []starlark.Value{mergeSamples(samples)}
+			samples = []starlark.Value{s.mergeSamples(samples)}
 		}
 		s.storedSamples[key] = samples
 	}

@@ -57,6 +57,10 @@ type sampler struct {
 	aliases map[*syntax.Ident][]*syntax.Ident
 	// createsNoAlias holds the occurrences of variables whose effects on the elements are in elementOrigins or aliases.
 	createsNoAlias map[syntax.Expr]bool
+	// allocationSites holds, by the sample of a list or dict, all expressions that may have created it, if those are known.
+	allocationSites map[starlark.Value][]syntax.Expr
+	// stores holds every operation that may add an element to an existing list or dict.
+	stores []elementStore
 	// ioMethods are those of check, without a receiver.
 	ioMethods starlark.StringDict
 }
@@ -185,12 +189,12 @@ func (s *sampler) inferSample(expression syntax.Expr) starlark.Value {
 	case *syntax.ParenExpr:
 		return s.getSample(expression.X)
 	case *syntax.ListExpr:
-		return starlark.NewList(nil)
+		return s.addAllocationSite(starlark.NewList(nil), expression)
 	case *syntax.DictExpr:
-		return new(starlark.Dict)
+		return s.addAllocationSite(new(starlark.Dict), expression)
 	case *syntax.Comprehension:
 		if !expression.Curly {
-			return starlark.NewList(nil)
+			return s.addAllocationSite(starlark.NewList(nil), expression)
 		}
 	case *syntax.SliceExpr:
 		return generalizeSample(s.getSample(expression.X))
@@ -226,7 +230,7 @@ func (s *sampler) getValueSample(global *starlark.Dict, key syntax.Expr) starlar
 	for _, stored := range global.Entries() {
 		samples = append(samples, stored)
 	}
-	return mergeSamples(samples)
+	return s.mergeSamples(samples)
 }
 
 // inferResult returns the sample that all results of definition have in common. definition may be nil.
@@ -245,7 +249,7 @@ func (s *sampler) inferResult(definition *syntax.DefStmt) starlark.Value {
 		_, isDefinition := node.(*syntax.DefStmt)
 		return !isDefinition || node == definition
 	})
-	return mergeSamples(s.listSamples(results, nil))
+	return s.mergeSamples(s.listSamples(results, nil))
 }
 
 // inferVariable returns the sample that all origins of variable have in common.
@@ -254,10 +258,10 @@ func (s *sampler) inferVariable(variable *syntax.Ident) starlark.Value {
 	for _, getOrigin := range s.origins[variable] {
 		samples = append(samples, getOrigin())
 	}
-	return mergeSamples(samples)
+	return s.mergeSamples(samples)
 }
 
-func mergeSamples(samples []starlark.Value) starlark.Value {
+func (s *sampler) mergeSamples(samples []starlark.Value) starlark.Value {
 	hasOtherType := func(sample starlark.Value) bool { return sample == nil || sample.Type() != samples[0].Type() }
 	switch {
 	case len(samples) == 0 || slices.ContainsFunc(samples, hasOtherType):
@@ -265,7 +269,9 @@ func mergeSamples(samples []starlark.Value) starlark.Value {
 	case len(samples) == 1:
 		return samples[0]
 	}
-	return generalizeSample(samples[0])
+	merged := generalizeSample(samples[0])
+	s.mergeAllocationSites(merged, samples)
+	return merged
 }
 
 func isTextSample(sample starlark.Value) bool {

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"strings"
 	"testing"
 
 	"go.starlark.net/starlark"
@@ -92,12 +93,61 @@ func TestTypeErrorOfLocalListElementIsScriptError(t *testing.T) {
 	}
 }
 
+// classifyCheckError returns the result of IsScriptError for the error of the check of source, which must have one.
+func classifyCheckError(t *testing.T, source string) (isScriptError bool, err error) {
+	t.Helper()
+	loaded := testutil.RequireValue(Load(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(source)}}))(t)
+	if _, err = starlark.Call(new(starlark.Thread), loaded.GetFunction(CheckName), starlark.Tuple{starlark.None}, nil); err == nil {
+		t.Fatalf("the check succeeded, expected an error:\n%s", source)
+	}
+	return NewErrorClassifier(loaded).IsScriptError(LocateError(err).Error()), err
+}
+
 func TestTypeErrorOfNestedListElementIsScriptError(t *testing.T) {
-	source := []byte(`def check(io): steps = [[1, 2]]; "step" + steps[0][0]`)
-	loaded := testutil.RequireValue(Load(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": source}}))(t)
-	_, violation := starlark.Call(new(starlark.Thread), loaded.GetFunction(CheckName), starlark.Tuple{starlark.None}, nil)
-	if NewErrorClassifier(loaded).IsScriptError(LocateError(violation).Error()) {
+	// No function stores into a parameter: that would leave every element without a sample.
+	const functions = `
+def parse(text): return json.decode(text)
+def forward(function, *arguments): return function(*arguments)
+def get_name(prefix, steps): return prefix + steps[-1]
+def get_same(steps): return steps
+def list_steps(text):
+    steps = []
+    for word in text.split(): steps.append(int(word))
+    return steps
+`
+	for expected, statements := range map[bool][]string{
+		true: {
+			`x = [[1, 2]]; "n" + x[0][0]`, `x = [[[1]]]; "n" + x[0][0][0]`, `x = [[1], [2]]; ["n" + row[0] for row in x]`,
+			`x = {"a": []}; x["a"].append(1); "n" + x["a"][0]`, `x = [[1]]; y = []; y.append("a"); z = parse("1"); z += 1; "n" + x[0][0]`,
+			`get_name("n", steps = [1])`, `x = [1]; get_name(steps = x, prefix = "n")`, `"n" + get_same([1])[0]`, `"n" + list_steps("1 2")[0]`,
+		},
+		false: {
+			`x = [[1]]; x[0][0] = parse("1"); "n" + x[0][0]`, `x = [[1]]; x[0] += parse("[1]"); "n" + x[0][1]`,
+			`x = [[1]]; y = x[0]; y += parse("[1]"); "n" + x[0][1]`, `x = [[1]]; (x + [])[0].insert(0, parse("1")); "n" + x[0][0]`,
+			`x = [[1]]; list(x).pop().extend(parse("[1]")); "n" + x[0][1]`, `x = [[1]]; forward(x[0].append, parse("1")); "n" + x[0][1]`,
+			`x = [[1]]; getattr(x[0], "append")(parse("1")); "n" + x[0][1]`, `x = [[1], parse("[1]")]; "n" + x[1][0]`,
+			`x = [[1], [2]]; [row.append(parse("1")) for row in x]; "n" + x[1][1]`, `x = [[1]]; x[0] = parse("[1]"); "n" + x[0][0]`,
+			`x = [{"a": 1}]; x[0].update(a = parse("1")); "n" + x[0]["a"]`, `x = [{"a": 1}]; y = x[0]; y |= parse('{"a": 1}'); "n" + x[0]["a"]`,
+			`x = [{"a": 1}]; x[0].setdefault("b", parse("1")); "n" + x[0]["b"]`, `x = list_steps("1"); x[0] = parse("1"); "n" + x[0]`,
+			`x = [[1]]; x[0].append(*parse("[1]")); "n" + x[0][1]`, `x = [[1]]; [1 for x[0][0] in parse("[1]")]; "n" + x[0][0]`,
+			`x = [[1], list(parse("[1]"))]; "n" + x[1][0]`, `x = [1]; get_same(steps = x).append(parse("1")); "n" + x[1]`,
+			`get_name(steps = parse("[1]"), prefix = "n"); get_name("n", [1])`, `get_name("n", **{"steps": parse("[1]")}); get_name("n", [1])`,
+			`x = [1]; (x or []).append(parse("1")); "n" + x[1]`, `x = [1]; y = {}; y[0] = x; y.get(0).append(parse("1")); "n" + x[1]`,
+		},
+	} {
+		for _, statement := range statements {
+			actual, err := classifyCheckError(t, functions+"def check(io): "+statement)
+			if actual != expected || !strings.Contains(err.Error(), "string + int") {
+				t.Errorf("%s returned %q, expected a type error for which IsScriptError is %t", statement, err, expected)
+			}
+		}
+	}
+}
+
+func TestTypeErrorOfMixedContainerElementIsScriptError(t *testing.T) {
+	isScriptError, violation := classifyCheckError(t, `def check(io): entry = ["a", 1]; "step" + entry[1]`)
+	if isScriptError {
 		violation = nil
 	}
-	testutil.ExpectKnownBug(t, "a type error whose operand came from a nested container is a finding", violation)
+	testutil.ExpectKnownBug(t, "a type error whose operand came from a container with several element types is a finding", violation)
 }

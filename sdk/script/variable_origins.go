@@ -1,6 +1,8 @@
 package script
 
 import (
+	"slices"
+
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 )
@@ -11,7 +13,7 @@ func newSampler(loaded *Script) *sampler {
 		globals: map[string]starlark.StringDict{}, origins: map[*syntax.Ident][]func() starlark.Value{},
 		samples: map[syntax.Expr]starlark.Value{}, definitions: map[string]*syntax.DefStmt{}, isCallee: map[syntax.Expr]bool{},
 		elementOrigins: map[*syntax.Ident][]elementOrigin{}, storedSamples: map[elementKey][]starlark.Value{},
-		aliases:        map[*syntax.Ident][]*syntax.Ident{},
+		aliases: map[*syntax.Ident][]*syntax.Ident{}, allocationSites: map[starlark.Value][]syntax.Expr{},
 		createsNoAlias: map[syntax.Expr]bool{}, ioMethods: NewCheckModule(func(*starlark.Thread) Checker { return nil }).Members,
 	}
 	for _, module := range loaded.Modules {
@@ -28,6 +30,7 @@ func newSampler(loaded *Script) *sampler {
 	for _, module := range loaded.Modules {
 		syntax.Walk(module.Syntax, s.addOrigins)
 		syntax.Walk(module.Syntax, s.addElementOrigins)
+		s.addStores(module.Syntax)
 	}
 	return s
 }
@@ -91,19 +94,21 @@ func (s *sampler) addOrigin(target syntax.Expr, getOrigin func() starlark.Value)
 		}
 		element, isElement := node.(*syntax.IndexExpr)
 		if isElement {
-			s.addElementOrigin(element.X, func(isIndexed bool) []starlark.Value {
+			origin := func(isIndexed bool) []starlark.Value {
 				if _, isList := s.getSample(element.X).(*starlark.List); isIndexed || isList {
 					return []starlark.Value{getOrigin()}
 				}
 				return []starlark.Value{nil} // A loop over a dict yields its keys.
-			})
+			}
+			s.addElementOrigin(element.X, origin)
+			s.stores = append(s.stores, elementStore{element.X, origin})
 		}
 		return !isElement
 	})
 }
 
 func (s *sampler) addCall(call *syntax.CallExpr) {
-	if !hasOnlyPositionalArguments(call) {
+	if call = s.convertKeywordArguments(call); !hasOnlyPositionalArguments(call) {
 		return
 	}
 	callee, arguments, expressions := call.Fn, []func() starlark.Value{}, []syntax.Expr{}
@@ -120,6 +125,27 @@ func (s *sampler) addCall(call *syntax.CallExpr) {
 	}
 	s.isCallee[callee] = true
 	s.addArguments(s.getGlobal(callee), expressions, arguments...)
+}
+
+// convertKeywordArguments returns call with only positional arguments if it can, and otherwise call. An omitted argument is nil.
+func (s *sampler) convertKeywordArguments(call *syntax.CallExpr) *syntax.CallExpr {
+	function, isFunction := s.getGlobal(call.Fn).(*starlark.Function)
+	if !isFunction || function.HasVarargs() || function.HasKwargs() || function.NumKwonlyParams() > 0 || slices.ContainsFunc(call.Args, isUnpacked) {
+		return call
+	}
+	arguments := make([]syntax.Expr, function.NumParams())
+	for parameterIndex := range arguments {
+		name, _ := function.Param(parameterIndex)
+		for argumentIndex, argument := range call.Args {
+			keyword, isBinary := argument.(*syntax.BinaryExpr)
+			if isKeyword := isBinary && keyword.Op == syntax.EQ; isKeyword && keyword.X.(*syntax.Ident).Name == name {
+				arguments[parameterIndex] = keyword.Y
+			} else if !isKeyword && argumentIndex == parameterIndex {
+				arguments[parameterIndex] = argument
+			}
+		}
+	}
+	return &syntax.CallExpr{Fn: call.Fn, Args: arguments}
 }
 
 // addArguments adds a call of callee, if that is a top-level function. The parameters after arguments get no sample,
