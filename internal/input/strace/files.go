@@ -105,6 +105,8 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 			f = m.addNameEvent(t, c, trace.Event{Op: trace.Create, Process: l.server, Path: l.path})
 		case m.history != nil && (flagsIndex == noArgument || hasFlag("O_CREAT")):
 			m.history.addCreatingOpen(m, c, f, l.path)
+		case flagsIndex == noArgument || hasFlag("O_CREAT"):
+			m.acquireChannel(t, nameChannel(d.target))
 		}
 		if f == nil {
 			c.reportUnknownFile(d.target)
@@ -114,6 +116,8 @@ func openFile(pathIndex, flagsIndex int) func(*model, *thread, *call) {
 		if (f.size > 0 || m.history != nil && !hasFlag("O_EXCL")) && (flagsIndex == noArgument || hasFlag("O_TRUNC")) {
 			c.placement.isTruncatingOpen = true
 			m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate})
+		} else if flagsIndex == noArgument || hasFlag("O_TRUNC") {
+			m.awaitSizeChange(t, f)
 		}
 		description.file, description.state = f, &f.state
 	}
@@ -201,9 +205,8 @@ func (m *model) readDescriptor(t *thread, c *call, d descriptor, offsetIndex int
 			}
 		}
 		f.reads = append(f.reads, fileRead{offset, offset + c.getResult(), m.line})
-		if m.observeServer(t, f.server); m.history != nil {
-			f.observeWrites(t, offset, offset+c.getResult())
-		}
+		m.observeServer(t, f.server)
+		f.observeWrites(t, offset, offset+c.getResult())
 	}
 	return description, offset
 }
@@ -371,6 +374,15 @@ func (m *model) allocateFile(t *thread, c *call) {
 	case c.getInteger(2)+c.getInteger(3) > f.size || m.history != nil: // In another schedule of a history, the file may be shorter.
 		c.placement.allocationEnd = c.getInteger(2) + c.getInteger(3)
 		m.addFileEvent(t, c, f, trace.Event{Op: trace.Truncate, Offset: max(f.size, c.placement.allocationEnd)})
+	default:
+		m.awaitSizeChange(t, f)
+	}
+}
+
+// awaitSizeChange models a call that has no event because f already has the requested size. Later syncs of t cover that size.
+func (m *model) awaitSizeChange(t *thread, f *file) {
+	if m.history == nil && f.state.sizeClock != nil {
+		m.timeline.getAwaitedChanges(t.process.clock).mergeClock(m.timeline.getAwaitedChanges(f.state.sizeClock))
 	}
 }
 

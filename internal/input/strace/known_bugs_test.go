@@ -144,14 +144,15 @@ func TestPolledModeOrdersProcesses(t *testing.T) {
 	testutil.ExpectKnownBug(t, "polling a file's mode orders nothing", violation)
 }
 
-func TestCallsOnOneServerAreOrderedOnlyByWaits(t *testing.T) {
+func TestChangesOnOneServerAreOrderedOnlyByWaits(t *testing.T) {
 	t.Parallel()
 	var violation error
 	for attempt := 0; violation == nil && attempt < maxRecordingCount; attempt++ {
-		command := []string{"sh", "-c", fmt.Sprintf("(mkdir a/x &); sleep %d; sync a", 1<<attempt)}
-		if events := describeEvents(testutil.RequireValue(recordCommand(t, "", command))(t)); events == "mkdir /x; fsync /" {
-			violation = fmt.Errorf("events %q, expected a sync that does not cover the mkdir", events)
+		command := []string{"sh", "-c", fmt.Sprintf("(mkdir a/x &); sleep %d; mkdir a/y; sync a", 1<<attempt)}
+		recorded := testutil.RequireValue(recordCommand(t, "", command))(t)
+		if events := describeEvents(recorded); events == "mkdir /x; mkdir /y; fsync /" && describeConcurrentChanges(recorded) == "" {
+			violation = fmt.Errorf("events %q, expected a sync that does not cover mkdir /x", events)
 		}
 	}
-	testutil.ExpectKnownBug(t, "with --server, the calls on one server keep their observed order", violation)
+	testutil.ExpectKnownBug(t, "with --server, the changes on one server keep their observed order", violation)
 }

@@ -110,7 +110,7 @@ func (r *recording) applyCalls(calls []*call) (*model, error) {
 		return m, err
 	}
 	if r.history != nil {
-		m.timeline = newTimeline(maxRankCount)
+		m.timeline = &timeline{clocks: make([]clock, maxRankCount)}
 	}
 	const entryRank = math.MinInt
 	type step struct {
@@ -175,7 +175,8 @@ func (m *model) finishCall(c *call) {
 	m.pendingCalls = slices.Delete(m.pendingCalls, index, index+1)
 	t, h := c.thread, handlers[c.name]
 	if m.outputs == nil {
-		defer t.process.relay.observeReturn(c, slices.Clone(t.process.clock), t.process.clock)
+		eventOrder := m.timeline.getEventOrder(t.process.clock)
+		defer t.process.relay.observeReturn(c, slices.Clone(eventOrder), eventOrder)
 	}
 	if h.names != nil {
 		m.applyPrecedingNameCalls(c)

@@ -173,3 +173,39 @@ func TestUndecodedSocketFollowsEveryEarlierSend(t *testing.T) {
 		t.Errorf("ordered pairs %q, expected x<y", pairs)
 	}
 }
+
+// describeConcurrentChanges describes the changes that precede a sync on server 0, and that it does not cover.
+func describeConcurrentChanges(recorded *trace.Trace) string {
+	events := slices.DeleteFunc(slices.Clone(recorded.Events), func(event trace.Event) bool { return event.Process != 0 })
+	var concurrent []trace.Event
+	for index, event := range events {
+		concurrent = append(concurrent, events[index-int(event.ConcurrentCount):index]...)
+	}
+	return describeEvents(&trace.Trace{Events: slices.DeleteFunc(concurrent, func(event trace.Event) bool { return event.Op.IsSync() })})
+}
+
+func TestSyncCoversOnlyAwaitedChanges(t *testing.T) {
+	const (
+		create   = "2 creat(\"`/a/f`\", 0644) = 3<`/a/f`>\n"
+		write    = create + "2 write(3<`/a/f`>, \"`x`\", 1) = 1\n"
+		open     = "1 open(\"`/a/f`\", O_RDWR) = 3<`/a/f`>\n"
+		truncate = "2 ftruncate(3<`/a/f`>, 0) = 0\n"
+	)
+	for _, test := range []struct{ log, expected string }{
+		{create, "create /f"},
+		{create + "1 sync() = 0\n", "create /f; create /f"},
+		{write + open, "write /f 0 x"},
+		{write + "1 wait4(-1, NULL, 0, NULL) = 2\n", ""},
+		{write + open + "1 read(3<`/a/f`>, \"`x`\", 1) = 1\n", ""},
+		{write + open + "1 fallocate(3<`/a/f`>, 0, 0, 1) = 0\n", ""},
+		{write + "1 stat(\"`/a/f`\", {st_mode=S_IFREG|0644, st_size=1, ...}) = 0\n", ""},
+		{create + "1 open(\"`/a/f`\", O_WRONLY|O_CREAT, 0644) = 3<`/a/f`>\n", ""},
+		{write + truncate + "1 open(\"`/a/f`\", O_WRONLY|O_TRUNC) = 3<`/a/f`>\n", ""},
+	} {
+		if recorded, err := modelLog("1 fork() = 2\n" + test.log + "1 sync() = 0\n"); err != nil {
+			t.Errorf("%q: %v", test.log, err)
+		} else if actual := describeConcurrentChanges(recorded); actual != test.expected {
+			t.Errorf("%q: concurrent changes %q, expected %q", test.log, actual, test.expected)
+		}
+	}
+}

@@ -80,7 +80,7 @@ func (m *model) startThread(parent *thread, c *call) {
 			signalHandlers: maps.Clone(p.signalHandlers), mpiJob: p.mpiJob,
 		}
 		p.children = append(p.children, child.process)
-		child.process.relay.readClock = slices.Clone(p.clock)
+		child.process.relay.readClock = slices.Clone(m.timeline.getEventOrder(p.clock))
 		for _, inherited := range p.mappings {
 			child.process.addMapping(inherited)
 		}
