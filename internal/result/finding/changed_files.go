@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -29,6 +30,7 @@ func ListChangedPatterns(t *trace.Trace) (patterns []string) {
 
 // hashFileCalls returns report.Finding.FileCallsHash. For each file whose final path has the pattern of a side of cause, it covers that
 // path and the pairs of consecutive calls of one process. A sync of their directory counts for the file that its process has changed last.
+// If cause loses a write, it also covers describeWriteRanges.
 func hashFileCalls(g *persistence.Graph, failure task.Failure, cause Cause) string {
 	t := g.Trace
 	if failure.Layer != task.Application || t.KeepsFormerFindings || t.System.ProgramPath != "" || script.IsRecordingOfRun(t) {
@@ -62,6 +64,7 @@ func hashFileCalls(g *persistence.Graph, failure task.Failure, cause Cause) stri
 		}
 	}
 	var pairs []string
+	writeRuns := map[history][]writeRun{}
 	latestCalls, latestPaths, isDataLost := map[history]fileCall{}, map[int32]string{}, o.first.Call == "write"
 	for _, call := range calls {
 		process, pattern := t.Events[call.event].Process, GetPathPattern(call.finalPath)
@@ -84,12 +87,59 @@ func hashFileCalls(g *persistence.Graph, failure task.Failure, cause Cause) stri
 		hasMark := hasPrevious && call.isSync && (isDataLost || isParentSync) && slices.ContainsFunc(marks[start:end], func(mark int32) bool {
 			return g.Order.HappensBefore(previous.event, mark) && g.Order.HappensBefore(mark, call.event)
 		})
+		switch runs := writeRuns[key]; {
+		case call.name == "write" && previous.name == "write":
+			runs[len(runs)-1].writes = append(runs[len(runs)-1].writes, call)
+		case call.name == "write":
+			writeRuns[key] = append(runs, writeRun{writes: []fileCall{call}})
+		case previous.name == "write":
+			runs[len(runs)-1].isSynced = call.isSync && !hasMark
+		}
 		if latestCalls[key] = call; hasMark || previous.name != call.name {
 			pairs = append(pairs, fmt.Sprintln(call.finalPath, previous.name, hasMark, call.name))
 		}
 	}
+	for key, runs := range writeRuns {
+		if isDataLost && len(runs) > 1 && slices.ContainsFunc(runs, func(run writeRun) bool { return run.isSynced }) {
+			pairs = append(pairs, fmt.Sprintln(key.finalPath, describeWriteRanges(runs)))
+		}
+	}
 	slices.Sort(pairs)
 	return hashFields(pairs)
+}
+
+// writeRun holds consecutive writes of one process to one file. isSynced is whether a sync follows them before any mark or other call.
+type writeRun struct {
+	writes   []fileCall
+	isSynced bool
+}
+
+// describeWriteRanges lists, in the order of the offsets, the run of each write and the length of each unsynced one. The offsets
+// themselves vary with the length of the synced data, and with the appends of other processes.
+func describeWriteRanges(runs []writeRun) string {
+	type writeRange struct {
+		offset                   int64
+		runIndex, unsyncedLength int
+	}
+	var ranges []writeRange
+	for runIndex, run := range runs {
+		for _, write := range run.writes {
+			if run.isSynced {
+				write.length = 0
+			}
+			ranges = append(ranges, writeRange{write.offset, runIndex, write.length})
+		}
+	}
+	slices.SortStableFunc(ranges, func(a, b writeRange) int { return cmp.Compare(a.offset, b.offset) })
+	// Adjacent ranges of one run are merged, because their order and number vary with the schedule and the buffering.
+	var merged []writeRange
+	for _, r := range ranges {
+		if len(merged) == 0 || merged[len(merged)-1].runIndex != r.runIndex {
+			merged = append(merged, writeRange{runIndex: r.runIndex})
+		}
+		merged[len(merged)-1].unsyncedLength += r.unsyncedLength
+	}
+	return fmt.Sprint(merged)
 }
 
 // fileCall is a change or a sync that the program begins at event. finalPath is "" if it later removes the file.
@@ -97,6 +147,9 @@ type fileCall struct {
 	event           int32
 	name, finalPath string
 	isSync          bool
+	// offset and length are those of a write.
+	offset int64
+	length int
 }
 
 // listFileCalls returns the calls of t in the order of their events.
@@ -122,7 +175,7 @@ func listFileCalls(t *trace.Trace) (calls []fileCall) {
 		case "rename", "link":
 			finalPaths[call.Path] = getFinalPath(call.NewPath)
 		}
-		calls = append(calls, fileCall{int32(index), call.Name, getFinalPath(call.Path), strings.Contains(call.Name, "sync")})
+		calls = append(calls, fileCall{int32(index), call.Name, getFinalPath(call.Path), strings.Contains(call.Name, "sync"), call.Offset, len(call.Data)})
 	}
 	slices.Reverse(calls)
 	return calls
@@ -142,5 +195,7 @@ func findFileCall(t *trace.Trace, event *trace.Event) trace.Call {
 	if t.Workload.Main != "" { // A script sees each disk as a directory.
 		root += t.Processes[event.Process]
 	}
-	return trace.Call{Name: event.Op.String(), Path: path.Join(root, event.Path), NewPath: path.Join(root, event.NewPath)}
+	return trace.Call{
+		Name: event.Op.String(), Path: path.Join(root, event.Path), NewPath: path.Join(root, event.NewPath), Offset: event.Offset, Data: event.Data,
+	}
 }
