@@ -58,7 +58,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		configuration.RestartAssertionHash = hashCode([]byte(source.OmitFileChanges().IncludeIndirectWrites().FormatUndocumentedCode("ranks", "restart")))
 	}
 	if checkerHash != "" {
-		configuration.MarksHash = hashLabels(ListMarkedLabels(recorded))
+		configuration.MarksHash = hashLabels(append(ListMarkedLabels(recorded), listAbbreviatedOutputs(recorded)...))
 	}
 	if spec.Target != (digest.Hash{}) {
 		configuration.Target = spec.Target.String()
@@ -107,6 +107,18 @@ func ListMarkedLabels(recorded *trace.Trace) (labels []string) {
 		}
 	}
 	return labels
+}
+
+// listAbbreviatedOutputs returns the printed text of each mark whose label has only a part of it.
+func listAbbreviatedOutputs(recorded *trace.Trace) (outputs []string) {
+	for index := range recorded.Events {
+		if event := &recorded.Events[index]; event.Op == trace.Mark && !event.IsRankError() {
+			if output := strings.TrimSpace(string(event.Data)); output != "" && output != strings.TrimSpace(event.Name) {
+				outputs = append(outputs, output)
+			}
+		}
+	}
+	return outputs
 }
 
 // hashLabels ignores order and digits, because a traced program's labels are its output, which may have times. It modifies labels.
