@@ -35,9 +35,8 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		checker = slices.Concat(checker, spec.Target[:], files[invocation.ArgumentsFile], files[invocation.LocalFilesFile], files[invocation.ProbeFile])
 	}
 	checkerHash, workload := hashCode(checker), []byte(source.FormatUndocumentedCode("ranks", "setup", "run", "restart"))
-	var changedFiles []string
 	if !script.IsRecordingOfRun(recorded) {
-		workload, changedFiles = append(workload, formatCalls(recorded)...), finding.ListChangedPatterns(recorded)
+		workload = append(workload, formatCalls(recorded)...)
 	}
 	configuration := report.Configuration{
 		Engine:         spec.Options.Engine,
@@ -48,7 +47,9 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		CheckHash:      hashCode([]byte(source.FormatReachableCode("check", "restart") + checkerHash)),
 		AssertionHash:  hashCode([]byte(source.FormatUndocumentedCode("check") + checkerHash)),
 		WorkloadHash:   digest.HashBytes(workload).String(),
-		ChangedFiles:   changedFiles,
+	}
+	if !script.IsRecordingOfRun(recorded) || configuration.CheckHash != "" {
+		configuration.ChangedFiles = finding.ListChangedPatterns(recorded)
 	}
 	if recorded.Target != "" {
 		configuration.RankCount = len(recorded.Processes) - len(recorded.Servers)

@@ -34,7 +34,7 @@ type Configuration struct {
 	WorkloadHash string `json:"workload_hash,omitempty"`
 	// RankCount is 0 in a suite, and for a trace without a target.
 	RankCount int `json:"rank_count,omitempty"`
-	// ChangedFiles has the sorted patterns of the final paths that a program other than a script's run changes. It is immutable.
+	// ChangedFiles has the sorted patterns of the final paths that the workload changes, unless it is a script without a check. It is immutable.
 	ChangedFiles []string `json:"changed_files,omitempty"`
 }
 
