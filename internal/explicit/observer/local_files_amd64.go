@@ -22,23 +22,32 @@ var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/li
 // environmentMarkers are the names in the root directory of a conda or Python environment, or of Python's standard library.
 var environmentMarkers = []string{"conda-meta", "pyvenv.cfg", "os.py"}
 
+type localFileUse struct {
+	absolutePath string
+	usesContent  bool
+}
+
 // recordLocalFile adds to Run.LocalFiles the existing absolutePath, which is outside the image and the scratch directories.
-func (e *execution) recordLocalFile(absolutePath string) {
-	if e.visitedPaths[absolutePath] {
+// Without usesContent, only its size is hashed.
+func (e *execution) recordLocalFile(absolutePath string, usesContent bool) {
+	key := localFileUse{absolutePath, usesContent}
+	if e.visitedPaths[key] {
 		return
 	}
-	e.visitedPaths[absolutePath] = true
+	e.visitedPaths[key] = true
 	info, err := os.Lstat(absolutePath)
 	if err != nil || !info.Mode().IsRegular() || isInstalledSoftware(absolutePath) {
 		return
 	}
 	content := fmt.Appendln(nil, info.Size())
-	if info.Size() > hashedPrefixLength {
-		content = fmt.Appendln(content, info.ModTime().UnixNano())
-	}
-	if file, err := os.OpenFile(absolutePath, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
-		prefix, _ := io.ReadAll(io.LimitReader(file, hashedPrefixLength)) // The checker gets the same error.
-		content, _ = append(content, prefix...), file.Close()
+	if usesContent {
+		if info.Size() > hashedPrefixLength {
+			content = fmt.Appendln(content, info.ModTime().UnixNano())
+		}
+		if file, err := os.OpenFile(absolutePath, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+			prefix, _ := io.ReadAll(io.LimitReader(file, hashedPrefixLength)) // The checker gets the same error.
+			content, _ = append(content, prefix...), file.Close()
+		}
 	}
 	// The directory of a checkout can differ between nights.
 	e.localFiles = append(e.localFiles, fmt.Sprintf("%s@%.12s", path.Base(absolutePath), digest.HashBytes(content)))

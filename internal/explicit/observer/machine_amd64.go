@@ -94,9 +94,8 @@ func (c *call) recordLookup(file resolution, use pathUse) {
 		c.lastSearch = "a Python module" // Python tests the time of each directory, and then searches its cached listing.
 	case filePath != "" && !c.isScratchPath(filePath) && !strings.HasPrefix(filePath, "/dev/"):
 		c.lastSearch = ""
-		if use&(opens|executes) != 0 || strings.HasSuffix(filePath, ".py") { // Python only tests the time of a compiled module's source.
-			c.recordLocalFile(filePath)
-		}
+		// Python only tests the time of a compiled module's source.
+		c.recordLocalFile(filePath, use&(opens|executes) != 0 || strings.HasSuffix(filePath, ".py"))
 	}
 }
 

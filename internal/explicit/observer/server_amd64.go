@@ -60,13 +60,13 @@ type server struct {
 	// readablePaths has the files that verifyOpenedFile has read.
 	readablePaths map[string]bool
 	// visitedPaths has the arguments of recordLocalFile, and localFiles its results since the last reply.
-	visitedPaths map[string]bool
+	visitedPaths map[localFileUse]bool
 	localFiles   []string
 	scanBuffer   [1 << 16]byte
 }
 
 func serveRuns(command []string, logPath, workDirectory string) (err error) {
-	s := &server{command: command, outputPath: command[2], readablePaths: map[string]bool{}, visitedPaths: map[string]bool{}}
+	s := &server{command: command, outputPath: command[2], readablePaths: map[string]bool{}, visitedPaths: map[localFileUse]bool{}}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
 	if err != nil {
 		return err

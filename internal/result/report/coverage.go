@@ -25,7 +25,7 @@ const (
 	SkippedScenarios CoverageKind = "skipped_scenarios"
 	// HidingFindings lists in Items the findings past whose failure the check was not evaluated.
 	HidingFindings CoverageKind = "hiding_findings"
-	// CheckerFiles lists in Items, as NAME@HASH, the files other than installed software that a checker program has opened.
+	// CheckerFiles lists in Items, as NAME@HASH, the files other than installed software that a checker program has opened or looked up.
 	CheckerFiles CoverageKind = "checker_files"
 	// Suite describes the generated workloads that a job belongs to.
 	Suite CoverageKind = "suite"
