@@ -122,7 +122,7 @@ func (d *delayer) serveNotifications() {
 
 func (d *delayer) handleNotification(n notification) {
 	c := &delayedCall{taskStatus: readTaskStatus(int(n.threadID)), notificationID: n.id, isExit: n.number == unix.SYS_EXIT_GROUP}
-	switch {
+	switch syncsFileSystem := n.number == unix.SYS_SYNC || n.number == unix.SYS_SYNCFS; {
 	case !c.isTraced:
 	case c.isExit && readTaskStatus(c.parentID).isTraced:
 		for _, sibling := range d.listExits(c.parentID) {
@@ -130,13 +130,11 @@ func (d *delayer) handleNotification(n notification) {
 		}
 		c.startTime, d.calls[c.threadID] = time.Now(), c
 		return
-	case n.number == unix.SYS_FSYNC || n.number == unix.SYS_FDATASYNC:
-		if c.peerIDs = listMemoryPeers(c.taskStatus); d.awaitsAllProcesses || len(c.peerIDs) > 1 || len(listThreads(c.processID)) > 1 {
+	case n.number == unix.SYS_FSYNC || n.number == unix.SYS_FDATASYNC || syncsFileSystem:
+		if c.peerIDs = listMemoryPeers(c.taskStatus); d.awaitsAllProcesses && !syncsFileSystem || len(c.peerIDs) > 1 || len(listThreads(c.processID)) > 1 {
 			c.startTime, d.calls[c.threadID] = time.Now(), c
 			return
 		}
-		fallthrough
-	case n.number == unix.SYS_SYNC || n.number == unix.SYS_SYNCFS:
 		d.resumeAfterReaders(c)
 		return
 	case n.number == unix.SYS_KILL: // With signal 0, which tests whether the process has ended.
