@@ -135,7 +135,7 @@ func hasFurtherDamage(found report.Finding, predecessors []report.Report) (isFur
 				continue
 			}
 			// An earlier release has derived other files and suffixes from the same states.
-			isUnchanged := version.IsOlderEngine(predecessor.Configuration.EngineVersion) && predecessor.Configuration.EngineVersion != "" &&
+			isUnchanged := isEarlierRelease(predecessor.Configuration) &&
 				report.IsSameSite(other.ID, found.ID) && other.Title == found.Title && other.Message == found.Message
 			if isUnchanged || coversDamage(other, found) {
 				return false
@@ -144,6 +144,14 @@ func hasFurtherDamage(found report.Finding, predecessors []report.Report) (isFur
 		}
 	}
 	return isFurther
+}
+
+// isEarlierRelease reports whether c comes from an earlier release. A job without a target has no EngineVersion, but such a release recorded no Seed.
+func isEarlierRelease(c report.Configuration) bool {
+	if c.EngineVersion == "" {
+		return c.Engine != "" && c.Seed == ""
+	}
+	return version.IsOlderEngine(c.EngineVersion)
 }
 
 // coversDamage reports whether earlier, which has the cause of found, has an ID that describes found, or all its files.

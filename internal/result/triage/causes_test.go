@@ -39,3 +39,13 @@ func TestChangesFollowTheCodeSite(t *testing.T) {
 		t.Errorf("replacements %q, expected one, and no acceptance under the former ID", replacements)
 	}
 }
+
+func TestEarlierReleaseWithoutATargetKnowsAnUnchangedFinding(t *testing.T) {
+	found := report.Finding{ID: "0123456789ab", IsAmbiguous: true, Files: []string{"/settings"}}
+	for seed, expected := range map[string]bool{"": false, "0": true} {
+		earlier := report.Summary{Configuration: report.Configuration{Engine: classEngine, Seed: seed}, Findings: report.Findings{{ID: found.ID}}}
+		if actual := hasFurtherDamage(found, []report.Report{{Summary: earlier}}); actual != expected {
+			t.Errorf("seed %q: hasFurtherDamage is %v, expected %v", seed, actual, expected)
+		}
+	}
+}
