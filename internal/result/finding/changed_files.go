@@ -68,7 +68,7 @@ func hashFileCalls(g *persistence.Graph, failure task.Failure, cause Cause) stri
 	latestCalls, latestPaths, isDataLost := map[history]fileCall{}, map[int32]string{}, o.first.Call == "write"
 	for _, call := range calls {
 		process, pattern := t.Events[call.event].Process, GetPathPattern(call.finalPath)
-		isParentSync := call.isSync && isParent[pattern]
+		isParentSync := call.isSync && isParent[pattern] || call.name == "syncfs"
 		switch {
 		case isParentSync && isDataLost: // Its position varies with the schedule, and does not make data durable.
 			pairs = append(pairs, call.finalPath)
