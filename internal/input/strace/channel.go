@@ -54,6 +54,8 @@ func (m *model) listDirectory(t *thread, c *call) {
 func (m *model) applyReport(t *thread, c *call) {
 	if step, isImport := strings.CutPrefix(c.names.absent, "/crashcut-import/"); isImport {
 		t.isImporting = step == "enter"
+	} else if increment, isMakedirs := strings.CutPrefix(c.names.absent, "/crashcut-makedirs/"); isMakedirs {
+		t.makedirsDepth += int(c.parseInteger(increment))
 	} else {
 		m.applyMPIStep(t, c)
 	}

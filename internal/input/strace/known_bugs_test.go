@@ -93,8 +93,9 @@ def finish(): os.mkdir('done')
 
 func TestIgnoredExistenceOfADirectoryOrdersNothing(t *testing.T) {
 	for description, command := range map[string]string{
-		"an ignored EEXIST counts as a wait":      "mkdir logs 2>/dev/null",
-		"a test before mkdir -p counts as a wait": "[ -d logs ] || mkdir -p logs",
+		"an ignored EEXIST counts as a wait":       "mkdir logs 2>/dev/null",
+		"a test before mkdir -p counts as a wait":  "[ -d logs ] || mkdir -p logs",
+		"Path.mkdir with parents counts as a wait": `python3 -c "import pathlib; pathlib.Path('logs/1').mkdir(parents=True)"`,
 	} {
 		t.Run(description, func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -183,6 +184,12 @@ func (m *model) finishCall(c *call) {
 		m.addNameRaces(c)
 		if m.isOptionalCreation[c] {
 			m.addPossibleCreator(t, c.names.existing[0])
+		}
+		// Only the outermost os.makedirs can report EEXIST to the program.
+		if c.names.isObservation && (t.makedirsDepth > 0 && c.errno == "" || t.makedirsDepth > 1 && c.errno == "EEXIST") {
+			for directory := c.names.existing[0]; len(directory) > 1; directory = path.Dir(directory) {
+				m.addPossibleCreator(t, directory)
+			}
 		}
 		m.acquireNames(t, c.names)
 	}

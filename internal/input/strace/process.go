@@ -41,6 +41,8 @@ type thread struct {
 	workingDirectory *workingDirectory
 	// isImporting is whether Python is listing a directory to find a module.
 	isImporting bool
+	// makedirsDepth counts the nested calls of Python's os.makedirs.
+	makedirsDepth int
 }
 
 // workingDirectory is a traced directory, which follows renames, or else an absolute path.

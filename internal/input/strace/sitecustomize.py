@@ -28,6 +28,23 @@ def report_import_listings() -> None:
     FileFinder._fill_cache = fill_cache_between_reports
 
 
+def report_makedirs() -> None:
+    """Marks in the log the calls of os.makedirs, which would create each directory that it finds."""
+    original_makedirs = os.makedirs
+
+    def makedirs(*arguments, **keywords):
+        os.access("/crashcut-makedirs/1", os.F_OK)
+        try:
+            original_makedirs(*arguments, **keywords)
+        finally:
+            os.access("/crashcut-makedirs/-1", os.F_OK)
+
+    # pickle finds a function by these names. functools.wraps would load further modules.
+    makedirs.__module__, makedirs.__qualname__, makedirs.__doc__ = "os", "makedirs", original_makedirs.__doc__
+    makedirs.__wrapped__ = original_makedirs
+    os.makedirs = makedirs
+
+
 def import_shadowed_module() -> None:
     """Imports the installation's own sitecustomize. The interpreter ignores the ImportError if there is none."""
     sys.path.remove(os.path.dirname(__file__))
@@ -37,4 +54,5 @@ def import_shadowed_module() -> None:
 
 enable_line_buffering()
 report_import_listings()
+report_makedirs()
 import_shadowed_module()

@@ -81,3 +81,12 @@ func TestImportOfPythonOrdersOnlyThroughItsModule(t *testing.T) {
 	requireOrderedPairs(t, "x<y", "", "sh", "-c", script, importLoop)
 	requireOrderedPairs(t, "x<y", "", "sh", "-c", script, "import json, os\nwhile 'flag.py' not in os.listdir(): pass")
 }
+
+func TestMakedirsOfASubdirectoryOrdersNothing(t *testing.T) {
+	t.Parallel()
+	testutil.RequirePrograms(t, "python3")
+	const script = `({ mkdir a/x; mkdir -p logs/0; } &); sleep 0.3; python3 -B -c "$0" && mkdir b/y`
+	const makeDirectory = "\npickle.loads(pickle.dumps(os.makedirs))('logs/1', exist_ok=True)"
+	requireOrderedPairs(t, "", "", "sh", "-c", script, "import os, pickle"+makeDirectory)
+	requireOrderedPairs(t, "x<y", "", "sh", "-c", script, "import os, pickle\nwhile not os.path.isdir('logs'): pass"+makeDirectory)
+}
