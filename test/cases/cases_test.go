@@ -43,9 +43,14 @@ func runCase(t *testing.T, scriptPath string, environment []string) {
 		directives[match[1]] = strings.Fields(match[2])
 	}
 	for _, requirement := range directives["requires"] {
-		if requirement != "root" {
+		switch {
+		case filepath.IsAbs(requirement):
+			if _, err := os.Stat(requirement); err != nil {
+				t.Skip(err)
+			}
+		case requirement != "root":
 			testutil.RequirePrograms(t, requirement)
-		} else if os.Geteuid() != 0 {
+		case os.Geteuid() != 0:
 			t.Skip("the case needs user ID 0")
 		}
 	}

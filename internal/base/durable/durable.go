@@ -79,3 +79,12 @@ func SyncDirectory(path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// SyncFileSystem persists all files of the file system that contains path.
+func SyncFileSystem(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs "+path, unix.Syncfs(int(directory.Fd()))), directory.Close())
+}

@@ -89,6 +89,10 @@ func openStore(directory string, getBase baseGetter) (*store, error) {
 	}
 	s.revisionError = s.loadRevision()
 	entries, err := os.ReadDir(copyDirectory)
+	if len(entries) > 0 {
+		// Files that were just copied from a backup may be only in the page cache.
+		err = errors.Join(err, durable.SyncFileSystem(copyDirectory))
+	}
 	if err != nil {
 		return nil, err
 	}

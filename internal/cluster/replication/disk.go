@@ -93,6 +93,10 @@ func OpenDisk(directory string) (*Disk, State, error) {
 		return nil, State{}, fmt.Errorf("read %s: %w; if the other coordinators are intact, remove this directory and start again", directory, err)
 	}
 	d.logInfo, err = os.Stat(path)
+	if state.Snapshot.Position.Index > 0 {
+		// A snapshot that was just copied from a backup may be only in the page cache.
+		err = errors.Join(err, durable.SyncFileSystem(directory))
+	}
 	// bbolt syncs the file, but not its name.
 	if err := errors.Join(err, durable.SyncDirectory(directory)); err != nil {
 		return nil, State{}, errors.Join(err, d.Close())
