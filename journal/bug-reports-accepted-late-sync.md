@@ -2,5 +2,6 @@
 
 - **Found by:** the independent test of the clients at d993e7a.
 - **Symptom:** status 0 after a script had lost all its syncs.
-- **Cause:** probably `isPartlySynced`, which looks only at the writer's own rank, so the finding gets no Acceptance ID.
-- **Still open:** no repair was tried. Case `clients/script-acceptance-covers-late-syncs` is expected to fail.
+- **Cause:** `isPartlySynced` looked only for the next commit of the writer's own rank, so the finding got no Acceptance ID.
+- **Fix:** it also compares the steps up to their next barrier, after which another rank may commit.
+- **Test:** case `clients/script-acceptance-covers-late-syncs`.

@@ -32,7 +32,8 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 		return true
 	}
 	if role == unsyncedRole && hasSourceLine(t, faulty.call) {
-		return isPartlySynced(t, faulty.call) || hasSyncedSibling(t, faulty.call)
+		// After a barrier, another rank may commit.
+		return isPartlySynced(t, faulty.call) || isPartlySynced(t, faulty.call, "barrier") || hasSyncedSibling(t, faulty.call)
 	}
 	if role != earlyRole || !hasSourceLine(t, faulty.call) {
 		return false
@@ -69,14 +70,14 @@ func IsAmbiguous(g *persistence.Graph, failure task.Failure, causes []Cause, fil
 }
 
 // isPartlySynced reports whether only some ranks or steps sync the line of call before one line that commits it, or before their end.
-func isPartlySynced(t *trace.Trace, call *trace.Call) bool {
+func isPartlySynced(t *trace.Trace, call *trace.Call, otherCommitNames ...string) bool {
 	type interval struct {
 		pathPattern string
 		commitSite  int32
 	}
 	getPattern, wasSynced := findConstantNames(t).getPattern, map[interval]bool{}
 	for _, index := range listCallsAtSite(t, call) {
-		commit, isSynced := findCommitCall(t, index)
+		commit, isSynced := findCommitCall(t, index, otherCommitNames...)
 		key := interval{getPattern(t.Calls[index].Path), trace.None}
 		if commit != nil {
 			key.commitSite = commit.Site
