@@ -30,6 +30,7 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 		return nil
 	}
 	s.addOutcome(first, s.profile)
+	s.addRaceOutcome(first, s.profile)
 	plans := s.profile.packConflictRaces(s.profile.listConflictRaces(conflicts), nil)
 	if slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) {
 		assignments = append(s.job.Placement.listAssignments(first), s.job.Placement.separateDirectories(first, nil))
@@ -47,14 +48,18 @@ func (s *executionSet) addConflictExecutions(ctx context.Context) error {
 		}
 	}
 	for _, planned := range plans {
-		if inner := planned.races[0].inner; s.reportExceededBudget(cmp.Or(inner.callSite, inner.read.site)) {
+		if s.reportExceededBudget(planned.races[0].inner.getSite()) {
 			return nil
 		}
 		if err := s.addRaceExecutions(ctx, planned, true); err != nil {
 			return err
 		}
 	}
-	if err := s.addLoopRaces(ctx, plannedExecution{recorded: first, profile: s.profile}, conflicts); err != nil {
+	base := plannedExecution{recorded: first, profile: s.profile}
+	if err := s.addLoopRaces(ctx, base, conflicts); err != nil {
+		return err
+	}
+	if err := s.addUnsyncedRaces(ctx, base); err != nil {
 		return err
 	}
 	return s.addRacesBehindTests(ctx, conflicts)
@@ -109,7 +114,10 @@ func (s *executionSet) addBranchRaces(ctx context.Context, branch plannedExecuti
 	if err := s.addRaces(ctx, branch, branch.profile.listConflictRaces(conflicts), true); err != nil {
 		return err
 	}
-	return s.addLoopRaces(ctx, branch, conflicts)
+	if err := s.addLoopRaces(ctx, branch, conflicts); err != nil {
+		return err
+	}
+	return s.addUnsyncedRaces(ctx, branch)
 }
 
 // addRaces is addRaceExecutions for races between the segments of base, within the budget.
@@ -147,7 +155,7 @@ func (s *executionSet) addLoopRaces(ctx context.Context, base plannedExecution, 
 			return err
 		}
 	}
-	return nil
+	return s.addRepeatedReadRaces(ctx, base, conflicts)
 }
 
 // listReadingLoops returns the conflicts whose user repeats a read, with the two sides exchanged, so that the change follows each iteration.
@@ -207,7 +215,7 @@ func (s *executionSet) listNewConflictSites(p *profile) (sites []conflictClass) 
 }
 
 func (p plan) appendRaces(races []race) plan {
-	p.races = slices.Concat(p.races, races)
+	p.races, p.baseRaceCount = slices.Concat(p.races, races), len(p.races)
 	return p
 }
 
@@ -362,12 +370,20 @@ func (s *executionSet) countJudgedExecution(hasFailure bool) bool {
 // addRaceExecutions records planned. A race can make a rank change other directories than in the first execution, so one with
 // another outcome is repeated with those placed apart. With needsGraph, a new outcome of the race gets a relaxed graph.
 func (s *executionSet) addRaceExecutions(ctx context.Context, planned plan, needsGraph bool) error {
+	isNewExecution := false
 	recorded, recordedProfile, err := s.addProfiledExecution(ctx, planned, func(recorded *Trace) bool {
+		isNewExecution = true
 		return s.isNotRedundant(recorded) && (len(s.executions) < retainedExecutionCount || s.hasNewFailure(recorded))
 	})
 	if recorded != nil && needsGraph && s.addOutcome(recorded, recordedProfile) &&
 		!slices.ContainsFunc(s.branches, func(branch plannedExecution) bool { return branch.recorded == recorded }) {
 		s.branches = append(s.branches, plannedExecution{planned, recorded, recordedProfile})
+	}
+	// An outcome lacks the results of reads.
+	if recorded != nil && !hasRankError(recorded) && (s.addRaceOutcome(recorded, recordedProfile) || isNewExecution && recordedProfile.hasRacingRead()) {
+		if err := s.addSingleRaces(ctx, planned); err != nil {
+			return err
+		}
 	}
 	if recorded == nil || planned.directoryServers != nil || !slices.ContainsFunc(planned.races, func(r race) bool { return r.isExtended }) {
 		return err

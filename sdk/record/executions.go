@@ -63,6 +63,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	job.sizeLimit = 0
 	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}, isRaced: map[conflictClass]bool{}}
 	set.conflictSites, set.isJudged, set.isFollowed = map[conflictClass]bool{}, map[raceOutcome]bool{}, map[followedLoop]bool{}
+	set.isPlaced, set.raceOutcomes = map[conflictClass]bool{}, map[raceOutcome]bool{}
 	err = set.addExecutions(ctx, limit)
 	set.addUnrecordedSchedules()
 	return set.executions, err
@@ -98,6 +99,13 @@ type executionSet struct {
 	// isJudged holds the outcomes that addRepetitionExecutions has seen.
 	isJudged   map[raceOutcome]bool
 	isFollowed map[followedLoop]bool
+	// dictatedAssertions are those of all dictated schedules, and isPlaced holds the classes of conflict that addUnsyncedRaces has listed.
+	dictatedAssertions []string
+	isPlaced           map[conflictClass]bool
+	// raceOutcomes holds the outcomes that addRaceOutcome has seen.
+	raceOutcomes map[raceOutcome]bool
+	// pollingPlans is the input of addPollingExecutions.
+	pollingPlans []plan
 	// errors are those of the schedules that could not be recorded.
 	errors []string
 	// isFull is whether a needed execution has exceeded trace.MaxExecutionCount.
@@ -161,7 +169,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	}
 	for _, addRequired := range []func(context.Context) error{
 		s.addLateBackgroundExecution, s.addWaitExecutions, s.addRoleExecutions,
-		s.addDictatedExecutions, s.addConflictExecutions, s.addBranchExecutions,
+		s.addDictatedExecutions, s.addConflictExecutions, s.addBranchExecutions, s.addPollingExecutions,
 	} {
 		if err := addRequired(ctx); err != nil {
 			return err
@@ -217,7 +225,14 @@ func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, 
 	}
 	if s.addSignature(recorded) {
 		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
-		isBranch := s.selector != nil && s.addRoles(recorded, recordedProfile)
+		// Each of the many requests before a retry limit would get a race.
+		hasVariants := s.selector != nil && selected.pollingSite == Site{}
+		if polling := selected; hasVariants {
+			for _, polling.pollingSite = range recordedProfile.pollingSites {
+				s.pollingPlans = append(s.pollingPlans, polling)
+			}
+		}
+		isBranch := hasVariants && s.addRoles(recorded, recordedProfile)
 		if isBranch {
 			s.branches = append(s.branches, plannedExecution{selected, recorded, recordedProfile})
 		}

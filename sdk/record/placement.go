@@ -196,7 +196,7 @@ func (p Placement) listRestartPlans(t *Trace, directoryAssignments []assignment)
 	for _, servers := range slices.Concat(directoryAssignments, p.listJoiningAssignments(t)) {
 		plans = append(plans, plan{directoryServers: servers})
 	}
-	if p.StorageCount < 2 || !slices.ContainsFunc(t.Servers, func(server Server) bool { return server.Model == "ext4-journal" }) {
+	if p.StorageCount < 2 || !hasDataJournal(t) {
 		return plans
 	}
 	keys := listCreations(t, true)
@@ -208,6 +208,11 @@ func (p Placement) listRestartPlans(t *Trace, directoryAssignments []assignment)
 		plans = append(plans, plan{fileServers: servers})
 	}
 	return plans
+}
+
+// hasDataJournal reports whether a server of t orders the data of different files.
+func hasDataJournal(t *Trace) bool {
+	return slices.ContainsFunc(t.Servers, func(server Server) bool { return server.Model == "ext4-journal" })
 }
 
 // separateDirectories returns an assignment that puts the given directories of t on one server, and the others on

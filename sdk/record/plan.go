@@ -18,6 +18,10 @@ type plan struct {
 	pivotRank int
 	races     []race
 	pauses    []trace.Pause
+	// baseRaceCount is the number of races that precede those of the last appendRaces.
+	baseRaceCount int
+	// pollingSite, unless zero, is a line at which the first polling rank ends no hold.
+	pollingSite Site
 	// directoryServers and fileServers place new objects.
 	directoryServers, fileServers assignment
 	timers                        timerPolicy
@@ -104,6 +108,7 @@ func (p plan) describeDifferences() string {
 		{p.pivotRank == 0 && p.rankOrder < 0, "lower ranks run ahead of higher ones"},
 		{len(p.races) > 0, "conflicting calls are reordered"},
 		{len(p.pauses) > 0, "some ranks run ahead of others"},
+		{p.pollingSite != Site{}, fmt.Sprintf("the loop at %s:%d reaches its retry limit", p.pollingSite.File, p.pollingSite.Line)},
 		{p.stallSeed != 0, "random messages are delayed"},
 		{p.reversesServerWaits, "requests between servers and concurrent syncs are reordered"},
 		{len(p.directoryServers) > 0, "directories are placed on other servers"},

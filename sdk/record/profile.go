@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"hash/maphash"
 	"runtime"
 	"slices"
@@ -18,6 +19,8 @@ type segmentID struct {
 	// callSite is zero outside a call. It tells a retry from the call after it, which has the same index.
 	callSite Site
 }
+
+func (id segmentID) getSite() Site { return cmp.Or(id.callSite, id.read.site) }
 
 const segmentsPerPhase = 1 << 32
 
@@ -54,6 +57,11 @@ type profile struct {
 	markedPhases map[int]bool
 	// idleExchangeCount is the longest run of a rank's exchanges without a disk call.
 	idleExchangeCount int
+	// pollingSites are the lines at which an idle rank has ended a hold, and pollingExchangeCount counts the exchanges of continuePolling.
+	pollingSites         []Site
+	pollingExchangeCount int
+	// readCounts has the number of finished calls of TraceRead per segment ID. It is nil during the setup.
+	readCounts map[segmentID]int
 	// hasBackgroundWork is whether a timer has fired, and hasServerWaits whether a server has waited for
 	// another one or for a concurrent sync.
 	hasBackgroundWork, hasServerWaits bool

@@ -16,6 +16,8 @@ const neighborSearchLength = 256
 type race struct {
 	outer, inner  *segment
 	exchangeIndex int
+	// readCount, unless 0, replaces exchangeIndex: inner runs after that many repetitions of the read of outer.
+	readCount int
 	// isSplit lets the first half of the exchange's requests precede inner too.
 	isSplit bool
 	// isExtended lets the rank of inner continue until it waits for another.

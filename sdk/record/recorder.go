@@ -181,6 +181,8 @@ type recorder struct {
 	races           map[segmentID]*activeRace
 	holds           []*hold
 	profile         profile
+	// pollingRank is the rank that polls at plan.pollingSite while all holds stay, or nil.
+	pollingRank *tracedRank
 	// runDry, unless nil, is called once if the execution isLong.
 	runDry func() error
 	// sizeLimit is that of Stage, and declaredBytes counts the data of the outermost calls.
@@ -192,6 +194,7 @@ type recorder struct {
 // beginPlan ends the setup.
 func (r *recorder) beginPlan(selected plan) {
 	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}, backgroundCalls: map[backgroundCall]bool{}}
+	r.profile.readCounts = map[segmentID]int{}
 	r.plan, r.races, r.clock.hasStalls = selected, map[segmentID]*activeRace{}, selected.stallSeed != 0
 	for _, planned := range selected.races {
 		active := &activeRace{race: planned}

@@ -60,13 +60,16 @@ func (r *recorder) releaseHold(index int) {
 func (r *recorder) detectPolling(rank *tracedRank) {
 	rank.idleExchangeCount++
 	r.profile.idleExchangeCount = max(r.profile.idleExchangeCount, rank.idleExchangeCount)
+	if r.continuePolling(rank) {
+		return
+	}
 	rank.recentExchangeCount++
 	isIdle := rank.idleExchangeCount > r.plan.idleExchangeLimit
 	if r.plan.idleExchangeLimit == 0 || !isIdle && rank.recentExchangeCount <= r.plan.exchangeLimit/exchangeLimitFactor {
 		return
 	}
 	rank.idleExchangeCount, rank.recentExchangeCount = 0, 0
-	if isIdle && r.canContinueRaces(rank) {
+	if isIdle && (r.canContinueRaces(rank) || r.beginPolling(rank)) {
 		return
 	}
 	r.plan.idleExchangeLimit = max(minimumIdleExchangeLimit, r.plan.idleExchangeLimit/2)
@@ -119,11 +122,11 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 		outerRank := r.ranks[current.outer.rank]
 		current.innerExchange = e
 		r.holds = append(r.holds, &hold{awaitedRank: outerRank, priority: innerPriority, deliver: deliver, condition: func() bool {
-			return current.isOuterPaused() || outerRank.hasLeftSegment(current.outer)
+			return current.isOuterPaused() || current.readCount == 0 && outerRank.hasLeftSegment(current.outer)
 		}})
 	case current != nil && current.lateChange != nil && position == current.lateChange.segmentID && exchangeIndex == 0:
 		r.holds = append(r.holds, &hold{priority: lateChangePriority, deliver: deliver})
-	case current != nil && position == current.outer.segmentID && exchangeIndex == current.exchangeIndex && current.outerExchange == nil:
+	case current != nil && position == current.outer.segmentID && current.outerExchange == nil && r.isOuterExchange(current, exchangeIndex):
 		r.pauseOuterCall(current, e)
 	default:
 		deliver()
@@ -154,6 +157,14 @@ type activeRace struct {
 
 func (a *activeRace) isOuterPaused() bool {
 	return a.outerExchange != nil && a.outerExchange.pendingCount <= a.heldCount
+}
+
+// isOuterExchange reports whether current holds the exchange with that index in its outer segment.
+func (r *recorder) isOuterExchange(current *activeRace, exchangeIndex int) bool {
+	if current.readCount > 0 {
+		return r.profile.readCounts[current.outer.segmentID] == current.readCount
+	}
+	return exchangeIndex == current.exchangeIndex
 }
 
 func (r *recorder) pauseOuterCall(current *activeRace, e *exchange) {

@@ -82,6 +82,9 @@ func (s *executionSet) addBranchExecutions(ctx context.Context) error {
 func (s *executionSet) dictateExecutions(ctx context.Context, base plannedExecution) error {
 	triedPlans := []plan{base.plan}
 	for schedule, isFound := s.selector.DictateSchedule(); isFound; schedule, isFound = s.selector.DictateSchedule() {
+		if !slices.Contains(s.dictatedAssertions, schedule.Assertion) {
+			s.dictatedAssertions = append(s.dictatedAssertions, schedule.Assertion)
+		}
 		for _, dictated := range s.listDictatedPlans(base, schedule) {
 			isTried := func(tried plan) bool { return reflect.DeepEqual(tried, dictated) }
 			if !s.selector.IsSuspect(schedule.Assertion) || slices.ContainsFunc(triedPlans, isTried) {
