@@ -35,11 +35,14 @@ const (
 	samplePeriod, idlePeriod = 200 * time.Microsecond, 10 * time.Millisecond
 )
 
+// callKind is zero for fsync and fdatasync.
+type callKind struct{ isExit, syncsFileSystem bool }
+
 // delayedCall is a suspended exit_group or sync.
 type delayedCall struct {
 	taskStatus
 	notificationID uint64
-	isExit         bool
+	callKind
 	// startTime is when the caller began to wait for the present observers.
 	startTime time.Time
 	// peerIDs holds the processes that share memory with the caller of a sync, and its own.
@@ -64,8 +67,8 @@ type delayer struct {
 	listener notificationListener
 	// calls is indexed by a thread ID.
 	calls map[int]*delayedCall
-	// hasTimedOut is indexed by delayedCall.isExit. No further call of such a kind is delayed.
-	hasTimedOut map[bool]bool
+	// hasTimedOut holds the kinds of which no further call is delayed.
+	hasTimedOut map[callKind]bool
 	// awaitsAllProcesses makes every process an observer of a sync, since it may see a name or a size that it does not wait for.
 	awaitsAllProcesses bool
 	// ignoresReaders is set when readerTimeout has expired.
@@ -79,7 +82,7 @@ type delayer struct {
 // processes, also if start has failed. It returns the coverage entries for the calls that were not delayed.
 func startWithDelays(start func() error, awaitsAllProcesses bool) (stop func() []sdktrace.ScheduleCoverage, err error) {
 	const kind, consequence = "unverified_waits", ", so a missing wait for a child or a thread may not show"
-	d := &delayer{calls: map[int]*delayedCall{}, hasTimedOut: map[bool]bool{}, awaitsAllProcesses: awaitsAllProcesses}
+	d := &delayer{calls: map[int]*delayedCall{}, hasTimedOut: map[callKind]bool{}, awaitsAllProcesses: awaitsAllProcesses}
 	errs, coverage := make(chan error), make(chan []sdktrace.ScheduleCoverage, 1)
 	go func() {
 		runtime.LockOSThread() // The thread ends with this goroutine, because its filter cannot be removed.
@@ -121,8 +124,9 @@ func (d *delayer) serveNotifications() {
 }
 
 func (d *delayer) handleNotification(n notification) {
-	c := &delayedCall{taskStatus: readTaskStatus(int(n.threadID)), notificationID: n.id, isExit: n.number == unix.SYS_EXIT_GROUP}
-	switch syncsFileSystem := n.number == unix.SYS_SYNC || n.number == unix.SYS_SYNCFS; {
+	c := &delayedCall{taskStatus: readTaskStatus(int(n.threadID)), notificationID: n.id}
+	c.isExit, c.syncsFileSystem = n.number == unix.SYS_EXIT_GROUP, n.number == unix.SYS_SYNC || n.number == unix.SYS_SYNCFS
+	switch {
 	case !c.isTraced:
 	case c.isExit && readTaskStatus(c.parentID).isTraced:
 		for _, sibling := range d.listExits(c.parentID) {
@@ -130,8 +134,8 @@ func (d *delayer) handleNotification(n notification) {
 		}
 		c.startTime, d.calls[c.threadID] = time.Now(), c
 		return
-	case n.number == unix.SYS_FSYNC || n.number == unix.SYS_FDATASYNC || syncsFileSystem:
-		if c.peerIDs = listMemoryPeers(c.taskStatus); d.awaitsAllProcesses && !syncsFileSystem || len(c.peerIDs) > 1 || len(listThreads(c.processID)) > 1 {
+	case n.number == unix.SYS_FSYNC || n.number == unix.SYS_FDATASYNC || c.syncsFileSystem:
+		if c.peerIDs = listMemoryPeers(c.taskStatus); d.awaitsAllProcesses && !c.syncsFileSystem || len(c.peerIDs) > 1 || len(listThreads(c.processID)) > 1 {
 			c.startTime, d.calls[c.threadID] = time.Now(), c
 			return
 		}
@@ -237,8 +241,8 @@ func (d *delayer) resumeReadyCall() {
 			}
 			d.ignoresReaders = true
 			d.undelayedCount++
-		case d.hasTimedOut[c.isExit] || time.Since(c.startTime) > timeout:
-			d.hasTimedOut[c.isExit] = true
+		case d.hasTimedOut[c.callKind] || time.Since(c.startTime) > timeout:
+			d.hasTimedOut[c.callKind] = true
 			d.undelayedCount++
 		default:
 			continue
