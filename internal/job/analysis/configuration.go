@@ -47,8 +47,9 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		CheckHash:      hashCode([]byte(source.FormatReachableCode("check", "restart") + checkerHash)),
 		AssertionHash:  hashCode([]byte(source.FormatUndocumentedCode("check") + checkerHash)),
 		WorkloadHash:   digest.HashBytes(workload).String(),
+		IsScript:       script.IsRecordingOfRun(recorded),
 	}
-	if !script.IsRecordingOfRun(recorded) || configuration.CheckHash != "" {
+	if !configuration.IsScript || configuration.CheckHash != "" {
 		configuration.ChangedFiles = finding.ListChangedPatterns(recorded)
 	}
 	if recorded.Target != "" {

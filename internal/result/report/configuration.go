@@ -36,6 +36,8 @@ type Configuration struct {
 	RankCount int `json:"rank_count,omitempty"`
 	// ChangedFiles has the sorted patterns of the final paths that the workload changes, unless it is a script without a check. It is immutable.
 	ChangedFiles []string `json:"changed_files,omitempty"`
+	// IsScript is whether the workload is a script's run, whose recording omits no file.
+	IsScript bool `json:"is_script,omitempty"`
 }
 
 // mergeConfigurations keeps, for each field, the value that is set. Units that set one field agree on it.
@@ -60,5 +62,6 @@ func mergeConfigurations(a, b Configuration) Configuration {
 		WorkloadHash:         max(a.WorkloadHash, b.WorkloadHash),
 		RankCount:            max(a.RankCount, b.RankCount),
 		ChangedFiles:         uniteStrings(a.ChangedFiles, b.ChangedFiles),
+		IsScript:             a.IsScript || b.IsScript,
 	}
 }

@@ -72,7 +72,7 @@ func coversSchedules(configuration, other report.Configuration) bool {
 // omitComparedFields clears the fields that may differ under a rule of compareSettings or compareCode. All others must be equal.
 func omitComparedFields(c report.Configuration) report.Configuration {
 	c.Engine, c.EngineVersion, c.ExecutionLimit, c.AssertionSources = "", "", 0, nil
-	c.RankCount, c.ChangedFiles = 0, nil
+	c.RankCount, c.ChangedFiles, c.IsScript = 0, nil, false
 	c.Target, c.WorkloadHash, c.CheckHash, c.AssertionHash, c.RestartAssertionHash, c.MarksHash = "", "", "", "", "", ""
 	return c
 }
@@ -144,7 +144,12 @@ func compareCoverage(earlier, current report.Coverage) string {
 }
 
 // findUnjudgedFile detects a trace that lacks the changes to one of files, as after a narrower --server.
+// A script may stop to leave a file, unless it has a new one, which may be that file under a name that the check ignores.
 func findUnjudgedFile(files []string, earlier, current report.Configuration) string {
+	isNew := func(pattern string) bool { return !slices.Contains(earlier.ChangedFiles, pattern) }
+	if current.IsScript && !slices.ContainsFunc(current.ChangedFiles, isNew) {
+		return ""
+	}
 	for _, file := range files {
 		pattern := finding.GetPathPattern(file)
 		if slices.Contains(earlier.ChangedFiles, pattern) && !slices.Contains(current.ChangedFiles, pattern) {
