@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -37,4 +38,28 @@ func TestBatchDoesNotPassAfterARejectionUnderAnotherContract(t *testing.T) {
 	w.runCommand(0, "submit", "--batch", "night", "a.star")
 	w.runCommand(0, "wait", "--batch", "night")
 	testutil.ExpectKnownBug(t, "a job under one contract counts for an input that was rejected under another", errors.New("the batch passes"))
+}
+
+func TestBatchPassesAfterTheCorrectionOfAModule(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	w.writeFile("job.star", "load('library.star', 'NAME')\ndef run(io, rank):\n    io.mkdir(NAME)\n")
+	w.writeFile("library.star", "NAME = '/a\n")
+	w.requireText(w.runCommand(2, "submit", "--batch", "night", ".").stderr, "library.star:1")
+	w.writeFile("library.star", "NAME = '/a'\n")
+	w.runCommand(0, "submit", "--batch", "night", ".")
+	w.runCommand(0, "wait", "--batch", "night")
+}
+
+func TestDeclarationsOfOneCommandAreBounded(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	w.writeFile("valid.star", "def run(io, rank):\n    io.mkdir('/a')\n")
+	w.runCommand(0, "submit", "--batch", "night", "valid.star")
+	w.writeFile("a.star", "def run(io, rank:\n")
+	w.writeFile("b.star", "def run(io, rank:\n")
+	w.runCommand(2, "submit", "--detach", "--batch", "night", "--seeds", "5001", "a.star", "b.star")
+	if count := strings.Count(w.runCommand(3, "wait", "--batch", "night").stderr, "no job for the input"); count != 10_000 {
+		t.Errorf("the batch has %d inputs without a job, expected 10000", count)
+	}
 }

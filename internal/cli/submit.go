@@ -163,12 +163,17 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 	}
 }
 
+// maximumDeclarationCount bounds the ledger's memory for one command, because no admission limit applies to declarations.
+const maximumDeclarationCount = 10_000
+
 // declareInputs precedes all submissions, so that the batch cannot pass without a source that is invalid or refused,
 // or that the command does not reach.
 func (s *sourceSubmitter) declareInputs(ctx context.Context, sources []input.Source) error {
 	if s.batch == "" {
 		return nil
 	}
+	// An interruption or an admission limit affects the last sources.
+	sources = sources[max(0, len(sources)-maximumDeclarationCount):]
 	inputs := make([]api.DeclaredInput, len(sources))
 	for index, source := range sources {
 		path, err := filepath.Abs(source.Path)

@@ -132,28 +132,27 @@ func listPaths(argument string) ([]string, error) {
 }
 
 // removeModules removes each script that another one loads and that does not bind the name run.
-// A script that does not parse stays, so that its recording reports the error.
+// The recording of a script reports the syntax errors of its modules too.
 func removeModules(paths []string) []string {
-	isLoaded, lacksRun := map[string]bool{}, map[string]bool{}
+	isLoaded, bindsRun := map[string]bool{}, map[string]bool{}
 	for _, path := range paths {
 		file := parseScript(path)
 		if file == nil {
 			continue
 		}
-		lacksRun[path] = true
 		for _, statement := range file.Stmts {
 			if load, isLoad := statement.(*syntax.LoadStmt); isLoad {
 				isLoaded[filepath.Join(filepath.Dir(path), load.ModuleName())] = true
 			}
 			syntax.Walk(statement, func(node syntax.Node) bool {
 				if identifier, ok := node.(*syntax.Ident); ok && identifier.Name == "run" {
-					lacksRun[path] = false
+					bindsRun[path] = true
 				}
 				return true
 			})
 		}
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { return isLoaded[path] && lacksRun[path] })
+	return slices.DeleteFunc(paths, func(path string) bool { return isLoaded[path] && !bindsRun[path] })
 }
 
 // parseScript returns nil unless path is a regular file with a valid script.
