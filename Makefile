@@ -15,9 +15,10 @@ build:
 	$(BUILD) -o bin/ ./cmd/...
 
 # The skipped scenario injects its faults one at a time, which takes minutes on any machine.
-# TestQuickJobs runs five clusters at once, so on two cores it leaves none for another package.
+# TestQuickJobs runs five clusters at once. Two cores suffice for four of them, or for the longest, without another package.
 test:
-	$(TEST) -run '^TestQuickJobs$$' ./test/fault
+	$(TEST) -run '^TestQuickJobs$$/^builds' ./test/fault
+	$(TEST) -run '^TestQuickJobs$$' -skip '^TestQuickJobs$$/^builds' ./test/fault
 	$(TEST) -skip '^Test(PromisesHoldUnderFaults|QuickJobs)$$' $(PACKAGES)
 
 test-all:
