@@ -9,6 +9,7 @@ import (
 
 func (h *history) buildCausalPhase() task.Phase {
 	c := h.buildCausalHistory()
+	racingObjects := slices.DeleteFunc(slices.Clone(h.objectList), func(target *object) bool { return !h.hasRacingRemoval(target) })
 	run := func(context task.Context, _ string) error {
 		// A call depends on later ones, so this order keeps the queries from nesting deeply.
 		context.ForEach(len(c.calls), func(context task.Context, index int) error {
@@ -20,6 +21,11 @@ func (h *history) buildCausalPhase() task.Phase {
 		if c.hasRacingPath {
 			context.ForEach(len(c.objectList)-1, func(context task.Context, index int) error {
 				return causalJudge{c, context}.checkRacingPath(c.objectList[index+1])
+			})
+		}
+		if len(racingObjects) > 0 {
+			context.ForEach(len(racingObjects), func(context task.Context, index int) error {
+				return causalJudge{c, context}.checkRacingRemoval(racingObjects[index])
 			})
 		}
 		return nil
@@ -217,7 +223,7 @@ func (j causalJudge) isRacingPathExplained(target *object, set durableSet) bool 
 	if len(racing) == 0 || target.removals.isAlwaysMet || (judge{history: j.history, context: j.context}).isReached(target) {
 		return true
 	}
-	removals := j.listRemovals(target)
+	removals := j.listRemovals(target.removals.events)
 	return !j.holdsForAny(newCausalKey("racing", target.index, int(set)), len(racing), func(j causalJudge, index int) bool {
 		return j.isDurableIn(set, racing[index])
 	}) || j.holdsForAny(newCausalKey("removed", target.index, int(set)), len(removals), func(j causalJudge, index int) bool {
@@ -229,4 +235,32 @@ func (h *history) listRacingPlacements(target *object) []*update {
 	return slices.DeleteFunc(slices.Clone(target.placements), func(placement *update) bool {
 		return h.hasPathBefore(placement.destination.directory, placement, map[*object]bool{})
 	})
+}
+
+// hasRacingRemoval reports whether a removal of target races with the rename that moves target to the removed name.
+func (h *history) hasRacingRemoval(target *object) bool {
+	return !target.removals.isAlwaysMet && slices.ContainsFunc(target.placements, func(placement *update) bool {
+		isRacing := func(removal *update) bool { return !h.precedesUpdate(placement, removal) }
+		return placement.source != nil && slices.ContainsFunc(h.listRemovals(h.findRemovals(placement).events), isRacing)
+	})
+}
+
+// checkRacingRemoval completes observeAbsence: a removal explains the absence of target only if the placement at the
+// removed name can survive too.
+func (j causalJudge) checkRacingRemoval(target *object) error {
+	// Other checks report an absence for which no removal can survive.
+	if (judge{history: j.history, context: j.context}).isReached(target) || !j.canAnySurvive(j.listRemovals(target.removals.events), initialUpdate) {
+		return nil
+	}
+	if j.holdsForAny(newCausalKey("placed-and-removed", target.index), len(target.placements), func(j causalJudge, index int) bool {
+		placement := target.placements[index]
+		return j.canAnySurvive(j.listRemovals(j.findRemovals(placement).events), initialUpdate) && j.survivesIn(largestSet, placement)
+	}) || !j.holdsForAny(newCausalKey("durable-path", target.index), len(target.placements), func(j causalJudge, index int) bool {
+		placement := target.placements[index]
+		return j.hasPathBefore(placement.destination.directory, placement, map[*object]bool{}) && j.isDurableIn(smallestSet, placement)
+	}) {
+		return nil
+	}
+	j.context.SetSource(target.source)
+	return newFailure(damageNameLost, target.path, "one of its names, because it had a durable one", "no such file or directory")
 }

@@ -193,7 +193,7 @@ func (h *history) observeAbsence(target *object) *observation {
 	if !h.hasPathBefore(target, initialUpdate, map[*object]bool{}) {
 		candidates = append(candidates, initialUpdate)
 	}
-	candidates = append(candidates, h.listRemovals(target)...)
+	candidates = append(candidates, h.listRemovals(target.removals.events)...)
 	return &observation{
 		damage: damageNameLost, path: target.path, updates: candidates, superseders: target.placements, isSelective: true,
 		supersedes: func(candidate, later *update) bool {
@@ -217,9 +217,9 @@ func (h *history) hasPathBefore(target *object, u *update, visited map[*object]b
 	})
 }
 
-// listRemovals returns the updates of target.removals.
-func (h *history) listRemovals(target *object) (removals []*update) {
-	for _, begin := range target.removals.events {
+// listRemovals returns the updates that start with beginEvents.
+func (h *history) listRemovals(beginEvents []int32) (removals []*update) {
+	for _, begin := range beginEvents {
 		callIndex := int(h.trace.Events[begin].Call)
 		index, _ := slices.BinarySearchFunc(h.tracedUpdates, callIndex, func(u *update, callIndex int) int { return u.callIndex - callIndex })
 		removals = append(removals, h.tracedUpdates[index])

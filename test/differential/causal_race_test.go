@@ -2,9 +2,14 @@ package differential
 
 import (
 	"errors"
+	"math/rand/v2"
+	"strconv"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/reference"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // racingCreationScript is seed 77120146 of TestCausalOracleMatchesSurvivorSearch. Rank 1 renames /x before its creation
@@ -43,5 +48,60 @@ func TestDurableRenameRequiresFileWhoseCreationRaces(t *testing.T) {
 	}
 	if comparedCount == 0 {
 		t.Error("no schedule has the race")
+	}
+}
+
+// racingRemovalScript is reduced from seed 97013416 of TestCausalOracleMatchesSurvivorSearch. The unlink can remove the
+// file that was created as /b only after the last rename.
+const racingRemovalScript = `
+ranks = 3
+
+def setup(io):
+    io.mkdir("/e")
+
+def run(io, rank):
+    if rank == 2: io.create("/b", stripe_count=1)
+    if rank == 2: io.create("/e/b", stripe_count=1)
+    if rank == 0: io.unlink("/e/b")
+    if rank == 1: io.rename("/b", "/e/a")
+    if rank == 2: io.rename("/e/a", "/e/b")
+`
+
+// compareCausalSchedules returns the first mismatch in 5 schedules of script in which no call fails.
+func compareCausalSchedules(t *testing.T, script string) error {
+	t.Helper()
+	comparedCount := 0
+	for seed := uint64(0); seed < 1000 && comparedCount < 5; seed++ {
+		c := &testCase{script: script, options: workload.Options{MetadataModel: "ext4-ordered", StorageModel: "ext4-journal", SectorSize: 512, Seed: seed}}
+		if err := c.compareCausalOracle(t, nil, &coverage{counts: map[string]int{}}); err == nil {
+			comparedCount++
+		} else if !errors.Is(err, errUnusable) {
+			return err
+		}
+	}
+	if comparedCount == 0 {
+		t.Fatal("no schedule has the race")
+	}
+	return nil
+}
+
+func TestRacingRemovalRequiresSurvivingRename(t *testing.T) {
+	if err := compareCausalSchedules(t, racingRemovalScript); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCausalOracleRequiresOneOrderPerSector(t *testing.T) {
+	for _, seed := range []uint64{97051040, 97052783, 97054186} {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			random, err := rand.New(rand.NewPCG(seed, 0)), errUnusable
+			for drawCount := 0; errors.Is(err, errUnusable) && drawCount < maximumDrawCount; drawCount++ {
+				err = drawCase(random, reference.GetModelNames(), shortCallCount).compareCausalOracle(t, random, &coverage{counts: map[string]int{}})
+			}
+			if err != nil && !strings.Contains(err.Error(), causalViolation) {
+				t.Fatal(err)
+			}
+			testutil.ExpectKnownBug(t, "causal can pass a sector whose ranges need opposite orders of racing calls", err)
+		})
 	}
 }
