@@ -23,6 +23,7 @@ import (
 	"lakemoor.example/crashcut/stripefs/oracle"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/reference"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 var (
@@ -48,6 +49,9 @@ type testCase struct {
 	script, contract string
 	options          workload.Options
 	fault            fault
+	// judgesAllRaces makes the naive reading also judge the truncate races that the oracle is known to skip.
+	// See journal/bug-oracles-naive-reading-of-truncate-races.md.
+	judgesAllRaces bool
 
 	trace       *trace.Trace
 	callIndexes map[*trace.Call]int
@@ -228,11 +232,53 @@ func (c *testCase) compareWithReference(ctx context.Context, random *rand.Rand, 
 		c.compareClassEngine(0), c.compareClassEngine(1+random.Int64N(6)), c.compareExplicitEngine(ctx))
 }
 
+func compareRandomCase(ctx context.Context, random *rand.Rand, covered *coverage) (*testCase, error) {
+	c := drawCase(random, append(reference.GetModelNames(), "ext4-ordered", "ext4-ordered", "ext4-journal", "unordered"), shortCallCount)
+	c.drawContractAndFault(random)
+	return c, c.compareWithReference(ctx, random, covered)
+}
+
+// Under the strict contract, these seeds recover the size of a write that races with a truncate, but not its data.
+func TestTruncateRacesMatchReference(t *testing.T) {
+	for _, seed := range []uint64{97000061, 97000746, 97003132, 97003181, 97007356} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random, covered := rand.New(rand.NewPCG(seed, 0)), &coverage{counts: map[string]int{}}
+			c, err := compareRandomCase(t.Context(), random, covered)
+			for drawCount := 1; errors.Is(err, errUnusable) && drawCount < maximumDrawCount; drawCount++ {
+				c, err = compareRandomCase(t.Context(), random, covered)
+			}
+			if err != nil {
+				t.Fatalf("%v\n%s", err, c)
+			}
+			if name := "damage racing calls in neither order"; covered.counts[name] == 0 {
+				t.Errorf("the workload did not cover %q\n%s", name, c)
+			}
+		})
+	}
+}
+
+func TestTruncateRaceIsJudgedAfterALaterWrite(t *testing.T) {
+	c := &testCase{contract: "strict", judgesAllRaces: true, script: `
+ranks = 2
+
+def setup(io):
+    io.create("/a", stripe_count=1)
+
+def run(io, rank):
+    file = io.open("/a")
+    if rank == 0: io.write(file, 0, "A" * 10)
+    if rank == 1: io.truncate(file, 0)
+    if rank == 0: io.write(file, 10, "B" * 20)
+`, options: workload.Options{MetadataModel: "ext4-ordered", StorageModel: "ext4-ordered", SectorSize: 4096, Seed: 709}}
+	if err := c.judgeWithReference(t.Context(), nil); err != nil {
+		t.Fatal(err)
+	}
+	testutil.ExpectKnownBug(t, "a truncate race is not judged once a later write has begun", c.compareContractOracle(&coverage{counts: map[string]int{}}))
+}
+
 func TestEnginesAndOracleMatchReference(t *testing.T) {
 	counts := runSeeds(t, func(random *rand.Rand, covered *coverage) (*testCase, error) {
-		c := drawCase(random, append(reference.GetModelNames(), "ext4-ordered", "ext4-ordered", "ext4-journal", "unordered"), shortCallCount)
-		c.drawContractAndFault(random)
-		return c, c.compareWithReference(t.Context(), random, covered)
+		return compareRandomCase(t.Context(), random, covered)
 	})
 	for _, name := range []string{"states passed", "states failed", "states unexplorable", "damage durable data lost", "damage durable name lost", "damage check failed"} {
 		if counts[name] == 0 && counts["workloads"] >= quickWorkloadCount {
