@@ -10,18 +10,19 @@ const pollingExchangeLimit = 10_000
 
 // addPollingExecutions repeats each plan in which a polling rank has ended a hold, with that hold kept until the rank reaches
 // its retry limit. A rank that then ends with an error has reported its timeout, which is no finding.
+// The plans of one line share pollingExchangeLimit, because a correct lock with many retries would otherwise exhaust the run budget.
 func (s *executionSet) addPollingExecutions(ctx context.Context) error {
-	isUnbounded := map[Site]bool{}
+	exchangeCounts := map[Site]int{}
 	for _, planned := range s.pollingPlans {
-		if isUnbounded[planned.pollingSite] || s.reportExceededBudget(planned.pollingSite) {
+		if exchangeCounts[planned.pollingSite] >= pollingExchangeLimit || s.reportExceededBudget(planned.pollingSite) {
 			continue
 		}
 		recorded, recordedProfile, _, err := s.recordPlan(ctx, planned)
 		if recorded == nil {
 			return err
 		}
-		isUnbounded[planned.pollingSite] = recordedProfile.pollingExchangeCount == pollingExchangeLimit
-		if isUnbounded[planned.pollingSite] || hasRankError(recorded) {
+		exchangeCounts[planned.pollingSite] += recordedProfile.pollingExchangeCount
+		if recordedProfile.pollingExchangeCount == pollingExchangeLimit || hasRankError(recorded) {
 			continue
 		}
 		assignments := []assignment{planned.directoryServers}
