@@ -9,9 +9,9 @@
 - **Cost:** ledger version 8, and one more commit per `submit --batch`: 69 ms instead of 61 ms for one detached script on a loaded machine. An interrupted
   repetition of a passed batch must be finished. A rejected input that is then deleted stays in its batch, as a failed one does.
   Without a reachable cluster, an invalid script gives status 5 instead of 2.
-- **Failed first:** the independent test of this fix declared a million inputs, which took 500 MB on each coordinator. A command now declares 10,000
+- **Failed first:** the independent test of this fix declared a million inputs, which took 500 MB on each coordinator. Declaring only some let the batch pass without the others, so over 50,000 are refused
   (`TestDeclarationsOfOneCommandAreBounded`). A module with a syntax error counted as an input, and stayed declared after its correction.
-  It now counts as a module (`TestBatchPassesAfterTheCorrectionOfAModule`). The README lists that test's other finds.
+  It now counts as a module (`TestBatchPassesAfterTheCorrectionOfAModule`), unless a line defines `run` (`batches/loaded-workload`). The README lists that test's other finds.
 - **Open:** a missing file is not declared, and a declaration has no contract, because a misspelling of either would block the batch for good.
   `status` and the web page list only jobs.
 - **Tests:** `TestBatchDoesNotPassAfterARejectedResubmission`, ledger/declarations_test.go, and `TestBatchDoesNotPassAfterARejectionUnderAnotherContract`,

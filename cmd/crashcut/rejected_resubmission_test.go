@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -54,12 +53,8 @@ func TestBatchPassesAfterTheCorrectionOfAModule(t *testing.T) {
 func TestDeclarationsOfOneCommandAreBounded(t *testing.T) {
 	w := newWorkspace(t)
 	w.startCluster()
-	w.writeFile("valid.star", "def run(io, rank):\n    io.mkdir('/a')\n")
-	w.runCommand(0, "submit", "--batch", "night", "valid.star")
-	w.writeFile("a.star", "def run(io, rank:\n")
-	w.writeFile("b.star", "def run(io, rank:\n")
-	w.runCommand(2, "submit", "--detach", "--batch", "night", "--seeds", "5001", "a.star", "b.star")
-	if count := strings.Count(w.runCommand(3, "wait", "--batch", "night").stderr, "no job for the input"); count != 10_000 {
-		t.Errorf("the batch has %d inputs without a job, expected 10000", count)
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		w.writeFile(name+".star", "def run(io, rank:\n")
 	}
+	w.requireText(w.runCommand(2, "submit", "--detach", "--batch", "night", "--seeds", "10000", ".").stderr, "at most 50000 inputs, got 60000")
 }

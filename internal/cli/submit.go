@@ -48,6 +48,9 @@ func newSubmitCommand() *cobra.Command {
 					return err
 				}
 				sources, failures := inputs.listSources(command, arguments)
+				if batch != "" && len(sources) > maximumDeclarationCount {
+					return withExitStatus(exitBadInput, fmt.Errorf("a submit with --batch takes at most %d inputs, got %d", maximumDeclarationCount, len(sources)))
+				}
 				output.rejectArguments(failures)
 				output.startSources(sources, !isDetached)
 				s := sourceSubmitter{
@@ -164,7 +167,7 @@ func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int,
 }
 
 // maximumDeclarationCount bounds the ledger's memory for one command, because no admission limit applies to declarations.
-const maximumDeclarationCount = 10_000
+const maximumDeclarationCount = 50_000
 
 // declareInputs precedes all submissions, so that the batch cannot pass without a source that is invalid or refused,
 // or that the command does not reach.
@@ -172,8 +175,6 @@ func (s *sourceSubmitter) declareInputs(ctx context.Context, sources []input.Sou
 	if s.batch == "" {
 		return nil
 	}
-	// An interruption or an admission limit affects the last sources.
-	sources = sources[max(0, len(sources)-maximumDeclarationCount):]
 	inputs := make([]api.DeclaredInput, len(sources))
 	for index, source := range sources {
 		path, err := filepath.Abs(source.Path)

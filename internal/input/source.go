@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -131,13 +132,17 @@ func listPaths(argument string) ([]string, error) {
 	return paths, nil
 }
 
+// runDefinitionPattern recognizes a workload that does not parse.
+var runDefinitionPattern = regexp.MustCompile(`(?m)^(def\s+)?run\b`)
+
 // removeModules removes each script that another one loads and that does not bind the name run.
 // The recording of a script reports the syntax errors of its modules too.
 func removeModules(paths []string) []string {
 	isLoaded, bindsRun := map[string]bool{}, map[string]bool{}
 	for _, path := range paths {
-		file := parseScript(path)
+		file, data := parseScript(path)
 		if file == nil {
+			bindsRun[path] = runDefinitionPattern.Match(data)
 			continue
 		}
 		for _, statement := range file.Stmts {
@@ -155,18 +160,18 @@ func removeModules(paths []string) []string {
 	return slices.DeleteFunc(paths, func(path string) bool { return isLoaded[path] && !bindsRun[path] })
 }
 
-// parseScript returns nil unless path is a regular file with a valid script.
-func parseScript(path string) *syntax.File {
+// parseScript returns a nil syntax tree unless path is a regular file with a valid script, and the text that it has read.
+func parseScript(path string) (*syntax.File, []byte) {
 	if source, err := newSource(path, 0); err != nil || !source.IsWorkload() {
-		return nil
+		return nil, nil
 	}
 	data, err := os.ReadFile(path)
 	if err == nil {
 		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	}
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	file, _ := (&syntax.FileOptions{}).Parse(path, data, 0)
-	return file
+	return file, data
 }
