@@ -22,12 +22,15 @@ const (
 // only that layer and earlier ones. The prefixes without a slash are the packages in which two stages meet.
 var layers = []string{
 	"base/", "result/report", "job/sandbox", "job/process", "job", "model/", "input/script", "input/suite", "result/finding",
-	"class/", "job/protocol", "count/", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
+	"class/", "contract/", "class/selection",
+	"job/protocol", "count/", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
 }
 
 var (
 	systemUnderTest = []string{"stripefs", "checkpoint", "cmd/stripefs"}
-	exploration     = []string{"internal/model/", "internal/class/", "internal/count/statespace", "internal/count/tally"}
+	exploration     = []string{
+		"internal/model/", "internal/class/", "internal/contract/graph", "internal/count/statespace", "internal/count/tally",
+	}
 )
 
 // getLayer returns the index in layers of a package, or -1.

@@ -3,7 +3,7 @@ package schedules
 import (
 	"testing"
 
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -19,7 +19,7 @@ def run(io, rank):
     for step in range(5):
         io.write(log, step * `+stride+`, str(step) * 4)
 `, workload.Options{})
-		g := testutil.RequireValue(relaxed.Build(executions[0]))(t)
+		g := testutil.RequireValue(graph.Build(executions[0], nil))(t)
 		if requireRelaxedStates(t, g, executions, []string{"/log"}) == 0 {
 			t.Errorf("no execution with the stride %s was compared", stride)
 		}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs/workload"
@@ -19,7 +19,7 @@ func TestComparisonOnTheRelaxedGraphAgreesWithARead(t *testing.T) {
 	for seed := range 3 * *caseCount {
 		source := generateFileSequence(rand.New(rand.NewPCG(seed, 5)))
 		first := recordScript(t, source, workload.Options{SectorSize: 2048, ExecutionLimit: 1})[0]
-		g := testutil.RequireValue(relaxed.Build(first))(t)
+		g := testutil.RequireValue(graph.Build(first, nil))(t)
 		compareRanges := func(context task.Context, letter string) error {
 			view := fsview.View{Context: context, FileSystem: g.OpenFileSystem()}
 			for index, bounds := range [][2]int64{{0, 4096}, {100, 4096}, {4096, 4096}, {6000, 5000}} {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
@@ -61,7 +61,7 @@ func TestRelaxedGraphHasTheNamesAfterMovesAndRemovals(t *testing.T) {
 		source, paths := generateNamespaceSequence(rand.New(rand.NewPCG(seed, 4)))
 		model := models[seed%uint64(len(models))]
 		executions := recordScript(t, source, workload.Options{MetadataModel: model, StorageModel: model, ExecutionLimit: 5})
-		if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); !g.IsPartial {
+		if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); !g.IsPartial {
 			completeCount++
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				// A call that is refused in one execution may succeed in another.

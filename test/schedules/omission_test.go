@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/stripefs"
@@ -55,7 +55,7 @@ func TestExecutionThatTearsInnerSectorsIsRetained(t *testing.T) {
 	}{{1, 1, false}, {130, 1, false}, {130, 2, true}} {
 		source := fmt.Sprintf(unorderedSyncScript, c.paddingSectorCount, c.writeCount)
 		executions := recordScript(t, source, workload.Options{NewSelector: newSelector})
-		if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); g.IsPartial != c.isPartial {
+		if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); g.IsPartial != c.isPartial {
 			t.Errorf("%+v: IsPartial is %v", c, g.IsPartial)
 		}
 		if hasFailure(t, executions[:1]) || !hasFailure(t, executions[1:]) {
@@ -114,7 +114,7 @@ def run(io, rank):
 	} {
 		for separator, expected := range map[string]bool{"pass": true, "io.barrier()": false} {
 			executions := recordScript(t, fmt.Sprintf(script, calls[0], separator, calls[1]), workload.Options{ExecutionLimit: 1})
-			if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); g.IsPartial != expected {
+			if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); g.IsPartial != expected {
 				t.Errorf("%q around %s: IsPartial is %v, expected %v", calls, separator, g.IsPartial, expected)
 			}
 		}
@@ -133,7 +133,7 @@ func TestGraphIsPartialIfOneWriteSetsSeveralSizes(t *testing.T) {
 				return errors.Join(client.Write(file, data[:firstLength], 0), client.Write(file, data[firstLength:], int64(firstLength)))
 			})
 		}})
-		if g := testutil.RequireValue(relaxed.Build(recorded))(t); g.IsPartial != expected {
+		if g := testutil.RequireValue(graph.Build(recorded, nil))(t); g.IsPartial != expected {
 			t.Errorf("a write that first sets the size %d: IsPartial is %v, expected %v", firstLength, g.IsPartial, expected)
 		}
 	}

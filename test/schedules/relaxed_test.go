@@ -10,7 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -61,7 +61,7 @@ func newSnapshotPhase(fileSystem fsview.FileSystem, paths []string) task.Phase {
 }
 
 // requireRelaxedStates requires that g has each content of the files at paths that one of executions recovers to.
-func requireRelaxedStates(t *testing.T, g *relaxed.Graph, executions []*trace.Trace, paths []string) (comparedCount int) {
+func requireRelaxedStates(t *testing.T, g *graph.Graph, executions []*trace.Trace, paths []string) (comparedCount int) {
 	t.Helper()
 	isRelaxedState := listFailures(t, g.Table, task.Program{Oracle: []task.Phase{newSnapshotPhase(g.OpenFileSystem(), paths)}})
 	for _, recorded := range executions {
@@ -90,7 +90,7 @@ func TestRelaxedGraphHasTheRecoveredStatesOfEveryExecution(t *testing.T) {
 		random.Shuffle(len(generated.paths), func(a, b int) { generated.paths[a], generated.paths[b] = generated.paths[b], generated.paths[a] })
 		paths := generated.paths[:min(4, len(generated.paths))]
 		executions := recordScript(t, generated.script, workload.Options{MetadataModel: model, StorageModel: model, ExecutionLimit: 8})
-		g := testutil.RequireValue(relaxed.Build(executions[0]))(t)
+		g := testutil.RequireValue(graph.Build(executions[0], nil))(t)
 		if g.IsPartial && persistence.OrdersNames(model) {
 			t.Fatalf("the graph is partial for\n%s", generated.script)
 		} else if g.IsPartial {

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/testutil"
@@ -45,7 +45,7 @@ func TestRelaxedGraphHasTheContentsOfOverlappingChanges(t *testing.T) {
 	for seed := range 2 * *caseCount {
 		source, model := generateFileSequence(rand.New(rand.NewPCG(seed, 3))), models[seed%uint64(len(models))]
 		executions := recordScript(t, source, workload.Options{MetadataModel: model, StorageModel: model, ExecutionLimit: 3})
-		if g := testutil.RequireValue(relaxed.Build(executions[0]))(t); !g.IsPartial {
+		if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); !g.IsPartial {
 			completeCount++
 			requireRelaxedStates(t, g, executions, []string{"/file"})
 		}

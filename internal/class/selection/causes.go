@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -20,7 +20,7 @@ import (
 type cause struct {
 	key failureKey
 	// trigger is zero unless deadline names it.
-	pending, trigger relaxed.CallSite
+	pending, trigger graph.CallSite
 	deadline         deadline
 }
 
@@ -65,11 +65,11 @@ func findCause(table *guard.Table, key failureKey, failing guard.Guard, model gu
 	case trigger == pending:
 		result.deadline = ownBeginning
 	case trigger.Rank == pending.Rank:
-		result.deadline, result.trigger = precedingTrigger, relaxed.GetCallSite(g.Trace, trigger)
+		result.deadline, result.trigger = precedingTrigger, graph.GetCallSite(g.Trace, trigger)
 	default:
-		result.deadline, result.trigger = concurrentTrigger, relaxed.GetCallSite(g.Trace, trigger)
+		result.deadline, result.trigger = concurrentTrigger, graph.GetCallSite(g.Trace, trigger)
 	}
-	result.pending = relaxed.GetCallSite(g.Trace, pending)
+	result.pending = graph.GetCallSite(g.Trace, pending)
 	return result
 }
 
@@ -88,7 +88,7 @@ func (c cause) addDeadlines(table *guard.Table, hasPassed []guard.Guard) {
 		if call.Begin == trace.None {
 			continue
 		}
-		site, phase := relaxed.GetCallSite(g.Trace, call), phases[call.Rank]
+		site, phase := graph.GetCallSite(g.Trace, call), phases[call.Rank]
 		if site == c.pending {
 			pendingCalls = append(pendingCalls, pendingCall{index, phase, rankTriggers[call.Rank]})
 		}
@@ -119,7 +119,7 @@ func (c cause) addDeadlines(table *guard.Table, hasPassed []guard.Guard) {
 }
 
 // excludeCauses returns the crashes that lack the known causes of key. callNodes has the micro-operations of each call of the graph of table.
-func (s *Selector) excludeCauses(table *guard.Table, callNodes [][]persistence.Node, key failureKey) relaxed.Domain {
+func (s *Selector) excludeCauses(table *guard.Table, callNodes [][]persistence.Node, key failureKey) graph.Domain {
 	hasPassed := slices.Repeat([]guard.Guard{guard.False}, len(callNodes))
 	hasBegun := slices.Clone(hasPassed)
 	for _, known := range s.causes {
@@ -129,7 +129,7 @@ func (s *Selector) excludeCauses(table *guard.Table, callNodes [][]persistence.N
 			known.addDeadlines(table, hasPassed)
 		}
 	}
-	remainder := relaxed.NewForcedDomain(table, callNodes, hasPassed)
+	remainder := graph.NewForcedDomain(table, callNodes, hasPassed)
 	remainder.Condition = table.And(remainder.Condition, table.Or(hasBegun...).Not())
 	return remainder
 }

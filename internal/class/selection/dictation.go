@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -19,7 +19,7 @@ type suspect struct {
 	key    failureKey
 	guards []guard.Guard
 	// remainder, unless nil, is the result of excludeCauses for the relaxed graph.
-	remainder *relaxed.Domain
+	remainder *graph.Domain
 	// literals is the latest result of findLiterals, or nil. triedCount counts the schedules.
 	literals   []guard.Guard
 	triedCount int
@@ -74,18 +74,18 @@ func (k failureKey) formatAssertion() string { return strings.TrimSpace(k.source
 
 // newDomainList returns the domains in which findLiterals searches: a process kill, and then the loss of data only, because
 // a server's journal orders more names and sizes than the relaxed graph does.
-func newDomainList(g *relaxed.Graph) []func() relaxed.Domain {
-	return []func() relaxed.Domain{
-		sync.OnceValue(func() relaxed.Domain { return g.NewLosslessDomain(true) }),
-		sync.OnceValue(func() relaxed.Domain { return g.NewLosslessDomain(false) }),
-		func() relaxed.Domain {
-			return relaxed.Domain{Condition: guard.True, Rewrite: func(f guard.Guard) guard.Guard { return f }}
+func newDomainList(g *graph.Graph) []func() graph.Domain {
+	return []func() graph.Domain{
+		sync.OnceValue(func() graph.Domain { return g.NewLosslessDomain(true) }),
+		sync.OnceValue(func() graph.Domain { return g.NewLosslessDomain(false) }),
+		func() graph.Domain {
+			return graph.Domain{Condition: guard.True, Rewrite: func(f guard.Guard) guard.Guard { return f }}
 		},
 	}
 }
 
 // solveInDomain decides the conjunction of condition and the union of guards in domain.
-func solveInDomain(table *guard.Table, guards []guard.Guard, condition guard.Guard, domain relaxed.Domain, model *guard.Cube) guard.Answer {
+func solveInDomain(table *guard.Table, guards []guard.Guard, condition guard.Guard, domain graph.Domain, model *guard.Cube) guard.Answer {
 	solver := table.NewSolver()
 	for _, failing := range guards {
 		rewritten := domain.Rewrite(failing)
@@ -172,7 +172,7 @@ func (s *Selector) hasAtMostOneCause() bool {
 }
 
 // findMissingSync returns the sites of the calls that one more sync call would force, if that removes every failure of suspects, or else nil.
-func (s *Selector) findMissingSync(suspects ...*suspect) []relaxed.CallSite {
+func (s *Selector) findMissingSync(suspects ...*suspect) []graph.CallSite {
 	for _, synced := range s.graph.ListSyncDomains(s.getLatestCube(suspects[0]).Out) {
 		if !slices.ContainsFunc(suspects, func(current *suspect) bool {
 			return solveInDomain(s.graph.Table, current.guards, guard.True, synced, nil) != guard.Unsatisfiable

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -14,7 +14,7 @@ type Exploration struct {
 	oracle Oracle
 	first  *trace.Trace
 	// graph is nil if first has no relaxed graph.
-	graph   *relaxed.Graph
+	graph   *graph.Graph
 	program task.Program
 	// isComplete is whether program has every phase, and classes every part.
 	isComplete bool
@@ -24,7 +24,7 @@ type Exploration struct {
 // NewExploration builds the relaxed graph of first.
 func NewExploration(oracle Oracle, first *trace.Trace) *Exploration {
 	x := &Exploration{oracle: oracle, first: first}
-	if g, err := relaxed.Build(first); err == nil {
+	if g, err := graph.Build(first, nil); err == nil {
 		phases, isComplete := oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem(), changePhase.Name)
 		x.graph, x.program, x.isComplete = g, task.Program{Oracle: append(phases, changePhase)}, isComplete
 	}

@@ -12,7 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/class/relaxed"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
@@ -53,9 +53,9 @@ type Oracle struct {
 type Selector struct {
 	oracle Oracle
 	first  *trace.Trace
-	graph  *relaxed.Graph
+	graph  *graph.Graph
 	// domains is the result of newDomainList.
-	domains []func() relaxed.Domain
+	domains []func() graph.Domain
 	// firstGraph and lastGraph are results of getGraph, or nil.
 	firstGraph, lastGraph *persistence.Graph
 	// isCovered is whether the relaxed graph has every schedule of the application, and no cause of failure that the first execution lacks.

@@ -1,4 +1,4 @@
-// Package relaxed builds a graph that has the crashes of many schedules and placements of a workload at once.
+// Package graph builds a graph that has the crashes of many schedules and placements of a workload at once.
 //
 // The graph is derived from the client calls of one execution, and has no servers. A call makes changes: to directory
 // entries, to a file's size, and to each of its sectors. The only edges are:
@@ -12,4 +12,4 @@
 //
 // An application's check runs on it through [Graph.OpenFileSystem]. A failure there proves nothing, because no real
 // execution may have that crash. [Graph.DictateSchedule] returns the schedule that most likely has it.
-package relaxed
+package graph

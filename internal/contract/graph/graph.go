@@ -1,4 +1,4 @@
-package relaxed
+package graph
 
 import (
 	"errors"
@@ -18,9 +18,9 @@ const (
 )
 
 // ErrUnsupported is the error of Build for a trace that is too large, or whose calls are not those of a file system.
-var ErrUnsupported = errors.New("the trace has no relaxed graph")
+var ErrUnsupported = errors.New("the trace has no contract graph")
 
-// Graph is the relaxed graph of an execution. Its trace has the calls, the marks and the barriers of that execution.
+// Graph is the contract graph of an execution. Its trace has the calls, the marks and the barriers of that execution.
 // Its servers are artificial: they hold a marker file or a sector per change, and their messages are the edges.
 type Graph struct {
 	*persistence.Graph
@@ -33,17 +33,22 @@ type Graph struct {
 	comparisons map[string]guard.Guard
 }
 
-// Build returns the relaxed graph of recorded.
-func Build(recorded *trace.Trace) (*Graph, error) {
-	g, err := buildGraph(recorded, false)
+// Edge says that, in every execution of a class, the call Earlier has begun to take effect before the call Later
+// has finished to. Both index Trace.Calls. Earlier need not have returned.
+type Edge struct{ Earlier, Later int32 }
+
+// Build returns the contract graph of the class of recorded. order has the edges of that class beyond program order
+// and barriers: between conflicting calls, and from each call to the reads that have seen it.
+func Build(recorded *trace.Trace, order []Edge) (*Graph, error) {
+	g, err := buildGraph(recorded, order, false)
 	if errors.Is(err, ErrUnsupported) {
-		return buildGraph(recorded, true)
+		return buildGraph(recorded, order, true)
 	}
 	return g, err
 }
 
 // buildGraph returns a partial graph if it has merged sectors. That can still dictate schedules.
-func buildGraph(recorded *trace.Trace, mergesSectors bool) (*Graph, error) {
+func buildGraph(recorded *trace.Trace, order []Edge, mergesSectors bool) (*Graph, error) {
 	h := newHistory(recorded, mergesSectors)
 	if h == nil || h.rootID == 0 {
 		return nil, ErrUnsupported
@@ -66,7 +71,7 @@ func buildGraph(recorded *trace.Trace, mergesSectors bool) (*Graph, error) {
 		}
 	}
 	e := &encoder{history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}}
-	encoded := e.encodeTrace()
+	encoded := e.encodeTrace(order)
 	if encoded == nil || int(e.messageCount)*len(encoded.Processes) > maximumClockEntries {
 		return nil, ErrUnsupported
 	}

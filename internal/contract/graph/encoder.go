@@ -1,4 +1,4 @@
-package relaxed
+package graph
 
 import (
 	"slices"
@@ -146,7 +146,7 @@ func (e *encoder) encodeForcing(sync *call) {
 }
 
 // encodeTrace returns nil if separate sectors exceed maximumServersPerRank.
-func (e *encoder) encodeTrace() *trace.Trace {
+func (e *encoder) encodeTrace(order []Edge) *trace.Trace {
 	pending, recorded := e.sortCalls(), e.recorded
 	pending = slices.DeleteFunc(pending, func(c *call) bool { return c.isSetup() || len(c.changes) == 0 })
 	for _, current := range pending {
@@ -161,13 +161,23 @@ func (e *encoder) encodeTrace() *trace.Trace {
 	}
 	t := &trace.Trace{Calls: slices.Clone(recorded.Calls), Sites: recorded.Sites, System: recorded.System, Workload: recorded.Workload}
 	t.Checksums = recorded.Checksums
-	barrierMessages := map[int32]int32{}
+	barrierMessages, laterEnds, orderMessages := map[int32]int32{}, map[int32][]int32{}, map[int32][]int32{}
+	for _, edge := range order {
+		begin := recorded.Calls[edge.Earlier].Begin
+		laterEnds[begin] = append(laterEnds[begin], recorded.Calls[edge.Later].End)
+	}
 	for index := range recorded.Events {
 		for ; len(pending) > 0 && pending[0].getEffectTime() <= int32(index); pending = pending[1:] {
 			e.encodeChanges(pending[0])
 		}
 		if rank := recorded.Events[index].Process - int32(len(recorded.Servers)); rank >= 0 {
+			for _, message := range orderMessages[int32(index)] {
+				e.addReceive(^rank, message)
+			}
 			e.copyRankEvent(recorded.Events[index], ^rank, t.Calls, barrierMessages)
+			for _, end := range laterEnds[int32(index)] {
+				orderMessages[end] = append(orderMessages[end], e.addSend(^rank))
+			}
 		}
 	}
 	for _, server := range e.servers {

@@ -1,4 +1,4 @@
-package relaxed
+package graph
 
 import "strings"
 
