@@ -28,8 +28,9 @@ import (
 // witnessParallelism is the number of jobs whose witnesses are written at once.
 const witnessParallelism = 8
 
-var conclusionStatuses = map[triage.Conclusion]exitStatus{
-	triage.Passed: exitPassed, triage.Accepted: exitPassed, triage.Failed: exitFailed, triage.Unknown: exitIncomplete, triage.Error: exitError,
+var verdictStatuses = map[report.Verdict]exitStatus{
+	report.VerdictPassed: exitPassed, report.VerdictBounded: exitPassed, report.VerdictAccepted: exitPassed,
+	report.VerdictFailed: exitFailed, report.VerdictUnknown: exitIncomplete, report.VerdictError: exitError,
 }
 
 // jobOrigin is what differs between the reports of local and of remote jobs.
@@ -54,9 +55,13 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	r.endRun()
 	jobs := slices.DeleteFunc(r.getJobs(), func(current api.Job) bool { return current.Report.Status == "" })
 	batch := r.newBatch(origin)
+	batch.RequiresComplete = r.flags.requiresComplete
 	for _, current := range jobs {
 		batch.Reports = append(batch.Reports, current.Report)
-		r.status = combineStatuses(r.status, conclusionStatuses[r.risks.GetConclusion(current.Report)])
+		r.status = combineStatuses(r.status, verdictStatuses[r.risks.GetVerdict(current.Report)])
+		if r.flags.requiresComplete && current.Report.Coverage.HasKind(report.ScheduleBound) {
+			r.status = combineStatuses(r.status, exitIncomplete)
+		}
 	}
 	if batch.Causes = triage.GroupCauses(batch.Reports); r.baseline != nil {
 		batch.Causes = triage.CompareBatches(r.baseline, batch.Reports)
@@ -231,6 +236,7 @@ func writeJSON(output io.Writer, batch render.Batch, baseline []report.Report) e
 			continue
 		}
 		line := jsonReport{Report: jobReport, Changes: map[string]triage.Change{}}
+		line.Verdict = batch.Risks.GetVerdict(jobReport)
 		for _, earlier := range baseline {
 			for index := 0; earlier.Name == jobReport.Name && index < len(earlier.Findings); index++ {
 				line.Changes[earlier.Findings[index].ID] = triage.Known // batch.Causes has the earlier findings with any other mark.

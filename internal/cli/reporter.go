@@ -20,7 +20,7 @@ import (
 
 // reportFlags are the flags of the commands that print reports.
 type reportFlags struct {
-	isJSON, isQuiet, failsFast                                     bool
+	isJSON, isQuiet, failsFast, requiresComplete                   bool
 	witnessDirectory, junitPath, htmlPath, risksPath, baselinePath string
 	baselineBatch                                                  string
 	timeout                                                        time.Duration
@@ -30,6 +30,7 @@ func (f *reportFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&f.isJSON, "json", false, "print one JSON object per job per line")
 	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "show no progress")
+	flags.BoolVar(&f.requiresComplete, "require-complete", false, "exit with 3 if a job is BOUNDED")
 	flags.StringVar(&f.witnessDirectory, "witness-directory", "", "write NAME.FINDING_ID.witness for each finding to `DIR`")
 	flags.StringVar(&f.junitPath, "junit", "", "also write JUnit XML to `FILE`")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a self-contained web page with timelines to `FILE`")

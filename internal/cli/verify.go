@@ -126,7 +126,7 @@ func describeVerification(expected report.Finding, earlier report.Summary, curre
 	switch {
 	case triage.HasFinding(current, expected):
 		return "still failing: " + subject + " is present", exitFailed
-	case risks.GetConclusion(current) == triage.Failed:
+	case risks.GetVerdict(current) == report.VerdictFailed:
 		return "still failing: " + subject + " was not found, but states fail under another ID, perhaps for the same cause", exitFailed
 	case reason != "":
 		return "inconclusive: " + subject + " was not found, but " + reason, exitIncomplete

@@ -27,6 +27,9 @@ type ScheduleCoverage struct {
 	Count      int
 }
 
+// ScheduleBound is the ScheduleCoverage.Kind that makes a passing job BOUNDED. Text states the bound.
+const ScheduleBound = "schedule_bound"
+
 // RedundantExecutions is the ScheduleCoverage.Kind that counts the executions which the recorder has omitted.
 const RedundantExecutions = "redundant_executions"
 

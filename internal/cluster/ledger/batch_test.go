@@ -243,8 +243,8 @@ func TestOnlyAPassedJobExpiresBeforeItsBatch(t *testing.T) {
 		l, summary := newTestLedger(t), report.Summary{}
 		summary.AddCoverage(report.CoverageEntry{Kind: kind})
 		finished, queued := l.finishJob(l.submitInput("first", 1, 1), summary), l.submitJob("ada", "night", 2).JobID
-		conclusion := triage.Risks{}.GetConclusion(requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report)
-		if l.advanceHours(10); conclusion == triage.Passed {
+		conclusion := triage.Risks{}.GetVerdict(requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report)
+		if l.advanceHours(10); conclusion == report.VerdictPassed {
 			l.requireBatch(queued)
 		} else {
 			l.requireBatch(finished, queued)

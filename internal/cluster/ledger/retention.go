@@ -21,7 +21,7 @@ type Aging struct {
 // HasFinalJobs reports whether an Aging would change a job.
 func (l *Ledger) HasFinalJobs() bool { return len(l.Jobs) > l.activeJobCount }
 
-// hasPassed follows triage.Risks.GetConclusion, but a command of an earlier version must keep its effect.
+// hasPassed follows triage.Risks.GetVerdict, but a command of an earlier version must keep its effect.
 func (j *Job) hasPassed(version int) bool {
 	summary := &j.Summary
 	return j.Status == report.Complete && len(summary.Findings)+len(summary.Unexplorable) == 0 &&

@@ -18,6 +18,8 @@ const (
 
 // Batch is a set of reports with the context in which they are shown.
 type Batch struct {
+	// RequiresComplete is the value of --require-complete.
+	RequiresComplete bool
 	// PrintedJobIDs has the jobs that are already on standard output.
 	PrintedJobIDs map[string]bool
 	Reports       []report.Report
@@ -82,6 +84,9 @@ func DescribeJob(jobReport report.Report) string {
 	}
 	if len(jobReport.Findings) > 0 {
 		parts = append(parts, FormatQuantity(len(jobReport.Findings), "finding"))
+	}
+	if bound := jobReport.DescribeBound(); bound != "" {
+		parts = append(parts, EscapeText(bound))
 	}
 	return strings.Join(parts, "; ")
 }
@@ -285,16 +290,19 @@ func FormatCall(name, path, source string) string {
 	return EscapeText(name)
 }
 
-// DescribeConclusions returns the number of jobs with each conclusion.
-func (b Batch) DescribeConclusions() string {
-	counts := map[triage.Conclusion]int{}
+// DescribeVerdicts returns the number of jobs with each verdict.
+func (b Batch) DescribeVerdicts() string {
+	counts := map[report.Verdict]int{}
 	for _, jobReport := range b.Reports {
-		counts[b.Risks.GetConclusion(jobReport)]++
+		counts[b.Risks.GetVerdict(jobReport)]++
 	}
 	var parts []string
-	for _, conclusion := range []triage.Conclusion{triage.Passed, triage.Failed, triage.Accepted, triage.Unknown, triage.Error} {
-		if counts[conclusion] > 0 {
-			parts = append(parts, fmt.Sprintf("%d %s", counts[conclusion], conclusion))
+	for _, verdict := range []report.Verdict{
+		report.VerdictPassed, report.VerdictBounded, report.VerdictFailed,
+		report.VerdictAccepted, report.VerdictUnknown, report.VerdictError,
+	} {
+		if counts[verdict] > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", counts[verdict], verdict))
 		}
 	}
 	return FormatQuantity(len(b.Reports), "job") + ": " + strings.Join(parts, ", ")

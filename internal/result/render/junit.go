@@ -1,13 +1,13 @@
 package render
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"io"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/internal/result/triage"
 )
 
 type junitSuite struct {
@@ -28,6 +28,7 @@ type junitCase struct {
 	Failure *junitProblem `xml:"failure"`
 	Error   *junitProblem `xml:"error"`
 	Skipped *junitProblem `xml:"skipped"`
+	Output  string        `xml:"system-out,omitempty"`
 }
 
 type junitProblem struct {
@@ -42,20 +43,26 @@ func WriteJUnit(output io.Writer, batch Batch) error {
 	suite := junitSuite{Name: "crashcut", Tests: len(batch.Reports)}
 	names := assignCaseNames(batch.Reports)
 	for index, jobReport := range batch.Reports {
-		conclusion := batch.Risks.GetConclusion(jobReport)
+		verdict := batch.Risks.GetVerdict(jobReport)
 		testCase := junitCase{Name: names[index], ClassName: "crashcut", Time: float64(int64(jobReport.Statistics.CPUSeconds*1000)) / 1000}
-		problem := &junitProblem{Message: DescribeJob(jobReport), Type: string(conclusion), Text: formatJob(batch, jobReport)}
-		switch conclusion {
-		case triage.Failed:
+		problem := &junitProblem{Message: DescribeJob(jobReport), Type: string(verdict), Text: formatJob(batch, jobReport)}
+		switch verdict {
+		case report.VerdictFailed:
 			testCase.Failure = problem
 			suite.Failures++
-		case triage.Error, triage.Unknown:
+		case report.VerdictError, report.VerdictUnknown:
 			testCase.Error = problem
 			suite.Errors++
-		case triage.Accepted:
+		case report.VerdictAccepted:
 			testCase.Skipped, problem.Type = problem, ""
 			suite.Skipped++
-		case triage.Passed:
+		case report.VerdictBounded:
+			testCase.Output = problem.Text
+		case report.VerdictPassed:
+		}
+		if batch.RequiresComplete && jobReport.Coverage.HasKind(report.ScheduleBound) && cmp.Or(testCase.Failure, testCase.Error) == nil {
+			testCase.Error = problem
+			suite.Errors++
 		}
 		suite.Cases = append(suite.Cases, testCase)
 	}

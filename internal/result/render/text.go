@@ -20,8 +20,9 @@ const (
 	styleYellow = "1;33"
 )
 
-var conclusionStyles = map[triage.Conclusion]string{
-	triage.Passed: styleGreen, triage.Failed: styleRed, triage.Error: styleRed, triage.Unknown: styleYellow, triage.Accepted: styleYellow,
+var verdictStyles = map[report.Verdict]string{
+	report.VerdictPassed: styleGreen, report.VerdictBounded: styleGreen, report.VerdictFailed: styleRed,
+	report.VerdictError: styleRed, report.VerdictUnknown: styleYellow, report.VerdictAccepted: styleYellow,
 }
 
 type textWriter struct {
@@ -41,7 +42,7 @@ func WriteText(output io.Writer, batch Batch, hasColor bool) error {
 		if batch.PrintedJobIDs[jobReport.JobID] {
 			continue
 		}
-		if batch.Risks.GetConclusion(jobReport) == triage.Passed {
+		if batch.Risks.GetVerdict(jobReport) == report.VerdictPassed {
 			w.writeJob(jobReport)
 		} else {
 			others = append(others, jobReport)
@@ -62,7 +63,7 @@ func WriteText(output io.Writer, batch Batch, hasColor bool) error {
 // WriteJobText prints one job of a batch of several, ahead of WriteText.
 func WriteJobText(output io.Writer, batch Batch, jobReport report.Report, hasColor bool) error {
 	w := textWriter{batch: batch, hasColor: hasColor, mergesCoverage: true}
-	if w.writeJob(jobReport); batch.Risks.GetConclusion(jobReport) != triage.Passed {
+	if w.writeJob(jobReport); batch.Risks.GetVerdict(jobReport) != report.VerdictPassed {
 		w.startParagraph()
 	}
 	_, err := io.WriteString(output, w.String())
@@ -97,11 +98,11 @@ func (w *textWriter) applyStyle(style, text string) string {
 }
 
 func (w *textWriter) writeJob(jobReport report.Report) {
-	conclusion := w.batch.Risks.GetConclusion(jobReport)
+	verdict := w.batch.Risks.GetVerdict(jobReport)
 	fmt.Fprintf(
 		w,
 		"%s %s: %s\n",
-		w.applyStyle(conclusionStyles[conclusion], strings.ToUpper(string(conclusion))),
+		w.applyStyle(verdictStyles[verdict], strings.ToUpper(string(verdict))),
 		EscapeText(jobReport.Name),
 		DescribeJob(jobReport),
 	)
@@ -133,7 +134,7 @@ func (w *textWriter) writeHeading(findingID string, tags []string, title string)
 
 func (w *textWriter) writeSummary() {
 	w.startParagraph()
-	fmt.Fprintln(w, w.applyStyle(styleBold, w.batch.DescribeConclusions()))
+	fmt.Fprintln(w, w.applyStyle(styleBold, w.batch.DescribeVerdicts()))
 	if w.mergesCoverage {
 		w.WriteString(FormatFields(describeBatchCoverage(w.batch.Reports)))
 	}

@@ -21,6 +21,8 @@ type Report struct {
 	Name   string `json:"name"`
 	JobID  string `json:"job_id"`
 	Status Status `json:"status"`
+	// Verdict is empty in the report of a local job until that is printed; see GetVerdict.
+	Verdict Verdict `json:"verdict,omitempty"`
 	// Error is the cause of the status Error or Incomplete.
 	Error string `json:"error,omitempty"`
 	// ReusedFrom is the ID of the earlier job whose result this job has.

@@ -7,37 +7,15 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// Conclusion is the overall result of one job.
-type Conclusion string
-
-// The conclusions. A job has the first that applies.
-const (
-	// Error is the conclusion of a job with the status error.
-	Error Conclusion = "error"
-	// Failed means that a finding is not an accepted risk.
-	Failed Conclusion = "failed"
-	// Unknown means that the job is not complete, has unexplorable states or scenarios, or was finished with an older engine.
-	Unknown Conclusion = "unknown"
-	// Accepted means that every finding is an accepted risk.
-	Accepted Conclusion = "accepted"
-	Passed   Conclusion = "passed"
-)
-
-// GetConclusion returns the conclusion of a job under the accepted risks.
-func (r Risks) GetConclusion(jobReport report.Report) Conclusion {
-	hasFindings := len(jobReport.Findings) > 0
-	switch {
-	case jobReport.Status == report.Error:
-		return Error
-	case r.HasUnacceptedFinding(jobReport) || !hasFindings && !jobReport.States.Failed.IsZero():
-		return Failed
-	case jobReport.Status != report.Complete || !jobReport.States.Unexplorable.IsZero() ||
-		jobReport.Coverage.HasKind(report.SkippedScenarios) || jobReport.Coverage.HasKind(report.OlderEngine):
-		return Unknown
-	case hasFindings:
-		return Accepted
+// GetVerdict returns the verdict of a job under the accepted risks, which can change only report.VerdictFailed.
+func (r Risks) GetVerdict(jobReport report.Report) report.Verdict {
+	switch verdict := jobReport.GetVerdict(); {
+	case verdict != report.VerdictFailed || len(jobReport.Findings) == 0 || r.HasUnacceptedFinding(jobReport):
+		return verdict
+	case !jobReport.IsFullyEvaluated():
+		return report.VerdictUnknown
 	}
-	return Passed
+	return report.VerdictAccepted
 }
 
 // IsAcceptancePending reports whether an entry may yet accept the findings of a suite, whose acceptance IDs are known only

@@ -129,26 +129,26 @@ func TestPossiblyHiddenFindingIsNotFixed(t *testing.T) {
 	}
 }
 
-func TestGetConclusion(t *testing.T) {
+func TestGetVerdict(t *testing.T) {
 	risks := Risks{"accepted": {}, "expired": {IsExpired: true}}
 	skipping := newReport("accepted but a scenario has no verdict", report.Complete, "accepted")
 	skipping.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios})
 	for _, testCase := range []struct {
 		report   report.Report
-		expected Conclusion
+		expected report.Verdict
 	}{
-		{newReport("clean", report.Complete), Passed},
-		{newReport("accepted", report.Complete, "accepted"), Accepted},
-		{newReport("expired", report.Complete, "expired"), Failed},
-		{newReport("one of two accepted", report.Complete, "accepted", "other"), Failed},
-		{newReport("accepted but stopped", report.Incomplete, "accepted"), Unknown},
-		{addUnexplorable(newReport("accepted but limited", report.Complete, "accepted"), "run budget"), Unknown},
-		{skipping, Unknown},
-		{newReport("running", report.Running), Unknown},
-		{newReport("failed and cancelled", report.Cancelled, "other"), Failed},
-		{newReport("error", report.Error, "other"), Error},
+		{newReport("clean", report.Complete), report.VerdictPassed},
+		{newReport("accepted", report.Complete, "accepted"), report.VerdictAccepted},
+		{newReport("expired", report.Complete, "expired"), report.VerdictFailed},
+		{newReport("one of two accepted", report.Complete, "accepted", "other"), report.VerdictFailed},
+		{newReport("accepted but stopped", report.Incomplete, "accepted"), report.VerdictUnknown},
+		{addUnexplorable(newReport("accepted but limited", report.Complete, "accepted"), "run budget"), report.VerdictUnknown},
+		{skipping, report.VerdictUnknown},
+		{newReport("running", report.Running), report.VerdictUnknown},
+		{newReport("failed and cancelled", report.Cancelled, "other"), report.VerdictFailed},
+		{newReport("error", report.Error, "other"), report.VerdictError},
 	} {
-		if actual := risks.GetConclusion(testCase.report); actual != testCase.expected {
+		if actual := risks.GetVerdict(testCase.report); actual != testCase.expected {
 			t.Errorf("%s: conclusion = %s, expected %s", testCase.report.Name, actual, testCase.expected)
 		}
 	}
@@ -159,8 +159,8 @@ func TestUnfinishedSuiteMayBeAccepted(t *testing.T) {
 	running.Findings[0].AcceptanceID, running.Findings[0].Workload = "partial sum", &report.GeneratedWorkload{}
 	complete, risks := running, Risks{"final sum": {}}
 	complete.Status = report.Complete
-	actual := []Conclusion{risks.GetConclusion(running), risks.GetConclusion(complete), Risks{}.GetConclusion(running)}
-	if expected := []Conclusion{Unknown, Failed, Failed}; !reflect.DeepEqual(actual, expected) {
+	actual := []report.Verdict{risks.GetVerdict(running), risks.GetVerdict(complete), Risks{}.GetVerdict(running)}
+	if expected := []report.Verdict{report.VerdictUnknown, report.VerdictFailed, report.VerdictFailed}; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("conclusions = %v, expected %v", actual, expected)
 	}
 }

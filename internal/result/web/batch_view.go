@@ -43,11 +43,11 @@ type causeView struct {
 	History  *api.CauseHistory `json:"history"`
 }
 
-// jobState is a job's triage.Conclusion if it is complete or has stopped with a failure, and otherwise its report.Status.
+// jobState is a job's report.Verdict if it is complete or has stopped with a failure, and otherwise its report.Status.
 type jobState string
 
 const (
-	// unexplorableState replaces triage.Unknown, which has only this cause in a complete job.
+	// unexplorableState replaces report.VerdictUnknown, which has only this cause in a complete job.
 	unexplorableState jobState = "unexplorable"
 	replacedState     jobState = "replaced"
 )
@@ -66,17 +66,17 @@ type jobRow struct {
 }
 
 func (b viewBuilder) getJobState(current api.Job) jobState {
-	switch conclusion := b.batch.Risks.GetConclusion(current.Report); {
+	switch verdict := b.batch.Risks.GetVerdict(current.Report); {
 	case current.ReplacedBy != "" && !b.isFile:
 		return replacedState
-	case conclusion == triage.Failed && (b.isFile || current.IsFinal()):
-		return jobState(conclusion)
+	case verdict == report.VerdictFailed && (b.isFile || current.IsFinal()):
+		return jobState(verdict)
 	case current.Report.Status != report.Complete:
 		return jobState(current.Report.Status)
-	case conclusion == triage.Unknown:
+	case verdict == report.VerdictUnknown:
 		return unexplorableState
 	default:
-		return jobState(conclusion)
+		return jobState(verdict)
 	}
 }
 

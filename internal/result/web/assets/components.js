@@ -2,7 +2,8 @@
 
 // The states of jobs, in the order in which they are listed.
 const JOB_STATES = [
-  'error', 'failed', 'incomplete', 'unexplorable', 'running', 'queued', 'cancelled', 'accepted', 'passed', 'complete', 'replaced',
+  'error', 'failed', 'incomplete', 'unexplorable', 'running', 'queued', 'cancelled', 'accepted', 'bounded', 'passed',
+  'complete', 'replaced',
 ];
 const SHORT_LIST_LENGTH = 3;
 const SHORT_HASH_LENGTH = 12;
@@ -120,7 +121,7 @@ function createFieldList(fields) {
  * @param {Record<string, number>} counts the number of jobs in each of JOB_STATES
  */
 function createProgressBar(counts) {
-  const order = ['complete', 'passed', 'accepted', 'unexplorable', 'failed', 'error', 'running', 'queued', 'incomplete', 'cancelled'];
+  const order = ['complete', 'passed', 'bounded', 'accepted', 'unexplorable', 'failed', 'error', 'running', 'queued', 'incomplete', 'cancelled'];
   const states = order.filter(state => counts[state]);
   const ariaLabel = states.map(state => `${counts[state]} ${state}`).join(', ');
   return createElement('div', {className: 'progress', role: 'img', ariaLabel, title: ariaLabel}, states.map(state => {
