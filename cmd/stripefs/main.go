@@ -29,7 +29,8 @@ func main() {
 
 func newDefinition() target.Definition {
 	definition := target.Definition{
-		DiskFormat: stripefs.DiskFormat, Contracts: oracle.ListContracts(),
+		GetGuarantees: stripefs.DeclareGuarantees,
+		DiskFormat:    stripefs.DiskFormat, Contracts: oracle.ListContracts(),
 		BuildProgram: oracle.BuildIndexedProgram, BuildClientPhases: oracle.BuildClientPhases,
 		FileAccess: &target.FileAccess{RecordHistory: workload.RecordHistory, OpenFileSystem: oracle.OpenFileSystem},
 	}

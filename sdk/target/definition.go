@@ -33,6 +33,8 @@ type Definition struct {
 	// phases above task.Filesystem, reading files instead of the servers' disks. The handle of a node there is its trace.Call.FileID
 	// in hexadecimal. They spawn into changePhase as those of task.Scenario.BuildClassifier do. isComplete is false if one is omitted.
 	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool)
+	// GetGuarantees, if not nil, declares what the file system does beyond its contract on servers.
+	GetGuarantees func(servers []trace.Server) trace.Guarantees
 	// RecordWorkload, if not nil, returns the executions of a script on servers in this process. Workers need it
 	// to test fixes and to run suites.
 	RecordWorkload func(ctx context.Context, workload trace.Workload, servers []trace.Server) ([]*trace.Trace, error)
@@ -50,6 +52,9 @@ func (d Definition) WriteTrace(path string, executions ...*trace.Trace) error {
 
 func (d Definition) declareSystem(recorded *trace.Trace) {
 	recorded.System.DiskFormat, recorded.System.CallTypes = cmp.Or(recorded.System.DiskFormat, d.DiskFormat), d.CallTypes
+	if d.GetGuarantees != nil {
+		recorded.System.Guarantees = d.GetGuarantees(recorded.Servers)
+	}
 }
 
 var errCannotRecord = errors.New("the target cannot record a workload in its own process")

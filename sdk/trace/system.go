@@ -6,6 +6,8 @@ type System struct {
 	DiskFormat string
 	// CallTypes describes the values of Call.Name. If it is empty, they have the meaning of the workload calls.
 	CallTypes []CallType
+	// Guarantees is not stored.
+	Guarantees Guarantees
 	// ProgramPath is set if the recorded program has its own check, and so is the trace's target. It is where that program was.
 	ProgramPath string
 	// Invocation is that of such a program during its recording. It is not stored.

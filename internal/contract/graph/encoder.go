@@ -163,8 +163,8 @@ func (e *encoder) encodeTrace(order []Edge) *trace.Trace {
 	t.Checksums = recorded.Checksums
 	barrierMessages, laterEnds, orderMessages := map[int32]int32{}, map[int32][]int32{}, map[int32][]int32{}
 	for _, edge := range order {
-		begin := recorded.Calls[edge.Earlier].Begin
-		laterEnds[begin] = append(laterEnds[begin], recorded.Calls[edge.Later].End)
+		source, target := edge.getEvents(recorded)
+		laterEnds[source] = append(laterEnds[source], target)
 	}
 	for index := range recorded.Events {
 		for ; len(pending) > 0 && pending[0].getEffectTime() <= int32(index); pending = pending[1:] {

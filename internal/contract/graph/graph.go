@@ -35,7 +35,25 @@ type Graph struct {
 
 // Edge says that, in every execution of a class, the call Earlier has begun to take effect before the call Later
 // has finished to. Both index Trace.Calls. Earlier need not have returned.
-type Edge struct{ Earlier, Later int32 }
+type Edge struct {
+	Earlier, Later int32
+	// IsComplete means that Earlier has made its last change, and FollowsEnd that it has returned.
+	IsComplete, FollowsEnd bool
+	// PrecedesBegin means that Later has not begun.
+	PrecedesBegin bool
+}
+
+// getEvents returns the event of t that the edge follows, and the one that it precedes.
+func (e Edge) getEvents(t *trace.Trace) (source, target int32) {
+	source, target = t.Calls[e.Earlier].Begin, t.Calls[e.Later].End
+	if e.FollowsEnd {
+		source = t.Calls[e.Earlier].End
+	}
+	if e.PrecedesBegin {
+		target = t.Calls[e.Later].Begin
+	}
+	return source, target
+}
 
 // Build returns the contract graph of the class of recorded. order has the edges of that class beyond program order
 // and barriers: between conflicting calls, and from each call to the reads that have seen it.
