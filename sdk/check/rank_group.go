@@ -128,18 +128,27 @@ func (g *RankGroup) admitResult(key string, result lazy.Result) bool {
 	return g.hasOwner(g.owner)
 }
 
-// confinePhase returns the phase of the check for g.
-func (g *RankGroup) confinePhase(whole task.Phase) task.Phase {
+// confinePhase returns the phase of the check for the group that has restarted, if there is one. audited is Restart.Group.
+func confinePhase(whole task.Phase, audited *RankGroup) task.Phase {
 	phase := whole
 	phase.Run = func(context task.Context, key string) error {
+		outcome := getRestartOutcome(context)
+		g := outcome.group
+		if g == nil {
+			return whole.Run(context, key)
+		}
 		// A task of another group runs again, because its first path may depend on shared files.
 		if g.owner = g.getTaskOwner(key); !g.hasOwner(g.owner) {
 			g.owner = ownership.Shared
 		}
-		return whole.Run(context, key)
+		err := whole.Run(context, key)
+		if g.isDependent && outcome.crash != nil {
+			outcome.crash.ReportDependence()
+		}
+		return err
 	}
 	phase.RunReference = func(context task.Context, key string) (int64, error) {
-		if !g.hasOwner(g.getTaskOwner(key)) {
+		if audited != nil && !audited.hasOwner(audited.getTaskOwner(key)) {
 			return 0, nil
 		}
 		return whole.RunReference(context, key)

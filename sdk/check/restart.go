@@ -5,6 +5,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/check/internal/lazy"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/script"
@@ -51,12 +52,16 @@ type restartOutcome struct {
 	overlay   *lazy.Overlay
 	hasFailed task.Condition
 	group     *RankGroup
+	// crash is nil unless a second crash has interrupted restart.
+	crash changelog.Crash
 }
 
 // getRestartOutcome returns the outcome without changes if the evaluator has run no restart for context.
 func getRestartOutcome(context task.Context) restartOutcome {
-	if holder, isHolder := context.(task.OverlayContext); isHolder && holder.GetOverlay() != nil {
-		return holder.GetOverlay().(restartOutcome)
+	if holder, isHolder := context.(task.OverlayContext); isHolder {
+		if outcome, isSet := holder.GetOverlay().(restartOutcome); isSet {
+			return outcome
+		}
 	}
 	return restartOutcome{hasFailed: task.Never}
 }
@@ -73,6 +78,10 @@ func (c *Check) newView(context task.Context) fsview.View {
 // GetPhasesWithRestart returns the phase of restart, followed by those of GetPhases. check does not run where restart fails.
 func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 	runRestart := func(context task.Context, key string) error {
+		if crash := getSecondCrash(context); crash != nil {
+			c.evaluateSecondCrash(context, restart, crash)
+			return nil
+		}
 		if key != interpretedPrefix && task.HasLazyDisks(context) {
 			c.evaluateRestart(context, restart)
 			return nil
@@ -88,8 +97,8 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 	}
 	c.hasRestart = true
 	phases := c.GetPhases()
-	if restart.Group != nil && phases != nil {
-		phases[0] = restart.Group.confinePhase(phases[0])
+	if phases != nil {
+		phases[0] = confinePhase(phases[0], restart.Group)
 	}
 	return append([]task.Phase{{
 		Name: restartPhaseName, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: runRestart,
@@ -119,24 +128,30 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 			restart.Group.isDependent = true
 			return
 		}
-		var failed []task.Condition
-		for index, failure := range result.Failures {
-			err := &task.Failure{Damage: DamageRestartFailed, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
-			if c.isMistake(err) {
-				c.recordFeasibleMistake(symbolic, result.Failures[:index+1], err)
-			}
-			symbolic.ReturnError(failure.Path, err)
-			failed = append(failed, symbolic.And(failure.Path...))
-		}
+		hasFailed := c.reportRestartFailures(context, symbolic, result)
 		for _, change := range result.Spawns {
 			symbolic.Spawn(change.Path, restart.ChangePhase, change.Key)
 		}
 		for _, path := range result.Abandoned {
 			symbolic.Spawn(path, restartPhaseName, interpretedPrefix)
 		}
-		for _, coverage := range result.Coverage {
-			context.AddCoverage(coverage)
-		}
-		context.(task.OverlayContext).SetOverlay(restartOutcome{overlay, symbolic.Or(failed...), restart.Group})
+		context.(task.OverlayContext).SetOverlay(restartOutcome{overlay: overlay, hasFailed: hasFailed, group: restart.Group})
 	})
+}
+
+// reportRestartFailures reports the failures and the coverage of result, and returns the union of the failures.
+func (c *Check) reportRestartFailures(context task.Context, symbolic task.Symbolic, result lazy.Result) task.Condition {
+	var failed []task.Condition
+	for index, failure := range result.Failures {
+		err := &task.Failure{Damage: DamageRestartFailed, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
+		if c.isMistake(err) {
+			c.recordFeasibleMistake(symbolic, result.Failures[:index+1], err)
+		}
+		symbolic.ReturnError(failure.Path, err)
+		failed = append(failed, symbolic.And(failure.Path...))
+	}
+	for _, coverage := range result.Coverage {
+		context.AddCoverage(coverage)
+	}
+	return symbolic.Or(failed...)
 }

@@ -26,6 +26,9 @@ func getEntry(node fsview.Node) stripefs.Entry {
 	return entry
 }
 
+// GetFileID returns the trace.Call.FileID of node, or 0 if it is not one of this file system.
+func (fileSystem) GetFileID(node fsview.Node) uint64 { return uint64(getEntry(node).ID) }
+
 func (fileSystem) GetRoot() fsview.Node { return newNode(stripefs.GetRootEntry()) }
 
 func (fileSystem) LookUpName(context task.Context, directory fsview.Node, name string) (fsview.Node, error) {

@@ -54,7 +54,9 @@ type Result struct {
 	Spawns   []Spawn
 	// Abandoned holds the paths that the stock interpreter has to evaluate.
 	Abandoned [][]task.Condition
-	Coverage  []task.Coverage
+	// AbandonedPositions is parallel to Abandoned.
+	AbandonedPositions []syntax.Position
+	Coverage           []task.Coverage
 	// UnknownSumCount is the number of stored checksums without a known preimage.
 	UnknownSumCount int
 	// IgnoredVerdict is nil, or False or a string if the function returns False or a string that is not empty in some state.

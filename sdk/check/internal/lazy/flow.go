@@ -52,6 +52,8 @@ type flowState struct {
 	endedCount int
 	// stepCount is the number of syntax nodes that the flow has evaluated.
 	stepCount int
+	// callIndex exceeds that of each earlier call of io in restart, in all states of the flow.
+	callIndex int
 	// selectSample, if not nil, takes the place of the solver and returns one case of each partition.
 	selectSample func(partition []condition) int32
 	// searchesInFull makes the solver search the whole path at every fork.
@@ -171,6 +173,7 @@ func (e *evaluator) failFlow(message string) value {
 func (e *evaluator) abandonFlow() value {
 	if e.selectSample == nil {
 		e.result.Abandoned = append(e.result.Abandoned, slices.Clone(e.path.conditions))
+		e.result.AbandonedPositions = append(e.result.AbandonedPositions, e.position)
 	}
 	e.endedCount++
 	panic(endOfFlow{})
@@ -267,6 +270,7 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 	e.dropExcludedCases()
 	e.chargeWork(forkWork * len(possible))
 	frame, locals, position, lastPath, stepCount := e.frame, e.frame.locals, e.position, e.lastPath, e.stepCount
+	callIndex := e.callIndex
 	var survivors []arrival
 	var selectors, pathClauses, selectorClauses []condition
 	var part, survivorPart, survivorPath condition
@@ -279,7 +283,7 @@ func (e *evaluator) runBranches(partition []condition, possible []int32, body fu
 		e.possibleOn[part] = e.path.stack
 		outer := e.getMark()
 		frame.locals, frame.ownsLocals, e.position, e.lastPath, e.stepCount = locals, false, position, lastPath, stepCount
-		e.forkDepth++
+		e.forkDepth, e.callIndex = e.forkDepth+1, callIndex
 		e.path.pushCondition(part)
 		e.selector.pushCondition(part)
 		e.addFact(part)

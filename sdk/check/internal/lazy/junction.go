@@ -13,11 +13,12 @@ type arrival struct {
 	result         value
 	lastPath       string
 	stepCount      int
+	callIndex      int
 }
 
 func (e *evaluator) describeArrival(result value) arrival {
 	e.frame.ownsLocals = false
-	return arrival{e.path.stack, e.selector.stack, e.frame.locals, result, e.lastPath, e.stepCount}
+	return arrival{e.path.stack, e.selector.stack, e.frame.locals, result, e.lastPath, e.stepCount, e.callIndex}
 }
 
 func listStacks(arrivals []arrival) (paths, selectors []*stack) {
@@ -75,6 +76,7 @@ func (e *evaluator) selectArrival(arrivals []arrival, selectors []condition) arr
 		}
 	}
 	for _, current := range arrivals {
+		merged.callIndex = max(merged.callIndex, current.callIndex)
 		if current.stepCount > merged.stepCount {
 			merged.stepCount, merged.lastPath = current.stepCount, current.lastPath
 		}
@@ -86,6 +88,7 @@ func (e *evaluator) selectArrival(arrivals []arrival, selectors []condition) arr
 // resumeFlow continues with the values of resumed, and returns its result.
 func (e *evaluator) resumeFlow(resumed arrival) value {
 	e.frame.locals, e.frame.ownsLocals, e.lastPath, e.stepCount = resumed.locals, false, resumed.lastPath, resumed.stepCount
+	e.callIndex = resumed.callIndex
 	return resumed.result
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync"
 
 	"go.starlark.net/starlark"
 
@@ -16,6 +17,8 @@ import (
 type Overlay struct {
 	// IsBypassed holds in the states that the evaluator has abandoned. Their changes are on the disks.
 	IsBypassed task.Condition
+	// HasCrashed means that RestartOptions.Crash has followed a change.
+	HasCrashed bool
 	// entries holds the changed names by the handle of their directory. Each value is a nodeValue, or a choice of them.
 	entries map[string]map[string]value
 	// versions holds the contents of the changed files by their handle. The conditions partition the states that have the file.
@@ -125,27 +128,30 @@ func (e *evaluator) replaceContent(file fsview.Node, content *text) {
 const remainderTestLimit = 16
 
 // changeContent applies change to the versions of file in the flow. change receives the condition under which it applies.
-// writtenLength is that of the data of a write, and otherwise 0.
 //
 // A conditional write splits off a version if it is the first, or if it replaces most of the only version in the flow. Other
 // changes are guarded piece by piece: each would double the versions, or make readers repeat the bytes that they share.
 //
 // earlier holds the versions from before the call of io. Those that the other cases of its data have added are outside the flow.
 func (e *evaluator) changeContent(
-	file fsview.Node, earlier []fileVersion, writtenLength int64, change func(content *text, isChanged condition) *text,
+	file fsview.Node, earlier []fileVersion, changed edit, change func(content *text, isChanged condition) *text,
 ) {
 	overlay, selector, forkDepth := e.call.Overlay, e.getSelector(), e.forkDepth
-	versions := slices.Clone(overlay.listVersions(file))
+	versions, writtenLength := slices.Clone(overlay.listVersions(file)), changed.end.maximum-changed.start.maximum
 	e.forkOnVersions(earlier, func(node fsview.Node) value {
 		index := slices.IndexFunc(earlier, func(version fileVersion) bool { return version.node == node })
 		old := versions[index]
 		content := e.readText(old.node, 0, fsview.MaximumOffset)
+		changeAlways := sync.OnceValue(func() *text { return change(content, always) })
+		if e.restart.log != nil {
+			e.logEdit(file, changed, content.length, changeAlways())
+		}
 		switch {
 		case len(versions)-len(earlier) < remainderTestLimit && e.isWithinFlow(old, selector):
-			versions[index] = overlay.newVersion(old.condition, selector, change(content, always))
+			versions[index] = overlay.newVersion(old.condition, selector, changeAlways())
 		case writtenLength > 0 && (len(versions) == 1 || content.length.maximum == 0),
 			e.forkDepth == forkDepth && 2*writtenLength > content.length.maximum:
-			versions = append(versions, overlay.newVersion(e.And(earlier[index].condition, selector), selector, change(content, always)))
+			versions = append(versions, overlay.newVersion(e.And(earlier[index].condition, selector), selector, changeAlways()))
 			versions[index].condition = e.And(old.condition, selector.Not())
 		default:
 			versions[index] = overlay.newVersion(old.condition, old.selector, change(content, selector))
@@ -170,9 +176,9 @@ func (e *evaluator) getEntryValue(directory fsview.Node, name string) value {
 	return e.mergeCases(cases)
 }
 
-// setEntry gives a name in directory to node in the flow. The zero node removes the name.
-func (e *evaluator) setEntry(directory fsview.Node, name string, node fsview.Node) {
-	entries, changed := e.call.Overlay.entries, e.selectValue(e.getSelector(), nodeValue{node: node}, e.getEntryValue(directory, name))
+// setEntry gives a name in directory to node where isSet holds. The zero node removes the name.
+func (e *evaluator) setEntry(isSet condition, directory fsview.Node, name string, node fsview.Node) {
+	entries, changed := e.call.Overlay.entries, e.selectValue(isSet, nodeValue{node: node}, e.getEntryValue(directory, name))
 	if entries[directory.Handle] == nil {
 		entries[directory.Handle] = map[string]value{}
 	}

@@ -9,6 +9,8 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
 
+	"lakemoor.example/crashcut/internal/model/changelog"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -26,6 +28,8 @@ type RestartOptions struct {
 	ListsArguments bool
 	// InterruptedStack, unless empty, ends restart after its first change with this call stack, and runs it again.
 	InterruptedStack string
+	// Crash, unless nil, interrupts restart, which then runs again.
+	Crash changelog.Crash
 }
 
 // restartState is what an evaluator of restart has besides the Overlay.
@@ -39,6 +43,9 @@ type restartState struct {
 	precedingCall recordedCall
 	// argumentHashes holds the arguments that have a key, by call stack.
 	argumentHashes map[string][]uint64
+	// log is nil unless Crash is still to come.
+	log        *changeLog
+	hasCrashed bool
 	// attemptFrame is that of the innermost running io.attempt, or nil.
 	attemptFrame *frame
 	// interruptionTarget follows the running restart if InterruptedStack ends it, and is otherwise nil.
@@ -116,6 +123,12 @@ func (p *Program) EvaluateRestart(
 			}
 			return callRestart()
 		}
+		if options.Crash != nil {
+			e.restart.log = &changeLog{edits: map[fsview.Node][]loggedEdit{}}
+			requireFlow(e.iterateValue(indexes, restartRank))
+			e.crashRestart()
+			e.stepCount = 0
+		}
 		if call.Filter == nil {
 			e.runUntilInterruption(func() value { return e.iterateValue(indexes, restartRank) })
 		}
@@ -124,6 +137,7 @@ func (p *Program) EvaluateRestart(
 	for _, path := range e.result.Abandoned {
 		e.call.Overlay.IsBypassed = e.Or(e.call.Overlay.IsBypassed, e.And(path...))
 	}
+	e.call.Overlay.HasCrashed = e.restart.hasCrashed
 	return e.result, e.call.Overlay
 }
 
@@ -166,6 +180,7 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 		}
 		return e.forkOnArgument(arguments[index], func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) })
 	}
+	e.callIndex++
 	e.restart.precedingCall = e.restart.getLatestCall()
 	if name == "write" {
 		if result := e.callAppend(arguments); result != nil {

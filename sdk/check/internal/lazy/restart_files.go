@@ -7,6 +7,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -47,7 +48,9 @@ func (e *evaluator) requireOffset(argument value) number {
 }
 
 func (e *evaluator) callFsync(arguments []value) value {
-	return e.recordCall("fsync", e.requireHandle(arguments[0], true).path, false)
+	handle := e.requireHandle(arguments[0], true)
+	e.logChange(changelog.Change{Kind: changelog.Sync, Object: handle.file})
+	return e.recordCall("fsync", handle.path, false)
 }
 
 func (e *evaluator) callClose(arguments []value) value {
@@ -84,7 +87,8 @@ func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) v
 		e.recordArguments(offset, argument)
 		return e.forkOnCondition(data.length.testAtLeast(1), func() value {
 			narrowed := e.narrowText(data)
-			e.changeContent(handle.file, versions, narrowed.length.maximum, func(content *text, isWritten condition) *text {
+			changed := edit{start: newConstant(offset), end: narrowed.length.addConstant(offset)}
+			e.changeContent(handle.file, versions, changed, func(content *text, isWritten condition) *text {
 				return e.writeText(content, isWritten, offset, narrowed)
 			})
 			return starlark.None
@@ -100,7 +104,8 @@ func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) v
 
 func (e *evaluator) callTruncate(arguments []value) value {
 	handle, size := e.requireHandle(arguments[0], true), e.mergeOffsets(arguments[1])
-	e.changeContent(handle.file, e.call.Overlay.listVersions(handle.file), 0, func(content *text, isTruncated condition) *text {
+	versions, changed := e.call.Overlay.listVersions(handle.file), edit{start: size, end: size, isTruncate: true}
+	e.changeContent(handle.file, versions, changed, func(content *text, isTruncated condition) *text {
 		return e.truncateText(content, isTruncated, size)
 	})
 	return e.recordCall("truncate", handle.path, true)

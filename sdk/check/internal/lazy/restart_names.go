@@ -9,6 +9,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
 )
@@ -32,6 +33,14 @@ func (e *evaluator) requirePath(argument value) string {
 type link struct {
 	directory, node fsview.Node
 	name            string
+	// parent is the link of directory, or nil for the root.
+	parent *link
+}
+
+// replaceNode returns l with another node.
+func (l link) replaceNode(node fsview.Node) link {
+	l.node = node
+	return l
 }
 
 // forkOnLink calls body for each resolution of a clean path. parentError is set if its parent is not a directory.
@@ -47,7 +56,7 @@ func (e *evaluator) forkOnLink(name string, body func(last link, parentError err
 			return body(link{}, err)
 		}
 		return e.forkOnValue(e.getEntryValue(parent.node, path.Base(name)), func(entry value) value {
-			return body(link{parent.node, entry.(nodeValue).node, path.Base(name)}, nil)
+			return body(link{parent.node, entry.(nodeValue).node, path.Base(name), &parent}, nil)
 		})
 	})
 }
@@ -105,7 +114,7 @@ func (e *evaluator) removePath(operation string, argument value, kind disk.Kind)
 			return nil, err
 		}
 		e.removeNode(last.node, disk.WrapError(operation, e.requirePath(argument), syscall.ENOTEMPTY))
-		e.setEntry(last.directory, last.name, fsview.Node{})
+		e.changeEntries(last.node, last.replaceNode(fsview.Node{}))
 		return starlark.None, nil
 	})
 }
@@ -125,7 +134,7 @@ func (e *evaluator) callMkdir(arguments []value) value {
 		}
 		directory := e.call.Overlay.newNode(disk.Directory)
 		e.call.Overlay.isNewDirectory[directory.Handle] = true
-		e.setEntry(last.directory, last.name, directory)
+		e.changeEntries(fsview.Node{}, last.replaceNode(directory))
 		return starlark.None, nil
 	})
 }
@@ -142,8 +151,14 @@ func (e *evaluator) callCreate(arguments []value) value {
 		case disk.Absent:
 			last.node = overlay.newNode(disk.File)
 			overlay.versions[last.node.Handle] = []fileVersion{overlay.newVersion(selector, selector, newZeros(0))}
-			e.setEntry(last.directory, last.name, last.node)
+			e.changeEntries(fsview.Node{}, last)
 		case disk.File:
+			if e.restart.log != nil {
+				e.forkOnVersion(last.node, func(version fsview.Node) value {
+					e.logEdit(last.node, edit{isTruncate: true}, e.getFileSize(version), newZeros(0))
+					return starlark.None
+				})
+			}
 			e.replaceContent(last.node, newZeros(0))
 		default:
 		}
@@ -160,6 +175,7 @@ func (e *evaluator) callFsyncDirectory(arguments []value) value {
 		if err != nil {
 			e.raiseError(disk.WrapError("fsync_dir", name, err))
 		}
+		e.logChange(changelog.Change{Kind: changelog.Sync, Object: last.node})
 		return starlark.None
 	})
 	return e.recordCall("fsync_dir", name, false)
@@ -188,8 +204,7 @@ func (e *evaluator) callRename(arguments []value) value {
 				return e.raiseError(wrapError(err))
 			}
 			e.removeNode(destination.node, wrapError(syscall.ENOTEMPTY))
-			e.setEntry(destination.directory, destination.name, source.node)
-			e.setEntry(source.directory, source.name, fsview.Node{})
+			e.changeEntries(destination.node, destination.replaceNode(source.node), source.replaceNode(fsview.Node{}))
 			return starlark.None
 		})
 	})

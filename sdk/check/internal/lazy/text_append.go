@@ -38,7 +38,8 @@ func (e *evaluator) appendData(handle *fileHandle, size, written value) value {
 	}) {
 		return nil
 	}
-	e.changeContent(handle.file, versions, int64(len(data)), func(content *text, isWritten condition) *text {
+	changed := edit{start: *offset, end: offset.addConstant(int64(len(data)))}
+	e.changeContent(handle.file, versions, changed, func(content *text, isWritten condition) *text {
 		extended := e.appendAtEachLength(content, newLiteral(data, true))
 		extended.length = e.selectNumber(isWritten, extended.length, content.length)
 		return extended.getSubtext(0, extended.length)
@@ -48,7 +49,7 @@ func (e *evaluator) appendData(handle *fileHandle, size, written value) value {
 
 // appendAtEachLength returns the bytes left+right. right has a constant length.
 func (e *evaluator) appendAtEachLength(left, right *text) *text {
-	cutWhere := func(isPresent condition, t *text, start, end int64) *text {
+	keepWhere := func(isPresent condition, t *text, start, end int64) *text {
 		part := cutRange(t, start, end)
 		part.length = newNumber(uniteValues([]int64{0, end - start}), func(int) condition { return isPresent })
 		return part
@@ -63,9 +64,9 @@ func (e *evaluator) appendAtEachLength(left, right *text) *text {
 	tail := right
 	for _, end := range left.length.listValues()[1:] {
 		isLonger, sharedLength := left.length.testAtLeast(end), min(end-start, rightLength)
-		addPart(e.spliceTexts(cutWhere(isLonger, left, start, start+sharedLength), cutRange(tail, 0, sharedLength)), start)
+		addPart(e.spliceTexts(keepWhere(isLonger, left, start, start+sharedLength), cutRange(tail, 0, sharedLength)), start)
 		addPart(cutRange(left, start+sharedLength, end), start+sharedLength)
-		tail, start = e.spliceTexts(cutWhere(isLonger.Not(), tail, sharedLength, rightLength), right), end
+		tail, start = e.spliceTexts(keepWhere(isLonger.Not(), tail, sharedLength, rightLength), right), end
 	}
 	addPart(tail, start)
 	result.length = left.length.addConstant(rightLength)

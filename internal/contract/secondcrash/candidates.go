@@ -1,0 +1,235 @@
+package secondcrash
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/base/bitset"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/changelog"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// Candidate is a failing pair of crashes.
+type Candidate struct {
+	Failure task.Failure
+	// FirstCrash has the nodes of the graph without variables. FirstCrashes has one root over them: all first crashes
+	// that fail with the same second crash.
+	FirstCrash   persistence.Set
+	FirstCrashes guard.Exported
+	// Changes are the syncs and the changes to names and sizes that restart has executed, in program order.
+	Changes []Change
+}
+
+// Change is a step of the restart of a Candidate that depends on the placement of directories.
+type Change struct {
+	// DirectoryIDs are the directories whose servers it reaches, as values of trace.Call.FileID. One that restart has made is 0.
+	DirectoryIDs        []uint64
+	IsSync, IsPersisted bool
+}
+
+// GetSource returns the line of the assertion that failure, which is one of restart or check, breaks.
+func GetSource(failure *task.Failure) string {
+	source, _, _ := strings.Cut(failure.Message, ": ")
+	return source
+}
+
+// ListCandidates returns pairs for each failing assertion, one per cause: the call stack after which a kill fails, or else a minimal
+// set of call stacks whose changes are lost. limits are the reasons for which some pairs have no verdict.
+func (e *Evaluation) ListCandidates() (candidates []Candidate, limits []task.LimitError) {
+	var sources []string
+	assertions := map[string][]guard.Guard{}
+	for _, leaf := range e.Leaves {
+		if leaf.Limit != nil {
+			limits = append(limits, *leaf.Limit)
+			continue
+		}
+		source := GetSource(leaf.Failure)
+		if assertions[source] == nil {
+			sources = append(sources, source)
+		}
+		assertions[source] = append(assertions[source], leaf.Guard)
+	}
+	for _, source := range sources {
+		found, isDecided := e.listCauses(e.Table.Or(assertions[source]...))
+		for _, pair := range found {
+			candidates = append(candidates, e.describePair(pair, source))
+		}
+		if !isDecided && len(found) == 0 {
+			limits = append(limits, task.LimitError{Reason: solverBudgetReason, Source: source})
+		}
+	}
+	slices.SortFunc(limits, task.CompareLimits)
+	return candidates, slices.Compact(limits)
+}
+
+// lossSite is the changes of one kind that one call stack makes.
+type lossSite struct {
+	site string
+	kind changelog.Kind
+}
+
+// listLosslessGuards returns, for each lossSite, the pairs in which it loses nothing. Names come first: real servers order
+// them more than the contract does, so a pair that keeps them is more likely to be reproduced.
+func (e *Evaluation) listLosslessGuards() (guards []guard.Guard) {
+	var sites []lossSite
+	losses := map[lossSite][]guard.Guard{}
+	for _, current := range e.crash.losses {
+		site := lossSite{current.change.Site, current.change.Kind}
+		if losses[site] == nil {
+			sites = append(sites, site)
+		}
+		losses[site] = append(losses[site], e.Table.And(guard.Guard(current.change.Selector), e.Table.NewLiteral(current.node)))
+	}
+	slices.SortStableFunc(sites, func(a, b lossSite) int { return int(a.kind) - int(b.kind) })
+	for _, site := range sites {
+		guards = append(guards, e.Table.Or(losses[site]...).Not())
+	}
+	return guards
+}
+
+// findPair returns the smallest pair of a cube that implies the conjunction of conditions.
+func (e *Evaluation) findPair(conditions ...guard.Guard) (persistence.Set, guard.Answer) {
+	var cube guard.Cube
+	answer, pair := e.Table.NewSolver().Solve(e.Table.And(conditions...), e.solverBudget, &cube), e.Table.GetGraph().NewSet()
+	for _, node := range cube.In {
+		pair.Add(node)
+	}
+	e.Table.GetGraph().CloseDownward(pair)
+	return pair, answer
+}
+
+// listCauses returns one pair of failing per cause, and whether it has no other.
+func (e *Evaluation) listCauses(failing guard.Guard) (pairs []persistence.Set, isDecided bool) {
+	lossless := e.listLosslessGuards()
+	isKill := e.Table.And(lossless...)
+	for {
+		pair, answer := e.findPair(failing, isKill)
+		if answer == guard.Satisfiable {
+			pairs, failing = append(pairs, pair), e.Table.And(failing, e.testLastSite(pair).Not())
+			continue
+		}
+		if pair, answer = e.findPair(failing); answer != guard.Satisfiable {
+			return pairs, answer == guard.Unsatisfiable
+		}
+		kept, cures := guard.True, []guard.Guard(nil)
+		for _, losesNothing := range lossless {
+			if !e.Table.Evaluate(losesNothing, pair) {
+				smaller, answer := e.findPair(failing, kept, losesNothing)
+				if answer != guard.Satisfiable {
+					cures = append(cures, losesNothing)
+					continue
+				}
+				pair = smaller
+			}
+			kept = e.Table.And(kept, losesNothing)
+		}
+		pairs, failing, isKill = append(pairs, pair), e.Table.And(failing, e.Table.Or(cures...)), guard.False
+	}
+}
+
+func (e *Evaluation) testExecuted(change *changelog.Change) guard.Guard {
+	return e.Table.And(guard.Guard(change.Selector), guard.Guard(change.IsExecuted))
+}
+
+// listExecutedChanges returns the changes that restart makes before the second crash of pair.
+func (e *Evaluation) listExecutedChanges(pair persistence.Set) []*changelog.Change {
+	evaluator := e.Table.NewEvaluator()
+	evaluator.SetPair(pair.Contains)
+	return slices.DeleteFunc(slices.Clone(e.crash.changes), func(change *changelog.Change) bool {
+		return !evaluator.EvaluateFormula(guard.Guard(change.IsExecuted)) || !evaluator.EvaluateFormula(guard.Guard(change.Selector))
+	})
+}
+
+// testLastSite returns the pairs whose last executed change has the call stack that it has in pair.
+func (e *Evaluation) testLastSite(pair persistence.Set) guard.Guard {
+	lastSite, isLast := "", guard.True
+	for _, change := range e.listExecutedChanges(pair) {
+		if change.Kind != changelog.Sync {
+			lastSite, isLast = change.Site, guard.False
+		}
+	}
+	for _, change := range e.crash.changes {
+		if change.Kind != changelog.Sync && change.Site == lastSite {
+			isLast = e.Table.Or(isLast, e.testExecuted(change))
+		} else if change.Kind != changelog.Sync {
+			isLast = e.Table.And(isLast, e.testExecuted(change).Not())
+		}
+	}
+	return isLast
+}
+
+// getFirstCrash returns pair without its variables.
+func (e *Evaluation) getFirstCrash(pair persistence.Set) persistence.Set {
+	first := bitset.NewSet[persistence.Node](int(e.crash.first))
+	for node := range pair.GetNodes() {
+		if node < e.crash.first {
+			first.Add(node)
+		}
+	}
+	return first
+}
+
+func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate {
+	c, candidate := e.crash, Candidate{FirstCrash: e.getFirstCrash(pair)}
+	for _, leaf := range e.Leaves {
+		if leaf.Failure != nil && GetSource(leaf.Failure) == source && e.Table.Evaluate(leaf.Guard, pair) {
+			candidate.Failure, candidate.FirstCrashes = *leaf.Failure, e.Table.Export([]guard.Guard{e.fixSecondCrash(pair)(leaf.Guard)})
+			break
+		}
+	}
+	creationDirectories := map[fsview.Node]uint64{}
+	for _, change := range e.listExecutedChanges(pair) {
+		if change.Kind == changelog.Data {
+			continue
+		}
+		described := Change{IsSync: change.Kind == changelog.Sync}
+		described.IsPersisted = described.IsSync || e.Table.Evaluate(guard.Guard(change.IsPersisted), pair)
+		for _, entry := range change.Entries {
+			if described.DirectoryIDs = append(described.DirectoryIDs, c.getID(entry.Directory)); len(change.Entries) == 1 {
+				creationDirectories[entry.Node] = c.getID(entry.Directory)
+			}
+		}
+		switch {
+		case change.Kind == changelog.Size:
+			described.DirectoryIDs = []uint64{cmp.Or(c.creationDirectories[c.getID(change.Object)], creationDirectories[change.Object])}
+		case described.IsSync && change.Object.Kind == disk.File:
+			continue // The changes that it forces stand for it.
+		case described.IsSync:
+			described.DirectoryIDs = []uint64{c.getID(change.Object)}
+		}
+		candidate.Changes = append(candidate.Changes, described)
+	}
+	return candidate
+}
+
+// ListAuditedCrashes returns at most limit first crashes that pass alone. Together they make restart change files at
+// as many call stacks as a greedy choice reaches.
+func (e *Evaluation) ListAuditedCrashes(condition guard.Guard, limit int) (crashes []persistence.Set) {
+	var sites []string
+	selectors := map[string][]guard.Guard{}
+	for _, change := range e.crash.changes {
+		if change.Kind == changelog.Sync {
+			continue
+		}
+		if selectors[change.Site] == nil {
+			sites = append(sites, change.Site)
+		}
+		selectors[change.Site] = append(selectors[change.Site], guard.Guard(change.Selector))
+	}
+	var pairs []persistence.Set
+	for _, site := range sites {
+		isReached := e.Table.Or(selectors[site]...)
+		if len(pairs) == limit || slices.ContainsFunc(pairs, func(pair persistence.Set) bool { return e.Table.Evaluate(isReached, pair) }) {
+			continue
+		}
+		if pair, answer := e.findPair(isReached, e.passing, condition); answer == guard.Satisfiable {
+			pairs, crashes = append(pairs, pair), append(crashes, e.getFirstCrash(pair))
+		}
+	}
+	return crashes
+}

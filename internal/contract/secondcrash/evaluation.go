@@ -1,0 +1,183 @@
+package secondcrash
+
+import (
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/graph"
+	"lakemoor.example/crashcut/internal/model/ownership"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+const (
+	// solverStepsPerRun converts the run budget to the budget of one search for a failing pair.
+	solverStepsPerRun = 1 << 11
+	// rankGroupSize is the sum of ownership.Table.MeasureRanks up to which ranks are evaluated together.
+	rankGroupSize = 1500
+)
+
+// initialCounts suffice for most restarts. An evaluation that needs more variables is repeated.
+var initialCounts = variableCounts{steps: 1024, losses: 8192}
+
+// Evaluation holds the pairs of crashes that do not pass.
+type Evaluation struct {
+	// Table has the nodes of the first crashes with their indexes, followed by the variables.
+	Table *guard.Table
+	// Result.Leaves omits the first crashes that fail alone, and the classes that are known to be empty.
+	explore.Result
+	// HasDependentRanks voids the evaluations of all groups of ranks. One for all ranks has to replace them.
+	HasDependentRanks bool
+
+	crash        *crash
+	solverBudget int
+	// passing is the first crashes that are not known to fail alone.
+	passing guard.Guard
+}
+
+// ListRankGroups returns values of explore.Options.Ranks that together cover a script. The only one is nil
+// if its ranks cannot be evaluated apart.
+func ListRankGroups(recorded *trace.Trace) [][]int {
+	if _, mayRunByRank := script.DescribeRestart(recorded.Workload); mayRunByRank {
+		if owners := ownership.NewTable(recorded); owners != nil {
+			if groups := ownership.GroupRanks(owners.MeasureRanks(recorded), rankGroupSize); len(groups) > 1 {
+				return groups
+			}
+		}
+	}
+	return [][]int{nil}
+}
+
+// EvaluateContract evaluates the pairs whose first crash is one of a contract graph. It calls newGraph for a graph that
+// it may change, and buildPhases for the phases that read it. Of options, only RunBudget and Ranks apply.
+func EvaluateContract(
+	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase, options explore.Options,
+) (*Evaluation, error) {
+	return evaluatePairs(recorded, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+		g, err := newGraph()
+		if err != nil {
+			return nil, variables{}, task.Program{}, err
+		}
+		program := task.Program{Oracle: buildPhases(g)}
+		extended, added, err := appendVariables(g.Graph, counts)
+		if err == nil {
+			g.Graph, g.Table = extended, guard.NewTable(extended)
+		}
+		return g.Table, added, program, err
+	})
+}
+
+// EvaluateExecution is EvaluateContract for the first crashes of a recorded execution, which program recovers.
+func EvaluateExecution(recorded *persistence.Graph, program task.Program, options explore.Options) (*Evaluation, error) {
+	return evaluatePairs(recorded.Trace, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+		extended, added, err := appendVariables(recorded, counts)
+		if err != nil {
+			return nil, added, program, err
+		}
+		return guard.NewTable(extended), added, program, nil
+	})
+}
+
+// selectPhases returns the phases of restart and check, with those whose writes they read. It returns none without a restart.
+func selectPhases(oracle []task.Phase) (selected []task.Phase) {
+	restart := slices.IndexFunc(oracle, func(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites })
+	for index, phase := range oracle {
+		if index < restart && phase.AllowsWrites || restart >= 0 && index >= restart && phase.Layer == task.Application {
+			selected = append(selected, phase)
+		}
+	}
+	return selected
+}
+
+func evaluatePairs(
+	recorded *trace.Trace, options explore.Options, prepare func(variableCounts) (*guard.Table, variables, task.Program, error),
+) (*Evaluation, error) {
+	h, counts, earlierWork := newHistory(recorded), initialCounts, explore.Work(0)
+	for {
+		table, added, program, err := prepare(counts)
+		if err != nil {
+			return nil, err
+		}
+		c := &crash{history: h, variables: added, table: table}
+		if len(options.Ranks) > 0 {
+			c.ranks = options.Ranks
+		}
+		setCrash := task.Phase{Name: "second-crash", Keys: []string{""}, Run: func(context task.Context, _ string) error {
+			context.(task.OverlayContext).SetOverlay(c)
+			return nil
+		}}
+		program.Oracle = slices.Insert(selectPhases(program.Oracle), 0, setCrash)
+		result, err := explore.FindClasses(table, program, explore.Options{RunBudget: options.RunBudget, SkipsLossSearch: true})
+		if result.Work += earlierWork; err != nil {
+			return nil, err
+		}
+		if c.IsExhausted() && !c.hasDependentRanks {
+			counts, earlierWork = variableCounts{max(counts.steps, 2*c.stepCount), max(counts.losses, 2*len(c.lossIndexes))}, result.Work
+			continue
+		}
+		runBudget := min(cmp.Or(options.RunBudget, explore.DefaultRunBudget), 1<<30)
+		e := &Evaluation{
+			Table: table, Result: result, HasDependentRanks: c.hasDependentRanks, crash: c, solverBudget: int(runBudget) * solverStepsPerRun,
+		}
+		e.decideLeaves()
+		return e, nil
+	}
+}
+
+// solverBudgetReason is the task.LimitError.Reason of a failure that the solver has neither found nor excluded.
+const solverBudgetReason = "a failure was neither found nor excluded (run budget)"
+
+// decideLeaves removes the leaves that no passing first crash reaches, and turns undecided failures into limits.
+func (e *Evaluation) decideLeaves() {
+	leaves, solver := e.Leaves, e.Table.NewSolver()
+	if e.Leaves = nil; e.HasDependentRanks {
+		return
+	}
+	var rejected []guard.Guard
+	isUndecided := false
+	for _, leaf := range leaves {
+		answer := guard.Unknown
+		if budget := e.solverBudget; isUndecided { // The evaluation cannot pass any more, so it only looks for easy failures.
+			answer = solver.Solve(leaf.Guard, budget/64, nil)
+		} else {
+			answer = solver.Solve(leaf.Guard, budget, nil)
+		}
+		if answer == guard.Unknown && leaf.Failure != nil {
+			leaf.Failure, leaf.Limit = nil, &task.LimitError{Reason: solverBudgetReason, Source: GetSource(leaf.Failure)}
+		}
+		if isUndecided = isUndecided || answer != guard.Unsatisfiable && leaf.Limit != nil; answer != guard.Unsatisfiable {
+			e.Leaves = append(e.Leaves, leaf)
+		}
+		if answer == guard.Satisfiable && leaf.Failure != nil {
+			rejected = append(rejected, leaf.Guard)
+		}
+	}
+	// A second crash before the first call of restart leaves the files of the first.
+	e.passing = e.fixSecondCrash(e.Table.GetGraph().NewSet())(e.Table.Or(rejected...)).Not()
+	if e.passing == guard.True {
+		return
+	}
+	for index := range e.Leaves {
+		e.Leaves[index].Guard = e.Table.And(e.Leaves[index].Guard, e.passing)
+	}
+	e.Leaves = slices.DeleteFunc(e.Leaves, func(leaf explore.Leaf) bool {
+		return (leaf.Failure != nil || leaf.Limit.Reason != solverBudgetReason) && solver.Solve(leaf.Guard, e.solverBudget, nil) == guard.Unsatisfiable
+	})
+}
+
+// fixSecondCrash returns a function that gives the variables of a formula the values that they have in pair.
+func (e *Evaluation) fixSecondCrash(pair persistence.Set) func(guard.Guard) guard.Guard {
+	return e.Table.NewSubstitution(func(node persistence.Node) guard.Guard {
+		switch {
+		case node < e.crash.first:
+			return e.Table.NewLiteral(node)
+		case pair.Contains(node):
+			return guard.True
+		}
+		return guard.False
+	})
+}

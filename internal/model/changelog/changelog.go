@@ -1,0 +1,65 @@
+// Package changelog is the interface between the lazy evaluator, which logs the changes of a restart, and package
+// secondcrash, which states the conditions under which they survive a crash.
+package changelog
+
+import (
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// Kind is the type of a Change.
+type Kind uint8
+
+// The kinds. A write or a truncate makes one Size change and one Data change.
+const (
+	Name Kind = iota
+	Size
+	Data
+	Sync
+)
+
+// Entry is a directory entry with its new value. The zero Node removes it.
+type Entry struct {
+	Directory, Node fsview.Node
+	Name            string
+}
+
+// Change is one effect of a call of restart. In each first crash, the changes whose Selector holds are in program order.
+type Change struct {
+	Kind Kind
+	// Selector holds in the first crashes after which restart makes the change.
+	Selector task.Condition
+	// CallIndex is equal for the changes of one call. In each first crash, it increases from call to call.
+	CallIndex int
+	// Site is the call stack.
+	Site string
+	// Object is the file of Size and Data, the argument of Sync, and the node that Name removes or replaces.
+	Object fsview.Node
+	// Entries are set atomically by Name. A rename has two, the destination first.
+	Entries []Entry
+	// Ancestors are the directories on the path to the destination of a rename.
+	Ancestors []fsview.Node
+
+	// Crash.DecideChanges sets the remaining fields. They have a meaning only where Selector holds.
+	//
+	// IsExecuted means that the call has begun, or for Sync that it has returned. IsDurable means that a sync or a
+	// later change forces the change. IsPersisted is set for Name and Size, which are atomic.
+	IsExecuted, IsDurable, IsPersisted task.Condition
+}
+
+// Crash is any crash during or after a restart. It is the value of task.OverlayContext.GetOverlay before the restart's phase.
+type Crash interface {
+	// GetRanks returns the ranks that restart, or nil for all.
+	GetRanks() []int
+	// ReportDependence voids the evaluation, because other ranks can observe those of GetRanks.
+	ReportDependence()
+	GetSectorSize() int64
+	// ListWrittenEnds returns the offsets at which the stored data of file may end after the first crash.
+	ListWrittenEnds(file fsview.Node) []int64
+	// DecideChanges sets the conditions of changes, whose old nodes are those of files. A later call replaces an earlier one.
+	DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, changes []*Change)
+	// TestLoss returns the free variable which says that one part of change is lost, unless it is durable.
+	TestLoss(change *Change, part int64) task.Condition
+	// IsExhausted reports whether more variables have been requested than exist. The evaluation is then repeated with more.
+	IsExhausted() bool
+}

@@ -1,0 +1,102 @@
+package lazy
+
+import (
+	"lakemoor.example/crashcut/internal/model/changelog"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
+)
+
+// This file logs the changes of a restart, and rebuilds the overlay from those that survive a second crash.
+
+// changeLog holds the changes and syncs of the restart that a second crash interrupts.
+type changeLog struct {
+	changes []*changelog.Change
+	// files lists the keys of edits in the order of their first change.
+	files []fsview.Node
+	edits map[fsview.Node][]loggedEdit
+}
+
+// edit is the range of a write, or the size of a truncate in both fields.
+type edit struct {
+	start, end number
+	isTruncate bool
+}
+
+// loggedEdit is a write or a truncate, with the content of the file after it.
+type loggedEdit struct {
+	edit
+	size, data *changelog.Change
+	snapshot   *text
+	// oldLength is the size of the file before the edit.
+	oldLength number
+}
+
+// logChange adds a change in the flow, if a second crash will follow.
+func (e *evaluator) logChange(change changelog.Change) *changelog.Change {
+	if log := e.restart.log; log != nil {
+		change.Selector, change.CallIndex, change.Site = e.And(e.getSelector(), change.Selector), e.callIndex, e.describeCallStack()
+		log.changes = append(log.changes, &change)
+	}
+	return &change
+}
+
+// changeEntries sets entries atomically in the flow. removed is the node that loses its name, if there is one.
+func (e *evaluator) changeEntries(removed fsview.Node, entries ...link) {
+	change := changelog.Change{Kind: changelog.Name, Object: removed}
+	for _, entry := range entries {
+		e.setEntry(e.getSelector(), entry.directory, entry.name, entry.node)
+		change.Entries = append(change.Entries, changelog.Entry{Directory: entry.directory, Node: entry.node, Name: entry.name})
+	}
+	for ancestor := entries[0].parent; len(entries) > 1 && ancestor != nil; ancestor = ancestor.parent {
+		change.Ancestors = append(change.Ancestors, ancestor.node)
+	}
+	e.logChange(change)
+}
+
+// logEdit adds a change of file, whose size was oldLength, to the content snapshot.
+func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, snapshot *text) {
+	log := e.restart.log
+	if log.edits[file] == nil {
+		log.files = append(log.files, file)
+	}
+	isResized := e.simplifyCondition(e.testUnequalNumbers(oldLength, snapshot.length))
+	log.edits[file] = append(log.edits[file], loggedEdit{
+		edit: changed, snapshot: snapshot, oldLength: oldLength,
+		size: e.logChange(changelog.Change{Kind: changelog.Size, Object: file, Selector: isResized}),
+		data: e.logChange(changelog.Change{Kind: changelog.Data, Object: file}),
+	})
+}
+
+// crashRestart replaces the overlay by the files that any crash during or after the logged calls leaves.
+// It ends the flow if those are the files of the first crash.
+func (e *evaluator) crashRestart() {
+	r, overlay := e.restart, e.call.Overlay
+	log := r.log
+	r.log, r.isRemoved = nil, map[string]condition{}
+	r.Crash.DecideChanges(e.Symbolic, e.call.View.FileSystem, log.changes)
+	e.chargeWork(forkWork * len(log.changes))
+	// A Filter also has to see the paths of the check.
+	e.endFlowIf(len(overlay.entries)+len(log.files) == 0 && e.call.Filter == nil)
+
+	overlay.entries, overlay.versions, overlay.contents = map[string]map[string]value{}, map[string][]fileVersion{}, map[string]*text{}
+	for _, change := range log.changes {
+		for _, entry := range change.Entries {
+			e.setEntry(e.And(change.Selector, change.IsPersisted), entry.Directory, entry.Name, entry.Node)
+			if len(change.Entries) == 1 && entry.Node.Kind == disk.File {
+				overlay.versions[entry.Node.Handle] = []fileVersion{overlay.newVersion(always, always, newZeros(0))}
+			}
+		}
+	}
+	for _, file := range log.files {
+		initial := overlay.listVersions(file)[0]
+		var executions []condition
+		for _, logged := range log.edits[file] {
+			executions = append(executions, e.And(logged.data.Selector, logged.data.IsExecuted))
+		}
+		crashed := e.crashContent(file, e.readText(initial.node, 0, fsview.MaximumOffset), log.edits[file])
+		initial.condition = e.Or(executions...).Not()
+		overlay.versions[file.Handle] = []fileVersion{initial, overlay.newVersion(initial.condition.Not(), always, crashed)}
+	}
+	e.endFlowIf(r.Crash.IsExhausted())
+	r.hasCrashed = true
+}

@@ -1,0 +1,126 @@
+package lazy
+
+import (
+	"maps"
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/fsview"
+)
+
+// This file builds the content of a file after a second crash. Three things persist independently:
+//
+//   - the size, which is the one after some edit;
+//   - each sector, which holds what it held after some edit;
+//   - the length of the data that a server stores in a sector. If an extension is lost, or a truncate survives, the rest
+//     of the sector reads as zeros whatever it holds.
+
+// getSectorRange returns the indexes of the first sector that l may change, and of the one after the last.
+func (l loggedEdit) getSectorRange(sectorSize int64) (first, end int64) {
+	start, last := l.start.minimum, l.end.maximum
+	if l.isTruncate {
+		last = max(l.oldLength.maximum, start)
+	}
+	return start / sectorSize, (last + sectorSize - 1) / sectorSize
+}
+
+// crashContent returns what a crash leaves of a file with the content initial, after edits.
+func (e *evaluator) crashContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
+	sectorSize, length := e.restart.Crash.GetSectorSize(), initial.length
+	sectorEdits := map[int64][]loggedEdit{}
+	for _, logged := range edits {
+		length = e.selectNumber(e.And(logged.size.Selector, logged.size.IsPersisted), logged.snapshot.length, length)
+		for index, end := logged.getSectorRange(sectorSize); index < end; index++ {
+			e.workLimit += workPerVariant
+			sectorEdits[index] = append(sectorEdits[index], logged)
+		}
+	}
+	writtenEnds := e.restart.Crash.ListWrittenEnds(file)
+	crashed, position := &text{isBytes: true}, int64(0)
+	var run cellRun
+	copyInitial := func(end int64) {
+		for _, added := range cutRange(initial, position, end).spans {
+			crashed.spans, run = append(crashed.spans, span{added.source, added.offset, added.start + position, added.end + position}), cellRun{}
+		}
+		position = max(position, end)
+	}
+	for _, index := range slices.Sorted(maps.Keys(sectorEdits)) {
+		copyInitial(index * sectorSize)
+		sector := e.crashSector(position, cutRange(initial, position, position+sectorSize), sectorEdits[index], writtenEnds)
+		for current := range e.iteratePieces(sector, 0, sectorSize) {
+			crashed.spans = run.appendCell(crashed.spans, current.cell, position+current.position)
+		}
+		position += sectorSize
+	}
+	copyInitial(length.maximum)
+	crashed.length = newConstant(position)
+	return crashed.getSubtext(0, length)
+}
+
+// readSector returns size bytes of a file from start, with zeros beyond its length.
+func (e *evaluator) readSector(content *text, start, size int64) *text {
+	return e.spliceTexts(content.getSubtext(start, content.length.addConstant(-start).clampRange(0, size)), newZeros(size))
+}
+
+// cutWhere returns t, which has a constant length, cut to length where isCut holds.
+func cutWhere(isCut condition, t *text, length int64) *text {
+	if isCut == never {
+		return t
+	}
+	return t.getSubtext(0, newNumber([]int64{length, t.length.maximum}, func(int) condition { return isCut.Not() }))
+}
+
+// crashSector is crashContent for the sector at start, which edits may change.
+func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, writtenEnds []int64) *text {
+	crash, size, sector := e.restart.Crash, initial.length.maximum, initial
+	snapshots := make([]*text, len(edits))
+	for index, logged := range edits {
+		first, _ := logged.getSectorRange(size)
+		isKept := e.And(logged.data.IsExecuted, crash.TestLoss(logged.data, start/size-first).Not())
+		isPersisted := e.And(logged.data.Selector, e.Or(logged.data.IsDurable, isKept))
+		snapshots[index] = e.readSector(logged.snapshot, start, size)
+		sector = e.spliceTexts(cutWhere(isPersisted.Not(), snapshots[index], 0), sector)
+	}
+	isOutside := func(offset int64) bool { return offset <= start || offset >= start+size }
+	first, _ := slices.BinarySearch(writtenEnds, start+1)
+	last, _ := slices.BinarySearch(writtenEnds, start+size)
+	initialEnds := writtenEnds[first:last]
+	ends := initialEnds
+	for _, logged := range edits {
+		ends = uniteValues(ends, slices.DeleteFunc(logged.end.clampRange(start, start+size).listValues(), isOutside))
+	}
+	for _, end := range ends {
+		hasZeroTail := func(content *text) condition {
+			return e.testEqualRanges(content, end-start, newZeros(size), 0, start+size-end)
+		}
+		// mayEnd is the condition that the stored data has ended there since the last durable write beyond it.
+		mayEnd, isVisible := never, false
+		if slices.Contains(initialEnds, end) {
+			mayEnd = hasZeroTail(initial)
+		}
+		// A cut that leaves the sector of a snapshot adds no state.
+		hasLaterWriteBelow, hasLaterChangeAbove, culprit := false, false, edits[0]
+		for index, logged := range edits {
+			isAbove := logged.end.maximum > end
+			if mayEnd != never {
+				hasLaterWriteBelow, hasLaterChangeAbove = hasLaterWriteBelow || logged.start.minimum < end, hasLaterChangeAbove || isAbove
+				if !logged.isTruncate {
+					isExtension := e.And(logged.end.testAtLeast(end+1), logged.start.testAtLeast(start+size).Not())
+					mayEnd = e.And(mayEnd, e.And(logged.data.Selector, logged.data.IsDurable, isExtension).Not())
+				}
+			}
+			if isEnd := e.testEqualNumber(logged.end, end); isEnd != never {
+				mayEnd = e.Or(mayEnd, e.And(logged.data.Selector, logged.data.IsExecuted, isEnd, hasZeroTail(snapshots[index])))
+				if logged.isTruncate {
+					hasLaterWriteBelow, hasLaterChangeAbove = hasLaterWriteBelow || index > 0, true
+				}
+			}
+			if !isVisible && hasLaterWriteBelow && hasLaterChangeAbove {
+				isVisible, culprit = true, logged
+			}
+		}
+		if isVisible {
+			sector = e.spliceTexts(cutWhere(e.And(mayEnd, crash.TestLoss(culprit.data, -end)), sector, end-start), newZeros(size))
+		}
+	}
+	return sector
+}
