@@ -26,38 +26,40 @@ type Placement struct {
 	JoinsUnchangedDirectories bool
 }
 
-// creationKey identifies a file or directory in every execution: it is the object with that index among those created at path.
-type creationKey struct {
-	path   string
-	isFile bool
-	index  int
+// CreationKey identifies a file or directory in every execution: it is the object with that Index among those created at Path.
+type CreationKey struct {
+	Path   string
+	IsFile bool
+	Index  int
 }
 
-// assignment maps a directory to its server, and a file to its first storage server.
-type assignment map[creationKey]int
+// Assignment maps a directory to its server, and a file to its first storage server.
+type Assignment map[CreationKey]int
+
+type assignment = Assignment
 
 // creationCounter counts the objects created so far. Its keys have the index 0.
-type creationCounter map[creationKey]int
+type creationCounter map[CreationKey]int
 
-func (c creationCounter) getNextKey(path string, isFile bool) creationKey {
-	return creationKey{path, isFile, c[creationKey{path: path, isFile: isFile}]}
+func (c creationCounter) getNextKey(path string, isFile bool) CreationKey {
+	return CreationKey{path, isFile, c[CreationKey{Path: path, IsFile: isFile}]}
 }
 
 // countCall returns the key of the object that a successful call has created, if any.
-func (c creationCounter) countCall(call *Call) (key creationKey, isCreation bool) {
+func (c creationCounter) countCall(call *Call) (key CreationKey, isCreation bool) {
 	if call.Name != "mkdir" && !call.Created {
 		return key, false
 	}
 	key = c.getNextKey(call.Path, call.Name != "mkdir")
-	c[creationKey{path: key.path, isFile: key.isFile}]++
+	c[CreationKey{Path: key.Path, IsFile: key.IsFile}]++
 	return key, true
 }
 
 // listCreations returns the keys of the files, or else of the directories, of t by their IDs.
-func listCreations(t *Trace, isFile bool) map[uint64]creationKey {
-	keys, counter := map[uint64]creationKey{}, creationCounter{}
+func listCreations(t *Trace, isFile bool) map[uint64]CreationKey {
+	keys, counter := map[uint64]CreationKey{}, creationCounter{}
 	for index := range t.Calls {
-		if key, isCreation := counter.countCall(&t.Calls[index]); isCreation && key.isFile == isFile {
+		if key, isCreation := counter.countCall(&t.Calls[index]); isCreation && key.IsFile == isFile {
 			keys[t.Calls[index].FileID] = key
 		}
 	}
@@ -112,7 +114,7 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 		return nil
 	}
 	// A directory without a key, such as the root, cannot move. It gets the number 0.
-	keys, groups := listCreations(t, false), make([][]creationKey, p.ServerCount)
+	keys, groups := listCreations(t, false), make([][]CreationKey, p.ServerCount)
 	directoryIDs := listChangedDirectories(t)
 	for _, call := range t.Calls {
 		for _, id := range []uint64{call.DirectoryID, call.FileID} {
@@ -122,8 +124,8 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 		}
 	}
 	for _, id := range directoryIDs {
-		if server, key := p.GetServer(id), keys[id]; key.path == "" {
-			groups[server] = append([]creationKey{key}, groups[server]...)
+		if server, key := p.GetServer(id), keys[id]; key.Path == "" {
+			groups[server] = append([]CreationKey{key}, groups[server]...)
 		} else {
 			groups[server] = append(groups[server], key)
 		}
@@ -160,12 +162,12 @@ func (p Placement) listJoiningAssignments(t *Trace) []assignment {
 	}
 	for id, key := range keys {
 		if len(keys) > isolatedDirectoryLimit {
-			key.path = strings.Join(strings.FieldsFunc(key.path, unicode.IsDigit), "")
+			key.Path = strings.Join(strings.FieldsFunc(key.Path, unicode.IsDigit), "")
 		}
-		if groups[key.path] == nil {
-			groups[key.path] = map[uint64]bool{}
+		if groups[key.Path] == nil {
+			groups[key.Path] = map[uint64]bool{}
 		}
-		all[id], groups[key.path][id] = true, true
+		all[id], groups[key.Path][id] = true, true
 	}
 	numberedSubsets := listNumberedSubsets(t, groups, len(keys) <= tripleDirectoryLimit)
 	if groups["/"] = all; len(groups) == 2 {
@@ -173,7 +175,7 @@ func (p Placement) listJoiningAssignments(t *Trace) []assignment {
 	}
 	assignments := p.listAssignments(t)
 	for _, servers := range assignments {
-		delete(servers, creationKey{})
+		delete(servers, CreationKey{})
 	}
 	separatingCount := len(assignments)
 	var subsets []map[uint64]bool

@@ -66,7 +66,7 @@ func (p Placement) listUnsyncedPlans(base plannedExecution, races []race) (plans
 	directoryIDs, fileIDs := base.profile.findUnsyncedChanges(races)
 	keys, groups := listCreations(base.recorded, false), map[string]map[uint64]bool{}
 	for id := range directoryIDs {
-		pattern := keys[id].path
+		pattern := keys[id].Path
 		if len(directoryIDs) > isolatedDirectoryLimit {
 			pattern = numberPattern.ReplaceAllString(pattern, "0")
 		}

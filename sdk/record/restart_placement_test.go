@@ -27,7 +27,7 @@ func TestUnusedDirectoriesOfRestartMoveTogether(t *testing.T) {
 	recorded.Calls = append(recorded.Calls, Call{Name: "create", Path: "/d/file", FileID: 1000, DirectoryID: 10, Created: true})
 	placements, pairs := testPlacement.ListRestartPlacements(recorded, true), map[[2]int]bool{}
 	for _, placement := range placements {
-		pairs[[2]int{placement.servers[creationKey{path: "/d"}], placement.servers[creationKey{path: "/dd"}]}] = true
+		pairs[[2]int{placement.servers[CreationKey{Path: "/d"}], placement.servers[CreationKey{Path: "/dd"}]}] = true
 	}
 	if len(placements) != 4 || len(pairs) != 4 {
 		t.Errorf("%d placements put a used and an unused directory on %d pairs of servers, expected 4 and 4", len(placements), len(pairs))
@@ -40,7 +40,7 @@ func TestEachOfManyNamedDirectoriesIsPlacedAlone(t *testing.T) {
 	for _, call := range recorded.Calls {
 		isAlone := func(servers assignment) bool {
 			return !slices.ContainsFunc(recorded.Calls, func(other Call) bool {
-				return other.Path != call.Path && servers[creationKey{path: other.Path}] == servers[creationKey{path: call.Path}]
+				return other.Path != call.Path && servers[CreationKey{Path: other.Path}] == servers[CreationKey{Path: call.Path}]
 			})
 		}
 		if !slices.ContainsFunc(assignments, isAlone) {

@@ -49,8 +49,17 @@ func (e Execution) IsDeferred() bool { return e.hasOnlyCoverage(DeferredExecutio
 func (e Execution) IsUnrecorded() bool { return e.hasOnlyCoverage(UnrecordedExecutions) }
 
 // HasSelectionLimit reports whether e is a first execution with the coverage SelectionLimit.
-func (e Execution) HasSelectionLimit() bool {
-	return slices.ContainsFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == SelectionLimit })
+func (e Execution) HasSelectionLimit() bool { return e.hasCoverage(SelectionLimit) }
+
+// StorageExecution is the ScheduleCoverage.Kind for which TestsOnlyStorage holds.
+const StorageExecution = "storage_executions"
+
+// TestsOnlyStorage reports whether e is a further execution for the file system's layer, in a job that evaluates the program's
+// second crashes on the contract graph.
+func (e Execution) TestsOnlyStorage() bool { return e.hasCoverage(StorageExecution) }
+
+func (e Execution) hasCoverage(kind string) bool {
+	return slices.ContainsFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == kind })
 }
 
 func (e Execution) hasOnlyCoverage(kind string) bool {
