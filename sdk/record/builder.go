@@ -109,6 +109,10 @@ func (b *traceBuilder) checkLimits() error {
 	return nil
 }
 
+func (b *traceBuilder) isBoundaryOfFailedCall(event *trace.Event) bool {
+	return (event.Op == trace.CallBegin || event.Op == trace.CallEnd) && b.failedCalls[event.Call]
+}
+
 // removeFailedCalls deletes the failed calls, and gives their events and children to their parents.
 func (b *traceBuilder) removeFailedCalls() {
 	if len(b.failedCalls) == 0 {
@@ -130,7 +134,7 @@ func (b *traceBuilder) removeFailedCalls() {
 	}
 	events := t.Events[:0]
 	for _, event := range t.Events {
-		if b.failedCalls[event.Call] && (event.Op == trace.CallBegin || event.Op == trace.CallEnd) {
+		if b.isBoundaryOfFailedCall(&event) {
 			continue
 		}
 		event.Call = newIndexes[event.Call]

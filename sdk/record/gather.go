@@ -31,7 +31,10 @@ func (t *tracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 	if t.index > 0 {
 		current.messages[t.index] = r.addSend(t.process, t.getCurrentCall())
 	}
-	if current.arrivalCount++; current.arrivalCount == len(r.ranks) {
+	if current.arrivalCount++; r.stepper != nil {
+		r.stepper.enterBarrier(t, current.arrivalCount == len(r.ranks))
+	}
+	if current.arrivalCount == len(r.ranks) {
 		r.gather = nil
 		r.clock.scheduleDelivery(len(value), func() error { return r.releaseRanks(current) })
 	}

@@ -20,7 +20,9 @@ func TraceRead(rank Rank, name, readPath string, site Site) (endRead func()) {
 		return func() {}
 	}
 	traced.read = pathRead{name, path.Clean(readPath), site}
+	traced.operationID++
 	return func() {
+		traced.operationID++
 		traced.finishedReads[traced.read] = traced.segmentIndex + 1
 		if counts := traced.recorder.profile.readCounts; counts != nil {
 			counts[segmentID{rank: traced.index, index: traced.segmentIndex, read: traced.read}]++

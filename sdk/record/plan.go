@@ -10,6 +10,8 @@ import (
 
 // plan says how one execution differs from the first. The zero value is the first.
 type plan struct {
+	// stepper, unless nil, replaces the fields that order the ranks.
+	stepper *stepper
 	// rankOrder, unless 0, runs the ranks one after another between collective calls: 1 from the highest rank
 	// down, and -1 from rank 0 up. The two orders put each call of a rank before and after each unordered call
 	// of every other rank.

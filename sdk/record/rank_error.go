@@ -13,7 +13,7 @@ import (
 
 // canRecordRankError reports whether the execution is a further one, and no endless loop has made it too long to evaluate.
 func (r *recorder) canRecordRankError() bool {
-	return r.hasRankError || r.getLimitedExchangeCount() < r.plan.exchangeLimit
+	return r.hasRankError || r.stepper != nil || r.getLimitedExchangeCount() < r.plan.exchangeLimit
 }
 
 // errorWithSite is an error of a script.
@@ -51,6 +51,9 @@ func (r *recorder) isAwaitingFailedRank(e *exchange) bool {
 // stopRanks unwinds the ranks that still wait. Their open calls fail, and what they do while they unwind is not recorded.
 func (r *recorder) stopRanks() {
 	recorded := r.trace
+	if r.stepper != nil {
+		r.stepper.hasEnded, r.stepper.openStep = true, nil
+	}
 	for _, rank := range r.ranks {
 		for _, call := range rank.openCalls {
 			r.failedCalls[call] = true

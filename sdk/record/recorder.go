@@ -41,6 +41,8 @@ type Job struct {
 	Seed uint64
 	// Placement lets RecordExecutions place directories and files. The client must then call GetPlacement and GetFilePlacement.
 	Placement Placement
+	// DescribeRequest returns the footprint of a request of a rank. NewClassRecorder requires it.
+	DescribeRequest func(request wire.Request, response []byte) Footprint
 	// RestartPlacement applies to RecordRestart.
 	RestartPlacement RestartPlacement
 	// startServers, unless nil, returns the servers for runDry.
@@ -113,7 +115,8 @@ func newRecorder(endpoints []Endpoint, job Job, selected plan, payloads payloadP
 		traceBuilder: traceBuilder{isSetup: true, siteIndexes: map[Site]int32{}, failedCalls: map[int32]bool{}},
 		endpoints:    endpoints, clock: virtualClock{random: rand.NewPCG(job.Seed, selected.stallSeed)},
 		tasks: map[int]activeTask{}, isWaiting: make([]bool, len(endpoints)),
-		assignedServers: assignment{}, creations: creationCounter{}, isFurtherExecution: selected.idleExchangeLimit > 0, sizeLimit: job.sizeLimit,
+		assignedServers: assignment{}, creations: creationCounter{}, sizeLimit: job.sizeLimit,
+		isFurtherExecution: selected.idleExchangeLimit > 0 || selected.stepper != nil,
 	}
 	maps.Copy(r.assignedServers, selected.directoryServers)
 	maps.Copy(r.assignedServers, selected.fileServers)
@@ -189,11 +192,14 @@ type recorder struct {
 	sizeLimit, declaredBytes int
 	// hasRankError is whether the trace has an event for which IsRankError holds.
 	hasRankError bool
+	// stepper, unless nil, schedules the ranks. It is plan.stepper from the end of the setup.
+	stepper *stepper
 }
 
 // beginPlan ends the setup.
 func (r *recorder) beginPlan(selected plan) {
 	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}, backgroundCalls: map[backgroundCall]bool{}}
+	r.stepper = selected.stepper
 	r.profile.readCounts = map[segmentID]int{}
 	r.plan, r.races, r.clock.hasStalls = selected, map[segmentID]*activeRace{}, selected.stallSeed != 0
 	for _, planned := range selected.races {
@@ -254,6 +260,8 @@ func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
 			err = r.fireTimer(r.selectTimer())
 		case len(r.holds) > 0:
 			r.releaseFirstHold()
+		case r.stepper != nil && r.stepper.resumeNextRank(r):
+			timerCount = 0
 		case r.isSetup && exchangeCount == 0 && len(r.tasks) == 0: // An empty setup leaves the timers of the start to the run.
 			return nil
 		case len(r.timers) > 0 && timerCount < deadlockTimerCount:

@@ -20,6 +20,8 @@ type tracedRank struct {
 	process  int32
 	// openCalls is the stack of the calls that have begun and not ended.
 	openCalls []int32
+	// operationID changes where a call or a read by path begins or ends.
+	operationID int
 	// segmentIndex and phase are the rank's position, and segment is the last one with an exchange.
 	segmentIndex, phase int
 	segment             *segment
@@ -58,6 +60,8 @@ func (t *tracedRank) resumeExecution() error {
 	switch {
 	case t.result == nil && len(t.openCalls) > 0:
 		return t.locateError(errors.New("the rank exited inside a call"))
+	case t.recorder.stepper != nil:
+		return t.recorder.stepper.endRank(t)
 	case t.result == nil:
 		return nil
 	case t.recorder.canRecordRankError():
@@ -110,6 +114,9 @@ func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 		return nil, nil
 	}
 	r := t.recorder
+	if r.stepper != nil {
+		return r.stepper.exchangeRequests(t, requests)
+	}
 	e, err := r.sendRequests(t.process, origin{call: t.getCurrentCall(), segment: r.profile.addExchange(t, requests)}, requests)
 	if err != nil {
 		return nil, err
@@ -120,7 +127,9 @@ func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 }
 
 func (t *tracedRank) Sleep(duration time.Duration) {
-	if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
+	if duration > 0 && t.recorder.stepper != nil {
+		t.recorder.stepper.noteRetry(t)
+	} else if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
 		if !t.recorder.canContinueRaces(t) {
 			t.recorder.releaseHoldAwaiting(t)
 		}
@@ -140,6 +149,7 @@ func (t *tracedRank) BeginCall(name string, site Site) {
 		Begin: r.addEvent(trace.Event{Op: trace.CallBegin, Process: t.process, Call: index}),
 	})
 	t.openCalls = append(t.openCalls, index)
+	t.operationID++
 	t.segmentIndex++
 }
 
@@ -147,6 +157,10 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	r, index := t.recorder, t.getCurrentCall()
 	if index == trace.None {
 		panic("record: EndCall without BeginCall")
+	}
+	defer func() { t.operationID++ }()
+	if r.stepper != nil {
+		defer r.stepper.beginReturn(t, isSuccessful)()
 	}
 	t.openCalls = t.openCalls[:len(t.openCalls)-1]
 	t.segmentIndex++
@@ -180,6 +194,9 @@ type callAttempt struct {
 }
 
 func (t *tracedRank) Mark(label string) {
+	if t.recorder.stepper != nil {
+		_ = t.recorder.stepper.beginStep(t, false) // The next Exchange returns errStopped as well.
+	}
 	t.recorder.addEvent(trace.Event{Op: trace.Mark, Process: t.process, Call: t.getCurrentCall(), Name: label})
 	if t.markCount++; !t.recorder.isSetup {
 		t.recorder.profile.markedPhases[t.phase] = true

@@ -40,7 +40,7 @@ type Module struct {
 
 // Read reads and loads a script, with the files that it loads from its directory.
 func Read(ctx context.Context, scriptPath string) (*Script, error) {
-	return loadScript(ctx, filepath.Base(scriptPath), newFileReader(scriptPath))
+	return loadScript(ctx, filepath.Base(scriptPath), loader{readFile: newFileReader(scriptPath)})
 }
 
 func newFileReader(scriptPath string) func(name string) ([]byte, error) {
@@ -61,19 +61,27 @@ func ReadSource(ctx context.Context, scriptPath string) (trace.Workload, error) 
 
 // Load loads the script that a trace stores.
 func Load(ctx context.Context, source trace.Workload) (*Script, error) {
-	return loadScript(ctx, source.Main, func(name string) ([]byte, error) {
+	return LoadRewritten(ctx, source, nil)
+}
+
+// LoadRewritten is Load. Unless rewrite is nil, it may change each file before it is compiled, and nothing is printed.
+func LoadRewritten(
+	ctx context.Context, source trace.Workload, rewrite func(file *syntax.File, predeclared starlark.StringDict),
+) (*Script, error) {
+	return loadScript(ctx, source.Main, loader{rewrite: rewrite, readFile: func(name string) ([]byte, error) {
 		content, isPresent := source.Files[name]
 		if !isPresent {
 			return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 		}
 		return content, nil
-	})
+	}})
 }
 
-func loadScript(ctx context.Context, mainName string, readFile func(string) ([]byte, error)) (*Script, error) {
+func loadScript(ctx context.Context, mainName string, files loader) (*Script, error) {
 	script := &Script{Source: trace.Workload{Main: mainName, Files: map[string][]byte{}}}
 	var err error
-	if script.Globals, err = (&loader{script: script, readFile: readFile}).loadFile(ctx, mainName); err != nil {
+	files.script = script
+	if script.Globals, err = files.loadFile(ctx, mainName); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(script.ValidateSignature(CheckName, "io"), script.rejectMisnamedCheck()); err != nil {
@@ -114,6 +122,7 @@ type loader struct {
 	readFile func(name string) ([]byte, error)
 	// onlyCompiles follows the load statements without running anything.
 	onlyCompiles bool
+	rewrite      func(*syntax.File, starlark.StringDict)
 }
 
 func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict, error) {
@@ -154,6 +163,10 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 	tree, err := options.Parse(name, bytes.TrimPrefix(content, []byte("\uFEFF")), 0)
 	if err != nil {
 		return nil, err
+	}
+	if l.rewrite != nil {
+		thread.Print = func(*starlark.Thread, string) {}
+		l.rewrite(tree, predeclared)
 	}
 	program, err := CompileFile(tree, predeclared)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"sync/atomic"
 
 	"go.starlark.net/starlark"
@@ -31,19 +32,22 @@ type jobState struct {
 	// logs and the checksums of each logged function are shared by the executions of a job.
 	logs      map[logKey]callLog
 	checksums map[logKey][]trace.Checksum
+	// getInstrumented is shared too.
+	getInstrumented func() (*instrumentedScript, error)
 }
 
 // NewJob returns the script's setup and run as a job. Cancelling ctx interrupts the interpreter.
 func (s *Script) NewJob(ctx context.Context) record.Job {
 	state := &jobState{logs: map[logKey]callLog{}, checksums: map[logKey][]trace.Checksum{}}
+	state.getInstrumented = sync.OnceValues(func() (*instrumentedScript, error) { return s.instrumentScript(ctx) })
 	return record.Job{
 		Setup: func(rank record.Rank) error {
-			newState := &jobState{logs: state.logs, checksums: state.checksums}
+			newState := &jobState{logs: state.logs, checksums: state.checksums, getInstrumented: state.getInstrumented}
 			defer func() { state = newState }() // Another execution can run while this one pauses.
 			return s.runSetup(ctx, rank, newState)
 		},
 		Run:       func(rank record.Rank) error { return s.runRank(ctx, rank, state) },
-		RankCount: s.RankCount,
+		RankCount: s.RankCount, DescribeRequest: stripefs.DescribeRequest,
 		Placement: record.Placement{
 			IncludesUnchangedDirectories: s.GetFunction(RestartName) != nil,
 			JoinsUnchangedDirectories:    s.MayUseName(RestartName, "rename", "mkdir"),
@@ -88,6 +92,13 @@ func callFunction(
 	key := logKey{function, rank.GetIndex()}
 	log, isLogged := state.logs[key]
 	switch {
+	case record.IsControlled(rank):
+		instrumented, err := state.getInstrumented()
+		if err != nil {
+			return record.LimitError{Message: err.Error()}
+		}
+		function = instrumented.run
+		instrumented.startTracker(thread, rank)
 	case isLogged && log.repeatCalls(thread, io.Members):
 		checksums = state.checksums[key]
 		return nil
@@ -115,7 +126,11 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 	for name, method := range methods {
 		methods[name] = starlark.NewBuiltin(name, func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 			if state.callCount.Add(1) > maximumCallCount {
-				return nil, fmt.Errorf("io.%s exceeds the limit of %d io calls in one recording; check for a loop that does not terminate", name, maximumCallCount)
+				const format = "io.%s exceeds the limit of %d io calls in one recording; check for a loop that does not terminate"
+				return nil, record.LimitError{Message: fmt.Sprintf(format, name, maximumCallCount)}
+			}
+			if name == "barrier" {
+				declareBarrierState(thread)
 			}
 			defer state.memory.resumeThread(thread)
 			return method.(*starlark.Builtin).CallInternal(thread, positional, keywords)

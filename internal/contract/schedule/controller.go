@@ -1,0 +1,236 @@
+package schedule
+
+import "slices"
+
+// none is an absent index or rank.
+const none = -1
+
+// Controller makes the scheduling decisions of one execution. The caller repeats BeginPhase, and within a phase
+// SelectRank followed by the steps of that rank: at most one with accesses, which comes first.
+type Controller struct {
+	task     Task
+	branches []Branch
+	// priorities is nil unless the task is a sample.
+	priorities *priorityScheduler
+	phases     []*phase
+	// phase is the last element of phases.
+	*phase
+	ranks     []rankState
+	stepCount int
+	loops     map[uint64]Loop
+	// isBlockOpen is whether the last node can get further steps, and mustSwitch whether its rank has waited or yielded.
+	isBlockOpen, mustSwitch bool
+	// isRedundant is whether the execution has ended early, and is no class. With isAborted its races are void too.
+	isRedundant, isAborted bool
+}
+
+// phase is the record of the steps between two barriers.
+type phase struct {
+	// states and groups are indexed by rank. See BeginPhase and PhaseResult.
+	states []Hash
+	groups []int
+	steps  []transition
+	nodes  []node
+	// timeouts has a point for each wait that could have timed out.
+	timeouts []Point
+}
+
+// node is a scheduling decision.
+type node struct {
+	Block
+	// firstStep indexes phase.steps.
+	firstStep int
+	// options is indexed by rank.
+	options []option
+}
+
+// option is the state of one rank at a node.
+type option struct {
+	// representative is the rank that runs in place of this one: the lowest that is interchangeable with it.
+	representative       int32
+	isAsleep, hasYielded bool
+	// wait is nil unless the rank is waiting.
+	wait *wait
+}
+
+// wait is an idle iteration whose reads still have the same results.
+type wait struct {
+	accesses []Access
+	hasLimit bool
+}
+
+type rankState struct {
+	// steps indexes the rank's elements of phase.steps that are not erased.
+	steps []int
+	// earlierStepCount counts those of the earlier phases.
+	earlierStepCount int
+	// sleeping is the rank's next block while the rank is in the sleep set, and otherwise nil.
+	sleeping                          *Block
+	wait                              *wait
+	hasPoint, hasYielded, mustTimeOut bool
+}
+
+func (r *rankState) countSteps() int { return r.earlierStepCount + len(r.steps) }
+
+// NewController returns the controller of an execution of task.
+func NewController(task Task, rankCount int) *Controller {
+	c := &Controller{task: task, branches: task.Branches, ranks: make([]rankState, rankCount), loops: map[uint64]Loop{}}
+	if task.Sample != nil {
+		c.priorities = newPriorityScheduler(*task.Sample, rankCount)
+	}
+	return c
+}
+
+// BeginPhase is called at the start and at each barrier, with the local state of each rank, or zero where that is
+// unknown. Equal states must imply equal behavior, also of different ranks.
+func (c *Controller) BeginPhase(states []Hash) {
+	c.phase = &phase{states: states, groups: make([]int, len(states))}
+	c.phases, c.isBlockOpen = append(c.phases, c.phase), false
+	for rank, state := range states {
+		c.ranks[rank] = rankState{earlierStepCount: c.ranks[rank].countSteps()}
+		if c.groups[rank] = rank; state != (Hash{}) {
+			c.groups[rank] = slices.Index(states, state)
+		}
+	}
+	for _, point := range c.task.Points {
+		if point.Phase == len(c.phases)-1 {
+			c.ranks[point.Rank].hasPoint = true
+		}
+	}
+}
+
+func (c *Controller) getLastNode() *node { return &c.nodes[len(c.nodes)-1] }
+
+// getPoint returns the point at which the running rank is.
+func (c *Controller) getPoint(isTimeout bool) Point {
+	rank := c.getLastNode().Rank
+	return Point{Phase: len(c.phases) - 1, Rank: rank, StepCount: len(c.ranks[rank].steps), IsTimeout: isTimeout}
+}
+
+// SelectRank returns the rank that makes the next step. isReady says which ranks have one, and must hold for some.
+// If no rank is selected, the execution has ended: see IsRedundant.
+func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
+	if c.isAborted {
+		return none, false
+	}
+	firstRank := 0
+	if len(c.nodes) > 0 {
+		last := c.getLastNode()
+		isPreempted := slices.Contains(c.task.Points, c.getPoint(false))
+		if c.isBlockOpen && !c.mustSwitch && !isPreempted && isReady[last.Rank] &&
+			(c.task.IsBounded || len(last.Accesses) == 0) {
+			return last.Rank, true
+		}
+		if firstRank = last.Rank; c.mustSwitch || isPreempted {
+			firstRank++
+		}
+		c.closeBlock()
+	}
+	options := c.listOptions()
+	if rank = c.followBranch(); rank == none {
+		rank = c.selectDefault(isReady, options, firstRank)
+	}
+	if rank == none {
+		return none, false
+	}
+	c.nodes = append(c.nodes, node{Block: Block{Rank: rank}, firstStep: len(c.steps), options: options})
+	c.isBlockOpen, c.mustSwitch, c.ranks[rank].hasYielded = true, false, false
+	return rank, true
+}
+
+// IsRedundant reports whether the execution has ended because other tasks cover it. Otherwise each rank that
+// SelectRank has refused waits forever.
+func (c *Controller) IsRedundant() bool { return c.isRedundant }
+
+// closeBlock wakes the ranks that depend on the last block.
+func (c *Controller) closeBlock() {
+	if !c.isBlockOpen {
+		return
+	}
+	c.isBlockOpen = false
+	accesses := c.getLastNode().Accesses
+	for rank := range c.ranks {
+		state := &c.ranks[rank]
+		if state.sleeping != nil && hasConflict(accesses, state.sleeping.Accesses) {
+			state.sleeping = nil
+		}
+		if state.wait != nil && hasConflict(accesses, state.wait.accesses) {
+			state.wait = nil
+		}
+	}
+}
+
+// listOptions shares its result with the previous node if they are equal.
+func (c *Controller) listOptions() []option {
+	var optionStorage [64]option
+	var firstStorage [64]int32
+	options, firstRanks := optionStorage[:0], append(firstStorage[:0], make([]int32, len(c.ranks))...)
+	for rank := range c.ranks {
+		representative := int32(rank)
+		if first := &firstRanks[c.groups[rank]]; len(c.ranks[rank].steps) == 0 && !c.ranks[rank].hasPoint {
+			if *first == 0 {
+				*first = representative + 1
+			}
+			representative = *first - 1
+		}
+		state := &c.ranks[representative]
+		options = append(options, option{representative, state.sleeping != nil, state.hasYielded, state.wait})
+	}
+	if len(c.nodes) > 0 && slices.Equal(options, c.getLastNode().options) {
+		return c.getLastNode().options
+	}
+	return append([]option(nil), options...)
+}
+
+// followBranch returns the rank that the task prescribes at the next node, or none.
+func (c *Controller) followBranch() int {
+	if len(c.branches) == 0 || c.branches[0].Phase != len(c.phases)-1 || c.branches[0].Depth != len(c.nodes) {
+		return none
+	}
+	branch := c.branches[0]
+	c.branches = c.branches[1:]
+	for index, sibling := range branch.Siblings {
+		c.ranks[sibling.Rank].sleeping = &branch.Siblings[index]
+	}
+	return branch.Rank
+}
+
+// selectDefault returns the first rank from firstRank on that can run, or else one that can time out, or none.
+func (c *Controller) selectDefault(isReady []bool, options []option, firstRank int) int {
+	limitedRank, hasSleeper := none, false
+	for offset := range c.ranks {
+		rank := (firstRank + offset) % len(c.ranks)
+		if c.priorities != nil {
+			rank = c.priorities.ranks[offset]
+		}
+		switch current := options[rank]; {
+		case !isReady[rank]:
+		case current.isAsleep:
+			hasSleeper = true
+		case current.wait == nil:
+			return int(current.representative)
+		case current.wait.hasLimit && limitedRank == none:
+			limitedRank = int(current.representative)
+		}
+	}
+	if c.isRedundant = hasSleeper; hasSleeper || limitedRank == none {
+		return none
+	}
+	c.ranks[limitedRank].wait, c.ranks[limitedRank].mustTimeOut = nil, true
+	return limitedRank
+}
+
+// AddStep appends a step of the selected rank.
+func (c *Controller) AddStep(step Step) {
+	last := c.getLastNode()
+	state := &c.ranks[last.Rank]
+	added := transition{Step: step, rank: last.Rank, node: len(c.nodes) - 1, previous: none, sequence: len(state.steps)}
+	if len(state.steps) > 0 {
+		added.previous = state.steps[len(state.steps)-1]
+	}
+	state.steps, c.steps = append(state.steps, len(c.steps)), append(c.steps, added)
+	last.Accesses = append(last.Accesses, step.Accesses...)
+	if c.stepCount++; c.priorities != nil {
+		c.priorities.countStep(last.Rank, c.stepCount)
+	}
+}

@@ -1,0 +1,159 @@
+package schedule
+
+import "slices"
+
+// transition is a step, or consecutive steps of one block.
+type transition struct {
+	Step
+	rank int
+	// node indexes phase.nodes.
+	node int
+	// previous is the index of the transition before it in its rank's program, or none. sequence counts those steps.
+	previous, sequence int
+	// isErased means that only the later steps of its idle iteration happen after the transition.
+	isErased bool
+
+	// clock[r] is 1 plus the index of the last transition of rank r that is this one or happens before it.
+	clock []int32
+	// races are the earlier transitions that race with this one.
+	races []int
+}
+
+// order is the transitions of one phase, in the order of their execution.
+type order []transition
+
+func (o order) happensBefore(earlier, later int) bool {
+	return int(o[later].clock[o[earlier].rank]) > earlier
+}
+
+// accessList holds the accesses of one rank to one location in one mode.
+type accessList struct {
+	rank     int
+	isErased bool
+	accesses []Access
+	// indexes has the transition of each access.
+	indexes []int
+}
+
+// accessIndex is indexed by location and mode.
+type accessIndex map[uint64]*[Write + 1][]accessList
+
+func (x accessIndex) addTransition(added *transition, index int) {
+	for _, access := range added.Accesses {
+		if x[access.Location] == nil {
+			x[access.Location] = new([Write + 1][]accessList)
+		}
+		lists, position := &x[access.Location][access.Mode], 0
+		for position < len(*lists) &&
+			((*lists)[position].rank != added.rank || (*lists)[position].isErased != added.isErased) {
+			position++
+		}
+		if position == len(*lists) {
+			*lists = append(*lists, accessList{rank: added.rank, isErased: added.isErased})
+		}
+		list := &(*lists)[position]
+		list.accesses, list.indexes = append(list.accesses, access), append(list.indexes, index)
+	}
+}
+
+// listConflicts returns the conflicting transitions that clock does not include, in ascending order: all that are
+// erased, and of the others at least the last one of each rank.
+func (x accessIndex) listConflicts(accesses []Access, clock []int32) (indexes []int) {
+	for _, access := range accesses {
+		byMode := x[access.Location]
+		for mode := Read; byMode != nil && mode <= Write; mode++ {
+			if !mode.conflictsWith(access.Mode) {
+				continue
+			}
+			for _, list := range byMode[mode] {
+				indexes = list.appendConflicts(indexes, access, int(clock[list.rank]))
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func (l accessList) appendConflicts(indexes []int, access Access, firstIndex int) []int {
+	for position := len(l.indexes) - 1; position >= 0 && l.indexes[position] >= firstIndex; position-- {
+		if l.accesses[position].conflictsWith(access) {
+			if indexes = append(indexes, l.indexes[position]); !l.isErased {
+				break
+			}
+		}
+	}
+	return indexes
+}
+
+// computeRaces sets clock and races of all transitions.
+func (o order) computeRaces(rankCount int) {
+	accesses, clocks, hasLaterRace := accessIndex{}, make([]int32, len(o)*rankCount), make([]bool, len(o))
+	for index := range o {
+		current := &o[index]
+		if current.clock = clocks[index*rankCount:][:rankCount]; current.previous != none {
+			copy(current.clock, o[current.previous].clock)
+		}
+		current.clock[current.rank] = int32(index + 1)
+		for _, earlier := range slices.Backward(accesses.listConflicts(current.Accesses, current.clock)) {
+			if o.happensBefore(earlier, index) {
+				continue
+			}
+			current.races, hasLaterRace[earlier] = append(current.races, earlier), true
+			for rank := 0; rank < rankCount && !o[earlier].isErased; rank++ {
+				current.clock[rank] = max(current.clock[rank], o[earlier].clock[rank])
+			}
+		}
+		accesses.addTransition(current, index)
+	}
+	// An idle iteration is repeated after the change that it races with. That repetition stands for the reversal,
+	// unless an earlier read of the iteration can have changed by then too.
+	isRepeated := func(earlier int) bool {
+		for index := o[earlier].previous; index != none && o[index].isErased; index = o[index].previous {
+			if hasLaterRace[index] {
+				return false
+			}
+		}
+		return o[earlier].isErased
+	}
+	for index := range o {
+		o[index].races = slices.DeleteFunc(o[index].races, isRepeated)
+	}
+}
+
+// listInitials returns the ranks that can run first in the reversal of a race, that of later first. The reversal is
+// later, after the transitions between the two that do not happen after earlier.
+func (o order) listInitials(earlier, later int) (ranks []int) {
+	isSeen := make([]bool, len(o[later].clock))
+	addFirstTransition := func(index int) {
+		isSeen[o[index].rank] = true
+		for rank, value := range o[index].clock {
+			if rank != o[index].rank && int(value) > earlier+1 {
+				return
+			}
+		}
+		if index == later || !o.happensBefore(earlier, index) {
+			ranks = append(ranks, o[index].rank)
+		}
+	}
+	first := later
+	for o[first].previous > earlier {
+		first = o[first].previous
+	}
+	addFirstTransition(first)
+	for index := earlier + 1; index < later; index++ {
+		if !isSeen[o[index].rank] && !o[index].isErased {
+			addFirstTransition(index)
+		}
+	}
+	return ranks
+}
+
+// canEndWait reports whether the reversal of a race changes what a rank is waiting for before it reaches later.
+func (o order) canEndWait(earlier, later int, current *wait) bool {
+	for index := earlier + 1; index < later; index++ {
+		if !o.happensBefore(earlier, index) && hasConflict(o[index].Accesses, current.accesses) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,225 @@
+package schedule
+
+import (
+	"maps"
+	"slices"
+)
+
+const (
+	// roundSize limits the result of TakeTasks.
+	roundSize = 64
+	// unboundedLead is the number of tasks by which the unbounded search precedes the bounded one. Most programs
+	// need no more.
+	unboundedLead = 256
+)
+
+// Search is the frontier of the exploration. Its fields are exported for serialization only.
+type Search struct {
+	Seed uint64
+	// Levels is indexed by Task.getLevel.
+	Levels []Level
+	// Nodes holds the nodes at which more than one rank runs.
+	Nodes map[Hash]*Node
+	// PointSets holds the results of Task.hashPoints, and Classes each Result.Signature.
+	PointSets, Classes map[Hash]bool
+	Loops              map[uint64]Loop
+	Generation         int
+	// Lead is the number of unbounded tasks taken, minus that of bounded ones.
+	Lead int
+	// StepCount is the highest Result.StepCount of a class.
+	StepCount   int
+	IsSampling  bool
+	SampleCount uint64
+}
+
+// Level holds the tasks with one number of preemptions, or those of the unbounded search.
+type Level struct {
+	Queue []Task
+	// OpenCount counts the tasks without a result, including those in Queue.
+	OpenCount int
+}
+
+// Node is a scheduling decision with alternatives. Their tasks run in the order of Branches, because each needs the
+// footprints of the earlier ones.
+type Node struct {
+	Prefix Task
+	// Blocks are the explored alternatives, and Branches the others. The task of Branches[0] is open.
+	Blocks   []Block
+	Branches []Branch
+}
+
+// Bound states which schedules the classes so far cover.
+type Bound struct {
+	// IsComplete means all schedules.
+	IsComplete bool
+	// PreemptionCount means those with at most that many preemptions, or none if it is -1. The timeout of a loop
+	// counts as one, unless no other rank can run.
+	PreemptionCount int
+}
+
+// NewSearch returns a search that has explored nothing. seed affects only the tasks after BeginSampling.
+func NewSearch(seed uint64) *Search {
+	s := &Search{Seed: seed, Classes: map[Hash]bool{}, Loops: map[uint64]Loop{}}
+	s.resetFrontier()
+	return s
+}
+
+func (s *Search) resetFrontier() {
+	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, 0
+	s.addTask(Task{})
+	s.addTask(Task{IsBounded: true})
+}
+
+func (s *Search) addTask(task Task) {
+	for len(s.Levels) <= task.getLevel() {
+		s.Levels = append(s.Levels, Level{})
+	}
+	level := &s.Levels[task.getLevel()]
+	level.Queue, level.OpenCount = append(level.Queue, task), level.OpenCount+1
+}
+
+// GetBound returns what the results so far cover.
+func (s *Search) GetBound() Bound {
+	return Bound{IsComplete: s.Levels[0].OpenCount == 0, PreemptionCount: s.findOpenLevel() - 2}
+}
+
+// findOpenLevel returns the index of the first unfinished level of the bounded search, or len(s.Levels).
+func (s *Search) findOpenLevel() int {
+	index := 1
+	for index < len(s.Levels) && s.Levels[index].OpenCount == 0 {
+		index++
+	}
+	return index
+}
+
+// BeginSampling makes TakeTasks return random priority schedules, which leave the bound as it is.
+func (s *Search) BeginSampling() { s.IsSampling = true }
+
+// EndSampling makes TakeTasks continue the systematic search.
+func (s *Search) EndSampling() { s.IsSampling = false }
+
+// TakeTasks returns tasks that can run in any order, or none if the search is complete. AddResult must have been
+// called for each earlier task.
+func (s *Search) TakeTasks() (tasks []Task) {
+	switch openLevel := s.findOpenLevel(); {
+	case s.GetBound().IsComplete:
+	case s.IsSampling:
+		for range roundSize {
+			s.SampleCount++
+			tasks = append(tasks, Task{Sample: &Sample{Seed: s.Seed, Index: s.SampleCount, StepCount: s.StepCount}})
+		}
+	case s.Lead < unboundedLead || openLevel == len(s.Levels):
+		tasks = s.Levels[0].takeRound()
+		s.Lead += len(tasks)
+	default:
+		tasks = s.Levels[openLevel].takeRound()
+		s.Lead -= len(tasks)
+	}
+	loops := maps.Clone(s.Loops)
+	for index := range tasks {
+		tasks[index].Loops, tasks[index].Generation = loops, s.Generation
+	}
+	return tasks
+}
+
+func (l *Level) takeRound() (tasks []Task) {
+	count := min(roundSize, len(l.Queue))
+	tasks, l.Queue = l.Queue[:count:count], l.Queue[count:]
+	return tasks
+}
+
+// HasClass reports whether result adds no crash state to those of the results so far.
+func (s *Search) HasClass(result Result) bool {
+	return result.Signature == Hash{} || s.Classes[result.Signature]
+}
+
+// AddResult extends the frontier, and reports whether result is a new class. The search depends on the order of the
+// calls, which must be that of the tasks.
+func (s *Search) AddResult(result Result) (isNew bool) {
+	if isNew = !s.HasClass(result); isNew {
+		s.Classes[result.Signature], s.StepCount = true, max(s.StepCount, result.StepCount)
+	}
+	if result.Task.Sample != nil || result.Task.Generation != s.Generation {
+		return isNew
+	}
+	if s.mergeLoops(result) {
+		s.Generation++
+		s.resetFrontier()
+		return isNew
+	}
+	s.Levels[result.Task.getLevel()].OpenCount--
+	if node := s.Nodes[result.Task.Node]; node != nil {
+		node.Blocks = append(node.Blocks, Block{Rank: node.Branches[0].Rank, Accesses: result.BranchAccesses})
+		node.Branches = node.Branches[1:]
+		s.openBranch(result.Task.Node)
+	}
+	for index, phase := range result.Phases {
+		for _, reversal := range phase.Reversals {
+			s.addReversal(result.Task.getPrefix(index, reversal.Depth), index, phase.Key, reversal)
+		}
+		for _, candidate := range phase.Candidates {
+			s.addCandidate(result.Task.getPrefix(index, 0), phase, candidate)
+		}
+	}
+	return isNew
+}
+
+// mergeLoops reports whether result contradicts what a task has assumed of a loop.
+func (s *Search) mergeLoops(result Result) (isContradicted bool) {
+	for id, observed := range result.Loops {
+		known := s.Loops[id]
+		merged := Loop{
+			ProgressCount: max(known.ProgressCount, observed.ProgressCount),
+			IsShortened:   known.IsShortened || observed.IsShortened, IsEndless: known.IsEndless || observed.IsEndless,
+		}
+		s.Loops[id] = merged
+		isContradicted = isContradicted || merged.IsEndless != known.IsEndless ||
+			known.IsShortened && known.ProgressCount < merged.ProgressCount ||
+			observed.IsShortened && result.Task.Loops[id].ProgressCount < merged.ProgressCount
+	}
+	return isContradicted
+}
+
+func (s *Search) addReversal(prefix Task, phase int, phaseKey Hash, reversal Reversal) {
+	key := prefix.hashNode(phase, reversal.Depth, phaseKey)
+	node := s.Nodes[key]
+	if node == nil {
+		node = &Node{Prefix: prefix, Blocks: []Block{reversal.Executed}}
+		s.Nodes[key] = node
+	}
+	if slices.ContainsFunc(node.Blocks, func(b Block) bool { return slices.Contains(reversal.Initials, b.Rank) }) ||
+		slices.ContainsFunc(node.Branches, func(b Branch) bool { return slices.Contains(reversal.Initials, b.Rank) }) {
+		return
+	}
+	added := Branch{Phase: phase, Depth: reversal.Depth, Rank: reversal.Initials[0], IsUnfair: reversal.IsUnfair}
+	if node.Branches = append(node.Branches, added); len(node.Branches) == 1 {
+		s.openBranch(key)
+	}
+}
+
+// openBranch adds the task for the first unexplored alternative of a node, if there is one.
+func (s *Search) openBranch(key Hash) {
+	if node := s.Nodes[key]; len(node.Branches) > 0 {
+		task, branch := node.Prefix, node.Branches[0]
+		branch.Siblings = slices.Clip(node.Blocks)
+		task.Node, task.Branches = key, append(slices.Clip(task.Branches), branch)
+		s.addTask(task)
+	}
+}
+
+// addCandidate adds the point of candidate to those of prefix, and also moves the point that has ended its block there.
+func (s *Search) addCandidate(prefix Task, start PhaseResult, candidate Candidate) {
+	index, isPresent := slices.BinarySearchFunc(prefix.Points, candidate.Point, comparePoints)
+	if isPresent {
+		return
+	}
+	extended := slices.Insert(slices.Clone(prefix.Points), index, candidate.Point)
+	end := Point{Phase: candidate.Point.Phase, Rank: candidate.Point.Rank, StepCount: candidate.BlockEnd}
+	moved := slices.DeleteFunc(slices.Clone(extended), func(point Point) bool { return point == end })
+	for _, prefix.Points = range [][]Point{moved, extended} {
+		if key := prefix.hashPoints(candidate.Point.Phase, start); !s.PointSets[key] {
+			s.PointSets[key] = true
+			s.addTask(prefix)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package schedule
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Mode says which accesses to one location commute: two reads do, and so do two updates.
+type Mode uint8
+
+// The modes. An update is a commutative change, such as raising a size or adding a name to a listing.
+const (
+	Read Mode = iota
+	Update
+	Write
+)
+
+// Access is a use of the range of Location from Start to before End.
+type Access struct {
+	_          struct{} `cbor:",toarray"`
+	Location   uint64
+	Mode       Mode
+	Start, End int64
+}
+
+// Step is an atomic action of one rank.
+type Step struct {
+	Accesses []Access
+	// Effect identifies all that a crash can expose of the step, apart from its rank. It is zero for a read.
+	Effect Hash
+}
+
+// IsChange reports whether a is an update or a write.
+func (a Access) IsChange() bool { return a.Mode != Read }
+
+func (m Mode) conflictsWith(other Mode) bool { return m != other || m == Write }
+
+func (a Access) conflictsWith(b Access) bool {
+	return a.Location == b.Location && a.Mode.conflictsWith(b.Mode) && max(a.Start, b.Start) < min(a.End, b.End)
+}
+
+func hasConflict(first, second []Access) bool {
+	return slices.ContainsFunc(first, func(a Access) bool { return slices.ContainsFunc(second, a.conflictsWith) })
+}
+
+// Hash identifies a state, an effect or a node.
+type Hash [16]byte
+
+// HashBytes returns the Hash of data.
+func HashBytes(data []byte) Hash { return xxh3.Hash128(data).Bytes() }
+
+// HashChanges extends effect by the changes among accesses.
+func HashChanges(effect Hash, accesses []Access) Hash {
+	data := effect[:]
+	for _, access := range compactAccesses(accesses) {
+		if access.IsChange() {
+			data = appendIntegers(data, int(access.Location), int(access.Start), int(access.End))
+		}
+	}
+	return HashBytes(data)
+}
+
+func appendIntegers(data []byte, values ...int) []byte {
+	for _, value := range values {
+		data = binary.AppendVarint(data, int64(value))
+	}
+	return data
+}

@@ -1,0 +1,89 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+)
+
+// AccessMode says which accesses to one variable commute: two reads do, and so do two updates.
+type AccessMode = schedule.Mode
+
+// The access modes. An update is a commutative change, such as raising a size or adding a name to a listing.
+const (
+	ReadAccess   = schedule.Read
+	UpdateAccess = schedule.Update
+	WriteAccess  = schedule.Write
+)
+
+// Variable is a part of the state of the file or directory with the Call.FileID ObjectID. The target chooses Kind
+// and Name.
+type Variable struct {
+	ObjectID uint64
+	Kind     int
+	Name     string
+}
+
+// Access is a use of the range of a variable from Start to before End.
+type Access struct {
+	Variable
+	Mode       AccessMode
+	Start, End int64
+}
+
+// Footprint is what one request has read and changed of the state that clients can observe. Two requests without
+// conflicting accesses must have the same results in both orders.
+type Footprint struct {
+	Accesses []Access
+	// LockCount is 1 if the request has acquired a lock, and -1 if it has released one. No other rank runs in between.
+	LockCount int
+	// CreatedID, unless 0, is the ID of a new object, whose name is CreatedEntry.
+	CreatedID    uint64
+	CreatedEntry Variable
+}
+
+// objectNames replaces the IDs of new objects, which depend on the order of unrelated requests, by numbers that are
+// equal in all executions of a class.
+type objectNames struct {
+	replacements map[uint64]uint64
+	// creationCounts is indexed by the location of an entry.
+	creationCounts map[uint64]uint64
+}
+
+func (n objectNames) getCanonicalID(id uint64) uint64 {
+	if replacement, isNew := n.replacements[id]; isNew {
+		return replacement
+	}
+	return id
+}
+
+func hashPair(first, second uint64) uint64 {
+	var data [16]byte
+	return xxh3.Hash(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data[:0], first), second))
+}
+
+func (n objectNames) getLocation(variable Variable) uint64 {
+	return xxh3.HashStringSeed(variable.Name, hashPair(n.getCanonicalID(variable.ObjectID), uint64(variable.Kind)))
+}
+
+// appendAccesses also names the object that footprint has created.
+func (n objectNames) appendAccesses(accesses []schedule.Access, footprint Footprint) []schedule.Access {
+	if footprint.CreatedID != 0 {
+		location := n.getLocation(footprint.CreatedEntry)
+		n.creationCounts[location]++
+		n.replacements[footprint.CreatedID] = hashPair(location, n.creationCounts[location])
+	}
+	for _, access := range footprint.Accesses {
+		accesses = append(accesses, schedule.Access{
+			Location: n.getLocation(access.Variable), Mode: access.Mode, Start: access.Start, End: access.End,
+		})
+	}
+	return accesses
+}
+
+// GetCanonicalID returns a number that stands for a Call.FileID in all executions. It requires IsControlled.
+func GetCanonicalID(rank Rank, id uint64) uint64 {
+	return rank.(*tracedRank).recorder.stepper.names.getCanonicalID(id)
+}

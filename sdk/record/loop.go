@@ -1,0 +1,103 @@
+package record
+
+import "lakemoor.example/crashcut/internal/contract/schedule"
+
+// The interpreter of a program uses this file to tell a ClassRecorder about the program's loops and local state.
+
+// Unlimited is the number of remaining iterations of a loop without a limit.
+const Unlimited = schedule.Unlimited
+
+// IsControlled reports whether a ClassRecorder runs rank. BeginLoop and DeclareState require that.
+func IsControlled(rank Rank) bool {
+	traced, isTraced := rank.(*tracedRank)
+	return isTraced && traced.recorder.stepper != nil
+}
+
+// DeclareState passes an encoding of the local state of rank, at its start or else just before a barrier. Ranks with
+// equal states must behave alike from there on.
+func DeclareState(rank Rank, state []byte, isInitial bool) {
+	traced := rank.(*tracedRank)
+	s := traced.recorder.stepper
+	if isInitial {
+		s.states[traced.index] = schedule.HashBytes(state)
+	} else {
+		s.barrierStates[traced.index] = schedule.HashBytes(state)
+	}
+}
+
+// Loop is one execution of a loop by one rank.
+type Loop struct {
+	rank *tracedRank
+	id   uint64
+	// run is nil in a linearization.
+	run *schedule.LoopRun
+	// isPoll is whether the loop has another exit than its limit.
+	isPoll bool
+	// hasTimedOut is whether an idle iteration has counted towards the limit.
+	hasTimedOut bool
+	// start is that of the rank at the start of the current iteration.
+	start progress
+	// readHash is what the previous iteration has added to progress.readHash.
+	readHash uint64
+}
+
+// BeginLoop is called before the first iteration. id identifies the loop in all executions, and isPoll says that it
+// has another exit than its limit.
+func BeginLoop(rank Rank, id uint64, isPoll bool) *Loop {
+	traced := rank.(*tracedRank)
+	s := traced.recorder.stepper
+	l := &Loop{rank: traced, id: id, isPoll: isPoll, start: s.ranks[traced.index].progress}
+	if s.controller != nil {
+		l.run = s.controller.BeginLoop(traced.index, id, isPoll)
+	}
+	return l
+}
+
+// HasSteps reports whether the current iteration has used the file system.
+func (l *Loop) HasSteps() bool {
+	return l.rank.recorder.stepper.ranks[l.rank.index].stepCount > l.start.stepCount
+}
+
+// NoteCounterUse is called when the program reads the number of the current iteration of a loop with a limit.
+func (l *Loop) NoteCounterUse() {
+	if l.run != nil {
+		l.run.NoteCounterUse()
+	}
+}
+
+// EndIteration is called after each iteration that does not leave the loop. hasEqualState says that it has changed no
+// local state but the counter, and remainingCount is the number of further iterations before the counter has an effect.
+// The caller must advance the counter by skippedCount iterations, which can be -1.
+func (l *Loop) EndIteration(hasEqualState bool, remainingCount int) (skippedCount int) {
+	s := l.rank.recorder.stepper
+	state := &s.ranks[l.rank.index]
+	onlyReads, readHash := l.HasSteps() && state.changeCount == l.start.changeCount, state.readHash-l.start.readHash
+	isUnchanged, repeatsReads := onlyReads && hasEqualState, readHash != 0 && readHash == l.readHash
+	l.start, l.readHash = state.progress, readHash
+	var hasTimedOut bool
+	switch {
+	case s.hasEnded:
+	case l.run != nil:
+		s.endStep(l.rank)
+		skippedCount = remainingCount - l.run.EndIteration(isUnchanged, remainingCount)
+		if hasTimedOut = isUnchanged && l.run.HasTimedOut(); hasTimedOut {
+			last := &s.steps[state.lastStep]
+			last.timeouts = append(last.timeouts, loopTimeout{l.id, skippedCount})
+		}
+	case isUnchanged:
+		skippedCount, hasTimedOut = s.linearization.skippedCounts[timeoutKey{l.rank.index, state.operationCount, l.id}]
+	}
+	l.hasTimedOut = l.hasTimedOut || hasTimedOut
+	isAtLimit := (l.hasTimedOut || repeatsReads) && skippedCount == remainingCount
+	// A loop that repeats its reads and changes only local state has a limit that is not known here.
+	if l.isPoll && (isAtLimit || repeatsReads && onlyReads && !hasEqualState) {
+		state.hasTimedOut, state.timeoutChangeCount = true, state.changeCount
+	}
+	return skippedCount
+}
+
+// loopTimeout is a result of EndIteration that a linearization repeats.
+type loopTimeout struct {
+	loopID       uint64
+	skippedCount int
+}

@@ -1,0 +1,263 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// stepper runs the ranks of one execution one step at a time. A step is a request with a footprint, together with the
+// requests without one before it and all requests under its lock, or else the return of a call.
+type stepper struct {
+	// One of controller and linearization selects the ranks, and the other is nil.
+	controller      *schedule.Controller
+	linearization   *linearization
+	describeRequest func(wire.Request, []byte) Footprint
+	names           objectNames
+	ranks           []steppedRank
+	// isReady says which ranks wait to be selected.
+	isReady []bool
+	// states is the argument of the next BeginPhase, which is due if isPhasePending. barrierStates replaces it at the
+	// next barrier.
+	states, barrierStates []schedule.Hash
+	isPhasePending        bool
+	// runningRank is the last rank that was selected in this phase, or nil.
+	runningRank *tracedRank
+	steps       []ClassStep
+	// openStep is the unfinished last element of steps, or nil.
+	openStep *schedule.Step
+	// lockCount is the number of locks that runningRank holds.
+	lockCount int
+	// hasEnded is whether no rank will be selected again. The ranks that wait then only unwind.
+	hasEnded bool
+}
+
+// steppedRank is the state of one rank in a stepper.
+type steppedRank struct {
+	// operationCount counts the values of tracedRank.operationID that have had a step, of which operationID is the last.
+	operationID, operationCount int
+	// retryCount counts the client's retries in that operation.
+	retryCount int
+	progress
+	// lastStep indexes stepper.steps.
+	lastStep int
+	// timeoutChangeCount is changeCount at the last timeout of a loop, if hasTimedOut.
+	hasTimedOut        bool
+	timeoutChangeCount int
+}
+
+// progress accumulates what a rank has done.
+type progress struct {
+	// changeCount counts the changes of shared state, the marks and the barriers.
+	stepCount, changeCount int
+	// readHash is the sum of the hashes of the paths of the reads and refused calls.
+	readHash uint64
+}
+
+func newStepper(job Job) *stepper {
+	return &stepper{
+		describeRequest: job.DescribeRequest, names: objectNames{map[uint64]uint64{}, map[uint64]uint64{}},
+		ranks: make([]steppedRank, job.RankCount), isReady: make([]bool, job.RankCount),
+		states: make([]schedule.Hash, job.RankCount), barrierStates: make([]schedule.Hash, job.RankCount),
+		isPhasePending: true,
+	}
+}
+
+// resumeNextRank reports whether it has selected a rank. No message may be pending.
+func (s *stepper) resumeNextRank(r *recorder) bool {
+	if s.hasEnded || !slices.Contains(s.isReady, true) {
+		return false
+	}
+	index, isSelected := s.selectRank()
+	if !isSelected {
+		if s.hasEnded = true; !r.hasRankError {
+			waiting := r.ranks[slices.Index(s.isReady, true)]
+			r.addRankError(waiting, endlessWaitError{s.describeStep(waiting).Site})
+		}
+		return false
+	}
+	s.runningRank, s.isReady[index] = r.ranks[index], false
+	r.clock.scheduleAfter(0, s.runningRank.resumeExecution)
+	return true
+}
+
+func (s *stepper) selectRank() (index int, isSelected bool) {
+	if s.linearization != nil {
+		return s.linearization.selectRank(s)
+	}
+	if s.isPhasePending {
+		s.controller.BeginPhase(s.states)
+		s.isPhasePending = false
+	}
+	return s.controller.SelectRank(s.isReady)
+}
+
+// endlessWaitError is the error of a rank whose loop waits for a change that no rank is left to make.
+type endlessWaitError struct{ site Site }
+
+func (e endlessWaitError) GetSiteWithCallers() Site { return e.site }
+
+func (e endlessWaitError) Error() string {
+	return fmt.Sprintf("%s:%d: deadlock: the loop waits for a change that no rank makes", e.site.File, e.site.Line)
+}
+
+// describeStep returns the step that rank would begin now.
+func (s *stepper) describeStep(rank *tracedRank) ClassStep {
+	recorded := &rank.recorder.trace
+	step := ClassStep{
+		Rank: rank.index, Call: rank.getCurrentCall(), Name: rank.read.name, Path: rank.read.path, Site: rank.read.site,
+		Phase: rank.phase, FirstEvent: int32(len(recorded.Events)), operationID: rank.operationID,
+	}
+	if step.Call != trace.None {
+		step.Name, step.Site = recorded.Calls[step.Call].Name, recorded.Sites[recorded.Calls[step.Call].Site]
+	}
+	return step
+}
+
+// beginStep opens a step unless one is open. Only a request, or the first step of a phase, waits to be selected.
+func (s *stepper) beginStep(rank *tracedRank, isRequest bool) error {
+	if s.hasEnded {
+		return errStopped
+	}
+	if s.openStep != nil {
+		return nil
+	}
+	state := &s.ranks[rank.index]
+	if state.operationCount == 0 || state.operationID != rank.operationID {
+		state.operationID, state.operationCount, state.retryCount = rank.operationID, state.operationCount+1, 0
+		if rank.read.path != "" {
+			state.readHash += xxh3.HashString(rank.read.path)
+		}
+	}
+	if isRequest || s.runningRank != rank {
+		s.isReady[rank.index] = true
+		if err := rank.suspendExecution(); err != nil {
+			return err
+		}
+	}
+	state.lastStep, state.stepCount = len(s.steps), state.stepCount+1
+	s.steps, s.openStep = append(s.steps, s.describeStep(rank)), new(schedule.Step)
+	return nil
+}
+
+// endStep closes the open step, if there is one.
+func (s *stepper) endStep(rank *tracedRank) {
+	if s.openStep == nil {
+		return
+	}
+	step, last := *s.openStep, &s.steps[len(s.steps)-1]
+	s.openStep, last.EndEvent = nil, int32(len(rank.recorder.trace.Events))
+	if last.isChange = slices.ContainsFunc(step.Accesses, schedule.Access.IsChange); last.isChange {
+		s.ranks[rank.index].changeCount++
+		step.Effect = schedule.HashChanges(step.Effect, step.Accesses)
+	}
+	if s.controller != nil {
+		s.controller.AddStep(step)
+	}
+}
+
+// exchangeRequests is Rank.Exchange. It sends all requests together, and delivers them one at a time.
+func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([][]byte, error) {
+	if err := s.beginStep(rank, true); err != nil {
+		return nil, err
+	}
+	r := rank.recorder
+	e, err := r.sendRequests(rank.process, origin{call: rank.getCurrentCall()}, requests)
+	if err != nil {
+		return nil, err
+	}
+	e.resumeSender = rank.resumeExecution
+	for index, request := range requests {
+		if err := s.beginStep(rank, true); err != nil {
+			return nil, err
+		}
+		e.pendingCount = 1
+		r.deliverRequests(e, index, index+1)
+		if err := rank.suspendExecution(); err != nil {
+			return nil, err
+		}
+		footprint := s.describeRequest(request, e.responses[index])
+		s.openStep.Accesses = s.names.appendAccesses(s.openStep.Accesses, footprint)
+		if s.lockCount += footprint.LockCount; s.lockCount == 0 && len(s.openStep.Accesses) > 0 {
+			s.endStep(rank)
+		}
+	}
+	return e.responses, nil
+}
+
+// beginReturn is called before the end of the innermost call of rank is recorded, and endReturn after that.
+func (s *stepper) beginReturn(rank *tracedRank, isSuccessful bool) (endReturn func()) {
+	recorded, index := &rank.recorder.trace, rank.getCurrentCall()
+	name := recorded.Calls[index].Name
+	if !isSuccessful || name == "barrier" || name == "open" || name == "read" || s.beginStep(rank, false) != nil {
+		return func() {
+			if s.endStep(rank); !s.hasEnded && (!isSuccessful || name == "read") {
+				call := &recorded.Calls[index]
+				s.ranks[rank.index].readHash += xxh3.HashStringSeed(call.Path, uint64(call.Offset))
+			}
+		}
+	}
+	return func() {
+		call, owner := &recorded.Calls[index], -1
+		if call.Parent != trace.None || name == "checkpoint" {
+			owner = rank.index // The checkpoint contract tells the ranks apart.
+		}
+		if name == "mark" {
+			s.ranks[rank.index].changeCount++
+		}
+		s.openStep.Effect = schedule.HashBytes(fmt.Appendln(nil, name, owner, call.Path, call.NewPath, call.Offset,
+			s.names.getCanonicalID(call.FileID), xxh3.Hash(call.Data), recorded.Sites[call.Site]))
+		s.steps[len(s.steps)-1].isReturn = true
+		s.endStep(rank)
+	}
+}
+
+// noteRetry is called when the client of rank sleeps. One retry follows a stale result. Further ones wait for a lock
+// that no Footprint has declared.
+func (s *stepper) noteRetry(rank *tracedRank) {
+	state := &s.ranks[rank.index]
+	if state.retryCount++; state.retryCount > 1 && s.controller != nil && s.runningRank == rank {
+		s.endStep(rank)
+		s.controller.YieldRank()
+	}
+}
+
+func (s *stepper) enterBarrier(rank *tracedRank, isLast bool) {
+	s.ranks[rank.index].changeCount++
+	if s.endStep(rank); isLast {
+		s.runningRank, s.isPhasePending = nil, true
+		s.states, s.barrierStates = s.barrierStates, make([]schedule.Hash, len(s.ranks))
+	}
+}
+
+// endRank is called when rank has returned. It records its error, unless that only reports the timeout of a loop: the
+// program itself raises it, or the rank has changed nothing since then.
+func (s *stepper) endRank(rank *tracedRank) error {
+	s.endStep(rank)
+	if _, isLimit := errors.AsType[LimitError](rank.result); isLimit {
+		return rankError{rank.result}
+	}
+	if rank.result == nil {
+		return nil
+	}
+	state := &s.ranks[rank.index]
+	_, isErrno := errors.AsType[syscall.Errno](rank.result)
+	if state.hasTimedOut && (!isErrno || state.changeCount == state.timeoutChangeCount) {
+		rank.recorder.hasRankError = true // The ranks that wait for this one have no error of their own.
+	} else {
+		rank.recorder.addRankError(rank, rank.result)
+	}
+	return nil
+}
+
+// LimitError ends a rank that has exceeded a limit of the recording. It is no failure of the program.
+type LimitError struct{ Message string }
+
+func (e LimitError) Error() string { return e.Message }

@@ -1,0 +1,137 @@
+package stripefs
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"syscall"
+
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// The values of record.Variable.Kind. The chunk on server n has the kind firstChunkVariable + n.
+const (
+	entryVariable = iota
+	listingVariable
+	existenceVariable
+	sizeVariable
+	firstChunkVariable
+)
+
+// footprintBuilder collects the accesses of one request.
+type footprintBuilder struct {
+	record.Footprint
+	// isRefused turns every access into a read.
+	isRefused bool
+}
+
+func (b *footprintBuilder) addRange(mode record.AccessMode, variable record.Variable, start, end int64) {
+	if b.isRefused {
+		mode = record.ReadAccess
+	}
+	if variable.ObjectID != 0 {
+		b.Accesses = append(b.Accesses, record.Access{Variable: variable, Mode: mode, Start: start, End: end})
+	}
+}
+
+func (b *footprintBuilder) addAccess(mode record.AccessMode, variable record.Variable) {
+	b.addRange(mode, variable, 0, math.MaxInt64)
+}
+
+func (id ID) getVariable(kind int) record.Variable {
+	return record.Variable{ObjectID: uint64(id), Kind: kind}
+}
+
+func (id ID) getEntryVariable(name string) record.Variable {
+	return record.Variable{ObjectID: uint64(id), Kind: entryVariable, Name: name}
+}
+
+// changeEntry adds the change of a name, which removes the object removed unless that is 0.
+func (b *footprintBuilder) changeEntry(directory ID, name string, removed ID) {
+	b.addAccess(record.ReadAccess, directory.getVariable(existenceVariable))
+	b.addAccess(record.WriteAccess, directory.getEntryVariable(name))
+	if !b.isRefused {
+		b.addAccess(record.UpdateAccess, directory.getVariable(listingVariable))
+		b.addAccess(record.WriteAccess, removed.getVariable(existenceVariable))
+	}
+}
+
+// DescribeRequest implements record.Job.DescribeRequest. A sync changes nothing that clients can observe, so it
+// commutes with writes. So does the deletion of a removed file, whose readers get ESTALE.
+func DescribeRequest(message wire.Request, reply []byte) record.Footprint {
+	var in request
+	var out response
+	var b footprintBuilder
+	if len(message.Pieces) > 0 {
+		message.Message = bytes.Join(append([][]byte{message.Message}, message.Pieces...), nil)
+	}
+	if wire.DecodeInPlace(message.Message, &in) != nil || wire.DecodeInPlace(reply, &out) != nil {
+		b.addAccess(record.WriteAccess, RootID.getVariable(existenceVariable))
+		return b.Footprint
+	}
+	if out.Errno != uint32(syscall.EXDEV) { // The client then repeats the rename under locks.
+		b.isRefused = out.Errno != 0 || in.Operation == opCreateEntry && !out.Created
+		b.addRequest(&in, &out, in.ID.getVariable(firstChunkVariable+message.Server))
+	}
+	return b.Footprint
+}
+
+func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.Variable) {
+	existence, size := in.ID.getVariable(existenceVariable), in.ID.getVariable(sizeVariable)
+	if (in.Operation == opLockEntry || in.Operation == opLockMoves || in.Operation == opBeginTruncate) && !b.isRefused {
+		b.LockCount = 1
+	}
+	switch in.Operation {
+	case opUnlockEntry, opUnlockMoves, opEndTruncate:
+		b.LockCount = -1
+	case opLockMoves, opSyncAncestor, opWriteIntent, opRemoveInode, opSyncChunk, opRemoveChunk, opSyncServer, opSyncRange:
+	case opSyncDirectory, opSyncInode:
+		b.addAccess(record.ReadAccess, existence)
+	case opLookup, opLockEntry:
+		b.addAccess(record.ReadAccess, existence)
+		b.addAccess(record.ReadAccess, in.ID.getEntryVariable(in.Name))
+	case opList:
+		b.addAccess(record.ReadAccess, existence)
+		b.addAccess(record.ReadAccess, in.ID.getVariable(listingVariable))
+	case opCreateEntry:
+		if b.changeEntry(in.ID, in.Name, 0); out.Created {
+			b.CreatedID, b.CreatedEntry = uint64(out.Entry.ID), in.ID.getEntryVariable(in.Name)
+		}
+	case opRetireIntent:
+		b.changeEntry(in.ID, in.Name, 0)
+	case opRemoveEntry, opCommitMove:
+		b.changeEntry(in.ID, in.Name, out.Entry.ID)
+	case opRename:
+		b.changeEntry(in.ID, in.Name, 0)
+		b.changeEntry(in.NewID, in.NewName, out.Replaced.ID)
+	case opRemoveDirectory:
+		b.addAccess(record.ReadAccess, in.ID.getVariable(listingVariable))
+		b.addAccess(record.WriteAccess, existence)
+	case opInvalidateInode:
+		b.addAccess(record.WriteAccess, existence)
+	case opGetSize: // Its result does not depend on extensions to a smaller size.
+		b.addAccess(record.ReadAccess, existence)
+		b.addRange(record.ReadAccess, size, out.Size, math.MaxInt64)
+	case opExtendSize:
+		b.addAccess(record.ReadAccess, existence)
+		b.addRange(record.UpdateAccess, size, in.Offset, in.Offset+1)
+	case opBeginTruncate:
+		b.addAccess(record.ReadAccess, existence)
+		b.addAccess(record.WriteAccess, size)
+	case opReadChunk:
+		b.addRange(record.ReadAccess, chunk, in.Offset, in.Offset+in.Length)
+	case opWriteChunk:
+		b.addRange(record.WriteAccess, chunk, in.Offset, in.Offset+in.Length)
+	case opTrimChunk:
+		b.addAccess(record.WriteAccess, chunk)
+	default: // An operation without a case conflicts with every request on its object.
+		b.addAccess(record.WriteAccess, existence)
+		b.addAccess(record.WriteAccess, chunk)
+	}
+}
+
+// AppendState appends all that determines the results of later calls on f, for record.DeclareState.
+func (f *File) AppendState(state []byte) []byte {
+	return fmt.Appendln(state, f.path, record.GetCanonicalID(f.session.rank, uint64(f.entry.ID)), f.isClosed)
+}

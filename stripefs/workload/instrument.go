@@ -1,0 +1,321 @@
+package workload
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/script"
+)
+
+// instrumentedScript is a copy of a script whose loops call the hooks of a loopTracker.
+type instrumentedScript struct {
+	run   *starlark.Function
+	loops []*loopSite
+	// liveSets has the elements of liveness.calls by their position, and what is live at the start of each function.
+	liveSets map[sourcePosition]liveSet
+	// hasCheckpoint is whether the script may call io.checkpoint, which depends on the rank.
+	hasCheckpoint bool
+}
+
+type sourcePosition struct {
+	file         string
+	line, column int32
+}
+
+func convertPosition(position syntax.Position) sourcePosition {
+	return sourcePosition{position.Filename(), position.Line, position.Col}
+}
+
+// loopSite describes a for or while statement.
+type loopSite struct {
+	index   int
+	isWhile bool
+	// counter is the variable that counts the iterations, or empty. A hook sees each of its uses.
+	counter string
+	// variables are the others that an iteration can change for the next. They are nil if no iteration can be idle.
+	variables liveSet
+	// isPoll is whether the loop has another exit than its limit, and isCounterAsserted whether an assertion after the
+	// loop compares counter.
+	mayCallIO, isPoll, isCounterAsserted bool
+}
+
+// instrumentScript loads s again with hooks.
+func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, error) {
+	instrumented := &instrumentedScript{liveSets: map[sourcePosition]liveSet{}}
+	loaded, err := script.LoadRewritten(ctx, s.Source, func(file *syntax.File, predeclared starlark.StringDict) {
+		for _, hook := range []*starlark.Builtin{loopHook, counterHook, comparisonHook, useHook} {
+			predeclared[hook.Name()] = hook
+		}
+		analyses := map[*syntax.DefStmt]*liveness{}
+		var functions []*syntax.DefStmt
+		syntax.Walk(file, func(node syntax.Node) bool {
+			switch node := node.(type) {
+			case *syntax.DefStmt:
+				functions, analyses[node] = append(functions, node), analyzeLiveness(node)
+			case *syntax.Ident:
+				instrumented.hasCheckpoint = instrumented.hasCheckpoint || node.Name == "checkpoint" || node.Name == "getattr"
+			}
+			return true
+		})
+		for _, function := range functions {
+			instrumented.liveSets[convertPosition(function.Def)] = analyses[function].entry
+			for call, live := range analyses[function].calls {
+				instrumented.liveSets[convertPosition(call.Lparen)] = live
+			}
+			instrumented.rewriteBlock(function.Body, analyses[function])
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	instrumented.run = loaded.GetFunction("run")
+	return instrumented, nil
+}
+
+// listBlocks returns the blocks of a compound statement, and the expression that precedes them. Any other statement is
+// its own header.
+func listBlocks(statement syntax.Stmt) (header syntax.Node, blocks []*[]syntax.Stmt) {
+	switch statement := statement.(type) {
+	case *syntax.IfStmt:
+		return statement.Cond, []*[]syntax.Stmt{&statement.True, &statement.False}
+	case *syntax.ForStmt:
+		return &syntax.TupleExpr{List: []syntax.Expr{statement.Vars, statement.X}}, []*[]syntax.Stmt{&statement.Body}
+	case *syntax.WhileStmt:
+		return statement.Cond, []*[]syntax.Stmt{&statement.Body}
+	}
+	return statement, nil
+}
+
+func (s *instrumentedScript) rewriteBlock(block []syntax.Stmt, analysis *liveness) {
+	for index, statement := range block {
+		switch loop := statement.(type) {
+		case *syntax.ForStmt:
+			s.addLoop(loop, loop.Body, analysis).rewriteFor(loop, analysis.exits[loop])
+			s.rewriteBlock(loop.Body, analysis)
+		case *syntax.WhileStmt:
+			block[index] = s.addLoop(loop, loop.Body, analysis).rewriteWhile(loop, analysis.exits[loop])
+			s.rewriteBlock(loop.Body, analysis)
+		case *syntax.IfStmt:
+			s.rewriteBlock(loop.True, analysis)
+			s.rewriteBlock(loop.False, analysis)
+		}
+	}
+}
+
+func mayCallIO(node syntax.Node) bool {
+	name, isMethod := strings.CutPrefix(getCalleeName(node), ".")
+	if isMethod {
+		return name == "attempt" || slices.Contains(getLoggedNames(), name)
+	}
+	return name != "" && !starlark.Universe.Has(name)
+}
+
+// hasJump reports whether block has a break or a continue of the loop around it. A return counts as a break.
+func hasJump(block []syntax.Stmt, token syntax.Token) bool {
+	return slices.ContainsFunc(block, func(statement syntax.Stmt) bool {
+		switch statement := statement.(type) {
+		case *syntax.BranchStmt:
+			return statement.Token == token
+		case *syntax.IfStmt:
+			return hasJump(statement.True, token) || hasJump(statement.False, token)
+		}
+		return token == syntax.BREAK && containsNode(statement, func(node syntax.Node) bool {
+			_, isReturn := node.(*syntax.ReturnStmt)
+			return isReturn
+		})
+	})
+}
+
+func (s *instrumentedScript) addLoop(loop syntax.Stmt, body []syntax.Stmt, analysis *liveness) *loopSite {
+	site := &loopSite{
+		index: len(s.loops), variables: liveSet{},
+		mayCallIO: containsNode(loop, mayCallIO), isPoll: hasJump(body, syntax.BREAK),
+	}
+	for name := range findUses(loop) {
+		site.variables[name] = analysis.iterations[loop][name]
+	}
+	s.loops = append(s.loops, site)
+	return site
+}
+
+func newIntegerLiteral(position syntax.Position, value int) syntax.Expr {
+	return &syntax.Literal{Token: syntax.INT, TokenPos: position, Value: int64(value)}
+}
+
+// newHookCall returns a call of hook with the index of the loop, followed by arguments.
+func (l *loopSite) newHookCall(hook *starlark.Builtin, position syntax.Position, arguments ...syntax.Expr) syntax.Expr {
+	return &syntax.CallExpr{
+		Fn: &syntax.Ident{NamePos: position, Name: hook.Name()}, Lparen: position, Rparen: position,
+		Args: append([]syntax.Expr{newIntegerLiteral(position, l.index)}, arguments...),
+	}
+}
+
+func (l *loopSite) setCounter(name string, exit liveSet) {
+	l.counter, l.isCounterAsserted = name, exit[name] == assertionUse
+	delete(l.variables, name)
+}
+
+func (l *loopSite) rewriteFor(loop *syntax.ForStmt, exit liveSet) {
+	loop.X = l.newHookCall(loopHook, loop.For, loop.X)
+	variable, isName := loop.Vars.(*syntax.Ident)
+	if !isName || !l.mayCallIO || exit[variable.Name] == anyUse {
+		l.variables = nil
+		return
+	}
+	l.setCounter(variable.Name, exit)
+	guards := listGuards(loop.Body, l.counter, true)
+	loop.Body = l.addUseHooks(loop.Body, guards)
+	l.addComparisonHooks(guards)
+}
+
+// rewriteWhile returns `for <iteration> in <loop>(): (set the counter); if COND: BODY; else: break`.
+func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, exit liveSet) syntax.Stmt {
+	position, conjuncts := loop.While, listConjuncts(&loop.Cond)
+	var body []syntax.Stmt
+	if name := findIncrementedName(loop); name != "" && l.mayCallIO && exit[name] != anyUse {
+		guards := listGuards(loop.Body, name, true)
+		conjuncts = slices.DeleteFunc(conjuncts, func(conjunct *syntax.Expr) bool {
+			_, _, isGuard := splitComparison(*conjunct, name)
+			if isGuard {
+				guards = append(guards, conjunct)
+			}
+			return isGuard
+		})
+		usesName := func(conjunct *syntax.Expr) bool { return findUses(*conjunct)[name] != noUse }
+		if !slices.ContainsFunc(conjuncts, usesName) && !hasOtherUse(loop.Body, name, guards) {
+			l.setCounter(name, exit)
+			l.addComparisonHooks(guards)
+			body = append(body, &syntax.ForStmt{
+				For: position, Vars: &syntax.Ident{NamePos: position, Name: name}, X: l.newHookCall(counterHook, position),
+				Body: []syntax.Stmt{&syntax.BranchStmt{Token: syntax.PASS, TokenPos: position}},
+			})
+		}
+	}
+	l.isWhile, l.isPoll = true, l.isPoll || len(conjuncts) > 0
+	leave := []syntax.Stmt{&syntax.BranchStmt{Token: syntax.BREAK, TokenPos: position}}
+	return &syntax.ForStmt{
+		For: position, Vars: &syntax.Ident{NamePos: position, Name: "<iteration>"},
+		X:    l.newHookCall(loopHook, position, &syntax.TupleExpr{Lparen: position, Rparen: position}),
+		Body: append(body, &syntax.IfStmt{If: position, Cond: loop.Cond, True: loop.Body, False: leave}),
+	}
+}
+
+func listConjuncts(condition *syntax.Expr) []*syntax.Expr {
+	if binary, isBinary := (*condition).(*syntax.BinaryExpr); isBinary && binary.Op == syntax.AND {
+		return append(listConjuncts(&binary.X), listConjuncts(&binary.Y)...)
+	}
+	return []*syntax.Expr{condition}
+}
+
+// getIncrementedName returns NAME if node is `NAME += 1`, `NAME = NAME - 2` or the like, and otherwise "".
+func getIncrementedName(node syntax.Node) string {
+	assignment, isAssignment := node.(*syntax.AssignStmt)
+	if !isAssignment {
+		return ""
+	}
+	target, isName := assignment.LHS.(*syntax.Ident)
+	amount, isSum := assignment.RHS, assignment.Op == syntax.PLUS_EQ || assignment.Op == syntax.MINUS_EQ
+	if sum, isBinary := amount.(*syntax.BinaryExpr); isBinary && isName && assignment.Op == syntax.EQ {
+		amount, isSum = sum.Y, (sum.Op == syntax.PLUS || sum.Op == syntax.MINUS) && isVariable(sum.X, target.Name)
+	}
+	if literal, isLiteral := amount.(*syntax.Literal); isName && isSum && isLiteral && literal.Token == syntax.INT {
+		return target.Name
+	}
+	return ""
+}
+
+func findIncrementedName(loop syntax.Stmt) (name string) {
+	containsNode(loop, func(node syntax.Node) bool {
+		name = getIncrementedName(node)
+		return name != ""
+	})
+	return name
+}
+
+func isVariable(expression syntax.Expr, name string) bool {
+	variable, isName := expression.(*syntax.Ident)
+	return isName && variable.Name == name
+}
+
+// mirroredOperators maps each comparison to the one with swapped operands.
+var mirroredOperators = map[syntax.Token]syntax.Token{
+	syntax.EQL: syntax.EQL, syntax.NEQ: syntax.NEQ,
+	syntax.LT: syntax.GT, syntax.LE: syntax.GE, syntax.GT: syntax.LT, syntax.GE: syntax.LE,
+}
+
+// splitComparison reports whether condition is equivalent to `name operator bound`.
+func splitComparison(condition syntax.Expr, name string) (operator syntax.Token, bound syntax.Expr, isComparison bool) {
+	switch binary, isBinary := condition.(*syntax.BinaryExpr); {
+	case !isBinary || mirroredOperators[binary.Op] == syntax.ILLEGAL:
+	case isVariable(binary.X, name):
+		operator, bound = binary.Op, binary.Y
+	case isVariable(binary.Y, name):
+		operator, bound = mirroredOperators[binary.Op], binary.X
+	}
+	return operator, bound, bound != nil && findUses(bound)[name] == noUse
+}
+
+// listGuards returns the conditions that test the limit of counter: comparisons that lead to fail, or that leave the
+// loop and which every iteration reaches. isUnconditional says whether every iteration reaches block.
+func listGuards(block []syntax.Stmt, counter string, isUnconditional bool) (guards []*syntax.Expr) {
+	for index, statement := range block {
+		branch, isBranch := statement.(*syntax.IfStmt)
+		if !isBranch {
+			continue
+		}
+		leavesLoop := isUnconditional && !hasJump(block[:index], syntax.CONTINUE) && hasJump(branch.True, syntax.BREAK)
+		_, _, isComparison := splitComparison(branch.Cond, counter)
+		if isComparison && (leavesLoop || endsWithFail(branch.True)) {
+			guards = append(guards, &branch.Cond)
+		}
+		guards = slices.Concat(guards, listGuards(branch.True, counter, false), listGuards(branch.False, counter, false))
+	}
+	return guards
+}
+
+// usesCounter reports whether the header of statement mentions counter, other than as one of guards.
+func usesCounter(statement syntax.Stmt, counter string, guards []*syntax.Expr) bool {
+	header, _ := listBlocks(statement)
+	isGuard := slices.ContainsFunc(guards, func(guard *syntax.Expr) bool { return *guard == header })
+	return !isGuard && findUses(header)[counter] != noUse
+}
+
+// hasOtherUse reports whether block mentions counter outside guards and increments.
+func hasOtherUse(block []syntax.Stmt, counter string, guards []*syntax.Expr) bool {
+	return slices.ContainsFunc(block, func(statement syntax.Stmt) bool {
+		_, blocks := listBlocks(statement)
+		return usesCounter(statement, counter, guards) && getIncrementedName(statement) != counter ||
+			slices.ContainsFunc(blocks, func(inner *[]syntax.Stmt) bool { return hasOtherUse(*inner, counter, guards) })
+	})
+}
+
+// addUseHooks calls useHook before each statement that mentions the counter outside guards.
+func (l *loopSite) addUseHooks(block []syntax.Stmt, guards []*syntax.Expr) (rewritten []syntax.Stmt) {
+	for index, statement := range block {
+		if usesCounter(statement, l.counter, guards) {
+			hook := &syntax.ExprStmt{X: l.newHookCall(useHook, syntax.Start(statement))}
+			return append(append(rewritten, hook), block[index:]...)
+		}
+		_, blocks := listBlocks(statement)
+		for _, inner := range blocks {
+			*inner = l.addUseHooks(*inner, guards)
+		}
+		rewritten = append(rewritten, statement)
+	}
+	return rewritten
+}
+
+// addComparisonHooks turns each guard into `COUNTER OP <comparison>(OP, COUNTER, BOUND)`.
+func (l *loopSite) addComparisonHooks(guards []*syntax.Expr) {
+	for _, guard := range guards {
+		position := (*guard).(*syntax.BinaryExpr).OpPos
+		operator, bound, _ := splitComparison(*guard, l.counter)
+		counter := syntax.Ident{NamePos: position, Name: l.counter}
+		bound = l.newHookCall(comparisonHook, position, newIntegerLiteral(position, int(operator)), new(counter), bound)
+		*guard = &syntax.BinaryExpr{X: new(counter), OpPos: position, Op: operator, Y: bound}
+	}
+}
