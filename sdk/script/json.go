@@ -1,6 +1,8 @@
 package script
 
 import (
+	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -13,21 +15,57 @@ import (
 // maximumPlainDepth leaves deeper values to the library, which detects cycles.
 const maximumPlainDepth = 16
 
-// JSONEncode is json.encode. It has the library's results, and copies strings that need no escapes instead of quoting each rune.
+// JSONEncode is json.encode. It copies strings that need no escapes instead of quoting each rune.
 var JSONEncode = limitFormatting(starlark.NewBuiltin("json.encode",
 	func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 		var pieces jsonPieces
 		if len(positional) == 1 && len(keywords) == 0 && pieces.appendValue(positional[0], maximumPlainDepth) {
 			return starlark.String(strings.Join(pieces, "")), nil
 		}
-		return libraryEncode.CallInternal(thread, positional, keywords)
+		return encodeWithLibrary(thread, positional, keywords)
 	}))
 
-var libraryEncode = starlarkjson.Module.Members["encode"].(*starlark.Builtin)
+var (
+	libraryEncode = starlarkjson.Module.Members["encode"].(*starlark.Builtin)
+	libraryDecode = starlarkjson.Module.Members["decode"].(*starlark.Builtin)
+	// escapeReplacer removes the library's escape of DEL, which RFC 8259 does not define.
+	escapeReplacer = strings.NewReplacer(`\\`, `\\`, `\x7f`, "\x7f")
+)
 
-var jsonModule = func() *starlarkstruct.Module {
+func encodeWithLibrary(thread *starlark.Thread, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+	encoded, err := libraryEncode.CallInternal(thread, positional, keywords)
+	if text, _ := encoded.(starlark.String); strings.Contains(string(text), `\x7f`) {
+		return starlark.String(escapeReplacer.Replace(string(text))), nil
+	}
+	return encoded, err
+}
+
+// JSONDecode is json.decode. It accepts only the texts of RFC 8259. The library also accepts control characters in an
+// ASCII string, and numbers such as "1." and "-.5". Like str, it replaces each byte that is not UTF-8.
+var JSONDecode = starlark.NewBuiltin("json.decode", decodeJSON)
+
+func decodeJSON(
+	thread *starlark.Thread, builtin *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple,
+) (starlark.Value, error) {
+	var text string
+	var fallback starlark.Value
+	if err := starlark.UnpackArgs(builtin.Name(), positional, keywords, "x", &text, "default?", &fallback); err != nil {
+		return nil, err
+	}
+	decoded, err := libraryDecode.CallInternal(thread, positional, keywords)
+	switch {
+	case err != nil || json.Valid([]byte(text)):
+		return decoded, err
+	case fallback != nil:
+		return fallback, nil
+	}
+	return nil, errors.New("json.decode: the input is not valid JSON")
+}
+
+// JSONModule is the predeclared module json.
+var JSONModule = func() *starlarkstruct.Module {
 	members := maps.Clone(starlarkjson.Module.Members)
-	members["encode"] = JSONEncode
+	members["encode"], members["decode"] = JSONEncode, JSONDecode
 	return &starlarkstruct.Module{Name: starlarkjson.Module.Name, Members: members}
 }()
 
@@ -52,7 +90,7 @@ func (p *jsonPieces) appendValue(value starlark.Value, remainingDepth int) bool 
 	case *starlark.Dict:
 		return p.appendObject(value.Items(), remainingDepth)
 	}
-	encoded, err := libraryEncode.CallInternal(nil, starlark.Tuple{value}, nil)
+	encoded, err := encodeWithLibrary(nil, starlark.Tuple{value}, nil)
 	if err == nil {
 		*p = append(*p, string(encoded.(starlark.String)))
 	}

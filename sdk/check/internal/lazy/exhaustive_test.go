@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	starlarkjson "go.starlark.net/lib/json"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
@@ -74,7 +73,7 @@ func (f textFamily) newText(tables *truthTables) *text {
 // newTestEvaluator returns an evaluator for the function compute of source.
 func newTestEvaluator(t *testing.T, tables *truthTables, source string) *evaluator {
 	t.Helper()
-	predeclared := starlark.StringDict{"json": starlarkjson.Module, "io": ioModule}
+	predeclared := starlark.StringDict{"json": script.JSONModule, "io": ioModule}
 	parsed, compiled, err := starlark.SourceProgramOptions(&syntax.FileOptions{Set: true}, "test.star", source, predeclared.Has)
 	if err != nil {
 		t.Fatal(err)

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"strings"
 
-	starlarkjson "go.starlark.net/lib/json"
 	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 const jsonWhitespace = " \t\n\r"
 
-var decodeBuiltin = starlarkjson.Module.Members["decode"]
+var decodeBuiltin starlark.Value = script.JSONDecode
 
 // cursor is a position in one variant of a piece. At the start of a piece that has not been entered,
 // variant is undecidedVariant, so that the parses which arrive there merge.

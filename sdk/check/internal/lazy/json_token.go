@@ -62,15 +62,22 @@ func (p *jsonParser) parseScalar(isReached condition, prefix string, at cursor) 
 	return results
 }
 
-// isVerbatim reports whether the stock decoder takes content in a string as it is. It then accepts control characters.
-func isVerbatim(content string) bool { return isASCII(content) && !strings.Contains(content, `\`) }
+// hasControlCharacter reports whether content has a byte that RFC 8259 forbids in a string.
+func hasControlCharacter(content string) bool {
+	return strings.ContainsFunc(content, func(character rune) bool { return character < ' ' })
+}
+
+// isVerbatim reports whether content is valid in a string, and decodes to itself whatever surrounds it.
+func isVerbatim(content string) bool {
+	return isASCII(content) && !strings.Contains(content, `\`) && !hasControlCharacter(content)
+}
 
 // continuesString reports whether every variant of c continues a verbatim string, on one line.
 func (c *cell) continuesString() bool {
 	if c.isInString == 0 {
 		c.isInString = 1
 		for _, content := range c.variants {
-			if !isVerbatim(content) || strings.Contains(content, `"`) || strings.Contains(content, "\n") {
+			if !isVerbatim(content) || strings.Contains(content, `"`) {
 				c.isInString = -1
 			}
 		}
@@ -92,6 +99,7 @@ func (p *jsonParser) parseString(quote cursor) (results []parse) {
 			p.chargeWork(conditionWork + len(content)/8)
 			switch {
 			case p.text.terminator != "" && strings.Contains(content, p.text.terminator):
+			case hasControlCharacter(content):
 			case !isVerbatim(content):
 				needsDecoding = true
 			case isClosed:
@@ -115,7 +123,7 @@ func (p *jsonParser) parseString(quote cursor) (results []parse) {
 	return results
 }
 
-// parseEncodedString enumerates the continuations of prefix that are not verbatim, and so have no control character.
+// parseEncodedString enumerates the continuations of prefix that are not verbatim.
 func (p *jsonParser) parseEncodedString(isReached condition, prefix string, isEscaped bool, at cursor) (results []parse) {
 	for _, entered := range p.enterPiece(at) {
 		content, isSelected := p.getRest(entered.end), p.And(isReached, entered.condition)
@@ -125,7 +133,7 @@ func (p *jsonParser) parseEncodedString(isReached condition, prefix string, isEs
 		}
 		p.chargeWork((len(prefix) + len(content)) / 8)
 		switch end := p.advanceCursor(entered.end, len(content)); {
-		case content == "" || strings.ContainsFunc(content, func(character rune) bool { return character < ' ' }):
+		case content == "" || hasControlCharacter(content):
 		case length < 0:
 			results = append(results, p.parseEncodedString(isSelected, prefix+content, endsEscaped, end)...)
 		case !isVerbatim(prefix + content):
