@@ -15,6 +15,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/execution"
 	"lakemoor.example/crashcut/internal/model/trace"
+	findings "lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/witness"
@@ -132,7 +133,7 @@ func printReplay(output io.Writer, stored witness.Witness, failures []task.Failu
 		fmt.Fprint(output, render.FormatFields(render.Batch{}.DescribeFinding(report.Report{}, finding)))
 	}
 	for _, failure := range failures[:min(len(failures), maximumPrintedFailures)] {
-		fmt.Fprintf(output, "\n  %s\n", render.EscapeText(fmt.Sprintf("This replay found [%s] %s", failure.Layer, failure.Damage)))
+		fmt.Fprintf(output, "\n  %s\n", render.EscapeText(fmt.Sprintf("This replay found [%s] %s", failure.Layer, findings.DescribeDamage(failure))))
 		fields := []render.Field{
 			{Label: "File", Text: render.EscapeText(failure.File)}, {Label: "Damage", Text: failure.Message},
 			{Label: render.ExpectedLabel, Text: failure.Expected}, {Label: render.RecoveredLabel, Text: failure.Recovered},

@@ -143,6 +143,7 @@ func (e *Evaluator) confirmFinding(ctx context.Context, expected *task.Failure, 
 			expected.Damage, expected.File, verdict.Failures)}
 	}
 	found := finding.Build(e.graph, *failure, witness, []finding.Cause{cause})
+	finding.ApplyReplayedFailure(&found, *failure)
 	if target, isTarget := e.judge.(*targetJudge); isTarget && found.Comparison != nil {
 		verdict, err = target.sendReplay(ctx, protocol.ReplayRequest{Set: witness, References: found.Comparison.References})
 	}

@@ -18,6 +18,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -141,6 +142,9 @@ func (t *tally) executeUnit(ctx context.Context, unit job.Unit, environment job.
 
 func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, error) {
 	if len(unit.Payload) == 0 {
+		if err := t.rejectScriptMistake(ctx); err != nil {
+			return nil, err
+		}
 		total := statespace.CountStates(t.graph)
 		root, stateCount := t.planRegion(total)
 		t.summary.States.Total = report.NewCount(total)
@@ -163,6 +167,19 @@ func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, err
 		return t.exploreRegion(ctx, &sample{closures: t.closures, strata: p.Strata}, p)
 	}
 	return t.exploreRegion(ctx, newLattice(t.closures, t.builder, t.limits, p.Decisions, p.Ranges), p)
+}
+
+// rejectScriptMistake returns a *protocol.TargetError if the first execution raises an interpreter error without a crash.
+func (e *Evaluator) rejectScriptMistake(ctx context.Context) error {
+	target, isTarget := e.judge.(*targetJudge)
+	if !isTarget || e.graph.Trace.Execution.Index > 0 || e.graph.Trace.Workload.Main == "" {
+		return nil
+	}
+	verdict, err := target.sendReplay(ctx, protocol.ReplayRequest{Set: finding.GetUncrashedState(e.graph)})
+	if message := finding.DescribeScriptMistake(verdict.Failures); message != "" {
+		return &protocol.TargetError{Message: message}
+	}
+	return err
 }
 
 func (l limits) coversStates(total *big.Int) bool {

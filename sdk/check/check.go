@@ -57,7 +57,6 @@ type Check struct {
 	accumulatingFunctions map[string]bool
 	// mutatingFunctions memoizes mayMutateItem.
 	mutatingFunctions sync.Map
-	errorClassifier   *script.ErrorClassifier
 	// tasks maps the first taskKeyLength bytes of a task key to an invocation or an expectation.
 	tasks sync.Map
 	usage usageLog
@@ -69,7 +68,7 @@ type Check struct {
 
 // New returns the check of loaded. The marks of recorded answer io.reached.
 func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSystem) *Check {
-	errorClassifier, loop := script.NewErrorClassifier(loaded), divideLoop(loaded)
+	loop := divideLoop(loaded)
 	var sliced *slicedLoop
 	if loop != nil {
 		loaded = addModule(loaded, loop.module)
@@ -81,7 +80,7 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		loaded = addModule(loaded, restartLoop.module)
 	}
 	c := &Check{
-		loop: loop, sliced: sliced, restartLoop: restartLoop, errorClassifier: errorClassifier,
+		loop: loop, sliced: sliced, restartLoop: restartLoop,
 		loaded: loaded, fileSystem: fileSystem, functionNames: indexGlobalFunctions(loaded),
 		accumulatingFunctions: findAccumulatingFunctions(loaded),
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),

@@ -90,9 +90,6 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 		if _, isFailure := errors.AsType[*task.Failure](err); isFailure {
 			context.Insert(restartPhaseName, "")
 		}
-		if c.isMistake(err) {
-			c.usage.recordMistake(err)
-		}
 		return err
 	}
 	c.hasRestart = true
@@ -142,11 +139,8 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 // reportRestartFailures reports the failures and the coverage of result, and returns the union of the failures.
 func (c *Check) reportRestartFailures(context task.Context, symbolic task.Symbolic, result lazy.Result) task.Condition {
 	var failed []task.Condition
-	for index, failure := range result.Failures {
+	for _, failure := range result.Failures {
 		err := &task.Failure{Damage: DamageRestartFailed, Message: script.FormatSource(failure.Position) + ": " + failure.Message}
-		if c.isMistake(err) {
-			c.recordFeasibleMistake(symbolic, result.Failures[:index+1], err)
-		}
 		symbolic.ReturnError(failure.Path, err)
 		failed = append(failed, symbolic.And(failure.Path...))
 	}

@@ -109,6 +109,7 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 		}
 	}
 	failure := &task.Failure{Damage: DamageCheckFailed, File: r.lastPath, Message: script.LocateError(err).Error()}
+	failure.IsInterpreterError = script.IsInterpreterError(err)
 	return task.StopError{Failure: failure, Source: script.GetErrorSource(err)}
 }
 

@@ -26,21 +26,11 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		if !outcome.group.admitResult(key, result) {
 			return
 		}
-		for index, failure := range result.Failures {
+		for _, failure := range result.Failures {
 			err := &task.Failure{
 				Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message,
 			}
-			switch {
-			case !c.isMistake(err):
-				symbolic.ReturnError(failure.Path, err)
-			case call.isSequential:
-				c.recordFeasibleMistake(symbolic, result.Failures[:index+1], err)
-				symbolic.ReturnError(failure.Path, err)
-			case outcome.group != nil:
-				outcome.group.isDependent = true
-			default:
-				symbolic.Spawn(failure.Path, phaseName, sequentialKey)
-			}
+			symbolic.ReturnError(failure.Path, err)
 		}
 		for _, spawn := range result.Spawns {
 			symbolic.Spawn(spawn.Path, phaseName, spawn.Key)

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -60,15 +59,6 @@ func (u *usageLog) recordLabel(label, source string, isMarked bool) {
 	case continuesSeries:
 		u.firstLabelError = cmp.Or(u.firstLabelError, err)
 	case markedInRace:
-	}
-}
-
-// recordMistake records an error for which Check.isMistake holds, and that a sequential run has returned in a feasible state.
-func (u *usageLog) recordMistake(err error) {
-	if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit {
-		u.recordScriptError(fmt.Errorf("%s: %s in some crash state", limit.Source, limit.Reason))
-	} else {
-		u.recordScriptError(fmt.Errorf("%s (an error in the script, whatever the files contain)", err.Error()))
 	}
 }
 

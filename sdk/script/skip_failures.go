@@ -99,3 +99,20 @@ func (s *Script) SkipFailures(ctx context.Context, sources []string) (*Script, e
 	}
 	return Load(ctx, changed)
 }
+
+func getCalleeName(call *syntax.CallExpr) string {
+	if method, isMethod := call.Fn.(*syntax.DotExpr); isMethod {
+		return method.Name.Name
+	}
+	if binding := getBinding(call.Fn); binding != nil && binding.Scope == resolve.Universal {
+		return call.Fn.(*syntax.Ident).Name
+	}
+	return ""
+}
+
+func getBinding(expression syntax.Expr) (binding *resolve.Binding) {
+	if name, isName := expression.(*syntax.Ident); isName {
+		binding, _ = name.Binding.(*resolve.Binding)
+	}
+	return binding
+}

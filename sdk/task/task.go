@@ -169,6 +169,9 @@ type Failure struct {
 	// Expected and Recovered, if not empty, are short descriptions of the content that the contract
 	// requires and of the content that was found. Reports show them side by side.
 	Expected, Recovered string
+	// IsInterpreterError means that a script has stopped with an error of neither fail nor the file system, such as
+	// a missing key. It is reliable only in the replay of a whole image.
+	IsInterpreterError bool `cbor:",omitempty"`
 	// Site, unless zero, is the code that ran after the crash and gave the wrong result. The finding
 	// names it instead of the calls before the crash: with IsSiteTentative, only if no operation must be lost.
 	Site            trace.Site

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/sdk/check"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
@@ -60,7 +61,9 @@ func describeRestartError(err error) error {
 	if _, isFailure := errors.AsType[*task.Failure](err); err == nil || isLimit || isFailure {
 		return err
 	}
-	return &task.Failure{Damage: check.DamageRestartFailed, Message: err.Error()}
+	return &task.Failure{
+		Damage: check.DamageRestartFailed, Message: err.Error(), IsInterpreterError: script.IsInterpreterError(err),
+	}
 }
 
 // buildScriptScenario returns the phases that run restart and check, and the scenario that crashes restart before them.

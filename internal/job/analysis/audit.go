@@ -101,7 +101,23 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
 		})
 	}
-	return explanation, nil
+	return explanation, u.rejectScriptMistake(explanation)
+}
+
+// rejectScriptMistake returns a *protocol.TargetError if the first execution raises an interpreter error without a crash.
+func (u *classUnit) rejectScriptMistake(explanation *explain.Explanation) error {
+	if u.graph.Trace.Execution.Index > 0 || len(explanation.ListFindings()) == 0 {
+		return nil
+	}
+	uncrashed := finding.GetUncrashedState(u.graph)
+	if fails, _ := explanation.PredictVerdict(uncrashed); !fails {
+		return nil
+	}
+	verdict, err := u.replayImage(protocol.ReplayRequest{Set: uncrashed})
+	if message := finding.DescribeScriptMistake(verdict.Failures); message != "" {
+		return &protocol.TargetError{Message: message}
+	}
+	return err
 }
 
 // verifyExplanation adds the findings of the life cycle to explanation, confirms all findings, and audits the classes.
@@ -195,7 +211,7 @@ func (u *classUnit) confirmFindings(categories []explain.Category) error {
 		}
 		confirmed.Files = finding.AddDamagedFiles(*category.Finding, verdict.DamagedFiles)
 		if failure := findFailure(verdict.Failures, confirmed); failure != nil {
-			confirmed.Message, confirmed.Expected, confirmed.Recovered = failure.Message, failure.Expected, failure.Recovered
+			finding.ApplyReplayedFailure(&confirmed, *failure)
 			u.summary.Findings = append(u.summary.Findings, confirmed)
 		} else {
 			disagreement = u.describeDisagreement(category.Witness, fmt.Sprintf("fails with %q", confirmed.Message), verdict)

@@ -1,0 +1,43 @@
+package finding
+
+import (
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// GetUncrashedState returns the set in which every event has run and every micro-operation has persisted.
+func GetUncrashedState(g *persistence.Graph) persistence.Set {
+	all := g.NewSet()
+	for node := range persistence.Node(g.GetNodeCount()) {
+		all.Add(node)
+	}
+	return all
+}
+
+// DescribeScriptMistake returns the error of a job whose first execution has failures in its uncrashed state, or ""
+// if those are findings. Callbacks also run where an earlier assertion has failed, so all must be interpreter errors.
+func DescribeScriptMistake(failures []task.Failure) string {
+	if len(failures) == 0 || slices.ContainsFunc(failures, func(f task.Failure) bool { return !f.IsInterpreterError }) {
+		return ""
+	}
+	return slices.MinFunc(failures, CompareFailures).Message + " (an error in the script, because it occurs without a crash)"
+}
+
+// DescribeDamage returns the damage of failure as reports print it. IDs use failure.Damage, because one cause can
+// end a check at an assertion in one state, and with an interpreter error in another.
+func DescribeDamage(failure task.Failure) string {
+	if failure.IsInterpreterError {
+		return strings.TrimSuffix(failure.Damage, " failed") + " raised an error"
+	}
+	return failure.Damage
+}
+
+// ApplyReplayedFailure gives found the texts of failure, which the replay of its witness has returned.
+func ApplyReplayedFailure(found *report.Finding, failure task.Failure) {
+	found.Title = strings.Replace(found.Title, failure.Damage, DescribeDamage(failure), 1)
+	found.Message, found.Expected, found.Recovered = failure.Message, failure.Expected, failure.Recovered
+}
