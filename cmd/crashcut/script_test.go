@@ -30,8 +30,18 @@ func TestCheckThatCannotFailIsAnError(t *testing.T) {
 	w.requireScriptOutput(markingWorkload+"def check(io): io.reached('Saved') and fail()", 5, `job.star:4: io.reached("Saved") is never true`)
 	w.requireScriptOutput(markingWorkload+"def check(io): io.reached('saved') and io.reached('Saved')", 5, `io.reached("Saved") is never true`)
 	w.requireScriptOutput(markingWorkload+"def check(io): return None if io.exists('/a') else 'lost'", 5, "job.star:4: check returned a string")
-	w.requireScriptOutput(markingWorkload+"def check(io): io.exists('/a') or b''.startswith(b'')", 5, "job.star:4: bytes has no .startswith")
+	w.requireScriptOutput(markingWorkload+"def check(io): io.exists('/a') and b''.startswith(b'')", 5, "job.star:4: bytes has no .startswith")
 	w.requireScriptOutput(markingWorkload+"def verify(io): fail()", 2, "job.star:4: verify is never called")
+}
+
+func TestInterpreterErrorIsAMistakeOnlyWithoutACrash(t *testing.T) {
+	w := newWorkspace(t)
+	for _, name := range []string{"check", "restart"} {
+		prefix := markingWorkload + "def " + name + "(io): entry = ['a', 1]; io.exists('/a') "
+		w.requireScriptOutput(prefix+"and 'step' + entry[1]", 5, "job.star:4: unknown binary op: string + int (an error in")
+		w.requireScriptOutput(prefix+"or 'step' + entry[1]", 1, name+" raised an error")
+		w.requireScriptOutput(prefix+"and io.size('/missing')", 1, name+" failed")
+	}
 }
 
 func TestCoverageNamesUnmarkedLabels(t *testing.T) {

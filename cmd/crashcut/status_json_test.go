@@ -13,8 +13,8 @@ func TestStatusPrintsTheAcceptanceID(t *testing.T) {
 
 def check(io):
     names = set(io.list_dir("/"))
-    merged = names
-    merged.update(names)
+    if names:
+        fail("a file exists")
 `)
 	jobID := strings.TrimSpace(w.runCommand(0, "submit", "--detach", "sets.star").stdout)
 	w.requireText(w.runCommand(1, "wait", "--json", jobID).stdout, "acceptance_id")

@@ -145,8 +145,12 @@ func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, err
 		if err := t.rejectScriptMistake(ctx); err != nil {
 			return nil, err
 		}
-		total := statespace.CountStates(t.graph)
+		total := countTotal(t.graph)
 		root, stateCount := t.planRegion(total)
+		if total == nil {
+			total = big.NewInt(stateCount)
+			t.summary.MarkUncountedExecution()
+		}
 		t.summary.States.Total = report.NewCount(total)
 		if excess := new(big.Int).Sub(total, big.NewInt(stateCount)); excess.Sign() > 0 {
 			limit := task.LimitError{Reason: BudgetReason, Source: fmt.Sprintf("--state-budget %d", t.limits.sampleBudget)}
@@ -182,8 +186,16 @@ func (e *Evaluator) rejectScriptMistake(ctx context.Context) error {
 	return err
 }
 
+// totalWorkLimit bounds countTotal to about a minute.
+const totalWorkLimit = 60_000_000_000
+
+// countTotal returns the number of states of g, or nil past totalWorkLimit.
+func countTotal(g *persistence.Graph) *big.Int {
+	return statespace.NewSpace(g, nil, nil).Count(statespace.Selection{}, &statespace.WorkBudget{Limit: totalWorkLimit})
+}
+
 func (l limits) coversStates(total *big.Int) bool {
-	return total.IsInt64() && total.Int64() <= l.stateBudget
+	return total != nil && total.IsInt64() && total.Int64() <= l.stateBudget
 }
 
 // planRegion returns the states that the job judges, and their number. total counts all states.

@@ -200,6 +200,7 @@ func TestOutcomeEncoding(t *testing.T) {
 			field.SetString("text")
 		}
 	}
+	failure.IsInterpreterError = false // Only the replay of a witness reports it.
 	outcome := explore.Outcome{
 		{Executed: []int32{1, 300}, NotExecuted: []int32{}, Failure: failure},
 		{Executed: []int32{}, NotExecuted: []int32{2}, Limit: &task.LimitError{Reason: "reason"}},

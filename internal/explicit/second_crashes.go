@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/codec"
-	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
@@ -30,7 +29,7 @@ type RestartWitness struct {
 
 // ExceedsStateBudget reports whether a job judges only a sample of the states of g, and so cannot pass.
 func ExceedsStateBudget(g *persistence.Graph, options job.Options) bool {
-	return !getLimits(g, options).coversStates(statespace.CountStates(g))
+	return !getLimits(g, options).coversStates(countTotal(g))
 }
 
 func (t *tally) loadSecondCrashes(ctx context.Context, unit job.Unit, environment job.Environment) error {

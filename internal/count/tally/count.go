@@ -16,6 +16,9 @@ type countTask struct {
 	End   int         `json:"end"`
 	// Budget is the work of the unit and its descendants. It is noLimit for a part of the total.
 	Budget int64 `json:"budget,omitempty"`
+	// Allowance is the work that a part of the total and its descendants may spend before the join unit decides again.
+	// Unlike Budget, it has no influence on how they split.
+	Allowance int64 `json:"allowance,omitempty"`
 	// ChildCount, if not 0, is the number of tasks that the unit leaves to the join unit, after it has sampled one.
 	ChildCount int `json:"child_count,omitempty"`
 	// WasTried is whether a unit has spent a slice on the task and dropped it, so that the next one splits it early.
@@ -36,6 +39,9 @@ type progress struct {
 	// Spent is the work that counts against the budget. A job whose total is hard may spend as much again as
 	// that takes, so the work of the total's units is negative.
 	Spent int64
+	// TotalWork is the work of the total's units, and WaitingTotal holds its tasks that need a new Allowance.
+	TotalWork    int64
+	WaitingTotal []countTask
 	// Parts are the tallied regions of a job that seems to be over its budget, and HardRegions the others.
 	Parts       []part
 	HardRegions []regionTask
@@ -45,6 +51,7 @@ func (p *progress) addProgress(other progress) {
 	p.Equations, p.Waiting = append(p.Equations, other.Equations...), append(p.Waiting, other.Waiting...)
 	p.Spent, p.Parts = p.Spent+other.Spent, append(p.Parts, other.Parts...)
 	p.HardRegions, p.Solutions = append(p.HardRegions, other.HardRegions...), append(p.Solutions, other.Solutions...)
+	p.TotalWork, p.WaitingTotal = p.TotalWork+other.TotalWork, append(p.WaitingTotal, other.WaitingTotal...)
 }
 
 // split is an encoded batch, and the ends of the ranges into which it is divided.
@@ -131,7 +138,11 @@ func (u *unitRun) runCountTask(task countTask) error {
 	for _, child := range children {
 		switch share := (task.Budget - u.workBudget.Work) / int64(len(children)); {
 		case task.Budget == noLimit:
-			u.addCountUnit(child, noLimit)
+			if child.Allowance = (task.Allowance - u.workBudget.Work) / int64(len(children)); child.Allowance > 0 {
+				u.addCountUnit(child, noLimit)
+			} else {
+				output.WaitingTotal = append(output.WaitingTotal, child)
+			}
 		case share >= u.policy.sliceWork/2:
 			u.addCountUnit(child, share)
 		default:
@@ -139,7 +150,7 @@ func (u *unitRun) runCountTask(task countTask) error {
 		}
 	}
 	if output.Spent = u.workBudget.Work; task.Budget == noLimit {
-		output.Spent = -u.workBudget.Work
+		output.Spent, output.TotalWork = -u.workBudget.Work, u.workBudget.Work
 	}
 	return u.storeProgress(output)
 }

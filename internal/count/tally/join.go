@@ -86,6 +86,15 @@ func (u *unitRun) advanceJob(state jobState) error {
 	if whole.Remainders != nil && !state.IsTotalReported {
 		u.result.Summary.States.Total, state.IsTotalReported = report.NewCount(whole.Remainders[0]), true
 	}
+	if len(state.WaitingTotal) > 0 {
+		allowance := max(u.policy.totalWork, state.Budget+state.Reserve) - state.TotalWork
+		if allowance < int64(len(state.WaitingTotal))*u.policy.sliceWork {
+			u.result.Summary.MarkUncountedExecution()
+			return nil
+		}
+		u.addTotalUnits(state.WaitingTotal, allowance)
+		state.WaitingTotal = nil
+	}
 	if len(u.result.Children) == 0 && whole.Remainders == nil {
 		return inputError{errors.New("the outputs of the tally's units do not add up to the total")}
 	}
@@ -145,7 +154,7 @@ func (s *jobState) solveWhole() part {
 func (u *unitRun) shareBudget(state *jobState) {
 	tasks := state.Waiting
 	state.Waiting = nil
-	slices.SortFunc(tasks, func(a, b countTask) int { return cmp.Or(bytes.Compare(a.Batch[:], b.Batch[:]), a.First-b.First) })
+	slices.SortFunc(tasks, compareTasks)
 	remaining, estimatedWork := state.Budget-state.Spent, int64(0)
 	for _, task := range tasks {
 		estimatedWork += max(task.EstimatedWork, u.policy.sliceWork/8)
@@ -160,4 +169,8 @@ func (u *unitRun) shareBudget(state *jobState) {
 		}
 		u.addCountUnit(task, share)
 	}
+}
+
+func compareTasks(a, b countTask) int {
+	return cmp.Or(bytes.Compare(a.Batch[:], b.Batch[:]), a.First-b.First)
 }

@@ -14,7 +14,7 @@ const DefaultBudget = 32_000
 
 const (
 	workPerBudgetUnit = 1_000_000
-	// noLimit is the budget of the total.
+	// noLimit is the countTask.Budget of a part of the total, which countTask.Allowance bounds instead.
 	noLimit = 1 << 62
 	// maxRewriteWork is the part of loading that may go into simplifying the guards.
 	maxRewriteWork = 2000 * workPerBudgetUnit
@@ -34,12 +34,14 @@ type policy struct {
 	attemptWork int64
 	// serialWork is the further work of a unit whose counts do not split.
 	serialWork int64
+	// totalWork is the budget of the total, unless that of the job is larger.
+	totalWork int64
 }
 
 var defaultPolicy = policy{
 	inlineWork: 40 * workPerBudgetUnit, sliceWork: 300 * workPerBudgetUnit, splitWork: 60 * workPerBudgetUnit,
 	probeWork: 30 * workPerBudgetUnit, prefixWork: 600 * workPerBudgetUnit, serialWork: 400 * workPerBudgetUnit,
-	attemptWork: 500 * workPerBudgetUnit,
+	attemptWork: 500 * workPerBudgetUnit, totalWork: noFindingFactor * DefaultBudget * workPerBudgetUnit,
 }
 
 const (

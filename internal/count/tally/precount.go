@@ -2,6 +2,7 @@ package tally
 
 import (
 	"math/big"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -50,10 +51,17 @@ func (u *unitRun) startTotal() error {
 // continueTotal adds a child for each part of the total that precount has left.
 func (u *unitRun) continueTotal(precount Precount) error {
 	tasks, err := u.storeSplit(precount.Remainder)
+	u.addTotalUnits(tasks, u.policy.totalWork)
+	return err
+}
+
+// addTotalUnits divides allowance among tasks, which are parts of the total.
+func (u *unitRun) addTotalUnits(tasks []countTask, allowance int64) {
+	slices.SortFunc(tasks, compareTasks)
 	for _, task := range tasks {
+		task.Allowance = allowance / int64(len(tasks))
 		u.addCountUnit(task, noLimit)
 	}
-	return err
 }
 
 func (p Precount) listEquations() []statespace.Equation {

@@ -213,6 +213,7 @@ func encodeSummary(t *testing.T, summary report.Summary) string {
 
 var smallPolicy = policy{
 	inlineWork: 4_000, sliceWork: 4_000, splitWork: 1_000, probeWork: 30_000, prefixWork: 100_000, attemptWork: 40_000,
+	totalWork: noLimit,
 }
 
 func TestUnitsAndListsAgreeWithEnumerationUnderAnyBudget(t *testing.T) {
@@ -306,6 +307,7 @@ func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
 	var workBudget statespace.WorkBudget
 	total := statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &workBudget)
 	p := policy{sliceWork: workBudget.Work / 3, splitWork: workBudget.Work / 20, probeWork: workBudget.Work, prefixWork: 10 * workBudget.Work}
+	p.totalWork = 40 * workBudget.Work
 	precount, _ := precountTotal(graph, p)
 	if precount.Total != nil {
 		t.Fatal("a third of the work finished the total")
@@ -326,6 +328,32 @@ func TestSummaryDependsNeitherOnTheOrderOfUnitsNorOnAPrecount(t *testing.T) {
 		if len(slices.Compact(encodings)) != 1 || !strings.Contains(encodings[0], total.String()) {
 			t.Errorf("the summaries differ, or lack the total %v: %q", total, encodings)
 		}
+	}
+}
+
+func TestTotalIsExactOrAbsentUnderEveryBudget(t *testing.T) {
+	t.Parallel()
+	graph, _ := readLargeVector(t)
+	var workBudget statespace.WorkBudget
+	total := statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &workBudget)
+	p, f := policy{sliceWork: workBudget.Work / 30, splitWork: workBudget.Work / 200}, &fixture{graph: graph}
+	var areCounted []bool
+	for p.totalWork = workBudget.Work / 16; p.totalWork < 32*workBudget.Work; p.totalWork *= 2 {
+		summary, _ := f.runUnits(t, 0, p, 1)
+		if reordered, _ := f.runUnits(t, 1, p, 1); encodeSummary(t, reordered) != encodeSummary(t, summary) {
+			t.Errorf("with totalWork %d, the summary depends on the order of units", p.totalWork)
+		}
+		isCounted, expected := !summary.Coverage.HasKind(report.UncountedExecutions), new(big.Int)
+		if isCounted {
+			expected = total
+		}
+		if summary.States.Total.ToInt().Cmp(expected) != 0 || summary.States.Passed.ToInt().Cmp(expected) != 0 {
+			t.Errorf("with totalWork %d, the summary is %s, expected %v states", p.totalWork, encodeSummary(t, summary), expected)
+		}
+		areCounted = append(areCounted, isCounted)
+	}
+	if areCounted[0] || !areCounted[len(areCounted)-1] {
+		t.Errorf("areCounted is %v for increasing budgets, expected false first and true last", areCounted)
 	}
 }
 

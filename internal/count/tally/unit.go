@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -123,8 +124,8 @@ func decodeBlob(data []byte, header string, record any) error {
 func (u *unitRun) storeProgress(output progress) error {
 	hash, err := u.putRecord(progressHeader, output)
 	u.result.Outputs = []digest.Hash{hash}
-	if len(output.Waiting) > 0 {
-		u.result.Outputs = append(u.result.Outputs, output.Waiting[0].Batch)
+	if waiting := slices.Concat(output.Waiting, output.WaitingTotal); len(waiting) > 0 {
+		u.result.Outputs = append(u.result.Outputs, waiting[0].Batch)
 	}
 	return err
 }

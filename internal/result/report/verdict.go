@@ -43,7 +43,7 @@ func (r *Report) GetVerdict() Verdict {
 // IsFullyEvaluated reports whether the job is complete, and each of its states and scenarios has a verdict.
 func (r *Report) IsFullyEvaluated() bool {
 	return r.Status == Complete && r.States.Unexplorable.IsZero() &&
-		!r.Coverage.HasKind(SkippedScenarios) && !r.Coverage.HasKind(OlderEngine)
+		!r.Coverage.HasKind(SkippedScenarios) && !r.Coverage.HasKind(UncountedExecutions) && !r.Coverage.HasKind(OlderEngine)
 }
 
 // DescribeBound returns the texts of the ScheduleBound entries, or "" if the job covers all schedules.
