@@ -96,6 +96,7 @@ func (c *ClassRecorder) RecordClass(ctx context.Context, task schedule.Task) (*C
 	class := &Class{Trace: new(r.trace), Result: result, hasReturned: r.listReturnedRanks()}
 	if result.Signature != (schedule.Hash{}) {
 		class.Steps, class.Edges = removeErasedSteps(s.steps, order), listEdges(s.steps, order)
+		class.delayBeginnings()
 		class.Result.Signature = hashRankErrors(result.Signature, class.Trace)
 	}
 	return class, nil
