@@ -1,11 +1,6 @@
 package main
 
-import (
-	"errors"
-	"testing"
-
-	"lakemoor.example/crashcut/test/testutil"
-)
+import "testing"
 
 func TestBatchDoesNotPassAfterARejectedResubmission(t *testing.T) {
 	w := newWorkspace(t)
@@ -16,7 +11,7 @@ func TestBatchDoesNotPassAfterARejectedResubmission(t *testing.T) {
 	w.writeFile("a.star", "def run(io, rank:\n")
 	w.runCommand(2, "submit", "--detach", "--batch", "night", "a.star")
 	for _, command := range []string{"wait", "report", "resume", "continue"} {
-		w.requireText(w.runCommand(3, command, "--batch", "night").stderr, `no job for the input "a"`)
+		w.requireText(w.runCommand(3, command, "--batch", "night").stderr, "no job for the input", "/a.star")
 	}
 	w.writeFile("a.star", script)
 	w.runCommand(0, "submit", "--detach", "--batch", "night", "a.star")
@@ -25,7 +20,7 @@ func TestBatchDoesNotPassAfterARejectedResubmission(t *testing.T) {
 	w.writeFile("b.star", script)
 	w.runCommand(4, "submit", "--detach", "--batch", "night", "a.star", "--seed", "7")
 	w.runCommand(4, "submit", "--detach", "--batch", "night", "a.star", "b.star")
-	w.requireText(w.runCommand(3, "wait", "--batch", "night").stderr, `no job for the input "a"`, `no job for the input "b"`)
+	w.requireText(w.runCommand(3, "wait", "--batch", "night").stderr, `/a.star": the service retains`, `/b.star": the service retains`)
 }
 
 func TestBatchDoesNotPassAfterARejectionUnderAnotherContract(t *testing.T) {
@@ -35,8 +30,8 @@ func TestBatchDoesNotPassAfterARejectionUnderAnotherContract(t *testing.T) {
 	w.runCommand(2, "submit", "--batch", "night", "a.star", "--contract", "strict")
 	w.writeFile("a.star", "def run(io, rank):\n    io.mkdir('/a')\n")
 	w.runCommand(0, "submit", "--batch", "night", "a.star")
-	w.runCommand(0, "wait", "--batch", "night")
-	testutil.ExpectKnownBug(t, "a job under one contract counts for an input that was rejected under another", errors.New("the batch passes"))
+	w.runCommand(3, "wait", "--batch", "night")
+	w.requireText(w.runCommand(0, "status", "--batch", "night").stderr, "crashcut remove --batch night "+w.getPath("a.star"))
 }
 
 func TestBatchPassesAfterTheCorrectionOfAModule(t *testing.T) {
@@ -50,11 +45,25 @@ func TestBatchPassesAfterTheCorrectionOfAModule(t *testing.T) {
 	w.runCommand(0, "wait", "--batch", "night")
 }
 
-func TestDeclarationsOfOneCommandAreBounded(t *testing.T) {
+func TestManifestIsBounded(t *testing.T) {
 	w := newWorkspace(t)
 	w.startCluster()
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 		w.writeFile(name+".star", "def run(io, rank:\n")
 	}
-	w.requireText(w.runCommand(2, "submit", "--detach", "--batch", "night", "--seeds", "10000", ".").stderr, "at most 50000 inputs, got 60000")
+	w.requireText(w.runCommand(2, "submit", "--detach", "--batch", "night", "--seeds", "10000", ".").stderr, "at most 50000 inputs", "got 60001")
+	w.runCommand(3, "wait", "--batch", "night")
+}
+
+func TestBatchDoesNotPassWithoutAMissingArgument(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	w.runCommand(2, "submit", "--batch", "night", "in/fixed.star", "later/fixed.trace", "later", "typo.star")
+	w.runCommand(0, "record", "in/fixed.star", "--output-directory", "later")
+	w.requireText(w.runCommand(3, "wait", "--batch", "night").stderr, `fixed.trace"`, `later"`, `typo.star"`)
+	w.runCommand(0, "submit", "--batch", "night", "later")
+	w.runCommand(3, "wait", "--batch", "night")
+	w.requireText(w.runCommand(2, "remove", "--batch", "night", "other.star").stderr, "has no entry")
+	w.runCommand(0, "remove", "--batch", "night", w.getPath("typo.star"))
+	w.parseReports(w.runCommand(0, "wait", "--batch", "night", "--json").stdout, 2)
 }

@@ -33,7 +33,11 @@ func TestInputReplacesNoSiblingWithItsNameAndCheck(t *testing.T) {
 	submitScripts("third", 0, 2, writeScript("ocean", ""), writeScript("land", ""))
 	submitScripts("third", 0, 3, writeScript("ocean", ""), writeScript("ice", ""))
 	submitScripts("third", 0, 3, writeScript("land", ""))
-	submitScripts("third", 0, 3, writeScript("checkout/ocean", ""), writeScript("checkout/land", ""))
+	submitScripts("third", 0, 5, writeScript("checkout/ocean", ""), writeScript("checkout/land", ""))
+
+	submitScripts("rooted", 0, 2, "--root=.", "ocean", "land")
+	submitScripts("rooted", 0, 2, "--root=checkout", "checkout/ocean", "checkout/land")
+	w.requireText(w.runCommand(2, "submit", "--batch=rooted", "--root=checkout", "ocean").stderr, "ocean is not below --root")
 
 	submitScripts("fourth", 0, 1, writeScript("ocean", ""))
 	submitScripts("fourth", 2, 1, writeScript("ocean", syntaxError), writeScript("land", syntaxError))

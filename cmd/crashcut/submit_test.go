@@ -115,7 +115,8 @@ func TestReplacementDependsOnNeitherSpellingNorTiming(t *testing.T) {
 	w.writeFile("broken.star", w.readFile("in/broken.star")+"# Another checkout.\n")
 	var latestID string
 	for _, arguments := range [][]string{
-		{"in/broken.star"}, {"broken.star", "--contract=commit"}, {"in/broken.star", "--model=ext4-ordered"}, {"broken.star", "--executions=2"},
+		{"in/broken.star", "--root=in"}, {"broken.star", "--root=.", "--contract=commit"},
+		{"in/broken.star", "--root=in/", "--model=ext4-ordered"}, {"broken.star", "--root=.", "--executions=2"},
 	} {
 		latestID = strings.TrimSpace(w.runCommand(0, append([]string{"submit", "--batch", "night", "--detach"}, arguments...)...).stdout)
 		if id := w.parseReports(w.runCommand(3, "report", "--batch", "night", "--json").stdout, 1)[0].JobID; id != latestID {

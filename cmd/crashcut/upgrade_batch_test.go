@@ -21,18 +21,22 @@ func (w *workspace) verifyStoredBatch(storedReport string) {
 	if actual, expected := w.encodeResults(opened...), w.encodeResults(w.parseReports(storedReport, jobCount)...); actual != expected {
 		w.Errorf("the batch opened as\n%s\nexpected\n%s", actual, expected)
 	}
-	if hasReplacements := jobCount == 1; hasReplacements {
-		w.writeFile("in/edited.star", w.readFile("in/fixed.star"))
-		w.runCommand(0, "submit", "in/edited.star", "--batch", "night", "--detach")
-		w.runCommand(0, "wait", "--batch", "night")
+	w.writeFile("in/edited.star", w.readFile("in/fixed.star"))
+	w.runCommand(0, "submit", "in/edited.star", "--batch", "night", "--detach")
+	if hasKeys := opened[0].Configuration.EngineVersion >= "5"; !hasKeys {
+		w.runCommand(1, "wait", "--batch", "night")
+		for _, stored := range opened {
+			w.runCommand(0, "remove", "--batch", "night", stored.JobID)
+		}
 	}
+	w.runCommand(0, "wait", "--batch", "night")
 }
 
 // verifyStoredJobs requires the current, the replaced and the queued job of storedStatus.
 func (w *workspace) verifyStoredJobs(storedStatus string) {
 	const jobCount = 3
 	opened := w.parseReports(w.runCommand(0, "status", "--json").stdout, jobCount)
-	if actual, expected := w.encodeResults(opened...), w.encodeResults(w.parseReports(storedStatus, jobCount)...); actual != expected {
+	if actual, expected := w.encodeResults(opened...), w.encodeUpgradedResults(w.parseReports(storedStatus, jobCount)); actual != expected {
 		w.Errorf("the jobs opened as\n%s\nexpected\n%s", actual, expected)
 	}
 }
@@ -61,6 +65,6 @@ func TestBatchesOfEarlierReleasesOpenAndDoNotPass(t *testing.T) {
 		w.verifyStoredJobs(storedStatus)
 		w.runCommand(0, "nodes", "undrain", "worker-1", "worker-2")
 		w.verifyStoredBatch(storedReport)
-		w.requireText(w.runCommand(3, "wait", queuedID).stdout, "UNKNOWN", "Submit it again")
+		w.requireText(w.runCommand(3, "wait", queuedID).stdout, "UNKNOWN", "submit it again")
 	})
 }

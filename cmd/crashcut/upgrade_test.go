@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,6 +21,7 @@ func (w *workspace) cancelAfterFirstUnit(jobID string) {
 	credential, err := credentials.ReadFile(w.getPath("cluster/client.json"))
 	w.requireSuccess(err)
 	cluster := submit.NewConnection(credential)
+	cluster.WrapTransport(release.WrapTransport)
 	defer cluster.Close()
 	w.requireSuccess(cluster.WaitForJobs(w.Context(), []string{jobID}, func(current api.Job) {
 		if current.IsFinal() && current.PendingUnitCount == 0 {
@@ -29,6 +31,17 @@ func (w *workspace) cancelAfterFirstUnit(jobID string) {
 			w.requireSuccess(err)
 		}
 	}))
+}
+
+// encodeUpgradedResults is encodeResults for stored jobs after an upgrade, which ends the unfinished ones.
+func (w *workspace) encodeUpgradedResults(stored []report.Report) string {
+	stored = slices.Clone(stored)
+	for index := range stored {
+		if !stored[index].Status.IsFinal() {
+			stored[index].Status = report.Incomplete
+		}
+	}
+	return w.encodeResults(stored...)
 }
 
 // runForEachRelease calls test with a workspace that has the programs of a release in its subdirectory "release".
@@ -80,10 +93,12 @@ func verifyStoredFiles(t *testing.T, w *workspace) {
 		}
 	}
 	w.programDirectory = w.getPath("release")
-	w.requireText(w.runCommand(2, "submit", "broken.trace").stderr, "rebuild")
+	for _, arguments := range [][]string{{"submit", "broken.trace"}, {"status"}} {
+		w.requireText(w.runCommand(5, arguments...).stderr, "install the later release", "rebuild")
+	}
 }
 
-func TestClusterDirectoriesOfEarlierReleasesOpenAndFinish(t *testing.T) {
+func TestClusterDirectoriesOfEarlierReleasesOpen(t *testing.T) {
 	runForEachRelease(t, verifyClusterDirectory)
 }
 
@@ -95,7 +110,6 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 	w.writePattern("long.star", "append_log",
 		night.Parameters{Bug: "no_sync", Ranks: 2, Steps: 2, Writes: 1, TransferSize: 40000, StripeCount: 10, StripeSize: 4096})
 	var before []report.Report
-	var queuedStates report.States
 	t.Run("previous release", func(t *testing.T) {
 		old := &workspace{T: t, directory: w.directory, programDirectory: w.getPath("release")}
 		old.startCluster("--snapshot-threshold", "4096")
@@ -114,7 +128,8 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 		for _, stored := range old.parseReports(old.runCommand(0, "status", "--json").stdout, 7) {
 			old.runCommand(0, "resume", "--detach", stored.JobID)
 		}
-		queuedStates = old.parseReports(old.runCommand(1, "check", "in/broken.star", "--seed", "1", "--json").stdout, 1)[0].States
+		current := &workspace{T: t, directory: w.directory}
+		current.requireText(current.runCommand(5, "status", "--config", "cluster/client.json").stderr, "upgrade the cluster")
 		before = old.parseReports(old.runCommand(0, "status", "--json").stdout, 7)
 	})
 	if t.Failed() {
@@ -123,16 +138,27 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 
 	w.startCluster()
 	opened := w.parseReports(w.runCommand(0, "status", "--json").stdout, len(before))
-	if actual, expected := w.encodeResults(opened...), w.encodeResults(before...); actual != expected {
+	if actual, expected := w.encodeResults(opened...), w.encodeUpgradedResults(before); actual != expected {
 		t.Errorf("the jobs opened as\n%s\nexpected\n%s", actual, expected)
 	}
 	w.runCommand(0, "nodes", "undrain", "worker-1", "worker-2")
-	for _, stored := range before[3:] {
-		finished := w.parseReports(w.runCommand(1, "wait", stored.JobID, "--json", "--witness-directory", "w").stdout, 1)[0]
-		if stored.Status.IsFinal() || finished.Status != report.Complete {
-			t.Fatalf("job %s went from %s to %s (%s)", stored.Name, stored.Status, finished.Status, finished.Error)
+	for index, stored := range before {
+		expectedStatus, isUnfinished := 0, index >= 3
+		if len(stored.Findings) > 0 {
+			expectedStatus = 1
+		} else if isUnfinished {
+			expectedStatus = 3
 		}
-		w.runCommand(1, "replay", "w/"+stored.Name+"."+finished.Findings[0].ID+".witness", "--target", "release/stripefs")
+		for _, command := range []string{"wait", "resume"} {
+			result := w.runCommand(expectedStatus, command, stored.JobID, "--json", "--witness-directory", "w")
+			ended := w.parseReports(result.stdout, 1)[0]
+			if isUnfinished != (ended.Status == report.Incomplete && strings.Contains(ended.Error, "rebuild its target")) {
+				t.Fatalf("job %s went from %s to %s (%s)", stored.Name, stored.Status, ended.Status, ended.Error)
+			}
+		}
+		for _, found := range stored.Findings {
+			w.runCommand(1, "replay", "w/"+stored.Name+"."+found.ID+".witness", "--target", "release/stripefs")
+		}
 	}
 	w.requireText(w.runCommand(1, "replay", w.findWitness("w")).stderr, "target: from the cluster")
 	w.requireText(w.runCommand(2, "verify", w.findWitness("w"), "--workload", "in/fixed.star").stderr, "rebuild")
@@ -141,9 +167,5 @@ func verifyClusterDirectory(t *testing.T, w *workspace) {
 	w.runCommand(1, "verify", w.findWitness("w"), "--target", currentTarget)
 	if again := w.parseReports(w.runCommand(0, "submit", "fixed.trace", "--target", currentTarget, "--json").stdout, 1)[0]; again.ReusedFrom != "" {
 		t.Errorf("the result of job %s of the previous release was reused", again.ReusedFrom)
-	}
-	queued := w.parseReports(w.runCommand(1, "report", before[6].JobID, "--json").stdout, 1)[0]
-	if fmt.Sprint(queued.States) != fmt.Sprint(queuedStates) || !queued.Coverage.HasKind("older_engine") {
-		t.Errorf("a job with an older target has the states %v and the coverage %v, expected %v", queued.States, queued.Coverage, queuedStates)
 	}
 }

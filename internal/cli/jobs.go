@@ -61,6 +61,9 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		for _, rejection := range list.Rejections {
+			printError(c.ErrOrStderr(), c.describeRejection(rejection))
+		}
 		return printStatuses(c.OutOrStdout(), c.orderJobs(list), c.reporting.isJSON)
 	})
 	c.Flags().BoolVar(&c.reporting.isJSON, "json", false, "print one JSON object per job per line")
@@ -134,16 +137,20 @@ func (c *jobCommand) orderJobs(list api.JobList) []api.Job {
 
 func (c *jobCommand) reportList(cluster *connection, output *reporter, list api.JobList, isWaiting bool) error {
 	list.Jobs = omitReplacedJobs(output, list.Jobs, c.selection.JobIDs)
-	for _, name := range list.UnsubmittedNames {
-		output.addRejection(name, withExitStatus(exitIncomplete,
-			fmt.Errorf("a submit to the batch %q has made no job for the input %q; submit it again with the same flags, or use another batch",
-				c.selection.Batch, name)))
+	for _, rejection := range list.Rejections {
+		output.addRejection(rejection.Path, c.describeRejection(rejection))
 	}
 	output.startProgress(len(list.Jobs), isWaiting)
 	for index, current := range c.orderJobs(list) {
 		output.observeJob(index, current)
 	}
 	return cluster.reportJobs(c.Context(), output, isWaiting)
+}
+
+func (c *jobCommand) describeRejection(rejection api.Entry) error {
+	return withExitStatus(exitIncomplete, fmt.Errorf(
+		"the batch has no job for the input %q: %s. Submit it again with the same flags, or run: crashcut remove --batch %s %s",
+		rejection.Path, rejection.Error, render.QuoteArgument(c.selection.Batch), render.QuoteArgument(rejection.Path)))
 }
 
 type jsonStatus struct {
@@ -164,7 +171,9 @@ func printStatuses(output io.Writer, jobs []api.Job, isJSON bool) error {
 	fmt.Fprintln(table, "JOB\tNAME\tBATCH\tSTATUS\tAGE\tSTATES\tPROCESSED\tFINDINGS")
 	for _, current := range jobs {
 		states, status := current.Report.States, string(current.Report.Status)
-		if current.ReplacedBy != "" {
+		if current.ReplacedBy == api.Removed {
+			status += ",removed"
+		} else if current.ReplacedBy != "" {
 			status += ",replaced"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", current.Report.JobID, render.EscapeText(current.Report.Name), render.EscapeText(current.Batch),

@@ -20,8 +20,12 @@ func omitReplacedJobs(stderr io.Writer, jobs []api.Job, selectedIDs []string) []
 	return slices.DeleteFunc(jobs, func(current api.Job) bool {
 		isOmitted := current.ReplacedBy != "" && !slices.Contains(selectedIDs, current.Report.JobID)
 		if isOmitted && (current.FindingCount > 0 || current.Report.Status != report.Complete) {
-			fmt.Fprintf(stderr, "crashcut: job %s of %s is omitted, because job %s has replaced it\n",
-				current.Report.JobID, render.EscapeText(current.Report.Name), current.ReplacedBy)
+			reason := "job " + current.ReplacedBy + " has replaced it"
+			if current.ReplacedBy == api.Removed {
+				reason = "its input was removed from the batch"
+			}
+			fmt.Fprintf(stderr, "crashcut: job %s of %s is omitted, because %s\n",
+				current.Report.JobID, render.EscapeText(current.Report.Name), reason)
 		}
 		return isOmitted
 	})

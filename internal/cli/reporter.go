@@ -212,7 +212,7 @@ func (r *reporter) addRejection(name string, err error) {
 	r.addErrors(err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.rejectedInputs = append(r.rejectedInputs, api.Job{Report: report.Report{Name: name, Status: report.Error, Error: err.Error()}})
+	r.rejectedInputs = append(r.rejectedInputs, api.NewRejectedJob(name, err.Error()))
 }
 
 // getJobs returns a copy of the latest states, by index.

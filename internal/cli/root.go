@@ -55,7 +55,7 @@ Exit status, the first that applies:
 		newStatusCommand(),
 		newWaitCommand(),
 		newReportCommand(),
-		newCancelCommand(),
+		newCancelCommand(), newRemoveCommand(),
 		newResumeCommand(),
 		newContinueCommand(),
 		newStatesCommand(),

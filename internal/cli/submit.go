@@ -6,10 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"runtime"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -22,13 +21,16 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
+// interruptedCommitTimeout bounds the commit of a manifest after an interrupt.
+const interruptedCommitTimeout = 3 * time.Second
+
 func newSubmitCommand() *cobra.Command {
 	var (
-		inputs     inputFlags
-		options    optionFlags
-		reporting  reportFlags
-		batch      string
-		isDetached bool
+		inputs      inputFlags
+		options     optionFlags
+		reporting   reportFlags
+		batch, root string
+		isDetached  bool
 	)
 	command := &cobra.Command{
 		Use:   "submit INPUT...",
@@ -48,18 +50,23 @@ func newSubmitCommand() *cobra.Command {
 					return err
 				}
 				sources, failures := inputs.listSources(command, arguments)
-				if batch != "" && len(sources) > maximumDeclarationCount {
-					return withExitStatus(exitBadInput, fmt.Errorf("a submit with --batch takes at most %d inputs, got %d", maximumDeclarationCount, len(sources)))
+				s := sourceSubmitter{
+					Submitter: cluster.NewSubmitter(command.Context(), ""), batch: batch,
+					output: output, preparer: newPreparer(command, inputs, options, directory, output),
+				}
+				s.preparer.ReadsOnlyHeaders = true
+				if batch != "" {
+					if s.manifest, err = newManifestBuilder(command.Context(), s.preparer, root, arguments); err != nil {
+						return err
+					}
+					if sizeError := s.manifest.addArguments(arguments, len(sources), failures, inputs); sizeError != nil {
+						_, err := s.SubmitManifest(command.Context(), batch, s.manifest.Manifest)
+						return withExitStatus(exitBadInput, errors.Join(sizeError, err))
+					}
 				}
 				output.rejectArguments(failures)
 				output.startSources(sources, !isDetached)
-				s := sourceSubmitter{
-					Submitter: cluster.NewSubmitter(command.Context(), batch),
-					cluster:   cluster, relativePaths: hashRelativePaths(sources, failures),
-					output: output, batch: batch, preparer: newPreparer(command, inputs, options, directory, output),
-				}
-				s.preparer.ReadsOnlyHeaders = true
-				s.submitSources(sources, inputs.parallelism, isDetached)
+				s.submitSources(command.Context(), sources, inputs.parallelism, isDetached)
 				if !isDetached {
 					return cluster.reportJobs(command.Context(), output, true)
 				}
@@ -77,6 +84,7 @@ func newSubmitCommand() *cobra.Command {
 	reporting.addFlags(command)
 	reporting.addWaitingFlags(command)
 	command.Flags().StringVar(&batch, "batch", "", "`NAME` for these jobs; repeating a submission under it makes no second job")
+	command.Flags().StringVar(&root, "root", "", "identify the inputs of --batch by their paths below `DIR`, instead of their absolute paths")
 	addDetachFlag(command, &isDetached)
 	return command
 }
@@ -97,127 +105,141 @@ func printJobID(output io.Writer, jobID string) error {
 	return nil
 }
 
-// sourceSubmitter submits each source as soon as it is prepared, and reports the outcome.
+// sourceSubmitter makes a job of each source, and reports the outcome.
 type sourceSubmitter struct {
 	*submit.Submitter
-	cluster  *connection
 	output   *reporter
 	preparer input.Preparer
 	batch    string
-	// relativePaths is the result of hashRelativePaths for all arguments.
-	relativePaths map[string]digest.Hash
-	// existingCount is the number of sources whose job an earlier command had submitted.
-	existingCount atomic.Int64
+	// manifest is nil without a batch. Each source is then submitted as soon as it is prepared.
+	manifest *manifestBuilder
+	// jobIDs receives one value per source, which is empty if it has no job.
+	jobIDs []chan string
 }
 
 // submitSources prints, if printsIDs, each job ID once the sources before it have their results.
-func (s *sourceSubmitter) submitSources(sources []input.Source, parallelism int, printsIDs bool) {
-	// After one source has found the service unreachable, the others need not wait for their own timeouts.
-	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
-	defer abortUploads(nil)
-	if err := s.declareInputs(uploadContext, sources); err != nil {
-		abortUploads(fmt.Errorf("not submitted: %w", err))
-	}
-	results := make([]chan string, len(sources))
-	for index := range results {
-		results[index] = make(chan string, 1)
+func (s *sourceSubmitter) submitSources(ctx context.Context, sources []input.Source, parallelism int, printsIDs bool) {
+	for range sources {
+		s.jobIDs = append(s.jobIDs, make(chan string, 1))
 	}
 	var printer sync.WaitGroup
 	defer printer.Wait()
 	printer.Go(func() {
-		for _, result := range results {
+		for _, result := range s.jobIDs {
 			if jobID := <-result; jobID != "" && printsIDs {
 				s.output.addErrors(printJobID(s.output.stdout, jobID))
 			}
 		}
 	})
-	reportResult := func(index int, source input.Source, submitted api.Job, err error) {
-		if api.HasCode(err, api.Unavailable) || api.HasCode(err, api.Forbidden) {
-			abortUploads(fmt.Errorf("not submitted: %w", api.ToError(err)))
-		}
-		if err != nil {
-			s.output.rejectInput(index, source.Name, input.NameFile(source.Path, err))
-		} else {
-			s.output.observeJob(index, submitted)
-		}
-		results[index] <- submitted.Report.JobID
-	}
-	var submissions errgroup.Group
-	submissions.SetLimit(submit.WindowSize)
+	// After one source has found the service unreachable, the others need not wait for their own timeouts.
+	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
+	defer abortUploads(nil)
+	jobs, failures := make([]submit.Job, len(sources)), make([]error, len(sources))
+	var uploads errgroup.Group
+	uploads.SetLimit(submit.WindowSize)
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
-		prepared, err := s.preparer.Prepare(uploadContext, source)
-		if err == nil {
-			prepared.Spec.Trace, err = digest.HashFile(prepared.TracePath)
-		}
-		if err != nil {
-			reportResult(index, source, api.Job{}, err)
-			return
-		}
-		submissions.Go(func() error {
-			submitted, err := s.submitJob(uploadContext, source, prepared)
-			reportResult(index, source, submitted, err)
+		prepared, err := s.prepareJob(uploadContext, source)
+		uploads.Go(func() error {
+			if s.manifest == nil {
+				err = s.submitJob(uploadContext, index, prepared, err)
+			} else if err == nil {
+				err = s.UploadBlobs(uploadContext, prepared)
+			}
+			if api.HasCode(err, api.Unavailable) || api.HasCode(err, api.Forbidden) {
+				abortUploads(fmt.Errorf("not submitted: %w", api.ToError(err)))
+			}
+			jobs[index], failures[index] = prepared, err
 			return nil
 		})
 	})
-	_ = submissions.Wait() // No function returns an error.
-	if count := int(s.existingCount.Load()); count > 0 {
-		fmt.Fprintf(s.output, "crashcut: the batch %q already had %s of this submission; no second job was made\n",
-			s.batch, render.FormatQuantity(count, "job"))
+	_ = uploads.Wait() // No function returns an error.
+	if s.manifest != nil {
+		s.commitManifest(ctx, jobs, failures)
 	}
 }
 
-// maximumDeclarationCount bounds the ledger's memory for one command, because no admission limit applies to declarations.
-const maximumDeclarationCount = 50_000
-
-// declareInputs precedes all submissions, so that the batch cannot pass without a source that is invalid or refused,
-// or that the command does not reach.
-func (s *sourceSubmitter) declareInputs(ctx context.Context, sources []input.Source) error {
-	if s.batch == "" {
-		return nil
+func (s *sourceSubmitter) prepareJob(ctx context.Context, source input.Source) (submit.Job, error) {
+	prepared, err := s.preparer.Prepare(ctx, source)
+	if err == nil {
+		prepared.Spec.Trace, err = digest.HashFile(prepared.TracePath)
 	}
-	inputs := make([]api.DeclaredInput, len(sources))
-	for index, source := range sources {
-		path, err := filepath.Abs(source.Path)
-		if err != nil {
-			return err
+	submission := api.Submission{Name: source.Name, Spec: prepared.Spec, Cost: prepared.Cost}
+	if err == nil && s.manifest != nil {
+		submission.Entry = s.manifest.newEntry(source, nil)
+		if source.IsTrace() {
+			submission.Entry.Settings, err = input.HashRecordedSettings(source.Path, prepared.Spec.Options.Contract)
 		}
-		inputs[index] = api.DeclaredInput{Name: source.Name, Path: digest.HashBytes([]byte(path)), FlagSettings: s.preparer.HashFlagSettings(source)}
 	}
-	if err := s.cluster.DeclareInputs(ctx, s.batch, inputs); err != nil {
-		return err
-	}
-	return s.declareSiblings(ctx)
+	return submit.Job{
+		Submission: submission, Trace: submit.Blob{Path: prepared.TracePath}, Target: submit.Blob{Path: prepared.TargetPath},
+	}, err
 }
 
-// submitJob uploads the files of prepared under uploadContext, and submits it.
-func (s *sourceSubmitter) submitJob(uploadContext context.Context, source input.Source, prepared input.Job) (api.Job, error) {
-	name := source.Name
-	identity, err := s.identifyInput(uploadContext, source, prepared)
+// submitJob submits the source with the given index, unless its preparation has returned err, and reports the result.
+func (s *sourceSubmitter) submitJob(ctx context.Context, index int, prepared submit.Job, err error) error {
+	var results []api.SubmitResult
+	if err == nil {
+		results, err = s.SubmitJobs(ctx, prepared.Trace, prepared.Target, prepared.Submission)
+	}
 	if err != nil {
-		return api.Job{}, err
+		s.reportFailure(index, err)
+	} else {
+		s.reportResult(index, prepared, results[0])
 	}
-	results, err := s.SubmitJobs(uploadContext, submit.Blob{Path: prepared.TracePath}, submit.Blob{Path: prepared.TargetPath},
-		api.Submission{Name: name, Spec: prepared.Spec, Cost: prepared.Cost, Input: identity})
-	switch {
-	case err != nil:
-		return api.Job{}, err
-	case results[0].Error != nil:
-		return api.Job{}, results[0].Error
-	case results[0].IsExisting:
-		s.existingCount.Add(1)
-	}
-	return api.Job{Report: report.Report{Name: name, JobID: results[0].JobID, Status: report.Queued}, Spec: prepared.Spec, Batch: s.batch}, nil
+	return err
 }
 
-// identifyInput returns the zero Input without a batch, in which alone a job can be replaced.
-func (s *sourceSubmitter) identifyInput(ctx context.Context, source input.Source, prepared input.Job) (api.Input, error) {
-	if s.batch == "" {
-		return api.Input{}, nil
+// commitManifest submits the job or the failure of each source. It does so after an interrupt too, so that the batch
+// cannot pass without the sources that the command has not reached.
+func (s *sourceSubmitter) commitManifest(ctx context.Context, jobs []submit.Job, failures []error) {
+	var indexes []int
+	for index, source := range s.output.sources {
+		// A trace that cannot be read has only the settings of the flags, so a valid one clears that entry.
+		if failures[index] != nil || source.IsTrace() {
+			s.manifest.Entries = append(s.manifest.Entries, s.manifest.newEntry(source, failures[index]))
+		}
+		if failures[index] != nil {
+			s.reportFailure(index, failures[index])
+		} else {
+			s.manifest.Jobs, indexes = append(s.manifest.Jobs, jobs[index]), append(indexes, index)
+		}
 	}
-	path, pathError := filepath.Abs(source.Path)
-	identity, err := s.preparer.IdentifySource(ctx, source, prepared.Spec)
-	return api.Input{
-		Path: digest.HashBytes([]byte(path)), RelativePath: s.relativePaths[path],
-		Settings: identity.Settings, FormerSettings: identity.FormerSettings, CheckHash: identity.CheckHash,
-	}, cmp.Or(pathError, err)
+	commitContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptedCommitTimeout, cancel) })()
+	results, err := s.SubmitManifest(commitContext, s.batch, s.manifest.Manifest)
+	if err != nil {
+		s.output.addErrors(fmt.Errorf("the batch %q may lack this submission: %w", s.batch, err))
+		for _, index := range indexes {
+			s.reportFailure(index, err)
+		}
+		return
+	}
+	existingCount := 0
+	for position, index := range indexes {
+		s.reportResult(index, jobs[index], results[position])
+		if results[position].IsExisting {
+			existingCount++
+		}
+	}
+	if existingCount > 0 {
+		fmt.Fprintf(s.output, "crashcut: the batch %q already had %s of this submission; no second job was made\n",
+			s.batch, render.FormatQuantity(existingCount, "job"))
+	}
+}
+
+func (s *sourceSubmitter) reportResult(index int, submitted submit.Job, result api.SubmitResult) {
+	if result.Error != nil {
+		s.reportFailure(index, result.Error)
+		return
+	}
+	queued := report.Report{Name: submitted.Name, JobID: result.JobID, Status: report.Queued}
+	s.output.observeJob(index, api.Job{Report: queued, Spec: submitted.Spec, Batch: s.batch})
+	s.jobIDs[index] <- result.JobID
+}
+
+func (s *sourceSubmitter) reportFailure(index int, err error) {
+	source := s.output.sources[index]
+	s.output.rejectInput(index, source.Name, input.NameFile(source.Path, err))
+	s.jobIDs[index] <- ""
 }

@@ -2,7 +2,6 @@ package explicit
 
 import (
 	"cmp"
-	"encoding/json"
 	"iter"
 	"math/bits"
 	"slices"
@@ -28,11 +27,6 @@ type stratum struct {
 	// First and End delimit the selected states that belong to this part.
 	First int64
 	End   int64
-}
-
-// UnmarshalJSON reads the array that a payload of version 1 holds.
-func (t *stratum) UnmarshalJSON(data []byte) error {
-	return json.Unmarshal(data, &[...]any{&t.Top, &t.HoleCount, &t.Size, &t.Quota, &t.First, &t.End})
 }
 
 // sample is a region of a state space that exceeds the state budget.

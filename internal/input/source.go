@@ -8,13 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
-
-	"go.starlark.net/syntax"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // The extensions of input files.
@@ -38,6 +32,9 @@ type Source struct {
 // IsWorkload reports whether the source must be recorded first.
 func (s Source) IsWorkload() bool { return getExtension(s.Path) == WorkloadExtension }
 
+// IsTrace reports whether the source is a recorded trace.
+func (s Source) IsTrace() bool { return getExtension(s.Path) == TraceExtension }
+
 func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }
 
 // SourceError is the reason why the argument or file at Path gives no source.
@@ -52,28 +49,33 @@ func (e SourceError) Unwrap() error { return e.error }
 // workload gives seedCount sources, with the seeds from firstSeed on.
 func ListSources(arguments []string, firstSeed uint64, seedCount int) (sources []Source, failures []error) {
 	for _, argument := range arguments {
-		paths, err := listPaths(argument)
+		paths, _, err := listPaths(argument)
 		if err != nil {
 			failures = append(failures, SourceError{argument, err})
 		}
 		for _, path := range paths {
-			source, err := newSource(path, firstSeed)
-			switch {
-			case err != nil:
+			if source, err := newSource(path, firstSeed); err != nil {
 				failures = append(failures, SourceError{path, err})
-			case !source.IsWorkload() || seedCount == 1:
-				sources = append(sources, source)
-			default:
-				for index := range uint64(seedCount) {
-					seeded := source
-					seeded.Seed += index
-					seeded.Name += fmt.Sprintf(".seed%d", seeded.Seed)
-					sources = append(sources, seeded)
-				}
+			} else {
+				sources = append(sources, source.ExpandSeeds(seedCount)...)
 			}
 		}
 	}
 	return sources, failures
+}
+
+// ExpandSeeds returns a workload with each of seedCount seeds from s.Seed on, and any other source once.
+func (s Source) ExpandSeeds(seedCount int) (sources []Source) {
+	if !s.IsWorkload() || seedCount == 1 {
+		return []Source{s}
+	}
+	for index := range uint64(seedCount) {
+		seeded := s
+		seeded.Seed += index
+		seeded.Name += fmt.Sprintf(".seed%d", seeded.Seed)
+		sources = append(sources, seeded)
+	}
+	return sources
 }
 
 func newSource(path string, seed uint64) (Source, error) {
@@ -107,14 +109,14 @@ func NameFile(path string, err error) error {
 	return fmt.Errorf("%s: %w", path, err)
 }
 
-// listPaths returns the inputs in a directory, or else argument itself.
-func listPaths(argument string) ([]string, error) {
+// listPaths returns the inputs in a directory, or else argument itself. others has the directory and its modules.
+func listPaths(argument string) (inputs, others []string, err error) {
 	if info, err := os.Stat(argument); err != nil || !info.IsDir() {
-		return []string{argument}, nil
+		return []string{argument}, nil, nil
 	}
 	entries, err := os.ReadDir(argument)
 	if err != nil {
-		return nil, NameFile(argument, err)
+		return nil, nil, NameFile(argument, err)
 	}
 	var paths []string
 	for _, entry := range entries {
@@ -126,52 +128,25 @@ func listPaths(argument string) ([]string, error) {
 			paths = append(paths, path)
 		}
 	}
-	if paths = removeModules(paths); len(paths) == 0 {
-		return nil, NameFile(argument, errors.New("the directory has no "+WorkloadExtension+" or "+TraceExtension+" file"))
-	}
-	return paths, nil
-}
-
-// runDefinitionPattern recognizes a workload that does not parse.
-var runDefinitionPattern = regexp.MustCompile(`(?m)^(def\s+)?run\b`)
-
-// removeModules removes each script that another one loads and that does not bind the name run.
-// The recording of a script reports the syntax errors of its modules too.
-func removeModules(paths []string) []string {
-	isLoaded, bindsRun := map[string]bool{}, map[string]bool{}
+	isModule := findModules(paths)
 	for _, path := range paths {
-		file, data := parseScript(path)
-		if file == nil {
-			bindsRun[path] = runDefinitionPattern.Match(data)
-			continue
-		}
-		for _, statement := range file.Stmts {
-			if load, isLoad := statement.(*syntax.LoadStmt); isLoad {
-				isLoaded[filepath.Join(filepath.Dir(path), load.ModuleName())] = true
-			}
-			syntax.Walk(statement, func(node syntax.Node) bool {
-				if identifier, ok := node.(*syntax.Ident); ok && identifier.Name == "run" {
-					bindsRun[path] = true
-				}
-				return true
-			})
+		if isModule[path] {
+			others = append(others, path)
+		} else {
+			inputs = append(inputs, path)
 		}
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { return isLoaded[path] && !bindsRun[path] })
+	if len(inputs) == 0 {
+		return nil, nil, NameFile(argument, errors.New("the directory has no "+WorkloadExtension+" or "+TraceExtension+" file"))
+	}
+	return inputs, append(others, argument), nil
 }
 
-// parseScript returns a nil syntax tree unless path is a regular file with a valid script, and the text that it has read.
-func parseScript(path string) (*syntax.File, []byte) {
-	if source, err := newSource(path, 0); err != nil || !source.IsWorkload() {
-		return nil, nil
+// ListDirectoriesAndModules returns the directories among arguments that have inputs, and the modules in them.
+func ListDirectoriesAndModules(arguments []string) (paths []string) {
+	for _, argument := range arguments {
+		_, others, _ := listPaths(argument) // ListSources reports the error.
+		paths = append(paths, others...)
 	}
-	data, err := os.ReadFile(path)
-	if err == nil {
-		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	}
-	if err != nil {
-		return nil, nil
-	}
-	file, _ := (&syntax.FileOptions{}).Parse(path, data, 0)
-	return file, data
+	return paths
 }

@@ -2,7 +2,6 @@ package job
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -10,9 +9,8 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 )
 
-// payloadVersion covers the arguments of all kinds, and the blobs that their units exchange.
-// Payloads from firstBinaryVersion on are CBOR, and the fields that they lack decode as zero.
-const payloadVersion, firstBinaryVersion = 4, 3
+// payloadVersion is the version of taggedPayload. A unit runs only on the version.Engine that has created it.
+const payloadVersion = 4
 
 // taggedPayload is the Payload of every unit but the root.
 type taggedPayload struct {
@@ -39,12 +37,8 @@ func (k Kind[Arguments]) DecodeArguments(unit Unit) (arguments Arguments, err er
 		return arguments, err
 	case payload.Kind != string(k):
 		return arguments, fmt.Errorf("the unit has the kind %.40q, expected %q", payload.Kind, k)
-	case payload.Version >= firstBinaryVersion:
-		err = codec.Unmarshal(payload.Arguments, &arguments)
-	default:
-		err = json.Unmarshal(payload.Arguments, &arguments)
 	}
-	if err != nil {
+	if err := codec.Unmarshal(payload.Arguments, &arguments); err != nil {
 		return arguments, fmt.Errorf("invalid arguments of a unit of the kind %q: %w", k, err)
 	}
 	return arguments, nil
@@ -85,15 +79,11 @@ func DispatchUnit(ctx context.Context, spec Spec, unit Unit, environment Environ
 	return Result{}, fmt.Errorf("this release runs no unit of the kind %.40q", payload.Kind)
 }
 
-func decodePayload(data []byte) (taggedPayload, error) {
-	payload, isMigrated := migratePayload(data)
-	if isMigrated {
-		return payload, nil
-	}
+func decodePayload(data []byte) (payload taggedPayload, err error) {
 	if err := codec.Unmarshal(data, &payload); err != nil {
 		return payload, fmt.Errorf("invalid unit payload %.16q: %w", data, err)
 	}
-	if payload.Version < firstBinaryVersion || payload.Version > payloadVersion {
+	if payload.Version != payloadVersion {
 		return payload, fmt.Errorf("the unit has the payload version %d, and this release writes version %d", payload.Version, payloadVersion)
 	}
 	return payload, nil

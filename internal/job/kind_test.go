@@ -9,7 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 )
 
-func TestDispatchDecodesCurrentAndMigratedPayloads(t *testing.T) {
+func TestDispatchDecodesPayloads(t *testing.T) {
 	type arguments struct{ Index, Count int }
 	var handlers []Handler
 	for _, kind := range []Kind[arguments]{"shard", "join", "total", "explicit", "tally"} {
@@ -23,12 +23,7 @@ func TestDispatchDecodesCurrentAndMigratedPayloads(t *testing.T) {
 		string(Kind[int]("other").NewUnit(0).Payload):                     `no unit of the kind "other"`,
 		string(codec.MustMarshal(taggedPayload{Version: 9})):              "payload version 9",
 
-		"s\x01\x03\x08":            "ran shard {3 8}",
-		"j\x01":                    "ran join {0 0}",
-		"n\x01":                    "ran total {0 0}",
-		`e{"version":1,"index":4}`: "ran explicit {4 0}",
-		`t2{"count":5}`:            "ran tally {0 5}",
-		"t1{}":                     "invalid unit payload",
+		"t1{}": "invalid unit payload",
 	} {
 		_, err := DispatchUnit(t.Context(), Spec{}, Unit{Payload: []byte(payload)}, nil, handlers...)
 		if err == nil || !strings.Contains(err.Error(), expected) {

@@ -11,7 +11,7 @@ import (
 )
 
 // Commits identifies the releases, oldest first. Tags are not copied with every clone.
-var Commits = []string{"0a65bac", "36b1068", "0f8e7ff"}
+var Commits = []string{"0a65bac", "36b1068", "0f8e7ff", "71c2008"}
 
 // ErrNoHistory means that git is missing, or that the working directory is not in a clone that has the commit.
 var ErrNoHistory = errors.New("the commit of the release is not available")

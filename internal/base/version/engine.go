@@ -1,6 +1,7 @@
 package version
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 )
@@ -8,14 +9,17 @@ import (
 // Engine is the version of the exploration and the persistence models that a target links. Raise it with
 // each change that can alter a verdict. It does not come from version control, so that a target's hash
 // changes only with its code.
-const Engine = "5"
+const Engine = "6"
 
-// IsOlderEngine reports whether engine precedes Engine. A version that is not a number does.
-func IsOlderEngine(engine string) bool {
-	actual, _ := strconv.Atoi(engine)
-	current, _ := strconv.Atoi(Engine)
-	return actual < current
+// CompareEngines orders two engine versions. One that is not a number precedes all others.
+func CompareEngines(a, b string) int {
+	first, _ := strconv.Atoi(a)
+	second, _ := strconv.Atoi(b)
+	return cmp.Compare(first, second)
 }
+
+// IsOlderEngine reports whether engine precedes Engine.
+func IsOlderEngine(engine string) bool { return CompareEngines(engine, Engine) < 0 }
 
 // RequireEngine returns an error if engine, which a target has declared, precedes Engine.
 func RequireEngine(engine string) error {

@@ -11,6 +11,7 @@ import (
 // The methods that developers call.
 var (
 	Submit      = Method[SubmitRequest, SubmitResponse]{Name: "submit"}
+	Remove      = Method[RemoveRequest, Empty]{Name: "remove"}
 	GetJobs     = Method[JobQuery, JobList]{Name: "get-jobs"}
 	ListBatches = Method[Empty, []Batch]{Name: "list-batches"}
 	Cancel      = Method[ControlRequest, JobList]{Name: "cancel"}
@@ -21,11 +22,14 @@ var (
 // Limits of one request.
 const (
 	MaximumSubmissionCount = 4096
-	MaximumNameLength      = 1024
-	MaximumWait            = 30 * time.Second
+	// MaximumManifestSize replaces MaximumSubmissionCount with a batch, and also bounds SubmitRequest.Entries.
+	MaximumManifestSize = 50_000
+	MaximumNameLength   = 1024
+	MaximumWait         = 30 * time.Second
 )
 
-// SubmitRequest submits jobs whose blobs have been uploaded.
+// SubmitRequest submits jobs whose blobs have been uploaded. With a Batch it is a manifest, which sets
+// all its entries in one commit.
 type SubmitRequest struct {
 	// Batch makes the request idempotent by developer, batch, name and spec.
 	Batch string `json:"batch,omitempty"`
@@ -35,21 +39,31 @@ type SubmitRequest struct {
 	// their batches and sessions.
 	Session     string       `json:"session,omitempty"`
 	Submissions []Submission `json:"submissions"`
-	// Siblings has the Path and the RelativePath of inputs that need not become jobs. Their earlier jobs get that RelativePath.
-	Siblings []Input `json:"siblings,omitempty"`
-	// DeclaredInputs has inputs that Session is about to submit to Batch. Each is in JobList.UnsubmittedNames until it has a job.
-	DeclaredInputs []DeclaredInput `json:"declared_inputs,omitempty"`
+	// Entries has the arguments and files of the manifest that make no job.
+	Entries []Entry `json:"entries,omitempty"`
 	// EngineVersion is the client's version.Engine. An older client would accept a target with an older engine.
 	EngineVersion string `json:"engine_version,omitempty"`
 }
 
-// DeclaredInput has the Name and the Input.Path of a later Submission.
-type DeclaredInput struct {
-	Name string      `json:"name"`
-	Path digest.Hash `json:"path"`
-	// FlagSettings is the hash of the part of Input.Settings that is known for an invalid input too.
-	FlagSettings digest.Hash `json:"flag_settings"`
+// Entry is an input of a batch. Path and Settings are its key, and only an entry with an equal key replaces it.
+type Entry struct {
+	// Path is absolute, or relative to --root.
+	Path string `json:"path"`
+	// Settings is the hash of the flags that select the states and their verdicts, such as the seed and the models.
+	Settings digest.Hash `json:"settings,omitzero"`
+	// Error says why the input has no job. It is empty for a directory or a module, which needs none.
+	Error string `json:"error,omitempty"`
 }
+
+// RemoveRequest removes the entries of the caller's Batch whose Path or job ID is in Selectors.
+type RemoveRequest struct {
+	Batch      string   `json:"batch"`
+	Selectors  []string `json:"selectors"`
+	RequestKey string   `json:"request_key"`
+}
+
+// Removed is the Job.ReplacedBy of a job whose entry has no job any more.
+const Removed = "removed"
 
 // Submission is one job to create.
 type Submission struct {
@@ -58,23 +72,8 @@ type Submission struct {
 	// Cost estimates the work in any unit that is the same for all jobs, such as bytes of trace.
 	// A developer's most costly jobs start first.
 	Cost int64 `json:"cost"`
-	// Input is zero if the job neither replaces another one nor can be replaced.
-	Input Input `json:"input,omitzero"`
-}
-
-// Input identifies what a developer submitted, apart from its content and the target.
-type Input struct {
-	// Path is the hash of the file's absolute path.
-	Path digest.Hash `json:"path"`
-	// RelativePath is zero unless one command has named several files with the job's name, valid or not. It is then the
-	// hash of the path below their common directory.
-	RelativePath digest.Hash `json:"relative_path,omitzero"`
-	// Settings is the hash of the flags that select the states and their verdicts, such as the seed and the models.
-	Settings digest.Hash `json:"settings"`
-	// FormerSettings is the Settings that a job of ledger version 3 has for the same flags.
-	FormerSettings digest.Hash `json:"former_settings,omitzero"`
-	// CheckHash is the report.Configuration.CheckHash that the job will have.
-	CheckHash string `json:"check_hash,omitempty"`
+	// Entry is zero if the job neither replaces another one nor can be replaced.
+	Entry Entry `json:"entry,omitzero"`
 }
 
 // SubmitResponse has one result per submission, in order.
@@ -130,8 +129,10 @@ type JobList struct {
 	// Revision is the ledger's log index. It is comparable between coordinators.
 	Revision uint64 `json:"revision"`
 	Jobs     []Job  `json:"jobs"`
-	// UnsubmittedNames has the names of the selected batch's inputs that have not become a job since their latest declaration.
-	UnsubmittedNames []string `json:"unsubmitted_names,omitempty"`
+	// Rejections has the entries of the selected batch whose latest manifest has made no job. Such a batch does not pass.
+	Rejections []Entry `json:"rejections,omitempty"`
+	// HasNewManifest is whether the selected batch has had a manifest or a removal after JobQuery.ChangedAfter.
+	HasNewManifest bool `json:"has_new_manifest,omitempty"`
 }
 
 // Job is the committed state of a job.
@@ -150,11 +151,16 @@ type Job struct {
 	PendingUnitCount   int       `json:"pending_unit_count"`
 }
 
+// NewRejectedJob returns what stands for an input without a job in a list of jobs.
+func NewRejectedJob(name, message string) Job {
+	return Job{Report: report.Report{Name: name, Status: report.Error, Error: message}}
+}
+
 // IsFinal reports whether the job changes no further unless it is resumed.
 func (j Job) IsFinal() bool { return j.Report.Status.IsFinal() }
 
 // Batch summarizes the jobs that one developer submitted under one batch name. The jobs without a
-// batch are listed under the empty name. Replaced jobs are not counted.
+// batch are listed under the empty name. Replaced jobs are not counted, and rejected inputs count as errors.
 type Batch struct {
 	Name        string                `json:"name"`
 	Developer   string                `json:"developer"`

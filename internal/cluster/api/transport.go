@@ -27,7 +27,7 @@ const (
 // Empty is the request or response of a method that has none.
 type Empty struct{}
 
-// Method is a remote procedure, served at POST /v1/NAME.
+// Method is a remote procedure, served at POST /vVERSION/NAME.
 type Method[Request, Response any] struct {
 	Name string
 	// RequestLimit, if not 0, replaces MaximumRequestSize.
@@ -39,7 +39,9 @@ func (m Method[Request, Response]) getRequestLimit() int64 {
 }
 
 // GetPath returns the method's URL path.
-func (m Method[Request, Response]) GetPath() string { return "/v1/" + m.Name }
+func (m Method[Request, Response]) GetPath() string {
+	return "/v" + strconv.Itoa(Version) + "/" + m.Name
+}
 
 // Call makes one attempt on the coordinator at address.
 func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client, address string, request Request) (Response, error) {
@@ -117,6 +119,10 @@ func readError(response *http.Response) error {
 		return err
 	}
 	if response.Header.Get("Content-Type") != contentType {
+		if response.StatusCode == http.StatusNotFound {
+			return NewError(Forbidden, "coordinator %s lacks protocol version %d; upgrade the cluster, or use its release of crashcut",
+				response.Request.URL.Host, Version)
+		}
 		return fmt.Errorf("%s answered %s: %.200s", response.Request.URL, response.Status, bytes.TrimSpace(body))
 	}
 	apiError := new(Error)

@@ -92,6 +92,11 @@ func NewForWorker(addresses []string, tlsConfig *tls.Config) *Client {
 	return c
 }
 
+// WrapTransport replaces the HTTP transport with the result of wrap. It must precede the first call.
+func (c *Client) WrapTransport(wrap func(http.RoundTripper) http.RoundTripper) {
+	c.httpClient.Transport = wrap(c.httpClient.Transport)
+}
+
 // GetLeader returns the address of the presumed leader.
 func (c *Client) GetLeader() string {
 	c.mutex.Lock()

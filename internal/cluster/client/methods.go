@@ -23,34 +23,33 @@ const (
 func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Submission) ([]api.SubmitResult, error) {
 	var results []api.SubmitResult
 	for chunk := range slices.Chunk(submissions, api.MaximumSubmissionCount) {
-		response, err := callMethod(ctx, c, api.Submit,
-			api.SubmitRequest{Batch: batch, RequestKey: rand.Text(), Session: c.session, Submissions: chunk, EngineVersion: version.Engine}, 0)
+		added, err := c.SubmitManifest(ctx, batch, chunk, nil)
 		if err != nil {
 			return nil, err
 		}
-		if len(response.Results) != len(chunk) {
-			return nil, api.NewError(api.Unavailable, "the coordinator answered %d of %d submissions", len(response.Results), len(chunk))
-		}
-		results = append(results, response.Results...)
+		results = append(results, added...)
 	}
 	return results, nil
 }
 
-// DeclareSiblings sends api.SubmitRequest.Siblings.
-func (c *Client) DeclareSiblings(ctx context.Context, batch string, siblings []api.Input) error {
-	_, err := callMethod(ctx, c, api.Submit, api.SubmitRequest{Batch: batch, Siblings: siblings}, 0)
-	return err
+// SubmitManifest is Submit in one commit, which also sets the entries without a job.
+func (c *Client) SubmitManifest(
+	ctx context.Context, batch string, submissions []api.Submission, entries []api.Entry,
+) ([]api.SubmitResult, error) {
+	response, err := callMethod(ctx, c, api.Submit, api.SubmitRequest{
+		Batch: batch, RequestKey: rand.Text(), Session: c.session, Submissions: submissions, Entries: entries,
+		EngineVersion: version.Engine,
+	}, 0)
+	if err == nil && len(response.Results) != len(submissions) {
+		err = api.NewError(api.Unavailable, "the coordinator answered %d of %d submissions", len(response.Results), len(submissions))
+	}
+	return response.Results, err
 }
 
-// DeclareInputs sends api.SubmitRequest.DeclaredInputs.
-func (c *Client) DeclareInputs(ctx context.Context, batch string, inputs []api.DeclaredInput) error {
-	for chunk := range slices.Chunk(inputs, api.MaximumSubmissionCount) {
-		request := api.SubmitRequest{Batch: batch, RequestKey: rand.Text(), Session: c.session, DeclaredInputs: chunk}
-		if _, err := callMethod(ctx, c, api.Submit, request, 0); err != nil {
-			return err
-		}
-	}
-	return nil
+// RemoveEntries removes the entries of batch whose path or job ID is in selectors.
+func (c *Client) RemoveEntries(ctx context.Context, batch string, selectors []string) error {
+	_, err := callMethod(ctx, c, api.Remove, api.RemoveRequest{Batch: batch, Selectors: selectors, RequestKey: rand.Text()}, 0)
+	return err
 }
 
 // GetJobs reads jobs, or waits for them to change.

@@ -19,6 +19,8 @@ type machine struct {
 	// isLeading and revokedKeys are copies from state that every request reads, without waiting for mutex.
 	isLeading   atomic.Bool
 	revokedKeys atomic.Pointer[map[string]bool]
+	// isMigrated is whether the latest applied command has left a ledger that needs no migration.
+	isMigrated atomic.Bool
 
 	watchers jobWatchers
 
@@ -60,6 +62,7 @@ func (m *machine) RunExclusively(apply func() error) error {
 func (m *machine) Apply(index uint64, command []byte) (any, error) {
 	result, err := m.state.Apply(index, command)
 	m.copyRevokedKeys()
+	m.isMigrated.Store(!m.state.Ledger.NeedsMigration())
 	effect, _ := result.(ledger.Effect)
 	for _, record := range effect.Finished {
 		m.watchers.notifyWatchers(record.ID)

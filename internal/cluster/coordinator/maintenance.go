@@ -87,7 +87,7 @@ type ledgerObservation struct {
 // expireJobs counts the time since its previous call, and removes the jobs that are past retention. Each storage node
 // then collects their blobs. It runs on one goroutine.
 func (s *Server) expireJobs(ctx context.Context, _ time.Duration) {
-	if previous := s.agingStart; !previous.observedAt.IsZero() && readLedger(s.machine, (*ledger.Ledger).HasFinalJobs) {
+	if previous := s.agingStart; !previous.observedAt.IsZero() && readLedger(s.machine, (*ledger.Ledger).NeedsAging) {
 		aging := ledger.Aging{
 			Revision: previous.revision, Elapsed: min(time.Since(previous.observedAt), maximumAgingStep), Retention: s.config.Retention,
 		}

@@ -42,6 +42,7 @@ func getCaller(ctx context.Context) credentials.Identity {
 func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	addMethod(s, mux, api.Submit, developerAccess, s.submitJobs)
+	addMethod(s, mux, api.Remove, developerAccess, s.removeEntries)
 	addMethod(s, mux, api.GetJobs, developerAccess, s.GetJobs)
 	addMethod(s, mux, api.ListBatches, developerAccess, ignoreRequest(s.ListBatches))
 	addMethod(s, mux, api.GetCauses, developerAccess, s.GetCauses)
@@ -71,7 +72,7 @@ func (s *Server) newHandler() http.Handler {
 	if s.config.NewPageHandler != nil {
 		mux.Handle("/", s.authorizeRequests(developerAccess, s.config.NewPageHandler(s)))
 	}
-	return mux
+	return api.RequireVersion(mux)
 }
 
 func addMethod[Request, Response any](

@@ -50,7 +50,7 @@ func TestRolesAreEnforced(t *testing.T) {
 	} {
 		credential := c.issueCredential(role, "name")
 		for _, method := range methods {
-			if status, _ := c.requestPath(credential, c.nodes[0], http.MethodPost, "/v1/"+method); status != http.StatusForbidden {
+			if status, _ := c.requestPath(credential, c.nodes[0], http.MethodPost, "/v2/"+method); status != http.StatusForbidden {
 				t.Errorf("role %s got the status %d for %s", role, status, method)
 			}
 		}

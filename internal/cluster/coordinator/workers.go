@@ -22,6 +22,9 @@ func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.
 		return api.LeaseResponse{}, api.NewError(api.Forbidden,
 			"the cluster has engine version %s, and worker %.100q an earlier one; upgrade its crashcut", version.Engine, request.Worker.Name)
 	}
+	if err := s.migrateLedger(ctx); err != nil {
+		return api.LeaseResponse{}, err
+	}
 	answers := make(chan api.LeaseResponse, 1)
 	var pending *scheduler.Request
 	err := s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) (err error) {
@@ -69,9 +72,6 @@ func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) 
 	if pending == nil || !pending.HasInputs(request.InputHash) {
 		s.metrics.discardedResults.Inc()
 		return api.CompleteResponse{}, nil
-	}
-	if version.IsOlderEngine(pending.EngineVersion) {
-		request.Result.Summary.MarkOlderEngine()
 	}
 	if err := s.ensureResultBlobs(ctx, request); err != nil {
 		return api.CompleteResponse{}, err

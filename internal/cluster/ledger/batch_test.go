@@ -1,294 +1,139 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
-	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/internal/result/triage"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
-var failedSummary = report.Summary{Findings: report.Findings{{ID: "cause"}}}
+// invalidContent is the content of an input that makes no job.
+const invalidContent = 0
 
-// newInputSubmit returns the submission to the batch "night" of an input "save". All such inputs have one check.
-func newInputSubmit(session string, path, content byte) Command {
-	input := api.Input{Path: digest.Hash{path}, Settings: digest.Hash{1}, CheckHash: "check"}
-	submission := api.Submission{Name: "save", Spec: job.Spec{Trace: digest.Hash{content}}, Input: input}
-	request := api.SubmitRequest{Batch: "night", Session: session, Submissions: []api.Submission{submission}}
+// newManifest returns a manifest of the batch "night". contents maps each path to its content.
+func newManifest(requestKey string, contents map[string]byte) Command {
+	request := api.SubmitRequest{Batch: "night", RequestKey: requestKey, Session: requestKey}
+	for _, path := range slices.Sorted(maps.Keys(contents)) {
+		if contents[path] == invalidContent {
+			request.Entries = append(request.Entries, api.Entry{Path: path, Error: "invalid"})
+		} else {
+			spec := job.Spec{Trace: digest.Hash{contents[path]}}
+			request.Submissions = append(request.Submissions, api.Submission{Name: "save", Spec: spec, Entry: api.Entry{Path: path}})
+		}
+	}
 	return Command{Submit: &Submit{Developer: "ada", Request: request, Limits: Limits{99, 99, 99, 99}}}
 }
 
-func (l *testLedger) submitInput(session string, path, content byte) string {
-	return l.applyCommand(newInputSubmit(session, path, content)).Submitted[0].JobID
+func (l *testLedger) getBatch() api.JobList {
+	list, _ := l.GetJobs(api.JobQuery{JobSelection: api.JobSelection{Batch: "night"}}, "ada")
+	return list
 }
 
-func (l *testLedger) finishJob(id string, summary report.Summary) string {
-	l.applyCommand(Command{Complete: &api.CompleteRequest{ID: api.UnitID{JobID: id}, Result: job.Result{Summary: summary}}})
-	return id
-}
-
-// advanceHours applies an Aging with a retention of 10 hours.
-func (l *testLedger) advanceHours(hourCount time.Duration) Command {
-	command := Command{Aging: &Aging{Revision: l.Revision, Elapsed: hourCount * time.Hour, Retention: 10 * time.Hour}}
-	l.applyCommand(command)
-	return command
-}
-
-// requireBatch requires the current jobs of the batch "night". A batch without any must be unknown.
-func (l *testLedger) requireBatch(expected ...string) {
-	l.t.Helper()
-	list, err := l.GetJobs(api.JobQuery{JobSelection: api.JobSelection{Batch: "night"}}, "ada")
-	var actual []string
-	for _, listed := range list.Jobs {
-		if listed.ReplacedBy == "" {
-			actual = append(actual, listed.Report.JobID)
+func TestBatchEqualsAMapOfItsKeys(t *testing.T) {
+	for seed := range uint64(200) {
+		l, random := newTestLedger(t), rand.New(rand.NewPCG(seed, 0))
+		expectedContents, expectedRejections := map[string]byte{}, map[string]bool{}
+		var commands []Command
+		for step := range 20 {
+			requestKey, path := fmt.Sprint(step), fmt.Sprint("/", random.IntN(3))
+			switch choice := random.IntN(4); {
+			case choice == 0 && step > 0:
+				l.applyCommand(commands[random.IntN(len(commands))]) // A delayed duplicate.
+			case choice == 1 && (expectedContents[path] != 0 || expectedRejections[path]):
+				removal := &Removal{"ada", api.RemoveRequest{Batch: "night", Selectors: []string{path}, RequestKey: requestKey}}
+				commands = append(commands, Command{Removal: removal})
+				delete(expectedContents, path)
+				delete(expectedRejections, path)
+				l.applyCommand(commands[len(commands)-1])
+			default:
+				contents := map[string]byte{path: byte(random.IntN(4)), fmt.Sprint("/", random.IntN(3)): byte(random.IntN(4))}
+				for path, content := range contents {
+					expectedRejections[path] = true
+					if content != invalidContent {
+						expectedContents[path] = content
+						delete(expectedRejections, path)
+					}
+				}
+				commands = append(commands, newManifest(requestKey, contents))
+				l.applyCommand(commands[len(commands)-1])
+			}
+			list, actual, actualRejections := l.getBatch(), []byte{}, map[string]bool{}
+			for _, listed := range list.Jobs {
+				if listed.ReplacedBy == "" {
+					actual = append(actual, listed.Spec.Trace[0])
+				}
+			}
+			for _, rejection := range list.Rejections {
+				actualRejections[rejection.Path] = true
+			}
+			slices.Sort(actual)
+			expected := slices.Compact(slices.Sorted(maps.Values(expectedContents)))
+			if !slices.Equal(actual, expected) || !maps.Equal(actualRejections, expectedRejections) {
+				t.Fatalf("seed %d, step %d: the contents are %v and the rejections %v, expected %v and %v",
+					seed, step, actual, actualRejections, expected, expectedRejections)
+			}
 		}
 	}
-	if !slices.Equal(actual, expected) || api.HasCode(err, api.NotFound) != (len(expected) == 0) {
-		l.t.Fatalf("the current jobs are %v and the error is %v, expected %v", actual, err, expected)
-	}
 }
 
-func TestResubmissionKeepsItsUnchangedSibling(t *testing.T) {
-	for _, hasEarlierSibling := range []bool{false, true} {
-		for _, order := range [][]byte{{1, 2}, {2, 1}} {
-			l := newTestLedger(t)
-			l.finishJob(l.submitInput("first", 1, 1), failedSummary)
-			if hasEarlierSibling {
-				l.submitInput("first", 2, 9)
-			}
-			ids := map[byte]string{}
-			for _, path := range order {
-				ids[path] = l.submitInput("second", path, path)
-			}
-			l.requireBatch(ids[1], ids[2])
-			l.requireBatch(ids[1], l.submitInput("third", 2, 3))
-		}
-	}
-}
-
-func TestLatestSubmissionWinsBeforeAnyJobRuns(t *testing.T) {
+func TestBatchExpiresWhole(t *testing.T) {
 	l := newTestLedger(t)
-	first := l.submitInput("first", 1, 1)
-	second := l.submitInput("second", 2, 2)
-	l.requireBatch(second)
-	l.submitInput("third", 1, 1)
-	l.submitInput("second", 2, 2) // A delayed duplicate.
-	l.finishJob(second, report.Summary{Configuration: report.Configuration{CheckHash: "check"}})
-	l.requireBatch(first)
-}
-
-func TestOnlyCountedTimeExpiresJobs(t *testing.T) {
-	l := newTestLedger(t)
-	id := l.submitInput("first", 1, 1)
-	earlier := Command{Aging: &Aging{Revision: l.Revision, Elapsed: 99 * time.Hour, Retention: time.Hour}}
-	l.finishJob(id, failedSummary)
-	l.applyCommand(earlier)
-	l.now = l.now.AddDate(10, 0, 0)
-	l.applyCommand(l.advanceHours(9))
-	l.requireBatch(id)
-	l.submitInput("second", 1, 1)
+	first := l.finishJob(l.applyCommand(newManifest("first", map[string]byte{"/a": 1})).Submitted[0].JobID, report.Summary{})
 	l.advanceHours(9)
-	l.requireBatch(id)
+	second := l.applyCommand(newManifest("second", map[string]byte{"/b": 2, "/c": invalidContent})).Submitted[0].JobID
+	l.advanceHours(20)
+	l.finishJob(second, failedSummary)
+	l.advanceHours(9)
+	l.requireBatch(first, second)
 	l.advanceHours(1)
-	if l.requireBatch(); len(l.GetCauses(api.CauseQuery{})) != 1 {
-		t.Error("the history of the cause has expired with its job")
+	if l.requireBatch(); l.NeedsAging() {
+		t.Errorf("%d jobs and %d batches remain", len(l.Jobs), len(l.Batches))
 	}
 }
 
-func TestExpiryNeverMakesABatchPass(t *testing.T) {
-	l := newTestLedger(t)
-	replaced := l.submitInput("first", 1, 1)
-	failed := l.finishJob(l.submitInput("second", 1, 2), failedSummary)
-	unrelated := newInputSubmit("second", 2, 3)
-	unrelated.Submit.Request.Submissions[0].Input.CheckHash = "other"
-	passed := l.applyCommand(unrelated).Submitted[0].JobID
-	l.advanceHours(9)
-	l.finishJob(passed, report.Summary{})
-	l.advanceHours(9)
-	l.requireBatch(failed, passed)
-	l.finishJob(replaced, report.Summary{})
-	l.advanceHours(9)
-	l.requireBatch(failed)
-	l.advanceHours(1)
-	l.requireBatch()
-}
-
-func TestReplacedJobStaysReplacedAfterItsReplacementExpires(t *testing.T) {
-	l := newTestLedger(t)
-	l.submitInput("first", 1, 1)
-	l.finishJob(l.submitInput("second", 1, 2), report.Summary{})
-	l.advanceHours(10)
-	l.requireBatch()
-}
-
-func TestVersion3KeepsItsReplacements(t *testing.T) {
-	l := newTestLedger(t)
-	var ids []string
-	for path := range byte(2) {
-		command := newInputSubmit(fmt.Sprint(path), path, path)
-		command.Version, command.Submit.Request.Submissions[0].Input.CheckHash = version3, ""
-		ids = append(ids, l.Apply(l.Revision+1, command).Submitted[0].JobID)
-	}
-	l.requireBatch(ids...)
-	for _, id := range ids {
-		result := job.Result{Summary: report.Summary{Configuration: report.Configuration{CheckHash: "check"}}}
-		l.Apply(l.Revision+1, Command{Version: version3, Complete: &api.CompleteRequest{ID: api.UnitID{JobID: id}, Result: result}})
-	}
-	l.requireBatch(ids[1])
-	l.Version, l.Jobs[0].ReplacedBy = version3, ""
-	l.Ledger = requireValue(Restore(codec.MustMarshal(l.state)))
-	l.requireBatch(ids[1])
-}
-
-func TestBatchBeyondTheAdmissionLimitIsResumedInParts(t *testing.T) {
-	l := newTestLedger(t)
-	ids := []string{l.submitInput("first", 0, 9)}
-	for path := range byte(testLimits.DeveloperJobCount + 1) {
-		ids = append(ids, l.submitInput("second", path, path))
-	}
-	_ = l.controlJob("ada", "cancel", report.Cancelled, ids...)
-	requireCode(t, l.controlJob("ada", "by ID", report.Running, ids...), api.Invalid)
-	request := api.ControlRequest{JobSelection: api.JobSelection{Batch: "night"}, RequestKey: "resume"}
-	resume := Command{Control: &Control{Request: request, Status: report.Running, Developer: "ada", Limits: testLimits}}
-	requireCode(t, l.applyCommand(resume).Error, api.Refused)
-	l.requireJob(l.finishJob(ids[1], report.Summary{}), report.Complete, "0")
-	if err := l.applyCommand(resume).Error; err != nil {
-		t.Fatal(err)
-	}
-	l.requireJob(ids[len(ids)-1], report.Running, "0")
-	l.requireJob(ids[0], report.Cancelled, "0")
-}
-
-func TestCauseThatSpansAnUpgradeIsListedOnce(t *testing.T) {
-	l := newTestLedger(t)
-	l.finishJob(l.submitInput("first", 1, 1), report.Summary{Findings: report.Findings{
-		{ID: "former", Files: []string{"a"}}, {ID: "new", CauseID: "site", FormerID: "former", Files: []string{"b"}}, {ID: "other", CauseID: "other"},
-	}})
-	findings := requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report.Findings
-	if len(findings) != 2 || findings[0].ID != "former" || !slices.Equal(findings[0].Files, []string{"a", "b"}) {
-		t.Errorf("the findings are %+v, expected former with both files, and other", findings)
-	}
-}
-
-// Engine 3 has named an intact file for the cause, and the present one names the damaged file.
-func TestJobThatSpansAnUpgradeListsTheFilesOfThePresentRelease(t *testing.T) {
-	l := newTestLedger(t)
-	l.finishJob(l.submitInput("first", 1, 1), report.Summary{Findings: report.Findings{
-		{ID: "former", Files: []string{"/intact"}}, {ID: "new", CauseID: "site", FormerID: "former", Files: []string{"/damaged"}},
-	}})
-	var violation error
-	if files := requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report.Findings[0].Files; !slices.Equal(files, []string{"/damaged"}) {
-		violation = fmt.Errorf("the files are %v, expected only /damaged", files)
-	}
-	testutil.ExpectKnownBug(t, "a job that spans an upgrade lists the files of both releases", violation)
-}
-
-func TestBatchOfTheFirstReleaseDoesNotExpireInPart(t *testing.T) {
-	l := newTestLedger(t)
-	failed, queued := l.finishJob(l.submitJob("ada", "night", 1).JobID, failedSummary), l.submitJob("ada", "night", 2).JobID
-	l.advanceHours(10)
-	l.requireBatch(failed, queued)
-}
-
-func TestJobOfEqualInputsIsReplacedOnlyAtAllItsPaths(t *testing.T) {
-	for _, order := range [][]byte{{1, 2}, {2, 1}} {
-		for _, repeatsUnchangedInput := range []bool{false, true} {
-			l := newTestLedger(t)
-			l.submitInput("first", 1, 1)
-			failed := l.finishJob(l.submitInput("first", 2, 1), failedSummary)
-			l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
-			if repeatsUnchangedInput {
-				l.submitInput("second", order[1], 1)
-			}
-			fixed := l.submitInput("second", order[0], 2)
-			l.submitInput("first", order[0], 1) // A delayed duplicate.
-			l.requireBatch(failed, fixed)
-			l.requireBatch(l.submitInput("third", order[1], 2))
-			l.requireBatch(l.submitInput("fourth", order[1], 1), fixed)
+func TestRepeatedManifestAdmitsItsRefusedInput(t *testing.T) {
+	l, refused := newTestLedger(t), newManifest("first", map[string]byte{"/a": 1})
+	refused.Submit.Limits = Limits{}
+	for expectedJobCount, command := range []Command{refused, newManifest("first", map[string]byte{"/a": 1})} {
+		l.applyCommand(command)
+		if list := l.getBatch(); len(list.Jobs) != expectedJobCount || len(list.Rejections) != 1-expectedJobCount {
+			t.Errorf("the batch is %+v, expected %d jobs for its one entry", list, expectedJobCount)
 		}
 	}
 }
 
-func TestMovedInputIsReplacedAtItsNewPath(t *testing.T) {
-	l := newTestLedger(t)
-	for path := range byte(40) {
-		l.submitInput(fmt.Sprint(path), path, 1)
+func TestMigrationKeepsKeysFindingsAndDeclarations(t *testing.T) {
+	l, stored, declaration := newVersion8Ledger(t), newInputSubmit("first", 1, 1), newInputSubmit("second", 2, 2)
+	stored.Submit.stored.Submissions[0].Input = storedInput{Path: digest.HashBytes([]byte("/a"))}
+	withTarget := l.applyCommand(stored).Submitted[0].JobID
+	result := job.Result{Summary: failedSummary, Children: []job.Unit{{}}}
+	l.applyCommand(Command{Complete: &api.CompleteRequest{ID: api.UnitID{JobID: withTarget}, Result: result}})
+	declaration.Submit.Request.Submissions[0].Spec.Target = digest.Hash{}
+	declaration.Submit.stored.DeclaredInputs = []declaredInput{{Name: "invalid"}}
+	withoutTarget := l.applyCommand(declaration).Submitted[0].JobID
+	if !l.NeedsMigration() {
+		t.Fatal("a ledger of version 8 needs no migration")
 	}
-	l.requireBatch(l.submitInput("last", 39, 2))
-}
 
-func TestPassedJobStaysAsLongAsItsSibling(t *testing.T) {
-	l := newTestLedger(t)
-	failed, passed := l.finishJob(l.submitInput("first", 1, 1), failedSummary), l.finishJob(l.submitInput("first", 2, 2), report.Summary{})
-	queued := l.submitJob("ada", "night", 3).JobID
-	l.advanceHours(10)
-	l.submitInput("second", 2, 2)
-	l.requireBatch(failed, passed, queued)
-	l.finishJob(queued, report.Summary{})
-	l.advanceHours(10)
-	l.requireBatch()
-}
-
-func TestOnlyAPassedJobExpiresBeforeItsBatch(t *testing.T) {
-	for _, kind := range []report.CoverageKind{report.SecondCrashes, report.SkippedScenarios, report.OlderEngine} {
-		l, summary := newTestLedger(t), report.Summary{}
-		summary.AddCoverage(report.CoverageEntry{Kind: kind})
-		finished, queued := l.finishJob(l.submitInput("first", 1, 1), summary), l.submitJob("ada", "night", 2).JobID
-		conclusion := triage.Risks{}.GetVerdict(requireValue(l.GetJobs(api.JobQuery{}, "ada")).Jobs[0].Report)
-		if l.advanceHours(10); conclusion == report.VerdictPassed {
-			l.requireBatch(queued)
-		} else {
-			l.requireBatch(finished, queued)
-		}
+	l.isReplay = false
+	successor := l.applyCommand(Command{}).Activated[0].ID
+	if err := l.controlJob("ada", "resume", report.Running, withTarget, withoutTarget); err != nil || l.NeedsMigration() {
+		t.Fatalf("resume returns %v, and NeedsMigration %t", err, l.NeedsMigration())
 	}
-}
-
-// The blobs of such a job may have been collected, so a replay of the log must not bring it back.
-func TestVersion6ExpiresAJobWithSkippedScenarios(t *testing.T) {
-	l, summary := newTestLedger(t), report.Summary{}
-	summary.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios})
-	l.finishJob(l.submitInput("first", 1, 1), summary)
-	queued := l.submitJob("ada", "night", 2).JobID
-	l.Apply(l.Revision+1, Command{Version: version6, Aging: &Aging{Revision: l.Revision, Elapsed: time.Hour, Retention: time.Hour}})
-	l.requireBatch(queued)
-}
-
-// submitEqualInputsInVersion3 returns the ledger of a snapshot whose one job has failed, and was submitted from the paths 1 and 2.
-func submitEqualInputsInVersion3(t *testing.T) (l *testLedger, failed string) {
-	l = newTestLedger(t)
-	for _, path := range []byte{1, 2} {
-		command := newInputSubmit("first", path, 1)
-		command.Version = version3
-		failed = l.Apply(l.Revision+1, command).Submitted[0].JobID
+	l.requireBatch(withTarget, successor)
+	l.requireJob(withoutTarget, report.Incomplete, "0")
+	l.requireJob(successor, report.Queued, "0")
+	list := l.getBatch()
+	if ended := list.Jobs[0].Report; ended.Status != report.Incomplete || ended.Verdict != report.VerdictFailed ||
+		!strings.Contains(ended.Error, "rebuild its target 010000000000") || len(list.Rejections) != 1 {
+		t.Errorf("the batch is %+v, expected a failed, incomplete job with the remedy, and one rejection", list)
 	}
-	l.finishJob(failed, failedSummary)
-	l.Version = version3
-	l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
-	return l, failed
-}
-
-func TestEqualInputsOfVersion3StayUntilEachIsReplaced(t *testing.T) {
-	t.Run("after a submission of both", func(t *testing.T) {
-		l, failed := submitEqualInputsInVersion3(t)
-		l.submitInput("second", 1, 1)
-		l.submitInput("second", 2, 1)
-		l.requireBatch(failed, l.submitInput("third", 1, 2))
-	})
-	t.Run("at once", func(t *testing.T) {
-		l, failed := submitEqualInputsInVersion3(t)
-		var violation error
-		if l.submitInput("second", 1, 2); l.jobsByID[failed].ReplacedBy != "" {
-			violation = errors.New("the job of path 2 has been replaced from path 1")
-		}
-		testutil.ExpectKnownBug(t, "a job of an earlier release has only the first path of its equal inputs", violation)
-	})
+	l.requireBatch(successor, l.applyCommand(newManifest("third", map[string]byte{"/a": 3})).Submitted[0].JobID)
 }

@@ -5,17 +5,21 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
-// Command is one log entry. Exactly one of its operations is set. Applying a command again, at once or
+// Command is one log entry. At most one of its operations is set. Applying a command again, at once or
 // later, does no harm.
 type Command struct {
 	Version int `json:"version"`
+	// EngineVersion is the proposer's version.Engine. It is empty up to version8.
+	EngineVersion string `json:"engine_version,omitempty"`
 	// Time is the proposer's clock. It affects only the times that are displayed.
 	Time time.Time `json:"time"`
 
-	Submit *Submit `json:"submit,omitempty"`
+	Submit  *Submit  `json:"submit,omitempty"`
+	Removal *Removal `json:"removal,omitempty"`
 	// Start has the IDs of queued jobs of which a unit has been leased.
 	Start    []string             `json:"start,omitempty"`
 	Complete *api.CompleteRequest `json:"complete,omitempty"`
@@ -49,7 +53,7 @@ type Effect struct {
 
 // Encode returns the command's form in the log.
 func (c Command) Encode(now time.Time) ([]byte, error) {
-	c.Version, c.Time = formatVersion, now.UTC()
+	c.Version, c.EngineVersion, c.Time = formatVersion, version.Engine, now.UTC()
 	return codec.Marshal(c)
 }
 
@@ -58,13 +62,42 @@ func DecodeCommand(data []byte) (command Command, err error) {
 	if err := codec.Unmarshal(data, &command); err != nil {
 		return command, fmt.Errorf("decode ledger command: %w", err)
 	}
+	if command.Submit != nil && command.Version <= version8 {
+		var stored struct {
+			Submit struct {
+				Request version8Request `json:"request"`
+			} `json:"submit"`
+		}
+		if err := codec.Unmarshal(data, &stored); err != nil {
+			return command, fmt.Errorf("decode ledger command of version %d: %w", command.Version, err)
+		}
+		command.Submit.stored = stored.Submit.Request
+	}
 	return command, checkFormatVersion("command", command.Version)
 }
 
 // Apply executes the command at the log index revision, which is greater than all earlier ones.
 func (l *Ledger) Apply(revision uint64, command Command) Effect {
 	l.Revision = revision
+	l.migrateState(command.Version)
+	var upgrade Effect
+	if version.CompareEngines(l.EngineVersion, command.EngineVersion) < 0 {
+		upgrade = l.upgradeEngine(command.EngineVersion, command.Time)
+	}
+	effect := l.applyOperation(command)
+	effect.Finished = append(effect.Finished, upgrade.Finished...)
+	for _, record := range upgrade.Activated {
+		if !record.Status.IsFinal() { // The operation may have stopped its batch.
+			effect.Activated = append(effect.Activated, record)
+		}
+	}
+	return effect
+}
+
+func (l *Ledger) applyOperation(command Command) Effect {
 	switch {
+	case command.Removal != nil:
+		return l.removeEntries(*command.Removal)
 	case command.Submit != nil:
 		return l.submitJobs(*command.Submit, command.Time, command.Version)
 	case command.Start != nil:

@@ -30,7 +30,7 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 	if failure != nil {
 		return Effect{Error: failure}
 	}
-	var affected []*Job
+	var affected, obsolete []*Job
 	countsByDeveloper, isNamed := map[string]int{}, map[string]bool{}
 	for _, id := range control.Request.JobIDs {
 		isNamed[id] = true
@@ -49,6 +49,10 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 		} else if control.Status == report.Running && (record.Status == report.Cancelled || record.Status == report.Incomplete) {
 			isSelectedByBatch := version > version3 && !isNamed[record.ID]
 			if isSelectedByBatch && record.ReplacedBy != "" {
+				continue
+			}
+			if record.IsObsolete {
+				obsolete = append(obsolete, record)
 				continue
 			}
 			affected = append(affected, record)
@@ -78,6 +82,9 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 	}
 	if control.Status == report.Running {
 		effect.Activated = affected
+		for _, record := range obsolete {
+			effect.Activated = append(effect.Activated, l.endObsoleteJob(record, now)...)
+		}
 	} else {
 		effect.Finished = affected
 	}
@@ -88,6 +95,6 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 	}
 	l.ControlKeys = append(l.ControlKeys[max(0, len(l.ControlKeys)+1-controlKeyCount):], control.Request.RequestKey)
 	effect.Selected = l.listJobs(selected, api.JobQuery{})
-	effect.Selected.UnsubmittedNames = l.listUnsubmittedNames(control.Request.JobSelection, control.Developer)
+	effect.Selected.Rejections = listRejections(l.selectBatches(control.Request.JobSelection, control.Developer)...)
 	return effect
 }

@@ -13,9 +13,8 @@ import (
 )
 
 // submitVersion submits the job "restart" to the batch "night" in a new session, and completes it.
-func (l *testLedger) submitVersion(trace byte, input api.Input, summary report.Summary) string {
-	input.CheckHash = summary.Configuration.CheckHash
-	submission := api.Submission{Name: "restart", Spec: job.Spec{Trace: digest.Hash{trace}, Target: digest.Hash{trace}}, Input: input}
+func (l *testLedger) submitVersion(trace byte, input api.Entry, summary report.Summary) string {
+	submission := api.Submission{Name: "restart", Spec: job.Spec{Trace: digest.Hash{trace}, Target: digest.Hash{trace}}, Entry: input}
 	request := api.SubmitRequest{Batch: "night", Session: fmt.Sprint(l.Revision), Submissions: []api.Submission{submission}}
 	id := l.applyCommand(Command{Submit: &Submit{Developer: "ada", Request: request, Limits: testLimits}}).Submitted[0].JobID
 	l.applyCommand(Command{Complete: &api.CompleteRequest{ID: api.UnitID{JobID: id}, Result: job.Result{Summary: summary}}})
@@ -37,25 +36,25 @@ func (l *testLedger) requireCurrentJobs(expected ...string) {
 
 func TestOnlyTheSameInputReplacesAJob(t *testing.T) {
 	l := newTestLedger(t)
-	input := api.Input{Path: digest.Hash{1}, Settings: digest.Hash{1}}
+	input := api.Entry{Path: "/1", Settings: digest.Hash{1}}
 	checked := report.Summary{Configuration: report.Configuration{CheckHash: "check"}}
 	first := l.submitVersion(1, input, checked)
 	l.requireCurrentJobs(l.submitVersion(2, input, report.Summary{}))
 	l.submitVersion(1, input, checked)
 	l.requireCurrentJobs(first)
-	otherSeed := l.submitVersion(3, api.Input{Path: input.Path, Settings: digest.Hash{2}}, checked)
-	unrelated := l.submitVersion(4, api.Input{Path: digest.Hash{2}, Settings: input.Settings}, report.Summary{})
+	otherSeed := l.submitVersion(3, api.Entry{Path: input.Path, Settings: digest.Hash{2}}, checked)
+	unrelated := l.submitVersion(4, api.Entry{Path: "/2", Settings: input.Settings}, report.Summary{})
 	l.requireCurrentJobs(first, otherSeed, unrelated)
-	l.requireCurrentJobs(otherSeed, unrelated, l.submitVersion(5, api.Input{Path: digest.Hash{3}, Settings: input.Settings}, checked))
+	l.requireCurrentJobs(first, otherSeed, unrelated, l.submitVersion(5, api.Entry{Path: "/3", Settings: input.Settings}, checked))
 }
 
 func TestHistoryOfACauseOutlastsItsJobs(t *testing.T) {
 	l := newTestLedger(t)
 	failed := report.Summary{Findings: report.Findings{{ID: "cause", Title: "title"}}}
-	first := l.submitVersion(1, api.Input{}, failed)
+	first := l.submitVersion(1, api.Entry{}, failed)
 	l.applyCommand(Command{Expire: new(l.now.Add(time.Second))})
-	l.submitVersion(2, api.Input{}, report.Summary{Findings: report.Findings{{ID: "other"}}})
-	last := l.submitVersion(3, api.Input{}, failed)
+	l.submitVersion(2, api.Entry{}, report.Summary{Findings: report.Findings{{ID: "other"}}})
+	last := l.submitVersion(3, api.Entry{}, failed)
 	histories := l.GetCauses(api.CauseQuery{IDs: []string{"cause", "absent"}, ListsOccurrences: true})
 	if h := histories[0]; len(histories) != 1 || h.JobCount != 2 || h.First.JobID != first || h.First.Target != (digest.Hash{1}) ||
 		!h.First.IsExpired || h.Last.JobID != last || !slices.Equal(h.Occurrences, []api.Occurrence{h.Last}) {

@@ -15,26 +15,6 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks
-// decode as zero, so its log replays to the same state, and no later submission reuses its results.
-const formatVersion, oldestFormatVersion = 8, 1
-
-// version3 is the last version whose commands derive replacements, and resume all jobs of a batch or none.
-const version3 = 3
-
-// version5 is the last version whose commands add no siblingGroup.
-const version5 = 5
-
-// version6 is the last version whose Aging takes a job with report.SkippedScenarios for a passed one.
-const version6 = 6
-
-func checkFormatVersion(kind string, version int) error {
-	if version < oldestFormatVersion || version > formatVersion {
-		return fmt.Errorf("ledger %s has format version %d, expected %d to %d", kind, version, oldestFormatVersion, formatVersion)
-	}
-	return nil
-}
-
 // resultKey holds all inputs of a hermetic job's result.
 type resultKey struct {
 	spec  job.Spec
@@ -54,15 +34,13 @@ type Job struct {
 	SubmittedAt time.Time `json:"submitted_at"`
 	FinishedAt  time.Time `json:"finished_at"`
 	ReusedFrom  string    `json:"reused_from,omitempty"`
-	Input       api.Input `json:"input,omitzero"`
-	// SubmissionRevision is the log index of the submission that made the job the current one of its input, up to version3.
-	SubmissionRevision uint64 `json:"submission_revision,omitempty"`
-	// Submissions is empty until the second submission of the job; see listSubmissions. It is replaced, never modified.
-	Submissions []pathSubmission `json:"submissions,omitempty"`
+	version8Job
 	// ReplacedBy is api.Job.ReplacedBy. That job may have expired.
 	ReplacedBy string `json:"replaced_by,omitempty"`
 	// EngineVersion is that of the request that created the job. It is empty up to version3.
 	EngineVersion string `json:"engine_version,omitempty"`
+	// IsObsolete means that the units belong to an earlier engine. Such a job stays final.
+	IsObsolete bool `json:"is_obsolete,omitempty"`
 	// Age is a lower bound of the time since the job became final or was last submitted.
 	Age time.Duration `json:"age,omitempty"`
 	// Build is the hash of the program that computed all committed units. It is zero if they come from
@@ -90,11 +68,11 @@ type state struct {
 	// Revoked has the keys of api.RevokeRequest, and Draining has worker names.
 	Revoked  map[string]bool `json:"revoked"`
 	Draining map[string]bool `json:"draining"`
-	// SiblingGroups is in order of their latest declaration.
-	SiblingGroups []siblingGroup `json:"sibling_groups,omitempty"`
-	// Declarations has the inputs without a job, and DeclarationKeys the keys of the latest requests that declared any.
-	Declarations    []declaration `json:"declarations,omitempty"`
-	DeclarationKeys []string      `json:"declaration_keys,omitempty"`
+	// Batches is in order of creation.
+	Batches []*batch `json:"batches,omitempty"`
+	// EngineVersion is the highest one of any command. All unfinished jobs belong to it.
+	EngineVersion string `json:"engine_version,omitempty"`
+	version8State
 	// ControlKeys has the request keys of the latest Control commands.
 	ControlKeys []string `json:"control_keys"`
 	// AgingRevision is the log index of the latest Aging that had an effect.
@@ -111,7 +89,9 @@ type Ledger struct {
 	state
 
 	// The indexes are functions of state.
-	jobsByID    map[string]*Job
+	jobsByID     map[string]*Job
+	batchesByKey map[batchKey]*batch
+	// jobVersions is empty after version8.
 	jobVersions map[versionKey][]*Job
 	// completeJobs has a job for each key whose result is known. Of several it has the least ID, which
 	// does not depend on whether the index was built by commands or from a snapshot.
@@ -122,9 +102,9 @@ type Ledger struct {
 	pendingUnitCount int
 }
 
-// New returns an empty ledger.
+// New returns an empty ledger, to which a log of any version can be applied.
 func New() *Ledger {
-	l := &Ledger{state: state{Version: formatVersion, Revoked: map[string]bool{}, Draining: map[string]bool{}}}
+	l := &Ledger{state: state{Version: version8, Revoked: map[string]bool{}, Draining: map[string]bool{}}}
 	l.buildIndexes()
 	return l
 }
@@ -138,10 +118,8 @@ func Restore(snapshot []byte) (*Ledger, error) {
 	if err := checkFormatVersion("snapshot", l.Version); err != nil {
 		return nil, err
 	}
-	if l.buildIndexes(); l.Version <= version3 {
-		l.deriveReplacements(l.Jobs)
-	}
-	l.Version = formatVersion
+	l.buildIndexes()
+	l.migrateState(version8) // The log may continue with commands of any version from that of the snapshot.
 	return l, nil
 }
 
@@ -150,7 +128,10 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 	captured := l.state
 	captured.Revoked, captured.Draining = maps.Clone(l.Revoked), maps.Clone(l.Draining)
 	captured.ControlKeys, captured.SiblingGroups = slices.Clone(l.ControlKeys), slices.Clone(l.SiblingGroups)
-	captured.Declarations, captured.DeclarationKeys = slices.Clone(l.Declarations), slices.Clone(l.DeclarationKeys)
+	captured.Declarations, captured.Batches = slices.Clone(l.Declarations), nil
+	for _, b := range l.Batches {
+		captured.Batches = append(captured.Batches, b.clone())
+	}
 	captured.Jobs = make([]*Job, len(l.Jobs))
 	for index, record := range l.Jobs {
 		clone := *record // Summary.Merge copies on write.
@@ -166,13 +147,15 @@ func (l *Ledger) buildIndexes() {
 	for _, record := range l.Jobs {
 		l.indexNewJob(record)
 	}
+	l.batchesByKey = map[batchKey]*batch{}
+	for _, b := range l.Batches {
+		l.batchesByKey[batchKey{b.Developer, b.Name}] = b
+	}
 }
 
 func (l *Ledger) indexNewJob(record *Job) {
 	l.jobsByID[record.ID] = record
-	if key := record.getVersionKey(); record.isReplaceable() {
-		l.jobVersions[key] = append(l.jobVersions[key], record)
-	}
+	l.indexJobVersion(record)
 	l.indexJob(record, +1)
 }
 

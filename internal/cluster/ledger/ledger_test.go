@@ -23,9 +23,11 @@ type testLedger struct {
 	*Ledger
 	t   *testing.T
 	now time.Time
+	// isReplay gives the commands version 8.
+	isReplay bool
 }
 
-func newTestLedger(t *testing.T) *testLedger { return &testLedger{New(), t, time.Unix(1e9, 0)} }
+func newTestLedger(t *testing.T) *testLedger { return &testLedger{New(), t, time.Unix(1e9, 0), false} }
 
 func requireValue[Value any](value Value, err error) Value {
 	if err != nil {
@@ -38,9 +40,16 @@ func (l *testLedger) applyCommand(command Command) Effect {
 	l.t.Helper()
 	l.now = l.now.Add(time.Second)
 	data, encodeEarlierState := requireValue(command.Encode(l.now)), l.Capture()
-	effect := l.Apply(l.Revision+1, requireValue(DecodeCommand(data)))
+	decodeCommand := func() Command {
+		if l.isReplay {
+			command.Version, command.Time = version8, l.now.UTC()
+			return command
+		}
+		return requireValue(DecodeCommand(data))
+	}
+	effect := l.Apply(l.Revision+1, decodeCommand())
 	restored := requireValue(Restore(requireValue(encodeEarlierState())))
-	restored.Apply(l.Revision, requireValue(DecodeCommand(data)))
+	restored.Apply(l.Revision, decodeCommand())
 	if !bytes.Equal(requireValue(l.Capture()()), requireValue(restored.Capture()())) {
 		l.t.Fatalf("a restored ledger differs after %+v", command)
 	}

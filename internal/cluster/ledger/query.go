@@ -18,7 +18,9 @@ func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, err
 		return api.JobList{}, failure
 	}
 	list := l.listJobs(selected, query)
-	list.UnsubmittedNames = l.listUnsubmittedNames(query.JobSelection, developer)
+	batches := l.selectBatches(query.JobSelection, developer)
+	list.Rejections = listRejections(batches...)
+	list.HasNewManifest = slices.ContainsFunc(batches, func(b *batch) bool { return b.Revision > query.ChangedAfter })
 	return list, nil
 }
 
@@ -47,7 +49,7 @@ func (l *Ledger) selectJobs(selection api.JobSelection, caller string) ([]*Job, 
 			}
 		}
 	}
-	if !isFound && selection.Batch != "" {
+	if !isFound && selection.Batch != "" && len(listRejections(l.selectBatches(selection, caller)...)) == 0 {
 		return nil, api.NewError(api.NotFound, "developer %q has no batch %q", owner, selection.Batch)
 	}
 	return selected, nil
@@ -63,9 +65,6 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			continue
 		}
 		summary := record.Summary
-		if record.EngineVersion == "" {
-			summary.MergeFormerFindings()
-		}
 		view := api.Job{
 			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
 				ReusedFrom: record.ReusedFrom, Summary: summary},
@@ -73,7 +72,7 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
 			FindingCount: len(summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
 		}
-		view.ReplacedBy = record.ReplacedBy
+		view.ReplacedBy, view.Report.Verdict = record.ReplacedBy, view.Report.GetVerdict()
 		if query.OmitFindings {
 			view.Report.Findings = nil
 		}
@@ -102,7 +101,21 @@ func (l *Ledger) ListBatches() []api.Batch {
 			batches[index].FailedJobCount++
 		}
 	}
+	for _, b := range l.Batches {
+		rejectionCount := len(listRejections(b))
+		if rejectionCount == 0 {
+			continue
+		}
+		index, isKnown := indexes[[2]string{b.Developer, b.Name}]
+		if !isKnown {
+			index = len(batches)
+			batches = append(batches,
+				api.Batch{Name: b.Name, Developer: b.Developer, SubmittedAt: b.SubmittedAt, JobCounts: map[report.Status]int{}})
+		}
+		batches[index].JobCounts[report.Error] += rejectionCount
+	}
 	slices.Reverse(batches)
+	slices.SortStableFunc(batches, func(a, b api.Batch) int { return b.SubmittedAt.Compare(a.SubmittedAt) })
 	return batches
 }
 

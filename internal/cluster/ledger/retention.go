@@ -1,16 +1,13 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
-
-	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// Aging adds monotonic time to the ages of the final jobs, and removes those past retention. No wall clock takes part.
+// Aging adds monotonic time to the ages of the batches and the final jobs, and removes those past retention.
+// No wall clock takes part.
 type Aging struct {
 	// Elapsed has passed since the proposer saw the ledger at the log index Revision.
 	Revision  uint64        `json:"revision"`
@@ -18,32 +15,11 @@ type Aging struct {
 	Retention time.Duration `json:"retention"`
 }
 
-// HasFinalJobs reports whether an Aging would change a job.
-func (l *Ledger) HasFinalJobs() bool { return len(l.Jobs) > l.activeJobCount }
+// NeedsAging reports whether an Aging would change a job or a batch.
+func (l *Ledger) NeedsAging() bool { return len(l.Jobs) > l.activeJobCount || len(l.Batches) > 0 }
 
-// hasPassed follows triage.Risks.GetVerdict, but a command of an earlier version must keep its effect.
-func (j *Job) hasPassed(version int) bool {
-	summary := &j.Summary
-	return j.Status == report.Complete && len(summary.Findings)+len(summary.Unexplorable) == 0 &&
-		summary.States.Failed.IsZero() && summary.States.Unexplorable.IsZero() && !summary.Coverage.HasKind(report.OlderEngine) &&
-		(version <= version6 || !summary.Coverage.HasKind(report.SkippedScenarios))
-}
-
-// siblingKey is equal for the current jobs that replaceJobs distinguishes only by their paths.
-type siblingKey struct {
-	versionKey
-	checkHash string
-	settings  digest.Hash
-}
-
-func (j *Job) listSiblingKeys() []siblingKey {
-	if !j.isReplaceable() || j.ReplacedBy != "" || j.getCheckHash() == "" {
-		return nil
-	}
-	return []siblingKey{
-		{j.getVersionKey(), j.getCheckHash(), j.Input.Settings},
-		{j.getVersionKey(), j.getCheckHash(), cmp.Or(j.Input.FormerSettings, j.Input.Settings)},
-	}
+func (a Aging) isPastRetention(record *Job) bool {
+	return record.Status.IsFinal() && record.Age >= a.Retention
 }
 
 func (l *Ledger) ageJobs(aging Aging, version int) Effect {
@@ -51,35 +27,41 @@ func (l *Ledger) ageJobs(aging Aging, version int) Effect {
 		return Effect{} // Another command may have counted the same time.
 	}
 	l.AgingRevision = l.Revision
-	isPastRetention := func(record *Job) bool { return record.Status.IsFinal() && record.Age >= aging.Retention }
-	isBatchRetained := map[[2]string]bool{}
+	l.Uptime += aging.Elapsed
 	for _, record := range l.Jobs {
 		if record.Status.IsFinal() && record.Revision <= aging.Revision {
 			record.Age += aging.Elapsed
 		}
-		if !isPastRetention(record) {
-			isBatchRetained[[2]string{record.Developer, record.Batch}] = true
-		}
 	}
-	// Without a current job that has not passed, the rest of its batch would pass.
-	mayExpire := func(record *Job) bool {
-		isOfEarlierRelease := record.Batch != "" && record.EngineVersion == "" // It may have no Input.
-		decidesBatch := (record.isReplaceable() || isOfEarlierRelease) && record.ReplacedBy == "" && !record.hasPassed(version)
-		return isPastRetention(record) && (!decidesBatch || !isBatchRetained[[2]string{record.Developer, record.Batch}])
+	if version <= version8 {
+		return l.replayAging(aging, version)
 	}
-	// Without its job, an unchanged input would be taken for a moved sibling, and replace that.
-	isSiblingRetained := map[siblingKey]bool{}
+	l.expireBatches(aging)
+	return l.removeExpiredJobs(func(record *Job) bool {
+		return aging.isPastRetention(record) && (record.ReplacedBy != "" || l.batchesByKey[record.getBatchKey()] == nil)
+	})
+}
+
+// expireBatches removes each batch whose latest manifest and current jobs are all past retention.
+func (l *Ledger) expireBatches(aging Aging) {
+	isRetained := map[batchKey]bool{}
 	for _, record := range l.Jobs {
-		for _, key := range record.listSiblingKeys() {
-			isSiblingRetained[key] = isSiblingRetained[key] || !mayExpire(record)
+		if record.ReplacedBy == "" && !aging.isPastRetention(record) {
+			isRetained[record.getBatchKey()] = true
 		}
 	}
-	isExpired := func(record *Job) bool {
-		return mayExpire(record) && !slices.ContainsFunc(record.listSiblingKeys(), func(key siblingKey) bool { return isSiblingRetained[key] })
+	for key, b := range l.batchesByKey {
+		if b.Revision <= aging.Revision {
+			b.Age += aging.Elapsed
+		}
+		if b.Age >= aging.Retention && !isRetained[key] {
+			delete(l.batchesByKey, key)
+		}
 	}
-	l.Uptime += aging.Elapsed
-	defer l.expireDeclarations(aging.Retention)
-	defer l.expireSiblingGroups(aging.Retention)
+	l.Batches = slices.DeleteFunc(l.Batches, func(b *batch) bool { return l.batchesByKey[batchKey{b.Developer, b.Name}] == nil })
+}
+
+func (l *Ledger) removeExpiredJobs(isExpired func(*Job) bool) Effect {
 	if !slices.ContainsFunc(l.Jobs, isExpired) {
 		return Effect{}
 	}

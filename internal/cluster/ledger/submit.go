@@ -44,6 +44,9 @@ type Submit struct {
 	Rejections map[int]*api.Error `json:"rejections,omitempty"`
 	// Recomputations has the indexes of the submissions that may reuse no result, because a blob of that is not durable.
 	Recomputations []int `json:"recomputations,omitempty"`
+
+	// stored is set by DecodeCommand up to version8.
+	stored version8Request
 }
 
 // getJobID derives the ID from what makes two submissions the same, so that a repetition finds the job.
@@ -60,52 +63,47 @@ func (s Submit) getJobID(index int) string {
 }
 
 func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect Effect) {
-	l.markSiblings(submit, version)
-	l.addDeclarations(submit)
-	effect.Submitted = make([]api.SubmitResult, len(submit.Request.Submissions))
-	for index, submission := range submit.Request.Submissions {
-		if input := &submission.Input; input.RelativePath == (digest.Hash{}) {
-			input.RelativePath = l.findRelativePath(versionKey{submit.Developer, submit.Request.Batch, submission.Name}, input.Path)
-		}
+	request := submit.Request
+	effect.Submitted = make([]api.SubmitResult, len(request.Submissions))
+	isCreated := make([]bool, len(request.Submissions))
+	for index, submission := range request.Submissions {
 		id := submit.getJobID(index)
 		rejection, existing := submit.Rejections[index], l.jobsByID[id]
-		record := existing
 		if existing != nil {
-			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != submit.Request.Session
+			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != request.Session
 			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
 				rejection = api.NewError(api.Invalid, "job ID %s of %q collides with another job; use another batch name", id, submission.Name)
-			} else if version <= version3 && existing.Session != submit.Request.Session && existing.ReplacedBy != "" {
-				existing.SubmissionRevision, existing.Revision = l.Revision, l.Revision // The developer has reverted the input.
+			} else if version > version3 {
+				existing.Revision, existing.Age = l.Revision, 0
 			}
 		} else if rejection == nil {
-			record = &Job{
-				ID: id, Name: submission.Name, Developer: submit.Developer, Batch: submit.Request.Batch, Session: submit.Request.Session,
-				Spec: submission.Spec, Cost: submission.Cost, Input: submission.Input,
-				SubmittedAt: now, SubmissionRevision: l.Revision, Revision: l.Revision,
+			record := &Job{
+				ID: id, Name: submission.Name, Developer: submit.Developer, Batch: request.Batch, Session: request.Session,
+				Spec: submission.Spec, Cost: submission.Cost, SubmittedAt: now, Revision: l.Revision,
+			}
+			if version > version3 {
+				record.EngineVersion = request.EngineVersion
 			}
 			source := l.completeJobs[resultKey{record.Spec, submit.Build}]
 			if slices.Contains(submit.Recomputations, index) {
 				source = nil
 			}
-			if rejection = l.addJob(record, source, submit.Limits); rejection == nil && !record.Status.IsFinal() {
+			rejection = l.addJob(record, source, submit.Limits)
+			isCreated[index] = rejection == nil
+			if rejection == nil && !record.Status.IsFinal() {
 				effect.Activated = append(effect.Activated, record)
 			}
 		}
-		if effect.Submitted[index].Error = rejection; rejection != nil {
-			continue
-		}
-		effect.Submitted[index].JobID = id
-		switch {
-		case version <= version3:
-			l.deriveReplacements(l.jobVersions[record.getVersionKey()])
-		case existing != nil:
-			l.resubmitJob(record, submission.Input, submit.Request.Session)
-		default:
-			record.EngineVersion = submit.Request.EngineVersion
-			l.replaceJobs(record, submit.Request.Session, false)
+		effect.Submitted[index].Error = rejection
+		if rejection == nil {
+			effect.Submitted[index].JobID = id
 		}
 	}
-	l.resolveDeclarations(submit, effect.Submitted)
+	if version <= version8 {
+		l.replaySubmit(submit, effect.Submitted, isCreated, version)
+	} else if request.Batch != "" {
+		l.applyManifest(submit, effect.Submitted, now)
+	}
 	return effect
 }
 

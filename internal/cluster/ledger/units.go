@@ -30,9 +30,7 @@ func (l *Ledger) IsPending(id api.UnitID) bool {
 
 // PendingUnit describes a unit whose result would be committed.
 type PendingUnit struct {
-	// EngineVersion is that of the job.
-	EngineVersion string
-	unit          job.Unit
+	unit job.Unit
 	// traces has each Spec.Trace with which the unit may have been granted, the latest first. Other units record a script meanwhile.
 	traces []digest.Hash
 }
@@ -43,7 +41,7 @@ func (l *Ledger) FindPendingUnit(id api.UnitID) *PendingUnit {
 		return nil
 	}
 	record := l.jobsByID[id.JobID]
-	pending := &PendingUnit{EngineVersion: record.EngineVersion, traces: []digest.Hash{record.GetSpec().Trace}, unit: record.Pending[id.Path]}
+	pending := &PendingUnit{traces: []digest.Hash{record.GetSpec().Trace}, unit: record.Pending[id.Path]}
 	if record.Summary.Recording != nil {
 		pending.traces = append(pending.traces, record.Summary.Recording.ReplacedTrace, record.Spec.Trace)
 	}

@@ -44,11 +44,7 @@ func (c *Connection) NewSubmitter(ctx context.Context, batch string) *Submitter 
 func (s *Submitter) SubmitJobs(uploadContext context.Context, trace, target Blob, submissions ...api.Submission) ([]api.SubmitResult, error) {
 	spec := submissions[0].Spec
 	for isRetry := false; ; isRetry = true {
-		// No job can start without the target, so the traces do not compete with it.
-		if err := s.uploadOnce(uploadContext, spec.Target, target); err != nil {
-			return nil, err
-		}
-		if err := s.uploadOnce(uploadContext, spec.Trace, trace); err != nil {
+		if err := s.UploadBlobs(uploadContext, Job{submissions[0], trace, target}); err != nil {
 			return nil, err
 		}
 		results, err := s.queue.ProcessItem(context.Background(), submissions)
@@ -59,6 +55,15 @@ func (s *Submitter) SubmitJobs(uploadContext context.Context, trace, target Blob
 		s.uploads.Delete(spec.Target)
 		s.uploads.Delete(spec.Trace)
 	}
+}
+
+// UploadBlobs stores the blobs of j that s has not stored yet.
+func (s *Submitter) UploadBlobs(ctx context.Context, j Job) error {
+	// No job can start without the target, so the traces do not compete with it.
+	if err := s.uploadOnce(ctx, j.Spec.Target, j.Target); err != nil {
+		return err
+	}
+	return s.uploadOnce(ctx, j.Spec.Trace, j.Trace)
 }
 
 func isBlobMissing(result api.SubmitResult) bool {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit"
 	"lakemoor.example/crashcut/internal/explicit/observer"
@@ -29,10 +30,7 @@ func ExecuteUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment 
 	runtime.LockOSThread() // The thread's processor time is then the unit's.
 	defer runtime.UnlockOSThread()
 	start := getThreadTime()
-	var err error
-	if spec.EngineVersion, err = resolveEngineVersion(ctx, spec, environment); err != nil {
-		return job.Result{}, err
-	}
+	spec.EngineVersion = version.Engine // No unit admits the target of an earlier engine.
 	result, err := dispatchJobUnit(ctx, spec, unit, environment)
 	if err == nil {
 		planFirstUnit(ctx, spec, environment, &result)
@@ -55,7 +53,6 @@ func listHandlers() []job.Handler {
 		newClassHandler(shardKind, (*classUnit).executeShard),
 		newClassHandler(rankGroupKind, (*classUnit).executeRankGroup),
 		newClassHandler(partsKind, (*classUnit).executeParts),
-		newClassHandler(version3PartKind, (*classUnit).executeVersion3Part),
 		newClassHandler(replaysKind, (*classUnit).executeReplays),
 		newClassHandler(sampleKind, (*classUnit).executeSample),
 		newClassHandler(scenariosKind, (*classUnit).executeScenarios),
@@ -77,9 +74,7 @@ func listHandlers() []job.Handler {
 		roundJoinKind.NewHandler(joinRound),
 		newFixHandler(trialRecordKind, (*fixUnit).startTrial),
 		newFixHandler(trialJoinKind, (*fixUnit).joinTrial),
-		newFixHandler(version3JoinKind, (*fixUnit).repeatRound),
 		trialUnitKind.NewHandler(executeTrialUnit),
-		version3StepKind.NewRawHandler(skipUnit),
 		suiteKind.NewHandler(executeSuiteUnit),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),

@@ -1,10 +1,8 @@
 package analysis
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"math/big"
@@ -29,9 +27,6 @@ const (
 	// joinKind explains and audits the outputs of those, and starts the tally.
 	joinKind job.Kind[struct{}] = "join"
 )
-
-// shardResultHeader precedes the encoding of a shardResult.
-const shardResultHeader = "crashcut-shard\n"
 
 // classUnit is one unit of the class engine before the tally. A small job explores, explains, audits
 // and starts to count in its root unit. A large one explores, replays and counts its total side by side, and then joins.
@@ -111,16 +106,8 @@ func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
 
 // storeOutput returns the result that passes output to the join unit.
 func (u *classUnit) storeOutput(output shardResult) (job.Result, error) {
-	hash, err := u.environment.PutBlob(u.ctx, append([]byte(shardResultHeader), codec.MustMarshal(output)...))
+	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(output))
 	return job.Result{Outputs: []digest.Hash{hash}}, err
-}
-
-// decodeShardResult also reads the output of a unit of payload version 1, which is a gob without a header.
-func decodeShardResult(data []byte, output *shardResult) error {
-	if encoded, hasHeader := bytes.CutPrefix(data, []byte(shardResultHeader)); hasHeader {
-		return codec.Unmarshal(encoded, output)
-	}
-	return gob.NewDecoder(bytes.NewReader(data)).Decode(output)
 }
 
 func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
@@ -133,7 +120,7 @@ func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 			return job.Result{}, err
 		}
 		var output shardResult
-		if err := decodeShardResult(encoded, &output); err != nil {
+		if err := codec.Unmarshal(encoded, &output); err != nil {
 			return job.Result{}, fmt.Errorf("decode the shard in blob %s: %w", hash, err)
 		}
 		if output.Precount != nil {
@@ -214,7 +201,7 @@ func (u *classUnit) finishExplanation(explanation *explain.Explanation, samples 
 
 // countExplanation starts the tally of a complete, audited explanation.
 func (u *classUnit) countExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
-	graphsWithoutData.removeGraph(newGraphKey(u.spec)) // No later unit of the job asks for it.
+	graphsWithoutData.removeGraph(u.spec.Trace) // No later unit of the job asks for it.
 	u.closeAuditor()
 	if u.isExplicitJob() {
 		return job.Result{}, nil

@@ -11,8 +11,6 @@ import (
 const (
 	// partsKind explores one element of the list of explore.Part in its blob.
 	partsKind job.Kind[partArguments] = "explore"
-	// version3PartKind is one of the units of a continuation that an upgrade has interrupted.
-	version3PartKind job.Kind[int] = "part"
 )
 
 type partArguments struct {
@@ -62,19 +60,4 @@ func (u *classUnit) executeParts(arguments partArguments) (job.Result, error) {
 	}
 	explored.Shard = arguments.Output
 	return u.scheduleParts(explored, arguments.Audit)
-}
-
-// executeVersion3Part explores the whole trace in the first part, because the target of such a job can skip tasks of a continuation.
-func (u *classUnit) executeVersion3Part(index int) (job.Result, error) {
-	var plan struct{ Origins []struct{} }
-	var explored shardResult
-	err := u.readPlan(&plan)
-	if err == nil && index == 0 {
-		explored, err = u.exploreWithOptions(wholeShard, explore.Options{RunBudget: u.spec.Options.RunBudget})
-	}
-	if err != nil {
-		return job.Result{}, err
-	}
-	explored.Shard = shard{Index: index + 1, Count: len(plan.Origins) + 1}
-	return u.scheduleParts(explored, wholeShard)
 }

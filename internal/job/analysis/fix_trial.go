@@ -25,9 +25,6 @@ const (
 	trialUnitKind job.Kind[trialUnit] = "fix-trial"
 	// trialJoinKind receives its result.
 	trialJoinKind job.Kind[repair.Request] = "fix-result"
-	// version3StepKind is a unit of a trial that an upgrade has interrupted. Its join, of version3JoinKind, starts the round again.
-	version3StepKind job.Kind[struct{}]    = "fix-step"
-	version3JoinKind job.Kind[digest.Hash] = "fix-join"
 )
 
 // slowRecordingSize is the number of events and written pages that a target records in its own process in about 0.15 s.
@@ -131,18 +128,6 @@ func executeTrialUnit(
 	spec.Trace, spec.Options.Engine, spec.Options.SkipCounting = cmp.Or(trial.Trace, spec.Trace), "", true
 	result, err := dispatchUnit(ctx, spec, unit.Unwrap(trial.Payload, trial.Trace), environment)
 	return result.WrapUnits(trial.wrapUnit), err
-}
-
-func skipUnit(context.Context, job.Spec, job.Unit, job.Environment) (job.Result, error) {
-	return job.Result{}, nil
-}
-
-func (u *fixUnit) repeatRound(stateHash digest.Hash, _ job.Unit) (job.Result, error) {
-	var state struct{ Search fixSearch }
-	if err := u.readRecord(stateHash, &state); err != nil {
-		return job.Result{}, err
-	}
-	return u.startRound(state.Search)
 }
 
 // evaluateTrial converts a finished unit of trialJoinKind. The trial is nil if the target cannot record any script.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
@@ -20,16 +19,7 @@ const graphLifetime = 3 * time.Second
 type graphCache struct {
 	read    func(tracePath string) (*persistence.Graph, error)
 	mutex   sync.Mutex
-	entries map[graphKey]*graphEntry
-}
-
-type graphKey struct {
-	trace           digest.Hash
-	isOfOlderEngine bool
-}
-
-func newGraphKey(spec job.Spec) graphKey {
-	return graphKey{spec.Trace, version.IsOlderEngine(spec.EngineVersion)}
+	entries map[digest.Hash]*graphEntry
 }
 
 type graphEntry struct {
@@ -38,23 +28,17 @@ type graphEntry struct {
 }
 
 var (
-	graphs            = graphCache{read: persistence.ReadGraph, entries: map[graphKey]*graphEntry{}}
-	graphsWithoutData = graphCache{read: persistence.ReadGraphWithoutData, entries: map[graphKey]*graphEntry{}}
+	graphs            = graphCache{read: persistence.ReadGraph, entries: map[digest.Hash]*graphEntry{}}
+	graphsWithoutData = graphCache{read: persistence.ReadGraphWithoutData, entries: map[digest.Hash]*graphEntry{}}
 )
 
 func (c *graphCache) getGraph(spec job.Spec, path string) (*persistence.Graph, error) {
-	key := newGraphKey(spec)
+	key := spec.Trace
 	c.mutex.Lock()
 	entry := c.entries[key]
 	if entry == nil {
 		entry = &graphEntry{
-			load: sync.OnceValues(func() (*persistence.Graph, error) {
-				graph, err := c.read(path)
-				if err == nil {
-					graph.Trace.KeepsFormerFindings = key.isOfOlderEngine
-				}
-				return graph, err
-			}),
+			load:   sync.OnceValues(func() (*persistence.Graph, error) { return c.read(path) }),
 			expiry: time.AfterFunc(graphLifetime, func() { c.removeGraph(key) }),
 		}
 		c.entries[key] = entry
@@ -68,7 +52,7 @@ func (c *graphCache) getGraph(spec job.Spec, path string) (*persistence.Graph, e
 	return graph, err
 }
 
-func (c *graphCache) removeGraph(key graphKey) {
+func (c *graphCache) removeGraph(key digest.Hash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if entry := c.entries[key]; entry != nil {

@@ -72,9 +72,5 @@ func (d Declarations) RequireEngine(spec job.Spec) error {
 
 // SummarizeDeclarations returns the part of a job's report that comes from OpenTrace.
 func (c *Client) SummarizeDeclarations() report.Summary {
-	summary := report.Summary{Configuration: report.Configuration{EngineVersion: c.Declarations.EngineVersion}}
-	if version.IsOlderEngine(c.Declarations.EngineVersion) {
-		summary.MarkOlderEngine()
-	}
-	return summary
+	return report.Summary{Configuration: report.Configuration{EngineVersion: c.Declarations.EngineVersion}}
 }

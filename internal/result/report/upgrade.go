@@ -2,14 +2,8 @@ package report
 
 import "slices"
 
-// OlderEngine marks a job that was submitted before an upgrade, and ran after it. Such a job does not pass.
+// OlderEngine marks a stored job that was submitted before an upgrade, and ran after it. Such a job does not pass.
 const OlderEngine CoverageKind = "older_engine"
-
-// MarkOlderEngine adds the coverage entry of the kind OlderEngine.
-func (s *Summary) MarkOlderEngine() {
-	const text = "the target links an engine of an earlier release, which misses failures; rebuild it and submit the job again"
-	s.AddCoverage(CoverageEntry{Kind: OlderEngine, Text: text})
-}
 
 // MergeFormerFindings adds each finding to the one that a release without cause IDs has stored for the same cause,
 // in a job that spans an upgrade. A copy of s that was made before the call stays unchanged.

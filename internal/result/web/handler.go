@@ -112,7 +112,7 @@ func listCurrentReports(jobs []api.Job) (reports []report.Report) {
 func (h handler) hasChanged(ctx context.Context, revision uint64, selections []api.JobSelection) (bool, error) {
 	for _, selection := range selections {
 		list, err := h.listJobs(ctx, api.JobQuery{JobSelection: selection, ChangedAfter: revision, OmitFindings: true})
-		if err != nil || len(list.Jobs) > 0 {
+		if err != nil || len(list.Jobs) > 0 || list.HasNewManifest {
 			return err == nil, err
 		}
 	}
@@ -147,6 +147,9 @@ func (h handler) getBatchView(request *http.Request) (any, error) {
 		return nil, err
 	}
 	view := viewBuilder{batch: batch, histories: histories}.newBatchView(list.Jobs)
+	for _, rejection := range list.Rejections {
+		view.Jobs = append(view.Jobs, viewBuilder{}.newJobRow(0, api.NewRejectedJob(rejection.Path, rejection.Error)))
+	}
 	batches, err := h.source.ListBatches(ctx)
 	for _, other := range batches {
 		if other.Name != "" && other.Name != view.Name && other.Developer == view.Developer && other.SubmittedAt.Before(view.SubmittedAt) {

@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/client"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/test/release"
 )
 
 const (
@@ -94,6 +95,7 @@ func Start(config Config) (*Cluster, error) {
 		return c, err
 	}
 	c.client = client.New(addresses, c.Operator.NewClientTLS(credentials.Coordinator))
+	c.client.WrapTransport(release.WrapTransport)
 	return c, c.Heal()
 }
 

@@ -125,7 +125,10 @@ func (c *checker) checkSubmissions() {
 				c.acknowledged[submission.JobID] = submission
 			}
 		case c.isRejectedByUpgrade(submission):
-			c.refusals[submission.Name] = failure
+			// Otherwise the earlier nodes may have committed the request, and died before their answer.
+			if submission.Start.After(c.getUpgradeTime()) {
+				c.refusals[submission.Name] = failure
+			}
 		case failure == nil || failure.Code != api.Refused || failure.Message == "" || failure.RetryAfter <= 0:
 			c.addViolation(ExplicitRefusal, "submission %s got neither a job nor a refusal with a reason and a retry time: %v",
 				submission.Name, failure)
@@ -150,7 +153,7 @@ func (c *checker) checkReports() {
 	compare := func(source string, actual Result) {
 		submission, isAcknowledged := c.acknowledged[actual.JobID]
 		switch expected := c.getReference(submission); {
-		case !isAcknowledged || submission.HasFaultyTarget:
+		case !isAcknowledged || submission.HasFaultyTarget || c.isEndedByUpgrade(submission, actual.Status):
 		case actual.Status != expected.Status:
 			c.addViolation(Determinism, "%s of job %s has the status %q, expected %q; error: %q",
 				source, submission.Name, actual.Status, expected.Status, c.latest[actual.JobID].Report.Error)

@@ -25,8 +25,17 @@ func (c *checker) getUpgradeTime() time.Time {
 
 // isRejectedByUpgrade reports whether a submission with programs of the earlier release has met the upgraded nodes.
 func (c *checker) isRejectedByUpgrade(submission Submission) bool {
-	return submission.HasEarlierRelease && submission.Error != nil && submission.Error.Code == api.Invalid &&
+	return submission.HasEarlierRelease && submission.Error != nil && submission.Error.Code == api.Forbidden &&
 		submission.End.After(c.getUpgradeTime())
+}
+
+// isEndedByUpgrade reports whether a job with a target of the earlier release has ended with status, and with the
+// remedy. The checks of its progress and its witnesses still apply.
+func (c *checker) isEndedByUpgrade(submission Submission, status report.Status) bool {
+	// A worker refuses the target of a script that reaches the upgraded nodes.
+	isRefused := status == report.Error && submission.IsScript && submission.End.After(c.getUpgradeTime())
+	return submission.HasEarlierRelease && !c.isCompleteBeforeUpgrade[submission.JobID] &&
+		(status == report.Incomplete || isRefused) && strings.Contains(c.latest[submission.JobID].Report.Error, "rebuild")
 }
 
 // checkUpgrade requires that a job that was submitted after the upgrade equals NextReferences in every byte.

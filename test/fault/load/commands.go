@@ -77,6 +77,8 @@ func (l *Load) runSubmitCommand(
 	failureCode := api.Unavailable
 	if output.exitStatus == exitInvalid && len(jobIDs) == 0 {
 		failureCode = api.Invalid
+	} else if strings.Contains(string(output.stderr), "install the later release") && len(jobIDs) == 0 {
+		failureCode = api.Forbidden
 	}
 	for index := range records {
 		record := &records[index]

@@ -19,6 +19,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/test/release"
 )
 
 const (
@@ -167,6 +168,7 @@ func (l *Load) connectDeveloper(credential *credentials.Credential, fileName str
 		Connection: submit.NewConnection(credential),
 	}
 	d.RetryTimeout = retryTimeout
+	d.WrapTransport(release.WrapTransport)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.clients = append(l.clients, d)

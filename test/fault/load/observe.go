@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/test/fault/history"
+	"lakemoor.example/crashcut/test/release"
 )
 
 // An observer does not wait for its previous read, so a coordinator that resumes after a pause finds
@@ -22,6 +23,7 @@ const (
 // observeCoordinators reads jobs directly from every coordinator that has ever been a member.
 func (l *Load) observeCoordinators(d *developer) {
 	httpClient := api.NewHTTPClient(d.Credential.NewClientTLS(credentials.Coordinator))
+	httpClient.Transport = release.WrapTransport(httpClient.Transport)
 	defer httpClient.CloseIdleConnections()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -58,6 +60,7 @@ func (l *Load) ReadAllJobs(ctx context.Context) error {
 		return err
 	}
 	httpClient := api.NewHTTPClient(l.operator.Credential.NewClientTLS(credentials.Coordinator))
+	httpClient.Transport = release.WrapTransport(httpClient.Transport)
 	defer httpClient.CloseIdleConnections()
 	for _, address := range peers.Coordinators {
 		for {

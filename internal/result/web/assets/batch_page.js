@@ -108,8 +108,9 @@ function createJobSection(jobs) {
   return createElement('section', {id: 'jobs'},
     createElement('h2', {}, (matches.length < jobs.length ? `${matches.length} of ` : '') + formatJobCount(jobs)),
     createSelectionButtons(jobs), createSearchInput('filter', 'Filter by name, state, reason or finding ID'),
-    createTable(['State', 'Job', 'Result'], matches.map(job => ({key: job.key, cells: [
-      createBadge(job.state), createLink({job: job.key}, job.name), [createJobResult(job), job.limits?.map(limit => createNote(limit))],
+    createTable(['State', 'Job', 'Result'], matches.map(job => ({key: job.key || job.name + job.limits, cells: [
+      createBadge(job.state), job.key ? createLink({job: job.key}, job.name) : job.name,
+      [createJobResult(job), job.limits?.map(limit => createNote(limit))],
     ]}))));
 }
 

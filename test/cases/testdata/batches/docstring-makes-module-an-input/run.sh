@@ -1,6 +1,5 @@
 #!/bin/bash
 # A batch must pass after the correction of a module whose docstring has a line that starts with "run".
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 mkdir night

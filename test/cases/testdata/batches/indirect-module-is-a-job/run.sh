@@ -1,6 +1,5 @@
 #!/bin/bash
 # A module that is loaded only through a module in a subdirectory must not become a job.
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 mkdir -p night/lib

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A batch must not pass without a loaded workload that had a syntax error and takes run from a module.
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 write_script night/common.star

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A batch must not pass without a rejected input because an unrelated one has its file name.
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 write_script ocean/save.star; write_script ice/save.star

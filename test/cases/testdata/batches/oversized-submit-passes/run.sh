@@ -1,6 +1,5 @@
 #!/bin/bash
 # A batch must not pass after a submit of over 50,000 inputs was rejected.
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 write_script night/a.star

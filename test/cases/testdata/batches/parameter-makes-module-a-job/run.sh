@@ -1,6 +1,5 @@
 #!/bin/bash
 # A valid module with a parameter named run must not become a job.
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 mkdir night

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A batch must pass after the correction of the only script that loads a module.
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 write_script night/job.star

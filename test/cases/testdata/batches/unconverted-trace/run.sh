@@ -1,6 +1,5 @@
 #!/bin/bash
 # A batch must not pass without a rejected JSON Lines trace.
-# known-bug
 . "$(dirname "$0")/../start_cluster.sh"
 start_cluster
 write_script night/job.star

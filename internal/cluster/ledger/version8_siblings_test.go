@@ -1,23 +1,21 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // submitSibling is submitInput for a command that names several files "save".
 func (l *testLedger) submitSibling(session string, path, relativePath, content byte) string {
 	command := newInputSubmit(session, path, content)
-	command.Submit.Request.Submissions[0].Input.RelativePath = digest.Hash{relativePath}
+	command.Submit.stored.Submissions[0].Input.RelativePath = digest.Hash{relativePath}
 	return l.applyCommand(command).Submitted[0].JobID
 }
 
 func TestInputAtAFormerPathKeepsItsFailedSibling(t *testing.T) {
-	l := newTestLedger(t)
+	l := newVersion8Ledger(t)
 	failed, passed := l.finishJob(l.submitSibling("first", 1, 1, 1), failedSummary), l.submitSibling("first", 2, 2, 2)
 	l.submitSibling("second", 1, 1, 1)
 	added := l.submitSibling("second", 3, 3, 3)
@@ -26,7 +24,7 @@ func TestInputAtAFormerPathKeepsItsFailedSibling(t *testing.T) {
 }
 
 func TestSiblingThatIsEditedAloneKeepsItsRelativePath(t *testing.T) {
-	l := newTestLedger(t)
+	l := newVersion8Ledger(t)
 	l.submitSibling("first", 1, 1, 1)
 	l.submitInput("second", 1, 1)
 	l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
@@ -38,16 +36,16 @@ func TestSiblingThatIsEditedAloneKeepsItsRelativePath(t *testing.T) {
 
 // declareSiblings maps paths to relative paths as a command does before it submits anything, and restores the ledger from a snapshot.
 func (l *testLedger) declareSiblings(relativePaths map[byte]byte) {
-	request := api.SubmitRequest{Batch: "night"}
+	var request version8Request
 	for path, relativePath := range relativePaths {
-		request.Siblings = append(request.Siblings, api.Input{Path: digest.Hash{path}, RelativePath: digest.Hash{relativePath}})
+		request.Siblings = append(request.Siblings, storedInput{Path: digest.Hash{path}, RelativePath: digest.Hash{relativePath}})
 	}
-	l.applyCommand(Command{Submit: &Submit{Developer: "ada", Request: request}})
+	l.applyCommand(Command{Submit: &Submit{Developer: "ada", Request: api.SubmitRequest{Batch: "night"}, stored: request}})
 	l.Ledger = requireValue(Restore(requireValue(l.Capture()())))
 }
 
 func TestSiblingsOfACommandWithoutJobsStayApart(t *testing.T) {
-	l := newTestLedger(t)
+	l := newVersion8Ledger(t)
 	l.declareSiblings(map[byte]byte{1: 1, 2: 2})
 	first := l.submitInput("first", 1, 1)
 	l.requireBatch(first, l.submitInput("second", 2, 2))
@@ -56,7 +54,7 @@ func TestSiblingsOfACommandWithoutJobsStayApart(t *testing.T) {
 }
 
 func TestSubsetsOfSiblingsStayApart(t *testing.T) {
-	l := newTestLedger(t)
+	l := newVersion8Ledger(t)
 	l.declareSiblings(map[byte]byte{1: 1, 2: 2, 3: 3, 4: 4})
 	l.declareSiblings(map[byte]byte{1: 5, 2: 6})
 	first := l.submitSibling("first", 1, 5, 1)
@@ -67,14 +65,4 @@ func TestSubsetsOfSiblingsStayApart(t *testing.T) {
 	if l.advanceHours(11); len(l.SiblingGroups) > 0 {
 		t.Errorf("%d sibling groups outlast their batch", len(l.SiblingGroups))
 	}
-}
-
-func TestInputsThatNoCommandNamedTogetherStayApart(t *testing.T) {
-	l := newTestLedger(t)
-	failed := l.finishJob(l.submitInput("first", 1, 1), failedSummary)
-	var violation error
-	if l.submitInput("second", 2, 2); l.jobsByID[failed].ReplacedBy != "" {
-		violation = errors.New("the failed job has been replaced")
-	}
-	testutil.ExpectKnownBug(t, "two inputs with one name and check that no command has named together count as one moved file", violation)
 }

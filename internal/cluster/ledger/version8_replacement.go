@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
 // recentSubmissionCount bounds Job.Submissions, apart from the first and the current ones.
@@ -16,14 +15,14 @@ type pathSubmission struct {
 	Path      digest.Hash `json:"path"`
 	Session   string      `json:"session"`
 	IsCurrent bool        `json:"is_current,omitempty"`
-	// RelativePath is that of the api.Input.
+	// RelativePath is that of the storedInput.
 	RelativePath digest.Hash `json:"relative_path,omitzero"`
 }
 
 // versionKey is equal for the jobs of which one may replace another.
 type versionKey struct{ developer, batch, name string }
 
-func (j *Job) isReplaceable() bool { return j.Batch != "" && j.Input != api.Input{} }
+func (j *Job) isReplaceable() bool { return j.Batch != "" && j.Input != storedInput{} }
 
 func (j *Job) getVersionKey() versionKey { return versionKey{j.Developer, j.Batch, j.Name} }
 
@@ -47,13 +46,13 @@ func hasSubmission(submissions []pathSubmission, path digest.Hash, session strin
 	return slices.ContainsFunc(submissions, func(s pathSubmission) bool { return s.Path == path && s.Session == session })
 }
 
-// markSiblings records submit.Request.Siblings, and sets the RelativePath of their earlier submissions.
+// markSiblings records submit.stored.Siblings, and sets the RelativePath of their earlier submissions.
 func (l *Ledger) markSiblings(submit Submit, version int) {
-	if len(submit.Request.Siblings) == 0 {
+	if len(submit.stored.Siblings) == 0 {
 		return
 	}
 	relativePaths := map[digest.Hash]digest.Hash{}
-	for _, sibling := range submit.Request.Siblings {
+	for _, sibling := range submit.stored.Siblings {
 		relativePaths[sibling.Path] = sibling.RelativePath
 	}
 	if version > version5 {
@@ -84,9 +83,8 @@ func (l *Ledger) findRelativePath(key versionKey, path digest.Hash) digest.Hash 
 	return l.findDeclaredPath(key, path)
 }
 
-// resubmitJob renews the retention of an existing job, and makes it the current one of input.
-func (l *Ledger) resubmitJob(record *Job, input api.Input, session string) {
-	record.Revision, record.Age = l.Revision, 0
+// resubmitJob makes an existing job the current one of input.
+func (l *Ledger) resubmitJob(record *Job, input storedInput, session string) {
 	submissions, path := record.listSubmissions(), cmp.Or(input, record.Input).Path
 	if hasSubmission(submissions, path, session) {
 		return // A delayed duplicate must not undo a later submission.
@@ -98,7 +96,7 @@ func (l *Ledger) resubmitJob(record *Job, input api.Input, session string) {
 		}
 	}
 	wasCurrent := record.ReplacedBy == ""
-	if record.ReplacedBy = ""; record.isReplaceable() && input != (api.Input{}) {
+	if record.ReplacedBy = ""; record.isReplaceable() && input != (storedInput{}) {
 		record.Input = input
 		l.replaceJobs(record, session, wasCurrent)
 	}

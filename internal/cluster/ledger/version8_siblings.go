@@ -12,7 +12,7 @@ import (
 type siblingGroup struct {
 	Developer string `json:"developer"`
 	Batch     string `json:"batch"`
-	// RelativePaths maps api.Input.Path to its RelativePath. It is never modified.
+	// RelativePaths maps storedInput.Path to its RelativePath. It is never modified.
 	RelativePaths map[digest.Hash]digest.Hash `json:"relative_paths"`
 	// Uptime is that of the ledger at the latest such command.
 	Uptime time.Duration `json:"uptime"`

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/submit"
+	"lakemoor.example/crashcut/internal/input"
+)
+
+// manifestBuilder collects the manifest of one submit with a batch.
+type manifestBuilder struct {
+	submit.Manifest
+	preparer input.Preparer
+	// root is the absolute value of --root, or empty.
+	workingDirectory, root, contract string
+}
+
+func newManifestBuilder(ctx context.Context, preparer input.Preparer, root string, arguments []string) (*manifestBuilder, error) {
+	workingDirectory, err := filepath.Abs(".")
+	if err != nil {
+		return nil, err
+	}
+	b := &manifestBuilder{preparer: preparer, workingDirectory: workingDirectory, contract: preparer.GetContract(ctx)}
+	if root != "" {
+		b.root = b.getEntryPath(root)
+		for _, argument := range arguments {
+			if !filepath.IsLocal(b.getEntryPath(argument)) {
+				return nil, fmt.Errorf("%s is not below --root %s", argument, root)
+			}
+		}
+	}
+	return b, nil
+}
+
+func (b *manifestBuilder) getEntryPath(path string) string {
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(b.workingDirectory, path)
+	}
+	if b.root != "" {
+		path, _ = filepath.Rel(b.root, path) // Both paths are absolute.
+	}
+	return filepath.Clean(path)
+}
+
+// newEntry returns the entry of source with the settings of the flags. failure may be nil.
+func (b *manifestBuilder) newEntry(source input.Source, failure error) api.Entry {
+	entry := api.Entry{Path: source.Name, Settings: b.preparer.HashFlagSettings(source, b.contract)}
+	if source.Suite == "" {
+		entry.Path = b.getEntryPath(source.Path)
+	}
+	if failure != nil {
+		entry.Error = fmt.Sprintf("%.200s", strings.TrimPrefix(failure.Error(), source.Path+": "))
+	}
+	return entry
+}
+
+// addPath adds the entries of an argument or a file that gives no source. failure is nil if it needs no job.
+func (b *manifestBuilder) addPath(path string, failure error, inputs inputFlags) {
+	for _, source := range (input.Source{Path: path, Seed: inputs.seed}).ExpandSeeds(inputs.seedCount) {
+		b.Entries = append(b.Entries, b.newEntry(source, failure))
+	}
+}
+
+// addArguments adds the entries for all that the arguments name besides their sourceCount sources. If the manifest
+// would be too large, it rejects each argument instead, and returns that error.
+func (b *manifestBuilder) addArguments(arguments []string, sourceCount int, failures []error, inputs inputFlags) error {
+	for _, path := range input.ListDirectoriesAndModules(arguments) {
+		b.addPath(path, nil, inputs)
+	}
+	for _, err := range failures {
+		invalid, _ := errors.AsType[input.SourceError](err)
+		b.addPath(invalid.Path, err, inputs)
+	}
+	if sourceCount+len(b.Entries) <= api.MaximumManifestSize {
+		return nil
+	}
+	err := fmt.Errorf("a submit with --batch takes at most %d inputs, directories and modules, got %d",
+		api.MaximumManifestSize, sourceCount+len(b.Entries))
+	b.Entries = nil
+	for _, argument := range arguments[:min(len(arguments), api.MaximumManifestSize)] {
+		b.Entries = append(b.Entries, b.newEntry(input.Source{Path: argument, Seed: inputs.seed}, err))
+	}
+	return err
+}
+
+func newRemoveCommand() *cobra.Command {
+	var batch string
+	command := &cobra.Command{
+		Use:   "remove --batch NAME ENTRY...",
+		Short: "Remove inputs from a batch",
+		Long: "Remove inputs from one of your batches. An ENTRY is a job ID, or an input's absolute path or path below --root.\n" +
+			"Its job keeps running, and stays readable by its ID.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if batch == "" {
+				return errors.New("no batch is selected: pass --batch NAME")
+			}
+			return runWithCluster(command, reportFlags{}, func(cluster *connection, _ *reporter) error {
+				return cluster.RemoveEntries(command.Context(), batch, arguments)
+			})
+		},
+	}
+	addConfigFlag(command)
+	command.Flags().StringVar(&batch, "batch", "", "`NAME` of the batch")
+	return command
+}

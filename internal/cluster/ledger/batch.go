@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/cluster/api"
+)
+
+type batchKey struct{ developer, name string }
+
+// batch is the result of the manifests that one developer has submitted under one name. A job of a batch has no
+// ReplacedBy if and only if an entry names it.
+type batch struct {
+	Developer   string    `json:"developer"`
+	Name        string    `json:"name"`
+	SubmittedAt time.Time `json:"submitted_at"`
+	// Entries has the results of getEntryKey as keys.
+	Entries map[string]entry `json:"entries"`
+	// RequestRevisions maps the request key of each manifest to the log index of its first application.
+	RequestRevisions map[string]uint64 `json:"request_revisions"`
+	// Revision is the log index of the latest manifest, and Age a lower bound of the time since.
+	Revision uint64        `json:"revision"`
+	Age      time.Duration `json:"age,omitempty"`
+}
+
+// entry is the state of one key. It stays after its removal, so that a delayed request cannot restore it.
+type entry struct {
+	Path string `json:"path,omitempty"`
+	// JobID is the latest job of the key. Error says why a later manifest has made none.
+	JobID string `json:"job_id,omitempty"`
+	Error string `json:"error,omitempty"`
+	// Revision is that of the manifest in batch.RequestRevisions.
+	Revision uint64 `json:"revision,omitempty"`
+}
+
+func getEntryKey(pathHash, settings digest.Hash) string {
+	return digest.HashBytes(slices.Concat(pathHash[:], settings[:])).String()
+}
+
+func (j *Job) getBatchKey() batchKey { return batchKey{j.Developer, j.Batch} }
+
+func (b *batch) clone() *batch {
+	clone := *b
+	clone.Entries, clone.RequestRevisions = maps.Clone(b.Entries), maps.Clone(b.RequestRevisions)
+	return &clone
+}
+
+func (l *Ledger) ensureBatch(key batchKey, now time.Time) *batch {
+	if l.batchesByKey[key] == nil {
+		l.batchesByKey[key] = &batch{
+			Developer: key.developer, Name: key.name, SubmittedAt: now,
+			Entries: map[string]entry{}, RequestRevisions: map[string]uint64{},
+		}
+		l.Batches = append(l.Batches, l.batchesByKey[key])
+	}
+	return l.batchesByKey[key]
+}
+
+// applyManifest sets the entries of a request whose submissions have the given results.
+func (l *Ledger) applyManifest(submit Submit, results []api.SubmitResult, now time.Time) {
+	entries := map[string]entry{}
+	addEntry := func(input api.Entry, jobID string) {
+		key := getEntryKey(digest.HashBytes([]byte(input.Path)), input.Settings)
+		if input.Path == "" {
+			key = jobID
+		}
+		if other := entries[key]; other.JobID != "" && other.JobID != jobID {
+			entries[other.JobID] = other // The jobs of one manifest never replace each other.
+		}
+		if key != "" {
+			entries[key] = entry{Path: input.Path, JobID: jobID, Error: input.Error}
+		}
+	}
+	for _, input := range submit.Request.Entries {
+		addEntry(input, "")
+	}
+	for index, submission := range submit.Request.Submissions {
+		if failure := results[index].Error; failure != nil {
+			submission.Entry.Error = failure.Message
+		}
+		addEntry(submission.Entry, results[index].JobID)
+	}
+	if len(entries) > 0 {
+		l.setEntries(l.ensureBatch(batchKey{submit.Developer, submit.Request.Batch}, now), submit.Request.RequestKey, entries)
+	}
+}
+
+// Removal removes entries from a batch of Developer.
+type Removal struct {
+	Developer string            `json:"developer"`
+	Request   api.RemoveRequest `json:"request"`
+}
+
+func (l *Ledger) removeEntries(removal Removal) Effect {
+	request := removal.Request
+	b := l.batchesByKey[batchKey{removal.Developer, request.Batch}]
+	if b == nil {
+		return Effect{Error: api.NewError(api.NotFound, "developer %q has no batch %q", removal.Developer, request.Batch)}
+	}
+	if b.RequestRevisions[request.RequestKey] != 0 {
+		return Effect{}
+	}
+	keysBySelector, removed := map[string][]string{}, map[string]entry{}
+	for key, current := range b.Entries {
+		if current.JobID+current.Error != "" {
+			keysBySelector[current.Path] = append(keysBySelector[current.Path], key)
+			keysBySelector[current.JobID] = append(keysBySelector[current.JobID], key)
+		}
+	}
+	for _, selector := range request.Selectors {
+		if selector == "" || keysBySelector[selector] == nil {
+			return Effect{Error: api.NewError(api.NotFound,
+				"batch %q has no entry with the path or current job ID %.200q", request.Batch, selector)}
+		}
+		for _, key := range keysBySelector[selector] {
+			removed[key] = entry{}
+		}
+	}
+	l.setEntries(b, request.RequestKey, removed)
+	return Effect{}
+}
+
+// setEntries replaces the entries with equal keys. A repeated request keeps the position of its first application,
+// so it undoes no later one.
+func (l *Ledger) setEntries(b *batch, requestKey string, entries map[string]entry) {
+	revision := cmp.Or(b.RequestRevisions[requestKey], l.Revision)
+	if requestKey != "" {
+		b.RequestRevisions[requestKey] = revision
+	}
+	b.Revision, b.Age = l.Revision, 0
+	successors := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		previous, next := b.Entries[key], entries[key]
+		if next.Error != "" {
+			next.JobID = cmp.Or(next.JobID, previous.JobID)
+		}
+		if previous.Revision <= revision {
+			next.Revision = revision
+			b.Entries[key] = next
+		}
+		successor := cmp.Or(b.Entries[key].JobID, api.Removed)
+		successors[previous.JobID], successors[next.JobID] = successor, successor
+	}
+	for _, current := range b.Entries { // Equal inputs at several paths share a job.
+		if successors[current.JobID] != "" {
+			successors[current.JobID] = ""
+		}
+	}
+	for id, successor := range successors {
+		if record := l.jobsByID[id]; record != nil && record.ReplacedBy != successor {
+			record.ReplacedBy, record.Revision = successor, l.Revision
+		}
+	}
+}
+
+// selectBatches returns the batches that selection names.
+func (l *Ledger) selectBatches(selection api.JobSelection, caller string) (selected []*batch) {
+	owner := cmp.Or(selection.Developer, caller)
+	if owner == api.AllDevelopers {
+		return slices.DeleteFunc(slices.Clone(l.Batches), func(b *batch) bool { return b.Name != selection.Batch })
+	}
+	if b := l.batchesByKey[batchKey{owner, selection.Batch}]; b != nil {
+		return []*batch{b}
+	}
+	return nil
+}
+
+// listRejections returns the entries with an error, sorted.
+func listRejections(batches ...*batch) (rejections []api.Entry) {
+	for _, b := range batches {
+		for _, current := range b.Entries {
+			if current.Error != "" {
+				rejections = append(rejections, api.Entry{Path: current.Path, Error: current.Error})
+			}
+		}
+	}
+	slices.SortFunc(rejections, func(a, b api.Entry) int {
+		return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Error, b.Error))
+	})
+	return slices.Compact(rejections)
+}
