@@ -67,12 +67,16 @@ func (l *Load) planCurrentJobs(w workload, jobCount int) (p plan, isValid bool) 
 
 // submitPlan makes one request, and returns the indexes of the submissions that were acknowledged.
 func (l *Load) submitPlan(ctx context.Context, d *developer, p plan) (acknowledged []int32) {
+	batch := d.batch
+	if batch != "" && l.config.Retention > 0 {
+		batch += "-" + p.build.hash.String() // A batch expires whole, so one that never ends would retain every build.
+	}
 	// The command names a job after its file, and the findings of a script depend on that name.
 	if l.config.HasUpgrade && !p.workload.isScript {
-		return l.recordSubmissions(l.runSubmitCommand(ctx, d, d.batch, true, p))
+		return l.recordSubmissions(l.runSubmitCommand(ctx, d, batch, true, p))
 	}
 	start := time.Now()
-	results, err := d.NewSubmitter(ctx, d.batch).SubmitJobs(
+	results, err := d.NewSubmitter(ctx, batch).SubmitJobs(
 		ctx,
 		submit.Blob{Content: p.trace},
 		submit.Blob{Path: p.build.path},
