@@ -10,7 +10,7 @@ import (
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
-// The values of record.Variable.Kind. The chunk on server n has the kind firstChunkVariable + n.
+// The values of record.Variable.Kind. The chunk of stripe n has the kind firstChunkVariable + n.
 const (
 	entryVariable = iota
 	listingVariable
@@ -72,7 +72,8 @@ func DescribeRequest(message wire.Request, reply []byte) record.Footprint {
 	}
 	if out.Errno != uint32(syscall.EXDEV) { // The client then repeats the rename under locks.
 		b.isRefused = out.Errno != 0 || in.Operation == opCreateEntry && !out.Created
-		b.addRequest(&in, &out, in.ID.getVariable(firstChunkVariable+message.Server))
+		stripe := (message.Server - in.ID.getStripeServer(0) + 2*StorageServerCount) % StorageServerCount
+		b.addRequest(&in, &out, in.ID.getVariable(firstChunkVariable+stripe))
 	}
 	return b.Footprint
 }

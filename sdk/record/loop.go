@@ -7,6 +7,12 @@ import "lakemoor.example/crashcut/internal/contract/schedule"
 // Unlimited is the number of remaining iterations of a loop without a limit.
 const Unlimited = schedule.Unlimited
 
+// LoopKind says what the limit of a loop means.
+type LoopKind = schedule.LoopKind
+
+// A Repetition has no other exit than its limit. A Poll has, and a FailingPoll ends its rank at the limit.
+const Repetition, Poll, FailingPoll = schedule.Repetition, schedule.Poll, schedule.FailingPoll
+
 // IsControlled reports whether a ClassRecorder runs rank. BeginLoop and DeclareState require that.
 func IsControlled(rank Rank) bool {
 	traced, isTraced := rank.(*tracedRank)
@@ -41,14 +47,13 @@ type Loop struct {
 	readHash uint64
 }
 
-// BeginLoop is called before the first iteration. id identifies the loop in all executions, and isPoll says that it
-// has another exit than its limit.
-func BeginLoop(rank Rank, id uint64, isPoll bool) *Loop {
+// BeginLoop is called before the first iteration. id identifies the loop in all executions.
+func BeginLoop(rank Rank, id uint64, kind LoopKind) *Loop {
 	traced := rank.(*tracedRank)
 	s := traced.recorder.stepper
-	l := &Loop{rank: traced, id: id, isPoll: isPoll, start: s.ranks[traced.index].progress}
+	l := &Loop{rank: traced, id: id, isPoll: kind != Repetition, start: s.ranks[traced.index].progress}
 	if s.controller != nil {
-		l.run = s.controller.BeginLoop(traced.index, id, isPoll)
+		l.run = s.controller.BeginLoop(traced.index, id, kind)
 	}
 	return l
 }

@@ -1,9 +1,11 @@
 package record
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -48,6 +50,9 @@ type steppedRank struct {
 	progress
 	// lastStep indexes stepper.steps.
 	lastStep int
+	// dataHash is that of the Data of the call with the index hashedCallCount - 1.
+	hashedCallCount int32
+	dataHash        uint64
 	// timeoutChangeCount is changeCount at the last timeout of a loop, if hasTimedOut.
 	hasTimedOut        bool
 	timeoutChangeCount int
@@ -155,7 +160,9 @@ func (s *stepper) endStep(rank *tracedRank) {
 	step, last := *s.openStep, &s.steps[len(s.steps)-1]
 	s.openStep, last.EndEvent = nil, int32(len(rank.recorder.trace.Events))
 	if last.isChange = slices.ContainsFunc(step.Accesses, schedule.Access.IsChange); last.isChange {
-		s.ranks[rank.index].changeCount++
+		if s.ranks[rank.index].changeCount++; last.Call != trace.None {
+			step.Effect = s.hashCall(rank, last.Call)
+		}
 		step.Effect = schedule.HashChanges(step.Effect, step.Accesses)
 	}
 	if s.controller != nil {
@@ -205,18 +212,34 @@ func (s *stepper) beginReturn(rank *tracedRank, isSuccessful bool) (endReturn fu
 		}
 	}
 	return func() {
-		call, owner := &recorded.Calls[index], -1
-		if call.Parent != trace.None || name == "checkpoint" {
-			owner = rank.index // The checkpoint contract tells the ranks apart.
-		}
 		if name == "mark" {
 			s.ranks[rank.index].changeCount++
 		}
-		s.openStep.Effect = schedule.HashBytes(fmt.Appendln(nil, name, owner, call.Path, call.NewPath, call.Offset,
-			s.names.getCanonicalID(call.FileID), xxh3.Hash(call.Data), recorded.Sites[call.Site]))
+		// No crash tells whether a change has returned.
+		if !slices.Contains([]string{"create", "write", "truncate", "mkdir", "rmdir", "rename", "unlink"}, name) {
+			s.openStep.Effect = s.hashCall(rank, index)
+		}
 		s.steps[len(s.steps)-1].isReturn = true
 		s.endStep(rank)
 	}
+}
+
+// hashCall returns a hash of what is known so far of the call of rank with that index.
+func (s *stepper) hashCall(rank *tracedRank, index int32) schedule.Hash {
+	recorded, state := &rank.recorder.trace, &s.ranks[rank.index]
+	call, owner := &recorded.Calls[index], -1
+	if call.Parent != trace.None || call.Name == "checkpoint" { // The checkpoint contract tells the ranks apart.
+		owner = rank.index
+	}
+	if state.hashedCallCount != index+1 {
+		state.hashedCallCount, state.dataHash = index+1, xxh3.Hash(call.Data)
+	}
+	site, fileID := recorded.Sites[call.Site], s.names.getCanonicalID(call.FileID)
+	data := []byte(strings.Join([]string{call.Name, call.Path, site.File, site.Callers}, "\x00"))
+	for _, value := range []uint64{uint64(owner), uint64(call.Offset), uint64(site.Line), fileID, state.dataHash} {
+		data = binary.LittleEndian.AppendUint64(data, value)
+	}
+	return schedule.HashBytes(data)
 }
 
 // noteRetry is called when the client of rank sleeps. One retry follows a stale result. Further ones wait for a lock

@@ -41,6 +41,10 @@ type loopSite struct {
 	// isPoll is whether the loop has another exit than its limit, and isCounterAsserted whether an assertion after the
 	// loop compares counter.
 	mayCallIO, isPoll, isCounterAsserted bool
+	// failsAtLimit is whether the limit leads to fail, provided that the variable successFlag, if any, is false before
+	// the loop.
+	failsAtLimit bool
+	successFlag  string
 }
 
 // instrumentScript loads s again with hooks.
@@ -94,10 +98,10 @@ func (s *instrumentedScript) rewriteBlock(block []syntax.Stmt, analysis *livenes
 	for index, statement := range block {
 		switch loop := statement.(type) {
 		case *syntax.ForStmt:
-			s.addLoop(loop, loop.Body, analysis).rewriteFor(loop, analysis.exits[loop])
+			s.addLoop(loop, loop.Body, analysis).rewriteFor(loop, analysis.exits[loop], block[index+1:])
 			s.rewriteBlock(loop.Body, analysis)
 		case *syntax.WhileStmt:
-			block[index] = s.addLoop(loop, loop.Body, analysis).rewriteWhile(loop, analysis.exits[loop])
+			block[index] = s.addLoop(loop, loop.Body, analysis).rewriteWhile(loop, analysis.exits[loop], block[index+1:])
 			s.rewriteBlock(loop.Body, analysis)
 		case *syntax.IfStmt:
 			s.rewriteBlock(loop.True, analysis)
@@ -159,7 +163,7 @@ func (l *loopSite) setCounter(name string, exit liveSet) {
 	delete(l.variables, name)
 }
 
-func (l *loopSite) rewriteFor(loop *syntax.ForStmt, exit liveSet) {
+func (l *loopSite) rewriteFor(loop *syntax.ForStmt, exit liveSet, rest []syntax.Stmt) {
 	loop.X = l.newHookCall(loopHook, loop.For, loop.X)
 	variable, isName := loop.Vars.(*syntax.Ident)
 	if !isName || !l.mayCallIO || exit[variable.Name] == anyUse {
@@ -168,20 +172,22 @@ func (l *loopSite) rewriteFor(loop *syntax.ForStmt, exit liveSet) {
 	}
 	l.setCounter(variable.Name, exit)
 	guards := listGuards(loop.Body, l.counter, true)
+	l.failsAtLimit = l.failsAfterLoop(loop.Body, rest) && len(guards) == len(listGuards(loop.Body, l.counter, false))
 	loop.Body = l.addUseHooks(loop.Body, guards)
 	l.addComparisonHooks(guards)
 }
 
 // rewriteWhile returns `for <iteration> in <loop>(): (set the counter); if COND: BODY; else: break`.
-func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, exit liveSet) syntax.Stmt {
+func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, exit liveSet, rest []syntax.Stmt) syntax.Stmt {
 	position, conjuncts := loop.While, listConjuncts(&loop.Cond)
 	var body []syntax.Stmt
 	if name := findIncrementedName(loop); name != "" && l.mayCallIO && exit[name] != anyUse {
 		guards := listGuards(loop.Body, name, true)
+		l.failsAtLimit = len(guards) == len(listGuards(loop.Body, name, false))
 		conjuncts = slices.DeleteFunc(conjuncts, func(conjunct *syntax.Expr) bool {
 			_, _, isGuard := splitComparison(*conjunct, name)
 			if isGuard {
-				guards = append(guards, conjunct)
+				guards, l.failsAtLimit = append(guards, conjunct), l.failsAtLimit && l.failsAfterLoop(loop.Body, rest)
 			}
 			return isGuard
 		})
@@ -202,6 +208,41 @@ func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, exit liveSet) syntax.Stm
 		X:    l.newHookCall(loopHook, position, &syntax.TupleExpr{Lparen: position, Rparen: position}),
 		Body: append(body, &syntax.IfStmt{If: position, Cond: loop.Cond, True: loop.Body, False: leave}),
 	}
+}
+
+// failsAfterLoop reports whether rest, which follows a loop with body, calls fail unless a break has left the loop. It
+// sets l.successFlag to NAME if that call is in `if not NAME`, and body mentions NAME only just before a break.
+func (l *loopSite) failsAfterLoop(body, rest []syntax.Stmt) bool {
+	if len(rest) == 0 || onlyFails(rest) {
+		return len(rest) > 0
+	}
+	branch, isBranch := rest[0].(*syntax.IfStmt)
+	if !isBranch || !onlyFails(branch.True) {
+		return false
+	}
+	if negation, isUnary := branch.Cond.(*syntax.UnaryExpr); isUnary && negation.Op == syntax.NOT {
+		if flag, isName := negation.X.(*syntax.Ident); isName && !mayContinueAfterUse(body, flag.Name) {
+			l.successFlag = flag.Name
+		}
+	}
+	return l.successFlag != ""
+}
+
+func mayContinueAfterUse(block []syntax.Stmt, name string) bool {
+	for index, statement := range block {
+		if next, isJump := block[min(index+1, len(block)-1)].(*syntax.BranchStmt); isJump && next.Token == syntax.BREAK {
+			return hasJump(block[index:], syntax.CONTINUE)
+		}
+		header, blocks := listBlocks(statement)
+		if _, isBranch := statement.(*syntax.IfStmt); !isBranch {
+			header = statement
+		}
+		mayContinue := func(inner *[]syntax.Stmt) bool { return mayContinueAfterUse(*inner, name) }
+		if findUses(header)[name] != noUse || slices.ContainsFunc(blocks, mayContinue) {
+			return true
+		}
+	}
+	return false
 }
 
 func listConjuncts(condition *syntax.Expr) []*syntax.Expr {
@@ -267,9 +308,10 @@ func listGuards(block []syntax.Stmt, counter string, isUnconditional bool) (guar
 		if !isBranch {
 			continue
 		}
-		leavesLoop := isUnconditional && !hasJump(block[:index], syntax.CONTINUE) && hasJump(branch.True, syntax.BREAK)
+		leavesLoop := isUnconditional && !hasJump(block[:index], syntax.CONTINUE) &&
+			(hasJump(branch.True, syntax.BREAK) || onlyFails(branch.True[len(branch.True)-1:]))
 		_, _, isComparison := splitComparison(branch.Cond, counter)
-		if isComparison && (leavesLoop || endsWithFail(branch.True)) {
+		if isComparison && (leavesLoop || onlyFails(branch.True)) {
 			guards = append(guards, &branch.Cond)
 		}
 		guards = slices.Concat(guards, listGuards(branch.True, counter, false), listGuards(branch.False, counter, false))

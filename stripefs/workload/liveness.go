@@ -106,9 +106,16 @@ func (s liveSet) assignTarget(target syntax.Expr) liveSet {
 	return s
 }
 
-func endsWithFail(body []syntax.Stmt) bool {
-	last, isExpression := body[len(body)-1].(*syntax.ExprStmt)
-	return isExpression && getCalleeName(last.X) == "fail"
+// onlyFails reports whether block calls fail, after nothing but calls of print.
+func onlyFails(block []syntax.Stmt) bool {
+	for _, statement := range block {
+		if call, isExpression := statement.(*syntax.ExprStmt); !isExpression || !isMessage(call.X) {
+			break
+		} else if getCalleeName(call.X) == "fail" {
+			return true
+		}
+	}
+	return false
 }
 
 // liveness is the result of a live-variable analysis of one function.
@@ -175,7 +182,7 @@ func (l *liveness) analyzeStatement(statement syntax.Stmt, after liveSet, target
 	case *syntax.IfStmt:
 		after = mergeSets(l.analyzeBlock(statement.True, after, targets), l.analyzeBlock(statement.False, after, targets))
 		uses := findUses(statement.Cond)
-		if len(statement.True) == 1 && endsWithFail(statement.True) {
+		if onlyFails(statement.True) {
 			for name := range uses {
 				if _, _, isComparison := splitComparison(statement.Cond, name); isComparison {
 					uses[name] = assertionUse

@@ -155,9 +155,20 @@ type loopIterator struct {
 func (l *loopIterator) Iterate() starlark.Iterator {
 	t := l.tracker
 	if l.elements, t.iterators = l.Iterable.Iterate(), append(t.iterators, l); l.site.mayCallIO {
-		l.loop = record.BeginLoop(t.rank, t.firstLoopID+uint64(l.site.index), l.site.isPoll)
+		l.loop = record.BeginLoop(t.rank, t.firstLoopID+uint64(l.site.index), l.getKind())
 	}
 	return l
+}
+
+func (l *loopIterator) getKind() record.LoopKind {
+	if !l.site.isPoll {
+		return record.Repetition
+	}
+	flag := findLocal(l.tracker.thread.DebugFrame(0), l.site.successFlag)
+	if l.site.failsAtLimit && (flag == nil || flag.Truth() == starlark.False) {
+		return record.FailingPoll
+	}
+	return record.Poll
 }
 
 func (l *loopIterator) Done() {

@@ -18,8 +18,15 @@ type Controller struct {
 	ranks     []rankState
 	stepCount int
 	loops     map[uint64]Loop
+	// history identifies the class of the ended phases, and signature the order of their effects.
+	history, signature Hash
+	orderedSteps       []OrderedStep
 	// isBlockOpen is whether the last node can get further steps, and mustSwitch whether its rank has waited or yielded.
 	isBlockOpen, mustSwitch bool
+	// hasPreempted is whether a point has ended or skipped a turn.
+	hasPreempted bool
+	// interruptedRanks is the stack of the ranks that have woken another.
+	interruptedRanks []int
 	// isRedundant is whether the execution has ended early, and is no class. With isAborted its races are void too.
 	isRedundant, isAborted bool
 }
@@ -33,6 +40,10 @@ type phase struct {
 	nodes  []node
 	// timeouts has a point for each wait that could have timed out.
 	timeouts []Point
+	// exploredNode, unless zero, is the Task.Node of nodes[exploredDepth].
+	exploredNode  Hash
+	exploredDepth int
+	result        PhaseResult
 }
 
 // node is a scheduling decision.
@@ -84,7 +95,9 @@ func NewController(task Task, rankCount int) *Controller {
 // BeginPhase is called at the start and at each barrier, with the local state of each rank, or zero where that is
 // unknown. Equal states must imply equal behavior, also of different ranks.
 func (c *Controller) BeginPhase(states []Hash) {
+	c.endPhase()
 	c.phase = &phase{states: states, groups: make([]int, len(states))}
+	c.result = PhaseResult{Key: c.hashStart(c.history, c.signature), Groups: c.groups}
 	c.phases, c.isBlockOpen = append(c.phases, c.phase), false
 	for rank, state := range states {
 		c.ranks[rank] = rankState{earlierStepCount: c.ranks[rank].countSteps()}
@@ -97,13 +110,28 @@ func (c *Controller) BeginPhase(states []Hash) {
 			c.ranks[point.Rank].hasPoint = true
 		}
 	}
+	c.adoptFollower()
+}
+
+// adoptFollower finds the task whose last branch is in the new phase, and takes over its branches there.
+func (c *Controller) adoptFollower() {
+	owner, index := c.task, len(c.phases)-1
+	isOwner := func(task Task) bool { return task.PhaseKey == c.result.Key && task.getLastBranch().Phase == index }
+	if position := slices.IndexFunc(c.task.Followers, isOwner); position >= 0 {
+		owner = c.task.Followers[position]
+		c.branches = owner.Branches[len(owner.getPrefix(index, 0).Branches):]
+		c.task.Branches = slices.Concat(c.task.Branches, c.branches)
+		c.task.Followers = slices.Concat(c.task.Followers[:position], c.task.Followers[position+1:])
+	}
+	if owner.Node != (Hash{}) && owner.getLastBranch().Phase == index {
+		c.exploredNode, c.exploredDepth = owner.Node, owner.getLastBranch().Depth
+	}
 }
 
 func (c *Controller) getLastNode() *node { return &c.nodes[len(c.nodes)-1] }
 
-// getPoint returns the point at which the running rank is.
-func (c *Controller) getPoint(isTimeout bool) Point {
-	rank := c.getLastNode().Rank
+// getPoint returns the point at which rank is.
+func (c *Controller) getPoint(rank int, isTimeout bool) Point {
 	return Point{Phase: len(c.phases) - 1, Rank: rank, StepCount: len(c.ranks[rank].steps), IsTimeout: isTimeout}
 }
 
@@ -116,19 +144,30 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 	firstRank := 0
 	if len(c.nodes) > 0 {
 		last := c.getLastNode()
-		isPreempted := slices.Contains(c.task.Points, c.getPoint(false))
+		isPreempted := slices.Contains(c.task.Points, c.getPoint(last.Rank, false))
 		if c.isBlockOpen && !c.mustSwitch && !isPreempted && isReady[last.Rank] &&
 			(c.task.IsBounded || len(last.Accesses) == 0) {
 			return last.Rank, true
 		}
+		c.hasPreempted = c.hasPreempted || isPreempted && !c.mustSwitch
 		if firstRank = last.Rank; c.mustSwitch || isPreempted {
 			firstRank++
 		}
-		c.closeBlock()
+		// A woken rank that runs at once can find its next wait idle, which saves the execution that reverses that race.
+		switch wokenRank, count := c.closeBlock(), len(c.interruptedRanks); {
+		case c.task.IsBounded:
+		case wokenRank != none:
+			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank)
+		case count > 0 && (c.mustSwitch || !isReady[last.Rank]):
+			firstRank, c.interruptedRanks = c.interruptedRanks[count-1], c.interruptedRanks[:count-1]
+		}
 	}
 	options := c.listOptions()
 	if rank = c.followBranch(); rank == none {
 		rank = c.selectDefault(isReady, options, firstRank)
+	}
+	if rank != none && c.task.IsRoundRobin && !c.hasPreempted && slices.Contains(c.task.Points, c.getPoint(rank, false)) {
+		c.hasPreempted, rank = true, c.selectDefault(isReady, options, rank+1)
 	}
 	if rank == none {
 		return none, false
@@ -142,22 +181,23 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 // SelectRank has refused waits forever.
 func (c *Controller) IsRedundant() bool { return c.isRedundant }
 
-// closeBlock wakes the ranks that depend on the last block.
-func (c *Controller) closeBlock() {
+// closeBlock wakes the ranks that depend on the last block. It returns the first whose wait has ended, or none.
+func (c *Controller) closeBlock() (wokenRank int) {
 	if !c.isBlockOpen {
-		return
+		return none
 	}
-	c.isBlockOpen = false
+	c.isBlockOpen, wokenRank = false, none
 	accesses := c.getLastNode().Accesses
-	for rank := range c.ranks {
+	for rank := len(c.ranks) - 1; rank >= 0; rank-- {
 		state := &c.ranks[rank]
 		if state.sleeping != nil && hasConflict(accesses, state.sleeping.Accesses) {
 			state.sleeping = nil
 		}
 		if state.wait != nil && hasConflict(accesses, state.wait.accesses) {
-			state.wait = nil
+			state.wait, wokenRank = nil, rank
 		}
 	}
+	return wokenRank
 }
 
 // listOptions shares its result with the previous node if they are equal.

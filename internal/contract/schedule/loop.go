@@ -12,21 +12,36 @@ const Unlimited = -1
 // The unbounded search covers the same schedules either way.
 const endlessStepCount = 50_000
 
+// LoopKind says what the limit of a loop means.
+type LoopKind uint8
+
+const (
+	// Repetition has no other exit than its limit, which it reaches without waiting.
+	Repetition LoopKind = iota
+	// Poll waits, unless the schedule lets it time out.
+	Poll
+	// FailingPoll is a Poll whose timeout ends its rank. That adds no crash state to those in which the rank waits.
+	FailingPoll
+)
+
 // LoopRun is one execution of a loop by one rank.
 type LoopRun struct {
 	controller *Controller
 	id         uint64
 	rank       int
+	kind       LoopKind
 	// firstStep is the number of the rank's steps before the current iteration, in all phases.
 	firstStep                      int
 	progressCount, totalStepCount  int
 	hasTimedOut, hasStaleIteration bool
 }
 
-// BeginLoop is called before the first iteration. id identifies the loop in all executions. isPoll says that it
-// has another exit than its limit; any other loop reaches its limit without waiting.
-func (c *Controller) BeginLoop(rank int, id uint64, isPoll bool) *LoopRun {
-	return &LoopRun{hasTimedOut: !isPoll, controller: c, id: id, rank: rank, firstStep: c.ranks[rank].countSteps()}
+// BeginLoop is called before the first iteration. id identifies the loop in all executions.
+func (c *Controller) BeginLoop(rank int, id uint64, kind LoopKind) *LoopRun {
+	if kind == FailingPoll && c.task.Loops[id].ProgressCount == math.MaxInt {
+		kind = Poll
+	}
+	return &LoopRun{kind: kind, controller: c, id: id, rank: rank, firstStep: c.ranks[rank].countSteps()}
 }
 
 // HasTimedOut reports whether idle iterations have used up the loop's limit.
@@ -46,9 +61,15 @@ func (l *LoopRun) EndIteration(isUnchanged bool, remainingCount int) int {
 	c := l.controller
 	state := &c.ranks[l.rank]
 	isUnchanged = isUnchanged && l.countSteps() > 0
-	if isUnchanged && !c.hasStaleRead(state.steps[len(state.steps)-l.countSteps():]) {
+	switch {
+	case isUnchanged && !c.hasStaleRead(state.steps[len(state.steps)-l.countSteps():]):
 		remainingCount = l.endIdleIteration(remainingCount)
-	} else {
+	case isUnchanged && remainingCount == Unlimited:
+		c.eraseSteps(l.rank, l.countSteps())
+	case isUnchanged && l.kind == FailingPoll:
+		c.eraseSteps(l.rank, l.countSteps())
+		remainingCount++
+	default:
 		l.countProgress(remainingCount, isUnchanged)
 	}
 	l.firstStep = state.countSteps()
@@ -68,11 +89,15 @@ func (l *LoopRun) endIdleIteration(remainingCount int) int {
 	observed := c.loops[l.id]
 	observed.IsShortened = true
 	c.loops[l.id] = observed
-	if l.hasTimedOut = l.hasTimedOut || state.mustTimeOut || c.selectTimeout(); l.hasTimedOut {
-		state.mustTimeOut = false
+	l.hasTimedOut = l.hasTimedOut || state.mustTimeOut || l.kind == Repetition || l.kind == Poll && c.selectTimeout()
+	if l.hasTimedOut {
+		// The rank could have waited first, so no preemption is needed here.
+		state.mustTimeOut, c.mustSwitch = false, c.mustSwitch || c.task.IsBounded && l.kind == Poll
 		return min(remainingCount, c.task.Loops[l.id].ProgressCount)
 	}
-	c.timeouts = append(c.timeouts, c.getPoint(true))
+	if l.kind == Poll {
+		c.timeouts = append(c.timeouts, c.getPoint(l.rank, true))
+	}
 	state.wait = &wait{accesses: c.eraseSteps(l.rank, l.countSteps()), hasLimit: true}
 	return remainingCount + 1
 }
@@ -82,7 +107,7 @@ func (c *Controller) selectTimeout() bool {
 	if c.priorities != nil {
 		return c.priorities.selectTimeout()
 	}
-	return !c.task.IsBounded || slices.Contains(c.task.Points, c.getPoint(true))
+	return !c.task.IsBounded || slices.Contains(c.task.Points, c.getPoint(c.getLastNode().Rank, true))
 }
 
 // countProgress ends an iteration whose repetition can have another result.
@@ -95,8 +120,6 @@ func (l *LoopRun) countProgress(remainingCount int, isUnchanged bool) {
 		l.progressCount, l.hasStaleIteration = l.progressCount+1, l.hasStaleIteration || isUnchanged
 		observed.ProgressCount = max(observed.ProgressCount, l.progressCount)
 		c.loops[l.id] = observed
-	case isUnchanged:
-		c.eraseSteps(l.rank, l.countSteps())
 	case hasSteps && c.task.Loops[l.id].IsEndless:
 		c.YieldRank()
 	case hasSteps:

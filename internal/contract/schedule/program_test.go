@@ -121,10 +121,10 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 		}
 	}
 	if access.Mode == Write {
-		m.writes[access.Location] += fmt.Sprint(m.memory[access.Location])
+		m.writes[access.Location] += fmt.Sprint(current)
 	}
 	if access.Mode != Read || current.operation == markLabel {
-		step.Effect, state.effects = HashBytes(fmt.Append(nil, current)), state.effects+fmt.Sprint(current)
+		step.Effect, state.effects = HashBytes(fmt.Append(nil, current)), state.effects+fmt.Sprintln(current)
 	}
 	if current.operation != markLabel {
 		step.Accesses = []Access{access}
@@ -163,7 +163,7 @@ func (m *machine) runControlledStep(p program, rank int, controller *Controller,
 	state := &m.ranks[rank]
 	counter, current := state.counter, p[rank][state.counter]
 	if *loop == nil {
-		*loop = controller.BeginLoop(rank, uint64(current.operation), true)
+		*loop = controller.BeginLoop(rank, uint64(current.operation), Poll)
 	}
 	step, hasFailed := m.runStep(p, rank)
 	controller.AddStep(step)

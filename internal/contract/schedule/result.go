@@ -22,31 +22,36 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 	if c.isAborted {
 		return result, nil
 	}
-	var steps []OrderedStep
-	// history identifies the class so far, and signature the order of its effects.
-	history, signature := Hash{}, HashBytes(nil)
-	for index, current := range c.phases {
-		start := PhaseResult{Key: current.hashStart(history, signature), Groups: current.groups}
-		order(current.steps).computeRaces(len(c.ranks))
-		if c.task.Sample == nil {
-			start.Reversals = current.listReversals(current.mergeBlocks())
+	c.endPhase()
+	for _, ended := range c.phases {
+		if result.Phases = append(result.Phases, ended.result); ended.exploredNode != (Hash{}) {
+			block := ended.nodes[ended.exploredDepth].Block
+			block.Accesses = compactAccesses(block.Accesses)
+			result.Explored = append(result.Explored, ExploredBranch{ended.exploredNode, block})
 		}
-		if c.task.IsBounded {
-			start.Candidates = current.listCandidates(index)
-		}
-		effects := newEffectOrder(current.steps, len(c.ranks))
-		history, signature = order(current.steps).hashClass(start.Key, len(c.ranks)), effects.hashEffects(signature)
-		result.Phases, steps = append(result.Phases, start), effects.appendSteps(steps)
-	}
-	if count := len(c.task.Branches); count > 0 && len(c.branches) == 0 {
-		last := c.task.Branches[count-1]
-		result.BranchAccesses = compactAccesses(c.phases[last.Phase].nodes[last.Depth].Accesses)
 	}
 	if c.isRedundant {
 		return result, nil
 	}
-	result.Signature = signature
-	return result, steps
+	result.Signature = HashBytes(c.signature[:])
+	return result, c.orderedSteps
+}
+
+// endPhase analyzes the current phase, if there is one.
+func (c *Controller) endPhase() {
+	if c.phase == nil {
+		return
+	}
+	order(c.steps).computeRaces(len(c.ranks))
+	if c.task.Sample == nil && !c.task.IsRoundRobin {
+		c.result.Reversals = c.listReversals(c.mergeBlocks())
+	}
+	if c.task.IsBounded {
+		c.result.Candidates = c.listCandidates(len(c.phases)-1, c.task.IsRoundRobin)
+	}
+	effects := newEffectOrder(c.steps)
+	c.history, c.signature = order(c.steps).hashClass(c.result.Key, len(c.ranks)), effects.hashEffects(c.signature)
+	c.orderedSteps = effects.appendSteps(c.orderedSteps)
 }
 
 // HasFollowedTask reports whether the execution has reached each branch of its task. A deterministic program has.
@@ -109,7 +114,7 @@ func (p *phase) listReversals(transitions order) (reversals []Reversal) {
 		for _, earlier := range transitions[later].races {
 			depth := transitions[earlier].node
 			start := &p.nodes[depth]
-			if initials := start.listAlternatives(transitions, earlier, later); len(initials) > 0 {
+			for _, initials := range start.listAlternatives(transitions, earlier, later) {
 				reversals = append(reversals, Reversal{
 					Depth: depth, Executed: Block{Rank: start.Rank, Accesses: compactAccesses(start.Accesses)},
 					Initials: initials, IsUnfair: start.options[transitions[later].rank].hasYielded,
@@ -120,26 +125,35 @@ func (p *phase) listReversals(transitions order) (reversals []Reversal) {
 	return reversals
 }
 
-// listAlternatives returns the ranks of which one must run at n to reverse a race, or nil if that is covered.
-func (n *node) listAlternatives(transitions order, earlier, later int) (ranks []int) {
+// listAlternatives returns sets of ranks. One of each must run at n to reverse a race.
+func (n *node) listAlternatives(transitions order, earlier, later int) [][]int {
 	if waiting := n.options[transitions[later].rank].wait; waiting != nil &&
 		!transitions.canEndWait(earlier, later, waiting) {
 		return nil
 	}
+	var ranks []int
+	isCovered, hasReplacedRank := false, false
 	for _, rank := range transitions.listInitials(earlier, later) {
-		switch current := n.options[rank]; {
+		current := n.options[rank]
+		switch hasReplacedRank = hasReplacedRank || int(current.representative) != rank; {
 		case current.isAsleep || int(current.representative) == n.Rank:
-			return nil
-		case current.wait == nil:
+			isCovered = true
+		case current.wait == nil && !slices.Contains(ranks, int(current.representative)):
 			ranks = append(ranks, int(current.representative))
 		}
 	}
-	return ranks
+	if hasReplacedRank { // Its subtree is omitted, and with it the races that would add the other initials.
+		return slices.Collect(slices.Chunk(ranks, 1))
+	}
+	if isCovered || len(ranks) == 0 {
+		return nil
+	}
+	return [][]int{ranks}
 }
 
 // listCandidates returns a point before each step that races with a later one, and the timeouts. A preemption before
 // any other step can move behind that step.
-func (p *phase) listCandidates(phaseIndex int) (candidates []Candidate) {
+func (p *phase) listCandidates(phaseIndex int, includesFirstSteps bool) (candidates []Candidate) {
 	hasLaterRace, blockEnds := make([]bool, len(p.steps)), make([]int, len(p.nodes))
 	for _, step := range p.steps {
 		blockEnds[step.node] = step.sequence + 1
@@ -148,7 +162,7 @@ func (p *phase) listCandidates(phaseIndex int) (candidates []Candidate) {
 		}
 	}
 	for index, step := range p.steps {
-		if hasLaterRace[index] && index > p.nodes[step.node].firstStep {
+		if hasLaterRace[index] && (includesFirstSteps || index > p.nodes[step.node].firstStep) {
 			point := Point{Phase: phaseIndex, Rank: step.rank, StepCount: step.sequence}
 			candidates = append(candidates, Candidate{Point: point, BlockEnd: blockEnds[step.node]})
 		}

@@ -10,7 +10,9 @@ const (
 	roundSize = 64
 	// unboundedLead is the number of tasks by which the unbounded search precedes the bounded one. Most programs
 	// need no more.
-	unboundedLead = 256
+	unboundedLead = 160
+	// roundRobinShare is the number of tasks of roundRobinLevel per further unbounded task. Other levels get one.
+	roundRobinShare = 8
 )
 
 // Search is the frontier of the exploration. Its fields are exported for serialization only.
@@ -24,7 +26,7 @@ type Search struct {
 	PointSets, Classes map[Hash]bool
 	Loops              map[uint64]Loop
 	Generation         int
-	// Lead is the number of unbounded tasks taken, minus that of bounded ones.
+	// Lead is negative while it is the turn of the unbounded search.
 	Lead int
 	// StepCount is the highest Result.StepCount of a class.
 	StepCount   int
@@ -55,6 +57,9 @@ type Bound struct {
 	// PreemptionCount means those with at most that many preemptions, or none if it is -1. The timeout of a loop
 	// counts as one, unless no other rank can run.
 	PreemptionCount int
+	// HasRoundRobin means those in which the ranks take turns in ascending order, each until it waits, with at most one
+	// preemption. Their number is linear even if the orders of the ranks alone are too many.
+	HasRoundRobin bool
 }
 
 // NewSearch returns a search that has explored nothing. seed affects only the tasks after BeginSampling.
@@ -65,8 +70,9 @@ func NewSearch(seed uint64) *Search {
 }
 
 func (s *Search) resetFrontier() {
-	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, 0
+	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, -unboundedLead*roundRobinShare
 	s.addTask(Task{})
+	s.addTask(Task{IsBounded: true, IsRoundRobin: true})
 	s.addTask(Task{IsBounded: true})
 }
 
@@ -80,12 +86,16 @@ func (s *Search) addTask(task Task) {
 
 // GetBound returns what the results so far cover.
 func (s *Search) GetBound() Bound {
-	return Bound{IsComplete: s.Levels[0].OpenCount == 0, PreemptionCount: s.findOpenLevel() - 2}
+	finishedLevel := s.findOpenLevel() - 1
+	return Bound{
+		IsComplete:      s.Levels[unboundedLevel].OpenCount == 0,
+		PreemptionCount: max(finishedLevel-firstBoundedLevel, -1), HasRoundRobin: finishedLevel >= roundRobinLevel,
+	}
 }
 
 // findOpenLevel returns the index of the first unfinished level of the bounded search, or len(s.Levels).
 func (s *Search) findOpenLevel() int {
-	index := 1
+	index := roundRobinLevel
 	for index < len(s.Levels) && s.Levels[index].OpenCount == 0 {
 		index++
 	}
@@ -108,12 +118,10 @@ func (s *Search) TakeTasks() (tasks []Task) {
 			s.SampleCount++
 			tasks = append(tasks, Task{Sample: &Sample{Seed: s.Seed, Index: s.SampleCount, StepCount: s.StepCount}})
 		}
-	case s.Lead < unboundedLead || openLevel == len(s.Levels):
-		tasks = s.Levels[0].takeRound()
-		s.Lead += len(tasks)
+	case s.Lead < 0 || openLevel == len(s.Levels):
+		tasks = s.Levels[unboundedLevel].takeRound()
 	default:
 		tasks = s.Levels[openLevel].takeRound()
-		s.Lead -= len(tasks)
 	}
 	loops := maps.Clone(s.Loops)
 	for index := range tasks {
@@ -123,9 +131,26 @@ func (s *Search) TakeTasks() (tasks []Task) {
 }
 
 func (l *Level) takeRound() (tasks []Task) {
-	count := min(roundSize, len(l.Queue))
-	tasks, l.Queue = l.Queue[:count:count], l.Queue[count:]
+	for ; len(l.Queue) > 0; l.Queue = l.Queue[1:] {
+		if index := slices.IndexFunc(tasks, l.Queue[0].canFollow); index >= 0 {
+			tasks[index].Followers = append(tasks[index].Followers, l.Queue[0])
+		} else if len(tasks) < roundSize {
+			tasks = append(tasks, l.Queue[0])
+		} else {
+			break
+		}
+	}
 	return tasks
+}
+
+// canFollow reports whether t can become a follower of leader. Points would make their levels differ.
+func (t Task) canFollow(leader Task) bool {
+	if t.Node == (Hash{}) || leader.Node == (Hash{}) || t.getLevel() > firstBoundedLevel {
+		return false
+	}
+	phase := t.getLastBranch().Phase
+	return leader.getLastBranch().Phase < phase &&
+		!slices.ContainsFunc(leader.Followers, func(other Task) bool { return other.getLastBranch().Phase == phase })
 }
 
 // HasClass reports whether result adds no crash state to those of the results so far.
@@ -148,10 +173,24 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 		return isNew
 	}
 	s.Levels[result.Task.getLevel()].OpenCount--
-	if node := s.Nodes[result.Task.Node]; node != nil {
-		node.Blocks = append(node.Blocks, Block{Rank: node.Branches[0].Rank, Accesses: result.BranchAccesses})
-		node.Branches = node.Branches[1:]
-		s.openBranch(result.Task.Node)
+	switch result.Task.getLevel() {
+	case unboundedLevel:
+		s.Lead += roundRobinShare
+	case roundRobinLevel:
+		s.Lead--
+	default:
+		s.Lead -= roundRobinShare
+	}
+	for _, follower := range result.Task.Followers {
+		s.Levels[follower.getLevel()].OpenCount--
+		s.addTask(follower)
+	}
+	for _, explored := range result.Explored {
+		node := s.Nodes[explored.Node]
+		if node.Blocks, node.Branches = append(node.Blocks, explored.Block), node.Branches[1:]; explored.Node != result.Task.Node {
+			s.Levels[result.Task.getLevel()].OpenCount--
+		}
+		s.openBranch(explored.Node)
 	}
 	for index, phase := range result.Phases {
 		for _, reversal := range phase.Reversals {
@@ -184,6 +223,7 @@ func (s *Search) addReversal(prefix Task, phase int, phaseKey Hash, reversal Rev
 	key := prefix.hashNode(phase, reversal.Depth, phaseKey)
 	node := s.Nodes[key]
 	if node == nil {
+		prefix.PhaseKey = phaseKey
 		node = &Node{Prefix: prefix, Blocks: []Block{reversal.Executed}}
 		s.Nodes[key] = node
 	}
@@ -217,6 +257,9 @@ func (s *Search) addCandidate(prefix Task, start PhaseResult, candidate Candidat
 	end := Point{Phase: candidate.Point.Phase, Rank: candidate.Point.Rank, StepCount: candidate.BlockEnd}
 	moved := slices.DeleteFunc(slices.Clone(extended), func(point Point) bool { return point == end })
 	for _, prefix.Points = range [][]Point{moved, extended} {
+		if prefix.IsRoundRobin && len(prefix.Points) > 1 {
+			continue
+		}
 		if key := prefix.hashPoints(candidate.Point.Phase, start); !s.PointSets[key] {
 			s.PointSets[key] = true
 			s.addTask(prefix)

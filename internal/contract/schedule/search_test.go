@@ -21,7 +21,9 @@ func (m *machine) describeOutcome() string {
 	var effects []string
 	for _, rank := range m.ranks {
 		for phase, text := range strings.Split(rank.effects, "|") {
-			effects = append(effects, fmt.Sprint(phase, text))
+			for line := range strings.Lines(text) {
+				effects = append(effects, fmt.Sprint(phase, line))
+			}
 		}
 	}
 	slices.Sort(effects)
@@ -92,7 +94,7 @@ func compareWithEnumeration(t *testing.T, prepareRound func(*Search)) {
 	for seed := *firstSeed; seed < *firstSeed+*programCount; seed++ {
 		p := generateProgram(rand.New(rand.NewPCG(seed, 0)))
 		expected, found, search := p.enumerateOutcomes(), map[string]bool{}, NewSearch(0)
-		for isMissing := false; !search.GetBound().IsComplete && !isMissing; {
+		for isMissing := false; !search.GetBound().IsComplete && !isMissing && len(found) < len(expected); {
 			prepareRound(search)
 			for _, task := range search.TakeTasks() {
 				result, final := p.runTask(task, seed%4 > 0)
@@ -118,13 +120,13 @@ func compareWithEnumeration(t *testing.T, prepareRound func(*Search)) {
 }
 
 func TestUnboundedSearchFindsEveryOutcome(t *testing.T) {
-	compareWithEnumeration(t, func(search *Search) { search.Lead = 0 })
+	compareWithEnumeration(t, func(search *Search) { search.Lead = -1 })
 }
 
 func TestEachLevelFindsEveryOutcomeWithinItsBound(t *testing.T) {
 	compareWithEnumeration(t, func(search *Search) {
-		if search.Lead = 0; search.GetBound().PreemptionCount < 3 {
-			search.Lead = unboundedLead
+		if search.Lead = -1; search.GetBound().PreemptionCount < 3 {
+			search.Lead = 0
 		}
 	})
 }
@@ -142,7 +144,8 @@ func TestSerializationDoesNotChangeTheSearch(t *testing.T) {
 		p = append(p, slices.Repeat([]instruction{{operation: writeValue, value: rank}}, 3))
 	}
 	direct, serialized := NewSearch(0), NewSearch(0)
-	for range 20 {
+	direct.Lead, serialized.Lead = 0, 0
+	for range 30 {
 		serialized = copyThroughEncoding(t, serialized)
 		copies := serialized.TakeTasks()
 		for index, task := range direct.TakeTasks() {

@@ -27,30 +27,28 @@ func (o order) hashClass(start Hash, rankCount int) Hash {
 // effectOrder is the order of the steps of one phase, restricted to the effects.
 type effectOrder struct {
 	steps order
-	// effects has the indexes of each rank's effects.
-	effects [][]int
 	// predecessors has OrderedStep.EffectPredecessors for each step.
 	predecessors [][]int
-	// lastEffects has, for each step, the last effect of its rank up to it, or none. sequences numbers each rank's effects.
-	lastEffects, sequences []int
+	// lastEffects has, for each step, the last effect of its rank up to and including it, or none.
+	lastEffects []int
 }
 
-func newEffectOrder(steps order, rankCount int) *effectOrder {
-	e := &effectOrder{
-		steps: steps, effects: make([][]int, rankCount), predecessors: make([][]int, len(steps)),
-		lastEffects: make([]int, len(steps)), sequences: make([]int, len(steps)),
-	}
+func newEffectOrder(steps order) *effectOrder {
+	e := &effectOrder{steps: steps, predecessors: make([][]int, len(steps)), lastEffects: make([]int, len(steps))}
 	for index, step := range steps {
-		if e.lastEffects[index] = none; step.previous != none {
-			e.lastEffects[index] = e.lastEffects[step.previous]
-		}
-		if !step.isErased && step.Effect != (Hash{}) {
-			e.predecessors[index] = e.listPredecessors(index, e.lastEffects[index])
-			e.lastEffects[index], e.sequences[index] = index, len(e.effects[step.rank])
-			e.effects[step.rank] = append(e.effects[step.rank], index)
+		if e.lastEffects[index] = e.getPreviousEffect(index); !step.isErased && step.Effect != (Hash{}) {
+			e.predecessors[index], e.lastEffects[index] = e.listPredecessors(index, e.lastEffects[index]), index
 		}
 	}
 	return e
+}
+
+// getPreviousEffect returns the last effect before a step in its rank's program, or none.
+func (e *effectOrder) getPreviousEffect(index int) int {
+	if previous := e.steps[index].previous; previous != none {
+		return e.lastEffects[previous]
+	}
+	return none
 }
 
 func (e *effectOrder) listPredecessors(index, previousEffect int) (predecessors []int) {
@@ -73,38 +71,40 @@ func (e *effectOrder) listPredecessors(index, previousEffect int) (predecessors 
 	return predecessors
 }
 
-// hashEffects extends the signature of the earlier phases. It numbers the ranks by their effects, so equal results imply
-// isomorphic orders.
+// hashEffects extends the signature of the earlier phases. It names each effect by its direct predecessors, whichever
+// ranks have made them, and numbers equal names, so equal results imply isomorphic orders.
 func (e *effectOrder) hashEffects(previous Hash) Hash {
-	numbers, ranks := make([]int, len(e.effects)), make([]int, len(e.effects))
-	anonymous := make([][]byte, len(e.effects))
-	for rank := range ranks {
-		ranks[rank], anonymous[rank] = rank, e.appendEffects(nil, rank, numbers)
+	names, counts, all := make([]Hash, len(e.steps)), map[Hash]int{}, []Hash{}
+	for index, step := range e.steps {
+		if e.lastEffects[index] != index {
+			continue
+		}
+		var predecessors []Hash
+		own := e.getPreviousEffect(index)
+		for _, earlier := range e.predecessors[index] {
+			if predecessors = append(predecessors, names[earlier]); own != none && e.steps.happensBefore(own, earlier) {
+				own = none
+			}
+		}
+		if own != none {
+			predecessors = append(predecessors, names[own])
+		}
+		name := hashSet(step.Effect, predecessors)
+		counts[name]++
+		names[index] = HashBytes(appendIntegers(name[:], counts[name]))
+		all = append(all, names[index])
 	}
-	slices.SortStableFunc(ranks, func(a, b int) int { return bytes.Compare(anonymous[a], anonymous[b]) })
-	for number, rank := range ranks {
-		numbers[rank] = number
-	}
-	data := previous[:]
-	for _, rank := range ranks {
-		data = e.appendEffects(data, rank, numbers)
-	}
-	return HashBytes(data)
+	return hashSet(previous, all)
 }
 
-// appendEffects encodes the effects of rank with their predecessors, in which numbers replaces each rank.
-func (e *effectOrder) appendEffects(data []byte, rank int, numbers []int) []byte {
-	data = appendIntegers(data, len(e.effects[rank]))
-	for _, index := range e.effects[rank] {
-		var predecessors []int
-		for _, earlier := range e.predecessors[index] {
-			predecessors = append(predecessors, e.sequences[earlier]*len(numbers)+numbers[e.steps[earlier].rank])
-		}
-		slices.Sort(predecessors)
-		data = appendIntegers(append(data, e.steps[index].Effect[:]...), len(predecessors))
-		data = appendIntegers(data, predecessors...)
+// hashSet sorts elements.
+func hashSet(prefix Hash, elements []Hash) Hash {
+	slices.SortFunc(elements, func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
+	data := prefix[:]
+	for _, element := range elements {
+		data = append(data, element[:]...)
 	}
-	return data
+	return HashBytes(data)
 }
 
 // appendSteps appends the steps of the phase to those of the earlier phases.

@@ -11,12 +11,17 @@ import (
 type Task struct {
 	// IsBounded ends blocks only at Points, and where a rank waits or yields.
 	IsBounded bool `cbor:",omitempty"`
+	// IsRoundRobin, with IsBounded, has no Branches: the ranks take turns in ascending order. A point ends or skips a turn.
+	IsRoundRobin bool `cbor:",omitempty"`
 	// Points are sorted by comparePoints.
 	Points []Point `cbor:",omitempty"`
 	// Branches are the decisions that differ from the default, in their order.
 	Branches []Branch `cbor:",omitempty"`
-	// Node is the key of the node whose last branch the task explores, or zero.
-	Node Hash
+	// Node is the key of the node whose last branch the task explores, or zero. PhaseKey is that of its phase.
+	Node, PhaseKey Hash
+	// Followers are tasks whose last branches are in distinct later phases. The execution also explores each one whose
+	// PhaseKey it reaches.
+	Followers []Task `cbor:",omitempty"`
 	// Sample, unless nil, replaces the fields above.
 	Sample *Sample `cbor:",omitempty"`
 	// Loops is what earlier executions have shown, by the caller's ID of each loop.
@@ -63,15 +68,22 @@ type Loop struct {
 
 // Result is what a Search needs to know of one execution.
 type Result struct {
+	// Task includes the branches of the followers that were explored, and has only the others as Followers.
 	Task Task
 	// Signature is equal for executions with the same crash states. It is zero if the execution is no class, because
 	// other tasks cover all of its continuations.
 	Signature Hash
 	Phases    []PhaseResult
-	// BranchAccesses is the footprint of the block that the last branch of Task has selected.
-	BranchAccesses []Access
-	StepCount      int
-	Loops          map[uint64]Loop
+	// Explored has an element for the last branch of the task, and for that of each explored follower.
+	Explored  []ExploredBranch
+	StepCount int
+	Loops     map[uint64]Loop
+}
+
+// ExploredBranch is the block that has run at the node with the key Node.
+type ExploredBranch struct {
+	Node  Hash
+	Block Block
 }
 
 // PhaseResult holds the alternatives to one phase of an execution.
@@ -101,12 +113,17 @@ type Candidate struct {
 	BlockEnd int
 }
 
-// getLevel returns 0 for the unbounded search, and otherwise 1 plus the number of preemptions.
+// The results of getLevel. Each preemption adds 1 to firstBoundedLevel.
+const unboundedLevel, roundRobinLevel, firstBoundedLevel = 0, 1, 2
+
 func (t Task) getLevel() int {
 	if !t.IsBounded {
-		return 0
+		return unboundedLevel
 	}
-	level := 1 + len(t.Points)
+	if t.IsRoundRobin {
+		return roundRobinLevel
+	}
+	level := firstBoundedLevel + len(t.Points)
 	for _, branch := range t.Branches {
 		if branch.IsUnfair {
 			level++
@@ -114,6 +131,9 @@ func (t Task) getLevel() int {
 	}
 	return level
 }
+
+// getLastBranch requires that t has a Node.
+func (t Task) getLastBranch() Branch { return t.Branches[len(t.Branches)-1] }
 
 // getPrefix returns the task that agrees with t before one node, and has no point in a later phase.
 func (t Task) getPrefix(phase, depth int) Task {
@@ -124,7 +144,7 @@ func (t Task) getPrefix(phase, depth int) Task {
 	if end := slices.IndexFunc(t.Branches, isLater); end >= 0 {
 		t.Branches = t.Branches[:end]
 	}
-	t.Node = Hash{}
+	t.Node, t.PhaseKey, t.Followers = Hash{}, Hash{}, nil
 	return t
 }
 
