@@ -11,7 +11,11 @@ const Unlimited = schedule.Unlimited
 type LoopKind = schedule.LoopKind
 
 // A Repetition has no other exit than its limit. A Poll has, and a FailingPoll ends its rank at the limit.
-const Repetition, Poll, FailingPoll = schedule.Repetition, schedule.Poll, schedule.FailingPoll
+const (
+	Repetition  = schedule.Repetition
+	Poll        = schedule.Poll
+	FailingPoll = schedule.FailingPoll
+)
 
 // IsControlled reports whether a ClassRecorder runs rank. BeginLoop and DeclareState require that.
 func IsControlled(rank Rank) bool {

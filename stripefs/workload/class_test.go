@@ -1,0 +1,152 @@
+package workload
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 0, "the seed of the first random script")
+	scriptCount = flag.Uint64("scripts", 8, "the number of random scripts")
+)
+
+// describeOutcome returns the sorted labels and rank errors of recorded.
+func describeOutcome(recorded *record.Trace) string {
+	var labels []string
+	for _, event := range recorded.Events {
+		if event.Op == trace.Mark {
+			labels = append(labels, map[bool]string{false: event.Name, true: string(event.Data)}[event.IsRankError()])
+		}
+	}
+	return fmt.Sprintf("%q", slices.Sorted(slices.Values(labels)))
+}
+
+type searchResult struct {
+	schedule.Bound
+	outcomes                   []string
+	executionCount, classCount int
+}
+
+// searchScript also requires that a random linearization of each class has its outcome.
+func searchScript(
+	t *testing.T, source string, executionLimit int, describeRequest func(wire.Request, []byte) record.Footprint,
+) (result searchResult) {
+	loaded, err := LoadScript(t.Context(), trace.Workload{Main: "a", Files: map[string][]byte{"a": []byte(source)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	servers, _ := Options{}.GetServers() // The defaults are valid.
+	job := loaded.NewJob(t.Context())
+	job.DescribeRequest = describeRequest
+	recorder := job.NewClassRecorder(func() ([]record.Endpoint, error) { return StartServers(servers) })
+	search, outcomes, random := schedule.NewSearch(0), map[string]bool{}, rand.New(rand.NewPCG(0, 0))
+	selectStep := func(enabled []int) int { return enabled[random.IntN(len(enabled))] }
+	for !search.GetBound().IsComplete && result.executionCount < executionLimit {
+		for _, task := range search.TakeTasks() {
+			class, err := recorder.RecordClass(t.Context(), task)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if result.executionCount++; !search.AddResult(class.Result) {
+				continue
+			}
+			outcome := describeOutcome(class.Trace)
+			if result.classCount++; outcomes[outcome] {
+				continue
+			}
+			outcomes[outcome] = true
+			if again, err := recorder.RecordLinearization(t.Context(), class, selectStep, nil); err != nil {
+				t.Fatalf("the linearization of %s: %v\n%s", outcome, err, source)
+			} else if describeOutcome(again) != outcome {
+				t.Fatalf("a linearization has %s, expected %s\n%s", describeOutcome(again), outcome, source)
+			}
+		}
+	}
+	result.Bound, result.outcomes = search.GetBound(), slices.Sorted(maps.Keys(outcomes))
+	return result
+}
+
+// TestClasses runs testdata/classes. The input of `wait` is the code of rank 0, while rank 1 creates /a and /b.
+func TestClasses(t *testing.T) {
+	const waitPrefix = `ranks = 2
+def run(io, rank):
+    if rank == 1:
+        return [io.create("/a"), io.create("/b")]
+    `
+	datadriven.RunTest(t, "testdata/classes", func(t *testing.T, data *datadriven.TestData) string {
+		source := data.Input
+		if data.Cmd == "wait" {
+			source = waitPrefix + strings.ReplaceAll(source, "\n", "\n    ")
+		}
+		result := searchScript(t, source, 300, stripefs.DescribeRequest)
+		if !result.IsComplete {
+			return fmt.Sprintf("covers one preemption: %v", result.PreemptionCount >= 1)
+		}
+		const format = "complete: %d classes in %d executions\n%s"
+		return fmt.Sprintf(format, result.classCount, result.executionCount, strings.Join(result.outcomes, "\n"))
+	})
+}
+
+const randomScriptFormat = `ranks = 2
+def setup(io):
+    io.mkdir("/d")
+    io.write(io.create("/f", stripe_size = 65536), 0, "0")
+def observe(io, label, function):
+    error = io.attempt(lambda: io.mark("%%s=%%r" %% (label, function())))
+    if error:
+        io.mark(label + ": " + error)
+def run(io, rank):
+    file = io.open("/f")
+    io.barrier()
+    for index, function in enumerate([[%s], [%s]][rank]):
+        observe(io, "%%d.%%d" %% (rank, index), function)
+    io.barrier()
+    for path in ["/f", "/g", "/d/f"] if rank == 0 else []:
+        observe(io, path, lambda: io.read_file(path))
+`
+
+func generateScript(random *rand.Rand) string {
+	calls := []string{
+		`io.create("/f")`, `io.create("/g")`, `io.create("/d/f")`, `io.unlink("/f")`, `io.mkdir("/g")`, `io.rmdir("/d")`,
+		`io.rename("/f", "/g")`, `io.rename("/g", "/f")`, `io.rename("/f", "/d/f")`, `io.rename("/d", "/g")`,
+		`io.exists("/g")`, `io.exists("/d/f")`, `io.list_dir("/")`, `io.list_dir("/d")`, `io.fsync_dir("/d")`,
+		`io.size("/f")`, `io.read_file("/f")`, `io.read(file, 0, 3)`, `io.fsync(file)`, `io.fsync_dir("/")`,
+		`io.write(file, 0, "a%d" % rank)`, `io.write(file, 1, "b")`, `io.write(file, 2, str(rank))`,
+		`io.truncate(file, 0)`, `io.truncate(file, 2)`,
+	}
+	var lists []any
+	for range 2 {
+		first, second := calls[random.IntN(len(calls))], calls[random.IntN(len(calls))]
+		lists = append(lists, "lambda: "+first+", lambda: "+second)
+	}
+	return fmt.Sprintf(randomScriptFormat, lists...)
+}
+
+func TestClassesHaveTheResultsOfAllOrdersOfRequests(t *testing.T) {
+	describeConflict := func(request wire.Request, response []byte) record.Footprint {
+		footprint := stripefs.DescribeRequest(request, response)
+		footprint.Accesses = append(footprint.Accesses, record.Access{Mode: record.WriteAccess, End: 1})
+		return footprint
+	}
+	for seed := *firstSeed; seed < *firstSeed+*scriptCount; seed++ {
+		source := generateScript(rand.New(rand.NewPCG(seed, 0)))
+		actual := searchScript(t, source, 20_000, stripefs.DescribeRequest)
+		expected := searchScript(t, source, 20_000, describeConflict)
+		if !actual.IsComplete || !expected.IsComplete || !slices.Equal(actual.outcomes, expected.outcomes) {
+			t.Errorf("seed %d: the search has %+v, expected %+v\n%s", seed, actual, expected, source)
+		}
+	}
+}
