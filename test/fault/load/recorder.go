@@ -159,7 +159,9 @@ func (r *Recorder) readJobs(
 	// The cluster may have the jobs of other users.
 	list.Jobs = slices.DeleteFunc(list.Jobs, func(state api.Job) bool { return !strings.HasPrefix(state.Report.Name, r.prefix) })
 	hashes := make([]digest.Hash, len(list.Jobs))
-	for index, state := range list.Jobs {
+	for index := range list.Jobs {
+		state := &list.Jobs[index]
+		state.Report.Verdict = state.Report.GetVerdict() // A coordinator of an earlier release sends none.
 		encoded, _ := codec.Marshal(state) // It has just been decoded.
 		hashes[index] = digest.HashBytes(encoded)
 	}
