@@ -17,7 +17,7 @@ const (
 	MaximumReadLength = 1 << 30
 	// MaximumOffset exceeds the size of every file, and sums of a few such offsets do not overflow.
 	MaximumOffset = 1 << 60
-	// minimumSectorSize divides every File.SectorSize.
+	// minimumSectorSize divides the size of every sector.
 	minimumSectorSize = 512
 )
 

@@ -52,6 +52,10 @@ func (d Definition) WriteTrace(path string, executions ...*trace.Trace) error {
 
 func (d Definition) declareSystem(recorded *trace.Trace) {
 	recorded.System.DiskFormat, recorded.System.CallTypes = cmp.Or(recorded.System.DiskFormat, d.DiskFormat), d.CallTypes
+	d.declareGuarantees(recorded)
+}
+
+func (d Definition) declareGuarantees(recorded *trace.Trace) {
 	if d.GetGuarantees != nil {
 		recorded.System.Guarantees = d.GetGuarantees(recorded.Servers)
 	}

@@ -110,6 +110,7 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 
 func (s *service) openTrace(indexed trace.Indexed, contract string) (err error) {
 	*s = service{definition: s.definition, connection: s.connection, history: s.history, indexed: indexed}
+	s.definition.declareGuarantees(indexed.Trace)
 	if s.graph, err = persistence.Build(indexed.Trace); err != nil {
 		return err
 	}

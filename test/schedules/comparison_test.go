@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-func TestComparisonOnTheRelaxedGraphAgreesWithARead(t *testing.T) {
+func TestComparisonOnTheContractGraphAgreesWithARead(t *testing.T) {
 	t.Parallel()
 	matchCount := 0
 	for seed := range 3 * *caseCount {

@@ -1,2 +1,2 @@
-// Package schedules compares the relaxed graph and the selection of executions with many recorded executions.
+// Package schedules compares the contract graph and the selection of executions with many recorded executions.
 package schedules

@@ -85,3 +85,31 @@ func (g *generator) addStep() {
 	g.addOptionalLine(0.6, `  io.fsync_dir("%s/")`, directory)
 	g.facts = append(g.facts, fact)
 }
+
+// generateFileSequence returns a script whose two ranks overwrite, extend, truncate and sync /file.
+func generateFileSequence(random *rand.Rand) string {
+	selectValue := func(values ...int) int { return values[random.IntN(len(values))] }
+	source := fmt.Sprintf(`ranks = 2
+def setup(io):
+  io.write(io.create("/file", stripe_count=%d, stripe_size=4096), 0, "o" * %d)
+def run(io, rank):
+  file = io.open("/file")
+  io.barrier()
+`, selectValue(1, 2), selectValue(0, 100, 5000, 8192))
+	rank := 0
+	for step := range 4 {
+		write := fmt.Sprintf(`io.write(file, %d, "%d" * %d)`, selectValue(0, 50, 100, 4096, 6000, 8192), step, selectValue(10, 4096, 5000))
+		truncate := fmt.Sprintf("io.truncate(file, %d)", selectValue(0, 70, 4096, 8192, 9000, 12288))
+		calls := []string{write, write, write, truncate, truncate, "io.fsync(file)", `io.create("/file")`}
+		if step == 2 {
+			calls = calls[:1]
+		}
+		if random.IntN(3) == 0 {
+			if rank = 1 - rank; random.IntN(3) > 0 {
+				source += "  io.barrier()\n"
+			}
+		}
+		source += fmt.Sprintf("  if rank == %d: %s\n", rank, calls[random.IntN(len(calls))])
+	}
+	return source
+}

@@ -1,17 +1,12 @@
 package schedules
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/contract/graph"
-	"lakemoor.example/crashcut/sdk/pattern"
-	"lakemoor.example/crashcut/sdk/record"
-	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/stripefstest"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -51,13 +46,9 @@ func TestExecutionThatTearsInnerSectorsIsRetained(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		paddingSectorCount, writeCount int
-		isPartial                      bool
-	}{{1, 1, false}, {130, 1, false}, {130, 2, true}} {
+	}{{1, 1}, {130, 1}, {130, 2}} {
 		source := fmt.Sprintf(unorderedSyncScript, c.paddingSectorCount, c.writeCount)
 		executions := recordScript(t, source, workload.Options{NewSelector: newSelector})
-		if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); g.IsPartial != c.isPartial {
-			t.Errorf("%+v: IsPartial is %v", c, g.IsPartial)
-		}
 		if hasFailure(t, executions[:1]) || !hasFailure(t, executions[1:]) {
 			t.Errorf("%+v: expected a failure only after the first of the %d executions", c, len(executions))
 		}
@@ -88,7 +79,7 @@ func TestSelectorOmitsNoExecution(t *testing.T) {
 	}
 }
 
-func TestGraphIsPartialIfUnorderedCallsDoNotCommute(t *testing.T) {
+func TestGraphHasConflictsIfUnorderedCallsDoNotCommute(t *testing.T) {
 	t.Parallel()
 	const script = `
 ranks = 2
@@ -114,27 +105,9 @@ def run(io, rank):
 	} {
 		for separator, expected := range map[string]bool{"pass": true, "io.barrier()": false} {
 			executions := recordScript(t, fmt.Sprintf(script, calls[0], separator, calls[1]), workload.Options{ExecutionLimit: 1})
-			if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); g.IsPartial != expected {
-				t.Errorf("%q around %s: IsPartial is %v, expected %v", calls, separator, g.IsPartial, expected)
+			if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); g.HasConflicts() != expected {
+				t.Errorf("%q around %s: HasConflicts is %v, expected %v", calls, separator, g.HasConflicts(), expected)
 			}
-		}
-	}
-}
-
-func TestGraphIsPartialIfOneWriteSetsSeveralSizes(t *testing.T) {
-	t.Parallel()
-	data := pattern.Generate("data", 1<<20)
-	for firstLength, expected := range map[int]bool{len(data): false, len(data) / 2: true} {
-		recorded := stripefstest.Record(t, workload.Options{}, stripefstest.Program{RankCount: 1, Run: func(session *stripefs.Session) error {
-			testutil.RequireValue(session.Create("/file", stripefs.GetDefaultLayout()))(t)
-			client := session.GetClient()
-			file := testutil.RequireValue(client.LookupPath("/file"))(t)
-			return session.TraceCall(record.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Data: data}, func(*record.Call) error {
-				return errors.Join(client.Write(file, data[:firstLength], 0), client.Write(file, data[firstLength:], int64(firstLength)))
-			})
-		}})
-		if g := testutil.RequireValue(graph.Build(recorded, nil))(t); g.IsPartial != expected {
-			t.Errorf("a write that first sets the size %d: IsPartial is %v, expected %v", firstLength, g.IsPartial, expected)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"strconv"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/trace"
@@ -35,7 +36,7 @@ func (x *explorer) occursAtTear(field string) bool {
 		}
 		return false
 	}
-	for _, events := range [][]trace.Event{recorded.Setup, recorded.Events} {
+	for _, events := range listWritingEvents(recorded) {
 		for eventIndex := range events {
 			write := &events[eventIndex]
 			if write.Op != trace.Write {
@@ -50,4 +51,19 @@ func (x *explorer) occursAtTear(field string) bool {
 		}
 	}
 	return false
+}
+
+// listWritingEvents returns lists of events that include all writes of the data that a task can read.
+func listWritingEvents(recorded *trace.Trace) [][]trace.Event {
+	if !recorded.HasMarkerServers {
+		return [][]trace.Event{recorded.Setup, recorded.Events}
+	}
+	var writes []trace.Event
+	for index := range recorded.Calls {
+		if call := &recorded.Calls[index]; call.Name == "write" {
+			path := strconv.FormatUint(call.FileID, 16)
+			writes = append(writes, trace.Event{Op: trace.Write, Path: path, Offset: call.Offset, Data: call.Data})
+		}
+	}
+	return [][]trace.Event{writes}
 }

@@ -100,7 +100,7 @@ func (x *Exploration) NewSelector() *Selector {
 	s.limits = listLimits(s.graph.Table, x.classes.Leaves)
 	// The graph has no servers, so a failure in their layer means that a task has not run to its end.
 	isAborted := func(current *suspect) bool { return current.key.layer == task.Filesystem && !current.key.isChange() }
-	s.hasAllSchedules = x.isComplete && isExplored && !s.graph.IsPartial && !slices.ContainsFunc(s.suspects, isAborted)
+	s.hasAllSchedules = x.isComplete && isExplored && !s.graph.HasConflicts() && !slices.ContainsFunc(s.suspects, isAborted)
 	// The graph has no second crashes, and one may fail only after a first crash that the first execution lacks.
 	hasSecondCrashes := slices.ContainsFunc(s.suspects, func(current *suspect) bool { return current.key.isChange() })
 	s.addInterruptionSuspects(x.program)

@@ -2,19 +2,20 @@ package graph
 
 import (
 	"lakemoor.example/crashcut/internal/class/guard"
+	rules "lakemoor.example/crashcut/internal/contract/change"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// CompareSectors implements fsview.SectorComparer, where each change to the sectors covers them completely.
-func (r fileReader) CompareSectors(context task.Context, key string, offset int64, expected string) (isEqual, isDecided bool) {
+// CompareSectors implements fsview.SectorComparer.
+func (r fileReader) CompareSectors(context task.Context, key string, offset int64, expected string) (isEqual, _ bool) {
 	condition, isKnown := r.comparisons[key]
 	if !isKnown {
-		sectorSize := r.history.sectorSize
-		conditions := make([]guard.Guard, int64(len(expected))/sectorSize)
-		for index := range conditions {
-			start := int64(index) * sectorSize
-			if conditions[index], isDecided = r.compareSector(offset+start, expected[start:][:sectorSize]); !isDecided {
-				return false, false
+		var conditions []guard.Guard
+		for start, end := range rules.SplitSectors(offset, offset+int64(len(expected)), r.history.sectorSize) {
+			s := r.getSector(start)
+			bounds := listBounds(s.extents, start, end)
+			for index, first := range bounds[:len(bounds)-1] {
+				conditions = append(conditions, r.compareRange(s, first, expected[first-offset:bounds[index+1]-offset]))
 			}
 		}
 		condition = r.Table.And(conditions...)
@@ -23,23 +24,19 @@ func (r fileReader) CompareSectors(context task.Context, key string, offset int6
 	return branchOn(context, condition), true
 }
 
-// compareSector returns the condition that the sector at offset has the content expected.
-func (r fileReader) compareSector(offset int64, expected string) (condition guard.Guard, isDecided bool) {
-	run := &sectorRun{}
-	if index := r.file.findRun(offset / r.history.sectorSize); index >= 0 {
-		run = &r.file.runs[index]
-	}
-	suffixes, isZero := run.getSuffixes(r.Table), expected == zeroPage[:len(expected)]
-	if condition = guard.False; isZero {
-		condition = suffixes[0].Not()
-	}
-	for index, e := range run.extents {
-		if e.start > offset || e.end < offset+int64(len(expected)) {
-			return guard.False, false
-		}
+// compareRange returns the condition that s has expected at offset. No extent may start or end inside that range.
+func (r fileReader) compareRange(s *sector, offset int64, expected string) guard.Guard {
+	part, isZero := s.buildPart(r.Table, offset, offset+int64(len(expected))), expected == zeroPage[:len(expected)]
+	var matches []guard.Guard
+	for index, e := range part.extents {
 		if e.data == nil && isZero || e.data != nil && string(e.data[offset-e.start:][:len(expected)]) == expected {
-			condition = r.Table.Or(condition, r.Table.And(suffixes[index], suffixes[index+1].Not()))
+			matches = append(matches, r.Table.And(part.suffixes[index], part.suffixes[index+1].Not()))
 		}
 	}
-	return condition, true
+	if isLost := s.buildTailLoss(r.Table, offset); isZero {
+		return r.Table.Or(append(matches, part.suffixes[0].Not(), isLost)...)
+	} else if isLost != guard.False {
+		return r.Table.And(r.Table.Or(matches...), isLost.Not())
+	}
+	return r.Table.Or(matches...)
 }

@@ -61,3 +61,17 @@ func (d *conflictDetector) addPath(c *call, name string, isChange bool) {
 		d.addAccess(c, location{path: name}, isChange)
 	}
 }
+
+// HasConflicts reports whether calls race that do not commute, so that the workload has other classes.
+func (g *Graph) HasConflicts() bool {
+	var detector conflictDetector
+	for index := range g.history.calls {
+		detector.addCall(&g.history.calls[index])
+	}
+	for _, f := range g.history.files {
+		for _, s := range f.sectors {
+			detector.hasConflict = detector.hasConflict || s.hasConflict
+		}
+	}
+	return detector.hasConflict
+}

@@ -1,15 +1,16 @@
-// Package graph builds a graph that has the crashes of many schedules and placements of a workload at once.
+// Package graph builds the contract graph: the crashes of all schedules and placements of one class of client calls.
 //
-// The graph is derived from the client calls of one execution, and has no servers. A call makes changes: to directory
-// entries, to a file's size, and to each of its sectors. The only edges are:
+// The graph has no servers. A call makes changes, each of which persists atomically: to directory entries, to the size
+// of a file, to the data of a sector, and to the tail of a sector. The contract gives these edges:
 //
-//   - each rank's program order, and the barriers;
+//   - each rank's program order, the barriers, and the edges of the class;
 //   - from the beginning of a call to its changes;
-//   - from a change to the end of each sync call that covers it in every schedule;
-//   - from the creation of a file to the end of its fsync, if the execution shows that the servers force it there;
+//   - from a change to the end of each sync call that covers it;
 //   - between the changes to one entry, size or sector;
-//   - between the changes to one directory that are ordered in every schedule, if its server has a journal.
+//   - between the changes to names whose reordering would leave a moved file without any path.
 //
-// An application's check runs on it through [Graph.OpenFileSystem]. A failure there proves nothing, because no real
-// execution may have that crash. [Graph.DictateSchedule] returns the schedule that most likely has it.
+// Every other edge comes from a trace.Guarantees, which [FindBrokenGuarantees] tests on real servers.
+//
+// An application's check runs on the graph through [Graph.OpenFileSystem]. A pass there holds for real servers. A
+// failure proves nothing, because no real execution may have that crash.
 package graph

@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -9,91 +10,129 @@ import (
 type forcedGroup struct {
 	// syncs has at most one call per rank, all of one phase.
 	syncs []*call
-	// messages say that the changes have persisted: together, or each by itself if isRelayed.
+	// localMarkers, unless nil, has the changes of the rank that makes the only sync.
+	localMarkers *markerFile
+	// messages say that the other changes have persisted: together, or each by itself if isRelayed.
 	messages  []int32
 	isRelayed bool
 }
 
-// isForcedBefore reports whether one of the syncs precedes c in every schedule. g may be nil.
+// isForcedBefore reports whether one of the syncs has returned when c begins. g may be nil.
 func (g *forcedGroup) isForcedBefore(c *call) bool {
-	return g != nil && slices.ContainsFunc(g.syncs, func(sync *call) bool { return sync.precedesCall(c) })
+	return g != nil && slices.ContainsFunc(g.syncs, func(sync *call) bool {
+		// A rename can precede a call of another rank without having returned.
+		return sync != c && sync.precedesCall(c) && (sync.Rank == c.Rank || sync.phase < c.phase || sync.isSync())
+	})
 }
 
-// syncIndex holds the sync calls of each file and directory, in the order in which they begin.
-type syncIndex map[uint64][]*call
+// syncIndex holds the sync calls of each file and directory, as one list per rank.
+type syncIndex map[uint64][][]*call
 
-// findSyncs returns the first sync calls of an object that follow c in every schedule, one per rank.
-func (s syncIndex) findSyncs(objectID uint64, c *call) (syncs []*call) {
-	all := s[objectID]
-	for _, sync := range all[sort.Search(len(all), func(index int) bool { return all[index].Begin > c.Begin }):] {
-		switch {
-		case len(syncs) > 0 && sync.phase > syncs[0].phase:
-			return syncs
-		case !c.precedesCall(sync):
-		case sync.phase == c.phase:
-			return []*call{sync}
-		case !slices.ContainsFunc(syncs, func(other *call) bool { return other.Rank == sync.Rank }):
-			syncs = append(syncs, sync)
+func (s syncIndex) addSync(objectID uint64, sync *call) {
+	lists := s[objectID]
+	if index := slices.IndexFunc(lists, func(syncs []*call) bool { return syncs[0].Rank == sync.Rank }); index >= 0 {
+		lists[index] = append(lists[index], sync)
+	} else {
+		s[objectID] = append(lists, []*call{sync})
+	}
+}
+
+// findSyncs returns the earliest sync calls of an object that follow c.
+func (s syncIndex) findSyncs(objectID uint64, c *call) []*call {
+	var syncs []*call
+	for _, all := range s[objectID] {
+		if index := sort.Search(len(all), func(i int) bool { return c.precedesCall(all[i]) }); index < len(all) {
+			syncs = append(syncs, all[index])
 		}
 	}
-	return syncs
+	return keepEarliest(syncs)
 }
 
-// intersectSyncs returns the calls of each list that follow one of the other list.
-func intersectSyncs(first, second []*call) (syncs []*call) {
+// keepEarliest returns the calls of syncs that begin before any other has returned.
+func keepEarliest(syncs []*call) []*call {
+	slices.SortFunc(syncs, func(a, b *call) int { return cmp.Compare(a.index, b.index) })
+	var earliest forcedGroup
+	for _, sync := range slices.Compact(syncs) {
+		if !earliest.isForcedBefore(sync) {
+			earliest.syncs = append(earliest.syncs, sync)
+		}
+	}
+	return earliest.syncs
+}
+
+// intersectSyncs returns the earliest calls at whose end one of first and one of second have returned.
+func (s syncIndex) intersectSyncs(first, second []*call) (syncs []*call) {
 	for _, lists := range [][2][]*call{{first, second}, {second, first}} {
 		for _, sync := range lists[0] {
-			if (&forcedGroup{syncs: lists[1]}).isForcedBefore(sync) {
+			if slices.Contains(lists[1], sync) || (&forcedGroup{syncs: lists[1]}).isForcedBefore(sync) {
 				syncs = append(syncs, sync)
 			}
 		}
 	}
-	return syncs
+	if len(syncs) > 0 || len(first) == 0 || len(second) == 0 {
+		return keepEarliest(syncs)
+	}
+	for _, calls := range s[everyCallID] { // Different ranks sync the two directories.
+		index := sort.Search(len(calls), func(i int) bool {
+			return hasReturnedAtEnd(first, calls[i]) && hasReturnedAtEnd(second, calls[i])
+		})
+		if index < len(calls) {
+			syncs = append(syncs, calls[index])
+		}
+	}
+	return keepEarliest(syncs)
 }
 
-// assignGroups sets the group of each change, and then removes the edges that the syncs imply.
-func (h *history) assignGroups() {
-	index, barriers, syncsCreation := syncIndex{}, map[int][]*call{}, h.findCreationSyncs()
-	for position := range h.calls {
-		if c := &h.calls[position]; c.isSync() {
-			index[c.FileID] = append(index[c.FileID], c)
-		} else if c.Name == "barrier" {
-			barriers[c.phase] = append(barriers[c.phase], c)
-		}
+// hasReturnedAtEnd reports whether one of syncs has returned when c does.
+func hasReturnedAtEnd(syncs []*call, c *call) bool {
+	return c.Name == "barrier" && syncs[0].phase <= c.phase || (&forcedGroup{syncs: syncs}).isForcedBefore(c)
+}
+
+// everyCallID is the key under which a syncIndex has all calls that make no other call.
+const everyCallID = 0
+
+// listSyncedIDs returns the file or the directories that must all be synced to make c durable.
+func (c *call) listSyncedIDs() []uint64 {
+	switch {
+	case c.changesFile():
+		return []uint64{c.FileID}
+	case c.Name == "rename" && c.NewDirectoryID != c.DirectoryID:
+		return []uint64{c.DirectoryID, c.NewDirectoryID}
 	}
+	return []uint64{c.DirectoryID}
+}
+
+func (h *history) isSyncedRename(c *call) bool {
+	return c.Name == "rename" && c.changesName() &&
+		h.guarantees.SyncedRenames.Includes(c.DirectoryID != c.NewDirectoryID, h.directories[c.FileID] != nil)
+}
+
+// assignGroups sets the group of each call.
+func (h *history) assignGroups() {
+	index := syncIndex{}
 	for position := range h.calls {
 		c := &h.calls[position]
-		if c.isSetup() || len(c.changes) == 0 {
+		if c.isSetup() || c.hasChildren {
 			continue
 		}
-		objectIDs := c.changes[0].syncedIDs
-		syncs := index.findSyncs(objectIDs[0], c)
-		if len(objectIDs) > 1 {
-			first, second := syncs, index.findSyncs(objectIDs[1], c)
-			if syncs = intersectSyncs(first, second); len(syncs) == 0 && len(first) > 0 && len(second) > 0 {
-				syncs = barriers[first[0].phase] // Different ranks sync the two directories.
+		if index.addSync(everyCallID, c); c.isSync() {
+			index.addSync(c.FileID, c)
+		} else if h.isSyncedRename(c) {
+			for _, id := range c.listSyncedIDs() {
+				index.addSync(id, c)
 			}
-		}
-		if c.Created {
-			byFile := &forcedGroup{syncs: index.findSyncs(c.FileID, c)}
-			if slices.ContainsFunc(byFile.syncs, func(sync *call) bool { return syncsCreation[sync] }) &&
-				!slices.ContainsFunc(syncs, func(sync *call) bool { return !byFile.isForcedBefore(sync) }) {
-				syncs = byFile.syncs
-			}
-		}
-		group := findOrAddGroup(syncs)
-		for _, current := range c.changes {
-			current.group = group
 		}
 	}
-	for position := range h.calls {
-		for _, current := range h.calls[position].changes {
-			isImplied := func(earlier *change) bool { return earlier.group.isForcedBefore(current.call) }
-			current.predecessors = slices.DeleteFunc(current.predecessors, isImplied)
-			for _, earlier := range current.predecessors {
-				earlier.successors = append(earlier.successors, current)
-			}
+	for _, c := range h.changingCalls {
+		if c.isSetup() {
+			continue
 		}
+		objectIDs := c.listSyncedIDs()
+		syncs := index.findSyncs(objectIDs[0], c)
+		if len(objectIDs) > 1 {
+			syncs = index.intersectSyncs(syncs, index.findSyncs(objectIDs[1], c))
+		}
+		c.group = findOrAddGroup(syncs)
 	}
 }
 

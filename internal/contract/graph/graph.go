@@ -2,100 +2,44 @@ package graph
 
 import (
 	"errors"
-	"slices"
+	"fmt"
 
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// The limits of a graph keep its cost below that of the executions which it replaces.
-const (
-	maximumIndexSteps   = 1 << 22
-	maximumClockEntries = 1 << 25
-	// Beyond these limits, sectors are merged. Each sector with several unsynced changes needs its own server.
-	maximumExtentCount, maximumServersPerRank = 1 << 19, 256
-)
-
-// ErrUnsupported is the error of Build for a trace that is too large, or whose calls are not those of a file system.
+// ErrUnsupported is the error of Build for a trace whose calls are not those of a file system.
 var ErrUnsupported = errors.New("the trace has no contract graph")
 
-// Graph is the contract graph of an execution. Its trace has the calls, the marks and the barriers of that execution.
-// Its servers are artificial: they hold a marker file or a sector per change, and their messages are the edges.
+// Graph is the contract graph of a class. Its trace has the calls, the marks and the barriers of the recorded
+// execution. Its servers are artificial: they hold a marker per change, and their messages are the edges.
 type Graph struct {
 	*persistence.Graph
-	Table *guard.Table
-	// IsPartial means that a real execution may have a state that the graph lacks: calls race that do not commute,
-	// a truncate or an extension can tear a sector, one write sets several sizes, or there are too many sectors for one change each.
-	IsPartial bool
-	history   *history
+	Table   *guard.Table
+	history *history
 	// comparisons has the conditions of CompareSectors by key.
 	comparisons map[string]guard.Guard
 }
 
-// Edge says that, in every execution of a class, the call Earlier has begun to take effect before the call Later
-// has finished to. Both index Trace.Calls. Earlier need not have returned.
-type Edge struct {
-	Earlier, Later int32
-	// IsComplete means that Earlier has made its last change, and FollowsEnd that it has returned.
-	IsComplete, FollowsEnd bool
-	// PrecedesBegin means that Later has not begun.
-	PrecedesBegin bool
-}
-
-// getEvents returns the event of t that the edge follows, and the one that it precedes.
-func (e Edge) getEvents(t *trace.Trace) (source, target int32) {
-	source, target = t.Calls[e.Earlier].Begin, t.Calls[e.Later].End
-	if e.FollowsEnd {
-		source = t.Calls[e.Earlier].End
-	}
-	if e.PrecedesBegin {
-		target = t.Calls[e.Later].Begin
-	}
-	return source, target
-}
-
-// Build returns the contract graph of the class of recorded. order has the edges of that class beyond program order
-// and barriers: between conflicting calls, and from each call to the reads that have seen it.
-func Build(recorded *trace.Trace, order []Edge) (*Graph, error) {
-	g, err := buildGraph(recorded, order, false)
-	if errors.Is(err, ErrUnsupported) {
-		return buildGraph(recorded, order, true)
-	}
-	return g, err
-}
-
-// buildGraph returns a partial graph if it has merged sectors. That can still dictate schedules.
-func buildGraph(recorded *trace.Trace, order []Edge, mergesSectors bool) (*Graph, error) {
-	h := newHistory(recorded, mergesSectors)
-	if h == nil || h.rootID == 0 {
-		return nil, ErrUnsupported
-	}
-	g, budget := &Graph{IsPartial: h.conflicts.hasConflict || h.canTearSector || !h.hasAtomicSizes(), history: h}, maximumIndexSteps
-	isMerged := func(e *extent) bool { return !e.call.isSetup() && e.end-e.start > h.sectorSize }
-	for _, f := range h.files {
-		g.IsPartial = f.indexSectors(h.sectorSize, &budget) || g.IsPartial || slices.ContainsFunc(f.extents, isMerged)
-	}
-	if budget <= 0 {
-		return nil, ErrUnsupported
-	}
-	for _, d := range h.directories {
-		slices.Sort(d.names)
-	}
-	h.assignGroups()
-	for _, f := range h.files {
-		for index := range f.runs {
-			g.IsPartial = g.IsPartial || f.runs[index].canHideTail(&budget)
-		}
-	}
-	e := &encoder{history: h, rankServers: map[int32][]*markerServer{}, edgeMessages: map[[2]*change]int32{}}
-	encoded := e.encodeTrace(order)
-	if encoded == nil || int(e.messageCount)*len(encoded.Processes) > maximumClockEntries {
-		return nil, ErrUnsupported
-	}
-	var err error
-	if g.Graph, err = persistence.Build(encoded); err != nil {
+// Build returns the contract graph of the class of recorded, under recorded.System.Guarantees. Changes that do not
+// commute have their recorded order. edges are those of the class beyond program order and barriers.
+func Build(recorded *trace.Trace, edges []Edge) (*Graph, error) {
+	calls := locateCalls(recorded)
+	if err := applyEdges(recorded, calls, edges); err != nil {
 		return nil, err
+	}
+	h, err := newHistory(recorded, calls)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range h.files {
+		f.addSectors(h.sectorSize)
+	}
+	h.linkChanges()
+	g, e := &Graph{history: h, comparisons: map[string]guard.Guard{}}, newEncoder(h)
+	if g.Graph, err = persistence.Build(e.encodeTrace(edges)); err != nil {
+		return nil, fmt.Errorf("contract graph: %w", err)
 	}
 	for _, marked := range e.markers {
 		first, _ := g.GetPersistNodes(marked.event)
@@ -103,6 +47,46 @@ func buildGraph(recorded *trace.Trace, order []Edge, mergesSectors bool) (*Graph
 			c.node = first + persistence.Node(index)
 		}
 	}
-	g.Table, g.comparisons = guard.NewTable(g.Graph), map[string]guard.Guard{}
+	g.Table = guard.NewTable(g.Graph)
 	return g, nil
+}
+
+// Kind says what a Change sets.
+type Kind uint8
+
+// The kinds of Change.
+const (
+	// Name sets one directory entry, or the two of a rename.
+	Name Kind = iota
+	// Size sets the size of a file to Offset.
+	Size
+	// Data sets the bytes of a call that lie in one sector, from Offset on.
+	Data
+	// Tail is lost if its sector reads as zeros from Offset on, whichever Data has persisted.
+	Tail
+)
+
+// Change is a part of the effect of a call that persists atomically.
+type Change struct {
+	Node persistence.Node
+	// Call indexes Trace.Calls.
+	Call int32
+	Kind Kind
+	// DirectoryIDs holds the directories of a Name, or the one in which the file of a Size was created.
+	DirectoryIDs []uint64
+	FileID       uint64
+	Offset       int64
+}
+
+// ListChanges returns the changes outside the setup, by call. A Size or a Data also stands for the earlier changes
+// to its size or sector, even if it has no edge from them.
+func (g *Graph) ListChanges() (changes []Change) {
+	for index := range g.history.calls {
+		if current := &g.history.calls[index]; !current.isSetup() {
+			for _, c := range current.changes {
+				changes = append(changes, Change{c.node, int32(index), c.kind, c.journalIDs, current.FileID, c.offset})
+			}
+		}
+	}
+	return changes
 }

@@ -37,10 +37,10 @@ func (g *Graph) ListSyncDomains(nodes []persistence.Node) (domains []Domain) {
 			continue
 		}
 		var syncedSites []CallSite
-		isSynced, first := map[callSite]bool{}, lost.changes[0]
+		isSynced := map[callSite]bool{}
 		for _, other := range g.history.calls {
-			isSameSync := len(other.changes) > 0 && other.changes[0].group == first.group &&
-				slices.Equal(other.changes[0].syncedIDs, first.syncedIDs)
+			isSameSync := len(other.changes) > 0 && other.group == lost.group &&
+				slices.Equal(other.listSyncedIDs(), lost.listSyncedIDs())
 			if isSameSync && other.Rank == lost.Rank && other.phase == lost.phase && !isSynced[callSite{other.Name, other.Site}] {
 				syncedSites = append(syncedSites, GetCallSite(g.Trace, other.Call))
 				isSynced[callSite{other.Name, other.Site}], isListed[other.Site] = true, true

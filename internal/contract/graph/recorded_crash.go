@@ -33,7 +33,7 @@ func (g *Graph) FindSimilarCrash(recorded *persistence.Graph, cube guard.Cube) p
 		case first < end && hasEvent(relaxedCall.Begin) && slices.ContainsFunc(current.changes, isIncluded):
 			position, isInCall := finders[event.Process].FindInCall(t, event.Call, event.Data)
 			isLost := func(effect persistence.Effect) bool {
-				if !isInCall || effect.Kind != persistence.SetSector || g.history.mergesSectors {
+				if !isInCall || effect.Kind != persistence.SetSector {
 					return false
 				}
 				// The changes of a write start with one per sector.

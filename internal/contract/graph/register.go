@@ -21,7 +21,8 @@ type register struct {
 }
 
 func branchOn(context task.Context, condition guard.Guard) bool {
-	return condition == guard.True || condition != guard.False && context.(explore.GuardedContext).BranchOnCondition(task.Condition(condition))
+	return condition == guard.True ||
+		condition != guard.False && context.(explore.GuardedContext).BranchOnCondition(task.Condition(condition))
 }
 
 func (c *change) getGuard(table *guard.Table) guard.Guard {
@@ -31,30 +32,48 @@ func (c *change) getGuard(table *guard.Table) guard.Guard {
 	return table.NewLiteral(c.node)
 }
 
+func (r *register) getFinalValue() uint64 {
+	if len(r.values) == 0 {
+		return 0
+	}
+	return r.values[len(r.values)-1]
+}
+
 func (r *register) getSuffixes(table *guard.Table) []guard.Guard {
 	if r.suffixes == nil {
-		r.suffixes = slices.Repeat([]guard.Guard{guard.False}, len(r.changes)+1)
-		var earliest []guard.Guard
-		for index, c := range slices.Backward(r.changes) {
-			earliest = append(slices.DeleteFunc(earliest, func(later guard.Guard) bool {
-				node, _, isLiteral := table.GetLiteral(later)
-				return c.call.isSetup() || isLiteral && table.GetGraph().Precedes(c.node, node)
-			}), c.getGuard(table))
-			r.suffixes[index] = table.Or(earliest...)
-		}
+		r.suffixes = buildSuffixes(table, r.changes, (*change).getGuard)
 	}
 	return r.suffixes
 }
 
-// findLastPersisted returns an index of r.changes, or -1.
-func (r *register) findLastPersisted(context task.Context, table *guard.Table) int {
-	suffixes := r.getSuffixes(table)
-	return sort.Search(len(r.changes), func(index int) bool { return !branchOn(context, suffixes[index]) }) - 1
+// buildSuffixes returns, for each index up to len(elements), the disjunction of the guards from there on.
+func buildSuffixes[T any](table *guard.Table, elements []T, getGuard func(T, *guard.Table) guard.Guard) []guard.Guard {
+	suffixes := slices.Repeat([]guard.Guard{guard.False}, len(elements)+1)
+	var earliest []guard.Guard
+	for index, element := range slices.Backward(elements) {
+		added := getGuard(element, table)
+		if addedNode, _, isLiteral := table.GetLiteral(added); isLiteral {
+			earliest = slices.DeleteFunc(earliest, func(later guard.Guard) bool {
+				node, _, isLiteral := table.GetLiteral(later)
+				return isLiteral && table.GetGraph().Precedes(addedNode, node)
+			})
+		} else if added == guard.True {
+			earliest = earliest[:0]
+		}
+		earliest = append(earliest, added)
+		suffixes[index] = table.Or(earliest...)
+	}
+	return suffixes
+}
+
+// countHeld returns the number of leading suffixes that hold.
+func countHeld(context task.Context, suffixes []guard.Guard) int {
+	return sort.Search(len(suffixes)-1, func(index int) bool { return !branchOn(context, suffixes[index]) })
 }
 
 func (r *register) readValue(context task.Context, table *guard.Table) uint64 {
-	if index := r.findLastPersisted(context, table); index >= 0 {
-		return r.values[index]
+	if count := countHeld(context, r.getSuffixes(table)); count > 0 {
+		return r.values[count-1]
 	}
 	return 0
 }

@@ -1,0 +1,200 @@
+package graph
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	rules "lakemoor.example/crashcut/internal/contract/change"
+)
+
+// extent is a Data change: to the bytes from start to before end. data is nil if a truncate makes them zeros.
+type extent struct {
+	*change
+	start, end int64
+	data       []byte
+	// later has the first extents that follow this one. A sector that holds one of them holds this one too.
+	later []*extent
+
+	visibility    guard.Guard
+	hasVisibility bool
+}
+
+// sector holds the changes to one sector. Its content is that of its visible extents, applied in their order.
+type sector struct {
+	extents []*extent
+	tails   []*tail
+	// writtenEnd is the end of the bytes that are written and not truncated, and peakEnd its maximum so far.
+	writtenEnd, peakEnd int64
+	lastTruncate        *call
+	// isShared means that several ranks have an extent, and hasConflict that two overlap without an order.
+	isShared, hasConflict bool
+	parts                 map[[2]int64]*sectorPart
+}
+
+// addSectors sets f.sectors and f.pieceSize.
+func (f *file) addSectors(sectorSize int64) {
+	f.sectors = map[int64]*sector{}
+	calls, start := slices.Clone(f.calls), 0
+	for end := range len(calls) + 1 {
+		if end == len(calls) || calls[end].isTruncate() {
+			slices.SortStableFunc(calls[start:end], func(a, b *call) int {
+				return cmp.Compare(min(a.dataTime, a.effectTime), min(b.dataTime, b.effectTime))
+			})
+			start = end + 1
+		}
+	}
+	for _, c := range calls {
+		sizes := c.changes
+		if c.changes = nil; c.isTruncate() {
+			f.addTruncate(c, sectorSize)
+		} else {
+			f.addWrite(c, sectorSize)
+		}
+		c.changes = append(c.changes, sizes...)
+	}
+	for _, index := range f.listSectors(func(index int64, s *sector) bool { return len(s.extents) > 1 }) {
+		f.sectors[index].addTails(sectorSize)
+	}
+	f.pieceSize = f.selectPieceSize(sectorSize)
+}
+
+// listSectors returns the sorted indexes of the selected sectors.
+func (f *file) listSectors(isSelected func(index int64, s *sector) bool) (indexes []int64) {
+	for index, s := range f.sectors {
+		if isSelected(index, s) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// addTruncate zeroes the written bytes from the new size on, unless a truncate that precedes c has.
+func (f *file) addTruncate(c *call, sectorSize int64) {
+	for _, index := range f.listSectors(func(index int64, s *sector) bool {
+		start := max(c.Offset, index*sectorSize)
+		return s.writtenEnd > start || s.peakEnd > start && !s.lastTruncate.precedesCall(c)
+	}) {
+		s, start := f.sectors[index], max(c.Offset, index*sectorSize)
+		s.appendExtent(c, start, (index+1)*sectorSize, false)
+		s.writtenEnd, s.lastTruncate = min(s.writtenEnd, start), c
+	}
+}
+
+func (f *file) addWrite(c *call, sectorSize int64) {
+	for start, end := range rules.SplitSectors(c.Offset, c.getEnd(), sectorSize) {
+		s := f.sectors[start/sectorSize]
+		if s == nil {
+			s = new(sector)
+			f.sectors[start/sectorSize] = s
+		}
+		s.writtenEnd, s.peakEnd = max(s.writtenEnd, end), max(s.peakEnd, end)
+		var inverted []*extent
+		for _, other := range slices.Backward(s.extents) {
+			if other.data == nil || other.call.dataTime <= c.Begin {
+				break
+			}
+			if other.differsFrom(c) && c.writesFirstSomewhere(other.call) {
+				inverted = append(inverted, other)
+			}
+		}
+		bounds := listBounds(inverted, start, end)
+		for index, first := range bounds[:len(bounds)-1] {
+			isOptional := slices.ContainsFunc(inverted, func(e *extent) bool { return e.start <= first && first < e.end })
+			s.appendExtent(c, first, bounds[index+1], isOptional)
+		}
+	}
+}
+
+// differsFrom reports whether the write e and the write c give a byte different values.
+func (e *extent) differsFrom(c *call) bool {
+	start, end := max(e.start, c.Offset), min(e.end, c.getEnd())
+	return start < end && !bytes.Equal(e.data[start-e.start:end-e.start], c.Data[start-c.Offset:end-c.Offset])
+}
+
+// writesFirstSomewhere reports whether a server has written the data of c before that of other. The trace does not
+// say which sectors that server holds.
+func (c *call) writesFirstSomewhere(other *call) bool {
+	for server, time := range c.writeTimes {
+		if time < other.writeTimes[server] {
+			return true
+		}
+	}
+	return false
+}
+
+// listBounds returns start, end, and the bounds of extents between them, in ascending order.
+func listBounds(extents []*extent, start, end int64) []int64 {
+	bounds := []int64{start, end}
+	for _, e := range extents {
+		bounds = append(bounds, min(max(e.start, start), end), min(max(e.end, start), end))
+	}
+	slices.Sort(bounds)
+	return slices.Compact(bounds)
+}
+
+func (s *sector) appendExtent(c *call, start, end int64, isOptional bool) {
+	added := &extent{change: c.addChange(Data, start), start: start, end: end}
+	if added.isOptional = isOptional; !c.isTruncate() {
+		added.data = c.Data[start-c.Offset : end-c.Offset]
+	}
+	var followed []*call
+	for _, other := range slices.Backward(s.extents) {
+		s.isShared = s.isShared || other.call.Rank != c.Rank && !other.call.isSetup()
+		if other.call.isSetup() || len(followed) > 0 && (!s.isShared || other.call.phase < followed[0].phase) {
+			break
+		}
+		switch {
+		case !other.call.precedesCall(c):
+			s.hasConflict = s.hasConflict || max(other.start, start) < min(other.end, end)
+		case !other.isOptional && !slices.ContainsFunc(followed, other.call.precedesCall):
+			if followed = append(followed, other.call); !other.isForcedBefore(c) {
+				other.later = append(other.later, added)
+			}
+			if other.call.Rank == c.Rank {
+				added.superseded = other.change
+			}
+		}
+	}
+	s.extents = append(s.extents, added)
+}
+
+// getVisibility returns the condition that the sector holds e.
+func (e *extent) getVisibility(table *guard.Table) guard.Guard {
+	if !e.hasVisibility {
+		conditions := []guard.Guard{e.getGuard(table)}
+		for _, later := range e.later {
+			conditions = append(conditions, later.getVisibility(table))
+		}
+		e.visibility, e.hasVisibility = table.Or(conditions...), true
+	}
+	return e.visibility
+}
+
+// sectorPart holds the extents that touch a range of a sector, with the suffixes of their visibility.
+type sectorPart struct {
+	extents  []*extent
+	suffixes []guard.Guard
+}
+
+func (s *sector) buildPart(table *guard.Table, start, end int64) *sectorPart {
+	extents := slices.DeleteFunc(slices.Clone(s.extents), func(e *extent) bool { return e.end <= start || end <= e.start })
+	return &sectorPart{extents, buildSuffixes(table, extents, (*extent).getVisibility)}
+}
+
+// getPart is buildPart for a range that is read in many runs.
+func (s *sector) getPart(table *guard.Table, start, end int64) *sectorPart {
+	if len(s.extents) < 2 {
+		return s.buildPart(table, start, end)
+	}
+	key := [2]int64{start, end}
+	if s.parts == nil {
+		s.parts = map[[2]int64]*sectorPart{}
+	}
+	if s.parts[key] == nil {
+		s.parts[key] = s.buildPart(table, start, end)
+	}
+	return s.parts[key]
+}
