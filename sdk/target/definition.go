@@ -55,12 +55,6 @@ func (d Definition) declareSystem(recorded *trace.Trace) {
 	d.declareGuarantees(recorded)
 }
 
-func (d Definition) declareGuarantees(recorded *trace.Trace) {
-	if d.GetGuarantees != nil {
-		recorded.System.Guarantees = d.GetGuarantees(recorded.Servers)
-	}
-}
-
 var errCannotRecord = errors.New("the target cannot record a workload in its own process")
 
 func (s *service) RecordWorkload(request protocol.RecordRequest) error {

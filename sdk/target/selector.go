@@ -69,7 +69,7 @@ func (d Definition) newRestartSearch() func(*persistence.Graph, task.Program) ([
 
 // NewSelector is a record.Job.NewSelector. It needs BuildClientPhases.
 func (d Definition) NewSelector(first *Trace) record.Selector {
-	d.declareGuarantees(first)
+	first.System.Guarantees = d.VerifyGuarantees(first)
 	return selection.New(d.getOracle(), first, getWorkBudget(first))
 }
 
@@ -97,8 +97,8 @@ func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Co
 
 // newCheapSelector is NewSelector, but returns nil where that would take long.
 func (d Definition) newCheapSelector(first *Trace) record.Selector {
-	d.declareGuarantees(first)
 	if measureSize(first) < deferredSize {
+		first.System.Guarantees = d.VerifyGuarantees(first)
 		if exploration := selection.NewExploration(d.getOracle(), first); exploration.ExplorePart(nil, getWorkBudget(first)) {
 			return exploration.NewSelector()
 		}
@@ -113,7 +113,7 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (result pr
 	heap.PreferCollections()
 	var exploration *selection.Exploration
 	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {
-		s.definition.declareGuarantees(first)
+		first.System.Guarantees = s.definition.VerifyGuarantees(first)
 		if exploration = selection.NewExploration(s.definition.getOracle(), first); len(request.Explorations) > 0 {
 			exploration.ImportClasses(request.Explorations)
 		} else if !exploration.ExplorePart(request.Part, getWorkBudget(first)) || request.Part != nil {

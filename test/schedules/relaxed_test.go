@@ -22,10 +22,12 @@ import (
 
 var caseCount = flag.Uint64("cases", 30, "number of random workloads in each test")
 
-var newSelector = target.Definition{
+var definition = target.Definition{
 	BuildProgram: oracle.BuildIndexedProgram, BuildClientPhases: oracle.BuildClientPhases,
-	GetGuarantees: stripefs.DeclareGuarantees,
-}.NewSelector
+	GetGuarantees: stripefs.DeclareGuarantees, FileAccess: &target.FileAccess{OpenFileSystem: oracle.OpenFileSystem},
+}
+
+var newSelector = definition.NewSelector
 
 func recordScript(t *testing.T, source string, options workload.Options) []*trace.Trace {
 	t.Helper()

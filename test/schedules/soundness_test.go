@@ -17,7 +17,7 @@ var firstSeed = flag.Uint64("first-seed", 0, "seed of the first random script of
 func runOnRandomScripts(t *testing.T, test func(t *testing.T, source string, options workload.Options) (outcomeCount int)) {
 	t.Helper()
 	var total atomic.Int64
-	t.Cleanup(func() { t.Logf("compared %d outcomes", total.Load()) })
+	t.Cleanup(func() { t.Logf("made %d comparisons", total.Load()) })
 	for family, generate := range scriptFamilies {
 		for seed := *firstSeed; seed < *firstSeed+*caseCount; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", family, seed), func(t *testing.T) {

@@ -9,7 +9,7 @@
 //   - between the changes to one entry, size or sector;
 //   - between the changes to names whose reordering would leave a moved file without any path.
 //
-// Every other edge comes from a trace.Guarantees, which [FindBrokenGuarantees] tests on real servers.
+// Every other edge comes from a trace.Guarantees, which [VerifyGuarantees] tests on real servers.
 //
 // An application's check runs on the graph through [Graph.OpenFileSystem]. A pass there holds for real servers. A
 // failure proves nothing, because no real execution may have that crash.

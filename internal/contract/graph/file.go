@@ -17,6 +17,8 @@ type file struct {
 	size register
 	// sectors holds the written sectors by their index.
 	sectors map[int64]*sector
+	// peakEnd is the largest end of a write.
+	peakEnd int64
 	// pieceSize is the unit of reads. It divides the size of a sector.
 	pieceSize int64
 }

@@ -29,7 +29,7 @@ func Build(recorded *trace.Trace, edges []Edge) (*Graph, error) {
 	if err := applyEdges(recorded, calls, edges); err != nil {
 		return nil, err
 	}
-	h, err := newHistory(recorded, calls)
+	h, err := newHistory(recorded, calls, recorded.System.Guarantees)
 	if err != nil {
 		return nil, err
 	}

@@ -76,9 +76,9 @@ type history struct {
 }
 
 // newHistory returns the changes to names and sizes. file.addSectors adds the others.
-func newHistory(recorded *trace.Trace, calls []call) (*history, error) {
+func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees) (*history, error) {
 	h := &history{
-		recorded: recorded, guarantees: recorded.System.Guarantees, sectorSize: trace.PageSize,
+		recorded: recorded, guarantees: guarantees, sectorSize: trace.PageSize,
 		calls: calls, changingCalls: sortChangingCalls(calls), rootID: findRootID(calls),
 		files: map[uint64]*file{}, creations: map[uint64]*change{}, entries: map[entryKey]*entry{},
 	}

@@ -43,6 +43,8 @@ type call struct {
 	completionTime int32
 	// effectTime orders the calls that do not commute, and dataTime the writes among them.
 	effectTime, dataTime int32
+	// firstDataTime is the time of the first disk write of a write.
+	firstDataTime int32
 	// writeTimes has the time of the last disk write of a write, by server.
 	writeTimes map[int32]int32
 
@@ -118,7 +120,7 @@ func (c *call) addServerEvent(event *trace.Event, time int32) {
 	}
 	if c.Name == "write" && event.Op == trace.Write {
 		if c.writeTimes == nil {
-			c.writeTimes = map[int32]int32{}
+			c.writeTimes, c.firstDataTime = map[int32]int32{}, time
 		}
 		c.writeTimes[event.Process], c.dataTime = time, time
 	}

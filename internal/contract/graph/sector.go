@@ -33,28 +33,51 @@ type sector struct {
 	parts                 map[[2]int64]*sectorPart
 }
 
+// attempt is one application of a call to the data of its file.
+type attempt struct {
+	*call
+	time int32
+	// isRepeated marks an attempt of a write that a truncate has overlapped.
+	isRepeated bool
+}
+
+// listAttempts returns the attempts of f.calls in their recorded order.
+func (f *file) listAttempts() (attempts []attempt) {
+	// writes[i] has the attempts that precede truncates[i].
+	writes, truncates := [][]attempt{nil}, []*call{}
+	for _, c := range f.calls {
+		if c.isTruncate() {
+			writes, truncates = append(writes, nil), append(truncates, c)
+			continue
+		}
+		last := len(truncates)
+		writes[last] = append(writes[last], attempt{c, min(c.dataTime, c.effectTime), false})
+		for index := last - 1; index >= 0 && c.writeTimes != nil && c.firstDataTime < truncates[index].effectTime; index-- {
+			writes[index] = append(writes[index], attempt{c, c.firstDataTime, true})
+		}
+	}
+	for index, unsorted := range writes {
+		slices.SortStableFunc(unsorted, func(a, b attempt) int { return cmp.Compare(a.time, b.time) })
+		if attempts = append(attempts, unsorted...); index < len(truncates) {
+			attempts = append(attempts, attempt{call: truncates[index]})
+		}
+	}
+	return attempts
+}
+
 // addSectors sets f.sectors and f.pieceSize.
 func (f *file) addSectors(sectorSize int64) {
 	f.sectors = map[int64]*sector{}
-	calls, start := slices.Clone(f.calls), 0
-	for end := range len(calls) + 1 {
-		if end == len(calls) || calls[end].isTruncate() {
-			slices.SortStableFunc(calls[start:end], func(a, b *call) int {
-				return cmp.Compare(min(a.dataTime, a.effectTime), min(b.dataTime, b.effectTime))
-			})
-			start = end + 1
-		}
-	}
-	for _, c := range calls {
-		sizes := c.changes
-		if c.changes = nil; c.isTruncate() {
-			f.addTruncate(c, sectorSize)
+	for _, a := range f.listAttempts() {
+		others := a.changes
+		if a.changes = nil; a.isTruncate() {
+			f.addTruncate(a.call, sectorSize)
 		} else {
-			f.addWrite(c, sectorSize)
+			f.addWrite(a.call, a.isRepeated, sectorSize)
 		}
-		c.changes = append(c.changes, sizes...)
+		a.changes = append(a.changes, others...)
 	}
-	for _, index := range f.listSectors(func(index int64, s *sector) bool { return len(s.extents) > 1 }) {
+	for _, index := range f.listSectors(func(_ int64, s *sector) bool { return len(s.extents) > 1 }) {
 		f.sectors[index].addTails(sectorSize)
 	}
 	f.pieceSize = f.selectPieceSize(sectorSize)
@@ -73,6 +96,9 @@ func (f *file) listSectors(isSelected func(index int64, s *sector) bool) (indexe
 
 // addTruncate zeroes the written bytes from the new size on, unless a truncate that precedes c has.
 func (f *file) addTruncate(c *call, sectorSize int64) {
+	if c.Offset%sectorSize != 0 && c.Offset < f.peakEnd { // A hole before written bytes counts towards a sector's length.
+		f.extendSector(c.Offset+1, sectorSize)
+	}
 	for _, index := range f.listSectors(func(index int64, s *sector) bool {
 		start := max(c.Offset, index*sectorSize)
 		return s.writtenEnd > start || s.peakEnd > start && !s.lastTruncate.precedesCall(c)
@@ -83,14 +109,20 @@ func (f *file) addTruncate(c *call, sectorSize int64) {
 	}
 }
 
-func (f *file) addWrite(c *call, sectorSize int64) {
+// extendSector returns the sector of the byte before end, which is then written.
+func (f *file) extendSector(end, sectorSize int64) *sector {
+	s := f.sectors[(end-1)/sectorSize]
+	if s == nil {
+		s = new(sector)
+		f.sectors[(end-1)/sectorSize] = s
+	}
+	s.writtenEnd, s.peakEnd, f.peakEnd = max(s.writtenEnd, end), max(s.peakEnd, end), max(f.peakEnd, end)
+	return s
+}
+
+func (f *file) addWrite(c *call, isRepeated bool, sectorSize int64) {
 	for start, end := range rules.SplitSectors(c.Offset, c.getEnd(), sectorSize) {
-		s := f.sectors[start/sectorSize]
-		if s == nil {
-			s = new(sector)
-			f.sectors[start/sectorSize] = s
-		}
-		s.writtenEnd, s.peakEnd = max(s.writtenEnd, end), max(s.peakEnd, end)
+		s := f.extendSector(end, sectorSize)
 		var inverted []*extent
 		for _, other := range slices.Backward(s.extents) {
 			if other.data == nil || other.call.dataTime <= c.Begin {
@@ -103,7 +135,7 @@ func (f *file) addWrite(c *call, sectorSize int64) {
 		bounds := listBounds(inverted, start, end)
 		for index, first := range bounds[:len(bounds)-1] {
 			isOptional := slices.ContainsFunc(inverted, func(e *extent) bool { return e.start <= first && first < e.end })
-			s.appendExtent(c, first, bounds[index+1], isOptional)
+			s.appendExtent(c, first, bounds[index+1], isOptional || isRepeated)
 		}
 	}
 }

@@ -44,8 +44,8 @@ func (s *sector) addTails(sectorSize int64) {
 		}
 		current := s.extents[firstAfterTruncate:]
 		for position, lower := range current {
-			if lower.data != nil && lower.start < length && !lower.call.isSetup() &&
-				!slices.ContainsFunc(owners, func(owner *call) bool { return owner.precedesCall(lower.call) }) &&
+			covers := func(owner *call) bool { return owner.group == lower.call.group && owner.precedesCall(lower.call) }
+			if lower.data != nil && lower.start < length && !slices.ContainsFunc(owners, covers) &&
 				followsUnsyncedExtension(current[:position+1], length) {
 				owners = append(owners, lower.call)
 			}
@@ -83,12 +83,12 @@ func (s *sector) cutsEarlierData(index int) bool {
 			hasUnsyncedTruncate = hasLongerWrite
 		}
 	}
-	if e.data != nil {
+	if e.data != nil || !hasUnsyncedTruncate {
 		return hasUnsyncedTruncate
 	}
 	// The extent of a truncate already is the cut of the version before it.
 	return slices.ContainsFunc(s.extents, func(other *extent) bool {
-		return other.data != nil && other.start < e.start && !other.isForcedBefore(e.call) && !e.call.precedesCall(other.call)
+		return other.start < e.start && !other.isForcedBefore(e.call) && !e.call.precedesCall(other.call)
 	})
 }
 

@@ -1,0 +1,189 @@
+package graph
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// verificationStepBudget limits the solver's steps per value of a register.
+const verificationStepBudget = 1 << 24
+
+// VerifyGuarantees returns those of declared that the names and the sizes keep in every crash of a real execution,
+// whose graph is that of table. program recovers files. A guarantee that cannot be decided is not in the result.
+func VerifyGuarantees(
+	table *guard.Table, program task.Program, files RecoveredFileSystem, declared trace.Guarantees,
+) (trace.Guarantees, error) {
+	observed, err := observeRegisters(table, program, files)
+	if err != nil {
+		return trace.Guarantees{}, err
+	}
+	v, kept := &verifier{table: table, solver: table.NewSolver(), observed: observed}, trace.Guarantees{}
+	if _, err := v.buildHistory(declared); err != nil {
+		return kept, err
+	}
+	kept.AtomicSizes = declared.AtomicSizes && v.hasAtomicSizes()
+	if declared.AtomicSizes = kept.AtomicSizes; v.keepsGuarantees(declared, guard.True) {
+		return declared, nil
+	}
+	// A crash that breaks the contract is a finding, and says nothing about the guarantees.
+	keepsContract := table.Or(v.listViolations(kept)...).Not()
+	for _, add := range []func(*trace.Guarantees){
+		func(g *trace.Guarantees) { g.OrdersDirectory = declared.OrdersDirectory },
+		func(g *trace.Guarantees) { g.SyncsVisibleCalls = declared.SyncsVisibleCalls },
+		func(g *trace.Guarantees) { g.SyncedRenames = declared.SyncedRenames },
+	} {
+		extended := kept
+		if add(&extended); extended != kept && v.keepsGuarantees(extended, keepsContract) {
+			kept = extended
+		}
+	}
+	return kept, nil
+}
+
+// verifier compares the crashes of a real execution with the edges of a history.
+type verifier struct {
+	table    *guard.Table
+	solver   *guard.Solver
+	observed observations
+}
+
+// buildHistory orders the calls by the happens-before of the execution.
+func (v *verifier) buildHistory(guarantees trace.Guarantees) (*history, error) {
+	g := v.table.GetGraph()
+	calls := locateCalls(g.Trace)
+	for index := range calls {
+		c := &calls[index]
+		c.observedOrder, c.completionTime = g.Order, c.End
+		if guarantees.SyncsVisibleCalls && (c.changesName() || c.changesFile()) {
+			c.completionTime = c.effectTime
+		}
+	}
+	return newHistory(g.Trace, calls, guarantees)
+}
+
+func (v *verifier) isPossible(condition guard.Guard) bool {
+	return v.solver.Solve(condition, verificationStepBudget, nil) != guard.Unsatisfiable
+}
+
+// hasAtomicSizes reports whether every size is 0, or one that a call has left.
+func (v *verifier) hasAtomicSizes() bool {
+	calls, isFinalSize := v.table.GetGraph().Trace.Calls, map[[2]uint64]bool{}
+	for index := range calls {
+		if c := (call{Call: &calls[index]}); c.changesFile() {
+			isFinalSize[[2]uint64{c.FileID, uint64(c.getEnd())}] = true
+		}
+	}
+	var others []guard.Guard
+	for key, cases := range v.observed {
+		for size, condition := range cases {
+			if key.name == "" && size != 0 && !isFinalSize[[2]uint64{key.directoryID, size}] {
+				others = append(others, condition)
+			}
+		}
+	}
+	slices.Sort(others)
+	return !slices.ContainsFunc(others, v.isPossible)
+}
+
+func (v *verifier) keepsGuarantees(guarantees trace.Guarantees, crashes guard.Guard) bool {
+	return !slices.ContainsFunc(v.listViolations(guarantees), func(violation guard.Guard) bool {
+		return v.isPossible(v.table.And(crashes, violation))
+	})
+}
+
+// observedRegister is a register with the crashes in which it has each value.
+type observedRegister struct {
+	*register
+	cases map[uint64]guard.Guard
+}
+
+func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
+	for _, id := range slices.Sorted(maps.Keys(h.files)) {
+		registers = append(registers, observedRegister{&h.files[id].size, v.observed[entryKey{id, ""}]})
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(h.entries), func(a, b entryKey) int {
+		return cmp.Or(cmp.Compare(a.directoryID, b.directoryID), cmp.Compare(a.name, b.name))
+	}) {
+		isAbsent, isReachable := v.observed[entryKey{key.directoryID, ""}][0]
+		if !isReachable {
+			continue
+		}
+		cases := map[uint64]guard.Guard{}
+		for _, id := range slices.Sorted(maps.Keys(v.observed[key])) {
+			if cases[id] = v.observed[key][id]; id != 0 {
+				isAbsent = v.table.And(isAbsent, cases[id].Not())
+			}
+		}
+		cases[0] = isAbsent
+		registers = append(registers, observedRegister{&h.entries[key].register, cases})
+	}
+	return registers
+}
+
+// listViolations returns, for each value of a register, the crashes that have it after a later change has persisted.
+func (v *verifier) listViolations(guarantees trace.Guarantees) (violations []guard.Guard) {
+	h, _ := v.buildHistory(guarantees) // The error does not depend on guarantees.
+	h.linkChanges()
+	registers := v.listRegisters(h)
+	// A value that a register has had before shows a change only together with the result of the first pass.
+	isPersisted := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil))
+	for _, r := range registers {
+		var conditions []guard.Guard
+		hasLaterChange, isSeen := guard.False, map[uint64]bool{}
+		for index, value := range slices.Backward(append([]uint64{0}, r.values...)) {
+			if hasValue, isObserved := r.cases[value]; isObserved && !isSeen[value] {
+				conditions, isSeen[value] = append(conditions, v.table.And(hasValue, hasLaterChange)), true
+			}
+			if index > 0 {
+				hasLaterChange = v.table.Or(hasLaterChange, isPersisted[r.changes[index-1]])
+			}
+		}
+		violations = append(violations, conditions...)
+	}
+	return violations
+}
+
+// inferPersistence returns the crashes in which each change is synced, shows in a value, or precedes such a change.
+// known is nil, or an earlier result.
+func (v *verifier) inferPersistence(
+	h *history, registers []observedRegister, known map[*change]guard.Guard,
+) map[*change]guard.Guard {
+	reasons := map[*change][]guard.Guard{}
+	for _, r := range registers {
+		// nextIndexes has the change after the last one that has set a value.
+		nextIndexes := map[uint64]int{0: 0}
+		for index, c := range r.changes {
+			hasValue, isObserved := r.cases[r.values[index]]
+			if next, isRepeated := nextIndexes[r.values[index]]; isObserved && !isRepeated {
+				reasons[c] = append(reasons[c], hasValue)
+			} else if isObserved && known != nil {
+				reasons[c] = append(reasons[c], v.table.And(hasValue, known[r.changes[next]]))
+			}
+			nextIndexes[r.values[index]] = index + 1
+		}
+	}
+	isPersisted := map[*change]guard.Guard{}
+	for _, current := range slices.Backward(h.changingCalls) {
+		var syncs []guard.Guard
+		if current.isSetup() {
+			syncs = append(syncs, guard.True)
+		} else if current.group != nil {
+			for _, sync := range current.group.syncs {
+				syncs = append(syncs, v.table.NewLiteral(v.table.GetGraph().GetEventNode(sync.End)))
+			}
+		}
+		for _, c := range slices.Backward(current.changes) {
+			conditions := slices.Concat(syncs, reasons[c])
+			for _, later := range c.successors {
+				conditions = append(conditions, isPersisted[later])
+			}
+			isPersisted[c] = v.table.Or(conditions...)
+		}
+	}
+	return isPersisted
+}

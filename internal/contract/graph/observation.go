@@ -1,0 +1,103 @@
+package graph
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// observationPhase has a task "NODE" for each reachable file and directory, and "NODE/NAME" for each entry. It is
+// also the Damage of the failures by which they return what they have read.
+const observationPhase = "contract-observation"
+
+// RecoveredFileSystem is the client of real servers after their recovery.
+type RecoveredFileSystem interface {
+	fsview.FileSystem
+	// GetFileID returns the trace.Call.FileID of node.
+	GetFileID(node fsview.Node) uint64
+}
+
+// observations has the crashes of real servers in which a register has a value, by register and value. The key of
+// a size has no name, and a directory has the size 0. Only reachable registers and present entries have values.
+type observations map[entryKey]map[uint64]guard.Guard
+
+type observer struct {
+	files   RecoveredFileSystem
+	nodes   []fsview.Node
+	indexes map[fsview.Node]string
+}
+
+// observeRegisters reads all names and sizes after program, in every crash of table.
+func observeRegisters(table *guard.Table, program task.Program, files RecoveredFileSystem) (observations, error) {
+	o := &observer{files: files, indexes: map[fsview.Node]string{}}
+	phase := task.Phase{Name: observationPhase, Keys: []string{o.addNode(files.GetRoot())}, Run: o.runTask}
+	program.Oracle = append(slices.Clip(program.Oracle), phase)
+	// Each value of a register needs its own event.
+	runBudget := explore.DefaultRunBudget + int64(len(table.GetGraph().Trace.Events))
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
+	observed := observations{}
+	for _, leaf := range result.Leaves {
+		if leaf.Limit != nil {
+			return nil, leaf.Limit
+		}
+		if leaf.Failure.Damage != observationPhase {
+			continue // The oracle of the contract reports it.
+		}
+		valueText, taskKey, _ := strings.Cut(leaf.Failure.File, "/")
+		node, name := o.decodeKey(taskKey)
+		key := entryKey{files.GetFileID(node), name}
+		if observed[key] == nil {
+			observed[key] = map[uint64]guard.Guard{}
+		}
+		value, _ := strconv.ParseUint(valueText, 10, 64) // runTask has formatted it.
+		if earlier, exists := observed[key][value]; exists {
+			leaf.Guard = table.Or(earlier, leaf.Guard)
+		}
+		observed[key][value] = leaf.Guard
+	}
+	return observed, err
+}
+
+func (o *observer) addNode(node fsview.Node) (key string) {
+	if o.indexes[node] == "" {
+		o.indexes[node], o.nodes = strconv.Itoa(len(o.nodes)), append(o.nodes, node)
+	}
+	return o.indexes[node]
+}
+
+func (o *observer) decodeKey(key string) (_ fsview.Node, name string) {
+	indexText, name, _ := strings.Cut(key, "/")
+	index, _ := strconv.Atoi(indexText) // addNode has formatted it.
+	return o.nodes[index], name
+}
+
+func (o *observer) runTask(context task.Context, key string) error {
+	value, err := o.readValue(context, key)
+	if err != nil {
+		return err
+	}
+	return &task.Failure{Damage: observationPhase, File: strconv.FormatUint(value, 10) + "/" + key}
+}
+
+func (o *observer) readValue(context task.Context, key string) (uint64, error) {
+	switch node, name := o.decodeKey(key); {
+	case name != "":
+		child, err := o.files.LookUpName(context, node, name)
+		if err != nil || child.Kind == disk.Absent {
+			return 0, err
+		}
+		context.Spawn(observationPhase, o.addNode(child))
+		return o.files.GetFileID(child), nil
+	case node.Kind == disk.Directory:
+		return 0, o.files.SpawnForEachName(context, observationPhase, key+"/", node)
+	default:
+		size, err := o.files.OpenFile(node).GetSize(context)
+		return uint64(size), err
+	}
+}

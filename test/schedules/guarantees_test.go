@@ -1,0 +1,80 @@
+package schedules
+
+import (
+	"errors"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/stripefstest"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestStripefsKeepsItsDeclaredGuarantees(t *testing.T) {
+	t.Parallel()
+	runOnRandomScripts(t, func(t *testing.T, source string, options workload.Options) int {
+		executions := recordScript(t, source, options)
+		for _, recorded := range executions {
+			declared := stripefs.DeclareGuarantees(recorded.Servers)
+			if verified := definition.VerifyGuarantees(recorded); verified != declared {
+				t.Fatalf("with %+v, execution %d keeps %+v of %+v in\n%s",
+					options, recorded.Execution.Index, verified, declared, source)
+			}
+		}
+		return len(executions)
+	})
+}
+
+func TestBrokenGuaranteeIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	all := trace.Guarantees{AtomicSizes: true, OrdersDirectory: true, SyncsVisibleCalls: true, SyncedRenames: trace.AllRenames}
+	withoutOrder, withoutRenames, overstated := all, all, definition
+	withoutOrder.OrdersDirectory, withoutRenames.SyncedRenames = false, trace.NoRenames
+	overstated.GetGuarantees = func([]trace.Server) trace.Guarantees { return all }
+	for _, c := range []struct {
+		model, calls string
+		expected     trace.Guarantees
+	}{
+		{"ext4-ordered", `io.create("/a"); io.create("/b")`, all},
+		{"unordered", `io.create("/a"); io.create("/b")`, withoutOrder},
+		{"unordered", `io.create("/a"); io.unlink("/old")`, withoutOrder},
+		{"unordered", `io.write(io.open("/old"), 0, "x"); io.create("/a")`, withoutOrder},
+		{"unordered", `file = io.create("/a"); io.write(file, 0, "x"); io.fsync(file)`, withoutOrder},
+		{"ext4-ordered", `io.rename("/old", "/a")`, withoutRenames},
+		{"btrfs", `io.rename("/old", "/a")`, all},
+	} {
+		source := "def setup(io):\n  io.create('/old')\ndef run(io, rank):\n  " + c.calls
+		first := recordScript(t, source, workload.Options{MetadataModel: c.model, ExecutionLimit: 1})[0]
+		if verified := overstated.VerifyGuarantees(first); verified != c.expected {
+			t.Errorf("%s on %s keeps %+v, expected %+v", c.calls, c.model, verified, c.expected)
+		}
+	}
+}
+
+func TestGraphHasTheSizesOfASegmentedWrite(t *testing.T) {
+	t.Parallel()
+	data := make([]byte, 3*trace.PageSize)
+	for index := range data {
+		data[index] = 'a' + byte(index/trace.PageSize)
+	}
+	for firstLength, expected := range map[int]bool{len(data): true, trace.PageSize: false} {
+		run := func(session *stripefs.Session) error {
+			testutil.RequireValue(session.Create("/file", stripefs.GetDefaultLayout()))(t)
+			client := session.GetClient()
+			file := testutil.RequireValue(client.LookupPath("/file"))(t)
+			write := record.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Data: data}
+			return session.TraceCall(write, func(*record.Call) error {
+				err := client.Write(file, data[:firstLength], 0)
+				return errors.Join(err, client.Write(file, data[firstLength:], int64(firstLength)))
+			})
+		}
+		recorded := stripefstest.Record(t, workload.Options{}, stripefstest.Program{RankCount: 1, Run: run})
+		verified := definition.VerifyGuarantees(recorded)
+		if verified.AtomicSizes != expected {
+			t.Errorf("a write that first sets the size %d keeps %+v, expected AtomicSizes %v", firstLength, verified, expected)
+		}
+		requireSubset(t, recorded, listRealOutcomes(t, recorded), listContractOutcomes(t, recorded, nil, verified))
+	}
+}
